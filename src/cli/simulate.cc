@@ -36,6 +36,7 @@ struct Flags {
   std::string allocator{lab::kOwnAllocator};
   std::optional<int> threads;
   bool check = false;
+  bool explain = false;
   bool no_scoring = false;
   bool metrics = false;
   bool quiet = false;
@@ -74,8 +75,10 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
 
   Json result = Json::object();
   if (audit) {
-    const absl::StatusOr<lab::check::Verdict> verdict = lab::check::Judge(scenario, audit->Finish());
+    const lab::check::Summary summary = audit->Finish();
+    const absl::StatusOr<lab::check::Verdict> verdict = lab::check::Judge(scenario, summary);
     if (!verdict.ok()) return verdict.status();
+    if (flags.explain) std::cerr << lab::check::Explain(scenario, summary, *verdict);
     result = Json::parse(lab::check::ToJson(*verdict));
   }
   result["outcome"] =
@@ -154,11 +157,14 @@ void AddSimulate(CLI::App& lab) {
   flags->scenario.AddTo(command);
   CLI::Option* out = command.add_option("--out", flags->out, "Write the run's files into this folder");
   command.add_option("--series", flags->series, "Write only the time series, to this file")->excludes(out);
-  command.add_flag("--check", flags->check, "Judge the run as `lab check` would; needs no files");
+  CLI::Option* check =
+      command.add_flag("--check", flags->check, "Judge the run as `lab check` would; needs no files");
+  command.add_flag("--explain", flags->explain, "Also show where worth was lost, on standard error")
+      ->needs(check);
   command
       .add_option("--seeds", flags->seeds,
                   "FIRST..LAST: check a run with random faults for each seed, a line each")
-      ->excludes("--out", "--series", "--seed", "--random-faults");
+      ->excludes("--out", "--series", "--seed", "--random-faults", "--explain");
   command.add_option("--allocator", flags->allocator, lab::DescribeAllocators())->capture_default_str();
   command
       .add_option("--stalls", flags->options.noise.stalls_per_second,

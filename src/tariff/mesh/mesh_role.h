@@ -55,6 +55,19 @@ class MeshRole : public virtual Role {
   const SnapshotPtr& snapshot() const { return snapshot_; }
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
 
+  // The links, for the role and its parts.
+  void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
+  // Sends a `reply`, which doubles as a pulse.
+  void SendReply(Time now, Peer& peer, wire::Message&& message);
+  // Sends a beat ahead of its time, when something in it has changed.
+  void SendBeat(Time now, Peer& peer, bool urgent = false);
+  void SendBeats(Time now);
+  // Asks for a sign of life, which the peer's watchdog then awaits. False if it is asked or suspect already.
+  bool Challenge(Time now, Peer& peer);
+  Peer* FindPeer(LinkId link);
+  // In the order that they came up.
+  const std::vector<Peer*>& peers() const { return peers_; }
+
  protected:
   // `self` needs no protocol, version or time.
   MeshRole(Network& network, wire::Hello self, uint64_t seed);
@@ -85,19 +98,8 @@ class MeshRole : public virtual Role {
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
   // Does nothing unless `snapshot` is newer.
   void Adopt(Time now, SnapshotPtr snapshot);
-  void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
-  // Sends a `reply`, which doubles as a pulse.
-  void SendReply(Time now, Peer& peer, wire::Message&& message);
-  // Sends a beat ahead of its time, when something in it has changed.
-  void SendBeat(Time now, Peer& peer, bool urgent = false);
-  void SendBeats(Time now);
-  // Asks for a sign of life, which the peer's watchdog then awaits. False if it is asked or suspect already.
-  bool Challenge(Time now, Peer& peer);
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
-  Peer* FindPeer(LinkId link);
-  // In the order that they came up.
-  const std::vector<Peer*>& peers() const { return peers_; }
   const std::vector<Peer*>& coordinators() const { return coordinators_; }
   Network& network() { return network_; }
   const wire::Hello& self() const { return self_; }

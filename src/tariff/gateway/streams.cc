@@ -1,0 +1,83 @@
+#include "tariff/gateway/streams.h"
+
+namespace tariff {
+
+void Streams::SetDeadline(Duration deadline) {
+  deadline_ = deadline;
+  rhythm_ = Rhythm::For(deadline);
+}
+
+void Streams::SetServing(Time now, bool serving) {
+  if (std::exchange(serving_, serving) == serving) return;
+  for (Stream* stream : pulsed_) Pulse(now, *stream, 0);
+}
+
+Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
+  std::unique_ptr<Stream>& stream = streams_[link];
+  if (!stream) stream = std::make_unique<Stream>(Stream{.link = link});
+  if (wants_pulses && !std::exchange(stream->listed, true)) pulsed_.push_back(stream.get());
+  return *stream;
+}
+
+void Streams::OnPing(Time now, LinkId link, const v1::RankRequest& ping) {
+  Stream& stream = Open(link, true);
+  if (ping.has_sent_us()) stream.clock.Observe(now, ping.sent_us());
+  Pulse(now, stream, ping.tag());
+}
+
+Duration Streams::OnRequest(Time now, LinkId link, const v1::RankRequest& request) {
+  Stream& stream = Open(link, request.provisional());
+  ++stream.received;
+  if (request.provisional()) {
+    stream.pulser.Owe(now);
+    pulse_at_ = std::min(pulse_at_, stream.pulser.PulseAt(rhythm_));
+  }
+  return request.has_sent_us() ? stream.clock.Observe(now, request.sent_us()) : Duration{};
+}
+
+void Streams::OnGone(LinkId link) {
+  const auto stream = streams_.extract(link);
+  if (stream && stream.mapped()->listed) std::erase(pulsed_, stream.mapped().get());
+}
+
+void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&& message) {
+  const auto found = streams_.find(to.stream);
+  if (found == streams_.end()) return;
+  Stream& stream = *found->second;
+  if (to.provisional && first) stream.pulser.Paid();
+  stream.pulser.Spoke(now);
+  v1::RankResponse& response = *message.mutable_response();
+  response.set_request_id(to.request_id);
+  response.set_tag(to.tag);
+  response.set_received(stream.received);
+  if (to.provisional) response.set_sent_us(Stamp(now));
+  network_.Send(to.stream, std::move(message));
+}
+
+void Streams::Warn(Time now, const Addressee& to) {
+  const auto found = streams_.find(to.stream);
+  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, true);
+}
+
+void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool struggling) {
+  wire::Message message;
+  v1::RankResponse& response = *message.mutable_response();
+  response.set_tag(tag);
+  response.set_received(stream.received);
+  response.mutable_pulse()->set_serving(serving_);
+  response.mutable_pulse()->set_struggling(struggling);
+  response.mutable_pulse()->set_deadline_us(deadline_.count());
+  stream.pulser.Spoke(now);
+  network_.Send(stream.link, std::move(message));
+}
+
+void Streams::OnWake(Time now) {
+  if (now < pulse_at_) return;
+  pulse_at_ = kNever;
+  for (Stream* stream : pulsed_) {
+    if (now >= stream->pulser.PulseAt(rhythm_)) Pulse(now, *stream, 0);
+    pulse_at_ = std::min(pulse_at_, stream->pulser.PulseAt(rhythm_));
+  }
+}
+
+}  // namespace tariff

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tariff/economy/demand.h"
+#include "tariff/matcher/gain_learner.h"
+#include "tariff/matcher/matcher.h"
+#include "tariff/matcher/order.h"
+
+namespace tariff {
+
+// What a matcher learns from its orders and their answers: gains, demand, sampled decisions and counts.
+class Books {
+ public:
+  // The references outlive it.
+  Books(const MatcherConfig& config, Market& market)
+      : config_(config), market_(market), gains_(config.seed + 1), sampling_(config.seed + 3) {}
+
+  void Adopt(const SnapshotPtr& snapshot, std::optional<int> cell);
+
+  // Corrects the work's gains, and counts it as demand.
+  void OnOrder(Order& order);
+  // Also adds what the matcher knows to the answer.
+  void OnAnswer(Time now, Order& order, wire::Reply& reply);
+  void OnRetry() { ++retries_; }
+  void OnRefusal() { ++refusals_; }
+  // Folds in what was observed during `period`.
+  void Update(Duration period) { gains_.Update(catalog(), period); }
+
+  // Whether the planner should hear of the demand before the next report is due.
+  bool DemandHasJumped(Duration since_report) { return demand_.HasJumped(since_report); }
+  // Writes what has happened in the `period` since the last time.
+  void Flush(Duration period, wire::CellReport& report);
+  void Collect(MetricSink& sink) const;
+
+ private:
+  const Catalog& catalog() const { return snapshot_->catalog(); }
+
+  const MatcherConfig& config_;
+  Market& market_;
+  SnapshotPtr snapshot_;
+  std::optional<int> cell_;
+  uint64_t layout_ = 0;
+  GainLearner gains_;
+  DemandRecorder demand_;
+  EvenSequence sampling_;
+
+  std::vector<uint32_t> answers_by_depth_;
+  uint64_t answers_ = 0;
+  uint64_t refusals_ = 0;
+  uint64_t refusals_reported_ = 0;
+  uint64_t retries_ = 0;
+  uint64_t explored_ = 0;
+};
+
+}  // namespace tariff

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "absl/container/inlined_vector.h"
+#include "tariff/matcher/trader.h"
+#include "tariff/mesh/attempts.h"
+
+namespace tariff {
+
+// A request in flight at a matcher.
+struct Order {
+  uint64_t id = 0;
+  Time due;
+  LinkId gateway{};
+  uint64_t gateway_id = 0;
+  Duration margin{};
+  // Holds the work, ready to send again.
+  wire::Message message;
+  absl::InlinedVector<float, 32> predicted;
+  Attempts attempts;
+  Trader::Trade trade;
+  Time matched_at;
+  bool explored = false;
+  bool answered = false;
+  std::optional<float> baseline_quality;
+};
+
+}  // namespace tariff

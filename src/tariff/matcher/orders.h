@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "tariff/matcher/books.h"
+#include "tariff/matcher/order.h"
+#include "tariff/matcher/roster.h"
+#include "tariff/mesh/open_requests.h"
+
+namespace tariff {
+
+// A matcher's requests in flight. It sends each to a host, moves it when that host refuses or goes silent,
+// and passes the replies up.
+class Orders {
+ public:
+  // The references outlive it. `on_hosts` is called when a host has gone silent, before its work is moved.
+  Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, std::function<void(Time)> on_hosts)
+      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), on_hosts_(std::move(on_hosts)) {}
+
+  // `cell` is empty if it has left the policy.
+  void Adopt(const Snapshot& snapshot, std::optional<int> cell);
+  // Of any version so far.
+  Duration longest_deadline() const { return longest_deadline_; }
+  const Rhythm& rhythm() const { return rhythm_; }
+  // A crowded cell hands work straight back if the gateway knows of room elsewhere.
+  void SetCrowded(bool crowded) { crowded_ = crowded; }
+  bool crowded() const { return crowded_; }
+  size_t size() const { return open_.size(); }
+
+  // Null if the work was handed straight back, as by a matcher that is not yet `trusted` to feed hosts.
+  // Otherwise Dispatch must follow.
+  Order* Open(Time now, Peer& gateway, wire::Message&& message, bool trusted);
+  void Dispatch(Time now, Order& order);
+  void OnReply(Time now, Peer& host, wire::Message&& message);
+  void OnBeat(Time now, Peer& host);
+  // The host is silent or gone.
+  void FailOver(Time now, Peer& host);
+  void RollCall(Time now);
+
+  Time NextWake() const { return std::min(check_at_, open_.NextDue()); }
+  void OnWake(Time now);
+
+ private:
+  void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
+  // False if no host can take it.
+  bool TryPlace(Time now, Order& order);
+  void Rescue(Time now, Peer& host);
+  void Refuse(Time now, Order& order, v1::Refusal::Reason reason);
+  void Forward(Time now, Order& order, wire::Message&& message);
+  void Close(Order& order);
+  void CheckLinks(Time now);
+  void Watch(const Peer& host) {
+    check_at_ = std::min(check_at_, host.watchdog.SilentAt(host.round_trip(), rhythm_));
+  }
+
+  MeshRole& mesh_;
+  Roster& roster_;
+  Trader& trader_;
+  Books& books_;
+  std::function<void(Time)> on_hosts_;
+  OpenRequests<Order> open_;
+  std::string region_;  // empty while the policy has no such cell
+  Rhythm rhythm_ = Rhythm::For({});
+  Duration longest_deadline_{};
+  bool crowded_ = false;
+  Time check_at_ = kNever;
+  Time silence_at_ = kLongAgo;
+  Time roll_call_at_ = kLongAgo;
+};
+
+}  // namespace tariff

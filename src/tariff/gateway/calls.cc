@@ -153,9 +153,7 @@ bool Calls::Expire(Time now) {
   return any;
 }
 
-bool Calls::OnWake(Time now) {
-  Expire(now);
-  if (now < check_at_) return false;
+bool Calls::Check(Time now) {
   check_at_ = kNever;
   bool any = false;
   for (Peer* peer : mesh_.peers()) {

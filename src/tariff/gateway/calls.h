@@ -59,9 +59,10 @@ class Calls {
 
   // Ends the calls that are due, and says whether there were any.
   bool Expire(Time now);
-  Time NextWake() const { return std::min(check_at_, open_.NextDue()); }
+  Time NextDue() const { return open_.NextDue(); }
+  Time NextCheck() const { return check_at_; }
   // Returns whether a matcher has gone silent.
-  bool OnWake(Time now);
+  bool Check(Time now);
 
  private:
   void Retry(Time now, Call& call);

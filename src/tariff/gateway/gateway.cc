@@ -71,11 +71,13 @@ class Gateway final : public RouterRole {
     beat.set_reaches_control(ReachesControl(now));
   }
   Time NextTick() const override {
-    return std::min({calls_.NextWake(), streams_.NextWake(), NextUplinkTick(), kept_up_at_ + kUpkeepPeriod});
+    return std::min({NextCheck(), calls_.NextDue(), NextUplinkTick(), kept_up_at_ + kUpkeepPeriod});
   }
   void OnTick(Time now) override;
 
   void OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request);
+  // One wake-up serves both.
+  Time NextCheck() const { return std::min(calls_.NextCheck(), streams_.NextCheck()); }
   void Announce(Time now);
   void SendReport(Time now);
   CellMap& cells(Time now) {
@@ -175,8 +177,11 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 
 void Gateway::OnTick(Time now) {
   OnUplinkTick(now);
-  if (calls_.OnWake(now)) Announce(now);
-  streams_.OnWake(now);
+  calls_.Expire(now);
+  if (now >= NextCheck()) {
+    if (calls_.Check(now)) Announce(now);
+    streams_.Check(now);
+  }
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
   Announce(now);

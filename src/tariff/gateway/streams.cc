@@ -71,8 +71,7 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool struggling) {
   network_.Send(stream.link, std::move(message));
 }
 
-void Streams::OnWake(Time now) {
-  if (now < pulse_at_) return;
+void Streams::Check(Time now) {
   pulse_at_ = kNever;
   for (Stream* stream : pulsed_) {
     if (now >= stream->pulser.PulseAt(rhythm_)) Pulse(now, *stream, 0);

@@ -39,8 +39,9 @@ class Streams {
   // Tells a caller that takes pulses that it had better try another gateway too.
   void Warn(Time now, const Addressee& to);
 
-  Time NextWake() const { return pulse_at_; }
-  void OnWake(Time now);
+  Time NextCheck() const { return pulse_at_; }
+  // Sends the pulses that are due.
+  void Check(Time now);
 
  private:
   struct Stream {

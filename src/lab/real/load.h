@@ -42,6 +42,7 @@ class Load {
 
   const Scenario& scenario_;
   Traffic traffic_;
+  const Duration tick_;
   std::optional<Request> next_;
   Time zero_ = kNever;
   Time due_ = Now();

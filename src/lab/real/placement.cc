@@ -18,7 +18,7 @@ namespace {
 // What one thread sends with time to spare.
 constexpr double kShardRate = 20'000;
 // The fewer gateways a shard calls, the more requests share a write.
-constexpr size_t kLeastGateways = 4;
+constexpr size_t kLeastGateways = 2;
 constexpr size_t kLeastCallers = 2;  // of each gateway
 constexpr int kStorePorts = 3;
 
@@ -125,7 +125,8 @@ std::vector<std::string> LoadShare::Pick(const std::vector<std::string>& gateway
   const size_t all = gateways.size();
   const size_t count = std::min(all, std::max(kLeastGateways, (kLeastCallers * all + shards - 1) / shards));
   std::vector<std::string> picked(count);
-  for (size_t i = 0; i < count; ++i) picked[i] = gateways[(i * shards + shard) * all / (count * shards)];
+  for (size_t i = 0; i < count; ++i)
+    picked[i] = gateways[(shard * count + i * shards) * all / (count * shards) % all];
   return picked;
 }
 

@@ -43,7 +43,8 @@ struct LoadShare {
   int shards = 1;
   int machine = 0;
 
-  // The few of a region's gateways that it calls, spread over the list. The shards together call all alike.
+  // The few of a region's gateways that it calls, spread round the list from the one on its own machine.
+  // The shards together call all alike.
   std::vector<std::string> Pick(const std::vector<std::string>& gateways) const;
 };
 

@@ -125,6 +125,43 @@ TEST_F(Doctored, OverlappingFaultsCanTakeTheLastRoutersForAMoment) {
   EXPECT_THAT(Broken(), IsEmpty());
 }
 
+// Each takes whichever matcher then acts.
+TEST_F(Doctored, TwoFaultsThatEachTakeHalfOfTheRoutersLeaveNoWay) {
+  const std::string pause = "[[events]]\ndo = 'pause'\nrole = 'router'\nfraction = 0.5\n";
+  RefuseBetween(10500ms, 10600ms, v1::Refusal::NO_TIME);
+  AddEvents(pause + "at_s = 8\nfor_s = 3\n" + pause + "at_s = 9\nfor_s = 2\n");
+  EXPECT_THAT(Broken(), IsEmpty());
+  AddEvents(pause + "at_s = 8\nfor_s = 0.9\n" + pause + "at_s = 9\nfor_s = 2\n");
+  EXPECT_THAT(Broken(), ElementsAre("refused_without_cause"));
+}
+
+TEST_F(Doctored, AWayNeedsEveryLinkInBothDirections) {
+  const std::string no_hosts = "[[events]]\nat_s = 8\ndo = 'pause'\nregion = 'west'\nfor_s = 3\n";
+  const std::string cut =
+      "[[events]]\nat_s = 8\nfor_s = 3\ndo = 'isolate'\nrole = 'router'\nregion = 'east'\n"
+      "direction = 'out'\nfrom = ";
+  for (RecordRow& row : run_.record) {
+    if (row.request.origin == 1 && row.request.due / 100ms == 95) run_.Refuse(row, v1::Refusal::NO_TIME);
+  }
+  AddEvents(no_hosts + cut + "'other_regions'\n");
+  EXPECT_THAT(Broken(), Not(Contains("refused_without_cause")));
+  AddEvents(no_hosts + cut + "'other_regions'\nfraction = 0.5\n");
+  EXPECT_THAT(Broken(), Contains("refused_without_cause"));
+}
+
+TEST_F(Doctored, OverloadForPartOfASecondExcusesOnlyTheRefusalsAroundIt) {
+  const std::string slow = "[[events]]\nat_s = 9.3\nfor_s = 0.2\ndo = 'slow'\nfactor = ";
+  RefuseBetween(9300ms, 9600ms, v1::Refusal::OVER_HARD_LIMIT);
+  AddEvents(slow + "0.8");
+  EXPECT_THAT(Broken(), Contains("refused_by_worst_fault"));
+  AddEvents(slow + "0.1");
+  EXPECT_THAT(Broken(), Not(Contains("refused_by_worst_fault")));
+  EXPECT_EQ(run_.Judged().Figure("overloaded_seconds"), 0);
+  EXPECT_GT(run_.Judged().Figure("refused_in_brief_overload"), 0);
+  RefuseBetween(9700ms, 9800ms, v1::Refusal::OVER_HARD_LIMIT);
+  EXPECT_THAT(Broken(), Contains("refused_by_worst_fault"));
+}
+
 TEST_F(Doctored, OptionalWorkWhileRefusing) {
   for (int tenth = 30; tenth < 40; ++tenth) {
     for (RecordRow* row = &run_.AnswerAt(0.1 * tenth + 0.001); true; ++row) {

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_format.h"
 #include "lab/check/findings.h"
+#include "lab/check/second_market.h"
 
 namespace tariff::lab::check {
 namespace {
@@ -54,9 +55,11 @@ std::optional<double> LatencyMs(const Summary& summary, double quantile) {
   return std::nullopt;
 }
 
+int SecondOf(const Refusals& refusals) { return static_cast<int>(refusals.tenth() * kTenth / kSecond); }
+
 // Whether overload, or a lack of any live region in reach, explains the refusals.
 bool Unavoidable(const Refusals& refusals, Scores seconds) {
-  const auto index = static_cast<int>(refusals.second());
+  const int index = SecondOf(refusals);
   for (int near = std::max(0, index - 1); near <= index + 1 && near < std::ssize(seconds); ++near) {
     if (refusals.maker() == Refusals::FLEET && seconds[near].overloaded) return true;
     if (refusals.maker() != Refusals::OTHER && seconds[near].stranded[refusals.origin()]) return true;
@@ -64,14 +67,47 @@ bool Unavoidable(const Refusals& refusals, Scores seconds) {
   return false;
 }
 
+// A second's capacity is an average, but a request cannot wait out a part in which faults leave too little.
+class BriefOverloads {
+ public:
+  explicit BriefOverloads(const Evidence& evidence) : evidence_(evidence) {}
+
+  // Whether one lay within a deadline of the tenth.
+  bool Near(int tenth) {
+    const auto span = static_cast<int>((evidence_.scenario.deadline + kTenth - Duration(1)) / kTenth);
+    for (int near = std::max(0, tenth - span); near <= tenth + span; ++near) {
+      const auto [known, is_new] = known_.try_emplace(near);
+      if (is_new) known->second = At(near * kTenth + kTenth / 2);
+      if (known->second) return true;
+    }
+    return false;
+  }
+
+ private:
+  bool At(Duration time) const {
+    const auto strikes = [&](const Event& event) { return event.IsFault() && event.ActiveAt(time); };
+    return std::ranges::any_of(evidence_.scenario.events, strikes) &&
+           SecondMarket::OfMoment(evidence_, time).Overloaded();
+  }
+
+  const Evidence& evidence_;
+  std::map<int, bool> known_;  // by tenth
+};
+
 void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Findings& findings) {
   double refused = 0;
   double under_loss = 0;
+  double in_brief_overload = 0;
+  BriefOverloads overloads(evidence);
   std::map<int, double> by_fault;
   for (const Refusals& refusals : evidence.summary.refusals()) {
     const auto count = static_cast<double>(refusals.count());
     refused += count;
     if (refusals.cut_off() || Unavoidable(refusals, seconds)) continue;
+    if (refusals.maker() == Refusals::FLEET && overloads.Near(static_cast<int>(refusals.tenth()))) {
+      in_brief_overload += count;
+      continue;
+    }
     if (refusals.fault() >= 0) {
       (evidence.scenario.events[refusals.fault()].loss < 1 ? under_loss : by_fault[refusals.fault()]) +=
           count;
@@ -79,7 +115,7 @@ void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Fi
     }
     const auto describe = [&] {
       return absl::StrFormat("%d of %s's users in second %d, by %s", refusals.count(),
-                             evidence.scenario.regions[refusals.origin()].name, refusals.second(),
+                             evidence.scenario.regions[refusals.origin()].name, SecondOf(refusals),
                              Refusals::Maker_Name(refusals.maker()));
     };
     findings.Offend(refusals.client_stalled() ? "refused_by_client_stall" : "refused_without_cause", describe,
@@ -94,6 +130,7 @@ void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Fi
   findings.AtMost("refused_by_client_stall", kMostByClientStall * requests);
   findings.AtMost("refused_without_cause");
   findings.AtMost("refused_by_worst_fault", kMostByOneFault * requests);
+  if (in_brief_overload > 0) findings.Note("refused_in_brief_overload", in_brief_overload);
   if (under_loss > 0) findings.Note("refused_under_packet_loss", under_loss);
 }
 

@@ -2,12 +2,12 @@
 
 #include <vector>
 
-#include "lab/check/fleet.h"
+#include "lab/check/reach.h"
 #include "lab/layout.h"
 
 namespace tariff::lab::check {
 
-// What a scenario's faults leave of the fleet, to a tenth of a second.
+// What a scenario's faults leave of the fleet.
 class Outages {
  public:
   // Against the host's normal speed. 0 while it is down, paused or cut off from everyone.
@@ -19,18 +19,20 @@ class Outages {
   // `fleet` outlives it.
   explicit Outages(const Fleet& fleet);
 
+  const Reach& reach() const { return reach_; }
+
   // Within a second of `time`.
   Speeds Around(int host, Duration time) const;
   // The faults that select the host itself.
   const std::vector<const Event*>& FaultsOf(int host) const { return cohorts_[cohort_of_[host]].faults; }
 
   // The pool's hosts that requests can reach, weighed by speed and averaged over the second.
-  double Capacity(int pool, int second) const { return capacity_[pool][second]; }
+  double Capacity(int pool, int second) const;
   // The same, but counted, and at the second's start.
-  int LiveHosts(int pool, int second) const { return live_[pool][second]; }
+  int LiveHosts(int pool, int second) const { return reach_.At(second * kSecond).pools[pool].hosts; }
   // The time that a request has on the pool's hosts; 0 if it cannot get there.
   Duration TimeLeft(int origin, int pool, int second) const;
-  // Whether no gateway or no host was in reach at some moment in a request's life, or the second before it.
+  // Whether no host was in reach at some moment in a request's life, or the second before it.
   bool CutOffNear(int origin, Duration time) const;
   // Whether the rest of the fleet hears nothing from the region, all through the second.
   bool Silent(int region, int second) const;
@@ -44,18 +46,11 @@ class Outages {
   };
 
   void AddCohort(const FaultList& faults);
-  void AddCapacity(int pool, int hosts, const FaultList& own, const std::vector<FaultList>& matchers);
-  bool Reaches(int origin, int region, int tenth) const;
-  // Whether the origin's users have a live gateway and a live host in reach.
-  bool HasWay(int origin, int tenth) const;
 
   const Fleet& fleet_;
+  Reach reach_;
   std::vector<Cohort> cohorts_;
-  std::vector<int> cohort_of_;                    // by host
-  std::vector<std::vector<double>> capacity_;     // by pool and second
-  std::vector<std::vector<int>> live_;            // likewise
-  std::vector<std::vector<bool>> serving_;        // by region and tenth
-  std::vector<std::vector<FaultList>> gateways_;  // by region
+  std::vector<int> cohort_of_;  // by host
 };
 
 }  // namespace tariff::lab::check

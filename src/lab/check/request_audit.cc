@@ -119,10 +119,11 @@ void RequestAudit::AddRefusal(const RecordRow& row) {
   const int fault = FaultBehind(row, maker);
   const bool cut_off =
       maker != summary::Refusals::OTHER && outages_.CutOffNear(row.request.origin, row.request.due);
-  ++refusals_[{SecondOf(row), row.request.origin, maker, fault, cut_off, stalled}];
+  const auto tenth = static_cast<int>(row.request.due / kTenth);
+  ++refusals_[{tenth, row.request.origin, maker, fault, cut_off, stalled}];
   if (maker != summary::Refusals::FLEET) return;
   const int region = row.host.region >= 0 ? row.host.region : row.request.origin;
-  ++summary_.mutable_regions(region)->mutable_refusals()->at(static_cast<int>(row.request.due / kTenth));
+  ++summary_.mutable_regions(region)->mutable_refusals()->at(tenth);
 }
 
 // A fault of nodes that carry requests explains refusals for a second; packet loss, for as long as it lasts.
@@ -217,9 +218,9 @@ void RequestAudit::Finish() {
   write(versions_, *summary_.mutable_versions());
   write(depths_, *summary_.mutable_depths());
   for (const auto& [key, count] : refusals_) {
-    const auto& [second, origin, maker, fault, cut_off, stalled] = key;
+    const auto& [tenth, origin, maker, fault, cut_off, stalled] = key;
     summary::Refusals& refusals = *summary_.add_refusals();
-    refusals.set_second(second);
+    refusals.set_tenth(tenth);
     refusals.set_origin(origin);
     refusals.set_maker(maker);
     refusals.set_fault(fault);

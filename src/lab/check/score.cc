@@ -10,10 +10,8 @@
 namespace tariff::lab::check {
 namespace {
 
-constexpr double kOverloadMargin = 1.1;
 // Against a typical baseline's worth.
 constexpr double kPrecision = 1e-4;
-constexpr double kCountingPrecision = 1e-7;
 constexpr double kUnservedWorth = -100;
 constexpr double kNegligiblePricePerMs = 2e-4;
 constexpr unsigned kMostThreads = 8;
@@ -25,7 +23,7 @@ class Scorer {
         fleet_(evidence.fleet),
         index_(second),
         second_(evidence.summary.seconds(second)),
-        markets_(evidence, second) {}
+        markets_(SecondMarket::OfSecond(evidence, second)) {}
 
   ScoredSecond Score() && {
     double requests = 0;
@@ -39,10 +37,9 @@ class Scorer {
       score_.lift += second_.delivered_worth(origin) - second_.baseline_worth(origin);
     }
     if (requests == 0) return std::move(score_);
-    const double slack = 0.5 + 10 * kCountingPrecision * requests;
-    score_.overloaded = BaselinesThatFit(kOverloadMargin) < kOverloadMargin * requests - slack;
+    score_.overloaded = markets_.Overloaded();
     if (score_.overloaded) {
-      score_.baselines_that_fit = BaselinesThatFit(1);
+      score_.baselines_that_fit = markets_.BaselinesThatFit(1);
       score_.lift = 0;
     } else if (baseline_worth > 0) {
       Compare(baseline_worth, baseline_worth / requests);
@@ -51,10 +48,6 @@ class Scorer {
   }
 
  private:
-  double BaselinesThatFit(double demand) const {
-    return Solve(markets_.Baselines(demand), 1, kCountingPrecision).bound;
-  }
-
   void Compare(double baseline_worth, double typical) {
     SecondMarket::Sampled sampled = markets_.Requests(kUnservedWorth * typical);
     const Optimum optimum = Solve(sampled.market, typical, kPrecision);

@@ -10,6 +10,8 @@ namespace {
 
 // Keeps a limit open when the sample's error is as large as the limit itself.
 constexpr double kLeastShare = 1e-3;
+constexpr double kOverloadMargin = 1.1;
+constexpr double kCountingPrecision = 1e-7;
 
 using Offer = Market::Offer;
 
@@ -31,20 +33,52 @@ Offer Unserved(const Fleet& fleet, double worth) {
 
 }  // namespace
 
-SecondMarket::SecondMarket(const Evidence& evidence, int second)
-    : evidence_(evidence), fleet_(evidence.fleet), second_(second), lane_time_(fleet_.regions()) {
+SecondMarket::SecondMarket(const Evidence& evidence, Duration start)
+    : evidence_(evidence), fleet_(evidence.fleet), start_(start), lane_time_(fleet_.regions()) {
   for (int region = 0; region < fleet_.regions(); ++region) {
-    allowed_.push_back(evidence.settings.Allowed(region, second * kSecond, (second + 1) * kSecond));
-    for (int pool = 0; pool < fleet_.pools(); ++pool) {
-      const Duration left = evidence.outages.TimeLeft(region, pool, second);
-      lane_time_[region].push_back(static_cast<double>(left.count() * fleet_.LanesOf(pool)));
-    }
+    allowed_.push_back(evidence.settings.Allowed(region, start, start + kSecond));
+  }
+}
+
+SecondMarket SecondMarket::OfSecond(const Evidence& evidence, int second) {
+  SecondMarket market(evidence, second * kSecond);
+  const Fleet& fleet = evidence.fleet;
+  for (const uint64_t requests : evidence.summary.seconds(second).requests()) {
+    market.requests_.push_back(static_cast<double>(requests));
+  }
+  for (int pool = 0; pool < fleet.pools(); ++pool) {
+    market.AddPool(evidence.outages.Capacity(pool, second), 1,
+                   [&](int origin) { return evidence.outages.TimeLeft(origin, pool, second); });
+  }
+  return market;
+}
+
+SecondMarket SecondMarket::OfMoment(const Evidence& evidence, Duration time) {
+  SecondMarket market(evidence, time);
+  const Duration deadline = evidence.scenario.deadline;
+  for (const Region& region : evidence.scenario.regions)
+    market.requests_.push_back(region.RateAt(Seconds(time)));
+  for (const Reach::Pool& pool : evidence.outages.reach().At(time).pools) {
+    // Each host is charged as the pool's fastest, so the market never has less room than the fleet.
+    const double speed = pool.hosts > 0 ? pool.fastest : 1;
+    market.AddPool(pool.speed / speed, speed,
+                   [&](int origin) { return deadline - std::min(deadline, pool.round_trip[origin]); });
+  }
+  return market;
+}
+
+void SecondMarket::AddPool(double hosts, double speed, absl::FunctionRef<Duration(int origin)> time_left) {
+  const auto pool = static_cast<int>(hosts_.size());
+  hosts_.push_back(hosts);
+  baseline_cost_.push_back(fleet_.Cost(fleet_.ClassOf(pool), 0, 1) / speed);
+  for (int origin = 0; origin < fleet_.regions(); ++origin) {
+    lane_time_[origin].push_back(static_cast<double>(time_left(origin).count() * fleet_.LanesOf(pool)));
   }
 }
 
 bool SecondMarket::Stranded(int origin) const {
   for (int pool = 0; pool < fleet_.pools(); ++pool) {
-    if (fleet_.Cost(fleet_.ClassOf(pool), 0, 1) <= lane_time_[origin][pool]) return false;
+    if (baseline_cost_[pool] <= lane_time_[origin][pool]) return false;
   }
   return true;
 }
@@ -63,34 +97,41 @@ Market SecondMarket::WithLimits(const std::vector<double>& extra) const {
     std::vector<int> in_region;
     for (int hardware = 0; hardware < evidence_.scenario.class_count(); ++hardware) {
       const int pool = fleet_.Pool(region, hardware);
-      const double lanes = evidence_.outages.Capacity(pool, second_) * fleet_.LanesOf(pool);
+      const double lanes = hosts_[pool] * fleet_.LanesOf(pool);
       if (lanes == 0) continue;
       add(lanes * evidence_.scenario.host_budget * static_cast<double>(kSecond.count()), {pool});
       in_region.push_back(pool);
       in_fleet.push_back(pool);
     }
-    add(evidence_.settings.BudgetsAt(region, second_ * kSecond).highest, in_region);
+    add(evidence_.settings.BudgetsAt(region, start_).highest, in_region);
   }
-  add(evidence_.settings.BudgetsAt(std::nullopt, second_ * kSecond).highest, in_fleet);
+  add(evidence_.settings.BudgetsAt(std::nullopt, start_).highest, in_fleet);
   return market;
 }
 
-Market SecondMarket::Baselines(double demand) const {
+double SecondMarket::BaselinesThatFit(double demand) const {
   Market market = WithLimits(std::vector<double>(fleet_.pools()));
   for (int origin = 0; origin < fleet_.regions(); ++origin) {
-    if (Stranded(origin)) continue;
+    if (Stranded(origin) || requests_[origin] == 0) continue;
     const auto begin = static_cast<uint32_t>(market.offers.size());
     for (int pool = 0; pool < fleet_.pools(); ++pool) {
-      const double cost = fleet_.Cost(fleet_.ClassOf(pool), 0, 1);
-      if (cost > lane_time_[origin][pool]) continue;
-      market.offers.push_back(
-          {.worth = 1, .cost = static_cast<float>(cost), .pool = static_cast<uint16_t>(pool)});
+      if (baseline_cost_[pool] > lane_time_[origin][pool]) continue;
+      market.offers.push_back({.worth = 1,
+                               .cost = static_cast<float>(baseline_cost_[pool]),
+                               .pool = static_cast<uint16_t>(pool)});
     }
     market.offers.push_back(Unserved(fleet_, 0));
-    const auto requests = static_cast<double>(evidence_.summary.seconds(second_).requests(origin));
-    market.buyers.push_back({demand * requests, begin, static_cast<uint32_t>(market.offers.size())});
+    market.buyers.push_back({demand * requests_[origin], begin, static_cast<uint32_t>(market.offers.size())});
   }
-  return market;
+  return Solve(market, 1, kCountingPrecision).bound;
+}
+
+bool SecondMarket::Overloaded() const {
+  double requests = 0;
+  for (int origin = 0; origin < fleet_.regions(); ++origin)
+    requests += Stranded(origin) ? 0 : requests_[origin];
+  const double slack = 0.5 + 10 * kCountingPrecision * requests;
+  return requests > 0 && BaselinesThatFit(kOverloadMargin) < kOverloadMargin * requests - slack;
 }
 
 void SecondMarket::AddBuyer(const summary::Sample& sample, int row, double unserved_worth,
@@ -121,7 +162,7 @@ void SecondMarket::AddBuyer(const summary::Sample& sample, int row, double unser
 }
 
 SecondMarket::Sampled SecondMarket::Requests(double unserved_worth) const {
-  const summary::Second& second = evidence_.summary.seconds(second_);
+  const summary::Second& second = evidence_.summary.seconds(static_cast<int>(start_ / kSecond));
   const summary::Sample& sample = second.sample();
   Sampled sampled;
   sampled.worth_error = std::reduce(second.delivered_worth().begin(), second.delivered_worth().end());

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "lab/check/optimum.h"
 #include "lab/check/score.h"
 
@@ -12,12 +13,15 @@ namespace tariff::lab::check {
 class SecondMarket {
  public:
   // `evidence` outlives it.
-  SecondMarket(const Evidence& evidence, int second);
+  static SecondMarket OfSecond(const Evidence& evidence, int second);
+  // A second in which the faults and the rates of one moment last throughout. It has no `Requests`.
+  static SecondMarket OfMoment(const Evidence& evidence, Duration time);
 
   bool Stranded(int origin) const;
-
-  // A buyer for each origin, with `demand` times its requests, to each of which a baseline is worth 1.
-  Market Baselines(double demand) const;
+  // How many could get the baseline, if each origin sent `demand` times its requests.
+  double BaselinesThatFit(double demand) const;
+  // Whether the baselines would not fit with a tenth more traffic.
+  bool Overloaded() const;
 
   struct Sampled {
     Market market;
@@ -33,13 +37,19 @@ class SecondMarket {
   Market::Offer Given(const summary::Sample& sample, int row) const;
 
  private:
+  SecondMarket(const Evidence& evidence, Duration start);
+
+  void AddPool(double hosts, double speed, absl::FunctionRef<Duration(int origin)> time_left);
   // `extra` is added to each pool's capacity, and to the limits above it.
   Market WithLimits(const std::vector<double>& extra) const;
   void AddBuyer(const summary::Sample& sample, int row, double unserved_worth, Market& market) const;
 
   const Evidence& evidence_;
   const Fleet& fleet_;
-  int second_;
+  Duration start_;
+  std::vector<double> requests_;                // by origin
+  std::vector<double> hosts_;                   // by pool
+  std::vector<double> baseline_cost_;           // likewise
   std::vector<std::vector<double>> lane_time_;  // by origin and pool: the most that a request can get
   std::vector<Depths> allowed_;                 // by region
 };

@@ -11,7 +11,7 @@
 namespace tariff::lab::check {
 namespace {
 
-constexpr uint32_t kFormat = 1;
+constexpr uint32_t kFormat = 2;
 constexpr uint32_t kMostBytes = 1U << 30;
 constexpr int kMostLatencySteps = 100'000;
 // Spend is stored in multiples of this share of the busiest step.
@@ -91,8 +91,8 @@ bool WellFormed(const Fleet& fleet, const Summary& summary) {
          all_of(summary.depths(), [](const auto& a) { return a.key() < fennel::kDepthCount; }) &&
          all_of(summary.changes(), [&](const auto& change) { return change.event() < events; }) &&
          all_of(summary.refusals(), [&](const summary::Refusals& r) {
-           return int64_t{r.second()} < model.seconds_size() && int64_t{r.origin()} < fleet.regions() &&
-                  r.fault() < events;
+           return r.tenth() * kTenth / kSecond < model.seconds_size() &&
+                  int64_t{r.origin()} < fleet.regions() && r.fault() < events;
          });
 }
 

@@ -1,0 +1,133 @@
+#include "lab/check/reach.h"
+
+#include <algorithm>
+
+#include "lab/timeline.h"
+
+namespace tariff::lab::check {
+namespace {
+
+constexpr Duration kNoWay = Duration::max();
+
+bool StrikesRouters(const Event& event) {
+  return event.IsFault() && event.kind != Event::Kind::kSlow &&
+         (event.role == Event::Role::kRouter || event.role == Event::Role::kAll);
+}
+
+// Losing a stated share of the routers must cost no capacity, however few of them a fleet is laid out with.
+// Only beside another fault may it take the last ones.
+Scenario SparingRouters(const Scenario& scenario) {
+  Scenario spared = scenario;
+  for (size_t index = 0; index < scenario.events.size(); ++index) {
+    const Event& fault = scenario.events[index];
+    const bool alone = std::ranges::none_of(scenario.events, [&](const Event& other) {
+      return &other != &fault && StrikesRouters(other) && other.at < fault.end && fault.at < other.end;
+    });
+    if (!StrikesRouters(fault) || fault.fraction == 1 || !alone) continue;
+    spared.events[index].role = Event::Role::kHost;
+    if (fault.role == Event::Role::kRouter)
+      spared.events[index].at = spared.events[index].end = scenario.duration;
+  }
+  return spared;
+}
+
+class Surveyor {
+ public:
+  Surveyor(const Fleet& fleet, const Layout& layout, const Faults& faults)
+      : fleet_(fleet), layout_(layout), faults_(faults), gateways_(layout.Find(Node::Kind::kGateway)) {}
+
+  Reach::Stretch Survey(Duration from) const {
+    const std::vector<Duration> none(fleet_.regions(), kNoWay);
+    Reach::Stretch stretch{from, std::vector<Reach::Pool>(fleet_.pools(), {.round_trip = none}),
+                           std::vector<bool>(fleet_.regions(), true)};
+    for (const Cell& cell : layout_.cells) {
+      std::vector<std::vector<Duration>> trips;
+      trips.reserve(cell.matchers.size());
+      for (const NodeId matcher : cell.matchers) trips.push_back(TripsTo(matcher));
+      for (const NodeId host : cell.hosts) AddHost(cell, trips, host, stretch);
+    }
+    return stretch;
+  }
+
+ private:
+  bool Runs(NodeId node) const { return !faults_.IsDown(node) && !faults_.IsPaused(node); }
+  // A link that only loses some packets still serves.
+  bool Linked(NodeId a, NodeId b) const {
+    return Runs(a) && Runs(b) && faults_.Loss(a, b) < 1 && faults_.Loss(b, a) < 1;
+  }
+
+  // By origin.
+  std::vector<Duration> TripsTo(NodeId matcher) const {
+    const Scenario& scenario = fleet_.scenario();
+    const int region = layout_.nodes[matcher].region;
+    std::vector<Duration> trips(fleet_.regions(), kNoWay);
+    for (const NodeId gateway : gateways_) {
+      if (!Linked(gateway, matcher)) continue;
+      const int via = layout_.nodes[gateway].region;
+      for (int origin = 0; origin < fleet_.regions(); ++origin) {
+        const Duration trip = std::max(scenario.RoundTrip(origin, region),
+                                       scenario.RoundTrip(origin, via) + scenario.RoundTrip(via, region));
+        if (trip < trips[origin] && Linked(layout_.users[origin], gateway)) trips[origin] = trip;
+      }
+    }
+    return trips;
+  }
+
+  void AddHost(const Cell& cell, const std::vector<std::vector<Duration>>& trips, NodeId host,
+               Reach::Stretch& stretch) const {
+    const int index = fleet_.Pool(HostOf(layout_.nodes[host]));
+    Reach::Pool& pool = stretch.pools[index];
+    const double speed = faults_.Speed(host);
+    const double baseline_us = fleet_.Cost(fleet_.ClassOf(index), 0, 1) / (speed * fleet_.LanesOf(index));
+    bool reached = false;
+    for (size_t seat = 0; seat < trips.size(); ++seat) {
+      if (!Linked(cell.matchers[seat], host)) continue;
+      for (int origin = 0; origin < fleet_.regions(); ++origin) {
+        const Duration trip = trips[seat][origin];
+        if (trip == kNoWay) continue;
+        reached = true;
+        pool.round_trip[origin] = std::min(pool.round_trip[origin], trip);
+        if (baseline_us <= static_cast<double>((fleet_.scenario().deadline - trip).count())) {
+          stretch.stranded[origin] = false;
+        }
+      }
+    }
+    if (!reached) return;
+    ++pool.hosts;
+    pool.speed += speed;
+    pool.fastest = std::max(pool.fastest, speed);
+  }
+
+  const Fleet& fleet_;
+  const Layout& layout_;
+  const Faults& faults_;
+  std::vector<NodeId> gateways_;
+};
+
+}  // namespace
+
+Reach::Reach(const Fleet& fleet) {
+  const Scenario scenario = SparingRouters(fleet.scenario());
+  const Layout layout(scenario);
+  Faults faults(scenario, layout);
+  const Surveyor surveyor(fleet, layout, faults);
+  stretches_.push_back(surveyor.Survey({}));
+  for (const Moment& moment : Timeline(scenario)) {
+    if (moment.at >= scenario.duration || !scenario.events[moment.event].IsFault()) continue;
+    // Who leads decides only among coordinators and store members, which carry no requests.
+    faults.Apply(moment, [](NodeId) { return false; });
+    if (stretches_.back().from == moment.at) stretches_.pop_back();
+    stretches_.push_back(surveyor.Survey(moment.at));
+  }
+}
+
+std::vector<Reach::Stretch>::const_iterator Reach::Find(Duration time) const {
+  return std::prev(std::ranges::upper_bound(stretches_, std::max(time, Duration{}), {}, &Stretch::from));
+}
+
+bool Reach::Stranded(int origin, Duration from, Duration to) const {
+  return std::any_of(Find(from), std::next(Find(to)),
+                     [&](const Stretch& stretch) { return stretch.stranded[origin]; });
+}
+
+}  // namespace tariff::lab::check

@@ -69,6 +69,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
+    scheduler_.CatchUp(now);
     scheduler_.pace().Doubt(now);
     Describe(now, *beat.mutable_host());
   }
@@ -141,6 +142,7 @@ void HostRole::OnVersion(Time now) {
 }
 
 void HostRole::Apply(Time now) {
+  scheduler_.CatchUp(now);
   const Snapshot& state = *snapshot();
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
@@ -171,9 +173,11 @@ void HostRole::Apply(Time now) {
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
-  peer.pulser.Owe(now);
+  scheduler_.CatchUp(now);
   const Job::Origin origin{peer.link, work.id(), work.request().request_id()};
   const Duration waited = peer.clock.Observe(now, work.sent_us());
+  // Its matcher has been waiting for as long as the work lay unread.
+  peer.pulser.Owe(now - waited);
   if (!current_ || scheduler_.lanes().allowance() <= 0 || !Has(depths_, kBaseline)) {
     return Refuse(now, origin, v1::Refusal::NO_TIME);
   }
@@ -205,9 +209,10 @@ void HostRole::OnAnswer(Time now, Job& job, bool first, bool provisional) {
   wire::Message message;
   wire::Reply& reply = *message.mutable_reply();
   reply.set_provisional(provisional);
-  reply.set_depth(job.best());
+  const int depth = provisional ? kBaseline : job.best();
+  reply.set_depth(depth);
   v1::Answer& answer = *reply.mutable_answer();
-  job.Answer(answer);
+  job.Answer(depth, answer);
   answer.set_host(self().name());
   answer.set_version(Number(version()));
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);

@@ -106,31 +106,74 @@ void Job::Stop(v1::Explanation::Stop stop) {
   stop_ = stop;
 }
 
+Batch Job::BatchOf(const Depth& depth, const Progress::Claim& claim) const {
+  const int scorer = depth.stages[claim.stage].scorer;
+  const float item_ms = item_costs_[scorer].amount;
+  return {.ranking = ranking_,
+          .stage = claim.stage,
+          .scorer = scorer,
+          .begin = claim.items.begin,
+          .end = claim.items.end,
+          .limit = FromMillis(item_ms * static_cast<float>(claim.items.size())) + Duration(1),
+          .expected_item_time = std::max(Duration(1), FromMillis(item_ms))};
+}
+
 std::optional<Batch> Job::Peek(int lanes) const {
-  const std::optional<Progress::Claim> claim = done() ? std::nullopt : progress_.Next(aim());
+  std::optional<Progress::Claim> claim = done() ? std::nullopt : progress_.Next(aim());
   if (!claim) return std::nullopt;
   const Stage& stage = aim().stages[claim->stage];
-  const Compute item_cost = item_costs_[stage.scorer];
-  const float share =
-      std::max(static_cast<float>(stage.items) / static_cast<float>(lanes), kLeastShare / item_cost);
-  Batch batch;
-  batch.stage = claim->stage;
-  batch.scorer = stage.scorer;
-  batch.begin = claim->items.begin;
-  batch.end =
-      batch.begin + static_cast<int>(std::min(static_cast<float>(claim->items.size()), std::ceil(share)));
-  batch.expected_item_time = std::max(Duration(1), FromMillis(item_cost.amount));
-  batch.limit = FromMillis(item_cost.amount * static_cast<float>(batch.end - batch.begin)) + Duration(1);
-  batch.ranking = ranking_;
-  return batch;
+  const float share = std::max(static_cast<float>(stage.items) / static_cast<float>(lanes),
+                               kLeastShare / item_costs_[stage.scorer]);
+  Progress::Items& items = claim->items;
+  items.end = items.begin + static_cast<int>(std::min(static_cast<float>(items.size()), std::ceil(share)));
+  return BatchOf(aim(), *claim);
 }
 
 void Job::Take(const Batch& batch) {
   const std::optional<Progress::Claim> next = progress_.Next(aim());
   const bool opens = next && next->opens;
   if (opens) ranking_->Open(aim(), batch.stage);
-  progress_.Take(aim(), {batch.stage, {batch.begin, batch.end}, opens});
+  Begin({batch, &aim(), opens});
+}
+
+bool Job::Foresee(bool optional, absl::FunctionRef<bool(PlannedBatch&&, bool answers)> take) const {
+  if (optional ? target_ == best_ : has_baseline_) return true;
+  Progress progress = progress_;
+  progress.Settle();
+  const auto next = [&](const Depth& depth) {
+    const std::optional<Progress::Claim> claim = progress.Next(depth);
+    if (claim) progress.Take(depth, *claim);
+    progress.Settle();
+    return claim;
+  };
+  const Depth& baseline = catalog().depths()[kBaseline];
+  for (bool more = optional && !has_baseline_; more;) more = next(baseline).has_value();
+  const Depth& depth = optional ? catalog().depths()[target_] : baseline;
+  while (const std::optional<Progress::Claim> claim = next(depth)) {
+    // Opening one of the baseline's stages again would overwrite an answer that is yet to be read.
+    if (optional && !has_baseline_ && claim->opens && claim->stage < std::ssize(baseline.stages))
+      return false;
+    if (!take({BatchOf(depth, *claim), &depth, claim->opens}, progress.Completes(depth))) return false;
+  }
+  return true;
+}
+
+bool Job::AboutToAnswer() const {
+  Progress progress = progress_;
+  progress.Settle();
+  return !done() && progress.Completes(aim());
+}
+
+void Job::Begin(const PlannedBatch& planned) {
+  const Batch& batch = planned.batch;
+  progress_.Take(*planned.depth, {batch.stage, {batch.begin, batch.end}, planned.opens});
   if (has_baseline_) progress_.Commit();
+  costed_ = false;
+}
+
+void Job::Shorten(Batch& batch, int items) {
+  progress_.Shorten({batch.begin, batch.end}, items);
+  batch.end = batch.begin + items;
   costed_ = false;
 }
 
@@ -159,39 +202,39 @@ std::optional<float> Job::Return(const Batch& batch, const BatchResult& result) 
   return first ? std::optional(item_cost / estimated_item_costs_[batch.scorer]) : std::nullopt;
 }
 
-void Job::Answer(v1::Answer& answer) {
-  const Depth& depth = catalog().depths()[best_];
+void Job::Answer(int depth, v1::Answer& answer) {
+  const Depth& reached = catalog().depths()[depth];
   const auto fill = [&](const Ranked& ranked) {
     answer.mutable_items()->Add(ranked.items.begin(), ranked.items.end());
     if (!ranked.payload.empty()) answer.set_payload(ranked.payload);
     if (ranked.quality) answer.set_quality(*ranked.quality);
   };
-  if (best_ != kBaseline) {
-    fill(ranking_->Conclude(depth));
+  if (depth != kBaseline) {
+    fill(ranking_->Conclude(reached));
   } else {
-    fill(baseline_ ? *baseline_ : baseline_.emplace(ranking_->Conclude(depth)));
+    fill(baseline_ ? *baseline_ : baseline_.emplace(ranking_->Conclude(reached)));
   }
-  answer.set_depth(depth.name);
-  if (explanation_) Explain(*answer.mutable_explanation() = *explanation_);
+  answer.set_depth(reached.name);
+  if (explanation_) Explain(depth, *answer.mutable_explanation() = *explanation_);
 }
 
 // The steps up to the depth that was reached, and those that would have come next.
-void Job::Explain(v1::Explanation& explanation) const {
+void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   std::array<Compute, kMaxDepths> costs{};
   catalog().Costs(item_costs_, costs);
   Compute from = costs[kBaseline];
-  const Compute reached = costs[best_];
+  const Compute reached = costs[reached_depth];
   DepthSet before = 0;
   DepthSet after = 0;
   for (int depth = 1; depth < catalog().depth_count(); ++depth) {
-    const bool earlier = costs[depth] <= reached && worth_[depth] <= worth_[best_];
+    const bool earlier = costs[depth] <= reached && worth_[depth] <= worth_[reached_depth];
     (earlier ? before : after) |= (DepthSet{1} << depth) & (fixed_ ? allowed_ : catalog().enabled());
   }
   for (const bool bought : {true, false}) {
     std::array<Compute, kMaxDepths> extra{};
     for (int depth = 0; depth < catalog().depth_count(); ++depth) extra[depth] = costs[depth] - from;
     for (const Step& step :
-         ConcaveHull(worth_, extra, bought ? before : after, bought ? Worth{} : worth_[best_])) {
+         ConcaveHull(worth_, extra, bought ? before : after, bought ? Worth{} : worth_[reached_depth])) {
       v1::Explanation::Step& shown = *explanation.add_steps();
       shown.set_depth(catalog().depths()[step.depth].name);
       shown.set_worth(fixed_ ? 0 : step.worth.amount);

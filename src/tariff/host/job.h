@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "absl/functional/function_ref.h"
 #include "tariff/economy/hull.h"
 #include "tariff/host/lanes.h"
 #include "tariff/host/pace.h"
@@ -47,20 +48,33 @@ class Job {
   std::optional<Batch> Peek(int lanes) const;
   // Hands a lane what Peek returned, perhaps with fewer items.
   void Take(const Batch& batch);
+  // Offers the batches that would follow on one lane, up to the baseline or from there up to the target, and
+  // says of each whether an answer comes of it. False if `take` returned false, or the rest cannot be
+  // planned.
+  bool Foresee(bool optional, absl::FunctionRef<bool(PlannedBatch&&, bool answers)> take) const;
+  // Whether an answer comes of the batches that are on lanes.
+  bool AboutToAnswer() const;
+  // Notes that a lane has begun what Foresee offered.
+  void Begin(const PlannedBatch& planned);
+  // Cuts a batch that is on a lane to its first `items`.
+  void Shorten(Batch& batch, int items);
   // Notes what a lane did. Returns its lane time for each unit of estimated cost, if this is the request's
   // first batch of that scorer.
   std::optional<float> Return(const Batch& batch, const BatchResult& result);
 
   int best() const { return best_; }
-  // Fills in the ranking at the best depth so far, and the explanation if the request asked for one.
-  void Answer(v1::Answer& answer);
+  // Fills in the ranking at the baseline or at the best depth so far, and the explanation if the request
+  // asked for one.
+  void Answer(int depth, v1::Answer& answer);
+  bool answered() const { return baseline_.has_value(); }
   v1::Explanation* explanation() { return explanation_.get(); }
 
  private:
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth);
   void Recost();
-  void Explain(v1::Explanation& explanation) const;
+  Batch BatchOf(const Depth& depth, const Progress::Claim& claim) const;
+  void Explain(int reached_depth, v1::Explanation& explanation) const;
 
   Origin origin_;
   Time due_;

@@ -12,8 +12,25 @@ constexpr double kOptionalLimit = 1.02;
 // A batch that cannot be stopped is sized for items this much slower than expected.
 constexpr double kOverrun = 1.5;
 constexpr Duration kLeastRun = FromMillis(2);
+constexpr size_t kLongestPlan = 8;
 
 Duration Times(Duration duration, double factor) { return FromMillis(Millis(duration) * factor); }
+
+double Limit(bool optional) { return optional ? kOptionalLimit : kHardLimit; }
+
+// Slivers cost a wake-up each, so a batch waits for room for a fair run, and always for one slow item.
+Duration LeastRun(const Batch& batch) {
+  return std::max(std::min(batch.limit, kLeastRun), Times(batch.expected_item_time, kOverrun));
+}
+
+// The lane time to give a batch if the window has room. One that runs far past its estimate comes back early,
+// so that the plan can be made again.
+Duration Wanted(Time now, const Pacer& pacer, const Batch& batch, bool optional) {
+  const Duration wanted = std::max(LeastRun(batch), Times(batch.limit, kOverrun) + kLeastRun);
+  return optional ? std::max(LeastRun(batch), pacer.Longest(now, wanted) + batch.limit / 4) : wanted;
+}
+
+Duration Estimate(const Batch& batch) { return (batch.end - batch.begin) * batch.expected_item_time; }
 
 Time OverdueAt(const MeteredLanes::Running& running) {
   return running.started + running.batch.limit + 4 * running.batch.expected_item_time;
@@ -36,18 +53,10 @@ void MeteredLanes::SetAllowance(Time now, double allowance, Time started) {
 
 std::pair<Duration, Time> MeteredLanes::Permit(Time now, State& state, const Batch& batch,
                                                bool optional) const {
-  const double limit = optional ? kOptionalLimit : kHardLimit;
-  // Slivers cost a wake-up each, so wait for room for a fair run, and always for one slow item.
-  const Duration least =
-      std::max(std::min(batch.limit, kLeastRun), Times(batch.expected_item_time, kOverrun));
-  Time ready = state.window.WhenFits(now, limit, least);
+  Time ready = state.window.WhenFits(now, Limit(optional), LeastRun(batch));
   if (optional) ready = std::max(ready, state.pacer.WhenReady(now, batch.limit));
   if (ready > now) return {Duration::zero(), ready};
-  // A batch that runs far past its estimate comes back early, so that the plan can be made again.
-  Duration permit =
-      state.window.Longest(now, limit, std::max(least, Times(batch.limit, kOverrun) + kLeastRun));
-  if (optional) permit = std::max(least, state.pacer.Longest(now, permit) + batch.limit / 4);
-  return {state.window.Longest(now, limit, permit), now};
+  return {state.window.Longest(now, Limit(optional), Wanted(now, state.pacer, batch, optional)), now};
 }
 
 Time MeteredLanes::TryRun(Time now, const std::shared_ptr<Job>& job, Duration longest_baseline) {
@@ -74,11 +83,11 @@ Time MeteredLanes::TryRun(Time now, const std::shared_ptr<Job>& job, Duration lo
   if (!lanes_.interruptible()) {
     const int64_t fitting = std::max<int64_t>(1, permit / Times(batch->expected_item_time, kOverrun));
     batch->end = batch->begin + static_cast<int>(std::min<int64_t>(batch->end - batch->begin, fitting));
-    expected = std::min(expected, (batch->end - batch->begin) * batch->expected_item_time);
+    expected = std::min(expected, Estimate(*batch));
   }
   batch->limit = permit;
   job->Take(*batch);
-  states_[lane].running = Running{job, *batch, optional, false, now, expected};
+  states_[lane].running = Running{job, *batch, optional, false, now, expected, permit};
   ++running_;
   lanes_.Run(now, lane, *std::move(batch));
   return now;
@@ -93,9 +102,63 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(int lane, const BatchR
   return std::exchange(state.running, std::nullopt);
 }
 
+bool MeteredLanes::Draft(Time now) {
+  draft_.batches.clear();
+  draft_.runs.clear();
+  draft_.begun = 0;
+  draft_.pacer = states_[0].pacer;
+  const Running* run = running();
+  draft_.from = run != nullptr ? run->started : now;
+  draft_.most = run != nullptr ? run->most : Duration::zero();
+  draft_.ends = run != nullptr ? std::max(now, run->started + run->expected) : now;
+  draft_.pacer.Record(draft_.from, draft_.ends - draft_.from);
+  return run == nullptr || run->interrupted || run->expected < run->most;
+}
+
+bool MeteredLanes::Extend(const std::shared_ptr<Job>& job, PlannedBatch&& planned, bool optional,
+                          Duration longest_baseline) {
+  Batch& batch = planned.batch;
+  const Time start = optional ? draft_.pacer.WhenReady(draft_.ends, batch.limit) : draft_.ends;
+  if (start == kNever || draft_.runs.size() == kLongestPlan) return false;
+  Duration wanted = Wanted(start, draft_.pacer, batch, optional);
+  if (!optional) wanted = std::min(wanted, longest_baseline);
+  // No window holds more of the plan than if all of it ran to its limits without a break.
+  const Duration permit =
+      states_[0].window.Longest(draft_.from, Limit(optional), draft_.most + wanted) - draft_.most;
+  if (permit < std::min(wanted, std::max(batch.limit, LeastRun(batch)))) return false;
+  const Duration expected = std::min(batch.limit, permit);
+  batch.limit = permit;
+  planned.rest = start - draft_.ends;
+  draft_.pacer.Record(start, expected);
+  draft_.ends = start + expected;
+  draft_.most += permit;
+  draft_.runs.push_back({job, batch, optional, false, start, expected, permit});
+  draft_.batches.push_back(std::move(planned));
+  return expected < permit;
+}
+
+bool MeteredLanes::Submit(Time now, Time recall_at) {
+  if (!draft_.batches.empty()) planned_->Plan(now, draft_.batches, recall_at);
+  return !draft_.batches.empty();
+}
+
+Compute MeteredLanes::Begin(Time started) {
+  if (running() != nullptr || draft_.begun == draft_.runs.size()) return {};
+  Running& run = states_[0].running.emplace(std::move(draft_.runs[draft_.begun]));
+  run.started = started;
+  run.job->Begin(draft_.batches[draft_.begun++]);
+  ++running_;
+  return {run.optional ? Millis(run.expected) : 0};
+}
+
 void MeteredLanes::Interrupt(Time now, int lane) {
   std::optional<Running>& running = states_[lane].running;
-  if (running && !std::exchange(running->interrupted, true)) lanes_.Interrupt(now, lane);
+  if (!running || std::exchange(running->interrupted, true)) return;
+  if (!plans()) return lanes_.Interrupt(now, lane);
+  running->job->Shorten(running->batch, planned_->Shorten(now));
+  const Duration ran = now - running->started;
+  running->expected = std::min(running->most, ran + running->batch.expected_item_time / 2);
+  running->most = std::min(running->most, ran + LeastRun(running->batch));
 }
 
 void MeteredLanes::Preempt(Time now, int wanted, Time soon) {

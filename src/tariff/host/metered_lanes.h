@@ -20,9 +20,11 @@ class MeteredLanes {
     bool interrupted = false;
     Time started;
     Duration expected{};
+    // The most lane time that it will take, but for one item's overrun.
+    Duration most{};
   };
 
-  explicit MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count()) {}
+  explicit MeteredLanes(Lanes& lanes) : lanes_(lanes), planned_(lanes.planned()), states_(lanes.count()) {}
 
   // A share of each lane's time. Before the first call, the process is taken to have spent all that it
   // could, right up to `started`.
@@ -38,6 +40,26 @@ class MeteredLanes {
   Time TryRun(Time now, const std::shared_ptr<Job>& job, Duration longest_baseline);
   // Null if the lane was idle.
   std::optional<Running> Finish(int lane, const BatchResult& result);
+
+  // Whether the lane follows a plan. The calls down to Begin are only for one that does.
+  bool plans() const { return planned_ != nullptr; }
+  // Null if it is idle.
+  const Running* running() const { return states_[0].running ? &*states_[0].running : nullptr; }
+  // Starts an empty plan behind the running batch. False if that batch is not expected to get to its end.
+  bool Draft(Time now);
+  // Adds a batch, if the meters allow it however long those before it take. False if none can follow it.
+  bool Extend(const std::shared_ptr<Job>& job, PlannedBatch&& planned, bool optional,
+              Duration longest_baseline);
+  // When the lane is expected to run out of work.
+  Time PlanEnds() const { return draft_.ends; }
+  // Gives the plan to the lane. False if it is empty.
+  bool Submit(Time now, Time recall_at);
+  // Takes the plan back, as PlannedLane::Recall. Each batch that it names goes through Begin, and Finish.
+  std::optional<Time> Recall(Time now, std::vector<BatchResult>& passed) {
+    return planned_->Recall(now, passed);
+  }
+  // Makes the plan's next batch the running one, unless there is one. Returns the optional work that began.
+  Compute Begin(Time started);
 
   // Makes sure that this many lanes are giving up optional work, or will be free by `soon` anyway.
   void Preempt(Time now, int wanted, Time soon);
@@ -69,12 +91,25 @@ class MeteredLanes {
     std::optional<Running> running;
   };
 
+  // The lane's plan, and where the lane is expected to stand at its end.
+  struct Plan {
+    std::vector<PlannedBatch> batches;
+    std::vector<Running> runs;
+    size_t begun = 0;
+    Pacer pacer;
+    Time from;
+    Time ends;
+    Duration most{};
+  };
+
   // The lane time that the batch may have on this lane now, or when to ask again.
   std::pair<Duration, Time> Permit(Time now, State& state, const Batch& batch, bool optional) const;
   void Interrupt(Time now, int lane);
 
   Lanes& lanes_;
+  PlannedLane* planned_;
   std::vector<State> states_;
+  Plan draft_;
   double allowance_ = 0;
   int running_ = 0;
   Time usable_from_ = kNever;

@@ -84,4 +84,9 @@ void Progress::Return(Items items, int scored) {
   }
 }
 
+void Progress::Shorten(Items items, int kept) {
+  Return(items, kept);
+  running_.push_back({items.begin, items.begin + kept});
+}
+
 }  // namespace tariff

@@ -34,6 +34,10 @@ class Progress {
   void Take(const Depth& depth, const Claim& claim);
   // The lane scored the first `scored` of the items that it took.
   void Return(Items items, int scored);
+  // The lane keeps only the first `kept` of the items that it took.
+  void Shorten(Items items, int kept);
+  // As if the lanes had scored all that they hold.
+  void Settle() { running_.clear(); }
 
   // From here on the ranking keeps to its path. Until then, any depth may start again where it differs.
   void Commit() { committed_ = true; }

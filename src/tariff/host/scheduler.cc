@@ -81,6 +81,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce) {
   NoteBaseline(now, job->BaselineLeft());
   jobs_.insert(place, std::move(job));
   Dispatch(now);
+  if (lanes_.plans()) Decide(now);
 }
 
 void Scheduler::HandBackLateBaselines(Time now) {
@@ -96,26 +97,46 @@ void Scheduler::HandBackLateBaselines(Time now) {
   }
 }
 
-void Scheduler::OnBatchDone(Time now, int lane, const BatchResult& result) {
+void Scheduler::CatchUp(Time now, std::optional<Time> running_since) {
+  if (!lanes_.plans()) return;
+  passed_.clear();
+  if (const std::optional<Time> since = lanes_.Recall(now, passed_)) running_since = since;
+  const auto begin = [&](Time started) { planned_ = std::max(Compute{}, planned_ - lanes_.Begin(started)); };
+  for (const BatchResult& result : passed_) {
+    begin(result.started);
+    Account(now, 0, result);
+  }
+  if (running_since) begin(*running_since);
+  recall_at_ = now;
+}
+
+std::shared_ptr<Job> Scheduler::Account(Time now, int lane, const BatchResult& result) {
   const std::optional<MeteredLanes::Running> run = lanes_.Finish(lane, result);
-  if (!run) return;
+  if (!run) return nullptr;
   hung_ = false;
-  waking_.Add(now - (result.started + result.took));
   Job& job = *run->job;
   (run->optional ? totals_.optional_spend : totals_.baseline_spend) += result.took;
   if (ledger_ != nullptr && result.took > Duration::zero()) {
     ledger_->OnGrant({job.origin().request_id, result.started, result.took, run->optional});
   }
-  const bool had_baseline = job.has_baseline();
   if (const std::optional<float> ratio = job.Return(run->batch, result)) {
     pace_.Observe(now, run->batch.scorer, *ratio, result.took);
   }
   if (run->optional && result.malformed.empty()) failing_.OnBatch(now, run->batch.scorer, result.failed);
-  const bool queued = std::ranges::count(jobs_, run->job) > 0;
+  return run->job;
+}
+
+void Scheduler::OnBatchDone(Time now, int lane, const BatchResult& result) {
+  CatchUp(now, result.started);
+  const std::shared_ptr<Job> owner = Account(now, lane, result);
+  if (!owner) return;
+  waking_.Add(now - (result.started + result.took));
+  Job& job = *owner;
+  const bool queued = std::ranges::count(jobs_, owner) > 0;
   if (result.failed) {
     totals_.ranker_failures += result.malformed.empty() ? 1 : 0;
     job.Stop(v1::Explanation::FAILURE);
-    if (queued && !had_baseline) {
+    if (queued && !job.has_baseline()) {
       Remove(now, job);
       if (result.malformed.empty()) {
         listener_.OnRefusal(now, job, v1::Refusal::RANKER_FAILED);
@@ -126,18 +147,21 @@ void Scheduler::OnBatchDone(Time now, int lane, const BatchResult& result) {
   } else if (queued && !job.has_baseline() && job.BaselineLeft() > Compute{}) {
     HandBackLateBaselines(now);
   }
-  Solve(now);
-  Retire(now, queued && !had_baseline && job.has_baseline() ? &job : nullptr);
-  Expire(now);
-  Dispatch(now);
+  Decide(now);
 }
 
 void Scheduler::Advance(Time now) {
+  CatchUp(now);
   hung_ = now >= lanes_.HungAt(Rhythm::For(deadline_).patience);
+  Decide(now);
+}
+
+void Scheduler::Decide(Time now) {
   Expire(now);
   Solve(now);
-  Retire(now, nullptr);
+  Retire(now);
   Dispatch(now);
+  if (lanes_.plans()) PlanAhead(now);
 }
 
 void Scheduler::Expire(Time now) {
@@ -145,8 +169,8 @@ void Scheduler::Expire(Time now) {
     const std::shared_ptr<Job> job = jobs_.front();
     Remove(now, *job);
     if (job->has_baseline()) {
-      job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
-      listener_.OnAnswer(now, *job, false, false);
+      if (!job->done()) job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
+      listener_.OnAnswer(now, *job, !job->answered(), false);
     } else if (hung_) {
       listener_.OnRefusal(now, *job, v1::Refusal::RANKER_FAILED);
     } else {
@@ -187,16 +211,17 @@ void Scheduler::Solve(Time now) {
   if (cut && ledger_ != nullptr) ledger_->OnCut(now, knapsack_.rooms(), knapsack_.steps());
 }
 
-// Answers the jobs that have reached their target, and the one whose baseline is `fresh`.
-void Scheduler::Retire(Time now, const Job* fresh) {
+// Answers the jobs that have reached their baseline or their target.
+void Scheduler::Retire(Time now) {
   for (size_t index = 0; index < jobs_.size();) {
     const std::shared_ptr<Job> job = jobs_[index];
-    const bool first = job.get() == fresh;
+    // Even right before a deeper answer, since matchers learn from the difference.
+    const bool goes_deeper = !job->done() || job->best() != kBaseline;
+    if (job->has_baseline() && !job->answered() && goes_deeper) listener_.OnAnswer(now, *job, true, true);
     if (job->done()) {
       Remove(now, *job);
-      listener_.OnAnswer(now, *job, first, false);
+      listener_.OnAnswer(now, *job, !job->answered(), false);
     } else {
-      if (first) listener_.OnAnswer(now, *job, true, true);
       ++index;
     }
   }
@@ -219,7 +244,40 @@ void Scheduler::Dispatch(Time now) {
       // Later work may pass a job that waits for its own batches, but not one that waits for the meter.
       if (ready != kNever && (ready > now || optional || waiting >= lanes_.count())) break;
     }
-    if (waiting > 0) return lanes_.Preempt(now, waiting, now + LongestWait() / 2);
+    if (waiting > 0) return lanes_.Preempt(now, waiting, now + LongestWait() * 3 / 8);
+  }
+}
+
+// Lines up what Dispatch would start next, until an answer cannot wait any longer to share a wake-up.
+void Scheduler::PlanAhead(Time now) {
+  const Duration patience = Rhythm::For(deadline_).patience;
+  recall_at_ = kNever;
+  const auto may_hold = [&](const Job& job, bool optional) {
+    const Time latest =
+        std::min((optional ? lanes_.PlanEnds() : now) + LongestWait(), job.due() - patience / 2);
+    if (latest < lanes_.PlanEnds() + (lanes_.PlanEnds() - now) / 5) return false;
+    recall_at_ = std::min(recall_at_, latest);
+    return true;
+  };
+  const MeteredLanes::Running* running = lanes_.running();
+  bool more = lanes_.Draft(now);
+  if (more && running != nullptr && running->job->AboutToAnswer()) {
+    more = may_hold(*running->job, running->optional);
+  }
+  for (const bool optional : {false, true}) {
+    for (auto job = jobs_.begin(); more && job != jobs_.end(); ++job) {
+      more = (*job)->Foresee(optional, [&](PlannedBatch&& planned, bool answers) {
+        // The lane may be quicker than expected.
+        const bool enough = lanes_.PlanEnds() - (lanes_.PlanEnds() - now) / 4 > recall_at_;
+        return !enough && lanes_.Extend(*job, std::move(planned), optional, patience) &&
+               (!answers || may_hold(**job, optional));
+      });
+    }
+  }
+  if (lanes_.Submit(now, recall_at_)) {
+    retry_at_ = kNever;
+  } else {
+    recall_at_ = kNever;
   }
 }
 
@@ -229,6 +287,7 @@ void Scheduler::Remove(Time now, const Job& job) {
 }
 
 void Scheduler::Abandon(Time now, LinkId link) {
+  CatchUp(now);
   for (const auto& job : std::vector(jobs_)) {
     if (job->origin().link == link) Remove(now, *job);
   }
@@ -237,14 +296,17 @@ void Scheduler::Abandon(Time now, LinkId link) {
 
 Time Scheduler::NextWake() const {
   const Time hung_at = hung_ ? kNever : lanes_.HungAt(Rhythm::For(deadline_).patience);
-  return std::min({retry_at_, hung_at, jobs_.empty() ? kNever : jobs_.front()->due()});
+  return std::min({retry_at_, recall_at_, hung_at, jobs_.empty() ? kNever : jobs_.front()->due()});
 }
 
-Duration Scheduler::LongestWait() const { return Rhythm::For(deadline_).patience / 4; }
+Duration Scheduler::LongestWait() const { return Rhythm::For(deadline_).pulse; }
 
 Duration Scheduler::Leisure(Time now) const {
-  const Time next = lanes_.AnyIdle() ? (lanes_.count() == 1 ? retry_at_ : kNever) : lanes_.FirstFree();
-  return next > now && next < now + LongestWait() * 7 / 8 ? LongestWait() : Duration::zero();
+  if (lanes_.count() > 1 && lanes_.AnyIdle()) return Duration::zero();
+  // Batches may run over their estimates.
+  const Time free_at = lanes_.plans() ? lanes_.PlanEnds() : lanes_.FirstFree();
+  const bool soon = free_at > now && free_at < now + LongestWait() * 7 / 8;
+  return soon || std::min(retry_at_, recall_at_) <= now + LongestWait() ? LongestWait() : Duration::zero();
 }
 
 Compute Scheduler::Backlog(Time now) const {

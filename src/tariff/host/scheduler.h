@@ -21,7 +21,7 @@ class Scheduler {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // `first` is false if a provisional answer came before.
+    // `first` is false if a provisional answer came before. A provisional answer is the baseline.
     virtual void OnAnswer(Time now, Job& job, bool first, bool provisional) = 0;
     virtual void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) = 0;
     virtual void OnMalformed(Time now, const Job::Origin& origin, std::string cause) = 0;
@@ -42,6 +42,9 @@ class Scheduler {
     cell_price_ = price;
     horizon_ = horizon;
   }
+  // Takes back the lane's plan and notes what came of it. It comes before any call to the ranker or the
+  // lanes, and before Describe.
+  void CatchUp(Time now, std::optional<Time> running_since = std::nullopt);
   // With `may_bounce`, a baseline that the hard limit would hold up is handed back for another host.
   void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce);
   void OnBatchDone(Time now, int lane, const BatchResult& result);
@@ -50,8 +53,8 @@ class Scheduler {
   // Does whatever is possible now.
   void Advance(Time now);
   Time NextWake() const;
-  // Wake-ups are most of what a host costs. So a request that arrives shortly before a lane comes free waits
-  // for that, unread, instead of causing one wake-up to be read and another to interrupt the lane.
+  // Wake-ups are most of what a host costs. So a request that arrives shortly before the next one waits
+  // for that, unread.
   Duration Leisure(Time now) const;
 
   void Describe(Time now, wire::HostLoad& load);
@@ -71,12 +74,17 @@ class Scheduler {
   bool RefuseIfLate(Time now, const Job& job, Time by, Compute needed);
   // For when a baseline has run past its estimate.
   void HandBackLateBaselines(Time now);
+  // Records a batch's spend and result. Returns its job.
+  std::shared_ptr<Job> Account(Time now, int lane, const BatchResult& result);
+  void Decide(Time now);
   void Expire(Time now);
   void Solve(Time now);
   Compute RoomBy(Time now, Time due) const;
-  void Retire(Time now, const Job* fresh);
+  void Retire(Time now);
   void Dispatch(Time now);
+  void PlanAhead(Time now);
   void Remove(Time now, const Job& job);
+  // How long a request or an answer may wait to share a wake-up.
   Duration LongestWait() const;
   Compute BaselinesLeft() const;
   void NoteBaseline(Time now, Compute cost);
@@ -102,6 +110,9 @@ class Scheduler {
   Time baseline_at_ = kLongAgo;
   Compute typical_baseline_;
   Time retry_at_ = kNever;
+  // When answers that the lane has gone on from must be sent, or it lacks a plan.
+  Time recall_at_ = kNever;
+  std::vector<BatchResult> passed_;
   bool hung_ = false;
   Totals totals_;
 };

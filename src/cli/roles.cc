@@ -20,11 +20,11 @@ CLI::App& AddRole(CLI::App& app, const std::string& name, const std::string& hel
   const auto options = std::make_shared<NodeOptions>();
   AddNodeFlags(command, name, *options);
   if (kind == Kind::kRouter) {
-    options->batch_us = kRouterBatch.count();
     command
-        .add_option("--batch-us", options->batch_us, "When busy, how long input may wait to share a wake-up")
-        ->check(CLI::Range(0, 2000))
-        ->capture_default_str();
+        .add_option(
+            "--batch-us", options->batch_us,
+            "When busy, how long input may wait to share a wake-up; a 90th of the deadline by default")
+        ->check(CLI::Range(0, 4000));
   }
   OnRun(command, [=] {
     const absl::StatusOr<std::unique_ptr<Node>> node = Node::Make(*options, kind);

@@ -18,26 +18,14 @@ using namespace std::chrono_literals;
 constexpr Duration kHeartbeat = 2ms;
 // Reading the thread's processor time is a system call, so it is done no more often than this.
 constexpr Duration kWatchEvery = 500us;
-// A busy shard sends this many times a deadline, so that requests share a write. Their wait counts.
-constexpr int kTicksPerDeadline = 100;
-constexpr double kBusyRequestsPerTick = 4;
-
-Duration TickOf(const Scenario& scenario, const LoadShare& share) {
-  const Duration tick = std::min(scenario.deadline / kTicksPerDeadline, kHeartbeat);
-  const double rate = scenario.regions[share.region].PeakRate() / share.shards;
-  return rate * Seconds(tick) >= kBusyRequestsPerTick ? tick : Duration{};
-}
 
 }  // namespace
 
 Load::Load(const Scenario& scenario, const LoadShare& share)
     : scenario_(scenario),
       traffic_(scenario, share.region, share.shard, share.shards),
-      tick_(TickOf(scenario, share)),
       stalls_(2 * scenario.deadline),
-      timer_(loop_, [this](Time now) { OnTimer(now); }) {
-  loop_.Batch(tick_);
-}
+      timer_(loop_, [this](Time now) { OnTimer(now); }) {}
 
 absl::StatusOr<std::unique_ptr<Load>> Load::Make(const Launch& launch, const LoadShare& share) {
   const NodeId users = launch.layout.users[share.region];
@@ -97,7 +85,9 @@ void Load::OnTimer(Time now) {
   WatchForStall(now);
   serving_ = client_->Serving();
   for (; next_ && zero_ + next_->due <= now; next_ = traffic_.Next()) Send(*next_);
-  due_ = next_ ? std::clamp(zero_ + next_->due, now + tick_, now + kHeartbeat) : now + kHeartbeat;
+  due_ = next_ ? std::min(zero_ + next_->due, now + kHeartbeat) : now + kHeartbeat;
+  // As with requests that a user's threads hand to the library, those of a busy loop wait for its next turn.
+  due_ = std::max(due_, loop_.turns().After(now));
   timer_.Set(due_);
 }
 

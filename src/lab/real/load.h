@@ -42,7 +42,6 @@ class Load {
 
   const Scenario& scenario_;
   Traffic traffic_;
-  const Duration tick_;
   std::optional<Request> next_;
   Time zero_ = kNever;
   Time due_ = Now();

@@ -70,6 +70,7 @@ class CallerRole final : public Caller {
   }
   void OnWake(Time now) override;
   bool Expire(Time now) override;
+  Duration BatchPeriod() const override { return rhythm_.batch; }
   bool Serving() const override { return std::ranges::any_of(gateways_, &Gateway::usable); }
   void Drain(Time /*now*/) override {}
   bool Drained() const override { return requests_.size() == 0; }
@@ -215,7 +216,7 @@ bool CallerRole::Dispatch(Time now, Request& request, LinkId recovered) {
   call.set_time_left_us(std::max<int64_t>(1, (request.due - now - gateway->round_trip.get() - kHop).count()));
   call.set_sent_us(Stamp(now));
   call.set_margin_us(gateway->lateness.get().count());
-  network_.Send(gateway->link, wire::Message(request.message));
+  network_.SendCopy(gateway->link, request.message);
   return true;
 }
 

@@ -73,7 +73,7 @@ void Calls::SendTo(Time now, Call& call, Peer& matcher) {
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
   work.set_may_bounce(!call.attempts.spent() &&
                       cells(now).HasRoom(matcher, time_left - 2 * rhythm_.patience));
-  mesh_.Send(matcher, wire::Message(call.message));
+  mesh_.SendCopy(matcher, call.message);
 }
 
 void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {

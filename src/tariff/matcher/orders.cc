@@ -77,7 +77,7 @@ bool Orders::TryPlace(Time now, Order& order) {
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && order.attempts.size() < Attempts::kMost - 1);
   work.clear_fixed_depth();
   if (trade->match.fixed) work.set_fixed_depth(trade->match.depth);
-  mesh_.Send(host, wire::Message(order.message));
+  mesh_.SendCopy(host, order.message);
   return true;
 }
 

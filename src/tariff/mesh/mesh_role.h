@@ -57,6 +57,7 @@ class MeshRole : public virtual Role {
 
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
+  void SendCopy(const Peer& peer, const wire::Message& message) { network_.SendCopy(peer.link, message); }
   // Sends a `reply`, which doubles as a pulse.
   void SendReply(Time now, Peer& peer, wire::Message&& message);
   // Sends a beat ahead of its time, when something in it has changed.

@@ -32,6 +32,8 @@ class Network {
   virtual LinkId Dial(const std::string& address) = 0;
   // May take the message's contents. Only after OnOpen.
   virtual void Send(LinkId link, wire::Message&& message) = 0;
+  // For a message that may have to be sent again.
+  virtual void SendCopy(LinkId link, const wire::Message& message) { Send(link, wire::Message(message)); }
   virtual void SendState(LinkId link, const SnapshotPtr& snapshot) = 0;
   // Nothing more is heard of the link, not even OnClose.
   virtual void Close(LinkId link) = 0;
@@ -69,6 +71,8 @@ class Role {
   virtual bool Expire(Time /*now*/) { return false; }
   // How long input from the network may wait, because the role will soon be woken anyway.
   virtual Duration Leisure(Time /*now*/) const { return Duration::zero(); }
+  // How long input may wait while the node is busy, so that many messages share a wake-up and a write.
+  virtual Duration BatchPeriod() const { return Duration::zero(); }
 
   // Whether the node takes work.
   virtual bool Serving() const = 0;

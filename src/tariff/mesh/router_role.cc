@@ -32,14 +32,14 @@ Peer* RouterRole::PickUplink(Time now) {
 
 void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
   for (const Peer* peer : coordinators()) {
-    if (IsFresh(now, *peer)) Send(*peer, wire::Message(report));
+    if (IsFresh(now, *peer)) SendCopy(*peer, report);
   }
 }
 
 void RouterRole::Report(Time now, const wire::Message& report) {
   SendToCoordinators(now, report);
   if (ReachesControl(now)) return;
-  if (const Peer* neighbour = PickUplink(now)) Send(*neighbour, wire::Message(report));
+  if (const Peer* neighbour = PickUplink(now)) SendCopy(*neighbour, report);
 }
 
 void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& message) {

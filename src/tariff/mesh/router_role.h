@@ -11,6 +11,11 @@ namespace tariff {
 // What gateways and matchers share: a path to the control plane for reports and for reads of the store,
 // through a neighbour if they have none of their own.
 class RouterRole : public MeshRole {
+ public:
+  Duration BatchPeriod() const final {
+    return snapshot() ? Rhythm::For(snapshot()->deadline()).batch : Duration::zero();
+  }
+
  protected:
   RouterRole(Network& network, wire::Hello self, uint64_t seed);
 

@@ -14,10 +14,12 @@ namespace tariff {
 struct Rhythm {
   Duration pulse;
   Duration patience;
+  // See Role::BatchPeriod.
+  Duration batch;
 
   static constexpr Rhythm For(Duration deadline) {
     const Duration patience = std::clamp<Duration>(deadline / 6, FromMillis(10), FromMillis(150));
-    return {patience / 3, patience};
+    return {patience / 3, patience, std::min<Duration>(deadline / 90, FromMillis(4))};
   }
 };
 

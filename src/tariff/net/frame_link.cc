@@ -26,7 +26,7 @@ class FrameLink final : public Link, Stream::Handler {
     stream_->Start(*this);
   }
 
-  void Send(wire::Message&& message) override {
+  void Send(const wire::Message& message) override {
     if (open_) AppendFrame(stream_->Output(), kMessageFrame, message);
   }
 
@@ -70,7 +70,7 @@ class FrameLink final : public Link, Stream::Handler {
       return OnEnd(now, "malformed message");
     }
     if (message.has_hello()) greeted_ = message.hello().name().substr(0, 100);
-    board_.role().OnMessage(now, id_, std::move(message));
+    board_.Deliver(now, id_, std::move(message));
   }
 
   void OnEnd(Time now, std::string_view why) override {

@@ -53,7 +53,7 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
       v1::RankRequest& request = *message.mutable_call();
       request.set_time_left_us(request.has_time_left_us() ? std::min(left, request.time_left_us()) : left);
     }
-    if (open_) board_.role().OnMessage(now, id_, std::move(message));
+    if (open_) board_.Deliver(now, id_, std::move(message));
   }
 
   static bool Parse(std::string_view bytes, wire::Message& message) {
@@ -79,7 +79,7 @@ class UnaryCall final : public ServedCall {
  public:
   using ServedCall::ServedCall;
 
-  void Send(wire::Message&& message) override {
+  void Send(const wire::Message& message) override {
     const v1::RankResponse& response = message.response();
     if (!message.has_response() || !IsFinal(response)) return;
     if (response.has_error()) return Finish(absl::InvalidArgumentError(response.error()));
@@ -110,11 +110,16 @@ class StreamCall final : public ServedCall {
  public:
   using ServedCall::ServedCall;
 
-  void Send(wire::Message&& message) override {
+  void Send(const wire::Message& message) override {
     if (!message.has_response()) return;
     received_ = message.response().received();
-    message.mutable_response()->set_received(received_ + unparsed_);
-    Write(message.response());
+    if (unparsed_ == 0) {
+      Write(message.response());
+    } else {
+      v1::RankResponse response = message.response();
+      response.set_received(received_ + unparsed_);
+      Write(response);
+    }
     if (IsFinal(message.response())) --unanswered_;
     FinishIfDone();
   }
@@ -154,7 +159,7 @@ class DialledCall final : public GrpcCall, public Link {
   DialledCall(Switchboard& board, LinkId id, std::shared_ptr<GrpcConnection> connection)
       : board_(board), id_(id), connection_(std::move(connection)) {}
 
-  void Send(wire::Message&& message) override {
+  void Send(const wire::Message& message) override {
     if (message.has_call()) Write(message.call());
   }
 
@@ -170,7 +175,7 @@ class DialledCall final : public GrpcCall, public Link {
     wire::Message message;
     if (!message.mutable_response()->ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
       return Cancel();
-    board_.role().OnMessage(now, id_, std::move(message));
+    board_.Deliver(now, id_, std::move(message));
   }
 
   void OnEnd(Time now, const absl::Status& /*status*/) override {

@@ -21,8 +21,6 @@ constexpr int kMaxLooks = 8;
 // Input has this long before a due request is ended, because after a stall its answer may be among it.
 constexpr Duration kInputFirst = std::chrono::milliseconds(1);
 constexpr Duration kMostSlowWork = std::chrono::milliseconds(20);
-// Turns that a batching loop may take in quick succession: a few requests and their replies.
-constexpr int kBurst = 16;
 
 timespec ToTimespec(Duration wait) { return {wait.count() / 1'000'000, wait.count() % 1'000'000 * 1000}; }
 
@@ -102,14 +100,18 @@ void Loop::Run() {
   stopped_ = false;
 }
 
-// Sleeps for the roles' leisure, or as a token bucket of turns says. While the loop naps it is not waiting on
-// epoll, so senders need not wake it either.
+// Sleeps for the roles' leisure, or until its next turn. While the loop naps it is not waiting on epoll, so
+// senders need not wake it either.
 void Loop::Nap() {
   const Time now = Now();
   Duration leisure = roles_.empty() ? Duration::zero() : Duration::max();
-  for (const Role* role : roles_) leisure = std::min(leisure, role->Leisure(now));
-  next_turn_at_ = std::clamp(next_turn_at_ + batch_, now - kBurst * batch_, now + batch_);
-  const Time until = std::min(std::max(next_turn_at_, now + leisure), NextWake());
+  Duration period = leisure;
+  for (const Role* role : roles_) {
+    leisure = std::min(leisure, role->Leisure(now));
+    period = std::min(period, role->BatchPeriod());
+  }
+  turns_.Take(now, batch_.value_or(period));
+  const Time until = std::min(std::max(turns_.next_at(), now + leisure), NextWake());
   if (until <= now) return;
   // A lane that finishes rings the doorbell.
   pollfd doorbell{leisure > Duration::zero() ? doorbell_->number() : -1, POLLIN, 0};

@@ -11,14 +11,12 @@
 #include <vector>
 
 #include "tariff/mesh/role.h"
+#include "tariff/net/turns.h"
 
 namespace tariff {
 
 // The monotonic clock. Any thread may read it.
 inline Time Now() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
-
-// Suits a node that many requests pass through. See Loop::Batch.
-inline constexpr Duration kRouterBatch = std::chrono::microseconds(500);
 
 class Descriptor;
 class Mailbox;
@@ -53,9 +51,10 @@ class Loop {
   // calls it between the parts of a long job, outside any role. It may run deferred tasks.
   void KeepDeadlines();
 
-  // Wake-ups and writes cost more than all the work between them. With this, a busy loop takes a turn only
-  // once a `period`, so input waits that long at most. A quiet loop, and every timer, is not delayed.
+  // A busy loop keeps input waiting, for the least of its roles' BatchPeriod() at most. A quiet loop, and
+  // every timer, is not delayed. This replaces the roles' period.
   void Batch(Duration period) { batch_ = period; }
+  Turns& turns() { return turns_; }
 
   // Reads the clock for an event that is about to be delivered. Roles get their times only from here or
   // from a callback's argument, so that those never fall.
@@ -85,8 +84,8 @@ class Loop {
   Timers timers_;
   std::vector<Task> deferred_;
   std::vector<Task> running_;
-  Duration batch_{};
-  Time next_turn_at_ = kLongAgo;
+  std::optional<Duration> batch_;
+  Turns turns_;
   Time now_ = Now();
   Time busy_since_ = now_;
   Time expire_at_ = kNever;

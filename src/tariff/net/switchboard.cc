@@ -22,8 +22,14 @@ LinkId Switchboard::Dial(const std::string& address) {
   return id;
 }
 
-void Switchboard::Send(LinkId link, wire::Message&& message) {
-  if (const auto found = links_.find(link); found != links_.end()) found->second->Send(std::move(message));
+void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
+  loop_.turns().CountMessage();
+  if (const auto found = links_.find(link); found != links_.end()) found->second->Send(message);
+}
+
+void Switchboard::Deliver(Time now, LinkId link, wire::Message&& message) {
+  loop_.turns().CountMessage();
+  role_->OnMessage(now, link, std::move(message));
 }
 
 void Switchboard::SendState(LinkId link, const SnapshotPtr& snapshot) {

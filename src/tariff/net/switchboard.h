@@ -14,7 +14,7 @@ namespace tariff {
 class Link {
  public:
   virtual ~Link() = default;
-  virtual void Send(wire::Message&& message) = 0;
+  virtual void Send(const wire::Message& message) = 0;
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   // The role closed it. It tells the role nothing more.
   virtual void Close() = 0;
@@ -33,7 +33,8 @@ class Switchboard final : public Network {
   void Detach();
 
   LinkId Dial(const std::string& address) override;
-  void Send(LinkId link, wire::Message&& message) override;
+  void Send(LinkId link, wire::Message&& message) override { SendCopy(link, message); }
+  void SendCopy(LinkId link, const wire::Message& message) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
 
@@ -43,6 +44,7 @@ class Switchboard final : public Network {
   void Add(LinkId id, const std::shared_ptr<Link>& link) { links_.emplace(id, link); }
   // Forgets a link without telling anyone. It lives until the end of the turn. Null if it was gone.
   Link* Remove(LinkId id);
+  void Deliver(Time now, LinkId link, wire::Message&& message);
   bool attached() const { return role_ != nullptr; }
   Role& role() { return *role_; }
   Loop& loop() { return loop_; }

@@ -68,7 +68,6 @@ absl::StatusOr<std::unique_ptr<Client>> Client::Make(const ClientOptions& option
   absl::StatusOr<std::unique_ptr<LoopClient>> inner = LoopClient::Make(client->loop_, options);
   if (!inner.ok()) return inner.status();
   client->client_ = *std::move(inner);
-  client->loop_.Batch(kRouterBatch);
   client->thread_ = std::thread([&loop = client->loop_] { loop.Run(); });
   return client;
 }

@@ -41,7 +41,7 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
       seed_(SeedOrRandom(options.seed)),
       network_(loop_, FrameDialler({.tls = tls_, .peers = DialledBy(kind), .bind = options.bind})),
       http_(loop_) {
-  loop_.Batch(Duration(options.batch_us));
+  if (options.batch_us) loop_.Batch(Duration(*options.batch_us));
   http_.Get("/metrics", [this](Time) {
     Scrape scrape;
     MetricSink& sink = scrape;

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "absl/status/statusor.h"
@@ -23,8 +24,8 @@ struct NodeOptions {
   std::string log_level = "info";
   // Drawn at random if 0.
   uint64_t seed = 0;
-  // See Loop::Batch. For routers, kRouterBatch suits.
-  int64_t batch_us = 0;
+  // See Loop::Batch. By default it follows the policy's deadline.
+  std::optional<int64_t> batch_us;
 };
 
 // A process that runs one role: its loop, links, metrics and signals.

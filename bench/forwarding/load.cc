@@ -66,13 +66,8 @@ class Load {
     for (; next_at_ <= now; next_at_ += FromSeconds(std::exponential_distribution(flags_.rate)(random_)))
       Send(next_at_);
     // Requests that a user's threads hand to a busy client library wait for its next turn too.
-<<<<<<< Updated upstream
     if (next_at_ < count_from_ + FromSeconds(flags_.seconds))
       arrivals_.Set(std::max(next_at_, loop_.turns().After(now)));
-=======
-    if (next_at_ < count_from_ + FromSeconds(flags_.seconds))
-      arrivals_.Set(std::max(next_at_, loop_.turns().After(now)));
->>>>>>> Stashed changes
   }
 
   // Latency counts from when the request was due, so that a stall of this program hides nothing.

@@ -21,15 +21,9 @@ CLI::App& AddRole(CLI::App& app, const std::string& name, const std::string& hel
   AddNodeFlags(command, name, *options);
   if (kind == Kind::kRouter) {
     command
-<<<<<<< Updated upstream
         .add_option(
             "--batch-us", options->batch_us,
             "When busy, how long input may wait to share a wake-up; a 90th of the deadline by default")
-=======
-        .add_option(
-            "--batch-us", options->batch_us,
-            "When busy, how long input may wait to share a wake-up; a 90th of the deadline by default")
->>>>>>> Stashed changes
         ->check(CLI::Range(0, 4000));
   }
   OnRun(command, [=] {

@@ -5,6 +5,7 @@
 #include <array>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
@@ -125,8 +126,10 @@ std::vector<std::string> LoadShare::Pick(const std::vector<std::string>& gateway
   const size_t all = gateways.size();
   const size_t count = std::min(all, std::max(kLeastGateways, (kLeastCallers * all + shards - 1) / shards));
   std::vector<std::string> picked(count);
+  // The list is cut into count x shards places. The second term keeps two shards from taking the same ones.
+  const size_t first = shard * count + shard * std::gcd(count, shards) / shards;
   for (size_t i = 0; i < count; ++i)
-    picked[i] = gateways[(shard * count + i * shards) * all / (count * shards) % all];
+    picked[i] = gateways[(first + i * shards) * all / (count * shards) % all];
   return picked;
 }
 

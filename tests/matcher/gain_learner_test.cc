@@ -59,5 +59,10 @@ TEST_F(GainLearnerTest, ExploresAScorerThatIsNeverBoughtWithinItsShare) {
   EXPECT_LE(explored, 40'000 / 200);
 }
 
+TEST_F(GainLearnerTest, ExploresAScorerSoonAfterItStopsBeingBought) {
+  EXPECT_EQ(Run(30, {1, 1, 1, 1}), 0);
+  EXPECT_GT(Run(4, {1, 1, 1, 1}, ~catalog_.Using(3)), 3);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -1,6 +1,7 @@
 #include "tariff/matcher/gain_learner.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 namespace tariff {
@@ -10,6 +11,8 @@ constexpr double kRecentSeconds = 0.7;
 constexpr double kLastingSeconds = 30;
 // Standard errors by which recent answers must disagree before the memory is dropped.
 constexpr double kContradiction = 4.5;
+// A scorer is abandoned when recent answers use it this many times less than expected.
+constexpr double kAbandoned = 8;
 // A prior is trusted as much as this many answers.
 constexpr double kPriorAnswers = 10;
 constexpr double kLeastRatio = 0.02;
@@ -24,6 +27,7 @@ int LastScorer(const Depth& depth) { return depth.stages.back().scorer; }
 }  // namespace
 
 void GainLearner::Evidence::Fold(double keep, const Evidence& more) {
+  answers = keep * answers + more.answers;
   for (int row = 0; row < kMaxScorers; ++row) {
     for (int column = 0; column < kMaxScorers; ++column) {
       xx[row][column] = keep * xx[row][column] + more.xx[row][column];
@@ -44,11 +48,12 @@ void GainLearner::Reset() {
 bool GainLearner::Correct(const Catalog& catalog, wire::Work& work) {
   if (work.blind()) return false;
   std::array<float, kMaxScorers> ratios = ratios_;
-  bool explores = false;
-  if (unexplored_ != 0 && random_.Uniform() < kExploreShare) {
-    const auto scorer = static_cast<int>(random_.Next() % catalog.scorer_count());
-    explores = ((unexplored_ >> scorer) & 1) != 0;
-    if (explores) ratios[scorer] = std::max(ratios[scorer], 1.F) * kExploreBoost;
+  const bool explores = unexplored_ != 0 && random_.Uniform() < kExploreShare;
+  if (explores) {
+    uint32_t rest = unexplored_;
+    for (auto skip = random_.Next() % std::popcount(rest); skip > 0; --skip) rest &= rest - 1;
+    float& ratio = ratios[std::countr_zero(rest)];
+    ratio = std::max(ratio, 1.F) * kExploreBoost;
   }
   float* const gain = work.mutable_gain()->mutable_data();
   std::array<float, kMaxDepths> predicted{};
@@ -64,6 +69,7 @@ bool GainLearner::Correct(const Catalog& catalog, wire::Work& work) {
 void GainLearner::Observe(const Catalog& catalog, std::span<const float> predicted, int depth,
                           float observed_gain) {
   if (depth == kBaseline || !std::isfinite(observed_gain)) return;
+  ++latest_.answers;
   Vector x{};
   for (; depth != kBaseline; depth = catalog.depths()[depth].parent) {
     x[LastScorer(catalog.depths()[depth])] += predicted[depth] - predicted[catalog.depths()[depth].parent];
@@ -93,6 +99,14 @@ bool GainLearner::Contradicts(const Evidence& evidence, int scorers) const {
   return false;
 }
 
+bool GainLearner::Abandoned(int scorers) const {
+  for (int row = 0; row < scorers; ++row) {
+    const double expected = lasting_.count[row] * recent_.answers / std::max(lasting_.answers, 1.0);
+    if (expected > kAbandoned * std::max(recent_.count[row], 1.0)) return true;
+  }
+  return false;
+}
+
 // Coordinate descent, from the last fit.
 void GainLearner::Fit(int scorers) {
   for (int sweep = 0; sweep < 20; ++sweep) {
@@ -115,11 +129,11 @@ void GainLearner::Fit(int scorers) {
 
 void GainLearner::Update(const Catalog& catalog, Duration period) {
   const int scorers = catalog.scorer_count();
-  const bool busy = std::ranges::any_of(latest_.count, [](double count) { return count > 0; });
+  const bool busy = latest_.answers > 0;
   recent_.Fold(std::exp(-Seconds(period) / kRecentSeconds), latest_);
   // An idle matcher learns nothing, so it forgets nothing either.
   if (!busy) return;
-  if (Contradicts(recent_, scorers)) {
+  if (Contradicts(recent_, scorers) || Abandoned(scorers)) {
     recent_ = lasting_ = latest_;
     priors_ = ratios_;
   } else {
@@ -132,7 +146,7 @@ void GainLearner::Update(const Catalog& catalog, Duration period) {
 
   // A ranker that reports no quality gives nothing to explore for.
   unexplored_ = 0;
-  if (std::ranges::none_of(lasting_.count, [](double count) { return count > 0; })) return;
+  if (lasting_.answers <= 0) return;
   for (int scorer = 0; scorer < scorers; ++scorer) {
     if (lasting_.count[scorer] < kEnoughAnswers && (catalog.Using(scorer) & catalog.enabled()) != 0) {
       unexplored_ |= 1U << scorer;

@@ -11,7 +11,7 @@ namespace tariff {
 
 // Learns how far the value model errs about what each scorer adds. An answer's reported quality, less its
 // baseline's, is regressed on the gains predicted along the way to its depth. The memory is long while the
-// errors are steady, and is dropped when the latest answers contradict it.
+// errors are steady, and is dropped when the latest answers contradict it or stop using a scorer.
 class GainLearner {
  public:
   explicit GainLearner(uint64_t seed) : random_(seed) { Reset(); }
@@ -36,6 +36,7 @@ class GainLearner {
     std::array<Vector, kMaxScorers> xx{};
     Vector xy{};
     Vector count{};
+    double answers = 0;
     // Of each feature times the residual, squared: the variance of the fit's gradient.
     Vector noise{};
 
@@ -43,6 +44,8 @@ class GainLearner {
   };
 
   bool Contradicts(const Evidence& evidence, int scorers) const;
+  // Whether a scorer that was often bought no longer is. If that is the model's error, no answer will say so.
+  bool Abandoned(int scorers) const;
   void Fit(int scorers);
 
   Random random_;

@@ -68,6 +68,21 @@ TEST(Rivals, AWrongNameOrSettingIsExplained) {
     EXPECT_FALSE(MakeParts(spec).ok()) << spec;
 }
 
+TEST(StalePrices, DelayTheMoveToACheapRegionAndCauseNoHerd) {
+  Scenario scenario = ReadScenario(TARIFF_SOURCE_DIR "/scenarios/herding.toml").value();
+  SetDuration(scenario, 36s);
+  const Trial trial(scenario, "stale-prices");
+  const auto inflow = [&](Duration from, Duration span, int region) {
+    return static_cast<double>(trial.run.series().Sum(from, from + span, region).inflow) / Seconds(span);
+  };
+  const int cheap = 1;
+  EXPECT_LT(inflow(14s, 3s, cheap), 0.6 * inflow(26s, 10s, cheap));
+  for (int region = 0; region < scenario.region_count(); ++region) {
+    for (Duration from = region == cheap ? 13s : 21s; from <= 31s; from += 1s)
+      EXPECT_LT(inflow(from, 5s, region), 1.05 * inflow(26s, 10s, region)) << region << " " << Seconds(from);
+  }
+}
+
 TEST(Naive, IsSoundWhileNothingHappens) {
   const Trial trial(Public("steady", 25s), "naive");
   EXPECT_LT(trial.Unanswered(10s, 25s), 0.002);

@@ -25,9 +25,10 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def provenance(name: str, bench: Bench, commit: str) -> str:
-    seeds = {"scenarios": bench.seeds, "tuning": [TUNING_SEED]}.get(name, bench.seeds[:1])
+    seeds = {"scenarios": bench.seeds, "real_herd": bench.seeds, "tuning": [TUNING_SEED]}.get(name)
+    seeds = seeds or bench.seeds[:1]
     kind = "Simulated"
-    if bench.real or name == "agreement":
+    if bench.real or name in ("agreement", "real_herd"):
         model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
         machine = f"{os.cpu_count()} cores ({model[1] if model else 'of unknown make'})"
         kind = f"Real processes with emulated lanes, on {machine}"

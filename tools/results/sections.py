@@ -7,6 +7,7 @@ from pathlib import Path
 
 import plots
 from runs import ROOT, Result, Run, Runner
+from swings import Swings
 
 # The share of optimum to reach, over the run and in its worst three seconds.
 TARGETS = {
@@ -28,6 +29,8 @@ SETTINGS = {
     "dcaf": [f"{use}:{latency}" for use in (0.95, 1, 1.05, 1.15) for latency in (0.3, 0.45, 0.6, 0.9)],
 }
 TUNING_SEED = 101
+# In `herding`: when each change in demand is complete, and when the next begins.
+DEMAND_CHANGES = {"turns cheap": (13, 40), "users return": (41, 70)}
 
 
 @dataclass(frozen=True)
@@ -145,6 +148,32 @@ def failures(bench: Bench) -> str:
     return "\n\n".join([table(header, rows), *(bench.image(name, f"Through {name}") for name in FAILURES)])
 
 
+def _herd(bench: Bench, runs: dict[str, list[Run]], window_s: int) -> str:
+    bench.runner.make(run for each in runs.values() for run in each)
+    rows = []
+    for allocator, each in runs.items():
+        results = [bench.runner[run] for run in each]
+        for change, (start_s, end_s) in DEMAND_CHANGES.items():
+            swings = Swings(results, start_s, end_s, window_s)
+            prices = ", ".join(f"{swings.price_swing(at_s, at_s + 8):.0%}" for at_s in (0, 8, 16))
+            figures = (f"{figure:.1%}" for figure in (*swings.inflow_peaks(), swings.chance()))
+            rows.append([f"`{allocator}`", change, *figures, prices, _span(results, "share_of_optimum")])
+    header = ["allocator", "the region", "excess until routes follow", "overshoot", "chance"]
+    return table([*header, "price swing in seconds 0-8, 8-16, 16-24", "share of optimum"], rows)
+
+
+def herd(bench: Bench) -> str:
+    flags = ("--gateways", "4000", "--hosts", "10", "--traffic", "10")
+    names = ["tariff", "stale-prices", "naive"]
+    return _herd(bench, {name: [Run("herding", bench.seeds[0], name, flags)] for name in names}, 1)
+
+
+def real_herd(bench: Bench) -> str:
+    names = ["tariff", "stale-prices"]
+    runs = {name: [Run("herding", seed, name, real=True) for seed in bench.seeds] for name in names}
+    return _herd(bench, runs, 2)
+
+
 def tuning(bench: Bench) -> str:
     runs = {
         rival: {each: Run("steady", TUNING_SEED, f"{rival}:{each}", real=bench.real) for each in settings}
@@ -173,4 +202,4 @@ def agreement(bench: Bench) -> str:
 
 
 USUAL: list[Callable[[Bench], str]] = [scenarios, rivals, compute, tiers, failures]
-SECTIONS = {section.__name__: section for section in [*USUAL, tuning, agreement]}
+SECTIONS = {section.__name__: section for section in [*USUAL, herd, real_herd, tuning, agreement]}

@@ -4,20 +4,6 @@
 namespace tariff::lab::rivals {
 namespace {
 
-class OverPriced : public Market {
- public:
-  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools) override {
-    priced_->Adopt(now, snapshot, pools);
-  }
-  Price PriceOf(int pool) const override { return priced_->PriceOf(pool); }
-
- protected:
-  Market& priced() { return *priced_; }
-
- private:
-  std::unique_ptr<Market> priced_ = MakePricedMarket();
-};
-
 class Unmatched final : public OverPriced {
  public:
   explicit Unmatched(uint64_t seed) : random_(seed) {}

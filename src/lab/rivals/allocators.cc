@@ -37,12 +37,17 @@ Parts WithMarket(MarketMaker make, Parts parts = {}) {
   return parts;
 }
 
-Parts AtHome() {
+Parts WithRouter(decltype(GatewayConfig::make_router) make) {
   Parts parts;
-  parts.gateway = [](GatewayConfig config, Network& network, ValueModel* model) {
-    config.make_router = [](uint64_t /*seed*/) { return std::make_unique<NearestRouter>(); };
+  parts.gateway = [make = std::move(make)](GatewayConfig config, Network& network, ValueModel* model) {
+    config.make_router = make;
     return MakeGateway(std::move(config), network, model);
   };
+  return parts;
+}
+
+Parts AtHome() {
+  Parts parts = WithRouter([](uint64_t /*seed*/) { return std::make_unique<NearestRouter>(); });
   // So that the planner divides the budgets for traffic that stays at home.
   parts.coordinator = [](CoordinatorConfig config, Network& network, Store& store) {
     if (config.first_policy) config.first_policy->set_max_abroad_share(0);
@@ -59,6 +64,9 @@ Parts Brownout(const Settings& s) {
 }
 Parts Dcaf(const Settings& s) {
   return WithMarket([s](uint64_t seed) { return rivals::MakeDcaf(seed, s[0], s[1]); }, AtHome());
+}
+Parts Stale(const Settings& /*s*/) {
+  return WithMarket(rivals::MakeStaleMarket, WithRouter(rivals::MakeStaleRouter));
 }
 Parts Naive(const Settings& s) {
   Parts parts;
@@ -89,6 +97,7 @@ std::vector<Allocator> Allocators() {
       {"no-routing", "", {}, [](const Settings&) { return AtHome(); }},
       {"no-matching", "", {}, [](const Settings&) { return WithMarket(rivals::MakeUnmatched); }},
       {"no-host-choice", "", {}, [](const Settings&) { return WithMarket(rivals::MakeBinding); }},
+      {"stale-prices", "", {}, Stale},
   };
 }
 

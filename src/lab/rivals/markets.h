@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "tariff/matcher/market.h"
+#include "tariff/policy/routing.h"
 
 namespace tariff::lab::rivals {
 
@@ -20,10 +21,30 @@ std::unique_ptr<Market> MakeBrownout(uint64_t seed, double latency);
 // to hold mean latency plus the failure rate at `latency`.
 std::unique_ptr<Market> MakeDcaf(uint64_t seed, double utilisation, double latency);
 
+// A base for changes to Tariff's own market.
+class OverPriced : public Market {
+ public:
+  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools) override {
+    priced_->Adopt(now, snapshot, pools);
+  }
+  Price PriceOf(int pool) const override { return priced_->PriceOf(pool); }
+
+ protected:
+  Market& priced() { return *priced_; }
+
+ private:
+  std::unique_ptr<Market> priced_ = MakePricedMarket();
+};
+
 // Tariff's market without its choice of class, which is drawn in proportion to capacity.
 std::unique_ptr<Market> MakeUnmatched(uint64_t seed);
 
 // Tariff's market, whose expected depth binds the host.
 std::unique_ptr<Market> MakeBinding(uint64_t seed);
+
+// Tariff's market and router, but the prices that a cell shows and the plan that a gateway follows are 5 s
+// old.
+std::unique_ptr<Market> MakeStaleMarket(uint64_t seed);
+std::unique_ptr<RegionRouter> MakeStaleRouter(uint64_t seed);
 
 }  // namespace tariff::lab::rivals

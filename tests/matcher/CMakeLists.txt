@@ -1,1 +1,1 @@
-tariff_test(matcher_tests tariff_matcher fennel)
+tariff_test(matcher_tests tariff_matcher tariff_policy_file fennel)

@@ -34,6 +34,8 @@ class Knapsack {
   void Solve(const Terms& terms);
 
   const Choice& choice(size_t job) const { return choices_[job]; }
+  // What the bought steps leave of a job's room.
+  Compute left(size_t job) const { return left_[job]; }
   Compute bought() const { return bought_; }
   // Every bought step's worth per cost is at least this.
   Price cleared() const { return cleared_; }

@@ -11,10 +11,12 @@ namespace {
 using Fate = Ledger::Step::Fate;
 
 // Plans leave this much before a deadline, for wake-ups and for costs that are not yet measured.
-constexpr float kSlackMs = 1.0F;
-constexpr float kPlannedShare = 0.97F;
+constexpr float kSlackMs = 0.5F;
+constexpr float kPlannedShare = 0.99F;
 // Baselines yet to come will run first. A matcher sends a busy host fewer than its mean.
-constexpr float kComingBaselines = 0.4F;
+constexpr float kComingBaselines = 0.2F;
+// A plan with room for fewer baselines than this is tight, and the matcher sends the next one elsewhere.
+constexpr float kTightBaselines = 2;
 constexpr float kBaselineMemorySeconds = 0.3F;
 // The baselines ahead of one may run this far over. One that is begun and not finished wastes its lane time.
 constexpr float kQueueOverrun = 0.4F;
@@ -202,11 +204,16 @@ void Scheduler::Solve(Time now) {
   planned_ = knapsack_.bought();
 
   bool cut = false;
+  tight_until_ = kLongAgo;
   for (size_t index = 0; index < jobs_.size(); ++index) {
     const Knapsack::Choice& choice = knapsack_.choice(index);
     const bool lost = jobs_[index]->Aim(choice.steps, StopFor(choice.next), knapsack_.cleared());
     totals_.cuts += lost ? 1 : 0;
     cut = cut || lost;
+    const Compute spare = knapsack_.left(index);
+    if (!jobs_[index]->done() && spare < typical_baseline_ * kTightBaselines) {
+      tight_until_ = jobs_[index]->due() - FromMillis(spare.amount) / lanes_.count();
+    }
   }
   if (cut && ledger_ != nullptr) ledger_->OnCut(now, knapsack_.rooms(), knapsack_.steps());
 }
@@ -316,6 +323,7 @@ Compute Scheduler::Backlog(Time now) const {
 void Scheduler::Describe(Time now, wire::HostLoad& load) {
   load.set_backlog_ms(Backlog(now).amount);
   load.set_baseline_ms(BaselinesLeft().amount);
+  load.set_tight_ms(Millis(std::max(tight_until_, now) - now));
   load.set_overdrawn(lanes_.Overdrawn(now));
   load.set_price(knapsack_.cleared().amount);
   load.set_cell_price(cell_price_.amount);

@@ -109,6 +109,8 @@ class Scheduler {
   float baseline_load_ = 0;
   Time baseline_at_ = kLongAgo;
   Compute typical_baseline_;
+  // Until then, the last solution has no room for another baseline.
+  Time tight_until_ = kLongAgo;
   Time retry_at_ = kNever;
   // When answers that the lane has gone on from must be sent, or it lacks a plan.
   Time recall_at_ = kNever;

@@ -17,6 +17,8 @@ struct HostView {
   // When its planned work, and its baselines alone, will be done at the pace of its allowance.
   Time free_at = kLongAgo;
   Time baselines_done_at = kLongAgo;
+  // Until then, one more baseline would cut its planned work.
+  Time tight_until = kLongAgo;
   // Lane time that it may spend in each unit of time: its allowance times its lanes.
   float rate = 0;
   float lanes = 1;

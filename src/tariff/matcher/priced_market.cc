@@ -8,20 +8,16 @@
 namespace tariff {
 namespace {
 
-// The share of a host's backlog that a request must expect to wait for. The rest is due later than it, or
-// is worth less and will be cut.
-constexpr float kBacklogInTheWay = 0.3F;
-constexpr float kUsableTime = 0.95F;
 constexpr float kHealthySpeed = 0.8F;
 constexpr int kSamplesADeadline = 100;
 constexpr float kNoSurplus = -std::numeric_limits<float>::infinity();
 
-// The dearest depth that the host could finish in time.
+// The dearest depth that the host could finish in time. Its backlog gives way to work that is worth more.
 Compute MostCost(const HostView& host, Duration time_left, float backlog_ms) {
-  const float usable_ms = kUsableTime * Millis(time_left);
+  const float usable_ms = Millis(time_left);
   // A host without a backlog has allowance in hand.
   const float in_hand_ms = std::max(0.F, BucketMs(host.rate / host.lanes) - backlog_ms);
-  const float paced = host.rate * (usable_ms - kBacklogInTheWay * backlog_ms + in_hand_ms);
+  const float paced = host.rate * (usable_ms + in_hand_ms);
   return {host.speed * std::min(host.lanes * usable_ms, paced)};
 }
 
@@ -46,6 +42,11 @@ class PricedMarket final : public Market {
   };
 
   void Seed(std::span<const PoolView> pools, const wire::Work& work);
+  // A baseline runs first, so on a host with a tight plan it would waste the work that is nearly done there.
+  // Such a host counts as busy for a deadline more.
+  Time FreeAt(Time now, const HostView& host) const {
+    return now < host.tight_until ? std::max(host.free_at, now) + snapshot_->deadline() : host.free_at;
+  }
   // The hosts worth asking: the least busy, and the least busy of those that are neither slow nor lack a
   // model.
   std::array<int, 2> Candidates(Time now, const PoolView& pool, Duration time_left) const;
@@ -77,10 +78,11 @@ std::array<int, 2> PricedMarket::Candidates(Time now, const PoolView& pool, Dura
   const auto count = static_cast<int>(pool.hosts.size());
   for (int index = 0; index < count; ++index) {
     const HostView& host = pool.hosts[index];
-    if (host.free_at >= free_at[1] || !host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
-    if (host.free_at < free_at[0]) std::tie(found[0], free_at[0]) = std::pair(index, host.free_at);
+    const Time at = FreeAt(now, host);
+    if (at >= free_at[1] || !host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
+    if (at < free_at[0]) std::tie(found[0], free_at[0]) = std::pair(index, at);
     if (host.depths == enabled && host.speed >= kHealthySpeed) {
-      std::tie(found[1], free_at[1]) = std::pair(index, host.free_at);
+      std::tie(found[1], free_at[1]) = std::pair(index, at);
     }
   }
   if (found[1] == found[0]) found[1] = -1;
@@ -96,7 +98,7 @@ void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_l
   const Compute most = MostCost(host, time_left, backlog_ms);
   const Price price = prices_.price(at.pool);
   const Price floor = pool.floor / host.speed;
-  const float backlog = backlog_ms / horizon_ms;
+  const float backlog = Millis(std::max(FreeAt(now, host), now) - now) / horizon_ms;
   const float to_midpoint = 0.5F / (rate * horizon_ms);
 
   const int count = snapshot_->catalog().depth_count();

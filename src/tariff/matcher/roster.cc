@@ -157,6 +157,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
                         return work.ticket > received;
                       }));
   host.free_at = host.baselines_done_at = now + FromMillis(Sane(load.blocked_ms(), 1e3F));
+  host.tight_until = now + FromMillis(Sane(load.tight_ms(), 1e6F));
   host.overdrawn = load.overdrawn() > 0.5F;
   host.free_at += FromMillis(Sane(load.overdrawn(), 1) * Millis(snapshot_->deadline()) / 2);
   host.Charge(now, {Sane(load.backlog_ms(), 1e6F)}, {Sane(load.baseline_ms(), 1e6F)});

@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include "policy/sample_policy.h"
+#include "tariff/economy/estimate.h"
+#include "tariff/matcher/market.h"
+
+namespace tariff {
+namespace {
+
+TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
+  const SnapshotPtr snapshot = SampleSnapshot();
+  const Time now{};
+  const HostView host{.rate = 1, .depths = snapshot->catalog().enabled(), .usable = true};
+  std::vector<PoolView> pools = {
+      {.hardware = "any", .hosts = {host, host}, .pace = {1, 1, 1, 1}, .published = {1}, .floor = {}}};
+  pools[0].hosts[0].free_at = pools[0].hosts[0].tight_until = now + FromMillis(5);
+  pools[0].hosts[1].free_at = now + FromMillis(20);
+  wire::Work work;
+  MakeBlind(snapshot->catalog(), work);
+
+  const std::unique_ptr<Market> market = MakePricedMarket();
+  market->Adopt(now, snapshot, pools);
+  const auto host_at = [&](Time at) {
+    return market->Choose(at, pools, work, FromMillis(55)).value_or(Match{.host = -1}).host;
+  };
+  EXPECT_EQ(host_at(now), 1);
+  EXPECT_EQ(host_at(now + FromMillis(6)), 0);
+
+  // It is still better than no host.
+  pools[0].hosts[0].tight_until = now + FromMillis(30);
+  pools[0].hosts[1].usable = false;
+  EXPECT_EQ(host_at(now + FromMillis(7)), 0);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -4,6 +4,8 @@
 #include "tariff/economy/meter.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/price_loop.h"
+#include "tariff/matcher/shared_writes.h"
+#include "tariff/mesh/silence.h"
 
 namespace tariff {
 namespace {
@@ -29,6 +31,7 @@ class PricedMarket final : public Market {
                   snapshot_ && (catalog.layout() != snapshot_->catalog().layout() ||
                                 catalog.enabled() != snapshot_->catalog().enabled()));
     snapshot_ = snapshot;
+    writes_.Reset(Rhythm::For(snapshot->deadline()).batch / 2);
   }
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
@@ -50,14 +53,15 @@ class PricedMarket final : public Market {
   // The hosts worth asking: the least busy, and the least busy of those that are neither slow nor lack a
   // model.
   std::array<int, 2> Candidates(Time now, const PoolView& pool, Duration time_left) const;
-  // Replaces `best` if the host has a better depth to offer.
-  void Ask(Time now, const PoolView& pool, Match at, Duration time_left, Offer& best) const;
+  // Replaces `best` if the host has a better depth to offer, counting `saving` in its favour.
+  void Ask(Time now, const PoolView& pool, Match at, Duration time_left, Compute saving, Offer& best) const;
 
   void Sample(const PoolView& pool, const Match& match, const wire::Work& work, Duration time_left);
 
   SnapshotPtr snapshot_;
   Time sample_at_ = kLongAgo;
   PriceLoop prices_;
+  SharedWrites writes_;
   // Of the request in hand; the costs are on the pool in hand.
   std::array<Worth, kMaxDepths> worth_{};
   std::array<Compute, kMaxDepths> costs_{};
@@ -89,7 +93,7 @@ std::array<int, 2> PricedMarket::Candidates(Time now, const PoolView& pool, Dura
   return found;
 }
 
-void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_left, Offer& best) const {
+void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_left, Compute saving, Offer& best) const {
   const HostView& host = pool.hosts[at.host];
   const float horizon_ms = Millis(snapshot_->deadline()) * prices_.horizon();
   const float backlog_ms = host.BacklogMs(now);
@@ -111,6 +115,7 @@ void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_l
   for (int depth = 1; depth < count; ++depth) {
     if (surplus[depth] > surplus[chosen] && costs_[depth] <= most && Has(host.depths, depth)) chosen = depth;
   }
+  surplus[chosen] += (price * saving).amount;
   if (surplus[chosen] <= best.surplus) return;
   at.depth = chosen;
   at.cost = costs_[chosen] / host.speed;
@@ -148,10 +153,15 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   for (int pool = 0; pool < static_cast<int>(pools.size()); ++pool) {
     pools[pool].Costs(catalog, work, costs_);
     for (const int host : Candidates(now, pools[pool], time_left)) {
-      if (host >= 0) Ask(now, pools[pool], {.pool = pool, .host = host}, time_left, best);
+      if (host >= 0) Ask(now, pools[pool], {.pool = pool, .host = host}, time_left, {}, best);
+    }
+    if (const std::optional<int> host = writes_.LeastBusy(now, pool, pools[pool]);
+        host && pools[pool].hosts[*host].FitsBaseline(now, costs_[kBaseline], time_left)) {
+      Ask(now, pools[pool], {.pool = pool, .host = *host}, time_left, writes_.saving(), best);
     }
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
+  writes_.Add(now, best.match);
   if (now >= sample_at_) {
     sample_at_ =
         std::max(sample_at_, now - snapshot_->deadline()) + snapshot_->deadline() / kSamplesADeadline;

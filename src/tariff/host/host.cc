@@ -194,7 +194,8 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth()) {
     scheduler_.SetCellPrice({work.price()}, work.horizon());
   }
-  const Duration margin = std::min(Duration(work.margin_us()), time_left / 4);
+  // It is the sum of each hop's worst usual delay, and those seldom come together.
+  const Duration margin = std::min(Duration(work.margin_us()) / 2, time_left / 4);
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), *std::move(ranking), work,
                                    depths_ & ~Withdrawn(now), scheduler_.pace());
   if (v1::Explanation* explanation = job->explanation()) {

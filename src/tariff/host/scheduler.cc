@@ -182,7 +182,7 @@ void Scheduler::Expire(Time now) {
 }
 
 Compute Scheduler::RoomBy(Time now, Time due) const {
-  const float span_ms = Millis(due - now) - kSlackMs - Millis(std::min(2 * waking_.get(), deadline_ / 8));
+  const float span_ms = Millis(due - now) - kSlackMs - Millis(std::min(waking_.get(), deadline_ / 8));
   const auto lanes = static_cast<float>(lanes_.Working(now));
   const Compute paced =
       Compute{span_ms * lanes * static_cast<float>(lanes_.allowance())} + lanes_.Balance(now);
@@ -267,7 +267,8 @@ void Scheduler::PlanAhead(Time now) {
     return true;
   };
   const MeteredLanes::Running* running = lanes_.running();
-  bool more = lanes_.Draft(now);
+  // A tight plan is made again after each batch, with the costs that it showed.
+  bool more = lanes_.Draft(now) && now >= tight_until_;
   if (more && running != nullptr && running->job->AboutToAnswer()) {
     more = may_hold(*running->job, running->optional);
   }

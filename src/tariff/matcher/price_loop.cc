@@ -11,12 +11,14 @@ namespace {
 // In deadlines: how often the loop runs, and the time constants of its drift and of its jump.
 constexpr float kStep = 0.05F;
 constexpr float kSettle = 2.0F;
-constexpr float kJump = 0.2F;
+constexpr float kJump = 0.1F;
 // How far from its target the backlog must be for a jump to start, and for it to run at full speed.
 constexpr float kStray = 0.06F;
 constexpr float kFar = 0.16F;
 // In deadlines: the mean wait for a baseline in a swamped cell.
 constexpr float kSwamped = 0.2F;
+// Chance puts the prediction about this far from the right price, in logarithms.
+constexpr float kChanceGap = 0.2F;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
@@ -73,7 +75,8 @@ float PriceLoop::CommonMove(Time now, float lanes, float backlog, float deadline
   const auto range = clearing_.Range();
   if (!predicted || !range) return 1;
   const float error = backlog - kBacklogTarget;
-  const float gap = std::log(*predicted / level_);
+  const float seen = std::log(*predicted / level_);
+  const float gap = seen - std::clamp(seen, -kChanceGap, kChanceGap);
   const float urgency = std::clamp((std::abs(error) - kStray) / (kFar - kStray), 0.F, 1.F);
   const Price wanted =
       level_ * (gap * error > 0 ? std::exp(gap * std::min(1.F, urgency * deadlines / kJump)) : 1);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "tariff/economy/random.h"
@@ -50,6 +51,75 @@ TEST(WindowMeter, NoWindowPassesTheLoosestAllowanceThatItTouches) {
   }
 }
 
+// A greedy lane that sometimes rests. Its matchers hear from it only while it is fed.
+struct Lane {
+  WindowMeter meter;
+  Time free_at{};
+  Time idle_since{};
+  bool fed = true;
+
+  void Work(Time now, Random& random, std::vector<Spent>& runs) {
+    if (!fed || now < free_at) return;
+    const Duration run = meter.Longest(now, kWindowLimit, FromMillis(120 * random.Uniform()));
+    meter.Record(now, run);
+    runs.push_back({now, now + run});
+    idle_since = now + run;
+    free_at = idle_since + FromMillis(random.Uniform() < 0.01 ? 900 * random.Uniform() : 0);
+  }
+};
+
+TEST(WindowMeter, TwoLanesThatPassAnAllowanceToAndFroFitItsSumInEveryWindow) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    Random random(seed);
+    const double budget = 0.05 + 0.9 * random.Uniform();
+    std::array<Lane, 2> lanes;
+    lanes[0].meter.SetAllowance({}, budget);
+    std::vector<Spent> runs;
+    int giver = 0;
+    double kept = budget;
+    Time lend_at = kNever;
+    int moves = 0;
+    for (Time now{}; now < Time(FromSeconds(12)); now += FromMillis(2)) {
+      Lane& from = lanes[giver];
+      Lane& to = lanes[1 - giver];
+      if (lend_at == kNever && now >= from.idle_since && from.fed && random.Uniform() < 0.01) {
+        // A silent giver is lent out unasked, and learns of it much later.
+        kept = from.meter.allowance() * random.Uniform() * random.Uniform();
+        from.fed = random.Uniform() < 0.6;
+        if (from.fed) from.meter.SetAllowance(now, kept);
+        lend_at = from.fed ? from.meter.settled_at() : from.idle_since + kLongestLead;
+      } else if (now >= lend_at && now >= to.idle_since) {
+        to.meter.SetAllowance(now, budget - kept);
+        lend_at = kNever;
+        giver = from.fed ? 1 - giver : giver;
+        ++moves;
+      } else if (lend_at == kNever && !from.fed && random.Uniform() < 0.005) {
+        from.meter.SetAllowance(now, kept, now, from.idle_since + kLongestLead);
+        from.fed = true;
+        giver = 1 - giver;
+      }
+      for (Lane& lane : lanes) lane.Work(now, random, runs);
+    }
+    ASSERT_GT(moves, 5);
+    std::erase_if(runs, [](const Spent& run) { return run.start == run.end; });
+    for (const Spent& run : runs) {
+      for (const Time start : {run.start, run.end - kWindow}) {
+        ASSERT_LE(SpendIn(runs, start, start + kWindow), kWindowLimit * budget + 1e-3) << "seed " << seed;
+      }
+    }
+  }
+}
+
+TEST(WindowMeter, APacedLanesCutSettlesAtOnce) {
+  WindowMeter meter;
+  meter.SetAllowance({}, 0.5);
+  Time now{};
+  for (; now < Time(FromSeconds(2)); now += FromMillis(20)) meter.Record(now, FromMillis(10));
+  meter.SetAllowance(now, 0.1);
+  EXPECT_EQ(meter.settled_at(), now);
+  EXPECT_GT(meter.Longest(now, kWindowLimit, FromMillis(10)), FromMillis(5));
+}
+
 TEST(WindowMeter, ARunFitsWhenItWasToldTo) {
   Random random(1);
   WindowMeter meter;
@@ -91,13 +161,13 @@ TEST(WindowMeter, AvailableIsWhatAGreedyLaneGets) {
   }
 }
 
-TEST(WindowMeter, ACutBindsOnlyTheWindowsThatStartAfterIt) {
+TEST(WindowMeter, ACutDoesNotChargeForWhatCameBeforeIt) {
   WindowMeter meter;
-  meter.SetAllowance({}, 0.9);
+  meter.SetAllowance(Time{} - kWindow, 0.9);
   meter.Record({}, FromMillis(800));
   const Time cut(FromMillis(900));
   meter.SetAllowance(cut, 0.05);
-  EXPECT_EQ(meter.Longest(cut, 1, FromMillis(90)), FromMillis(50));
+  EXPECT_EQ(meter.Longest(cut, kWindowLimit, FromMillis(20)), FromMillis(20));
 }
 
 TEST(Pacer, SpreadsTheAllowanceEvenly) {

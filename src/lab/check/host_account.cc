@@ -1,8 +1,11 @@
 #include "lab/check/host_account.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "absl/strings/str_format.h"
+#include "tariff/economy/meter.h"
 
 namespace tariff::lab::check {
 namespace {
@@ -45,6 +48,15 @@ std::pair<double, double> HostAccount::Allowances(Duration from, Duration to) co
     highest = std::max(highest, term->allowance);
   }
   return {lowest, highest};
+}
+
+double HostAccount::Accrued(Duration from, Duration to, double most) const {
+  double accrued = 0;
+  for (const Term& term : std::views::reverse(terms_)) {
+    const Duration since = std::clamp(term.at, from, to);
+    accrued += std::min(term.allowance, most) * Millis(std::exchange(to, since) - since);
+  }
+  return accrued;
 }
 
 void HostAccount::Settle(Duration known) {
@@ -126,9 +138,18 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
   Peak(summary_, "lane_use_peak", of_lanes.share, [&] { return Where(of_lanes.at); });
 }
 
-// A host that has just started, or woken, must assume that it spent all that it could.
-bool HostAccount::KnowsItsSpend(Duration time) const {
-  const auto just_started = [&](Duration start) { return start <= time && time < start + kWindow; };
+// A host that has just started, or woken, must assume that it spent all that it could. One that was out of
+// touch while its allowance may have fallen must assume that it was lent out.
+bool HostAccount::KnowsItsSpend(const SpendCurve& curve, Duration time) const {
+  const auto was_lent = [&](const Term& before, const Term& term) {
+    return term.at <= time && time < term.at + kWindow &&
+           (term.allowance < before.allowance || term.version > before.version + 1) &&
+           curve.Between(term.at - kLongestLead, term.at) == Duration::zero();
+  };
+  if (std::ranges::adjacent_find(terms_, was_lent) != terms_.end()) return false;
+  const auto just_started = [&](Duration start) {
+    return start <= time && time < start + kLongestLead + kWindow;
+  };
   const auto just_paused = [&](const Event* fault) {
     return fault->kind == Event::Kind::kPause && fault->at <= time && time - kWindow < fault->end;
   };
@@ -146,15 +167,29 @@ void HostAccount::CheckRefusal(const SpendCurve& curve, const RefusalRow& row) {
   };
   if (refusal.time_left <= Duration{}) return;
   if (refusal.needed < refusal.available) return blame("own account", refusal.available.amount);
-  if (!KnowsItsSpend(row.at)) return;
+  if (!KnowsItsSpend(curve, row.at)) return;
 
-  // Old spend leaves the window no faster than the lanes could replace it, so the last window binds.
   const double allowance = Allowances(row.at - kCautiousMargin, row.at + 1us).first;
   const Duration span = std::min(refusal.time_left, kWindow);
   const int lanes = fleet_.LanesOf(pool_);
-  const double by_limit = kCautiousLimit * allowance * lanes * Millis(kWindow) -
-                          Millis(curve.Between(row.at + span - kWindow, row.at));
-  const double available = std::min<double>(by_limit, lanes * Millis(span));
+  // What has accrued since `from`, and will in `ahead` more, less what was spent.
+  const auto left = [&](Duration from, Duration ahead) {
+    const double accrued = Accrued(from, row.at, allowance) + allowance * Millis(ahead);
+    return kCautiousLimit * lanes * accrued - Millis(curve.Between(from, row.at));
+  };
+  double available = std::min<double>(lanes * Millis(span), left(row.at, span + kLongestLead));
+  // A window that ends within the span bounds what comes before its end, and the clock bounds the rest.
+  const auto bound_by_window = [&](Duration from) {
+    const Duration ahead = std::clamp(from + kWindow - row.at, Duration::zero(), span);
+    available = std::min(available, left(row.at + ahead - kWindow, ahead) + lanes * Millis(span - ahead));
+  };
+  bound_by_window(row.at);
+  for (const Run& run : runs_) {
+    if (run.start >= row.at) continue;
+    bound_by_window(run.start);
+    // Nor may the host get further ahead of its pace than the longest lead.
+    available = std::min(available, left(run.start, span + kLongestLead));
+  }
   if (refusal.needed.amount < available - lanes * Millis(kCautiousMargin)) blame("grants", available);
 }
 

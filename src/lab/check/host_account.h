@@ -36,10 +36,12 @@ class HostAccount {
 
   // The lowest and the highest in [from, to). Before its first version, a host has none.
   std::pair<double, double> Allowances(Duration from, Duration to) const;
+  // In milliseconds of one lane, with each allowance counted as `most` at most.
+  double Accrued(Duration from, Duration to, double most) const;
   void CheckVersions(Duration until);
   void CheckWindows(const SpendCurve& curve, Duration until);
   void CheckRefusal(const SpendCurve& curve, const RefusalRow& row);
-  bool KnowsItsSpend(Duration time) const;
+  bool KnowsItsSpend(const SpendCurve& curve, Duration time) const;
   void NoteUnspent();
   std::string Where(Duration time) const { return At(fleet_.HostName(host_), time); }
 

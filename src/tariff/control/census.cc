@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "tariff/policy/confirmation.h"
+
 namespace tariff {
 namespace {
 
@@ -13,21 +15,15 @@ using Numbers = std::vector<uint32_t>;
 // A share of a budget.
 constexpr double kMostIdleForReturns = 0.2;
 
-const wire::CellReport::Pool* PoolIn(const wire::CellReport& report, const std::string& hardware) {
-  const auto pool = std::ranges::find(report.pools(), hardware, &wire::CellReport::Pool::hardware);
-  return pool == report.pools().end() ? nullptr : &*pool;
-}
-
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
-  uint32_t stopped_feeding = 0;
+  uint32_t matchers = 0;
   for (uint32_t seat = 0; seat < hold.matchers(); ++seat) {
     const wire::CellReport* report = reports.Find(hold.cell(), seat);
-    if (report == nullptr) continue;
-    if (report->fed_version() >= hold.until()) ++stopped_feeding;
-    const wire::CellReport::Pool* pool = PoolIn(*report, hold.hosts().hardware());
-    if (pool != nullptr && !hold.left() && pool->acknowledged_version() >= hold.until()) return true;
+    const Confirmation confirmation = report != nullptr ? ConfirmationOf(hold, *report) : Confirmation::kNone;
+    if (confirmation == Confirmation::kByHosts) return true;
+    matchers += confirmation == Confirmation::kByMatcher ? 1 : 0;
   }
-  return stopped_feeding == hold.matchers();
+  return matchers == hold.matchers();
 }
 
 // One pool, by the matchers that have reported lately.

@@ -11,6 +11,8 @@ namespace {
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kShortestGap = 200ms;
+// After news of hosts, for which lane time lies idle.
+constexpr Duration kNewsGap = 50ms;
 // Between the steps towards one solution.
 constexpr Duration kStepGap = 600ms;
 // Changes in the mix of requests show only in a solution.
@@ -135,10 +137,13 @@ bool Planner::HasMoved(const std::vector<double>& inputs) const {
 std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
                                            const DemandTracker& demand, bool due) {
   wire::Plan plan = snapshot.plan();
-  const bool released = ReleaseHolds(snapshot.policy(), reports, plan) > 0;
+  const int released = ReleaseHolds(snapshot.policy(), reports, plan);
+  const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
-  const bool urgent = due || was_changed || (released && plan.holds_size() != holds_);
-  if (!urgent && now - solved_at_ < kShortestGap) return std::nullopt;
+  const bool news = freed || reports.news_at() > counted_at_;
+  if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
+  const bool urgent = due || was_changed || freed;
+  counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
   Census census = TakeCensus(now, snapshot, plan, reports, busy);
   std::vector<double> inputs = InputsOf(census, demand);
@@ -146,7 +151,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   if (!urgent && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
   inputs_ = std::move(inputs);
   version_ = snapshot.version();
-  holds_ = plan.holds_size();
+  released_ = released;
   solved_at_ = now;
 
   wire::State next = snapshot.state();
@@ -155,7 +160,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
-  bool changed = released && !census.awaiting;
+  bool changed = released > 0 && !census.awaiting;
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;
   if (bids.empty() ||

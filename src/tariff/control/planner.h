@@ -29,8 +29,9 @@ class Planner {
   // As of the last solve.
   std::vector<double> inputs_;
   Version version_{};
-  int holds_ = 0;
+  int released_ = 0;
   Time solved_at_ = kLongAgo;
+  Time counted_at_ = kLongAgo;
   uint64_t solves_ = 0;
 };
 

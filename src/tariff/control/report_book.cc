@@ -1,5 +1,7 @@
 #include "tariff/control/report_book.h"
 
+#include "tariff/policy/confirmation.h"
+
 namespace tariff {
 namespace {
 
@@ -8,14 +10,38 @@ constexpr size_t kMaxEntries = 1 << 16;
 constexpr Duration kClockTrusted = std::chrono::seconds(1);
 constexpr Duration kForgetAfter = std::chrono::minutes(10);
 
+void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
+  report.set_sent_us(news.sent_us());
+  report.set_fed_version(news.fed_version());
+  report.set_serving(news.serving());
+  for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
+    const wire::CellReport::Pool* counted = PoolIn(news, pool.hardware());
+    if (counted == nullptr) continue;
+    pool.set_live_hosts(counted->live_hosts());
+    *pool.mutable_silent() = counted->silent();
+    pool.set_acknowledged_version(counted->acknowledged_version());
+    pool.set_settled_version(counted->settled_version());
+  }
+}
+
 }  // namespace
 
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
   const std::pair key(report.cell(), report.seat());
   if (cells_.size() >= kMaxEntries && !cells_.contains(key)) return false;
   Entry<wire::CellReport>& entry = cells_[key];
-  if (report.sent_us() <= entry.report.sent_us() && now - entry.at < kClockTrusted) return false;
-  entry.report = report;
+  const bool recent = now - entry.at < kClockTrusted;
+  if (report.period_us() == 0 && entry.at != kLongAgo) {
+    if (recent && report.sent_us() <= entry.report.sent_us()) return false;
+    TakeHeadcount(report, entry.report);
+    news_at_ = now;
+    return true;
+  }
+  if (recent && report.sent_us() <= entry.full_sent_us) return false;
+  const wire::CellReport before = std::exchange(entry.report, report);
+  // News that was sent later may have come by a quicker way.
+  if (recent && before.sent_us() > report.sent_us()) TakeHeadcount(before, entry.report);
+  entry.full_sent_us = report.sent_us();
   entry.at = now;
   return true;
 }

@@ -23,17 +23,22 @@ class ReportBook {
 
   // Null if the matcher has not been heard since `since`.
   const wire::CellReport* Find(const std::string& cell, uint32_t seat, Time since = kLongAgo) const;
+  // When news of hosts last came between reports.
+  Time news_at() const { return news_at_; }
   void Fill(Time now, FleetView& view) const;
 
  private:
   template <class Report>
   struct Entry {
     Report report;
+    // Of the latest full report, which news of hosts only amends.
     Time at = kLongAgo;
+    int64_t full_sent_us = 0;
   };
 
   std::map<std::pair<std::string, uint32_t>, Entry<wire::CellReport>> cells_;
   std::map<std::pair<std::string, std::string>, Entry<wire::GatewayReport>> gateways_;
+  Time news_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <span>
+#include <utility>
 
 namespace tariff {
 namespace {
@@ -19,97 +22,145 @@ Duration RoundUp(double us) { return RoundDown(std::ceil(us) + 1); }
 
 }  // namespace
 
-Duration WindowMeter::Account::Room(Time now, double limit) {
-  const Time edge = now - kWindow;
-  while (!runs.empty() && runs.front().start < edge) {
-    Run& oldest = runs.front();
-    spent -= std::min(oldest.end, edge) - oldest.start;
-    oldest.start = edge;
-    if (oldest.end <= edge) runs.pop_front();
+void WindowMeter::SetAllowance(Time now, double allowance, Time asked_at, Time lapse) {
+  Forget(now);
+  const double before = this->allowance();
+  if (allowance < before) {
+    const Time from = std::min(lapse, std::max({settled_at(), now, paid_at_}));
+    // A lapse undoes the raises that were read after it, too.
+    const auto later = std::ranges::upper_bound(steps_, from, {}, &Step::from);
+    for (Step& step : std::span(later, steps_.end())) step.allowance = std::min(step.allowance, allowance);
+    if (later != steps_.begin()) {
+      steps_.insert(later,
+                    {from, std::min(std::prev(later)->allowance, allowance), std::min(from, asked_at)});
+    }
+  } else if (allowance > before) {
+    const Time from = std::max(now, opens_at_);
+    if (const Time slow_from = std::max(from, settled_at()); paid_at_ > slow_from) {
+      paid_at_ = slow_from + RoundUp(Micros(paid_at_ - slow_from) * before / allowance);
+    }
+    // It overtakes the falls that are still to come, or softens one.
+    Step overtaken;
+    for (; steps_.back().from >= from && steps_.back().allowance <= allowance; steps_.pop_back()) {
+      overtaken = steps_.back();
+    }
+    const bool rises = steps_.back().allowance <= allowance;
+    steps_.push_back(rises ? Step{from, allowance, from}
+                           : Step{overtaken.from, allowance, overtaken.asked_at});
   }
-  return RoundDown(limit * allowance * Micros(kWindow)) - spent;
-}
-
-Duration WindowMeter::Account::Longest(Time now, double limit, Duration at_most) {
-  Duration room = Room(now, limit);
-  if (room >= at_most || room < Duration::zero()) return std::clamp(room, Duration::zero(), at_most);
-  // While the lane runs, the window's sum grows only where the lane was idle one window earlier.
-  const Time edge = now - kWindow;
-  Time reached = edge;
-  for (const Run& run : runs) {
-    if (run.start - reached > room || reached - edge >= at_most) break;
-    room -= run.start - reached;
-    reached = run.end;
-  }
-  return std::min(at_most, reached - edge + room);
-}
-
-Time WindowMeter::Account::WhenFits(Time now, double limit, Duration length) {
-  if (Longest(now, limit, length) == length) return now;
-  Duration lacking = length - Room(now, limit);
-  for (const Run& run : runs) {
-    if (run.end - run.start >= lacking) return run.start + kWindow + lacking;
-    lacking -= run.end - run.start;
-  }
-  return kNever;
-}
-
-Duration WindowMeter::Account::Available(Time now, double limit, Duration span) {
-  // Whatever is spent leaves a window later, and can be spent again.
-  if (span > kWindow) {
-    const int64_t windows = (span - Duration(1)) / kWindow;
-    const Duration each = std::min(kWindow, RoundDown(limit * allowance * Micros(kWindow)));
-    return Available(now, limit, span - windows * kWindow) + windows * each;
-  }
-  Duration freed = Room(now, limit);
-  const Time horizon = now - kWindow + span;
-  // The tightest moment is just before an old run begins to leave the window.
-  Duration most = span;
-  for (const Run& run : runs) {
-    if (run.start >= horizon || freed >= most) break;
-    most = std::min(most, std::max(freed, Duration::zero()) + (horizon - run.start));
-    freed += std::min(run.end, horizon) - run.start;
-  }
-  return std::clamp(freed, Duration::zero(), most);
-}
-
-void WindowMeter::SetAllowance(Time now, double allowance) {
-  Accounts(now);
-  // A raise lifts every lower account to the same allowance, and the oldest of those holds the most.
-  const auto lifted =
-      std::ranges::find_if(accounts_, [&](const Account& one) { return one.allowance <= allowance; });
-  if (lifted == accounts_.end()) return accounts_.push_back({allowance, now});
-  lifted->allowance = allowance;
-  accounts_.erase(lifted + 1, accounts_.end());
-}
-
-std::span<WindowMeter::Account> WindowMeter::Accounts(Time now) {
-  while (accounts_.size() > 1 && accounts_[1].since <= now - kWindow) accounts_.erase(accounts_.begin());
-  return accounts_;
 }
 
 void WindowMeter::Record(Time start, Duration took) {
-  for (Account& account : accounts_) {
-    account.runs.push_back({start, start + took});
-    account.spent += took;
+  runs_.push_back({start, start + took});
+  spent_ += took;
+  // A raise may have come during the run.
+  const Step& earlier =
+      steps_[steps_.size() > 1 && steps_.back().from > start ? steps_.size() - 2 : steps_.size() - 1];
+  const double slowest = std::max(kWindowLimit * std::min(allowance(), earlier.allowance), 1e-9);
+  // An item that overran is forgiven here, and still counts in the window.
+  paid_at_ =
+      std::min(std::max(paid_at_, start) + RoundDown(Micros(took) / slowest), start + took + kLongestLead);
+}
+
+void WindowMeter::Forget(Time now) {
+  const Time edge = now - kWindow;
+  while (!runs_.empty() && runs_.front().start < edge) {
+    Run& oldest = runs_.front();
+    spent_ -= std::min(oldest.end, edge) - oldest.start;
+    oldest.start = edge;
+    if (oldest.end <= edge) runs_.pop_front();
+  }
+  while (steps_.size() > 1 && steps_[1].from <= edge) steps_.erase(steps_.begin());
+}
+
+double WindowMeter::Accrued(Time end) const {
+  const Time edge = end - kWindow;
+  double accrued = 0;
+  for (const Step& step : std::views::reverse(steps_)) {
+    const Time from = step.asked_at <= edge ? edge : std::clamp(step.from, edge, end);
+    accrued += step.allowance * Micros(std::exchange(end, from) - from);
+  }
+  return accrued;
+}
+
+template <class Visit>
+void WindowMeter::Walk(Time now, double limit, Visit visit) {
+  Forget(now);
+  const double leanest = std::ranges::min(steps_, {}, &Step::allowance).allowance * Micros(kWindow);
+  auto run = runs_.begin();
+  Duration spent = spent_;
+  Corner last;
+  for (Time end = now; end != kNever;) {
+    const Time edge = end - kWindow;
+    for (; run != runs_.end() && run->end <= edge; ++run) spent -= run->end - run->start;
+    const bool leaving = run != runs_.end() && run->start <= edge;
+    const double inside = Micros(leaving ? spent - (edge - run->start) : spent);
+    const Corner corner{Micros(end - now), limit * Accrued(end) - inside, limit * leanest - inside};
+    if (!visit(end == now ? corner : last, corner)) return;
+    last = corner;
+    Time next = run == runs_.end() ? kNever : (leaving ? run->end : run->start) + kWindow;
+    for (const Step& step : steps_) {
+      for (const Time bend : {step.from, step.asked_at + kWindow})
+        next = bend > end ? std::min(next, bend) : next;
+    }
+    end = next;
   }
 }
 
+double WindowMeter::LeadLeft(Time now) const {
+  return pace() * Micros(kLongestLead - std::clamp(paid_at_ - now, Duration::zero(), kLongestLead));
+}
+
 Duration WindowMeter::Longest(Time now, double limit, Duration at_most) {
-  for (Account& account : Accounts(now)) at_most = account.Longest(now, limit, at_most);
-  return at_most;
+  double longest = std::min(Micros(at_most), limit * allowance() * Micros(kWindow));
+  if (pace() < 1) longest = std::min(longest, LeadLeft(now) / (1 - pace()));
+  // Only a window that the run could fill before it ends is in the way.
+  Walk(now, limit, [&](const Corner& last, const Corner& corner) {
+    const double spare_before = last.room - last.after;
+    const double spare = corner.room - corner.after;
+    if (spare < 0) longest = std::min(longest, corner.room);
+    if (spare < 0 && spare_before >= 0) {
+      longest = std::min(longest, std::lerp(last.after, corner.after, spare_before / (spare_before - spare)));
+    }
+    return corner.least_later < longest;
+  });
+  return RoundDown(longest);
 }
 
 Time WindowMeter::WhenFits(Time now, double limit, Duration length) {
-  Time fits = now;
-  for (Account& account : Accounts(now)) fits = std::max(fits, account.WhenFits(now, limit, length));
+  if (Longest(now, limit, length) == length) return now;
+  const double needed = Micros(length);
+  const double lead = needed * std::max(0.0, 1 - pace());
+  if (needed > limit * allowance() * Micros(kWindow) || lead > pace() * Micros(kLongestLead)) return kNever;
+  Time fits = std::max(now, paid_at_ - kLongestLead + RoundUp(lead / pace()));
+  Walk(now, limit, [&](const Corner& last, const Corner& corner) {
+    if (last.room < needed && corner.room >= needed) {
+      const double part = (needed - last.room) / (corner.room - last.room);
+      fits = std::max(fits, now + RoundUp(std::lerp(last.after, corner.after, part)));
+    }
+    return corner.least_later < needed;
+  });
   return fits;
 }
 
 Duration WindowMeter::Available(Time now, double limit, Duration span) {
-  Duration most = span;
-  for (Account& account : Accounts(now)) most = std::min(most, account.Available(now, limit, span));
-  return most;
+  // Whatever is spent leaves a window later, and can be spent again.
+  const int64_t windows = std::max<int64_t>(0, (span - Duration(1)) / kWindow);
+  const double rest = Micros(span - windows * kWindow);
+  const double again = static_cast<double>(windows) * std::min(1.0, limit * allowance()) * Micros(kWindow);
+  const auto in = [&](double us) { return std::min(us, pace() * (us + Micros(kLongestLead))); };
+  double most = rest;
+  // Each window bounds what is spent until it ends, and the clock or the pace bounds the remainder.
+  Walk(now, limit, [&](const Corner& last, const Corner& corner) {
+    if (last.after < rest && rest < corner.after) {
+      most = std::min(most,
+                      std::lerp(last.room, corner.room, (rest - last.after) / (corner.after - last.after)));
+    }
+    most = std::min(most, std::max(0.0, corner.room) + in(std::max(0.0, rest - corner.after)));
+    return corner.least_later < most;
+  });
+  most = std::clamp(most, 0.0, limit * allowance() * Micros(kWindow));
+  return RoundDown(std::min(most + again, LeadLeft(now) + pace() * Micros(span)));
 }
 
 double Pacer::Capacity() const { return allowance_ * BucketMs(static_cast<float>(allowance_)); }

@@ -1,20 +1,35 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
-#include <span>
 #include <vector>
 
 #include "tariff/economy/units.h"
 
 namespace tariff {
 
-// One lane's exact spend over the trailing window. A `limit` is a multiple of the allowance: a lane that
-// runs only for as long as Longest() says never passes it in any window. A lowered allowance binds the
-// windows that start afterwards. Queries assume that the lane is idle.
+// The most that a lane may spend in any window, as a multiple of its allowance. The promise is 1.05, and an
+// item may overrun.
+inline constexpr double kWindowLimit = 1.046;
+// How far a lane may run ahead of that pace. Its work is paid for this long after it ends, at the latest.
+inline constexpr Duration kLongestLead = FromMillis(400);
+
+// One lane's exact spend over the trailing window. An allowance is a rate: a window may hold `limit` times
+// what accrued during it, where `limit` is at most kWindowLimit. So lanes whose allowances fit a budget at
+// every instant fit it in every window, however the allowances move. Queries assume that the lane is idle.
 class WindowMeter {
  public:
-  // `allowance` is a share of the lane's time. It must be set before anything else is called.
-  void SetAllowance(Time now, double allowance);
+  // Nothing accrues before `opens_at`.
+  explicit WindowMeter(Time opens_at = kLongAgo) : opens_at_(opens_at), paid_at_(opens_at) {}
+
+  // `allowance` is a share of the lane's time. A fall takes effect once the work so far is paid for, and by
+  // `lapse` at the latest: from then on, past or future, the old allowance may be lent out unasked. It binds
+  // in full the windows that start from `asked_at`, which is not after `now`.
+  void SetAllowance(Time now, double allowance, Time asked_at, Time lapse);
+  void SetAllowance(Time now, double allowance) { SetAllowance(now, allowance, now, kNever); }
+  double allowance() const { return steps_.back().allowance; }
+  // From then on, no more than that accrues.
+  Time settled_at() const { return std::max(opens_at_, steps_.back().from); }
   void Record(Time start, Duration took);
 
   // The longest run that may start now, up to `at_most`.
@@ -25,29 +40,39 @@ class WindowMeter {
   Duration Available(Time now, double limit, Duration span);
 
  private:
-  // The runs since an allowance took effect. It is the highest allowance since then.
-  struct Account {
-    struct Run {
-      Time start;
-      Time end;
-    };
-
-    // What is left under the limit.
-    Duration Room(Time now, double limit);
-    Duration Longest(Time now, double limit, Duration at_most);
-    Time WhenFits(Time now, double limit, Duration length);
-    Duration Available(Time now, double limit, Duration span);
-
+  struct Run {
+    Time start;
+    Time end;
+  };
+  struct Step {
+    Time from;
     double allowance = 0;
-    Time since;
-    std::deque<Run> runs{};
-    Duration spent{};
+    Time asked_at;
+  };
+  // In microseconds: the window that ends `after` from now has this much `room` for new work, and no later
+  // one has less than `least_later`.
+  struct Corner {
+    double after = 0;
+    double room = 0;
+    double least_later = 0;
   };
 
-  std::span<Account> Accounts(Time now);
+  void Forget(Time now);
+  // In microseconds, during the window that ends at `end`.
+  double Accrued(Time end) const;
+  // Room is linear between corners. Visits each with the one before it, until `visit` returns false.
+  template <class Visit>
+  void Walk(Time now, double limit, Visit visit);
+  double pace() const { return kWindowLimit * allowance(); }
+  // In microseconds of lane time: how much further the lane may run ahead of its pace.
+  double LeadLeft(Time now) const;
 
-  // Oldest first, with falling allowances. There are several only for a window after a cut.
-  std::vector<Account> accounts_;
+  Time opens_at_;
+  // When the work so far would have ended, had it run at the pace.
+  Time paid_at_;
+  std::vector<Step> steps_ = {{kLongAgo, 0, kLongAgo}};
+  std::deque<Run> runs_;
+  Duration spent_{};
 };
 
 // The depth of a pacer's bucket, as milliseconds of allowance. It bounds how far optional work can take the

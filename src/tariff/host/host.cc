@@ -93,6 +93,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
   }
   void Apply(Time now);
+  void SetAllowance(Time now, double allowance);
   void OnWork(Time now, Peer& peer, wire::Work& work);
   void Refuse(Time now, const Job::Origin& origin, v1::Refusal::Reason reason);
   void Reply(Time now, const Job::Origin& origin, bool first, wire::Message&& message);
@@ -105,6 +106,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ledger* ledger_;
   Scheduler scheduler_;
   Time started_;
+  Version applied_{};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   bool serving_ = false;
@@ -165,11 +167,26 @@ void HostRole::Apply(Time now) {
   rhythm_ = Rhythm::For(state.deadline());
   if (ledger_ != nullptr) ledger_->OnVersion(now, version(), allowance);
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
-  scheduler_.lanes().SetAllowance(now, allowance, started_);
+  SetAllowance(now, allowance);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
   Announce(now);
   if (serving_ == was_serving) SendBeats(now);
+}
+
+void HostRole::SetAllowance(Time now, double allowance) {
+  MeteredLanes& lanes = scheduler_.lanes();
+  const Version before = std::exchange(applied_, version());
+  if (before == Version{}) {
+    // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
+    const Duration window_lead = FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * allowance));
+    lanes.Open(started_ +
+               (snapshot()->DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead)));
+  } else if (Number(version()) > Number(before) + 1 && lanes.Lapsed(now) && snapshot()->DividesBudgets()) {
+    // A version that it missed may have excluded it.
+    lanes.SetAllowance(now, 0);
+  }
+  lanes.SetAllowance(now, allowance);
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
@@ -203,6 +220,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
     explanation->set_time_left_ms(Millis(time_left));
   }
+  scheduler_.lanes().Feed(now + time_left);
   scheduler_.Admit(now, std::move(job), work.may_bounce());
 }
 
@@ -240,6 +258,8 @@ void HostRole::Reply(Time now, const Job::Origin& origin, bool first, wire::Mess
 
 void HostRole::Describe(Time now, wire::HostLoad& load) {
   scheduler_.Describe(now, load);
+  // Its lanes are not open yet, and know nothing of a predecessor.
+  if (applied_ == Version{}) load.set_settles_in_us((started_ + kLongestLead - now).count());
   load.set_failing_depths(Withdrawn(now));
   load.mutable_pace()->Reserve(static_cast<int>(stated_pace_.size()));
   for (size_t scorer = 0; scorer < stated_pace_.size(); ++scorer) {

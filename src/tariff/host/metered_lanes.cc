@@ -5,9 +5,8 @@
 namespace tariff {
 namespace {
 
-// Multiples of the allowance over any window. The promise is 1.05, and an item may overrun. The pacer holds
-// optional work to the allowance on average; its window limit keeps the rest free for baselines.
-constexpr double kHardLimit = 1.046;
+// A multiple of the allowance over any window. The pacer holds optional work to the allowance on average, and
+// this keeps the rest of the hard limit free for baselines.
 constexpr double kOptionalLimit = 1.02;
 // A batch that cannot be stopped is sized for items this much slower than expected.
 constexpr double kOverrun = 1.5;
@@ -16,7 +15,7 @@ constexpr size_t kLongestPlan = 8;
 
 Duration Times(Duration duration, double factor) { return FromMillis(Millis(duration) * factor); }
 
-double Limit(bool optional) { return optional ? kOptionalLimit : kHardLimit; }
+double Limit(bool optional) { return optional ? kOptionalLimit : kWindowLimit; }
 
 // Slivers cost a wake-up each, so a batch waits for room for a fair run, and always for one slow item.
 Duration LeastRun(const Batch& batch) {
@@ -38,17 +37,31 @@ Time OverdueAt(const MeteredLanes::Running& running) {
 
 }  // namespace
 
-void MeteredLanes::SetAllowance(Time now, double allowance, Time started) {
-  const bool first = usable_from_ == kNever && allowance > 0;
-  const Duration assumed = Times(kWindow, std::min(1.0, kHardLimit * allowance));
-  if (first) usable_from_ = started + kWindow - assumed + kLeastRun;
+void MeteredLanes::Open(Time opens_at) {
+  usable_from_ = opens_at + kLeastRun;
+  lapse_ = opens_at;
+  for (State& state : states_) state.window = WindowMeter(opens_at);
+}
+
+void MeteredLanes::SetAllowance(Time now, double allowance) {
   if (allowance < allowance_) Preempt(now, count(), kLongAgo);
-  allowance_ = allowance;
+  if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
   for (State& state : states_) {
-    state.window.SetAllowance(now, allowance);
+    // What still runs after the lapse is the end of a batch that a pause held up.
+    if (!state.running || Lapsed(now) || allowance > state.window.allowance())
+      state.window.SetAllowance(now, allowance, now, lapse_);
     state.pacer.SetAllowance(now, allowance);
-    if (first) state.window.Record(started - assumed, assumed);
   }
+}
+
+Time MeteredLanes::SettledAt(Time now) const {
+  Time settled_at = kLongAgo;
+  for (const State& state : states_) {
+    const bool deferred = state.running && allowance_ < state.window.allowance();
+    settled_at = std::max(settled_at, deferred ? std::max(now, OverdueAt(*state.running)) + kLongestLead
+                                               : state.window.settled_at());
+  }
+  return settled_at;
 }
 
 std::pair<Duration, Time> MeteredLanes::Permit(Time now, State& state, const Batch& batch,
@@ -93,10 +106,11 @@ Time MeteredLanes::TryRun(Time now, const std::shared_ptr<Job>& job, Duration lo
   return now;
 }
 
-std::optional<MeteredLanes::Running> MeteredLanes::Finish(int lane, const BatchResult& result) {
+std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, const BatchResult& result) {
   State& state = states_[lane];
   if (!state.running) return std::nullopt;
   state.window.Record(result.started, result.took);
+  state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
   state.pacer.Record(result.started, result.took);
   --running_;
   return std::exchange(state.running, std::nullopt);
@@ -112,6 +126,8 @@ bool MeteredLanes::Draft(Time now) {
   draft_.most = run != nullptr ? run->most : Duration::zero();
   draft_.ends = run != nullptr ? std::max(now, run->started + run->expected) : now;
   draft_.pacer.Record(draft_.from, draft_.ends - draft_.from);
+  // The meter does not know of a fall until the running batch ends.
+  if (allowance_ < states_[0].window.allowance()) return false;
   return run == nullptr || run->interrupted || run->expected < run->most;
 }
 
@@ -207,8 +223,8 @@ Compute MeteredLanes::ForBaselines(Time now, Duration span) {
     const Time from = state.running ? state.running->started : now;
     // After a stall, it may have ended long ago.
     const Duration ran = state.running ? std::min(now - from, state.running->expected) : Duration::zero();
-    available +=
-        std::clamp(state.window.Available(from, kHardLimit, now - from + span) - ran, Duration::zero(), span);
+    available += std::clamp(state.window.Available(from, kWindowLimit, now - from + span) - ran,
+                            Duration::zero(), span);
   }
   return {Millis(available)};
 }
@@ -241,7 +257,7 @@ float MeteredLanes::Overdrawn(Time now) const {
 Duration MeteredLanes::Blocked(Time now, Duration length) {
   Time ready = now + kWindow;
   for (State& state : states_) {
-    ready = std::min(ready, state.running ? now : state.window.WhenFits(now, kHardLimit, length));
+    ready = std::min(ready, state.running ? now : state.window.WhenFits(now, kWindowLimit, length));
   }
   return ready - now;
 }

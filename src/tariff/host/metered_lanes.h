@@ -26,12 +26,19 @@ class MeteredLanes {
 
   explicit MeteredLanes(Lanes& lanes) : lanes_(lanes), planned_(lanes.planned()), states_(lanes.count()) {}
 
-  // A share of each lane's time. Before the first call, the process is taken to have spent all that it
-  // could, right up to `started`.
-  void SetAllowance(Time now, double allowance, Time started);
+  // Nothing accrues before `opens_at`, by when the process's predecessor has paid for its work.
+  void Open(Time opens_at);
+  // A share of each lane's time. A lane that is running takes up a fall when its batch ends.
+  void SetAllowance(Time now, double allowance);
+  // Work has come that may run until `due`.
+  void Feed(Time due) { lapse_ = std::max(lapse_, due + kLongestLead); }
+  // Whether it has gone so long without work that its allowance may have been lent out.
+  bool Lapsed(Time now) const { return now >= lapse_; }
   double allowance() const { return allowance_; }
-  // When that assumed spend first leaves room.
+  // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
+  // From then on, no lane accrues more than the allowance.
+  Time SettledAt(Time now) const;
   int count() const { return static_cast<int>(states_.size()); }
   bool AnyIdle() const { return running_ < count(); }
 
@@ -39,7 +46,7 @@ class MeteredLanes {
   // depends on a batch ending. A baseline's batch stops after `longest_baseline`.
   Time TryRun(Time now, const std::shared_ptr<Job>& job, Duration longest_baseline);
   // Null if the lane was idle.
-  std::optional<Running> Finish(int lane, const BatchResult& result);
+  std::optional<Running> Finish(Time now, int lane, const BatchResult& result);
 
   // Whether the lane follows a plan. The calls down to Begin are only for one that does.
   bool plans() const { return planned_ != nullptr; }
@@ -111,6 +118,8 @@ class MeteredLanes {
   std::vector<State> states_;
   Plan draft_;
   double allowance_ = 0;
+  Time changed_at_;
+  Time lapse_ = kLongAgo;
   int running_ = 0;
   Time usable_from_ = kNever;
 };

@@ -113,7 +113,7 @@ void Scheduler::CatchUp(Time now, std::optional<Time> running_since) {
 }
 
 std::shared_ptr<Job> Scheduler::Account(Time now, int lane, const BatchResult& result) {
-  const std::optional<MeteredLanes::Running> run = lanes_.Finish(lane, result);
+  const std::optional<MeteredLanes::Running> run = lanes_.Finish(now, lane, result);
   if (!run) return nullptr;
   hung_ = false;
   Job& job = *run->job;
@@ -325,6 +325,7 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   load.set_backlog_ms(Backlog(now).amount);
   load.set_baseline_ms(BaselinesLeft().amount);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));
+  load.set_settles_in_us(std::max(lanes_.SettledAt(now) - now, Duration::zero()).count());
   load.set_overdrawn(lanes_.Overdrawn(now));
   load.set_price(knapsack_.cleared().amount);
   load.set_cell_price(cell_price_.amount);

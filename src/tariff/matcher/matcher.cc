@@ -1,6 +1,8 @@
 #include "tariff/matcher/matcher.h"
 
+#include "tariff/matcher/herald.h"
 #include "tariff/matcher/orders.h"
+#include "tariff/matcher/version_trail.h"
 #include "tariff/mesh/router_role.h"
 
 namespace tariff {
@@ -58,7 +60,8 @@ class Matcher final : public RouterRole {
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
-    return std::min({orders_.NextWake(), roster_.NextWake(), NextUplinkTick(), surveyed_at_ + kSurveyPeriod});
+    return std::min({orders_.NextWake(), roster_.NextWake(), NextUplinkTick(), herald_.NextLook(),
+                     surveyed_at_ + kSurveyPeriod});
   }
   void OnTick(Time now) override;
 
@@ -67,12 +70,15 @@ class Matcher final : public RouterRole {
   void Trust(Time now);
   void Announce(Time now);
   void SendReport(Time now);
+  void SendNews(Time now);
+  void Sign(Time now, wire::CellReport& report);
 
   MatcherConfig config_;
   Roster roster_;
   Trader trader_;
   Books books_;
   Orders orders_;
+  Herald herald_;
   std::optional<int> cell_;
   SnapshotPtr slice_;
 
@@ -96,6 +102,7 @@ void Matcher::OnVersion(Time now) {
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
+  herald_.Adopt(state, config_.cell);
   trader_.Adopt(now, snapshot(), roster_.views());
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
@@ -114,7 +121,7 @@ void Matcher::OnRead(Time now) {
 
 void Matcher::Trust(Time now) {
   trusted_ = true;
-  fed_.Add(now + orders_.longest_deadline() + kWindow + kWindow / 20, version());
+  fed_.Add(now + Attendance::PaidWithin(orders_.longest_deadline()), version());
   Announce(now);
 }
 
@@ -183,6 +190,8 @@ void Matcher::OnTick(Time now) {
   OnUplinkTick(now);
   roster_.OnWake(now);
   orders_.OnWake(now);
+  if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
+  if (now >= herald_.NextLook()) SendNews(now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     if (snapshot()) {
       roster_.Survey();
@@ -195,17 +204,29 @@ void Matcher::OnTick(Time now) {
   Announce(now);
 }
 
-void Matcher::SendReport(Time now) {
-  const Duration period = now - std::exchange(reported_at_, now);
-  wire::Message message;
-  wire::CellReport& report = *message.mutable_cell_report();
+void Matcher::Sign(Time now, wire::CellReport& report) {
   report.set_cell(config_.cell);
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
   report.set_fed_version(Number(fed_.At(now)));
   report.set_serving(serving_);
-  report.set_period_us(period.count());
   report.set_sent_us(Stamp(now));
+}
+
+void Matcher::SendNews(Time now) {
+  wire::Message message;
+  wire::CellReport& report = *message.mutable_cell_report();
+  Sign(now, report);
+  roster_.CountHeads(now, report);
+  if (herald_.HasNews(now, report)) Report(now, message);
+}
+
+void Matcher::SendReport(Time now) {
+  const Duration period = now - std::exchange(reported_at_, now);
+  wire::Message message;
+  wire::CellReport& report = *message.mutable_cell_report();
+  Sign(now, report);
+  report.set_period_us(period.count());
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
   Report(now, message);

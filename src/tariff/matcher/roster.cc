@@ -6,7 +6,7 @@
 namespace tariff {
 namespace {
 
-constexpr Duration kSilent = std::chrono::seconds(1);
+constexpr Duration kBehind = std::chrono::seconds(1);
 constexpr int kMostDoublings = 6;
 constexpr size_t kSpendPeriods = 4;
 
@@ -25,6 +25,7 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_ = cell;
+  longest_deadline_ = std::max(longest_deadline_, snapshot->deadline());
   std::vector<Pool> old_pools = std::exchange(pools_, {});
   std::vector<PoolView> old_views = std::exchange(views_, {});
   places_.clear();
@@ -57,7 +58,7 @@ void Roster::AdoptPool(Time now, int cell, int index, Pool* old, PoolView* old_v
   pool.hardware = snapshot_->FindClass(stated.hardware()).value_or(0);
   view.hardware = stated.hardware();
   view.floor = snapshot_->Floor(stated_cell.region(), stated.hardware());
-  if (old != nullptr) pool = {pool.hardware, {}, old->spent_us, old->periods, old->acknowledged};
+  if (old != nullptr) pool = {pool.hardware, {}, old->spent_us, old->periods};
   const bool any_drained = !snapshot_->policy().drained().empty();
   const auto lanes = static_cast<float>(snapshot_->policy().classes(pool.hardware).lanes());
 
@@ -71,7 +72,9 @@ void Roster::AdoptPool(Time now, int cell, int index, Pool* old, PoolView* old_v
       host = old_view->hosts[was];
     } else {
       member.number = number;
-      member.heard_at = member.up_to_date_at = now;
+      member.up_to_date_at = now;
+      member.attendance.Excuse(now);
+      member.attendance.OnFed(now, longest_deadline_);
     }
     host.usable = false;
     host.lanes = lanes;
@@ -99,7 +102,8 @@ bool Roster::Join(Time now, Peer& peer) {
   if (member.peer != nullptr) return false;
   member.peer = &peer;
   member.spent_us.reset();
-  member.heard_at = member.up_to_date_at = now;
+  member.up_to_date_at = now;
+  member.attendance.Excuse(now);
   places_[peer.link] = {seat->pool, offset};
   HostView& host = views_[seat->pool].hosts[offset];
   host.free_at = host.baselines_done_at = now;
@@ -137,7 +141,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   const auto [pool, offset] = found->second;
   Member& member = pools_[pool].hosts[offset];
   HostView& host = views_[pool].hosts[offset];
-  member.heard_at = now;
+  member.attendance.OnHeard(now, peer.version, Duration(load.settles_in_us()));
   // Only a version that the host stands on counts: one that has just started may hold an older one.
   member.version = std::max(member.version, peer.version);
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
@@ -166,6 +170,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
 
 void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
   pools_[match.pool].hosts[match.host].unread.push_back({ticket, match.cost, match.baseline_cost});
+  pools_[match.pool].hosts[match.host].attendance.OnFed(now, longest_deadline_);
   views_[match.pool].hosts[match.host].Charge(now, match.cost, match.baseline_cost);
 }
 
@@ -263,8 +268,9 @@ void Roster::Describe(const Market& market, wire::CellLoad& load) const {
 }
 
 void Roster::Describe(Time now, Duration period, const Market& market, wire::CellReport& report) {
+  CountHeads(now, report);
   for (int index = 0; index < static_cast<int>(pools_.size()); ++index) {
-    wire::CellReport::Pool& pool = *report.add_pools();
+    wire::CellReport::Pool& pool = *report.mutable_pools(index);
     pool.set_price(std::max(market.PriceOf(index), views_[index].floor).amount);
     Describe(now, period, index, pool);
   }
@@ -282,7 +288,6 @@ void Roster::Describe(Time now, Duration period, const Market& market, wire::Cel
 void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Pool& report) {
   Pool& pool = pools_[index];
   const PoolView& view = views_[index];
-  report.set_hardware(view.hardware);
   pool.periods.emplace_back(std::exchange(pool.spent_us, 0), period);
   if (pool.periods.size() > kSpendPeriods) pool.periods.pop_front();
   float spent_us = 0;
@@ -293,16 +298,12 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   }
   report.set_spend(spent_us / elapsed_us);
   Version oldest_live = snapshot_->version();
-  Version oldest = snapshot_->version();
   float backlog_ms = 0;
   float speed = 0;
   for (size_t offset = 0; offset < pool.hosts.size(); ++offset) {
     const Member& member = pool.hosts[offset];
-    oldest = std::min(oldest, member.version);
-    if (now - member.heard_at >= kSilent) report.add_silent(member.number);
-    if (now - member.heard_at >= kSilent || member.peer == nullptr) continue;
-    report.set_live_hosts(report.live_hosts() + 1);
-    if (now - member.up_to_date_at >= kSilent) report.add_behind(member.number);
+    if (member.attendance.Silent(now) || member.peer == nullptr) continue;
+    if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, member.version);
     backlog_ms += view.hosts[offset].BacklogMs(now);
     speed += view.hosts[offset].speed;
@@ -313,8 +314,34 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     report.add_pace(view.pace[scorer] * (live > 0 ? live / speed : 1));
   }
   report.set_oldest_version(Number(oldest_live));
-  pool.acknowledged.Add(now + kWindow + kWindow / 50, oldest);
-  report.set_acknowledged_version(Number(pool.acknowledged.At(now)));
+}
+
+void Roster::CountHeads(Time now, wire::CellReport& report) const {
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    wire::CellReport::Pool& pool = *report.add_pools();
+    pool.set_hardware(views_[index].hardware);
+    Version acknowledged = snapshot_->version();
+    Version settled = snapshot_->version();
+    for (const Member& member : pools_[index].hosts) {
+      acknowledged = std::min(acknowledged, member.attendance.Acknowledged(now));
+      settled = std::min(settled, member.attendance.Settled(now, snapshot_->version()));
+      if (member.attendance.Silent(now)) {
+        pool.add_silent(member.number);
+      } else if (member.peer != nullptr) {
+        pool.set_live_hosts(pool.live_hosts() + 1);
+      }
+    }
+    pool.set_acknowledged_version(Number(acknowledged));
+    pool.set_settled_version(Number(settled));
+  }
+}
+
+void Roster::ExcuseSilence(Time from, Time to) {
+  for (Pool& pool : pools_) {
+    for (Member& member : pool.hosts) {
+      if (!member.attendance.Silent(from)) member.attendance.Excuse(to);
+    }
+  }
 }
 
 }  // namespace tariff

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "tariff/matcher/attendance.h"
 #include "tariff/matcher/market.h"
-#include "tariff/matcher/version_trail.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -46,6 +47,10 @@ class Roster {
   bool Crowded(Time now, Duration wait) const;
   void Describe(const Market& market, wire::CellLoad& load) const;
   void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
+  // Adds the pools to a report, with only who is there and what is settled.
+  void CountHeads(Time now, wire::CellReport& report) const;
+  // The matcher was stopped in between, so silence that began then says nothing.
+  void ExcuseSilence(Time from, Time to);
 
  private:
   struct Unread {
@@ -60,7 +65,7 @@ class Roster {
     DepthSet depths = 0;  // when nothing fails
     Version version{};
     Time up_to_date_at;
-    Time heard_at;
+    Attendance attendance;
     Time benched_until = kLongAgo;
     int failures = 0;
     std::optional<uint64_t> spent_us;
@@ -74,7 +79,6 @@ class Roster {
     uint64_t spent_us = 0;
     // Spend and length of the last few reports' periods: one alone is shorter than the budget's window.
     std::deque<std::pair<uint64_t, Duration>> periods;
-    VersionTrail acknowledged;
   };
   using Place = std::pair<int, int>;
 
@@ -89,6 +93,7 @@ class Roster {
   std::vector<Pool> pools_;
   std::vector<PoolView> views_;
   absl::flat_hash_map<LinkId, Place> places_;
+  Duration longest_deadline_{};
   int usable_ = 0;
   int expected_ = 0;
   Time unbench_at_ = kNever;

@@ -168,6 +168,12 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
   return std::ranges::count(pool.excluded(), number) > 0 ? 0 : pool.allowance();
 }
 
+bool Snapshot::DividesBudgets() const {
+  return policy().fleet_budget() < policy().host_budget() ||
+         std::ranges::any_of(policy().regions(),
+                             [&](const auto& region) { return region.budget() < policy().host_budget(); });
+}
+
 bool Snapshot::IsDrained(std::string_view name) const { return drained_.contains(View(name)); }
 
 bool Snapshot::IsCellDrained(int cell) const {

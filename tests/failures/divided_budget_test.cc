@@ -1,0 +1,35 @@
+// Budgets below what the hosts could spend, which have to move when hosts fall silent or return.
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+// The baselines take 56% of the budget, so they do not fit in the survivors' own part of it.
+TEST(DividedBudget, ASilentHostsAllowanceIsLentOnWithinASecond) {
+  for (const std::string fault : {R"("isolate", from = "everyone")", R"("pause")", R"("kill")"}) {
+    SCOPED_TRACE(fault);
+    Trial trial(Script(11s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 750 }",
+                       "{ at_s = 3, for_s = 4, fraction = 0.5, do = " + fault + " }"));
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(4s), 0);
+    EXPECT_GT(Seconds(trial.Sum(4s, 5s).spend), 0.95 * 4);
+    EXPECT_GT(Seconds(trial.Sum(7s, 11s).spend), 0.9 * 4 * 4);
+  }
+}
+
+// Silences of about the time that lending takes, so that hosts return at every stage of it.
+TEST(DividedBudget, HoldsInEveryWindowWhileFullHostsComeAndGo) {
+  std::string events;
+  for (int turn = 0; turn < 10; ++turn) {
+    events += "{ at_s = " + std::to_string(2 + 1.9 * turn) +
+              ", for_s = " + std::to_string(0.5 + 0.08 * turn) +
+              (turn % 2 == 0 ? R"(, do = "pause")" : R"(, do = "isolate", from = "everyone")") +
+              ", fraction = 0.5 },";
+  }
+  Trial trial(Script(22s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.3, rate = 900 }", events));
+  trial.FinishAndCheck({"goodput"});
+  EXPECT_THAT(trial.Figure("region_spend_peak"), ::testing::AllOf(::testing::Gt(1), ::testing::Le(1.05)));
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -25,8 +25,9 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def provenance(name: str, bench: Bench, commit: str) -> str:
-    seeds = {"scenarios": bench.seeds, "real_herd": bench.seeds, "tuning": [TUNING_SEED]}.get(name)
-    seeds = seeds or bench.seeds[:1]
+    seeds = bench.seeds if name in ("scenarios", "compute", "real_herd") else bench.seeds[:1]
+    if name == "tuning":
+        seeds = [TUNING_SEED]
     kind = "Simulated"
     if bench.real or name in ("agreement", "real_herd"):
         model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())

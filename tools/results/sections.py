@@ -14,7 +14,7 @@ TARGETS = {
     "steady": (0.98, 0.96), "uneven": (0.97, 0.92), "herding": (0.97, 0.92), "version_skew": (0.97, 0.92),
     "region_loss": (0.96, 0.90), "churn": (0.96, 0.90), "bad_estimates": (0.96, 0.90), "overload": None,
 }
-RIVALS = ["dcaf", "fixed", "brownout"]
+RIVALS = ["dcaf", "dcaf-mean-cost", "fixed", "brownout"]
 ABLATIONS = ["no-routing", "no-matching", "no-host-choice"]
 COMPARED_ON = ["steady", "uneven", "herding", "region_loss", "bad_estimates"]
 FAILURES = ["herding", "region_loss", "version_skew"]
@@ -22,11 +22,13 @@ FAILURE_FIGURES = {
     "worst_3s_share": "worst 3 s", "region_spend_peak": "region spend peak",
     "fleet_spend_peak": "fleet spend peak",
 }
+SPEND_FIGURES = ["region_spend_peak", "region_spend_low", "host_spend_low"]
 FLEET_SIZES = [0.4, 0.6, 0.8, 1, 1.4, 2]  # each leaves whole numbers of hosts
 SETTINGS = {
     "fixed": ["0.9", "0.95", "1", "1.05", "1.1", "1.2"],
     "brownout": ["0.5", "0.7", "0.8", "0.85", "0.9", "0.95"],
     "dcaf": [f"{use}:{latency}" for use in (0.95, 1, 1.05, 1.15) for latency in (0.3, 0.45, 0.6, 0.9)],
+    "dcaf-mean-cost": [f"{use}:{latency}" for use in (0.95, 1, 1.05, 1.15) for latency in (0.45, 0.9)],
 }
 TUNING_SEED = 101
 # In `herding`: when each change in demand is complete, and when the next begins.
@@ -77,10 +79,11 @@ def scenarios(bench: Bench) -> str:
             label, _span(results, "share_of_optimum"), _span(results, "worst_3s_share"),
             f"{target[0]:.2f}, {target[1]:.2f}" if target else "none", _span(results, "goodput"),
             _span(results, "refused", 0), _span(results, "latency_p99_ms", 0),
-            _span(results, "region_spend_peak"), ", ".join(f"`{name}`" for name in broken) or "nothing",
+            *(_span(results, figure) for figure in SPEND_FIGURES),
+            ", ".join(f"`{name}`" for name in broken) or "nothing",
         ])
     header = ["scenario", "share of optimum", "worst 3 s", "targets", "goodput", "refused", "p99 ms"]
-    return table([*header, "region spend peak", "broken"], rows)
+    return table([*header, *(figure.replace("_", " ") for figure in SPEND_FIGURES), "broken"], rows)
 
 
 def _shares(bench: Bench, allocators: list[str]) -> str:
@@ -109,26 +112,51 @@ def hosts_needed(lifts: dict[float, float], wanted: float) -> str:
     return f"over {max(lifts):.0%}"
 
 
-def compute(bench: Bench) -> str:
-    def sized(allocator: str, hosts: float) -> Run:
-        return bench.run("steady", allocator, *(() if hosts == 1 else ("--hosts", str(hosts))))
+def most_on(lifts: dict[float, float], hosts: float) -> float:
+    """An upper bound on a concave curve: the line through the two points before `hosts`."""
+    fewer, more = [size for size in lifts if size <= hosts][-2:]
+    return lifts[more] + (lifts[more] - lifts[fewer]) * (hosts - more) / (more - fewer)
 
-    allocators = ["tariff", *RIVALS]
-    bench.runner.make(sized(allocator, hosts) for allocator in allocators for hosts in FLEET_SIZES)
-    results = {name: {size: bench.runner[sized(name, size)] for size in FLEET_SIZES} for name in allocators}
-    lifts = {name: {size: result.lift for size, result in each.items()} for name, each in results.items()}
+
+def _sized(bench: Bench, allocator: str, hosts: float, seed: int) -> Run:
+    return Run("steady", seed, allocator, () if hosts == 1 else ("--hosts", str(hosts)), bench.real)
+
+
+def _against_rivals(bench: Bench, seed: int) -> dict[tuple[str, str], str]:
+    """By measure and target."""
+    own = {size: bench.runner[_sized(bench, "tariff", size, seed)] for size in FLEET_SIZES if size <= 1}
+    lifts = {size: result.lift for size, result in own.items()}
+    best = {size: result.lift / result.share for size, result in own.items()}
+    full = {name: bench.runner[_sized(bench, name, 1, seed)] for name in RIVALS}
+    blind, dcaf = max(full["fixed"].lift, full["brownout"].lift), full["dcaf"]
+    return {
+        ("hosts for the worth of `fixed` or `brownout`", "at most 40%"): hosts_needed(lifts, blind),
+        ("worth on 40% of the hosts, over theirs", "at least 100%"): f"{lifts[0.4] / blind:.1%}",
+        ("hosts for the worth of `dcaf`", "at most 67%"): hosts_needed(lifts, dcaf.lift),
+        ("hosts that the optimum needs for it", ""): hosts_needed(best, dcaf.lift),
+        ("the optimum's worth on 67% of the hosts, over `dcaf`'s", ""):
+            f"under {most_on(best, 0.67) / dcaf.lift:.0%}",
+        ("hosts for the worth of `dcaf-mean-cost`", ""): hosts_needed(lifts, full["dcaf-mean-cost"].lift),
+        ("distance to the optimum, over that of `dcaf`", "at most 20%"):
+            f"{(1 - own[1].share) / (1 - dcaf.share):.0%}",
+    }
+
+
+def compute(bench: Bench) -> str:
+    curves = {
+        name: {size: _sized(bench, name, size, bench.seeds[0]) for size in FLEET_SIZES}
+        for name in ["tariff", *RIVALS]
+    }
+    points = [("tariff", size) for size in FLEET_SIZES if size <= 1] + [(name, 1) for name in RIVALS]
+    bench.runner.make([
+        *(run for curve in curves.values() for run in curve.values()),
+        *(_sized(bench, name, size, seed) for name, size in points for seed in bench.seeds),
+    ])
+    lifts = {name: {size: bench.runner[runs[size]].lift for size in runs} for name, runs in curves.items()}
     plots.frontier(bench.figures / "compute.png", f"Worth against compute on steady ({bench.kind})", lifts)
-    best = {size: result.lift / result.share for size, result in results["tariff"].items()}
-    own, dcaf = (1 - results[name][1].share for name in ("tariff", "dcaf"))
-    rows = [
-        [f"hosts for the worth of {name}", hosts_needed(lifts["tariff"], lift), aim, hosts_needed(best, lift)]
-        for name, lift, aim in [
-            ("`fixed` or `brownout`", max(lifts["fixed"][1], lifts["brownout"][1]), "at most 40%"),
-            ("`dcaf`", lifts["dcaf"][1], "at most 67%"),
-        ]
-    ]
-    rows.append(["distance to the optimum, over that of `dcaf`", f"{own / dcaf:.0%}", "at most 20%", "0%"])
-    header = ["measure", "Tariff", "target", "the optimum itself"]
+    columns = [_against_rivals(bench, seed) for seed in bench.seeds]
+    header = ["measure", "target", *(f"seed {seed}" for seed in bench.seeds)]
+    rows = ([*measure, *(column[measure] for column in columns)] for measure in columns[0])
     return f"{bench.image('compute', 'Worth against compute')}\n\n{table(header, rows)}"
 
 

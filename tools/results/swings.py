@@ -1,4 +1,4 @@
-"""How far regions' inflows and prices swing after a change in demand, against the levels where they settle."""
+"""How far regions' inflows and prices swing after a change in demand, against their settled levels."""
 
 from dataclasses import dataclass
 from statistics import fmean
@@ -46,7 +46,7 @@ class Swings:
         return max(before), max(after)
 
     def price_swing(self, from_s: int, to_s: int) -> float:
-        """The furthest that any region's price is from its settled level, in those seconds after the change."""
+        """The furthest that a region's price is from its settled level, so long after the change."""
         return max(abs(excess) for course in self._courses("price") for excess in course[from_s:to_s])
 
     def chance(self) -> float:

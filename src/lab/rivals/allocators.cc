@@ -62,8 +62,9 @@ Parts Fixed(const Settings& s) {
 Parts Brownout(const Settings& s) {
   return WithMarket([s](uint64_t seed) { return rivals::MakeBrownout(seed, s[0]); }, AtHome());
 }
+template <rivals::DcafCosts kCosts>
 Parts Dcaf(const Settings& s) {
-  return WithMarket([s](uint64_t seed) { return rivals::MakeDcaf(seed, s[0], s[1]); }, AtHome());
+  return WithMarket([s](uint64_t seed) { return rivals::MakeDcaf(seed, s[0], s[1], kCosts); }, AtHome());
 }
 Parts Stale(const Settings& /*s*/) {
   return WithMarket(rivals::MakeStaleMarket, WithRouter(rivals::MakeStaleRouter));
@@ -92,7 +93,8 @@ std::vector<Allocator> Allocators() {
       {kOwnAllocator, "", {}, [](const Settings&) { return Parts{}; }},
       {"fixed", "[:UTILISATION]", {1.2}, Fixed},
       {"brownout", "[:LATENCY]", {0.9}, Brownout},
-      {"dcaf", "[:UTILISATION[:LATENCY]]", {1.0, 0.9}, Dcaf},
+      {"dcaf", "[:UTILISATION[:LATENCY]]", {1.0, 0.9}, Dcaf<rivals::DcafCosts::kOwn>},
+      {"dcaf-mean-cost", "[:UTILISATION[:LATENCY]]", {1.05, 0.9}, Dcaf<rivals::DcafCosts::kMean>},
       {"naive", "[:SHIFT]", {0.2}, Naive},
       {"no-routing", "", {}, [](const Settings&) { return AtHome(); }},
       {"no-matching", "", {}, [](const Settings&) { return WithMarket(rivals::MakeUnmatched); }},

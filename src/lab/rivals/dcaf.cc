@@ -15,8 +15,8 @@ constexpr double kDerivative = 0.1;
 
 class Dcaf final : public TwoChoices {
  public:
-  Dcaf(uint64_t seed, double utilisation, double latency)
-      : TwoChoices(seed), utilisation_(utilisation), latency_(latency) {}
+  Dcaf(uint64_t seed, double utilisation, double latency, DcafCosts costs)
+      : TwoChoices(seed), utilisation_(utilisation), latency_(latency), costs_(costs) {}
 
   // A request that was cut short of its depth would have timed out.
   void OnAnswer(Time /*now*/, const Match& match, int depth, Duration took) override {
@@ -26,7 +26,17 @@ class Dcaf final : public TwoChoices {
   Price PriceOf(int /*pool*/) const override { return price_; }
 
  private:
-  void Tune() override {}
+  void Tune() override {
+    mean_costs_ = {};
+    for (const Logged& logged : logs()) {
+      for (size_t depth = 0; depth < logged.gain.size(); ++depth)
+        mean_costs_[depth] += logged.costs[logged.pool][depth] / static_cast<float>(logs().size());
+    }
+  }
+
+  const DepthCosts& Believed(const DepthCosts& own) const {
+    return costs_ == DcafCosts::kOwn ? own : mean_costs_;
+  }
 
   void Control() override {
     if (answers_ > 0) MoveCap(std::exchange(strain_, 0) / std::exchange(answers_, 0) - latency_);
@@ -54,18 +64,21 @@ class Dcaf final : public TwoChoices {
     double total = 0;
     for (const Logged& logged : logs()) {
       const DepthCosts& costs = logged.costs[logged.pool];
-      total += costs[BestDepth(logged.gain, logged.value, costs, state().catalog().enabled(), price_, Cap())]
+      total += costs[BestDepth(logged.gain, logged.value, Believed(costs), state().catalog().enabled(),
+                               price_, Cap())]
                    .amount;
     }
     return total / static_cast<double>(logs().size());
   }
 
   int DepthFor(int /*pool*/, const wire::Work& work, const DepthCosts& costs, DepthSet allowed) override {
-    return BestDepth(GainsOf(work), work.value(), costs, allowed, price_, Cap());
+    return BestDepth(GainsOf(work), work.value(), Believed(costs), allowed, price_, Cap());
   }
 
   double utilisation_;
   double latency_;
+  DcafCosts costs_;
+  DepthCosts mean_costs_{};
   Price price_;
   double cap_ = 0.5;  // in deadlines
   std::array<double, 2> errors_{};
@@ -75,8 +88,8 @@ class Dcaf final : public TwoChoices {
 
 }  // namespace
 
-std::unique_ptr<Market> MakeDcaf(uint64_t seed, double utilisation, double latency) {
-  return std::make_unique<Dcaf>(seed, utilisation, latency);
+std::unique_ptr<Market> MakeDcaf(uint64_t seed, double utilisation, double latency, DcafCosts costs) {
+  return std::make_unique<Dcaf>(seed, utilisation, latency, costs);
 }
 
 }  // namespace tariff::lab::rivals

@@ -16,10 +16,13 @@ std::unique_ptr<Market> MakeFixed(uint64_t seed, double utilisation);
 // One dial for all requests, turned to hold the 95th percentile of latency at `latency` of the deadline.
 std::unique_ptr<Market> MakeBrownout(uint64_t seed, double latency);
 
+// The paper gives each depth one cost. Tariff's estimate for the request and its host does better.
+enum class DcafCosts { kMean, kOwn };
+
 // DCAF (arXiv 2006.09684): the depth with the most worth minus priced cost, at the one price that would make
 // the logged requests cost `utilisation` of the budget at the present load. A PID loop caps a request's cost,
 // to hold mean latency plus the failure rate at `latency`.
-std::unique_ptr<Market> MakeDcaf(uint64_t seed, double utilisation, double latency);
+std::unique_ptr<Market> MakeDcaf(uint64_t seed, double utilisation, double latency, DcafCosts costs);
 
 // A base for changes to Tariff's own market.
 class OverPriced : public Market {

@@ -161,10 +161,16 @@ def test_one_bad_ranker_costs_no_answer_and_its_host_returns(pair, scorer, fault
     pair.start()
     pair.rankers[0].spoil(scorer, fault)
     seen = served(pair.ask(count=60))
-    # Three callers without pause keep the one sound lane full, and its price may rightly rule out depth.
-    seen |= served([pair.ask_once(1e6) for _ in range(6)])
+    # Callers without pause can fill the one sound lane with baselines, which rightly come first. At a pace
+    # that leaves it time, as many requests of the same value must get all the depth.
+    for _ in range(60):
+        time.sleep(0.1)
+        latest = served([pair.ask_once(100)])
+        seen |= latest
+        if (HOSTS[1], "thorough") in latest:
+            break
+    assert (HOSTS[1], "thorough") in latest
     assert (HOSTS[0], "thorough") not in seen
-    assert (HOSTS[1], "thorough") in seen
 
     pair.rankers[0].mend()
     wait_for(lambda: (HOSTS[0], "thorough") in served(pair.ask()))

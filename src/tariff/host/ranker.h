@@ -29,7 +29,8 @@ class Ranking {
 
   // Starts `depth.stages[stage]`: picks its input from the scores of the first
   // `depth.stages[stage - 1].items` items of the stage before, best first. No Score runs meanwhile.
-  // On the host's thread, so it must be quick.
+  // It may be on a lane's thread, but the host calls nothing else of the ranker until it returns, so it must
+  // be quick.
   virtual void Open(const Depth& depth, int stage) = 0;
 
   // Scores items [begin, end) of the open stage. Lanes call it, perhaps several at once on different items.

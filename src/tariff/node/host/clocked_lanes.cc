@@ -11,27 +11,32 @@ namespace {
 constexpr Duration kCheckEvery = std::chrono::milliseconds(10);
 constexpr Duration kLeastStall = std::chrono::milliseconds(10);
 constexpr Duration kLogEvery = std::chrono::seconds(10);
+constexpr size_t kStallsKept = 64;
 
 }  // namespace
 
 ClockedLanes::ClockedLanes(Loop& loop, int count)
-    : starts_(count), check_(loop, [this](Time now) { CheckForStall(now); }) {}
+    : busy_(count), check_(loop, [this](Time now) { CheckForStall(now); }) {}
 
-void ClockedLanes::Started(Time now, int lane, Duration limit) {
-  if (busy_++ == 0) check_due_ = now;
-  CheckForStall(now);
-  starts_[lane] = {now, limit, stalled_};
+void ClockedLanes::SetBusy(Time now, int lane, bool busy) {
+  if (busy_[lane] == busy) return;
+  busy_[lane] = busy;
+  if (busy_count_ == 0) check_due_ = now;
+  busy_count_ += busy ? 1 : -1;
+  busy_count_ > 0 ? CheckForStall(now) : check_.Cancel();
 }
 
-Duration ClockedLanes::RunningTime(Time now, int lane) {
+Duration ClockedLanes::RunningTime(Time now, Time started, Time ended, Duration limit) {
   CheckForStall(now);
-  const Start& start = starts_[lane];
-  if (stalled_ == start.stalled) return now - start.at;
-  return std::min(now - start.at - (stalled_ - start.stalled), start.limit);
+  Duration stalled{};
+  for (const Stall& stall : stalls_) {
+    stalled += std::max(std::min(stall.to, ended) - std::max(stall.from, started), Duration::zero());
+  }
+  return stalled == Duration::zero() ? ended - started : std::min(ended - started - stalled, limit);
 }
 
 void ClockedLanes::Finished(Time now, int lane, BatchResult result, const absl::Status& status) {
-  if (--busy_ == 0) check_.Cancel();
+  SetBusy(now, lane, false);
   result.failed = !status.ok();
   if (absl::IsInvalidArgument(status)) {
     result.malformed = "the ranker rejects the request: " + std::string(status.message());
@@ -43,7 +48,9 @@ void ClockedLanes::Finished(Time now, int lane, BatchResult result, const absl::
 }
 
 void ClockedLanes::CheckForStall(Time now) {
-  if (now - check_due_ > kLeastStall) stalled_ += now - check_due_;
+  if (busy_count_ == 0) return;
+  if (now - check_due_ > kLeastStall) stalls_.push_back({check_due_, now});
+  if (stalls_.size() > kStallsKept) stalls_.pop_front();
   check_due_ = now + kCheckEvery;
   check_.Set(check_due_);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <vector>
 
@@ -14,35 +15,35 @@ class ClockedLanes : public Lanes {
  public:
   using Done = std::function<void(Time now, int lane, const BatchResult& result)>;
 
-  int count() const final { return static_cast<int>(starts_.size()); }
+  int count() const final { return static_cast<int>(busy_.size()); }
   // Before the first Run.
   void ReportTo(Done done) { done_ = std::move(done); }
 
  protected:
   ClockedLanes(Loop& loop, int count);
 
-  void Started(Time now, int lane, Duration limit);
-  // The time since Started, without the process's stalls. A stall's ends are known only roughly, so a batch
-  // that met one is given its limit at most.
-  Duration RunningTime(Time now, int lane);
+  // Stalls are watched for while any lane is busy.
+  void SetBusy(Time now, int lane, bool busy);
+  // The time from `started` to `ended`, without the process's stalls. A stall's ends are known only roughly, so
+  // a batch that met one is given its limit at most.
+  Duration RunningTime(Time now, Time started, Time ended, Duration limit);
   // `status` is the ranker's, and decides whether the batch failed.
   void Finished(Time now, int lane, BatchResult result, const absl::Status& status);
 
  private:
-  struct Start {
-    Time at;
-    Duration limit{};
-    Duration stalled{};
+  struct Stall {
+    Time from;
+    Time to;
   };
 
   void CheckForStall(Time now);
 
   Done done_;
-  std::vector<Start> starts_;
-  int busy_ = 0;
+  std::vector<bool> busy_;
+  int busy_count_ = 0;
   Timer check_;
   Time check_due_;
-  Duration stalled_{};
+  std::deque<Stall> stalls_;  // the latest
   Time logged_at_ = kLongAgo;
 };
 

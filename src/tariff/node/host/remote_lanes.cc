@@ -16,7 +16,7 @@ absl::Status Take(const Batch& batch, const absl::StatusOr<std::string>& bytes) 
 }  // namespace
 
 void RemoteLanes::Run(Time now, int lane, Batch batch) {
-  Started(now, lane, batch.limit);
+  SetBusy(now, lane, true);
   const v1::ScoreRequest call =
       static_cast<RemoteRanking&>(*batch.ranking).Ask(batch.stage, batch.begin, batch.end);
   const Time deadline = now + std::min(batch.limit, kWindow) + patience_;
@@ -26,7 +26,7 @@ void RemoteLanes::Run(Time now, int lane, Batch batch) {
                   const absl::Status status = Take(sent, bytes);
                   const int scored = status.ok() ? sent.end - sent.begin : 0;
                   Finished(ended, lane,
-                           {.scored = scored, .started = started, .took = RunningTime(ended, lane)}, status);
+                           {.scored = scored, .started = started, .took = RunningTime(ended, started, ended, sent.limit)}, status);
                 });
 }
 

@@ -12,7 +12,7 @@ std::chrono::nanoseconds ThreadCpuTime();
 
 // A thread for each lane. It scores a batch in chunks, sized from the pace so far, and looks at the limit and
 // for an interrupt between them.
-class ThreadLanes final : public ClockedLanes {
+class ThreadLanes final : public ClockedLanes, public PlannedLane {
  public:
   // A chunk aims to take `chunk`, and has one item at least.
   ThreadLanes(Loop& loop, int count, Duration chunk, const std::shared_ptr<Ranker>& ranker);
@@ -22,12 +22,18 @@ class ThreadLanes final : public ClockedLanes {
   bool interruptible() const override { return true; }
   void Run(Time now, int lane, Batch batch) override;
   void Interrupt(Time now, int lane) override;
+  PlannedLane* planned() override { return count() == 1 ? this : nullptr; }
+
+  void Plan(Time now, std::span<const PlannedBatch> plan, Time recall_at) override;
+  std::optional<Time> Recall(Time now, std::vector<BatchResult>& passed) override;
+  int Shorten(Time now) override;
 
  private:
   class Worker;
   struct Outcome;
 
-  void Deliver(Time now, int lane, Outcome& outcome);
+  BatchResult ResultOf(Time now, const Outcome& outcome);
+  void Deliver(Time now, int lane, const Outcome& outcome);
 
   std::vector<std::shared_ptr<Worker>> workers_;
 };

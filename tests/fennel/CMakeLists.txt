@@ -1,1 +1,1 @@
-tariff_test(fennel_test fennel_daemon)
+tariff_test(fennel_test fennel_daemon tariff_policy_file)

@@ -40,7 +40,7 @@ absl::Status Burn(int begin, int end) {
 
 class ThreadLanesTest : public testing::Test {
  protected:
-  ThreadLanesTest() {
+  explicit ThreadLanesTest(int count = 2) : lanes_(std::make_unique<ThreadLanes>(loop_, count, Duration(500), nullptr)) {
     lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const BatchResult& result) {
       results_.push_back(result);
       if (results_.size() == awaited_) loop_.Stop();
@@ -54,7 +54,7 @@ class ThreadLanesTest : public testing::Test {
   }
 
   Loop loop_;
-  std::unique_ptr<ThreadLanes> lanes_ = std::make_unique<ThreadLanes>(loop_, 2, Duration(500), nullptr);
+  std::unique_ptr<ThreadLanes> lanes_;
   std::vector<BatchResult> results_;
   size_t awaited_ = 0;
 };
@@ -146,6 +146,59 @@ TEST_F(ThreadLanesTest, TimeInWhichTheProcessStoodStillIsNotLaneTime) {
   std::this_thread::sleep_for(milliseconds(400));
   resumed.count_down();
   EXPECT_LE(Await().took, milliseconds(5));
+}
+
+class PlannedThreadTest : public ThreadLanesTest {
+ protected:
+  PlannedThreadTest() : ThreadLanesTest(1) {}
+
+  // Starts a batch of 1000 items, which waits inside its first until `release_`.
+  void StartHeld() {
+    lanes_->Run(Now(), 0, MakeBatch(1000, std::chrono::hours(1), [this](int begin, int) {
+                  if (begin == 0) entered_.count_down();
+                  release_.wait();
+                  return absl::OkStatus();
+                }));
+    entered_.wait();
+  }
+  static PlannedBatch Planned(int items, Duration rest = {}, absl::Status status = {}) {
+    return {MakeBatch(items, std::chrono::hours(1), [status = std::move(status)](int, int) { return status; }), nullptr, false, rest};
+  }
+
+  std::latch entered_{1};
+  std::latch release_{1};
+  std::vector<BatchResult> passed_;
+};
+
+TEST_F(PlannedThreadTest, GoesOnFromAShortenedBatchAndWakesTheLoopOnlyForTheLast) {
+  StartHeld();
+  EXPECT_EQ(lanes_->Shorten(Now()), 1);
+  lanes_->Plan(Now(), std::vector{Planned(2), Planned(3, milliseconds(5))}, kNever);
+  release_.count_down();
+  const BatchResult last = Await();
+  EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
+  ASSERT_EQ(passed_.size(), 2U);
+  EXPECT_EQ(passed_[0].scored, 1);
+  EXPECT_EQ(passed_[1].scored, 2);
+  EXPECT_EQ(last.scored, 3);
+  EXPECT_GE(last.started, passed_[1].started + passed_[1].took + milliseconds(5));
+}
+
+TEST_F(PlannedThreadTest, StopsAtABatchThatFails) {
+  lanes_->Plan(Now(), std::vector{Planned(2), Planned(3, {}, absl::InternalError("no model")), Planned(4)}, kNever);
+  EXPECT_TRUE(Await().failed);
+  EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
+  EXPECT_EQ(passed_.size(), 1U);
+}
+
+TEST_F(PlannedThreadTest, ARecalledBatchNeverRuns) {
+  StartHeld();
+  lanes_->Plan(Now(), std::vector{Planned(2)}, kNever);
+  EXPECT_NE(lanes_->Recall(Now(), passed_), std::nullopt);
+  release_.count_down();
+  EXPECT_EQ(Await().scored, 1000);
+  EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
+  EXPECT_TRUE(passed_.empty());
 }
 
 }  // namespace

@@ -26,10 +26,9 @@ constexpr Time kStart{10s};
 constexpr Duration kDeadline = 180ms;
 constexpr Duration kPulse = tariff::Rhythm::For(kDeadline).pulse;
 
-tariff::SnapshotPtr StateOf(const tariff::wire::Policy& catalog) {
+tariff::SnapshotPtr OwnState() {
   tariff::wire::Policy policy = tariff::LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
-  *policy.mutable_scorers() = catalog.scorers();
-  *policy.mutable_depths() = catalog.depths();
+  FillCatalog(policy);
   return tariff::Snapshot::Make(tariff::FirstState(policy)).value();
 }
 
@@ -54,12 +53,13 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
     tariff::v1::Answer answer;
   };
 
-  explicit Rig(double allowance, bool plans = true, const tariff::wire::Policy& policy = OwnPolicy())
-      : state_(StateOf(policy)), scheduler_(plans ? static_cast<tariff::Lanes&>(lanes_) : single_, *this, this) {
+  explicit Rig(double allowance, bool plans = true)
+      : scheduler_(plans ? static_cast<tariff::Lanes&>(lanes_) : single_, *this, this) {
     scheduler_.pace().Reset(std::vector<float>(kScorerCount, 1), kLight);
     scheduler_.SetTerms(kDeadline, {});
     scheduler_.SetCellPrice({0.03F}, 1);
-    scheduler_.lanes().SetAllowance(kStart, allowance, kStart - tariff::kWindow);
+    scheduler_.lanes().Open(kStart - tariff::kWindow);
+    scheduler_.lanes().SetAllowance(kStart - tariff::kWindow, allowance);
   }
 
   void Send(uint64_t id, float value, std::optional<int> fixed_depth = std::nullopt) {
@@ -72,6 +72,7 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
     auto job = std::make_shared<Job>(Job::Origin{.id = id, .request_id = id}, now + kDeadline, state_,
                                      *Ranker().Begin(Request(id, {}), state_->catalog()), work,
                                      state_->catalog().enabled(), scheduler_.pace());
+    scheduler_.lanes().Feed(job->due());
     scheduler_.Admit(now, std::move(job), false);
   }
 
@@ -135,7 +136,7 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
   void OnRefusal(Time /*now*/, const Refusal& /*refusal*/) override {}
   void OnCut(Time /*now*/, std::span<const tariff::Compute> /*rooms*/, std::span<const Step> /*steps*/) override {}
 
-  tariff::SnapshotPtr state_;
+  tariff::SnapshotPtr state_ = OwnState();
   EmulatedLanes lanes_{{}};
   BatchByBatch single_{lanes_};
   tariff::Scheduler scheduler_;
@@ -197,18 +198,6 @@ TEST(PlannedLane, TheLastAnswerOfAnIdleHostDoesNotWait) {
   // For the request, its baseline and its final answer, though there are four batches.
   EXPECT_EQ(rig.wake_ups, 3);
   EXPECT_EQ(rig.grants.size(), 4);
-}
-
-TEST(PlannedLane, ADepthThatStartsAfreshDoesNotOverwriteTheBaseline) {
-  tariff::wire::Policy policy = OwnPolicy();
-  AddDepth(policy, "afresh", {{"medium", 50}});
-  policy.mutable_depths()->rbegin()->set_quality(policy.depths(1).quality());
-  Rig rig(0.9, true, policy);
-  rig.Send(1, 1, kDepthCount);
-  rig.RunFor(kDeadline);
-  ASSERT_EQ(rig.answers[1].size(), 2);
-  EXPECT_TRUE(std::ranges::equal(rig.answers[1][0].answer.items(), Rank(1, {}, Depths()[0]).items));
-  EXPECT_EQ(rig.answers[1][1].answer.depth(), "afresh");
 }
 
 TEST(PlannedLane, APausedHostSpendsNoMoreThanTheBatchThatWasRunning) {

@@ -212,7 +212,8 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     scheduler_.SetCellPrice({work.price()}, work.horizon());
   }
   // It is the sum of each hop's worst usual delay, and those seldom come together.
-  const Duration margin = std::min(Duration(work.margin_us()) / 2, time_left / 4);
+  // With so little time, a baseline that may be late is better than a refusal.
+  const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(Duration(work.margin_us()) / 2, time_left / 4);
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), *std::move(ranking), work,
                                    depths_ & ~Withdrawn(now), scheduler_.pace());
   if (v1::Explanation* explanation = job->explanation()) {

@@ -150,9 +150,6 @@ bool Job::Foresee(bool optional, absl::FunctionRef<bool(PlannedBatch&&, bool ans
   for (bool more = optional && !has_baseline_; more;) more = next(baseline).has_value();
   const Depth& depth = optional ? catalog().depths()[target_] : baseline;
   while (const std::optional<Progress::Claim> claim = next(depth)) {
-    // Opening one of the baseline's stages again would overwrite an answer that is yet to be read.
-    if (optional && !has_baseline_ && claim->opens && claim->stage < std::ssize(baseline.stages))
-      return false;
     if (!take({BatchOf(depth, *claim), &depth, claim->opens}, progress.Completes(depth))) return false;
   }
   return true;

@@ -49,8 +49,7 @@ class Job {
   // Hands a lane what Peek returned, perhaps with fewer items.
   void Take(const Batch& batch);
   // Offers the batches that would follow on one lane, up to the baseline or from there up to the target, and
-  // says of each whether an answer comes of it. False if `take` returned false, or the rest cannot be
-  // planned.
+  // says of each whether an answer comes of it. False as soon as `take` is.
   bool Foresee(bool optional, absl::FunctionRef<bool(PlannedBatch&&, bool answers)> take) const;
   // Whether an answer comes of the batches that are on lanes.
   bool AboutToAnswer() const;

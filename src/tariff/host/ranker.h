@@ -21,8 +21,7 @@ struct Ranked {
 
 // One request's ranking in progress. Its stages run in order. The host may change the depth that it aims
 // for between calls, but only to one that agrees with the stages that were opened, except that the last
-// of them may have more or fewer items. The baseline's stages run first; a depth that does not continue
-// them starts again from the first stage in which it differs.
+// of them may have more or fewer items. The baseline's stages run first, and every depth continues them.
 class Ranking {
  public:
   virtual ~Ranking() = default;

@@ -260,9 +260,11 @@ void Scheduler::PlanAhead(Time now) {
   const Duration patience = Rhythm::For(deadline_).patience;
   recall_at_ = kNever;
   const auto may_hold = [&](const Job& job, bool optional) {
+    // It came from afar or is a retry, and someone may be about to give up on it.
+    if (!optional && job.due() - now < deadline_ * 3 / 5) return false;
     const Time latest =
         std::min((optional ? lanes_.PlanEnds() : now) + LongestWait(), job.due() - patience / 2);
-    if (latest < lanes_.PlanEnds() + (lanes_.PlanEnds() - now) / 5) return false;
+    if (latest <= lanes_.PlanEnds() + (lanes_.PlanEnds() - now) / 5) return false;
     recall_at_ = std::min(recall_at_, latest);
     return true;
   };

@@ -7,6 +7,7 @@ Run from the root: PYTHONPATH=tests/e2e python3 bench/forwarding/run.py
 import argparse
 import contextlib
 import json
+import math
 import signal
 import statistics
 import subprocess
@@ -19,6 +20,8 @@ from harness import BIN, Fleet, popen
 TOOLS = BIN.parent / "bench"
 # About what a request spends in a busy cell.
 BACKEND_DELAY_MS = 70
+# What one thread of HAProxy carries. It gets no more threads than it needs, since idle ones cost it CPU.
+HAPROXY_THREAD_RATE = 5000
 
 SCENARIO = """seed = 1
 duration_s = 3600
@@ -28,7 +31,7 @@ regions.east = {{ hosts = {{ plain = {hosts} }}, rate = 100 }}
 """
 
 HAPROXY = """global
-  nbthread 1
+  nbthread {threads}
   maxconn 4000
 defaults
   mode http
@@ -57,7 +60,9 @@ def start_haproxy(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.Exi
         pair = [(fleet.certs / f"{name}.{part}").read_text() for part in ("crt", "key")]
         (fleet.folder / f"{name}.pem").write_text("".join(pair))
     config = fleet.folder / "haproxy.cfg"
-    config.write_text(HAPROXY.format(ip=fleet.ip, folder=fleet.folder, certs=fleet.certs) + "".join(servers))
+    threads = math.ceil(flags.rate / HAPROXY_THREAD_RATE)
+    settings = HAPROXY.format(threads=threads, ip=fleet.ip, folder=fleet.folder, certs=fleet.certs)
+    config.write_text(settings + "".join(servers))
     haproxy = popen(["/usr/sbin/haproxy", "-db", "-f", config])
     for process in [*backends, haproxy]:
         stack.callback(process.kill)
@@ -97,7 +102,8 @@ def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack
     to_proxy = [*load, "--target", f"{fleet.ip}:12000"]
     to_gateway = [*load, "--target", fleet.addresses("gateway")[0]]
     # HAProxy connects on demand, and under full load its handshakes would swamp it.
-    measure([*to_proxy, "--rate", 100], {})
+    for share in (0.02, 0.2):
+        measure([*to_proxy, "--rate", math.ceil(share * flags.rate)], {})
     cases = {"haproxy unary": (to_proxy, proxy), "tariff unary": (to_gateway, tariff),
              "tariff stream": ([*to_gateway, "--mode", "stream"], tariff)}
     runs = defaultdict(list)
@@ -109,6 +115,10 @@ def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack
         columns = {key: [row[key] for row in rows] for key in rows[0]}
         print(f"{name:14}", ", ".join(f"{key} {statistics.median(values):.0f} ({max(values):.0f})"
                                       for key, values in columns.items()))
+    for name in ("tariff unary", "tariff stream"):
+        ratios = [(row["gateway"] + row["matchers"]) / theirs["haproxy"]
+                  for row, theirs in zip(runs[name], runs["haproxy unary"])]
+        print(f"{name:14} gateway and matchers over HAProxy:", ", ".join(f"{ratio:.2f}" for ratio in ratios))
 
 
 def main() -> None:

@@ -34,12 +34,14 @@ MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
 }
 
 void MeshRole::OnOpen(Time now, LinkId link, const Credential& peer) {
+  if (peer.kind == Credential::Kind::kClient || peer.kind == Credential::Kind::kOperator) {
+    callers_.emplace(link, peer);
+    return;
+  }
   Link& opened = *(links_[link] = std::make_unique<Link>());
   opened.peer.link = link;
   opened.peer.credential = peer;
   opened.peer.heard_at = now;
-  opened.caller = peer.kind == Credential::Kind::kClient || peer.kind == Credential::Kind::kOperator;
-  if (opened.caller) return;
   opened.peer.address = dialer_.OnOpen(link).value_or("");
   greeting_.push_back(link);
   sweep_at_ = std::min(sweep_at_, now + kBeatPeriod);
@@ -59,8 +61,8 @@ void MeshRole::Drop(Time now, LinkId link) {
 }
 
 void MeshRole::Forget(Time now, LinkId link) {
+  if (callers_.erase(link) > 0) return OnCallerGone(now, link);
   const auto node = links_.extract(link);
-  if (node && node.mapped()->caller) return OnCallerGone(now, link);
   dialer_.OnClose(now, link);
   std::erase(greeting_, link);
   if (!node || !node.mapped()->up) return;
@@ -71,10 +73,14 @@ void MeshRole::Forget(Time now, LinkId link) {
 
 void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const auto found = links_.find(link);
-  if (found == links_.end()) return;
+  if (found == links_.end()) {
+    const auto caller = callers_.find(link);
+    // A copy, because the role may drop the link.
+    if (caller != callers_.end()) OnCallerMessage(now, link, Credential(caller->second), std::move(message));
+    return;
+  }
   Link& from = *found->second;
   Peer& peer = from.peer;
-  if (from.caller) return OnCallerMessage(now, link, peer.credential, std::move(message));
   peer.heard_at = now;
   if (from.up == message.has_hello()) return Drop(now, link);
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
@@ -91,7 +97,9 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     peer.offered = std::max(peer.offered, peer.version);
     peer.clock.Observe(now, peer.beat.sent_us());
     if (peer.beat.has_echo_us()) peer.clock.OnEcho(now, peer.beat.echo_us());
-    if (peer.beat.urgent()) SendBeat(now, peer);
+    // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
+    const bool due = self_.kind() == wire::Hello::HOST && now - peer.beat_at > kHostBeatPeriod / 2;
+    if (peer.beat.urgent() || due) SendBeat(now, peer);
   }
   OnPeerMessage(now, peer, std::move(message));
 }
@@ -223,7 +231,7 @@ void MeshRole::Sweep(Time now) {
   for (Peer* peer : peers_) {
     if (now - peer->heard_at > kDeadAfter) {
       dead.push_back(peer->link);
-    } else if (!peer->Is(wire::Hello::HOST) || now - peer->beat_at > kHostBeatPeriod - kBeatPeriod / 2) {
+    } else if (is_host ? now - peer->beat_at > kHostBeatPeriod + kBeatPeriod / 2 : !peer->Is(wire::Hello::HOST) || now - peer->beat_at > kHostBeatPeriod - kBeatPeriod / 2) {
       SendBeat(now, *peer);
     }
   }

@@ -109,7 +109,6 @@ class MeshRole : public virtual Role {
   struct Link {
     Peer peer;
     bool up = false;
-    bool caller = false;
   };
 
   void OnHello(Time now, Link& link, wire::Hello&& hello);
@@ -122,6 +121,8 @@ class MeshRole : public virtual Role {
   SnapshotPtr snapshot_;
   Dialer dialer_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
+  // Each unary call is a link, so these are kept light.
+  absl::flat_hash_map<LinkId, Credential> callers_;
   std::vector<Peer*> peers_;
   std::vector<Peer*> coordinators_;
   std::vector<LinkId> greeting_;  // open, and yet to say hello

@@ -191,10 +191,11 @@ GrpcConnection::GrpcConnection(std::unique_ptr<Stream> stream, Router router,
                                std::function<void(GrpcConnection*)> on_end)
     : stream_(std::move(stream)), router_(std::move(router)), on_end_(std::move(on_end)) {
   session_ = Callbacks::NewSession(*this);
-  const std::array<nghttp2_settings_entry, 3> settings = {{
+  const std::array<nghttp2_settings_entry, 4> settings = {{
       {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCallsPerConnection},
       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow},
       {NGHTTP2_SETTINGS_ENABLE_PUSH, 0},
+      {NGHTTP2_SETTINGS_NO_RFC7540_PRIORITIES, 1},
   }};
   nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings.data(), settings.size());
   nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kConnectionWindow);

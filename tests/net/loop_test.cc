@@ -21,11 +21,11 @@ class LoopTest : public NetTest {
         handle();
         std::this_thread::sleep_for(2ms);
       };
-      descriptors_.emplace_back(loop_, number, on_ready).SetSlow(slow);
+      descriptors_.emplace_back(loop_, Descriptor(number), on_ready).SetSlow(slow);
     }
   }
 
-  std::list<Descriptor> descriptors_;
+  std::list<Watch> descriptors_;
 };
 
 TEST_F(LoopTest, TimersFireInOrderAndNeverEarly) {
@@ -113,7 +113,8 @@ TEST_F(LoopTest, SlowDescriptorsYieldToInputAndTimersAndAllGetTheirTurn) {
 TEST_F(LoopTest, ASlowDescriptorThatIsAlwaysReadyGetsOneTurnARound) {
   int steps = 0;
   std::vector<int> steps_at_accept;
-  Descriptor listener(loop_, eventfd(1, EFD_CLOEXEC), [&](uint32_t) { steps_at_accept.push_back(steps); });
+  Watch listener(loop_, Descriptor(eventfd(1, EFD_CLOEXEC)),
+                 [&](uint32_t) { steps_at_accept.push_back(steps); });
   listener.SetSlow(true);
   Flood(15, true, [&] { ++steps; });
   ASSERT_TRUE(RunUntil([&] { return steps_at_accept.size() >= 2; }));

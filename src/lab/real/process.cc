@@ -90,10 +90,6 @@ absl::Status SystemError(std::string_view doing) {
   return absl::UnavailableError(fmt::format("cannot {}: {}", doing, std::generic_category().message(errno)));
 }
 
-Descriptor::~Descriptor() {
-  if (fd_ >= 0) close(fd_);
-}
-
 absl::StatusOr<Process> Process::Start(const std::vector<std::string>& argv, const Surroundings& surroundings,
                                        int output, int input) {
   const Descriptor nothing(open("/dev/null", O_RDONLY | O_CLOEXEC));

@@ -9,30 +9,13 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/disk/descriptor.h"
 #include "tariff/economy/units.h"
 
 namespace tariff::lab {
 
 // An error with errno's text.
 absl::Status SystemError(std::string_view doing);
-
-// An open file descriptor, or none.
-class Descriptor {
- public:
-  explicit Descriptor(int fd = -1) : fd_(fd) {}
-  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Descriptor();
-
-  int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_;
-};
 
 // What a process sees differently from the lab.
 struct Surroundings {

@@ -9,6 +9,8 @@
 
 #include "absl/strings/str_cat.h"
 
+#include "tariff/disk/descriptor.h"
+
 namespace tariff {
 namespace {
 
@@ -19,11 +21,9 @@ absl::Status Failure(const std::string& verb, const fs::path& path) {
 }
 
 absl::Status Sync(const fs::path& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return Failure("open", path);
-  absl::Status status = fsync(file) == 0 ? absl::OkStatus() : Failure("flush", path);
-  close(file);
-  return status;
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return Failure("open", path);
+  return fsync(file.get()) == 0 ? absl::OkStatus() : Failure("flush", path);
 }
 
 fs::path FolderOf(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }

@@ -231,7 +231,9 @@ void MeshRole::Sweep(Time now) {
   for (Peer* peer : peers_) {
     if (now - peer->heard_at > kDeadAfter) {
       dead.push_back(peer->link);
-    } else if (is_host ? now - peer->beat_at > kHostBeatPeriod + kBeatPeriod / 2 : !peer->Is(wire::Hello::HOST) || now - peer->beat_at > kHostBeatPeriod - kBeatPeriod / 2) {
+    } else if (is_host ? now - peer->beat_at > kHostBeatPeriod + kBeatPeriod / 2
+                       : !peer->Is(wire::Hello::HOST) ||
+                             now - peer->beat_at > kHostBeatPeriod - kBeatPeriod / 2) {
       SendBeat(now, *peer);
     }
   }

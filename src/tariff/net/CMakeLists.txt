@@ -13,5 +13,5 @@ target_compile_options(tariff_grpc_proto PRIVATE -Wno-deprecated-declarations)
 target_include_directories(tariff_grpc_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 target_link_libraries(tariff_grpc_proto PUBLIC protobuf::libprotobuf)
 
-tariff_library(tariff_net tariff_mesh tariff_grpc_proto OpenSSL::SSL PkgConfig::nghttp2 ${HTTP_PARSER}
+tariff_library(tariff_net tariff_disk tariff_mesh tariff_grpc_proto OpenSSL::SSL PkgConfig::nghttp2 ${HTTP_PARSER}
   PkgConfig::prometheus spdlog::spdlog absl::flat_hash_set Threads::Threads)

@@ -23,12 +23,12 @@ bool HasHungUp(int socket) {
 
 }  // namespace
 
-Listener::Listener(Loop& loop, int socket, StreamOptions options, Accept accept, ListenLimits limits)
+Listener::Listener(Loop& loop, Descriptor socket, StreamOptions options, Accept accept, ListenLimits limits)
     : loop_(loop),
       options_(std::move(options)),
       accept_(std::move(accept)),
       limits_(limits),
-      socket_(loop, socket, [this](uint32_t /*events*/) { AcceptSome(); }),
+      socket_(loop, std::move(socket), [this](uint32_t /*events*/) { AcceptSome(); }),
       resume_(loop, [this](Time) { socket_.Await(EPOLLIN); }) {
   // So that it accepts no faster than handshakes advance.
   socket_.SetSlow(options_.tls != nullptr);
@@ -47,7 +47,7 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(Loop& loop, const std::
   const int number = socket(endpoint->protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (number < 0) return failure(LastError());
   std::unique_ptr<Listener> listener(
-      new Listener(loop, number, std::move(options), std::move(accept), limits));
+      new Listener(loop, Descriptor(number), std::move(options), std::move(accept), limits));
   SetSocketOption(number, SOL_SOCKET, SO_REUSEADDR, 1);
   auto size = static_cast<socklen_t>(endpoint->size());
   if (bind(number, endpoint->data(), size) != 0 || listen(number, SOMAXCONN) != 0 ||
@@ -62,24 +62,21 @@ void Listener::AcceptSome() {
   for (int tries = 0, accepted = 0; tries < kTriesPerTurn && accepted < kAcceptsPerTurn; ++tries) {
     Endpoint peer;
     auto size = static_cast<socklen_t>(peer.capacity());
-    const int number = accept4(socket_.number(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (number < 0 && (errno == EAGAIN || errno == ECONNABORTED)) return;
-    if (number < 0) {
+    Descriptor socket(accept4(socket_.number(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return;
+    if (!socket) {
       WarnRarely(absl::StrCat("cannot accept on ", address_, ": ", LastError()));
       socket_.Await(0);
       return resume_.Set(Now() + kPauseOnError);
     }
     // After a pause the queue is full of attempts that were given up, and the live ones are behind them.
-    if (options_.tls && HasHungUp(number)) {
-      close(number);
-      continue;
-    }
+    if (options_.tls && HasHungUp(socket.get())) continue;
     if (Holders(open_) < limits_.connections && Holders(unverified_) < limits_.handshakes) {
-      accept_(Stream::Adopt(loop_, number, peer.address().to_string(), options_, open_, unverified_));
+      accept_(
+          Stream::Adopt(loop_, std::move(socket), peer.address().to_string(), options_, open_, unverified_));
       ++accepted;
       continue;
     }
-    close(number);
     WarnRarely(absl::StrCat(address_, " refuses connections past its limit of ", limits_.connections,
                             ", or of ", limits_.handshakes, " handshakes"));
   }

@@ -27,7 +27,7 @@ class Listener {
   const std::string& address() const { return address_; }
 
  private:
-  Listener(Loop& loop, int socket, StreamOptions options, Accept accept, ListenLimits limits);
+  Listener(Loop& loop, Descriptor socket, StreamOptions options, Accept accept, ListenLimits limits);
   void AcceptSome();
 
   Loop& loop_;
@@ -35,7 +35,7 @@ class Listener {
   const Accept accept_;
   const ListenLimits limits_;
   std::string address_;
-  Descriptor socket_;
+  Watch socket_;
   Timer resume_;
   const Stream::Ticket open_ = std::make_shared<bool>();
   const Stream::Ticket unverified_ = std::make_shared<bool>();

@@ -65,7 +65,7 @@ class Mailbox {
 Loop::Loop() : epoll_(Checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")), events_(kMaxEvents) {
   const int doorbell = Checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
   mailbox_ = std::make_shared<Mailbox>(doorbell);
-  doorbell_ = std::make_unique<Descriptor>(*this, doorbell, [this](uint32_t /*events*/) {
+  doorbell_ = std::make_unique<Watch>(*this, Descriptor(doorbell), [this](uint32_t /*events*/) {
     for (const Task& task : mailbox_->Take()) {
       task();
       KeepDeadlines();
@@ -77,7 +77,6 @@ Loop::~Loop() {
   mailbox_->Close();
   deferred_.clear();
   doorbell_.reset();
-  close(epoll_);
 }
 
 void Loop::Run() {
@@ -125,7 +124,7 @@ Time Loop::DeliverInput(Time until) {
   const Time start = Now();
   const timespec wait = ToTimespec(until > start ? until - start : Duration::zero());
   const int count =
-      epoll_pwait2(epoll_, events_.data(), kMaxEvents, until == kNever ? nullptr : &wait, nullptr);
+      epoll_pwait2(epoll_.get(), events_.data(), kMaxEvents, until == kNever ? nullptr : &wait, nullptr);
   if (count < 0 && errno == EINTR) return kLongAgo;
   if (Checked(count, "epoll_pwait2") == 0) return std::max(start, until);
 
@@ -135,9 +134,9 @@ Time Loop::DeliverInput(Time until) {
   for (size_t delivered = 1; !undelivered_.empty(); ++delivered) {
     const epoll_event event = undelivered_.front();
     undelivered_ = undelivered_.subspan(1);
-    if (const auto* descriptor = static_cast<Descriptor*>(event.data.ptr)) {
-      if (!descriptor->slow_) {
-        descriptor->Deliver(event.events);
+    if (const auto* watch = static_cast<Watch*>(event.data.ptr)) {
+      if (!watch->slow_) {
+        watch->Deliver(event.events);
       } else if (new_round) {
         slow_.push_back(event);
       }
@@ -156,7 +155,7 @@ void Loop::DeliverSlow() {
   do {
     const epoll_event event = slow_.front();
     slow_.pop_front();
-    static_cast<const Descriptor*>(event.data.ptr)->Deliver(event.events);
+    static_cast<const Watch*>(event.data.ptr)->Deliver(event.events);
     KeepDeadlines();
   } while (!slow_.empty() && Now() < until);
   RunDeferred();
@@ -215,31 +214,30 @@ std::function<void(Loop::Task)> Loop::Poster() const {
 void Loop::Drive(Role& role) { roles_.push_back(&role); }
 void Loop::Release(Role& role) { std::erase(roles_, &role); }
 
-Descriptor::Descriptor(Loop& loop, int number, std::function<void(uint32_t)> on_ready)
-    : loop_(loop), number_(number), on_ready_(std::move(on_ready)) {
+Watch::Watch(Loop& loop, Descriptor descriptor, std::function<void(uint32_t)> on_ready)
+    : loop_(loop), descriptor_(std::move(descriptor)), on_ready_(std::move(on_ready)) {
   epoll_event event{awaited_, {this}};
-  Checked(epoll_ctl(loop_.epoll_, EPOLL_CTL_ADD, number_, &event), "epoll_ctl");
+  Checked(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, number(), &event), "epoll_ctl");
 }
 
-Descriptor::~Descriptor() {
+Watch::~Watch() {
   for (epoll_event& event : loop_.undelivered_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
   std::erase_if(loop_.slow_, [this](const epoll_event& event) { return event.data.ptr == this; });
   // Closing is not enough while a child that was just forked still shares the descriptor.
-  epoll_ctl(loop_.epoll_, EPOLL_CTL_DEL, number_, nullptr);
-  close(number_);
+  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, number(), nullptr);
 }
 
-void Descriptor::Deliver(uint32_t events) const {
-  const auto on_ready = on_ready_;  // which may destroy the descriptor
+void Watch::Deliver(uint32_t events) const {
+  const auto on_ready = on_ready_;  // which may destroy the watch
   on_ready(events);
 }
 
-void Descriptor::Await(uint32_t events) {
+void Watch::Await(uint32_t events) {
   if (std::exchange(awaited_, events) == events) return;
   epoll_event event{events, {this}};
-  epoll_ctl(loop_.epoll_, EPOLL_CTL_MOD, number_, &event);
+  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, number(), &event);
 }
 
 void Timer::Set(Time at) {

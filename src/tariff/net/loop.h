@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "tariff/disk/descriptor.h"
 #include "tariff/mesh/role.h"
 #include "tariff/net/turns.h"
 
@@ -18,9 +19,9 @@ namespace tariff {
 // The monotonic clock. Any thread may read it.
 inline Time Now() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
 
-class Descriptor;
 class Mailbox;
 class Timer;
+class Watch;
 
 // One thread's events, on epoll. Each turn delivers the input that is waiting, then wakes roles and timers
 // that are due, writes all that they sent, and then gives some time to slow descriptors. It outlives
@@ -61,7 +62,7 @@ class Loop {
   Time Tick() { return now_ = Now(); }
 
  private:
-  friend class Descriptor;
+  friend class Watch;
   friend class Timer;
   using Timers = std::multimap<Time, Timer*>;
 
@@ -73,13 +74,13 @@ class Loop {
   void RunDeferred();
   Time NextWake() const;
 
-  const int epoll_;
+  const Descriptor epoll_;
   std::vector<epoll_event> events_;
   std::span<epoll_event> undelivered_;
   // The rest of this round of slow descriptors. None is served again until all of these have been.
   std::deque<epoll_event> slow_;
   std::shared_ptr<Mailbox> mailbox_;
-  std::unique_ptr<Descriptor> doorbell_;
+  std::unique_ptr<Watch> doorbell_;
   std::vector<Role*> roles_;
   Timers timers_;
   std::vector<Task> deferred_;
@@ -93,15 +94,15 @@ class Loop {
 };
 
 // Owns a non-blocking file descriptor, and calls back for as long as it is ready.
-class Descriptor {
+class Watch {
  public:
-  // `on_ready` gets epoll's flags. It may destroy the descriptor.
-  Descriptor(Loop& loop, int number, std::function<void(uint32_t events)> on_ready);
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor();
+  // `on_ready` gets epoll's flags. It may destroy the watch.
+  Watch(Loop& loop, Descriptor descriptor, std::function<void(uint32_t events)> on_ready);
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch();
 
-  int number() const { return number_; }
+  int number() const { return descriptor_.get(); }
   // EPOLLIN at first.
   void Await(uint32_t events);
   // A slow one, such as a socket in a TLS handshake, comes after other input and timers, a few in each turn.
@@ -113,7 +114,7 @@ class Descriptor {
   void Deliver(uint32_t events) const;
 
   Loop& loop_;
-  const int number_;
+  const Descriptor descriptor_;
   bool slow_ = false;
   uint32_t awaited_ = EPOLLIN;
   std::function<void(uint32_t)> on_ready_;

@@ -21,7 +21,7 @@ void Ring(int signal) {
 
 SignalWatch::SignalWatch(Loop& loop, int signal, Loop::Task task)
     : signal_(signal),
-      doorbell_(loop, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK),
+      doorbell_(loop, Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
                 [this, task = std::move(task)](uint32_t /*events*/) {
                   eventfd_t rings = 0;
                   eventfd_read(doorbell_.number(), &rings);

@@ -14,7 +14,7 @@ class SignalWatch {
 
  private:
   const int signal_;
-  Descriptor doorbell_;
+  Watch doorbell_;
   struct sigaction before_ {};
 };
 

@@ -26,24 +26,24 @@ void Empty(std::string& buffer) {
 
 class TcpStream final : public Stream {
  public:
-  TcpStream(Loop& loop, std::string address, StreamOptions options, int accepted = -1, Ticket open = {},
-            Ticket unverified = {})
+  TcpStream(Loop& loop, std::string address, StreamOptions options, Descriptor accepted = Descriptor(),
+            Ticket open = {}, Ticket unverified = {})
       : loop_(loop),
         options_(std::move(options)),
         address_(std::move(address)),
-        accepted_(accepted),
+        dialled_(!accepted),
+        accepted_(std::move(accepted)),
         open_(std::move(open)),
         unverified_(std::move(unverified)) {}
 
   ~TcpStream() override {
-    if (!socket_ && handler_ == nullptr && accepted_ >= 0) close(accepted_);
     if (socket_ && ready_ && Seal().ok()) Write();
   }
 
   void Start(Handler& handler) override {
     handler_ = &handler;
     timeout_.Set(Now() + kHandshakeTimeout);
-    if (accepted_ >= 0) return Watch(accepted_);
+    if (accepted_) return Attend(std::move(accepted_));
     ResolveLater(loop_, address_, alive_, [this](const absl::StatusOr<Endpoint>& target) {
       target.ok() ? Connect(*target) : End(std::string(target.status().message()));
     });
@@ -66,8 +66,8 @@ class TcpStream final : public Stream {
 
  private:
   // A socket is writable as soon as it is connected.
-  void Watch(int number) {
-    socket_.emplace(loop_, number, [this](uint32_t events) { OnEvents(events); }).Await(EPOLLOUT);
+  void Attend(Descriptor socket) {
+    socket_.emplace(loop_, std::move(socket), [this](uint32_t events) { OnEvents(events); }).Await(EPOLLOUT);
     socket_->SetSlow(secure());
   }
 
@@ -75,7 +75,7 @@ class TcpStream final : public Stream {
     if (!secure() && !target.address().is_loopback()) return End("beyond loopback, mutual TLS is required");
     const int number = socket(target.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
     if (number < 0) return End(LastError());
-    Watch(number);
+    Attend(Descriptor(number));
     if (!options_.bind.empty()) {
       if (!IsIpAddress(options_.bind)) return End(options_.bind + " is not an IP address to bind to");
       // Leaves the port to connect(), so that outbound connections do not use up listeners' ports.
@@ -117,7 +117,7 @@ class TcpStream final : public Stream {
     SetSocketOption(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-    const auto end = accepted_ >= 0 ? TlsSession::End::kListener : TlsSession::End::kDialler;
+    const auto end = dialled_ ? TlsSession::End::kDialler : TlsSession::End::kListener;
     if (secure()) tls_.emplace(*options_.tls, end, options_.protocol, wire_);
     Greet(loop_.Tick());
   }
@@ -203,11 +203,12 @@ class TcpStream final : public Stream {
   Loop& loop_;
   const StreamOptions options_;
   const std::string address_;
-  const int accepted_;
+  const bool dialled_;
+  Descriptor accepted_;  // until Start
   const Ticket open_;
   Ticket unverified_;
   Handler* handler_ = nullptr;
-  std::optional<Descriptor> socket_;
+  std::optional<Watch> socket_;
   std::string plaintext_;
   std::string wire_;
   size_t written_ = 0;
@@ -227,9 +228,10 @@ std::unique_ptr<Stream> Stream::Dial(Loop& loop, const std::string& address, con
   return std::make_unique<TcpStream>(loop, address, options);
 }
 
-std::unique_ptr<Stream> Stream::Adopt(Loop& loop, int socket, const std::string& address,
+std::unique_ptr<Stream> Stream::Adopt(Loop& loop, Descriptor socket, const std::string& address,
                                       const StreamOptions& options, Ticket open, Ticket unverified) {
-  return std::make_unique<TcpStream>(loop, address, options, socket, std::move(open), std::move(unverified));
+  return std::make_unique<TcpStream>(loop, address, options, std::move(socket), std::move(open),
+                                     std::move(unverified));
 }
 
 }  // namespace tariff

@@ -46,7 +46,7 @@ class Stream {
 
   static std::unique_ptr<Stream> Dial(Loop& loop, const std::string& address, const StreamOptions& options);
   // Takes a socket that was accepted. It holds one ticket for life, and one until the peer is verified.
-  static std::unique_ptr<Stream> Adopt(Loop& loop, int socket, const std::string& address,
+  static std::unique_ptr<Stream> Adopt(Loop& loop, Descriptor socket, const std::string& address,
                                        const StreamOptions& options, Ticket open, Ticket unverified);
 
   virtual ~Stream() = default;

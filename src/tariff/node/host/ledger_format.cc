@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <cstring>
 
-#include "absl/cleanup/cleanup.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
+#include "tariff/disk/descriptor.h"
 
 namespace tariff::ledger_format {
 namespace {
@@ -46,14 +46,13 @@ absl::StatusOr<std::vector<uint64_t>> ListSegments(const fs::path& folder) {
 
 absl::StatusOr<Segment> CreateSegment(const fs::path& path, const Header& header) {
   const fs::path draft = path.parent_path() / "next";
-  const int file = open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644);
-  if (file < 0) return absl::ErrnoToStatus(errno, "cannot create " + draft.string());
-  const absl::Cleanup closer = [file] { close(file); };
+  const Descriptor file(open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  if (!file) return absl::ErrnoToStatus(errno, "cannot create " + draft.string());
   // Without the space, a full disk would raise SIGBUS at some later store.
-  if (const int error = posix_fallocate(file, 0, kSegmentBytes); error != 0) {
+  if (const int error = posix_fallocate(file.get(), 0, kSegmentBytes); error != 0) {
     return absl::ErrnoToStatus(error, "cannot reserve space for " + path.string());
   }
-  absl::StatusOr<Segment> segment = Map(file, PROT_READ | PROT_WRITE, path);
+  absl::StatusOr<Segment> segment = Map(file.get(), PROT_READ | PROT_WRITE, path);
   if (!segment.ok()) return segment;
   std::memcpy(segment->get(), &header, sizeof header);
   if (rename(draft.c_str(), path.c_str()) != 0)
@@ -62,20 +61,19 @@ absl::StatusOr<Segment> CreateSegment(const fs::path& path, const Header& header
 }
 
 absl::StatusOr<Segment> OpenSegment(const fs::path& path) {
-  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return absl::ErrnoToStatus(errno, "cannot open " + path.string());
-  const absl::Cleanup closer = [file] { close(file); };
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return absl::ErrnoToStatus(errno, "cannot open " + path.string());
   Header header{.magic = 0};
-  if (read(file, &header, sizeof header) != sizeof header || header.magic != kMagic) {
+  if (read(file.get(), &header, sizeof header) != sizeof header || header.magic != kMagic) {
     return absl::DataLossError(path.string() + " is not a ledger segment");
   }
   if (header.version != kFormat) {
     return absl::FailedPreconditionError(absl::StrFormat("%s has format %d, and this program reads %d",
                                                          path.string(), header.version, kFormat));
   }
-  if (lseek(file, 0, SEEK_END) != kSegmentBytes)
+  if (lseek(file.get(), 0, SEEK_END) != kSegmentBytes)
     return absl::DataLossError(path.string() + " has the wrong size");
-  return Map(file, PROT_READ, path);
+  return Map(file.get(), PROT_READ, path);
 }
 
 }  // namespace tariff::ledger_format

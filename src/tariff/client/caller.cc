@@ -2,43 +2,22 @@
 
 #include <algorithm>
 
-#include "absl/container/flat_hash_map.h"
+#include "tariff/client/gateways.h"
 #include "tariff/mesh/attempts.h"
 #include "tariff/mesh/dialer.h"
-#include "tariff/mesh/link_clock.h"
-#include "tariff/mesh/open_requests.h"
-#include "tariff/mesh/silence.h"
+#include "tariff/mesh/hedges.h"
 
 namespace tariff {
 namespace {
 
-constexpr Duration kPingPeriod = FromMillis(250);
 constexpr Duration kDeadAfter = FromMillis(1200);
 // A fortieth of the time is kept back for handing over the response, within these bounds: timers fire late.
 constexpr Duration kLeastHandOver = FromMillis(1.5);
 constexpr Duration kMostHandOver = FromMillis(20);
-// Kept back from the gateway's time, for this hop.
-constexpr Duration kHop = FromMillis(0.5);
-// Of regions this close in round trip, the first listed is used.
-constexpr Duration kAsNear = FromMillis(2);
 constexpr uint64_t kPingBit = uint64_t{1} << 63;
-// Hedges are a small share of the requests, so that they cannot feed an overload.
-constexpr float kHedgeShare = 0.01F;
-constexpr float kMostHedges = 200;
 constexpr size_t kMaxOpen = 1'000'000;
 
-struct Gateway {
-  LinkId link{};
-  size_t region = 0;
-  Watchdog watchdog;
-  RoundTrip round_trip;
-  LinkClock clock;
-  Lateness lateness;
-  Time heard_at;
-  bool serving = false;
-
-  bool usable() const { return serving && round_trip.known() && !watchdog.suspect(); }
-};
+using Gateway = Gateways::Gateway;
 
 struct Request {
   uint64_t id = 0;
@@ -49,6 +28,11 @@ struct Request {
   Attempts attempts;
   // A baseline or a refusal: what to say if nothing better comes in time.
   v1::RankResponse held;
+  // When the gateways that refused it may be asked again.
+  Time again_at = kLongAgo;
+  // It should go to a second gateway at once, and whether it has gone to one.
+  bool struggling = false;
+  bool hedged = false;
 };
 
 class CallerRole final : public Caller {
@@ -57,7 +41,7 @@ class CallerRole final : public Caller {
       : config_(std::move(config)),
         network_(network),
         dialer_(network, config_.seed),
-        turn_(Random::Mix(config_.seed)) {}
+        gateways_(config_.gateways.size(), Random::Mix(config_.seed)) {}
 
   void Start(Time now) override;
   void OnOpen(Time now, LinkId link, const Credential& peer) override;
@@ -65,13 +49,13 @@ class CallerRole final : public Caller {
   void OnMessage(Time now, LinkId link, wire::Message&& message) override;
   void OnState(Time /*now*/, LinkId /*link*/, SnapshotPtr /*snapshot*/) override {}
   Time NextWake() const override {
-    return std::min({check_at_, ping_at_, last_chances_.empty() ? kNever : last_chances_.top().first,
-                     requests_.NextDue(), dialer_.NextWake()});
+    return std::min(
+        {vigil_.NextCheck(), ping_at_, hedges_.NextDue(), requests_.NextDue(), dialer_.NextWake()});
   }
   void OnWake(Time now) override;
   bool Expire(Time now) override;
   Duration BatchPeriod() const override { return rhythm_.batch; }
-  bool Serving() const override { return std::ranges::any_of(gateways_, &Gateway::usable); }
+  bool Serving() const override { return std::ranges::any_of(gateways_.all(), &Gateway::usable); }
   void Drain(Time /*now*/) override {}
   bool Drained() const override { return requests_.size() == 0; }
   void Collect(MetricSink& sink) const override {
@@ -83,40 +67,43 @@ class CallerRole final : public Caller {
   void Rank(Time now, v1::RankRequest request, Time deadline, Done done) override;
 
  private:
-  Gateway* Find(LinkId link) {
-    const auto found = by_link_.find(link);
-    return found == by_link_.end() ? nullptr : found->second;
-  }
-  Gateway* Choose(Time now, const Request& request, LinkId recovered);
-  // False if no gateway can take it now.
-  // A gateway that has `recovered` may be tried again.
-  bool Dispatch(Time now, Request& request, LinkId recovered = {});
-  void DispatchOrWait(Time now, Request& request, LinkId recovered = {});
-  void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
-  void Finish(Time now, Request& request);
+  // Among those that the request has not been sent to, or else has been refused by for lack of time.
+  Gateway* Choose(Time now, const Request& request, std::optional<size_t> not_in = std::nullopt);
+  // If no gateway can take it now, it waits for one.
+  void Dispatch(Time now, Request& request);
+  void SendTo(Time now, Request& request, Gateway& gateway);
+  // Where a second copy should go now, if anywhere.
+  Gateway* ChooseSecond(Time now, const Request& request);
   void Hedge(Time now);
+  void OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response);
+  void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
+  void OnRefusal(Time now, Request& request, Attempts::Attempt& attempt, const v1::Refusal& refusal);
+  void Finish(Time now, Request& request);
   void Ping(Time now, const Gateway& gateway);
-  void FailOver(Time now, Gateway& gateway);
-  void Watch(const Gateway& gateway) {
-    check_at_ = std::min(check_at_, gateway.watchdog.SilentAt(gateway.round_trip.get(), rhythm_));
+  void PingAll(Time now);
+  void FailOver(Time now, Gateway& gateway, bool closed);
+  Request* FindBare(uint64_t id) const {
+    Request* request = requests_.Find(id);
+    return request != nullptr && !request->held.has_answer() ? request : nullptr;
   }
+  Time SilentAt(const Gateway& gateway) const {
+    return gateway.watchdog.SilentAt(gateway.round_trip.get(), rhythm_);
+  }
+  void Watch(Time now, const Gateway& gateway) { vigil_.Watch(now, SilentAt(gateway), rhythm_); }
+  // A live gateway speaks once a pulse.
+  Duration Hesitation() const { return rhythm_.pulse * 4 / 3; }
 
   CallerConfig config_;
   Network& network_;
   Dialer dialer_;
-  std::vector<std::unique_ptr<Gateway>> gateways_;
-  absl::flat_hash_map<LinkId, Gateway*> by_link_;
+  Gateways gateways_;
   OpenRequests<Request> requests_;
-  // When each request gets its last chance.
-  DueQueue last_chances_;
-  float hedge_budget_ = kMostHedges;
+  Hedges hedges_;
   // Requests for which no gateway was there.
   std::vector<uint64_t> waiting_;
-  std::vector<Gateway*> nearest_;
   Rhythm rhythm_ = Rhythm::For({});
-  Time check_at_ = kNever;
+  Vigil vigil_;
   Time ping_at_ = kNever;
-  uint64_t turn_;
   uint64_t retries_ = 0;
 };
 
@@ -124,27 +111,25 @@ void CallerRole::Start(Time now) {
   std::vector<std::string> addresses;
   for (const auto& region : config_.gateways) addresses.insert(addresses.end(), region.begin(), region.end());
   dialer_.Want(now, addresses);
-  ping_at_ = now + kPingPeriod;
+  ping_at_ = now + kBeatPeriod;
 }
 
 void CallerRole::OnOpen(Time now, LinkId link, const Credential& /*peer*/) {
   const std::optional<std::string> address = dialer_.OnOpen(link);
   if (!address) return network_.Close(link);
-  Gateway& gateway = *gateways_.emplace_back(std::make_unique<Gateway>());
-  gateway.link = link;
+  size_t region = 0;
+  while (std::ranges::count(config_.gateways[region], *address) == 0) ++region;
+  Gateway& gateway = gateways_.Add(link, region);
   gateway.heard_at = now;
-  while (std::ranges::count(config_.gateways[gateway.region], *address) == 0) ++gateway.region;
-  by_link_[link] = &gateway;
   Ping(now, gateway);
 }
 
 void CallerRole::OnClose(Time now, LinkId link) {
   dialer_.OnClose(now, link);
-  Gateway* gateway = Find(link);
+  Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr) return;
-  FailOver(now, *gateway);
-  by_link_.erase(link);
-  std::erase_if(gateways_, [&](const auto& other) { return other->link == link; });
+  FailOver(now, *gateway, true);
+  gateways_.Remove(link);
 }
 
 void CallerRole::Ping(Time now, const Gateway& gateway) {
@@ -172,86 +157,115 @@ void CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done don
   } else if (requests_.size() > kMaxOpen) {
     open.held.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
   } else {
-    hedge_budget_ = std::min(kMostHedges, hedge_budget_ + kHedgeShare);
-    const Time last_chance = open.due - rhythm_.patience * 3 / 2;
-    if (last_chance > now + rhythm_.patience) last_chances_.emplace(last_chance, open.id);
-    return DispatchOrWait(now, open);
+    hedges_.OnRequest();
+    return Dispatch(now, open);
   }
   Finish(now, open);
 }
 
-// Takes turns among the nearest gateways that this request has not tried.
-Gateway* CallerRole::Choose(Time now, const Request& request, LinkId recovered) {
-  const auto distance = [&](const Gateway& gateway) {
-    const bool eligible = gateway.usable() && gateway.round_trip.get() < request.due - now - kHop &&
-                          (!request.attempts.Tried(gateway.link) || gateway.link == recovered);
-    if (!eligible) return Duration::max();
-    const Duration trip = gateway.round_trip.get();
-    return (request.attempts.size() > 0 ? gateway.watchdog.Distance(trip, rhythm_) : trip) +
-           (gateway.watchdog.Flaky(now) ? rhythm_.patience : Duration{});
-  };
-  Duration least = Duration::max();
-  for (const auto& gateway : gateways_) least = std::min(least, distance(*gateway));
-  if (least == Duration::max()) return nullptr;
-  size_t region = SIZE_MAX;
-  for (const auto& gateway : gateways_) {
-    if (distance(*gateway) < least + kAsNear) region = std::min(region, gateway->region);
-  }
-  nearest_.clear();
-  for (const auto& gateway : gateways_) {
-    if (gateway->region == region && distance(*gateway) < least + kAsNear + rhythm_.pulse) {
-      nearest_.push_back(gateway.get());
-    }
-  }
-  return nearest_[turn_++ % nearest_.size()];
+Gateway* CallerRole::Choose(Time now, const Request& request, std::optional<size_t> not_in) {
+  if (request.attempts.spent()) return nullptr;
+  return gateways_.Choose(now, request.due - now, request.attempts.size() > 0, rhythm_,
+                          [&](const Gateway& gateway) {
+                            if (gateway.region == not_in) return false;
+                            const Attempts::Attempt* earlier = request.attempts.On(gateway.link);
+                            return earlier == nullptr || (earlier->ended && now >= request.again_at);
+                          });
 }
 
-bool CallerRole::Dispatch(Time now, Request& request, LinkId recovered) {
-  Gateway* gateway = request.attempts.spent() ? nullptr : Choose(now, request, recovered);
-  if (gateway == nullptr) return false;
-  retries_ += request.attempts.size() > 0 ? 1 : 0;
-  request.attempts.Add(gateway->link, gateway->watchdog.Sent(now, request.id));
-  Watch(*gateway);
+void CallerRole::Dispatch(Time now, Request& request) {
+  if (Gateway* gateway = Choose(now, request)) return SendTo(now, request, *gateway);
+  waiting_.push_back(request.id);
+  if (request.again_at > now) hedges_.PlanAt(request.again_at, request.id);
+}
+
+void CallerRole::SendTo(Time now, Request& request, Gateway& gateway) {
+  const bool first = request.attempts.size() == 0;
+  const Duration trip = gateway.round_trip.get();
+  const bool may_bounce = first && trip < rhythm_.pulse && gateways_.OthersFor(gateway).sibling;
+  retries_ += first ? 0 : 1;
+  request.attempts.Add(gateway.link, gateway.watchdog.Sent(now, request.id), may_bounce);
+  Watch(now, gateway);
   v1::RankRequest& call = *request.message.mutable_call();
-  call.set_time_left_us(std::max<int64_t>(1, (request.due - now - gateway->round_trip.get() - kHop).count()));
+  const Duration time_left = request.due - now - trip;
+  call.set_time_left_us(std::max<int64_t>(1, (time_left - HopMargin(time_left)).count()));
   call.set_sent_us(Stamp(now));
-  call.set_margin_us(gateway->lateness.get().count());
-  network_.SendCopy(gateway->link, request.message);
-  return true;
+  call.set_margin_us(gateway.lateness.get().count());
+  call.set_may_bounce(may_bounce);
+  network_.SendCopy(gateway.link, request.message);
+  if (request.hedged) return;
+  const Hedges::Ways ways{.trip = gateway.way(),
+                          .elsewhere = gateways_.OthersFor(gateway).elsewhere,
+                          .usual = Hesitation(),
+                          .least = rhythm_.pulse,
+                          .heard_at = gateway.heard_at};
+  request.struggling = hedges_.Plan(now, request.id, request.due, ways, rhythm_) == now;
 }
 
-void CallerRole::DispatchOrWait(Time now, Request& request, LinkId recovered) {
-  if (!Dispatch(now, request, recovered)) waiting_.push_back(request.id);
+void CallerRole::Hedge(Time now) {
+  while (Request* request = hedges_.TakeDue(now, [this](uint64_t id) { return FindBare(id); })) {
+    const bool copy = request->attempts.AnyHopeful();
+    Gateway* gateway = copy ? ChooseSecond(now, *request) : Choose(now, *request);
+    if (gateway == nullptr) continue;
+    if (copy) hedges_.OnCopy();
+    request->hedged = request->hedged || copy;
+    SendTo(now, *request, *gateway);
+  }
+}
+
+Gateway* CallerRole::ChooseSecond(Time now, const Request& request) {
+  const Gateway* first = gateways_.Find(request.attempts.latest().link);
+  if (first == nullptr || !hedges_.affordable()) return nullptr;
+  const Time quiet_at = first->watchdog.SilentAt(first->round_trip.get(), {.patience = Hesitation()});
+  const bool idle = now - first->heard_at > 2 * rhythm_.patience;
+  if (now >= quiet_at || (request.struggling && idle)) {
+    // Silence is often a whole region's.
+    Gateway* abroad = Choose(now, request, first->region);
+    return abroad != nullptr ? abroad : Choose(now, request);
+  }
+  if (request.hedged) return nullptr;
+  if (request.struggling) return Choose(now, request);
+  // A gateway that speaks tries other regions itself. But its own links may have just been cut.
+  const Time last_chance = request.due - first->way() - rhythm_.patience * 3 / 2;
+  if (now < last_chance) hedges_.PlanAt(last_chance, request.id);
+  const bool now_or_never = now >= last_chance && now < last_chance + rhythm_.pulse;
+  return now_or_never && hedges_.plentiful() ? Choose(now, request) : nullptr;
 }
 
 void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
-  Gateway* gateway = Find(link);
+  Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr || !message.has_response()) return;
   v1::RankResponse& response = *message.mutable_response();
   const bool was_usable = gateway->usable();
   gateway->heard_at = now;
   gateway->watchdog.Heard(now, response.received());
   if (response.has_sent_us()) gateway->lateness.Add(gateway->clock.Observe(now, response.sent_us()));
-  if (response.has_pulse()) {
-    gateway->serving = response.pulse().serving();
-    rhythm_ = Rhythm::For(Duration(response.pulse().deadline_us()));
-    if ((response.tag() & kPingBit) != 0) {
-      gateway->round_trip.Add(Duration((static_cast<uint64_t>(Stamp(now)) - response.tag()) & ~kPingBit));
+  response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
+  Watch(now, *gateway);
+  if (was_usable != gateway->usable()) gateways_.Survey();
+  if (!was_usable && gateway->usable()) {
+    for (const uint64_t id : std::exchange(waiting_, {})) {
+      Request* request = FindBare(id);
+      if (request == nullptr || request->attempts.AnyHopeful()) continue;
+      request->again_at = now;
+      Dispatch(now, *request);
     }
-    if (response.pulse().struggling()) last_chances_.emplace(now, response.tag());
-  } else {
-    OnResponse(now, *gateway, response);
-    Hedge(now);
   }
-  Watch(*gateway);
-  if (was_usable || !gateway->usable()) return;
-  for (const uint64_t id : std::exchange(waiting_, {})) {
-    Request* request = requests_.Find(id);
-    if (request == nullptr || request->held.has_answer()) continue;
-    // A gateway that still has the request needs no second copy.
-    const Attempts::Attempt* earlier = request->attempts.On(link);
-    DispatchOrWait(now, *request, earlier != nullptr && earlier->ended ? link : LinkId{});
+  Hedge(now);
+}
+
+void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response) {
+  gateway.serving = response.pulse().serving();
+  gateway.onward = std::chrono::milliseconds(response.pulse().onward_ms());
+  rhythm_ = Rhythm::For(Duration(response.pulse().deadline_us()));
+  if ((response.tag() & kPingBit) != 0) {
+    gateway.round_trip.Add(Duration((static_cast<uint64_t>(Stamp(now)) - response.tag()) & ~kPingBit));
   }
+  Request* request = response.pulse().struggling() ? FindBare(response.tag()) : nullptr;
+  if (request == nullptr || request->attempts.On(gateway.link) == nullptr) return;
+  request->struggling = true;
+  if (response.pulse().stuck()) request->attempts.GiveUp(gateway.link, false);
+  hedges_.PlanAt(now, request->id);
 }
 
 void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& response) {
@@ -263,48 +277,40 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   if (response.has_answer()) {
     request->held.set_allocated_answer(response.release_answer());
     if (!response.provisional()) Finish(now, *request);
-    return;
-  }
-  if (response.has_error()) {
+  } else if (response.has_error()) {
     request->held.set_error(response.error());
-    return Finish(now, *request);
+    Finish(now, *request);
+  } else if (!request->held.has_answer()) {
+    OnRefusal(now, *request, *attempt, response.refusal());
+  } else if (request->attempts.AllEnded()) {
+    Finish(now, *request);
   }
-  if (!request->held.has_answer()) {
-    *request->held.mutable_refusal() = response.refusal();
-    // A gateway tries other cells and regions itself. Another one helps only if the trouble is this one's.
-    const bool its_own = response.refusal().reason() == v1::Refusal::TOO_MANY_REQUESTS ||
-                         response.refusal().reason() == v1::Refusal::NO_TIME ||
-                         (response.refusal().gateway_cut_off() && request->attempts.size() == 1);
-    if (its_own && request->attempts.IsLatest(gateway.link)) {
-      if (Dispatch(now, *request)) return;
-      // It has lost its cells, perhaps only to a stall.
-      if (!gateway.usable()) return waiting_.push_back(request->id);
-    }
-  }
-  if (request->attempts.AllEnded()) Finish(now, *request);
 }
 
-// A gateway can pulse and still be unable to serve, as when its own links have just been cut. So a request
-// that nears its deadline without a baseline goes to a second gateway as well.
-void CallerRole::Hedge(Time now) {
-  while (!last_chances_.empty()) {
-    const auto [at, id] = last_chances_.top();
-    Request* request = requests_.Find(id);
-    const bool bare = request != nullptr && !request->held.has_answer();
-    if (bare && at > now) return;
-    last_chances_.pop();
-    if (bare && hedge_budget_ >= 1 && Dispatch(now, *request)) hedge_budget_ -= 1;
-  }
+// A gateway tries other cells and regions itself. Another try helps only if the trouble is this gateway's, or
+// may pass.
+void CallerRole::OnRefusal(Time now, Request& request, Attempts::Attempt& attempt,
+                           const v1::Refusal& refusal) {
+  *request.held.mutable_refusal() = refusal;
+  attempt.bounced = attempt.may_bounce && refusal.gateway_cut_off();
+  request.again_at = now + rhythm_.patience;
+  if (request.attempts.AnyHopeful()) return;
+  const bool may_pass = refusal.reason() == v1::Refusal::NO_TIME && !request.attempts.spent();
+  if (may_pass || attempt.bounced) return Dispatch(now, request);
+  const bool its_own = refusal.reason() == v1::Refusal::TOO_MANY_REQUESTS ||
+                       (refusal.gateway_cut_off() && request.attempts.size() == 1);
+  if (Gateway* other = its_own ? Choose(now, request) : nullptr) return SendTo(now, request, *other);
+  if (request.attempts.AllEnded()) Finish(now, request);
 }
 
 void CallerRole::Finish(Time now, Request& request) {
   for (const Attempts::Attempt& attempt : request.attempts) {
-    if (Gateway* gateway = Find(attempt.link)) gateway->watchdog.Settle(attempt.ticket);
+    if (Gateway* gateway = gateways_.Find(attempt.link)) gateway->watchdog.Settle(attempt.ticket);
   }
   if (request.held.outcome_case() == v1::RankResponse::OUTCOME_NOT_SET) {
     // A gateway within reach still answers, so what was lacking is a host, or the time to find one.
-    const bool heard = std::ranges::any_of(gateways_, [&](const auto& gateway) {
-      return !gateway->watchdog.suspect() && now - gateway->heard_at < 2 * kPingPeriod &&
+    const bool heard = std::ranges::any_of(gateways_.all(), [&](const auto& gateway) {
+      return !gateway->watchdog.suspect() && now - gateway->heard_at < 2 * kBeatPeriod &&
              gateway->round_trip.known() && gateway->round_trip.get() < request.allowed;
     });
     request.held.mutable_refusal()->set_reason(heard ? v1::Refusal::NO_TIME : v1::Refusal::UNREACHABLE);
@@ -313,21 +319,21 @@ void CallerRole::Finish(Time now, Request& request) {
   closed->done(now, std::move(closed->held));
 }
 
-void CallerRole::FailOver(Time now, Gateway& gateway) {
+void CallerRole::FailOver(Time now, Gateway& gateway, bool closed) {
+  if (!gateway.watchdog.suspect()) hedges_.OnTrouble(now);
   const std::vector<uint64_t> ids = gateway.watchdog.GiveUp(now);
+  gateways_.Survey();
   // Silence is often a whole region's. Asking the rest now saves finding out one patience at a time.
-  for (const auto& other : gateways_) {
+  for (const auto& other : gateways_.all()) {
     if (ids.empty() || other->region != gateway.region || !other->usable() || other->watchdog.challenged())
       continue;
     other->watchdog.Challenge(now);
     Ping(now, *other);
-    Watch(*other);
+    Watch(now, *other);
   }
   for (const uint64_t id : ids) {
-    Request* request = requests_.Find(id);
-    if (request != nullptr && !request->held.has_answer() && request->attempts.IsLatest(gateway.link)) {
-      DispatchOrWait(now, *request);
-    }
+    Request* request = FindBare(id);
+    if (request != nullptr && request->attempts.GiveUp(gateway.link, closed)) Dispatch(now, *request);
   }
 }
 
@@ -339,27 +345,30 @@ bool CallerRole::Expire(Time now) {
 
 void CallerRole::OnWake(Time now) {
   Expire(now);
+  if (now >= vigil_.NextCheck()) {
+    vigil_.BeginCheck(now, rhythm_);
+    for (const auto& gateway : gateways_.all()) {
+      if (vigil_.IsSilent(now, SilentAt(*gateway))) FailOver(now, *gateway, false);
+      Watch(now, *gateway);
+    }
+  }
   Hedge(now);
-  if (now >= check_at_) {
-    check_at_ = kNever;
-    for (const auto& gateway : gateways_) {
-      if (now >= gateway->watchdog.SilentAt(gateway->round_trip.get(), rhythm_)) FailOver(now, *gateway);
-      Watch(*gateway);
-    }
-  }
-  if (now >= ping_at_) {
-    ping_at_ = now + kPingPeriod;
-    std::erase_if(waiting_, [&](uint64_t id) { return requests_.Find(id) == nullptr; });
-    std::vector<LinkId> dead;
-    for (const auto& gateway : gateways_) {
-      now - gateway->heard_at > kDeadAfter ? dead.push_back(gateway->link) : Ping(now, *gateway);
-    }
-    for (const LinkId link : dead) {
-      network_.Close(link);
-      OnClose(now, link);
-    }
-  }
+  if (now >= ping_at_) PingAll(now);
   dialer_.OnWake(now);
+}
+
+void CallerRole::PingAll(Time now) {
+  ping_at_ = now + kBeatPeriod;
+  std::erase_if(waiting_, [&](uint64_t id) { return requests_.Find(id) == nullptr; });
+  std::vector<LinkId> dead;
+  for (const auto& gateway : gateways_.all()) {
+    now - gateway->heard_at > kDeadAfter ? dead.push_back(gateway->link) : Ping(now, *gateway);
+  }
+  for (const LinkId link : dead) {
+    network_.Close(link);
+    OnClose(now, link);
+  }
+  gateways_.Survey();
 }
 
 }  // namespace

@@ -1,12 +1,6 @@
 #include "tariff/gateway/calls.h"
 
 namespace tariff {
-namespace {
-
-// Kept back from a matcher's time, for this hop.
-constexpr Duration kHop = FromMillis(0.4);
-
-}  // namespace
 
 void Calls::SetDeadline(Duration deadline) {
   deadline_ = deadline;
@@ -26,53 +20,79 @@ void Calls::Route(Time now, Call& call) {
   // Go only so far that, if that region is silent, there is still time for a baseline nearer home.
   RegionSet usable = cells(now).Within(time_left - rhythm_.patience * 9 / 5);
   if (usable == 0) {
-    Peer* nearest = time_left > kHop ? cells(now).Alternative(call.attempts, time_left - kHop) : nullptr;
-    if (nearest == nullptr) return Conclude(now, call);
-    usable = cells(now).Within(nearest->round_trip());
+    const CellMap::Target nearest = cells(now).Alternative(call.attempts, time_left);
+    if (nearest.matcher == nullptr) return Conclude(now, call);
+    usable = cells(now).Within(nearest.matcher->round_trip());
   }
   const auto regions = static_cast<RegionSet>((uint64_t{1} << mesh_.snapshot()->policy().regions_size()) - 1);
   const int region =
       router_.Route(now, *call.message.mutable_work(), usable, regions & ~cells(now).serving());
   tally_.OnRouted(region);
+  hedges_.OnRequest();
   Attempt(now, call, cells(now).Pick(region));
 }
 
 void Calls::Retry(Time now, Call& call) {
-  Peer* other = call.attempts.spent()
-                    ? nullptr
-                    : cells(now).Alternative(call.attempts, call.due - now - rhythm_.pulse / 2);
-  if (other != nullptr) {
+  const CellMap::Target other =
+      call.attempts.spent() ? CellMap::Target{} : cells(now).Alternative(call.attempts, call.due - now);
+  const bool bounce = !other.roomy && call.attempts.latest().bounced && MayBounceToCaller(now, call);
+  if (other.matcher == nullptr || bounce) {
+    call.attempts.AllEnded() || bounce ? Conclude(now, call) : streams_.Warn(now, call.caller, true);
+    return;
+  }
+  tally_.OnRetry();
+  Attempt(now, call, other);
+  // If this gateway's own links are at fault, it will find out too late. Overload is no such case.
+  const Duration afterwards = call.due - now - other.matcher->round_trip() - 2 * rhythm_.patience;
+  if (call.refusal.reason() == v1::Refusal::NO_TIME && cells(now).Within(afterwards) == 0) {
+    streams_.Warn(now, call.caller, false);
+  }
+}
+
+bool Calls::MayBounceToCaller(Time now, const Call& call) {
+  return call.may_bounce && call.due - now > deadline_ * 2 / 3 && cells(now).CutOff();
+}
+
+void Calls::Attempt(Time now, Call& call, const CellMap::Target& target) {
+  SendTo(now, call, target);
+  const Peer& matcher = *target.matcher;
+  const Hedges::Ways ways{.trip = matcher.round_trip(),
+                          .elsewhere = cells(now).RoomBesides(target.region),
+                          .usual = usual_.get(),
+                          .least = quickest_.get() * 5 / 4,
+                          .heard_at = matcher.heard_at};
+  call.hedge_at = hedges_.Plan(now, call.id, call.due, ways, rhythm_);
+}
+
+void Calls::Hedge(Time now) {
+  while (Call* call = hedges_.TakeDue(now, [this](uint64_t id) { return FindBare(id); })) {
+    if (now < call->hedge_at || !hedges_.affordable() || call->attempts.spent()) continue;
+    const CellMap::Target spare =
+        cells(now).Spare(call->attempts, call->due - now - quickest_.get(), call->region);
+    if (spare.matcher == nullptr) continue;
+    call->hedge_at = kNever;
+    hedges_.OnCopy();
     tally_.OnRetry();
-    const bool last = Attempt(now, call, *other);
-    // If this gateway's own links are at fault, it will find out too late. Overload is no such case.
-    if (last && call.refusal.reason() == v1::Refusal::NO_TIME) streams_.Warn(now, call.caller);
-  } else if (call.attempts.AllEnded()) {
-    Conclude(now, call);
+    SendTo(now, *call, spare);
   }
 }
 
-bool Calls::Attempt(Time now, Call& call, Peer& matcher) {
-  const Duration afterwards = call.due - now - matcher.round_trip() - rhythm_.patience;
-  const bool last = cells(now).Within(afterwards - rhythm_.patience) == 0;
-  // An idle link may have been cut for as long as beats are apart, which is too much to stake it on.
-  if (last && now - matcher.heard_at > 2 * rhythm_.patience && call.attempts.size() + 2 <= Attempts::kMost) {
-    if (Peer* partner = cells(now).Partner(matcher)) SendTo(now, call, *partner);
-  }
-  SendTo(now, call, matcher);
-  return last;
-}
-
-void Calls::SendTo(Time now, Call& call, Peer& matcher) {
-  const Duration time_left = call.due - now - matcher.round_trip() - kHop;
+void Calls::SendTo(Time now, Call& call, const CellMap::Target& target) {
+  Peer& matcher = *target.matcher;
+  const Duration time_left = call.due - now - matcher.round_trip();
+  const bool may_bounce = call.attempts.next_may_bounce() && call.attempts.On(matcher.link) == nullptr &&
+                          (cells(now).HasRoom(matcher, call.attempts, time_left - 2 * rhythm_.patience) ||
+                           (matcher.round_trip() < rhythm_.pulse && MayBounceToCaller(now, call)));
   wire::Work& work = *call.message.mutable_work();
   work.set_retry(call.attempts.size() > 0);
-  call.attempts.Add(matcher.link, matcher.watchdog.Sent(now, call.id));
-  Watch(matcher);
-  work.set_time_left_us(time_left.count());
+  call.attempts.Add(matcher.link, matcher.watchdog.Sent(now, call.id), may_bounce);
+  call.region = target.region;
+  call.hedge_at = kNever;
+  Watch(now, matcher);
+  work.set_time_left_us((time_left - HopMargin(time_left)).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
-  work.set_may_bounce(!call.attempts.spent() &&
-                      cells(now).HasRoom(matcher, time_left - 2 * rhythm_.patience));
+  work.set_may_bounce(may_bounce);
   mesh_.SendCopy(matcher, call.message);
 }
 
@@ -83,11 +103,11 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   matcher.watchdog.Settle(attempt->ticket);
   attempt->ended = !reply.provisional();
   if (reply.has_error()) return Reject(now, *call, reply.error());
-  if (!reply.has_answer()) {
-    if (reply.has_refusal()) call->refusal = reply.refusal();
-    if (!call->baseline && call->attempts.IsLatest(matcher.link)) return Retry(now, *call);
-    if (call->attempts.AllEnded()) Conclude(now, *call);
-    return;
+  if (!reply.has_answer()) return OnRefusal(now, *call, *attempt, reply.refusal());
+  if (!call->baseline && call->attempts.size() == 1) {
+    const Duration took = now - call->arrived - matcher.round_trip();
+    usual_.Add(took);
+    quickest_.Add(took);
   }
   wire::Message message;
   if (!reply.provisional()) {
@@ -103,6 +123,14 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   call->baseline.reset(reply.release_answer());
 }
 
+void Calls::OnRefusal(Time now, Call& call, Attempts::Attempt& attempt, const v1::Refusal& refusal) {
+  const bool news = !std::exchange(attempt.given_up, true);
+  if (refusal.reason() != v1::Refusal::REASON_UNSPECIFIED) call.refusal = refusal;
+  attempt.bounced = attempt.may_bounce && attempt.ended && refusal.reason() == v1::Refusal::OVER_HARD_LIMIT;
+  if (news && !call.baseline && !call.attempts.AnyHopeful()) return Retry(now, call);
+  if (call.attempts.AllEnded()) Conclude(now, call);
+}
+
 void Calls::Conclude(Time now, Call& call) {
   wire::Message message;
   if (call.baseline) {
@@ -110,7 +138,7 @@ void Calls::Conclude(Time now, Call& call) {
     if (answer.has_explanation()) answer.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
   } else {
     if (call.refusal.region().empty()) call.refusal.set_region(region_);
-    call.refusal.set_gateway_cut_off(cells(now).MissesPlannedRegion());
+    call.refusal.set_gateway_cut_off(cells(now).CutOff());
     *message.mutable_response()->mutable_refusal() = call.refusal;
   }
   Respond(now, call, std::move(message));
@@ -134,16 +162,18 @@ void Calls::Respond(Time now, Call& call, wire::Message&& message) {
   open_.Close(call.id);
 }
 
-void Calls::FailOver(Time now, Peer& matcher) {
+void Calls::FailOver(Time now, Peer& matcher, bool closed) {
+  if (!matcher.watchdog.suspect()) hedges_.OnTrouble(now);
   const std::vector<uint64_t> ids = matcher.watchdog.GiveUp(now);
   cells_.Invalidate();
   // Silence is often a whole region's. Asking the rest now saves finding out one patience at a time.
   for (Peer* neighbour : ids.empty() ? std::vector<Peer*>{} : cells(now).Neighbours(matcher)) {
-    if (mesh_.Challenge(now, *neighbour)) Watch(*neighbour);
+    if (mesh_.Challenge(now, *neighbour)) Watch(now, *neighbour);
   }
+  cells_.Invalidate();
   for (const uint64_t id : ids) {
-    Call* call = open_.Find(id);
-    if (call != nullptr && !call->baseline && call->attempts.IsLatest(matcher.link)) Retry(now, *call);
+    Call* call = FindBare(id);
+    if (call != nullptr && call->attempts.GiveUp(matcher.link, closed)) Retry(now, *call);
   }
 }
 
@@ -154,14 +184,14 @@ bool Calls::Expire(Time now) {
 }
 
 bool Calls::Check(Time now) {
-  check_at_ = kNever;
+  vigil_.BeginCheck(now, rhythm_);
   bool any = false;
   for (Peer* peer : mesh_.peers()) {
-    if (now >= peer->watchdog.SilentAt(peer->round_trip(), rhythm_)) {
-      FailOver(now, *peer);
+    if (vigil_.IsSilent(now, peer->watchdog.SilentAt(peer->round_trip(), rhythm_))) {
+      FailOver(now, *peer, false);
       any = true;
     }
-    Watch(*peer);
+    Watch(now, *peer);
   }
   return any;
 }

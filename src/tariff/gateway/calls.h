@@ -6,7 +6,7 @@
 #include "tariff/gateway/cell_map.h"
 #include "tariff/gateway/streams.h"
 #include "tariff/gateway/tally.h"
-#include "tariff/mesh/open_requests.h"
+#include "tariff/mesh/hedges.h"
 
 namespace tariff {
 
@@ -19,6 +19,11 @@ struct Call {
   // Holds the work, ready to send again.
   wire::Message message;
   Attempts attempts;
+  // Of the latest attempt.
+  int region = 0;
+  Time hedge_at = kNever;
+  // As in `RankRequest`.
+  bool may_bounce = false;
   // What to say if nothing better comes in time.
   std::unique_ptr<v1::Answer> baseline;
   v1::Refusal refusal;
@@ -51,24 +56,32 @@ class Calls {
 
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
   // The matcher's watchdog has changed.
-  void Watch(const Peer& matcher) {
-    check_at_ = std::min(check_at_, matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_));
+  void Watch(Time now, const Peer& matcher) {
+    vigil_.Watch(now, matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_), rhythm_);
   }
-  // The matcher is silent or gone.
-  void FailOver(Time now, Peer& matcher);
+  // The matcher is silent, or its link is `closed`.
+  void FailOver(Time now, Peer& matcher, bool closed);
+  // Sends the second copies that are due.
+  void Hedge(Time now);
 
   // Ends the calls that are due, and says whether there were any.
   bool Expire(Time now);
-  Time NextDue() const { return open_.NextDue(); }
-  Time NextCheck() const { return check_at_; }
+  Time NextDue() const { return std::min(open_.NextDue(), hedges_.NextDue()); }
+  Time NextCheck() const { return vigil_.NextCheck(); }
   // Returns whether a matcher has gone silent.
   bool Check(Time now);
 
  private:
   void Retry(Time now, Call& call);
-  // Returns whether there would be no time for another attempt, should this one meet silence.
-  bool Attempt(Time now, Call& call, Peer& matcher);
-  void SendTo(Time now, Call& call, Peer& matcher);
+  bool MayBounceToCaller(Time now, const Call& call);
+  // Sends the call, and plans a second copy.
+  void Attempt(Time now, Call& call, const CellMap::Target& target);
+  void SendTo(Time now, Call& call, const CellMap::Target& target);
+  void OnRefusal(Time now, Call& call, Attempts::Attempt& attempt, const v1::Refusal& refusal);
+  Call* FindBare(uint64_t id) const {
+    Call* call = open_.Find(id);
+    return call != nullptr && !call->baseline ? call : nullptr;
+  }
   void Respond(Time now, Call& call, wire::Message&& message);
   CellMap& cells(Time now) {
     cells_.Refresh(now, mesh_.peers());
@@ -84,7 +97,11 @@ class Calls {
   OpenRequests<Call> open_;
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
-  Time check_at_ = kNever;
+  Vigil vigil_;
+  Hedges hedges_;
+  // How long a first answer takes, the round trip aside.
+  Lateness usual_;
+  RoundTrip quickest_;
 };
 
 }  // namespace tariff

@@ -18,18 +18,24 @@ constexpr float kMostLean = 1.5F;
 constexpr float kTakeOver = 1.2F;
 // A matcher this much further away than its neighbours has a link in trouble.
 constexpr Duration kFurther = FromMillis(20);
+// With less than this, a retry is not worth its messages.
+constexpr Duration kLeastTime = FromMillis(1);
 
-bool Takes(const Peer* matcher) {
-  return matcher != nullptr && matcher->beat.serving() && !matcher->watchdog.suspect() &&
-         matcher->clock.round_trip().known() && matcher->beat.cell().capacity() > 0;
+// A gateway that is `desperate` has no cell that serves.
+bool Takes(const Peer* matcher, bool desperate) {
+  return matcher != nullptr && (matcher->beat.serving() || (desperate && matcher->beat.cell().gathering())) &&
+         !matcher->watchdog.suspect() && matcher->clock.round_trip().known() &&
+         matcher->beat.cell().capacity() > 0;
 }
 
-Peer* Active(Time now, const std::array<Peer*, 2>& matchers) {
+Peer* Active(Time now, const std::array<Peer*, 2>& matchers, bool desperate, const Rhythm& rhythm) {
   const auto [owner, standby] = matchers;
-  if (!Takes(standby)) return Takes(owner) ? owner : nullptr;
-  if (!Takes(owner)) return standby;
-  if (owner->watchdog.Flaky(now) != standby->watchdog.Flaky(now))
-    return owner->watchdog.Flaky(now) ? standby : owner;
+  if (!Takes(standby, desperate)) return Takes(owner, desperate) ? owner : nullptr;
+  if (!Takes(owner, desperate)) return standby;
+  const auto unsound = [&](const Peer& matcher) {
+    return std::pair(Overdue(now, matcher.heard_at, rhythm), matcher.watchdog.Flaky(now));
+  };
+  if (unsound(*owner) != unsound(*standby)) return unsound(*standby) < unsound(*owner) ? standby : owner;
   const bool outdone = standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ||
                        owner->round_trip() > standby->round_trip() + kFurther;
   return outdone ? standby : owner;
@@ -40,6 +46,7 @@ Peer* Active(Time now, const std::array<Peer*, 2>& matchers) {
 std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, uint32_t gateway) {
   snapshot_ = snapshot;
   home_ = home;
+  rhythm_ = Rhythm::For(snapshot->deadline());
   const wire::Policy& policy = snapshot->policy();
   regions_.assign(policy.regions_size(), {});
   by_name_.clear();
@@ -69,6 +76,7 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
 
 void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
   if (!std::exchange(stale_, false)) return;
+  refreshed_at_ = now;
   for (Region& region : regions_) {
     for (Cell& cell : region.cells) cell.matchers = {};
   }
@@ -78,22 +86,43 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
     regions_[found->second.first].cells[found->second.second].matchers[peer->hello.seat() == 0 ? 0 : 1] =
         peer;
   }
-  serving_ = 0;
-  for (size_t region = 0; region < regions_.size(); ++region) {
-    Weigh(now, regions_[region]);
-    if (regions_[region].round_trip != Duration::max()) serving_ |= RegionSet{1} << region;
+  serving_ = Weigh(now, false);
+  if (serving_ == 0) serving_ = Weigh(now, true);
+  cut_off_ = false;
+  for (int index = 0; index < std::ssize(regions_); ++index) {
+    Region& region = regions_[index];
+    region.room_elsewhere = Duration::max();
+    for (const Region& other : regions_) {
+      if (&other != &region && other.has_room)
+        region.room_elsewhere = std::min(region.room_elsewhere, other.round_trip);
+    }
+    const bool heard = std::ranges::any_of(region.cells, [&](const Cell& cell) {
+      return cell.active != nullptr && !Doubtful(*cell.active, index);
+    });
+    cut_off_ = cut_off_ || (!heard && !region.cells.empty() && !snapshot_->plan().regions(index).lost());
   }
 }
 
-void CellMap::Weigh(Time now, Region& region) {
+RegionSet CellMap::Weigh(Time now, bool desperate) {
+  RegionSet serving = 0;
+  for (size_t region = 0; region < regions_.size(); ++region) {
+    Weigh(now, regions_[region], desperate);
+    if (regions_[region].round_trip != Duration::max()) serving |= RegionSet{1} << region;
+  }
+  return serving;
+}
+
+void CellMap::Weigh(Time now, Region& region, bool desperate) {
   region.round_trip = Duration::max();
+  region.has_room = false;
   float priced = 0;
   float income = 0;
   for (Cell& cell : region.cells) {
-    cell.active = cell.part > 0 ? Active(now, cell.matchers) : nullptr;
+    cell.active = cell.part > 0 ? Active(now, cell.matchers, desperate, rhythm_) : nullptr;
     if (cell.active == nullptr) continue;
     region.round_trip = std::min(region.round_trip, cell.active->round_trip());
     const wire::CellLoad& load = cell.active->beat.cell();
+    region.has_room = region.has_room || !load.crowded();
     if (load.price() > 0) priced += cell.part * load.capacity();
     if (load.price() > 0) income += cell.part * load.capacity() * load.price();
   }
@@ -119,57 +148,73 @@ RegionSet CellMap::Within(Duration round_trip) const {
   return near;
 }
 
-bool CellMap::MissesPlannedRegion() const {
-  for (int region = 0; region < std::ssize(regions_); ++region) {
-    if (((serving_ >> region) & 1) == 0 && !snapshot_->plan().regions(region).lost()) return true;
-  }
-  return false;
-}
-
-Peer& CellMap::Pick(int region) {
+CellMap::Target CellMap::Pick(int region) {
   const std::vector<Cell>& cells = regions_[region].cells;
   const auto point = static_cast<float>(picks_.Next()) * cells.back().cumulative_weight;
   const auto picked = std::ranges::find_if(
       cells, [&](const Cell& cell) { return cell.active != nullptr && cell.cumulative_weight >= point; });
-  return *picked->active;
+  return {picked->active, region};
 }
 
-Peer* CellMap::Alternative(const Attempts& tried, Duration round_trip) {
-  Peer* best = nullptr;
+CellMap::Target CellMap::Alternative(const Attempts& tried, Duration time_left) {
+  Target best;
   std::tuple<bool, bool, Duration> best_rank;
   ++turn_;
-  for (const Region& region : regions_) {
+  for (int index = 0; index < std::ssize(regions_); ++index) {
+    const Region& region = regions_[index];
     for (size_t step = 0; step < region.cells.size(); ++step) {
       Peer* matcher = region.cells[(turn_ + step) % region.cells.size()].active;
-      if (matcher == nullptr || matcher->round_trip() > round_trip) continue;
-      // A crowded cell that bounced the request may yet take it as a last resort.
-      const bool crowded = matcher->beat.cell().crowded();
-      if (tried.Tried(matcher->link) && !crowded) continue;
-      // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
-      const bool doubtful = matcher->watchdog.challenged() && &region != &regions_[home_];
-      const std::tuple rank(
-          crowded || doubtful, tried.Tried(matcher->link) && tried.size() > 2,
-          matcher->watchdog.Distance(region.round_trip, Rhythm::For(snapshot_->deadline())));
-      if (best == nullptr || rank < best_rank) std::tie(best, best_rank) = std::tie(matcher, rank);
+      if (matcher == nullptr || matcher->round_trip() + kLeastTime > time_left) continue;
+      // A cell that bounced the request may yet take it as a last resort.
+      const Attempts::Attempt* earlier = tried.On(matcher->link);
+      if (earlier != nullptr && !earlier->bounced) continue;
+      const wire::CellLoad& load = matcher->beat.cell();
+      const bool doubtful = Doubtful(*matcher, index);
+      const bool roomy = !load.crowded() && !doubtful && earlier == nullptr &&
+                         matcher->round_trip() + rhythm_.patience <= time_left;
+      const Duration wait = FromMillis(load.wait_ms() > 0 ? std::min(load.wait_ms(), 1e6F) : 0);
+      const Duration distance = matcher->watchdog.Distance(region.round_trip, rhythm_) + wait;
+      const std::tuple rank(!roomy, region.round_trip + wait >= time_left, distance);
+      if (best.matcher != nullptr && rank >= best_rank) continue;
+      best = {matcher, index, roomy};
+      best_rank = rank;
     }
   }
   return best;
 }
 
-bool CellMap::HasRoom(const Peer& besides, Duration round_trip) const {
-  return std::ranges::any_of(regions_, [&](const Region& region) {
-    return region.round_trip <= round_trip && std::ranges::any_of(region.cells, [&](const Cell& cell) {
-             return cell.active != nullptr && cell.active != &besides && !cell.active->beat.cell().crowded();
-           });
-  });
+CellMap::Target CellMap::Spare(const Attempts& tried, Duration round_trip, int region) {
+  Target best;
+  std::tuple<bool, bool, bool, Duration> best_rank;
+  ++turn_;
+  for (int index = 0; index < std::ssize(regions_); ++index) {
+    const std::vector<Cell>& cells = regions_[index].cells;
+    for (size_t step = 0; step < cells.size(); ++step) {
+      const Cell& cell = cells[(turn_ + step) % cells.size()];
+      if (cell.active == nullptr || cell.active->beat.cell().crowded()) continue;
+      for (Peer* matcher : cell.matchers) {
+        if (!Takes(matcher, false) || matcher->round_trip() > round_trip ||
+            tried.On(matcher->link) != nullptr)
+          continue;
+        const std::tuple rank(Doubtful(*matcher, index), index == region, matcher != cell.active,
+                              regions_[index].round_trip);
+        if (best.matcher != nullptr && rank >= best_rank) continue;
+        best = {matcher, index};
+        best_rank = rank;
+      }
+    }
+  }
+  return best;
 }
 
-Peer* CellMap::Partner(const Peer& matcher) const {
-  const auto found = by_name_.find(matcher.hello.cell());
-  if (found == by_name_.end()) return nullptr;
-  const auto [owner, standby] = regions_[found->second.first].cells[found->second.second].matchers;
-  Peer* partner = owner == &matcher ? standby : owner;
-  return Takes(partner) ? partner : nullptr;
+bool CellMap::HasRoom(const Peer& besides, const Attempts& tried, Duration round_trip) const {
+  return std::ranges::any_of(regions_, [&](const Region& region) {
+    return region.round_trip <= round_trip && std::ranges::any_of(region.cells, [&](const Cell& cell) {
+             return cell.active != nullptr && cell.active != &besides &&
+                    !cell.active->beat.cell().crowded() && !cell.active->watchdog.challenged() &&
+                    tried.On(cell.active->link) == nullptr;
+           });
+  });
 }
 
 std::vector<Peer*> CellMap::Neighbours(const Peer& matcher) const {
@@ -180,7 +225,7 @@ std::vector<Peer*> CellMap::Neighbours(const Peer& matcher) const {
     if ((region == home_) != (found->second.first == home_)) continue;
     for (const Cell& cell : regions_[region].cells) {
       std::ranges::copy_if(cell.matchers, std::back_inserter(neighbours),
-                           [&](const Peer* other) { return other != &matcher && Takes(other); });
+                           [&](const Peer* other) { return other != &matcher && Takes(other, false); });
     }
   }
   return neighbours;

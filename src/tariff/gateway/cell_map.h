@@ -13,6 +13,13 @@ namespace tariff {
 // The cells that one gateway links to, and which of their matchers can take work now.
 class CellMap {
  public:
+  struct Target {
+    Peer* matcher = nullptr;  // null if there is none
+    int region = 0;
+    // It is neither crowded nor in doubt, and near enough to leave a baseline ample time.
+    bool roomy = false;
+  };
+
   explicit CellMap(uint64_t seed) : picks_(seed) {}
 
   // Returns the addresses of the matchers to link to.
@@ -25,16 +32,21 @@ class CellMap {
   RegionSet serving() const { return serving_; }
   // The regions with a serving cell within this round trip.
   RegionSet Within(Duration round_trip) const;
-  // Whether a region that the plan counts on does not serve this gateway.
-  bool MissesPlannedRegion() const;
+  // The round trip to the nearest region that serves, or Duration::max().
+  Duration Nearest() const { return std::ranges::min_element(regions_, {}, &Region::round_trip)->round_trip; }
+  // The same, among the other regions that have a cell that is not crowded.
+  Duration RoomBesides(int region) const { return regions_[region].room_elsewhere; }
+  // Whether a region that the plan counts on does not serve this gateway, or may just have gone silent.
+  bool CutOff() const { return cut_off_; }
   // A serving region's cell, by capacity, and a little by price.
-  Peer& Pick(int region);
-  // For a retry: the nearest matcher not yet tried, one with room if there is any. May be null.
-  Peer* Alternative(const Attempts& tried, Duration round_trip);
-  // Whether a cell other than this matcher's has room within the round trip.
-  bool HasRoom(const Peer& besides, Duration round_trip) const;
-  // The other matcher of its cell, if that takes work.
-  Peer* Partner(const Peer& matcher) const;
+  Target Pick(int region);
+  // For a retry: the nearest cell with room, or else the one that would leave a baseline the most time.
+  Target Alternative(const Attempts& tried, Duration time_left);
+  // For a second copy of what was sent to `region`: the nearest matcher that is not crowded, if possible in
+  // another region, since silence is often a whole region's. It may be a standby.
+  Target Spare(const Attempts& tried, Duration round_trip, int region);
+  // Whether an untried cell other than this matcher's has room within the round trip.
+  bool HasRoom(const Peer& besides, const Attempts& tried, Duration round_trip) const;
   // Those that may have gone silent with this matcher: the others of its region, and, if that is abroad, of
   // every region abroad, since the cut may be on this side.
   std::vector<Peer*> Neighbours(const Peer& matcher) const;
@@ -50,15 +62,27 @@ class CellMap {
   struct Region {
     std::vector<Cell> cells;
     Duration round_trip{};
+    Duration room_elsewhere{};
+    bool has_room = false;
   };
 
-  void Weigh(Time now, Region& region);
+  // Returns the regions that serve.
+  RegionSet Weigh(Time now, bool desperate);
+  void Weigh(Time now, Region& region, bool desperate);
+  // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
+  bool Doubtful(const Peer& matcher, int region) const {
+    return (region != home_ && matcher.watchdog.challenged()) ||
+           Overdue(refreshed_at_, matcher.heard_at, rhythm_);
+  }
 
   SnapshotPtr snapshot_;
   std::vector<Region> regions_;
   absl::flat_hash_map<std::string, std::pair<int, int>> by_name_;
   int home_ = 0;
   RegionSet serving_ = 0;
+  Rhythm rhythm_ = Rhythm::For({});
+  Time refreshed_at_;
+  bool cut_off_ = false;
   bool stale_ = true;
   EvenSequence picks_;
   uint64_t turn_ = 0;

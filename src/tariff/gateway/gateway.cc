@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kReportPeriod = std::chrono::seconds(1);
 constexpr Duration kUpkeepPeriod = FromMillis(250);
 // A gateway waits this long for its own region's cells before it serves from others alone.
-constexpr Duration kHomeWait = std::chrono::seconds(2);
+constexpr Duration kHomeWait = FromMillis(500);
 constexpr Duration kDrainNotice = FromMillis(500);
 
 wire::Hello HelloOf(const GatewayConfig& config) {
@@ -60,7 +60,7 @@ class Gateway final : public RouterRole {
   void OnPeerDown(Time now, Peer& peer) override {
     cells_.Invalidate();
     if (!peer.Is(wire::Hello::MATCHER)) return;
-    calls_.FailOver(now, peer);
+    calls_.FailOver(now, peer, true);
     Announce(now);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
@@ -121,7 +121,8 @@ void Gateway::Announce(Time now) {
   abroad_since_ = regions == 0 ? kNever : std::min(abroad_since_, now);
   const bool at_home = home_ && ((regions >> *home_) & 1) != 0;
   streams_.SetServing(
-      now, drain_at_ == kNever && regions != 0 && (Serving() || at_home || now >= abroad_since_ + kHomeWait));
+      now, drain_at_ == kNever && regions != 0 && (Serving() || at_home || now >= abroad_since_ + kHomeWait),
+      regions == 0 || at_home ? Duration{} : cells(now).Nearest());
 }
 
 void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& /*caller*/, wire::Message&& message) {
@@ -145,6 +146,8 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   if (!home_ || calls_.size() > config_.max_in_flight) return calls_.Conclude(now, call);
 
   call.margin = std::min(Duration(request->margin_us()), deadline_);
+  call.may_bounce = request->may_bounce();
+  request->clear_may_bounce();
   request->clear_margin_us();
   request->clear_tag();
   request->clear_provisional();
@@ -170,9 +173,10 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     calls_.OnReply(now, peer, *message.mutable_reply());
   } else {
     cells_.Invalidate();
-    if (!Serving() || !peer.beat.serving()) Announce(now);
+    if (!Serving() || !peer.beat.serving() || streams_.onward() > Duration::zero()) Announce(now);
   }
-  calls_.Watch(peer);
+  calls_.Watch(now, peer);
+  calls_.Hedge(now);
 }
 
 void Gateway::OnTick(Time now) {
@@ -182,6 +186,7 @@ void Gateway::OnTick(Time now) {
     if (calls_.Check(now)) Announce(now);
     streams_.Check(now);
   }
+  calls_.Hedge(now);
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
   Announce(now);

@@ -1,14 +1,22 @@
 #include "tariff/gateway/streams.h"
 
 namespace tariff {
+namespace {
+
+constexpr Duration kWander = FromMillis(2);
+
+}  // namespace
 
 void Streams::SetDeadline(Duration deadline) {
   deadline_ = deadline;
   rhythm_ = Rhythm::For(deadline);
 }
 
-void Streams::SetServing(Time now, bool serving) {
-  if (std::exchange(serving_, serving) == serving) return;
+void Streams::SetServing(Time now, bool serving, Duration onward) {
+  // Round trips wander a little.
+  if (serving == serving_ && std::chrono::abs(onward - onward_) < kWander) return;
+  serving_ = serving;
+  onward_ = std::chrono::floor<std::chrono::milliseconds>(onward);
   for (Stream* stream : pulsed_) Pulse(now, *stream, 0);
 }
 
@@ -54,17 +62,19 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   network_.Send(to.stream, std::move(message));
 }
 
-void Streams::Warn(Time now, const Addressee& to) {
+void Streams::Warn(Time now, const Addressee& to, bool stuck) {
   const auto found = streams_.find(to.stream);
-  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, true);
+  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, true, stuck);
 }
 
-void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool struggling) {
+void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool struggling, bool stuck) {
   wire::Message message;
   v1::RankResponse& response = *message.mutable_response();
   response.set_tag(tag);
   response.set_received(stream.received);
   response.mutable_pulse()->set_serving(serving_);
+  response.mutable_pulse()->set_onward_ms(onward_.count());
+  response.mutable_pulse()->set_stuck(stuck);
   response.mutable_pulse()->set_struggling(struggling);
   response.mutable_pulse()->set_deadline_us(deadline_.count());
   stream.pulser.Spoke(now);

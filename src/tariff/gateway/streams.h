@@ -25,8 +25,9 @@ class Streams {
   explicit Streams(Network& network) : network_(network) {}
 
   void SetDeadline(Duration deadline);
-  // Callers hear of a change at once.
-  void SetServing(Time now, bool serving);
+  // `onward` is as in `Pulse`. Callers hear of a change at once.
+  void SetServing(Time now, bool serving, Duration onward);
+  Duration onward() const { return onward_; }
   bool serving() const { return serving_; }
 
   void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
@@ -37,7 +38,7 @@ class Streams {
   // `first` is whether the request has had no response before.
   void Respond(Time now, const Addressee& to, bool first, wire::Message&& message);
   // Tells a caller that takes pulses that it had better try another gateway too.
-  void Warn(Time now, const Addressee& to);
+  void Warn(Time now, const Addressee& to, bool stuck);
 
   Time NextCheck() const { return pulse_at_; }
   // Sends the pulses that are due.
@@ -53,7 +54,7 @@ class Streams {
   };
 
   Stream& Open(LinkId link, bool wants_pulses);
-  void Pulse(Time now, Stream& stream, uint64_t tag, bool struggling = false);
+  void Pulse(Time now, Stream& stream, uint64_t tag, bool struggling = false, bool stuck = false);
 
   Network& network_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Stream>> streams_;
@@ -62,6 +63,7 @@ class Streams {
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
   bool serving_ = false;
+  std::chrono::milliseconds onward_{};
   Time pulse_at_ = kNever;
 };
 

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kSurveyPeriod = FromMillis(250);
 constexpr Duration kReportPeriod = FromMillis(500);
 // Hosts return one by one, and the first few must not get the whole cell's traffic.
-constexpr Duration kGathering = FromMillis(600);
+constexpr Duration kGathering = FromMillis(300);
 constexpr Duration kDrainNotice = FromMillis(500);
 
 wire::Hello HelloOf(const MatcherConfig& config) {
@@ -87,7 +87,10 @@ class Matcher final : public RouterRole {
   // Its version is as new as any that both of the cell's matchers have confirmed, so it may feed hosts.
   bool trusted_ = false;
   VersionTrail fed_;
+  // As the gateways were last told.
   bool serving_ = false;
+  bool gathering_ = false;
+  Duration wait_{};
   bool partner_serving_ = false;
   Time hosts_since_ = kNever;
   Time drain_at_ = kNever;
@@ -134,7 +137,14 @@ void Matcher::Announce(Time now) {
   // Once crowded, a cell stays so until its queues have halved.
   const Duration patience = orders_.rhythm().patience;
   const bool crowded = serving && roster_.Crowded(now, orders_.crowded() ? patience / 2 : patience);
-  if (serving == serving_ && crowded == orders_.crowded()) return;
+  const bool gathering = trusted_ && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
+  const Duration wait = crowded ? roster_.ShortestWait(now) : Duration{};
+  if (serving == serving_ && gathering == gathering_ && crowded == orders_.crowded() &&
+      std::chrono::abs(wait - wait_) < patience / 2) {
+    return;
+  }
+  gathering_ = gathering;
+  wait_ = wait;
   serving_ = serving;
   orders_.SetCrowded(crowded);
   for (Peer* peer : peers()) {
@@ -149,12 +159,14 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.Describe(trader_.market(), *beat.mutable_cell());
   beat.mutable_cell()->set_crowded(orders_.crowded());
+  beat.mutable_cell()->set_wait_ms(Millis(wait_));
+  beat.mutable_cell()->set_gathering(gathering_);
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {
   if (!peer.Is(wire::Hello::HOST)) return;
   roster_.Leave(now, peer);
-  orders_.FailOver(now, peer);
+  orders_.FailOver(now, peer, true);
 }
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {

@@ -22,6 +22,8 @@ struct Order {
   Trader::Trade trade;
   Time matched_at;
   bool explored = false;
+  // The gateway has been sent a reply of any kind, and one with an answer.
+  bool replied = false;
   bool answered = false;
   std::optional<float> baseline_quality;
 };

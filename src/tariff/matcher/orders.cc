@@ -3,8 +3,8 @@
 namespace tariff {
 namespace {
 
-// Kept back from a host's time, for this hop.
-constexpr Duration kHop = FromMillis(0.4);
+// An order is in haste when it has time for fewer baselines than this.
+constexpr float kHaste = 4;
 constexpr size_t kMaxOpen = 200'000;
 
 }  // namespace
@@ -20,13 +20,13 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   const Duration waited = gateway.clock.Observe(now, work.sent_us());
   const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, longest_deadline_) - waited;
   gateway.pulser.Owe(now);
-  check_at_ = std::min(check_at_, gateway.pulser.PulseAt(rhythm_));
+  vigil_.WakeBy(gateway.pulser.PulseAt(rhythm_));
   Order& order = open_.Open(now + time_left);
   order.gateway = gateway.link;
   order.gateway_id = work.id();
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
   const bool full = open_.size() > kMaxOpen;
-  if (full || !trusted || region_.empty() || time_left <= kHop) {
+  if (full || !trusted || region_.empty() || time_left <= Duration::zero()) {
     Refuse(now, order, full ? v1::Refusal::TOO_MANY_REQUESTS : v1::Refusal::NO_TIME);
     return nullptr;
   }
@@ -44,7 +44,7 @@ void Orders::Dispatch(Time now, Order& order) {
 void Orders::OnBeat(Time now, Peer& host) {
   roster_.OnLoad(now, host, host.beat.received(), host.beat.host());
   Rescue(now, host);
-  Watch(host);
+  Watch(now, host);
 }
 
 // Sends the order to the best host. With none, the gateway gets it back to try another cell.
@@ -53,32 +53,76 @@ void Orders::Place(Time now, Order& order, v1::Refusal::Reason otherwise) {
 }
 
 bool Orders::TryPlace(Time now, Order& order) {
-  wire::Work& work = *order.message.mutable_work();
-  const Duration time_left = order.due - now - kHop;
-  std::optional<Trader::Trade> trade;
-  if (!order.attempts.spent() && !region_.empty() && work.layout() == mesh_.snapshot()->catalog().layout()) {
-    trade = trader_.Choose(now, roster_.views(), work, time_left);
+  const wire::Work& work = order.message.work();
+  if (order.attempts.spent() || region_.empty() || work.layout() != mesh_.snapshot()->catalog().layout()) {
+    return false;
   }
-  if (!trade) return false;
-  Peer& host = roster_.HostOf(trade->match);
+  const Duration time_left = order.due - now - HopMargin(order.due - now);
+  const auto soonest = [&] { return Soonest(now, order, time_left); };
+  if (time_left < 2 * rhythm_.patience) {
+    const std::optional<Match> first = soonest();
+    if (first && first->cost.amount * kHaste >
+                     Millis(time_left) * roster_.views()[first->pool].hosts[first->host].lanes) {
+      SendTo(now, order, {*first}, time_left);
+      // There is no time to find out that a host has stalled.
+      const bool twice = !crowded_ && order.attempts.size() == 1;
+      if (const std::optional<Match> second = twice ? soonest() : std::nullopt)
+        SendTo(now, order, {*second}, time_left);
+      return true;
+    }
+  }
+  std::optional<Trader::Trade> trade = trader_.Choose(now, roster_.views(), work, time_left);
+  if (const std::optional<Match> match = trade ? std::nullopt : soonest()) trade = Trader::Trade{*match};
+  if (trade) SendTo(now, order, *trade, time_left);
+  return trade.has_value();
+}
+
+// The untried host that would finish the baseline first. Hosts run baselines by deadline, so one that is due
+// soon passes a queue of others, as long as those can spare the time.
+std::optional<Match> Orders::Soonest(Time now, const Order& order, Duration time_left) {
+  const float longest_wait_ms = Millis(mesh_.snapshot()->deadline()) / 2;
+  std::optional<Match> best;
+  float best_ms = 0;
+  std::array<Compute, kMaxDepths> costs{};
+  for (int pool = 0; pool < std::ssize(roster_.views()); ++pool) {
+    const PoolView& view = roster_.views()[pool];
+    view.Costs(mesh_.snapshot()->catalog(), order.message.work(), costs);
+    for (int index = 0; index < std::ssize(view.hosts); ++index) {
+      const HostView& host = view.hosts[index];
+      const Compute cost = costs[kBaseline] / host.speed;
+      const float run_ms = cost.amount / host.lanes;
+      const float wait_ms = host.BaselineWaitMs(now);
+      if (!host.usable || run_ms > Millis(time_left) || wait_ms > longest_wait_ms) continue;
+      const Match match{pool, index, kBaseline, cost, cost, Price{}, true};
+      if ((best && wait_ms + run_ms >= best_ms) || order.attempts.On(roster_.HostOf(match).link) != nullptr)
+        continue;
+      best = match;
+      best_ms = wait_ms + run_ms;
+    }
+  }
+  return best;
+}
+
+void Orders::SendTo(Time now, Order& order, const Trader::Trade& trade, Duration time_left) {
+  Peer& host = roster_.HostOf(trade.match);
   if (order.attempts.size() > 0) books_.OnRetry();
   const uint64_t ticket = host.watchdog.Sent(now, order.id);
   order.attempts.Add(host.link, ticket);
-  order.trade = *trade;
+  order.trade = trade;
   order.matched_at = now;
-  roster_.Charge(now, trade->match, ticket);
-  Watch(host);
+  roster_.Charge(now, trade.match, ticket);
+  Watch(now, host);
 
+  wire::Work& work = *order.message.mutable_work();
   work.set_time_left_us((time_left - host.round_trip()).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((order.margin + host.lateness.get()).count());
-  work.set_price(trade->match.price.amount);
-  work.set_horizon(trade->match.horizon);
-  work.set_may_bounce(!crowded_ && roster_.usable() > 1 && order.attempts.size() < Attempts::kMost - 1);
+  work.set_price(trade.match.price.amount);
+  work.set_horizon(trade.match.horizon);
+  work.set_may_bounce(!crowded_ && roster_.usable() > 1 && order.attempts.next_may_bounce());
   work.clear_fixed_depth();
-  if (trade->match.fixed) work.set_fixed_depth(trade->match.depth);
+  if (trade.match.fixed) work.set_fixed_depth(trade.match.depth);
   mesh_.SendCopy(host, order.message);
-  return true;
 }
 
 // A host can pulse and still be too slow. A baseline that has used a third of its time goes to another too.
@@ -88,7 +132,9 @@ void Orders::Rescue(Time now, Peer& host) {
   if (now - order->matched_at < std::max(rhythm_.patience, (order->due - order->matched_at) / 3)) return;
   const uint64_t ticket = order->attempts.On(host.link)->ticket;
   roster_.Bench(now, host, rhythm_.patience);
-  if (TryPlace(now, *order)) host.watchdog.Settle(ticket);
+  if (!TryPlace(now, *order)) return;
+  host.watchdog.Settle(ticket);
+  order->attempts.GiveUp(host.link, false);
 }
 
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
@@ -97,12 +143,12 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   Order* order = open_.Find(reply.id());
   Attempts::Attempt* attempt = order != nullptr ? order->attempts.On(host.link) : nullptr;
   if (attempt != nullptr) host.watchdog.Settle(attempt->ticket);
-  Watch(host);
+  Watch(now, host);
   if (reply.has_refusal()) {
     roster_.Bench(
         now, host,
         reply.refusal().reason() == v1::Refusal::RANKER_FAILED ? rhythm_.patience : rhythm_.pulse / 3);
-    if (attempt != nullptr && !order->answered && order->attempts.IsLatest(host.link)) {
+    if (attempt != nullptr && order->attempts.GiveUp(host.link, true) && !order->answered) {
       Place(now, *order, reply.refusal().reason());
     }
     return;
@@ -114,9 +160,13 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   Forward(now, *order, std::move(message));
 }
 
+// A host that has only stalled may yet answer, and sooner than any other cell. So the order stays open.
 void Orders::Refuse(Time now, Order& order, v1::Refusal::Reason reason) {
-  books_.OnRefusal();
+  const bool provisional = !order.attempts.AllEnded() && now < order.due;
+  if (provisional && order.replied) return;
+  if (!order.replied) books_.OnRefusal();
   wire::Message message;
+  message.mutable_reply()->set_provisional(provisional);
   v1::Refusal& refusal = *message.mutable_reply()->mutable_refusal();
   refusal.set_reason(reason);
   refusal.set_region(region_);
@@ -125,12 +175,13 @@ void Orders::Refuse(Time now, Order& order, v1::Refusal::Reason reason) {
 
 void Orders::Forward(Time now, Order& order, wire::Message&& message) {
   const bool provisional = message.reply().provisional();
+  order.answered = order.answered || message.reply().has_answer();
   if (Peer* gateway = mesh_.FindPeer(order.gateway)) {
-    if (!order.answered) gateway->pulser.Paid();
+    if (!order.replied) gateway->pulser.Paid();
     message.mutable_reply()->set_id(order.gateway_id);
     mesh_.SendReply(now, *gateway, std::move(message));
   }
-  order.answered = true;
+  order.replied = true;
   if (!provisional) Close(order);
 }
 
@@ -141,7 +192,7 @@ void Orders::Close(Order& order) {
   open_.Close(order.id);
 }
 
-void Orders::FailOver(Time now, Peer& host) {
+void Orders::FailOver(Time now, Peer& host, bool closed) {
   const std::vector<uint64_t> ids = host.watchdog.GiveUp(now);
   roster_.Refresh(now, host);
   // If most hosts look flaky, it is this matcher that stalls.
@@ -153,7 +204,8 @@ void Orders::FailOver(Time now, Peer& host) {
   on_hosts_(now);
   for (const uint64_t id : ids) {
     Order* order = open_.Find(id);
-    if (order != nullptr && !order->answered) Place(now, *order, v1::Refusal::NO_TIME);
+    if (order == nullptr || order->answered || !order->attempts.GiveUp(host.link, closed)) continue;
+    Place(now, *order, v1::Refusal::NO_TIME);
   }
 }
 
@@ -163,17 +215,18 @@ void Orders::RollCall(Time now) {
   roll_call_at_ = now;
   for (Peer* peer : mesh_.peers()) {
     if (!peer->Is(wire::Hello::HOST) || !mesh_.Challenge(now, *peer)) continue;
-    Watch(*peer);
+    Watch(now, *peer);
   }
 }
 
 void Orders::CheckLinks(Time now) {
-  check_at_ = kNever;
+  vigil_.BeginCheck(now, rhythm_);
   for (Peer* peer : mesh_.peers()) {
     if (now >= peer->pulser.PulseAt(rhythm_)) mesh_.SendBeat(now, *peer);
-    if (now >= peer->watchdog.SilentAt(peer->round_trip(), rhythm_)) FailOver(now, *peer);
-    check_at_ = std::min(
-        {check_at_, peer->pulser.PulseAt(rhythm_), peer->watchdog.SilentAt(peer->round_trip(), rhythm_)});
+    if (vigil_.IsSilent(now, peer->watchdog.SilentAt(peer->round_trip(), rhythm_)))
+      FailOver(now, *peer, false);
+    vigil_.WakeBy(peer->pulser.PulseAt(rhythm_));
+    Watch(now, *peer);
   }
 }
 
@@ -182,7 +235,7 @@ void Orders::OnWake(Time now) {
     // The gateway holds any baseline that came.
     order->answered ? Close(*order) : Refuse(now, *order, v1::Refusal::NO_TIME);
   }
-  if (now >= check_at_) CheckLinks(now);
+  if (now >= vigil_.NextCheck()) CheckLinks(now);
 }
 
 }  // namespace tariff

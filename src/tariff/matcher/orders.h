@@ -35,24 +35,26 @@ class Orders {
   void Dispatch(Time now, Order& order);
   void OnReply(Time now, Peer& host, wire::Message&& message);
   void OnBeat(Time now, Peer& host);
-  // The host is silent or gone.
-  void FailOver(Time now, Peer& host);
+  // The host is silent, or its link is `closed`.
+  void FailOver(Time now, Peer& host, bool closed);
   void RollCall(Time now);
 
-  Time NextWake() const { return std::min(check_at_, open_.NextDue()); }
+  Time NextWake() const { return std::min(vigil_.NextCheck(), open_.NextDue()); }
   void OnWake(Time now);
 
  private:
   void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
   // False if no host can take it.
   bool TryPlace(Time now, Order& order);
+  std::optional<Match> Soonest(Time now, const Order& order, Duration time_left);
+  void SendTo(Time now, Order& order, const Trader::Trade& trade, Duration time_left);
   void Rescue(Time now, Peer& host);
   void Refuse(Time now, Order& order, v1::Refusal::Reason reason);
   void Forward(Time now, Order& order, wire::Message&& message);
   void Close(Order& order);
   void CheckLinks(Time now);
-  void Watch(const Peer& host) {
-    check_at_ = std::min(check_at_, host.watchdog.SilentAt(host.round_trip(), rhythm_));
+  void Watch(Time now, const Peer& host) {
+    vigil_.Watch(now, host.watchdog.SilentAt(host.round_trip(), rhythm_), rhythm_);
   }
 
   MeshRole& mesh_;
@@ -65,7 +67,7 @@ class Orders {
   Rhythm rhythm_ = Rhythm::For({});
   Duration longest_deadline_{};
   bool crowded_ = false;
-  Time check_at_ = kNever;
+  Vigil vigil_;
   Time silence_at_ = kLongAgo;
   Time roll_call_at_ = kLongAgo;
 };

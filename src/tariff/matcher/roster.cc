@@ -242,6 +242,16 @@ bool Roster::Crowded(Time now, Duration wait) const {
   });
 }
 
+Duration Roster::ShortestWait(Time now) const {
+  Time soonest = now + kWindow;
+  for (const PoolView& pool : views_) {
+    for (const HostView& host : pool.hosts) {
+      if (host.usable) soonest = std::min(soonest, host.baselines_done_at);
+    }
+  }
+  return std::max(soonest - now, Duration::zero());
+}
+
 void Roster::Describe(const Market& market, wire::CellLoad& load) const {
   float capacity = 0;
   float income = 0;

@@ -45,6 +45,8 @@ class Roster {
   int expected() const { return expected_; }
   // Whether a baseline would wait this long on every host.
   bool Crowded(Time now, Duration wait) const;
+  // Of a baseline, on any usable host. At most a second.
+  Duration ShortestWait(Time now) const;
   void Describe(const Market& market, wire::CellLoad& load) const;
   void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
   // Adds the pools to a report, with only who is there and what is settled.

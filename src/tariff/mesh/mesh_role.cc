@@ -8,7 +8,6 @@ namespace {
 using std::chrono_literals::operator""ms;
 
 // Requests notice silence far sooner. Beats are for idle links, and hosts are many, so theirs are rare.
-constexpr Duration kBeatPeriod = 250ms;
 constexpr Duration kHostBeatPeriod = 500ms;
 constexpr Duration kDeadAfter = 1200ms;
 

@@ -53,4 +53,10 @@ std::vector<uint64_t> Watchdog::GiveUp(Time now) {
   return ids;
 }
 
+void Vigil::BeginCheck(Time now, const Rhythm& rhythm) {
+  const bool stalled = std::exchange(check_at_, kNever) < now - rhythm.pulse / 2;
+  // A node that is always late must still judge.
+  if (stalled && now > lenient_until_ + rhythm.patience) lenient_until_ = now + rhythm.pulse;
+}
+
 }  // namespace tariff

@@ -23,6 +23,14 @@ struct Rhythm {
   }
 };
 
+// How often idle links between routers, and from clients, carry a beat.
+inline constexpr Duration kBeatPeriod = FromMillis(250);
+
+// Whether a peer on an idle link has missed its beat. It is not yet given up, but others are better.
+constexpr bool Overdue(Time now, Time heard_at, const Rhythm& rhythm) {
+  return now - heard_at > kBeatPeriod + 2 * rhythm.patience;
+}
+
 // The owing end of one link.
 class Pulser {
  public:
@@ -80,6 +88,29 @@ class Watchdog {
   bool suspect_ = false;
   Time gave_up_at_ = kLongAgo;
   Time flaky_until_ = kLongAgo;
+};
+
+// A node's timer for its watchdogs. A node that has itself stood still may share its machine with peers that
+// did too, so it gives them a pulse to speak before it judges them.
+class Vigil {
+ public:
+  // Arms the timer for a peer that will count as silent then. It first goes off a pulse early, to see whether
+  // this node is running.
+  void Watch(Time now, Time silent_at, const Rhythm& rhythm) {
+    if (silent_at == kNever) return;
+    const Time early = silent_at - rhythm.pulse;
+    WakeBy(early > now ? early : std::max(silent_at, lenient_until_));
+  }
+  void WakeBy(Time time) { check_at_ = std::min(check_at_, time); }
+  Time NextCheck() const { return check_at_; }
+
+  // Clears the timer. Each peer is then to be judged and watched again.
+  void BeginCheck(Time now, const Rhythm& rhythm);
+  bool IsSilent(Time now, Time silent_at) const { return now >= std::max(silent_at, lenient_until_); }
+
+ private:
+  Time check_at_ = kNever;
+  Time lenient_until_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -1,0 +1,62 @@
+#include "tariff/client/gateways.h"
+
+#include <algorithm>
+
+namespace tariff {
+namespace {
+
+// Of regions this close in round trip, the first listed is used.
+constexpr Duration kAsNear = FromMillis(2);
+
+}  // namespace
+
+Gateways::Gateway& Gateways::Add(LinkId link, size_t region) {
+  Gateway& gateway = *all_.emplace_back(std::make_unique<Gateway>(Gateway{.link = link, .region = region}));
+  by_link_[link] = &gateway;
+  return gateway;
+}
+
+void Gateways::Remove(LinkId link) {
+  by_link_.erase(link);
+  std::erase_if(all_, [&](const auto& gateway) { return gateway->link == link; });
+}
+
+Gateways::Gateway* Gateways::Choose(Time now, Duration time_left, bool retry, const Rhythm& rhythm,
+                                    absl::FunctionRef<bool(const Gateway&)> eligible) {
+  candidates_.clear();
+  Duration least = Duration::max();
+  for (const auto& gateway : all_) {
+    // Further than those already found, as nearly all abroad are.
+    if (gateway->way() - kAsNear - rhythm.pulse >= least) continue;
+    if (!gateway->usable() || gateway->way() >= time_left || !eligible(*gateway)) continue;
+    const Duration distance = (retry ? gateway->watchdog.Distance(gateway->way(), rhythm) : gateway->way()) +
+                              (gateway->watchdog.Flaky(now) ? rhythm.patience : Duration{}) +
+                              (Overdue(now, gateway->heard_at, rhythm) ? time_left : Duration{});
+    candidates_.emplace_back(distance, gateway.get());
+    least = std::min(least, distance);
+  }
+  if (candidates_.empty()) return nullptr;
+  size_t region = SIZE_MAX;
+  for (const auto& [distance, gateway] : candidates_) {
+    if (distance < least + kAsNear) region = std::min(region, gateway->region);
+  }
+  std::erase_if(candidates_, [&](const auto& candidate) {
+    return candidate.second->region != region || candidate.first >= least + kAsNear + rhythm.pulse;
+  });
+  return candidates_[turn_++ % candidates_.size()].second;
+}
+
+void Gateways::Survey() {
+  std::vector<int> usable(others_.size());
+  std::ranges::fill(others_, Others{});
+  for (const auto& gateway : all_) {
+    if (!gateway->usable()) continue;
+    others_[gateway->region].sibling = ++usable[gateway->region] > 1;
+    for (size_t region = 0; region < others_.size(); ++region) {
+      Duration& elsewhere = others_[region].elsewhere;
+      if (region != gateway->region) elsewhere = std::min(elsewhere, gateway->way());
+    }
+  }
+}
+
+}  // namespace tariff

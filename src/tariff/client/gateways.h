@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "tariff/mesh/link_clock.h"
+#include "tariff/mesh/role.h"
+#include "tariff/mesh/silence.h"
+
+namespace tariff {
+
+// The gateways that a client has links to, and which of them a request should go to.
+class Gateways {
+ public:
+  struct Gateway {
+    LinkId link{};
+    size_t region = 0;
+    Watchdog watchdog;
+    RoundTrip round_trip;
+    // From it to the nearest cell that serves it.
+    Duration onward{};
+    LinkClock clock;
+    Lateness lateness;
+    Time heard_at;
+    bool serving = false;
+
+    bool usable() const { return serving && round_trip.known() && !watchdog.suspect(); }
+    // To a host and back.
+    Duration way() const { return round_trip.get() + onward; }
+  };
+  // What is left to try for a request that was sent to some region.
+  struct Others {
+    // Another of the region's gateways is usable.
+    bool sibling = false;
+    // The shortest way through another region.
+    Duration elsewhere = Duration::max();
+  };
+
+  Gateways(size_t regions, uint64_t seed) : others_(regions), turn_(seed) {}
+
+  // The reference holds until Remove.
+  Gateway& Add(LinkId link, size_t region);
+  void Remove(LinkId link);
+  Gateway* Find(LinkId link) const {
+    const auto found = by_link_.find(link);
+    return found == by_link_.end() ? nullptr : found->second;
+  }
+  const std::vector<std::unique_ptr<Gateway>>& all() const { return all_; }
+
+  // Takes turns among the nearest that are `eligible` and whose way is shorter than `time_left`. May be null.
+  Gateway* Choose(Time now, Duration time_left, bool retry, const Rhythm& rhythm,
+                  absl::FunctionRef<bool(const Gateway&)> eligible);
+  // As of the last Survey.
+  const Others& OthersFor(const Gateway& gateway) const { return others_[gateway.region]; }
+  void Survey();
+
+ private:
+  std::vector<std::unique_ptr<Gateway>> all_;
+  absl::flat_hash_map<LinkId, Gateway*> by_link_;
+  std::vector<Others> others_;  // by region
+  std::vector<std::pair<Duration, Gateway*>> candidates_;
+  uint64_t turn_;
+};
+
+}  // namespace tariff

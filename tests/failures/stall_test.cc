@@ -1,0 +1,73 @@
+// Processes that a busy machine keeps off the processor for longer than a patience.
+#include "failures/trial.h"
+#include "tariff/economy/random.h"
+
+namespace tariff::lab {
+namespace {
+
+// Stalls the nodes for 30 to 45 ms. They run again one after the other, as processes on one machine do.
+void Stall(Trial& trial, std::vector<NodeId> nodes, Random& random) {
+  for (const NodeId node : nodes) trial.engine().Pause(node);
+  trial.run().RunUntil(trial.run().now() + FromMillis(30 + 11 * random.Uniform()));
+  std::ranges::sort(nodes, {}, [order = random.Next()](NodeId node) { return Random::Mix(order + node); });
+  for (const NodeId node : nodes) {
+    trial.engine().Resume(node);
+    trial.run().RunUntil(trial.run().now() + 4000us / std::ssize(nodes));
+  }
+}
+
+std::vector<NodeId> RequestPath(Trial& trial) {
+  std::vector<NodeId> nodes;
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher, Kind::kHost}) {
+    std::ranges::copy(trial.run().fleet().layout().Find(kind), std::back_inserter(nodes));
+  }
+  return nodes;
+}
+
+class Stalls : public ::testing::TestWithParam<std::string_view> {
+ protected:
+  // Some stalls come close together.
+  void Play(const std::function<std::vector<NodeId>()>& victims) {
+    while (trial_.run().now() < 19s) {
+      trial_.run().RunUntil(trial_.run().now() + FromMillis(100 + 500 * random_.Uniform()));
+      Stall(trial_, victims(), random_);
+    }
+    // With so few hosts, a second copy often meets the first, and that host runs two baselines for one
+    // answer.
+    trial_.FinishAndCheck({"optional_work_called_baseline"});
+    EXPECT_EQ(trial_.Unanswered(), 0);
+  }
+
+  Trial trial_{Script(20s, GetParam())};
+  Random random_{1};
+};
+
+TEST_P(Stalls, OfOneProcessCostNoAnswer) {
+  const std::vector<NodeId> nodes = RequestPath(trial_);
+  Play([&] { return std::vector{nodes[random_.Next() % nodes.size()]}; });
+}
+
+TEST_P(Stalls, OfEveryProcessOfOneKindCostNoAnswer) {
+  constexpr std::array kKinds = {Kind::kGateway, Kind::kMatcher, Kind::kHost};
+  Play([&] { return trial_.run().fleet().layout().Find(kKinds[random_.Next() % kKinds.size()]); });
+}
+
+TEST_P(Stalls, OfAllAtOnceCostNoAnswerAndLittleWorth) {
+  Play([&] { return RequestPath(trial_); });
+  // The lanes stand still for a tenth of the time.
+  EXPECT_GT(trial_.Figure("share_of_optimum"), 0.85);
+}
+
+// With many gateways, each link is idle most of the time.
+constexpr std::string_view kManyGateways = R"(
+  min_entry_routers = 12
+  regions.east = { hosts = { gen1 = 4, gen3 = 2 }, rate = 450, rtt_ms = { west = 60, europe = 75 } }
+  regions.west = { hosts = { gen2 = 4, gen3 = 2 }, rate = 150, rtt_ms = { europe = 135 } }
+  regions.europe = { hosts = { gen2 = 4, gen3 = 2 }, rate = 300 }
+)";
+
+INSTANTIATE_TEST_SUITE_P(, Stalls, ::testing::Values(kOneRegion, kThreeRegions, kManyGateways),
+                         [](const auto& fleet) { return std::to_string(fleet.index); });
+
+}  // namespace
+}  // namespace tariff::lab

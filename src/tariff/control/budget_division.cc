@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 namespace tariff {
 namespace {
@@ -15,6 +16,8 @@ constexpr double kStiffness = 0.25;
 constexpr double kLeastHeadroom = 1.3;
 constexpr double kMostHeadroom = 1.55;
 constexpr int kBisections = 40;
+// The share of its least allowance that a closed lot must merit.
+constexpr double kOpening = 0.7;
 
 // In shares of a budget that baselines take: where minimums give way, and where they return. In between, the
 // lane time that a move leaves idle would cause more refusals than it prevents.
@@ -37,6 +40,8 @@ double Yield(double load, double usual, double when_short, double granted) {
   if (load >= kShortLoad) return when_short;
   return load <= kEasyLoad ? usual : std::clamp(granted, when_short, usual);
 }
+
+double Lowest(const Lot& lot) { return lot.closable ? 0 : lot.least; }
 
 double Working(const Lot& lot) { return lot.live_lanes / lot.charged_lanes; }
 
@@ -132,7 +137,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   const auto allowance_at = [&](const Lot& lot, double threshold) {
     const double gap = prices[lot.seller] * Working(lot) - threshold;
     const double move = (gap > 0 ? gap : std::min(0.0, gap + friction)) / stiffness;
-    return std::clamp(lot.allowance + move, lot.least, lot.most);
+    return std::clamp(lot.allowance + move, Lowest(lot), lot.most);
   };
   const auto region_of = [&](const Lot& lot) { return supply.sellers[lot.seller].region; };
   const double high = (prices.empty() ? 0 : std::ranges::max(prices)) + friction + stiffness;
@@ -175,6 +180,17 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   return division;
 }
 
+std::vector<double> WithoutSlivers(Supply supply, const Division& division, std::span<const double> prices,
+                                   double usual_price) {
+  for (size_t index = 0; index < supply.lots.size(); ++index) {
+    Lot& lot = supply.lots[index];
+    // It takes more to open a lot than to keep it open.
+    const double enough = lot.least * (lot.allowance > 0 ? 1 - kOpening : kOpening);
+    if (std::exchange(lot.closable, false) && division.allowances[index] < enough) lot.least = lot.most = 0;
+  }
+  return Divide(supply, prices, usual_price).allowances;
+}
+
 void AddResponse(const Supply& supply, const Division& division, double usual_price,
                  std::span<double> matrix) {
   const size_t sellers = supply.sellers.size();
@@ -185,7 +201,7 @@ void AddResponse(const Supply& supply, const Division& division, double usual_pr
   for (size_t index = 0; index < supply.lots.size(); ++index) {
     const Lot& lot = supply.lots[index];
     const double allowance = division.allowances[index];
-    if (allowance <= lot.least || allowance >= lot.most || allowance == lot.allowance) continue;
+    if (allowance <= Lowest(lot) || allowance >= lot.most || allowance == lot.allowance) continue;
     const size_t region = supply.sellers[lot.seller].region;
     const size_t budget = division.region_prices[region] != division.fleet_price ? region : fleet;
     const double give = lot.charged_lanes / (kStiffness * usual_price);

@@ -31,6 +31,11 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
 // `prices` is by seller, and `usual_price` sets the size of the charge.
 Division Divide(const Supply& supply, std::span<const double> prices, double usual_price);
 
+// The division's allowances, made again so that each lot has its least or nothing. A host with less would
+// finish little.
+std::vector<double> WithoutSlivers(Supply supply, const Division& division, std::span<const double> prices,
+                                   double usual_price);
+
 // Adds how each seller's lanes respond to each price, to a square matrix in rows.
 void AddResponse(const Supply& supply, const Division& division, double usual_price,
                  std::span<double> matrix);

@@ -117,7 +117,8 @@ class Enumerator {
   Census Take() &&;
 
  private:
-  void CountPool(int cell, int index);
+  // Returns the pool's part of its lot.
+  Lot CountPool(int cell, int index);
   Numbers Idle(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const;
   int SellerOf(int region, int hardware);
   void AddToSeller(const Sighting& sighting, const Lot& lot);
@@ -148,13 +149,22 @@ Census Enumerator::Take() && {
   census_.cells.assign(plan_.cells().begin(), plan_.cells().end());
   census_.lots.resize(policy_.cells_size());
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
-    for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) CountPool(cell, pool);
+    std::optional<int> mainstay;
+    double most = 0;
+    for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) {
+      const Lot part = CountPool(cell, pool);
+      if (part.live_lanes == 0 || (mainstay && part.allowance <= most)) continue;
+      mainstay = census_.lots[cell].back();
+      most = part.allowance;
+    }
+    // Gateways count on every cell, so its best-funded working pool stays open.
+    if (mainstay) census_.supply.lots[*mainstay].closable = false;
   }
   SetBudgets();
   return std::move(census_);
 }
 
-void Enumerator::CountPool(int cell, int index) {
+Lot Enumerator::CountPool(int cell, int index) {
   const wire::Policy::Cell& home = policy_.cells(cell);
   const wire::Policy::Pool& hosts = home.pools(index);
   const Sighting sighting =
@@ -192,6 +202,7 @@ void Enumerator::CountPool(int cell, int index) {
   lot.most = policy_.host_budget();
   lot.confirmable = all_matchers || sighting.live_hosts == hosts.count();
   lot.least = std::min(kLeastAllowance, even_.cells(cell).pools(index).allowance() / 2);
+  lot.closable = reclaim_ && lot.confirmable && works;
   if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
   if (!lot.confirmable && IsShort(cell, index)) {
     census_.stranded[region] += (lot.charged_lanes - lot.live_lanes) * lot.allowance;
@@ -199,6 +210,7 @@ void Enumerator::CountPool(int cell, int index) {
   AddToSeller(sighting, lot);
   census_.lots[cell].emplace_back();
   if (lot.charged_lanes > 0) census_.lots[cell].back() = Join(lot, lot.confirmable && works);
+  return lot;
 }
 
 // The hosts that are silent or drained.

@@ -259,6 +259,7 @@ Equilibrium Dual::Describe(const Point& point) {
   Equilibrium result{
       {point.prices.begin(), point.prices.end()}, point.division, {}, kNegligible * middle_price_,
       MeanPrice(point.prices) * lanes_.sum(),     evaluations_};
+  result.division.allowances = WithoutSlivers(supply_, point.division, View(point.prices), usual_price_);
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     std::vector<Equilibrium::Trade>& trades = result.trades.emplace_back(snapshot_.policy().regions_size());
     Choose(bid, point.prices);

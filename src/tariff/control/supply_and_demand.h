@@ -39,6 +39,8 @@ struct Lot {
   double most = 0;
   // Whether anyone is there to confirm a fall.
   bool confirmable = true;
+  // Whether it may get nothing instead of `least`, since each of its cells has another pool to work with.
+  bool closable = false;
 };
 
 struct Supply {

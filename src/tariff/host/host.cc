@@ -109,6 +109,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Version applied_{};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
+  // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
+  bool seated_ = false;
   bool serving_ = false;
   bool warm_ = false;
   Time drained_at_ = kNever;
@@ -150,6 +152,7 @@ void HostRole::Apply(Time now) {
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
   const std::optional<int> hardware = state.FindClass(config_.hardware);
   double allowance = 0;
+  seated_ = seat && hardware;
   if (seat && hardware) {
     // Lanes beyond the policy's bring no budget with them.
     const double stated_lanes = state.policy().classes(*hardware).lanes();
@@ -270,7 +273,7 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
 
 void HostRole::Announce(Time now) {
   warm_ = now >= scheduler_.lanes().usable_from();
-  const bool serving = warm_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline) &&
+  const bool serving = warm_ && seated_ && Has(depths_, kBaseline) &&
                        !scheduler_.hung() && drained_at_ == kNever;
   if (std::exchange(serving_, serving) != serving) SendBeats(now);
 }

@@ -221,7 +221,7 @@ void Matcher::Sign(Time now, wire::CellReport& report) {
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
   report.set_fed_version(Number(fed_.At(now)));
-  report.set_serving(serving_);
+  report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
 }
 

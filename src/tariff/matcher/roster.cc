@@ -234,6 +234,16 @@ void Roster::Survey(Pool& pool, PoolView& view) const {
   }
 }
 
+bool Roster::AwaitsAllowance() const {
+  for (size_t pool = 0; pool < pools_.size(); ++pool) {
+    for (size_t offset = 0; offset < pools_[pool].hosts.size(); ++offset) {
+      const Peer* peer = pools_[pool].hosts[offset].peer;
+      if (views_[pool].hosts[offset].rate == 0 && peer != nullptr && peer->beat.serving()) return true;
+    }
+  }
+  return false;
+}
+
 bool Roster::Crowded(Time now, Duration wait) const {
   return std::ranges::none_of(views_, [&](const PoolView& pool) {
     return std::ranges::any_of(pool.hosts, [&](const HostView& host) {

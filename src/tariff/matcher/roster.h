@@ -43,6 +43,8 @@ class Roster {
   int usable() const { return usable_; }
   // Hosts that the policy lets work.
   int expected() const { return expected_; }
+  // Whether some host lacks nothing but an allowance.
+  bool AwaitsAllowance() const;
   // Whether a baseline would wait this long on every host.
   bool Crowded(Time now, Duration wait) const;
   // Of a baseline, on any usable host. At most a second.

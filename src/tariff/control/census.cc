@@ -12,9 +12,6 @@ namespace {
 
 using Numbers = std::vector<uint32_t>;
 
-// A share of a budget.
-constexpr double kMostIdleForReturns = 0.2;
-
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
   uint32_t matchers = 0;
   for (uint32_t seat = 0; seat < hold.matchers(); ++seat) {
@@ -66,42 +63,6 @@ Sighting Sight(Time now, const std::string& cell, uint32_t matchers, const wire:
   return sighting;
 }
 
-// By region: the share of its excluded hosts that may return in one step. What is taken from the others to
-// make room for them is idle until that is confirmed.
-std::vector<double> ReturningShares(const wire::Policy& policy, const wire::Plan& plan, wire::Plan even) {
-  const LaneTotals whole = Granted(policy, even);
-  for (int cell = 0; cell < plan.cells_size(); ++cell) {
-    for (int pool = 0; pool < plan.cells(cell).pools_size(); ++pool) {
-      *even.mutable_cells(cell)->mutable_pools(pool)->mutable_excluded() =
-          plan.cells(cell).pools(pool).excluded();
-    }
-  }
-  const LaneTotals included = Granted(policy, even);
-  const LaneTotals taken = Ceilings(policy, plan);
-  const LaneTotals budgets = Budgets(policy);
-  const auto share = [](double excluded, double budget, double given) {
-    const double room = std::max(0.0, budget - given) + kMostIdleForReturns * budget;
-    return excluded > room ? room / excluded : 1;
-  };
-  std::vector<double> shares(whole.regions.size(),
-                             share(whole.fleet - included.fleet, budgets.fleet, taken.fleet));
-  for (size_t region = 0; region < shares.size(); ++region) {
-    shares[region] = std::min(shares[region], share(whole.regions[region] - included.regions[region],
-                                                    budgets.regions[region], taken.regions[region]));
-  }
-  return shares;
-}
-
-// `wanted`, and those of the pool's excluded hosts that must wait for a later step.
-Numbers KeepWaiting(const wire::Plan::Pool& pool, double returning_share, Numbers wanted) {
-  Numbers returning;
-  std::ranges::set_difference(pool.excluded(), wanted, std::back_inserter(returning));
-  const auto most = static_cast<size_t>(std::ceil(returning_share * pool.excluded_size()));
-  for (size_t index = most; index < returning.size(); ++index) wanted.push_back(returning[index]);
-  std::ranges::sort(wanted);
-  return wanted;
-}
-
 class Enumerator {
  public:
   Enumerator(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,
@@ -135,7 +96,6 @@ class Enumerator {
   const ReportBook& reports_;
   bool reclaim_;
   wire::Plan even_;
-  std::vector<double> returning_shares_ = ReturningShares(policy_, plan_, even_);
   bool fleet_short_ = policy_.fleet_budget() < policy_.host_budget();
   Census census_;
   std::map<std::pair<int, int>, int> sellers_;
@@ -183,12 +143,6 @@ Lot Enumerator::CountPool(int cell, int index) {
   } else if (IsShort(cell, index)) {
     excluded.assign(pool.excluded().begin(), pool.excluded().end());
   }
-  Numbers out = idle;
-  if (IsShort(cell, index)) {
-    excluded = KeepWaiting(pool, returning_shares_[region], std::move(excluded));
-    out.clear();
-    std::ranges::set_union(idle, excluded, std::back_inserter(out));
-  }
   pool.mutable_excluded()->Assign(excluded.begin(), excluded.end());
 
   const int hardware = snapshot_.FindClass(hosts.hardware()).value_or(0);
@@ -196,7 +150,7 @@ Lot Enumerator::CountPool(int cell, int index) {
   const bool works = sighting.serving && !snapshot_.IsCellDrained(cell);
   Lot lot;
   lot.seller = SellerOf(region, hardware);
-  lot.live_lanes = works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - out.size()) : 0;
+  lot.live_lanes = works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - idle.size()) : 0;
   lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
   lot.allowance = pool.allowance();
   lot.most = policy_.host_budget();

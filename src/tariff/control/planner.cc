@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "tariff/control/routes.h"
+#include "tariff/policy/places.h"
 
 namespace tariff {
 namespace {
@@ -22,6 +23,8 @@ constexpr double kPriceMoved = 0.2;
 // The least share of a region's allowances that is worth taking back, and the least raise worth a version.
 constexpr double kSmallestCut = 0.01;
 constexpr double kSmallestRaise = 0.001;
+// The share of a region's allowances that one step takes back.
+constexpr double kMostIdle = 0.15;
 
 std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
@@ -63,9 +66,31 @@ void IgnoreSmallCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wa
   }
 }
 
+// Shortens the cuts in `wanted`, so that little lane time is on its way from one host to another at once.
+void LimitCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wanted) {
+  const std::vector<allowances::Place> places = allowances::Places(state.policy());
+  const LaneTotals granted = Granted(state.policy(), state.plan());
+  const LaneTotals ceilings = Ceilings(state.policy(), state.plan());
+  std::vector<double> cuts(granted.regions.size());
+  for (const allowances::Place& place : places) {
+    const double cut = place.In(state.plan()).allowance() - wanted[place.cell].pools(place.pool).allowance();
+    cuts[place.region] += std::max(0.0, cut) * place.IncludedLanes(state.plan());
+  }
+  for (const allowances::Place& place : places) {
+    const double held = ceilings.regions[place.region] - granted.regions[place.region];
+    const double most = kMostIdle * ceilings.regions[place.region];
+    const double room = std::max(most / 4, most - held);
+    const double from = place.In(state.plan()).allowance();
+    wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
+    if (cuts[place.region] <= room || target.allowance() >= from) continue;
+    target.set_allowance(std::lerp(from, target.allowance(), room / cuts[place.region]));
+  }
+}
+
 // Returns whether the allowances changed enough to publish.
 bool Allot(std::vector<wire::Plan::Cell> wanted, wire::State& state) {
   IgnoreSmallCuts(state, wanted);
+  LimitCuts(state, wanted);
   const wire::Plan before = state.plan();
   Grant(wanted, state);
   for (int cell = 0; cell < before.cells_size(); ++cell) {

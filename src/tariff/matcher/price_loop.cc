@@ -19,6 +19,9 @@ constexpr float kFar = 0.16F;
 constexpr float kSwamped = 0.2F;
 // Chance puts the prediction about this far from the right price, in logarithms.
 constexpr float kChanceGap = 0.2F;
+// A price this many times the prediction falls whatever the backlog, once baselines take less than this share.
+constexpr float kStale = 3;
+constexpr float kEased = 0.7F;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
@@ -74,7 +77,9 @@ float PriceLoop::CommonMove(Time now, float lanes, float backlog, float deadline
   const std::optional<Price> predicted = clearing_.At(now, lanes);
   const auto range = clearing_.Range();
   if (!predicted || !range) return 1;
-  const float error = backlog - kBacklogTarget;
+  // A queue of baselines outlasts the overload that made it, and lanes would idle if the price waited for it.
+  const bool draining = level_ > *predicted * kStale && clearing_.BaselineShare(now, lanes) < kEased;
+  const float error = draining ? -kFar : backlog - kBacklogTarget;
   const float seen = std::log(*predicted / level_);
   const float gap = seen - std::clamp(seen, -kChanceGap, kChanceGap);
   const float urgency = std::clamp((std::abs(error) - kStray) / (kFar - kStray), 0.F, 1.F);

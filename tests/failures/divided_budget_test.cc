@@ -17,6 +17,30 @@ TEST(DividedBudget, ASilentHostsAllowanceIsLentOnWithinASecond) {
   }
 }
 
+// The old hosts serve a baseline at 0.7 of the others' speed, and all else at less.
+constexpr std::string_view kMixed = R"(
+  fleet_budget = 0.3
+  regions.east = { hosts = { gen1 = 8, gen2 = 8, gen3 = 4 }, rate = 1000 }
+)";
+
+TEST(DividedBudget, AClassThatIsWorthLeastGetsNothingAndStaysReady) {
+  Trial trial(Script(12s, kMixed));
+  trial.run().RunUntil(11s);
+  const NodeId old = trial.Find(Kind::kHost);
+  EXPECT_TRUE(trial.Serving(old));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Answers(old, 0s, 1s), 0);
+  EXPECT_EQ(trial.Answers(old, 3s, 12s), 0);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
+}
+
+TEST(DividedBudget, AClosedClassTakesOverWhenTheOthersDie) {
+  Trial trial(Script(9s, kMixed, R"({ at_s = 4, do = "kill", class = "gen2" }, { at_s = 4, do = "kill", class = "gen3" })"));
+  trial.run().Finish();
+  EXPECT_GT(trial.Unanswered(4s, 5s), 0);
+  EXPECT_EQ(trial.Unanswered(5s), 0);
+}
+
 // Silences of about the time that lending takes, so that hosts return at every stage of it.
 TEST(DividedBudget, HoldsInEveryWindowWhileFullHostsComeAndGo) {
   std::string events;

@@ -28,6 +28,12 @@ TEST(Overload, DepthGoesBeforeTheFirstRefusalAndIsBackWithinTwoSeconds) {
   EXPECT_LT(trial.Sum(15s, 16s).MeanPrice(), 1.5 * trial.Sum(2s, 4s).MeanPrice());
 }
 
+TEST(Overload, DepthIsBoughtWhileTheLastBaselinesStillQueue) {
+  Trial trial(Script(7s, "regions.east = { hosts = { gen2 = 12 }, rate = [[5, 4500], [5.001, 600]] }"));
+  trial.run().Finish();
+  EXPECT_GT(Seconds(trial.Sum(5s, 6s).spend), 0.93 * 12 * 0.9);
+}
+
 // Queues reach to the deadline here, so one baseline that runs over could make the next late.
 TEST(Overload, ACappedRegionFinishesTheBaselinesThatItBegins) {
   Trial trial(Script(10s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.3, rate = 900 }"));

@@ -203,17 +203,27 @@ TEST(Planner, ManyHostsReturnInStepsThatLeaveMostOfTheBudgetInUse) {
   EXPECT_NEAR(Allowance(fleet, 0, 0), 0.4, 1e-6);
 }
 
-TEST(Planner, SlowHardwareGivesUpItsMinimumOnlyWhileTheBaselinesDoNotFit) {
+TEST(Planner, SlowHardwareIsClosedWhileOthersCanSpendTheBudget) {
   PaperFleet fleet(R"(seed = 1
 duration_s = 30
+regions.east = { hosts = { gen2 = 5, gen3 = 5, gen1 = 5 }, budget = 0.4, rate = 600 })");
+  fleet.RunUntil(8);
+  EXPECT_EQ(Allowance(fleet, 0, kGen1), 0);
+  EXPECT_NEAR(Granted(fleet.snapshot().policy(), fleet.plan()).fleet, 6, 1e-3);
+}
+
+TEST(Planner, ACellsLastPoolGivesUpItsMinimumOnlyWhileTheBaselinesDoNotFit) {
+  PaperFleet fleet(R"(seed = 1
+duration_s = 30
+cell_hosts = 1
 regions.east = { hosts = { gen1 = 5, gen2 = 5 }, budget = 0.3, rate = [[5, 300], [6, 1500], [12, 1500], [13, 300]] })");
   fleet.RunUntil(5);
-  EXPECT_GE(Allowance(fleet, 0, kGen1), 0.1);
+  EXPECT_GE(Allowance(fleet, 0, 0), 0.1);
   fleet.RunUntil(12);
-  EXPECT_LT(Allowance(fleet, 0, kGen1), 0.02);
-  EXPECT_GT(Allowance(fleet, 0, kGen1), 0.008) << "enough to be measured";
+  EXPECT_LT(Allowance(fleet, 0, 0), 0.02);
+  EXPECT_GT(Allowance(fleet, 0, 0), 0.008) << "enough to be measured";
   fleet.RunUntil(20);
-  EXPECT_GE(Allowance(fleet, 0, kGen1), 0.1);
+  EXPECT_GE(Allowance(fleet, 0, 0), 0.1);
 }
 
 TEST(Planner, OneMatchersWordFreesNothing) {

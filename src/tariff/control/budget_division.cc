@@ -110,10 +110,12 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   const double total = std::accumulate(even.begin(), even.end(), 0.0);
   const std::vector<double> granted = Granted(snapshot.policy(), snapshot.plan()).regions;
   supply.reserves.assign(regions, 0);
+  supply.loads.assign(regions, 0);
   if (total == 0 || rate == 0) return;
   const std::vector<double> loads = Loads(supply, baselines, even);
   for (size_t region = 0; region < regions; ++region) {
     if (even[region] == 0) continue;
+    supply.loads[region] = std::max(loads.back(), loads[region]);
     double need = own[region];
     for (size_t lost = 0; lost < regions; ++lost) {
       if (lost != region) need = std::max(need, all[region] * even[region] / (total - even[lost]));
@@ -125,9 +127,9 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   for (Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
     if (!lot.confirmable || seller.live_lanes == 0 || even[seller.region] == 0) continue;
-    const double load = std::max(loads.back(), loads[seller.region]);
     const double few = kFewestBaselines * LanesOn(seller, baselines[regions]) / rate;
-    lot.least = Yield(load, lot.least, std::max(few, lot.least / kDeepestYield), lot.allowance);
+    lot.least = Yield(supply.loads[seller.region], lot.least, std::max(few, lot.least / kDeepestYield),
+                      lot.allowance);
   }
 }
 
@@ -180,15 +182,13 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   return division;
 }
 
-std::vector<double> WithoutSlivers(Supply supply, const Division& division, std::span<const double> prices,
-                                   double usual_price) {
+void CloseOrOpen(const Division& division, Supply& supply) {
   for (size_t index = 0; index < supply.lots.size(); ++index) {
     Lot& lot = supply.lots[index];
     // It takes more to open a lot than to keep it open.
     const double enough = lot.least * (lot.allowance > 0 ? 1 - kOpening : kOpening);
     if (std::exchange(lot.closable, false) && division.allowances[index] < enough) lot.least = lot.most = 0;
   }
-  return Divide(supply, prices, usual_price).allowances;
 }
 
 void AddResponse(const Supply& supply, const Division& division, double usual_price,

@@ -24,17 +24,16 @@ struct Division {
 
 // A silent region takes its allowances with it. So under the fleet's budget, each region keeps enough for its
 // own baselines, and for its part of everyone's if any other region is lost, up to its even share.
-// Sets these reserves. Where the baselines do not fit, lane time that is kept on slow hardware means refusals
-// now, so the reserves and the lots' least allowances shrink.
+// Sets these reserves, and the loads. Where the baselines do not fit, lane time that is kept on slow hardware
+// means refusals now, so the reserves and the lots' least allowances shrink.
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply);
 
 // `prices` is by seller, and `usual_price` sets the size of the charge.
 Division Divide(const Supply& supply, std::span<const double> prices, double usual_price);
 
-// The division's allowances, made again so that each lot has its least or nothing. A host with less would
-// finish little.
-std::vector<double> WithoutSlivers(Supply supply, const Division& division, std::span<const double> prices,
-                                   double usual_price);
+// Binds each closable lot to nothing or to its least, by what `division` gave it. A host with less than that
+// would finish little.
+void CloseOrOpen(const Division& division, Supply& supply);
 
 // Adds how each seller's lanes respond to each price, to a square matrix in rows.
 void AddResponse(const Supply& supply, const Division& division, double usual_price,

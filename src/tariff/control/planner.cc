@@ -23,8 +23,9 @@ constexpr double kPriceMoved = 0.2;
 // The least share of a region's allowances that is worth taking back, and the least raise worth a version.
 constexpr double kSmallestCut = 0.01;
 constexpr double kSmallestRaise = 0.001;
-// The share of a region's allowances that one step takes back.
-constexpr double kMostIdle = 0.15;
+// The share of a region's allowances that may be on its way from one host to another: at least, and at most.
+constexpr double kLeastIdle = 0.05;
+constexpr double kMostIdle = 0.25;
 
 std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
@@ -66,8 +67,10 @@ void IgnoreSmallCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wa
   }
 }
 
-// Shortens the cuts in `wanted`, so that little lane time is on its way from one host to another at once.
-void LimitCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wanted) {
+// Shortens the cuts in `wanted`, so that the baselines still fit while they are confirmed. Where they do not
+// fit anyway, the move is best over soon.
+void LimitCuts(const wire::State& state, std::span<const double> loads,
+               std::vector<wire::Plan::Cell>& wanted) {
   const std::vector<allowances::Place> places = allowances::Places(state.policy());
   const LaneTotals granted = Granted(state.policy(), state.plan());
   const LaneTotals ceilings = Ceilings(state.policy(), state.plan());
@@ -78,7 +81,9 @@ void LimitCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wanted) 
   }
   for (const allowances::Place& place : places) {
     const double held = ceilings.regions[place.region] - granted.regions[place.region];
-    const double most = kMostIdle * ceilings.regions[place.region];
+    const double load = loads[place.region];
+    const double idle = load < 1 ? std::clamp((1 - load) / 2, kLeastIdle, kMostIdle) : kMostIdle;
+    const double most = idle * ceilings.regions[place.region];
     const double room = std::max(most / 4, most - held);
     const double from = place.In(state.plan()).allowance();
     wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
@@ -88,9 +93,9 @@ void LimitCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wanted) 
 }
 
 // Returns whether the allowances changed enough to publish.
-bool Allot(std::vector<wire::Plan::Cell> wanted, wire::State& state) {
+bool Allot(std::vector<wire::Plan::Cell> wanted, std::span<const double> loads, wire::State& state) {
   IgnoreSmallCuts(state, wanted);
-  LimitCuts(state, wanted);
+  LimitCuts(state, loads, wanted);
   const wire::Plan before = state.plan();
   Grant(wanted, state);
   for (int cell = 0; cell < before.cells_size(); ++cell) {
@@ -202,7 +207,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   }
   changed =
       SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
-  changed = Allot(census.Wanted(allowances), next) || changed;
+  changed = Allot(census.Wanted(allowances), supply.loads, next) || changed;
   if (!changed && !due) return std::nullopt;
   return next;
 }

@@ -259,7 +259,6 @@ Equilibrium Dual::Describe(const Point& point) {
   Equilibrium result{
       {point.prices.begin(), point.prices.end()}, point.division, {}, kNegligible * middle_price_,
       MeanPrice(point.prices) * lanes_.sum(),     evaluations_};
-  result.division.allowances = WithoutSlivers(supply_, point.division, View(point.prices), usual_price_);
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     std::vector<Equilibrium::Trade>& trades = result.trades.emplace_back(snapshot_.policy().regions_size());
     Choose(bid, point.prices);
@@ -283,7 +282,7 @@ Equilibrium Dual::Describe(const Point& point) {
 
 }  // namespace
 
-Equilibrium Solve(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids) {
+Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids) {
   Dual dual(snapshot, supply, bids);
   Vector prices = dual.FirstPrices();
   // A very soft dual finds the level of prices from any start, and sharper ones find their differences.
@@ -295,7 +294,10 @@ Equilibrium Solve(const Snapshot& snapshot, const Supply& supply, std::span<cons
   dual.Calibrate(prices, 3 * kSoftness);
   prices = dual.Minimise(prices, 0.05).prices;
   dual.Calibrate(prices, kSoftness);
-  return dual.Describe(dual.Minimise(prices, 0.003));
+  const Dual::Point relaxed = dual.Minimise(prices, 0.003);
+  // The dual sees this through its reference.
+  CloseOrOpen(relaxed.division, supply);
+  return dual.Describe(dual.Minimise(relaxed.prices, 0.003));
 }
 
 }  // namespace tariff

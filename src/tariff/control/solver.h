@@ -33,6 +33,6 @@ struct Equilibrium {
 // Minimises the dual of the fleet's linear programme by Newton's method. The dual is smoothed in a way that
 // prefers home, and the routes and allowances of `snapshot`. If even the baselines do not fit, they overload
 // the regions within their reach evenly. Deterministic.
-Equilibrium Solve(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids);
+Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids);
 
 }  // namespace tariff

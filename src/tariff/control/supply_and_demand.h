@@ -50,6 +50,8 @@ struct Supply {
   LaneTotals budgets;
   // By region: the lanes that it keeps however little they are worth.
   std::vector<double> reserves;
+  // By region: the share of its part of the budgets that baselines take.
+  std::vector<double> loads;
 };
 
 }  // namespace tariff

@@ -73,11 +73,20 @@ learned by exploration was 0.354 off, where 0.35 is allowed. Both are probably w
 trajectory can expose, but that was not shown. Instead, until it can predict, a cell that has been idle for a deadline
 lowers its prices a hundredfold with each request. That changes nothing under load. The very first request is still shallow.
 
-## What is still lost
+## Jumps that chance explains
 
-With a deadline of 60 ms the share is 0.956, and no constant moves it by more than 0.003. The bound lets a request use
-its whole deadline on a lane with no queue: it gives 4.6% of requests 3,200 candidates and a model, which takes a gen2
-host 54 ms before jitter. Tariff keeps about 4 ms for its hops and gives that depth to 0.6%.
+In a small or busy cell the backlog strays often, and the prediction's own noise then moved the price. Now the first 20%
+of the gap to the prediction is ignored, and the rest is closed twice as fast. Simulated, 26 s:
+
+| gap ignored | 4,000 requests a second on 25 hosts | seven regions of 8 hosts | traffic that swaps every 2 s |
+| --- | --- | --- | --- |
+| none | 0.9885 | 0.9895 | 0.951 |
+| 15% | 0.9902 | 0.9908 | 0.952 |
+| 30% | 0.9909 | 0.9918 | 0.952 |
+| 50% | 0.9918 | 0.9912 | 0.945 |
+| 30%, and twice as fast | 0.9905 | 0.9913 | 0.954 |
+
+[Short deadlines](short-deadlines.md) have their own entry.
 
 ## Classes wound apart in overload
 

@@ -15,6 +15,14 @@ once. A rough model, made before any code, put DCAF at 0.83; on Tariff's hosts i
 have timed out is cut to a shallower answer instead. The target of matching it on 67% of the hosts came from the 0.83.
 Against 0.90 Tariff needs 78%, and even the optimum needs about as many. We kept the stronger rival and report the miss.
 
+We then asked whether DCAF owes its strength to something else that we had lent it. The paper gives each depth one cost,
+whatever the request and the host, while ours used Tariff's corrected estimate for both. `dcaf-mean-cost` has the paper's
+costs, and reaches 0.890 where `dcaf` has 0.905. So that loan is small. The target needs a DCAF of about 0.85: the
+optimum's curve is concave, and its chord from 40% to 60% of the hosts, carried on to 67%, bounds it at 0.86 on seed 201.
+
+The miss against `fixed` (41% for 40%) was one seed's. A few busy users decide how much a blind allocator loses: on 40% of
+the hosts Tariff delivered 99.6%, 107% and 109% of its worth on seeds 201 to 203. The page now gives each seed.
+
 ## What "compute" means in the comparison
 
 - Scaling the traffic changes the requests, and values are heavy-tailed: two seeds' mean lift differs by up to 10%

@@ -248,6 +248,24 @@ TEST(Planner, ASilentRegionKeepsItsBudgetAndIsReportedAsStranded) {
   EXPECT_EQ(fleet.Flow(kCentral, kEast, 13, 20), 0);
 }
 
+TEST(Planner, OthersMakeUpForASmallCutThatMissesARegionButNotForALargeOne) {
+  for (const double budget : {0.85, 0.5}) {
+    PaperFleet fleet(Even());
+    fleet.RunUntil(2);
+    fleet.mute = {fleet.snapshot().policy().cells(0).name()};
+    fleet.RunUntil(4);
+    fleet.Change([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
+    const double share = Granted(fleet.snapshot().policy(), fleet.plan()).regions[kWest];
+    fleet.RunUntil(12);
+    const wire::Policy& policy = fleet.snapshot().policy();
+    if (budget > 0.8) {
+      EXPECT_LE(Ceilings(policy, fleet.plan()).fleet, 1.001 * Budgets(policy).fleet);
+    } else {
+      EXPECT_NEAR(Granted(policy, fleet.plan()).regions[kWest], share, 1e-6);
+    }
+  }
+}
+
 TEST(Planner, ARemovedSilentCellHoldsItsAllowanceUntilItIsRetired) {
   PaperFleet fleet(FourRegions({kUsual, kUsual, kUsual, "rate = 0"}, "fleet_budget = 0.6", 8));
   const std::string cell = fleet.snapshot().policy().cells().rbegin()->name();

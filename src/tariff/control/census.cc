@@ -12,6 +12,10 @@ namespace {
 
 using Numbers = std::vector<uint32_t>;
 
+// Where an operator's cut has not reached some hosts, the others make up for it, unless the allowances that may
+// be in force are over this multiple of the budget. That would leave them too little to take over the traffic.
+constexpr double kMostMadeUp = 1.05;
+
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
   uint32_t matchers = 0;
   for (uint32_t seat = 0; seat < hold.matchers(); ++seat) {
@@ -97,6 +101,8 @@ class Enumerator {
   bool reclaim_;
   wire::Plan even_;
   bool fleet_short_ = policy_.fleet_budget() < policy_.host_budget();
+  // By region: what is taken from its hosts now could not be given back.
+  std::vector<bool> frozen_ = std::vector<bool>(policy_.regions_size());
   Census census_;
   std::map<std::pair<int, int>, int> sellers_;
   std::map<int, int> shared_lots_;  // by seller
@@ -108,6 +114,7 @@ Census Enumerator::Take() && {
   census_.supply.reserves.resize(policy_.regions_size());
   census_.cells.assign(plan_.cells().begin(), plan_.cells().end());
   census_.lots.resize(policy_.cells_size());
+  SetBudgets();
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
     std::optional<int> mainstay;
     double most = 0;
@@ -120,7 +127,6 @@ Census Enumerator::Take() && {
     // Gateways count on every cell, so its best-funded working pool stays open.
     if (mainstay) census_.supply.lots[*mainstay].closable = false;
   }
-  SetBudgets();
   return std::move(census_);
 }
 
@@ -136,7 +142,7 @@ Lot Enumerator::CountPool(int cell, int index) {
   wire::Plan::Pool& pool = *census_.cells[cell].mutable_pools(index);
   const Numbers idle = Idle(cell, hosts, sighting.silent);
   Numbers excluded;
-  if (IsShort(cell, index) && reclaim_ && all_matchers) {
+  if (IsShort(cell, index) && reclaim_ && all_matchers && !frozen_[region]) {
     excluded = idle;
   } else if (IsShort(cell, index) && sighting.matchers > 0) {
     std::ranges::set_intersection(pool.excluded(), idle, std::back_inserter(excluded));
@@ -154,7 +160,7 @@ Lot Enumerator::CountPool(int cell, int index) {
   lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
   lot.allowance = pool.allowance();
   lot.most = policy_.host_budget();
-  lot.confirmable = all_matchers || sighting.live_hosts == hosts.count();
+  lot.confirmable = !frozen_[region] && (all_matchers || sighting.live_hosts == hosts.count());
   lot.least = std::min(kLeastAllowance, even_.cells(cell).pools(index).allowance() / 2);
   lot.closable = reclaim_ && lot.confirmable && works;
   if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
@@ -241,9 +247,13 @@ void Enumerator::SetBudgets() {
     }
   }
   if (stuck.holds().empty()) return;
+  // Hosts that were removed while silent may never confirm.
+  const bool removed = std::ranges::any_of(stuck.holds(), &wire::Plan::Hold::left);
   const LaneTotals granted = Granted(policy_, stuck);
   const LaneTotals ceilings = Ceilings(policy_, stuck);
   for (int region = 0; region < policy_.regions_size(); ++region) {
+    frozen_[region] = !removed && (ceilings.regions[region] > kMostMadeUp * budgets.regions[region] ||
+                      ceilings.fleet > kMostMadeUp * budgets.fleet);
     const double held = std::max(0.0, ceilings.regions[region] - granted.regions[region]);
     budgets.regions[region] -= held;
     census_.stranded[region] += held;

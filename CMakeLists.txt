@@ -14,6 +14,7 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werr
 
 option(TARIFF_TESTS "Build the tests and benchmarks" ON)
 
+include(cmake/Profile.cmake)
 find_package(Threads REQUIRED)
 find_package(absl REQUIRED)
 find_package(Protobuf REQUIRED)

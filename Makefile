@@ -15,12 +15,21 @@ ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-fai
 # These start whole fleets, so each gets eight cores.
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / 8 ))
 
-.PHONY: programs everything run test test-faults test-install test-asan test-tsan fuzz lint format bench deb install \
+.PHONY: programs tuned everything run test test-faults test-install test-asan test-tsan fuzz lint format bench deb install \
   results packages dev-packages clean help
 .NOTPARALLEL:
 
 programs: $(BUILD)/build.ninja ## Build build/bin/tariff and build/bin/tariff-host (the default)
 	$(call compile,$(BUILD)) --target tariff tariff-host
+
+tuned: programs ## Build a faster tariff-host into build-tuned/bin, from the profile of a short run
+	cmake -S . -B $(BUILD)-tuned -G Ninja -DTARIFF_TESTS=OFF -DTARIFF_PROFILE=generate
+	$(call compile,$(BUILD)-tuned) --target tariff-host
+	cp $(BUILD)/bin/tariff $(BUILD)-tuned/bin
+	rm -rf $(BUILD)-tuned/run && find $(BUILD)-tuned -name '*.gcda' -delete
+	$(BUILD)-tuned/bin/tariff lab run scenarios/steady.toml --hosts 0.4 --traffic 0.4 --duration 20 --out $(BUILD)-tuned/run
+	cmake $(BUILD)-tuned -DTARIFF_PROFILE=use
+	$(call compile,$(BUILD)-tuned) --target tariff-host
 
 everything: $(BUILD)/build.ninja
 	$(call compile,$(BUILD))
@@ -73,7 +82,7 @@ dev-packages:
 	@tools/install-packages packages.txt .ci/packages.txt
 
 clean: ## Remove all that was built
-	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz
+	rm -rf $(BUILD) $(BUILD)-asan $(BUILD)-tsan $(BUILD)-fuzz $(BUILD)-tuned
 
 help:
 	@sed -n 's/^\([a-z -]*\):.*## /\1\t/p' Makefile | expand --tabs=22

@@ -149,6 +149,19 @@ TEST_F(Doctored, AWayNeedsEveryLinkInBothDirections) {
   EXPECT_THAT(Broken(), Contains("refused_without_cause"));
 }
 
+TEST_F(Doctored, RestartedHostsMayWaitOnlyIfNobodyCanTellThemTheVersion) {
+  const std::string restart = "[[events]]\nat_s = 8.5\nfor_s = 0.1\ndo = 'kill'\nrole = ";
+  const std::string no_store = "[[events]]\nat_s = 8.2\nfor_s = 4\ndo = 'pause'\nrole = 'store'\n";
+  RefuseBetween(11s, 11100ms, v1::Refusal::NO_TIME);
+  AddEvents(no_store + restart + "'all'");
+  EXPECT_THAT(Broken(), Not(Contains("refused_without_cause")));
+  for (const std::string& events :
+       {restart + "'all'", no_store + restart + "'host'", no_store + restart + "'router'"}) {
+    AddEvents(events);
+    EXPECT_THAT(Broken(), Contains("refused_without_cause")) << events;
+  }
+}
+
 TEST_F(Doctored, OverloadForPartOfASecondExcusesOnlyTheRefusalsAroundIt) {
   const std::string slow = "[[events]]\nat_s = 9.3\nfor_s = 0.2\ndo = 'slow'\nfactor = ";
   RefuseBetween(9300ms, 9600ms, v1::Refusal::OVER_HARD_LIMIT);

@@ -62,10 +62,8 @@ TEST(RegionLoss, AGatewayThatIsCutOffLeavesTheOverflowToAnother) {
       regions.west = { hosts = { gen2 = 24 }, rate = 300 })",
                      R"({ at_s = 6, for_s = 4, do = "isolate", from = "other_regions", role = "router", )"
                      R"(region = "east", fraction = 0.5 })"));
-  trial.run().Finish();
-  EXPECT_EQ(trial.Sum(0s, 12s).late, 0);
-  // A full host hands a few back too late to go abroad.
-  EXPECT_LT(trial.Unanswered(), 20);
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(), 0);
 }
 
 // Whatever the phase of TCP's back-off and of the beats.

@@ -1,6 +1,7 @@
 #include "lab/check/reach.h"
 
 #include <algorithm>
+#include <set>
 
 #include "lab/timeline.h"
 
@@ -36,7 +37,12 @@ class Surveyor {
   Surveyor(const Fleet& fleet, const Layout& layout, const Faults& faults)
       : fleet_(fleet), layout_(layout), faults_(faults), gateways_(layout.Find(Node::Kind::kGateway)) {}
 
-  Reach::Stretch Survey(Duration from) const {
+  void OnKill(NodeId node) {
+    if (layout_.nodes[node].cell >= 0) amnesic_.insert(node);
+  }
+
+  Reach::Stretch Survey(Duration from) {
+    CatchUp();
     const std::vector<Duration> none(fleet_.regions(), kNoWay);
     Reach::Stretch stretch{from, std::vector<Reach::Pool>(fleet_.pools(), {.round_trip = none}),
                            std::vector<bool>(fleet_.regions(), true)};
@@ -54,6 +60,47 @@ class Surveyor {
   // A link that only loses some packets still serves.
   bool Linked(NodeId a, NodeId b) const {
     return Runs(a) && Runs(b) && faults_.Loss(a, b) < 1 && faults_.Loss(b, a) < 1;
+  }
+
+  // The routers and coordinators that some chain of links joins to a majority of the store.
+  std::set<NodeId> Readers() const {
+    const std::vector<NodeId> store = layout_.Find(Node::Kind::kStore);
+    std::vector<NodeId> open = layout_.Find(Node::Kind::kCoordinator);
+    std::erase_if(open, [&](NodeId coordinator) {
+      return std::ranges::none_of(store, [&](NodeId member) {
+        const auto with_it =
+            std::ranges::count_if(store, [&](NodeId other) { return Linked(member, other); });
+        return Linked(coordinator, member) && 2 * with_it > std::ssize(store);
+      });
+    });
+    std::set<NodeId> readers(open.begin(), open.end());
+    while (!open.empty()) {
+      const NodeId reader = open.back();
+      open.pop_back();
+      for (NodeId node = 0; node < layout_.size(); ++node) {
+        const bool relays =
+            layout_.nodes[node].IsRouter() || layout_.nodes[node].kind == Node::Kind::kCoordinator;
+        if (relays && Linked(reader, node) && readers.insert(node).second) open.push_back(node);
+      }
+    }
+    return readers;
+  }
+
+  // A restarted host may not answer before it knows that its version is current. Only the store can tell
+  // it, or one of its matchers that knows.
+  void CatchUp() {
+    if (std::ranges::none_of(amnesic_, [&](NodeId node) { return Runs(node); })) return;
+    for (const NodeId reader : Readers()) amnesic_.erase(reader);
+    for (const Cell& cell : layout_.cells) {
+      for (const std::vector<NodeId>* nodes : {&cell.matchers, &cell.hosts}) {
+        for (const NodeId node : *nodes) {
+          const auto tells = [&](NodeId matcher) {
+            return !amnesic_.contains(matcher) && Linked(matcher, node);
+          };
+          if (std::ranges::any_of(cell.matchers, tells)) amnesic_.erase(node);
+        }
+      }
+    }
   }
 
   // By origin.
@@ -75,6 +122,7 @@ class Surveyor {
 
   void AddHost(const Cell& cell, const std::vector<std::vector<Duration>>& trips, NodeId host,
                Reach::Stretch& stretch) const {
+    if (amnesic_.contains(host)) return;
     const int index = fleet_.Pool(HostOf(layout_.nodes[host]));
     Reach::Pool& pool = stretch.pools[index];
     const double speed = faults_.Speed(host);
@@ -102,6 +150,8 @@ class Surveyor {
   const Layout& layout_;
   const Faults& faults_;
   std::vector<NodeId> gateways_;
+  // Matchers and hosts that have been killed, and cannot have caught up since.
+  std::set<NodeId> amnesic_;
 };
 
 }  // namespace
@@ -110,12 +160,14 @@ Reach::Reach(const Fleet& fleet) {
   const Scenario scenario = SparingRouters(fleet.scenario());
   const Layout layout(scenario);
   Faults faults(scenario, layout);
-  const Surveyor surveyor(fleet, layout, faults);
+  Surveyor surveyor(fleet, layout, faults);
   stretches_.push_back(surveyor.Survey({}));
   for (const Moment& moment : Timeline(scenario)) {
     if (moment.at >= scenario.duration || !scenario.events[moment.event].IsFault()) continue;
-    // Who leads decides only among coordinators and store members, which carry no requests.
-    faults.Apply(moment, [](NodeId) { return false; });
+    // Who leads is not known here. It decides only which coordinator or store member of a region is struck.
+    for (const Action& action : faults.Apply(moment, [](NodeId) { return false; })) {
+      if (action.kind == Action::Kind::kKill) surveyor.OnKill(action.node);
+    }
     if (stretches_.back().from == moment.at) stretches_.pop_back();
     stretches_.push_back(surveyor.Survey(moment.at));
   }

@@ -30,8 +30,10 @@ struct Request {
   v1::RankResponse held;
   // When the gateways that refused it may be asked again.
   Time again_at = kLongAgo;
-  // It should go to a second gateway at once, and whether it has gone to one.
+  // A second copy is to go at once, by this client's judgement or by its gateway's.
+  bool twice = false;
   bool struggling = false;
+  // One has gone.
   bool hedged = false;
 };
 
@@ -199,7 +201,7 @@ void CallerRole::SendTo(Time now, Request& request, Gateway& gateway) {
                           .usual = Hesitation(),
                           .least = rhythm_.pulse,
                           .heard_at = gateway.heard_at};
-  request.struggling = hedges_.Plan(now, request.id, request.due, ways, rhythm_) == now;
+  request.twice = hedges_.Plan(now, request.id, request.due, ways, rhythm_) == now;
 }
 
 void CallerRole::Hedge(Time now) {
@@ -210,6 +212,7 @@ void CallerRole::Hedge(Time now) {
     if (copy) hedges_.OnCopy();
     request->hedged = request->hedged || copy;
     SendTo(now, *request, *gateway);
+    if (copy) request->attempts.MarkAsCopy();
   }
 }
 
@@ -217,8 +220,7 @@ Gateway* CallerRole::ChooseSecond(Time now, const Request& request) {
   const Gateway* first = gateways_.Find(request.attempts.latest().link);
   if (first == nullptr || !hedges_.affordable()) return nullptr;
   const Time quiet_at = first->watchdog.SilentAt(first->round_trip.get(), {.patience = Hesitation()});
-  const bool idle = now - first->heard_at > 2 * rhythm_.patience;
-  if (now >= quiet_at || (request.struggling && idle)) {
+  if (now >= quiet_at || request.twice) {
     // Silence is often a whole region's.
     Gateway* abroad = Choose(now, request, first->region);
     return abroad != nullptr ? abroad : Choose(now, request);
@@ -227,9 +229,12 @@ Gateway* CallerRole::ChooseSecond(Time now, const Request& request) {
   if (request.struggling) return Choose(now, request);
   // A gateway that speaks tries other regions itself. But its own links may have just been cut.
   const Time last_chance = request.due - first->way() - rhythm_.patience * 3 / 2;
-  if (now < last_chance) hedges_.PlanAt(last_chance, request.id);
-  const bool now_or_never = now >= last_chance && now < last_chance + rhythm_.pulse;
-  return now_or_never && hedges_.plentiful() ? Choose(now, request) : nullptr;
+  if (now >= last_chance && now < last_chance + rhythm_.pulse && hedges_.plentiful())
+    return Choose(now, request);
+  // It may yet fall silent while there is time for another.
+  const Time next = now < last_chance ? std::min(last_chance, quiet_at) : quiet_at;
+  if (next < request.due - first->way()) hedges_.PlanAt(next, request.id);
+  return nullptr;
 }
 
 void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {

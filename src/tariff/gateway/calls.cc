@@ -62,11 +62,18 @@ void Calls::Attempt(Time now, Call& call, const CellMap::Target& target) {
                           .least = quickest_.get() * 5 / 4,
                           .heard_at = matcher.heard_at};
   call.hedge_at = hedges_.Plan(now, call.id, call.due, ways, rhythm_);
+  call.twice = call.hedge_at == now;
 }
 
 void Calls::Hedge(Time now) {
   while (Call* call = hedges_.TakeDue(now, [this](uint64_t id) { return FindBare(id); })) {
     if (now < call->hedge_at || !hedges_.affordable() || call->attempts.spent()) continue;
+    // A cell that answers others is alive, and mends its own hosts' silence.
+    const Peer* first = mesh_.FindPeer(call->attempts.latest().link);
+    if (first != nullptr && !call->twice && now < first->answered_at + usual_.get()) {
+      hedges_.PlanAt(call->hedge_at = first->answered_at + usual_.get(), call->id);
+      continue;
+    }
     const CellMap::Target spare =
         cells(now).Spare(call->attempts, call->due - now - quickest_.get(), call->region);
     if (spare.matcher == nullptr) continue;
@@ -74,6 +81,7 @@ void Calls::Hedge(Time now) {
     hedges_.OnCopy();
     tally_.OnRetry();
     SendTo(now, *call, spare);
+    call->attempts.MarkAsCopy();
   }
 }
 
@@ -104,7 +112,8 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   attempt->ended = !reply.provisional();
   if (reply.has_error()) return Reject(now, *call, reply.error());
   if (!reply.has_answer()) return OnRefusal(now, *call, *attempt, reply.refusal());
-  if (!call->baseline && call->attempts.size() == 1) {
+  matcher.answered_at = now;
+  if (!call->baseline && attempt == &*call->attempts.begin() && !attempt->given_up) {
     const Duration took = now - call->arrived - matcher.round_trip();
     usual_.Add(took);
     quickest_.Add(took);

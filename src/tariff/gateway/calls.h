@@ -22,6 +22,8 @@ struct Call {
   // Of the latest attempt.
   int region = 0;
   Time hedge_at = kNever;
+  // Its second copy goes at once.
+  bool twice = false;
   // As in `RankRequest`.
   bool may_bounce = false;
   // What to say if nothing better comes in time.

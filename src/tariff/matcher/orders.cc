@@ -4,7 +4,7 @@ namespace tariff {
 namespace {
 
 // An order is in haste when it has time for fewer baselines than this.
-constexpr float kHaste = 4;
+constexpr float kHaste = 5;
 constexpr size_t kMaxOpen = 200'000;
 
 }  // namespace
@@ -64,8 +64,8 @@ bool Orders::TryPlace(Time now, Order& order) {
     if (first && first->cost.amount * kHaste >
                      Millis(time_left) * roster_.views()[first->pool].hosts[first->host].lanes) {
       SendTo(now, order, {*first}, time_left);
-      // There is no time to find out that a host has stalled.
-      const bool twice = !crowded_ && order.attempts.size() == 1;
+      // There is no time to find out that a host is silent, as another has just been.
+      const bool twice = !crowded_ && order.attempts.size() == 1 && now - silence_at_ < kWindow;
       if (const std::optional<Match> second = twice ? soonest() : std::nullopt)
         SendTo(now, order, {*second}, time_left);
       return true;

@@ -31,6 +31,8 @@ class Attempts {
   void Add(LinkId link, uint64_t ticket, bool may_bounce = false) {
     list_.push_back({link, ticket, false, may_bounce});
   }
+  // The latest attempt is a long shot, which must not hold up an ordinary retry.
+  void MarkAsCopy() { list_.back().given_up = true; }
   // The latest attempt on the link.
   Attempt* On(LinkId link) {
     const auto found =

@@ -22,7 +22,8 @@ Time Hedges::Plan(Time now, uint64_t id, Time due, const Ways& ways, const Rhyth
     const bool troubled = now - trouble_at_ < kTroubledFor;
     const bool idle = now - ways.heard_at > 2 * rhythm.patience;
     const bool could_go_elsewhere = ways.elsewhere < due - now - ways.least;
-    if (plentiful() && troubled && (at == kNever || (idle && could_go_elsewhere))) at = now;
+    if (plentiful() && troubled && (at == kNever ? idle || could_go_elsewhere : idle && could_go_elsewhere))
+      at = now;
   }
   if (at != kNever) PlanAt(at, id);
   return at;

@@ -26,7 +26,8 @@ struct Peer {
   Version version{};
   Version offered{};
   Time heard_at;
-  Time beat_at;  // when it was last sent a beat
+  Time answered_at;  // kept by gateways
+  Time beat_at;      // when it was last sent a beat
   LinkClock clock;
   // Of its replies.
   Lateness lateness;

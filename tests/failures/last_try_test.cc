@@ -1,0 +1,91 @@
+// Requests that have little time, or that a second fault strikes.
+#include "absl/strings/str_cat.h"
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+// There is time to go from europe to east twice, but not to wait out a patience in between.
+constexpr std::string_view kFarEurope = R"(
+  regions.east = { hosts = { gen2 = 12 }, rate = 300, rtt_ms = { europe = 75 } }
+  regions.europe = { hosts = { gen2 = 6 }, rate = 600 }
+)";
+
+TEST(SecondFault, OnRequestsThatAreAlreadyAbroadCostsNoAnswer) {
+  for (const std::string lost : {"all", "host"}) {
+    for (const std::string second : {"pause", "kill"}) {
+      SCOPED_TRACE(absl::StrCat(lost, " ", second));
+      Trial trial(Script(8s, kFarEurope,
+                         absl::StrCat(R"({ at_s = 2, do = "kill", region = "europe", role = ")", lost, R"(" },
+                             { at_s = 6, role = "router", region = "east", fraction = 0.5, do = ")",
+                                      second, R"(" })")));
+      trial.FinishAndCheck();
+      EXPECT_EQ(trial.Unanswered(), 0);
+    }
+  }
+}
+
+TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
+  Trial trial(Script(6s, R"(
+      regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { central = 25, europe = 75 } }
+      regions.central = { hosts = { gen2 = 12 }, rate = 300, rtt_ms = { europe = 95 } }
+      regions.europe = { hosts = { gen2 = 6 }, rate = 300 })",
+                     R"({ at_s = 4, do = "pause", role = "all", region = "europe" },
+                        { at_s = 4, do = "pause", role = "all", region = "east" })"));
+  trial.run().Finish();
+  // Those that europe's gateways had already sent abroad have no time left for central.
+  EXPECT_EQ(trial.Unanswered(4s), 0);
+}
+
+// A baseline takes 3 ms on gen2 and up to 5.1 ms on gen1, and the way leaves 10.
+TEST(ShortDeadline, RoomFarAwayIsUsed) {
+  Trial trial(Script(10s, R"(
+      deadline_ms = 60
+      regions.east = { hosts = { gen1 = 6, gen2 = 8 }, rate = 400, rtt_ms = { west = 50 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 300 })",
+                     R"({ at_s = 3, do = "kill", role = "all", region = "west" })"),
+              {{.noise = {.stalls_per_second = 0}}});
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+// Through the nearest gateway, the only hosts are 57 ms away.
+TEST(ShortDeadline, AClientPicksTheGatewayWithTheShortestWayToAHost) {
+  Trial trial(Script(8s, R"(
+      deadline_ms = 60
+      regions.east = { hosts = { gen2 = 4 }, rate = 100, rtt_ms = { west = 40, north = 17 } }
+      regions.west = { hosts = { gen2 = 4 }, rate = 200, rtt_ms = { north = 45 } }
+      regions.north = { hosts = { gen2 = 12 }, rate = 100 })",
+                     R"({ at_s = 2, do = "kill", role = "all", region = "west" },
+                        { at_s = 2, do = "kill", region = "east" })"),
+              {{.noise = {.stalls_per_second = 0}}});
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2200ms), 0);
+}
+
+// Whatever the phase of TCP's back-off and of the beats, and though some of the hosts never return.
+TEST(OnlyCell, ServesWithinASecondOfItsHostsReturning) {
+  Trial trial(Script(60s, kOneRegion, R"({ at_s = 1, do = "kill", fraction = 0.3 })"));
+  const NodeId first_host = trial.Find(Kind::kHost);
+  std::vector<Duration> healed;
+  for (Duration cut = 300ms; cut < 2500ms; cut += 170ms) {
+    trial.run().RunUntil(trial.run().now() + 2s);
+    trial.engine().paths().SetLoss([first_host](sim::MachineId from, sim::MachineId to) {
+      const auto is_host = [&](NodeId node) { return node >= first_host && node < first_host + 6; };
+      return is_host(from) || is_host(to) ? 1.0 : 0.0;
+    });
+    trial.run().RunUntil(trial.run().now() + cut);
+    trial.engine().paths().SetLoss(nullptr);
+    healed.push_back(trial.run().now());
+  }
+  trial.run().Finish();
+  for (const Duration at : healed) {
+    EXPECT_TRUE(std::ranges::none_of(trial.records(), [&](const RecordRow& row) {
+      return row.outcome != RecordRow::Outcome::kAnswered && row.request.due > at + 900ms &&
+             row.request.due < at + 1800ms;
+    })) << Seconds(at);
+  }
+}
+
+}  // namespace
+}  // namespace tariff::lab

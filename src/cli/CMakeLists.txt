@@ -17,4 +17,9 @@ target_link_libraries(tariff PRIVATE
   tariff_whatif
   tariff_store
 )
+# A turn allocates more than glibc's quick lists hold. Sanitizers bring an allocator of their own.
+if(NOT TARIFF_SANITIZE)
+  pkg_check_modules(jemalloc REQUIRED IMPORTED_TARGET jemalloc)
+  target_link_libraries(tariff PRIVATE PkgConfig::jemalloc)
+endif()
 add_subdirectory(host)

@@ -58,30 +58,31 @@ bool Orders::TryPlace(Time now, Order& order) {
     return false;
   }
   const Duration time_left = order.due - now - HopMargin(order.due - now);
-  const auto soonest = [&] { return Soonest(now, order, time_left); };
-  if (time_left < 2 * rhythm_.patience) {
-    const std::optional<Match> first = soonest();
-    if (first && first->cost.amount * kHaste >
-                     Millis(time_left) * roster_.views()[first->pool].hosts[first->host].lanes) {
-      SendTo(now, order, {*first}, time_left);
-      // There is no time to find out that a host is silent, as another has just been.
-      const bool twice = !crowded_ && order.attempts.size() == 1 && now - silence_at_ < kWindow;
-      if (const std::optional<Match> second = twice ? soonest() : std::nullopt)
-        SendTo(now, order, {*second}, time_left);
-      return true;
-    }
-  }
+  if (time_left < 2 * rhythm_.patience && PlaceInHaste(now, order, time_left)) return true;
   std::optional<Trader::Trade> trade = trader_.Choose(now, roster_.views(), work, time_left);
-  if (const std::optional<Match> match = trade ? std::nullopt : soonest()) trade = Trader::Trade{*match};
+  if (!trade) trade = Soonest(now, order, time_left);
   if (trade) SendTo(now, order, *trade, time_left);
   return trade.has_value();
 }
 
+bool Orders::PlaceInHaste(Time now, Order& order, Duration time_left) {
+  const std::optional<Trader::Trade> first = Soonest(now, order, time_left);
+  if (!first) return false;
+  const float lanes = roster_.views()[first->match.pool].hosts[first->match.host].lanes;
+  if (kHaste * first->match.cost.amount <= Millis(time_left) * lanes) return false;
+  SendTo(now, order, *first, time_left);
+  // There is no time to find out that a host is silent, as another has just been.
+  if (crowded_ || order.attempts.size() > 1 || now - silence_at_ >= kWindow) return true;
+  if (const std::optional<Trader::Trade> second = Soonest(now, order, time_left))
+    SendTo(now, order, *second, time_left);
+  return true;
+}
+
 // The untried host that would finish the baseline first. Hosts run baselines by deadline, so one that is due
 // soon passes a queue of others, as long as those can spare the time.
-std::optional<Match> Orders::Soonest(Time now, const Order& order, Duration time_left) {
+std::optional<Trader::Trade> Orders::Soonest(Time now, const Order& order, Duration time_left) {
   const float longest_wait_ms = Millis(mesh_.snapshot()->deadline()) / 2;
-  std::optional<Match> best;
+  std::optional<Trader::Trade> best;
   float best_ms = 0;
   std::array<Compute, kMaxDepths> costs{};
   for (int pool = 0; pool < std::ssize(roster_.views()); ++pool) {
@@ -96,7 +97,7 @@ std::optional<Match> Orders::Soonest(Time now, const Order& order, Duration time
       const Match match{pool, index, kBaseline, cost, cost, Price{}, true};
       if ((best && wait_ms + run_ms >= best_ms) || order.attempts.On(roster_.HostOf(match).link) != nullptr)
         continue;
-      best = match;
+      best = Trader::Trade{match};
       best_ms = wait_ms + run_ms;
     }
   }

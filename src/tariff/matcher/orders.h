@@ -46,7 +46,9 @@ class Orders {
   void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
   // False if no host can take it.
   bool TryPlace(Time now, Order& order);
-  std::optional<Match> Soonest(Time now, const Order& order, Duration time_left);
+  // False if the order has time for more than a few baselines.
+  bool PlaceInHaste(Time now, Order& order, Duration time_left);
+  std::optional<Trader::Trade> Soonest(Time now, const Order& order, Duration time_left);
   void SendTo(Time now, Order& order, const Trader::Trade& trade, Duration time_left);
   void Rescue(Time now, Peer& host);
   void Refuse(Time now, Order& order, v1::Refusal::Reason reason);

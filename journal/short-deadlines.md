@@ -39,8 +39,12 @@ most of its worth. Hosts guarded against that by leaving room for baselines yet 
 | or weighs a depth by its chance of fitting | 0.937 | 0.961 | 0.986 |
 
 The last two gain about what chance does, and cost time in the match. Letting the baseline wait instead was not built:
-baselines first is what every fallback stands on. Hosts still leave room for a fifth of their usual baselines, which is
-worth 0.001 on slow hardware and small budgets.
+baselines first is what every fallback stands on. Hosts still leave room for a tenth of their usual baselines.
+
+A backlog includes what the host owes its pacer, which is up to 40 ms whatever the deadline, and delays nothing. With a
+short deadline that debt alone nearly met the backlog's target, so lanes idled. A horizon 12 ms longer gives, as the mean of
+three seeds, 0.971 for 0.968 on `further/short_deadline`. At 40 ms the share falls by 0.003, and the least that a region
+spends in a second rises from 0.936 to 0.965 of its budget.
 
 Lanes that follow a plan of batches to save wake-ups then cost 0.005 to 0.010 at 60 ms, since the knapsack no longer saw
 each batch's real cost. A host now plans ahead only while its plan is not tight, which won all of that back.

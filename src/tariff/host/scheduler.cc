@@ -14,7 +14,7 @@ using Fate = Ledger::Step::Fate;
 constexpr float kSlackMs = 0.5F;
 constexpr float kPlannedShare = 0.99F;
 // Baselines yet to come will run first. A matcher sends a busy host fewer than its mean.
-constexpr float kComingBaselines = 0.2F;
+constexpr float kComingBaselines = 0.1F;
 // A plan with room for fewer baselines than this is tight, and the matcher sends the next one elsewhere.
 constexpr float kTightBaselines = 2;
 constexpr float kBaselineMemorySeconds = 0.3F;

@@ -22,6 +22,8 @@ constexpr float kChanceGap = 0.2F;
 // A price this many times the prediction falls whatever the backlog, once baselines take less than this share.
 constexpr float kStale = 3;
 constexpr float kEased = 0.7F;
+// Part of a backlog is only owed to the pacer and delays nothing, so the horizon is this much longer.
+constexpr float kOwedMs = 12;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
@@ -114,7 +116,7 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   }
   if (income <= 0) return;
   level_ = {income / cell.lanes};
-  horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) - horizon_) * deadlines;
+  horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + kOwedMs / Millis(deadline) - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
   const float move = quiet ? kQuietFall : CommonMove(now, cell.lanes, cell.backlog / income, deadlines);

@@ -11,12 +11,13 @@ namespace tariff {
 namespace {
 
 constexpr float kHealthySpeed = 0.8F;
+constexpr float kUsableTime = 0.95F;
 constexpr int kSamplesADeadline = 100;
 constexpr float kNoSurplus = -std::numeric_limits<float>::infinity();
 
 // The dearest depth that the host could finish in time. Its backlog gives way to work that is worth more.
 Compute MostCost(const HostView& host, Duration time_left, float backlog_ms) {
-  const float usable_ms = Millis(time_left);
+  const float usable_ms = kUsableTime * Millis(time_left);
   // A host without a backlog has allowance in hand.
   const float in_hand_ms = std::max(0.F, BucketMs(host.rate / host.lanes) - backlog_ms);
   const float paced = host.rate * (usable_ms + in_hand_ms);

@@ -88,6 +88,13 @@ of the gap to the prediction is ignored, and the rest is closed twice as fast. S
 
 [Short deadlines](short-deadlines.md) have their own entry.
 
+## A class that no price could help
+
+A fleet budget of 0.3 once scored 0.2, with every budget spent. We suspected the gain learner, but its ratios were right. The
+planner had cut one class to almost nothing, so its hosts' debts made a full backlog that lasted seconds. That class's
+price rose 300-fold. The cell's level is weighted by price, so the class then stood for the whole cell, and the common move
+drove the other prices towards 0. A class's price now rises only while the class still gets work.
+
 ## Classes wound apart in overload
 
 After `overload` ended, one region sometimes ran short of its budget for over a second: its fastest hosts took nearly every

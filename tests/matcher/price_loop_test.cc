@@ -22,5 +22,23 @@ TEST(PriceLoop, ClassesStayInTheRatioOfTheirSpeedsWhileBaselinesSwampTheCell) {
   EXPECT_NEAR(loop.price(1) / loop.price(0), 2, 0.01);
 }
 
+TEST(PriceLoop, ABacklogThatNoWorkFeedsDoesNotWindItsClassUp) {
+  std::vector<PoolView> pools(2);
+  for (PoolView& pool : pools) {
+    pool = {.hardware = "any", .hosts = {{.rate = 1, .usable = true}}, .pace = {1}, .published = {1}, .floor = {}};
+  }
+  pools[0].hardware = "stuck";
+  PriceLoop loop;
+  loop.Adopt(pools, 0, false);
+  loop.Seed(pools, {1});
+  for (Time now{}; now < Time(FromSeconds(1)); now += FromMillis(10)) {
+    for (PoolView& pool : pools) pool.hosts[0].free_at = now + FromMillis(180);
+    loop.OnMatch(now, 1);
+    loop.Advance(now, pools, FromMillis(180));
+  }
+  EXPECT_EQ(loop.price(0).amount, 1);
+  EXPECT_GT(loop.price(1).amount, 2);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -106,7 +106,10 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
       // This matcher has been the standby, and others know the price better.
       price = pools[index].published;
     } else if (load.lanes > 0) {
-      price = price * std::exp((Congestion(load.backlog) - 1) * deadlines / kSettle);
+      // A higher price cannot shorten the backlog of a class that already gets no work, as after a deep cut.
+      const bool shunned = now - pools_[index].matched_at > deadline;
+      const float excess = Congestion(load.backlog) - 1;
+      if (excess < 0 || !shunned) price = price * std::exp(excess * deadlines / kSettle);
     }
     cell.lanes += load.lanes;
     cell.baseline_wait_ms += load.baseline_wait_ms;

@@ -19,6 +19,7 @@ class PriceLoop {
   void Seed(std::span<const PoolView> pools, Price hint);
   // Call for every request.
   void Advance(Time now, std::span<const PoolView> pools, Duration deadline);
+  void OnMatch(Time now, int pool) { pools_[pool].matched_at = now; }
   // What a request would buy on the pool that it went to.
   void OnSample(int pool, Compute baseline, const Hull& steps);
 
@@ -31,6 +32,7 @@ class PriceLoop {
   struct Pool {
     std::string hardware;
     Price price;
+    Time matched_at = kLongAgo;
   };
 
   // The factor by which to move every price.

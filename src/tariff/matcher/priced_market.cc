@@ -163,6 +163,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
   writes_.Add(now, best.match);
+  prices_.OnMatch(now, best.match.pool);
   if (now >= sample_at_) {
     sample_at_ =
         std::max(sample_at_, now - snapshot_->deadline()) + snapshot_->deadline() / kSamplesADeadline;

@@ -32,9 +32,11 @@ class ScoredRanking final : public Ranking {
     scorers_[stage] = Identify(depth.stages[stage].scorer);
     const int items = std::min(tariff::MostItems(catalog(), depth, stage), kMaxCandidates);
     if (stage == 0) {
-      keys_[0].resize(items);
+      // Not zeroed, since most requests use few of them.
+      candidate_keys_ = std::make_unique_for_overwrite<Key[]>(items);  // NOLINT(*-avoid-c-arrays)
+      keys_[0] = {candidate_keys_.get(), static_cast<size_t>(items)};
     } else {
-      keys_[stage] = Best(Scored(depth, stage - 1), items);
+      keys_[stage] = kept_[stage] = Best(Scored(depth, stage - 1), items);
     }
   }
 
@@ -44,7 +46,7 @@ class ScoredRanking final : public Ranking {
     if (static_cast<size_t>(end) > keys_[stage].size()) {
       return absl::OutOfRangeError(absl::StrFormat("stage %d has only %d items", stage, keys_[stage].size()));
     }
-    const std::span<Key> keys = std::span(keys_[stage]).subspan(begin, end - begin);
+    const std::span<Key> keys = keys_[stage].subspan(begin, end - begin);
     if (stage == 0) {
       candidates_.ScoreRange(*scorer, begin, keys);
     } else {
@@ -61,13 +63,16 @@ class ScoredRanking final : public Ranking {
 
  private:
   std::span<const Key> Scored(const tariff::Depth& depth, size_t stage) const {
-    return std::span(keys_[stage]).first(std::min<size_t>(depth.stages[stage].items, keys_[stage].size()));
+    return keys_[stage].first(std::min<size_t>(depth.stages[stage].items, keys_[stage].size()));
   }
 
   Candidates candidates_;
   std::string payload_;
   std::array<std::optional<ScorerId>, tariff::kMaxStages> scorers_;
-  std::array<std::vector<Key>, tariff::kMaxStages> keys_;
+  // The first stage's are in `candidate_keys_`, and the others' in `kept_`.
+  std::array<std::span<Key>, tariff::kMaxStages> keys_;
+  std::unique_ptr<Key[]> candidate_keys_;  // NOLINT(*-avoid-c-arrays)
+  std::array<std::vector<Key>, tariff::kMaxStages> kept_;
 };
 
 class SkippedRanking final : public Ranking {

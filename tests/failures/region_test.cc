@@ -82,10 +82,18 @@ TEST(SilentLink, CostsNoAnswerAndIsBackWithinASecondOfHealing) {
         });
         trial.run().RunUntil(trial.run().now() + cut);
         trial.engine().paths().SetLoss(nullptr);
-        trial.run().RunUntil(trial.run().now() + 900ms);
-        const double before = trial.Metric(victim, answers);
-        trial.run().RunUntil(trial.run().now() + 100ms);
-        EXPECT_GT(trial.Metric(victim, answers), before) << answers << " " << Millis(cut) << " " << in << out;
+        SCOPED_TRACE(testing::Message() << answers << " " << Millis(cut) << " " << in << out);
+        const auto after = [&](Duration wait) {
+          trial.run().RunUntil(trial.run().now() + wait);
+          return std::pair(trial.Metric(victim, answers), trial.Metric(victim, "tariff_open_requests"));
+        };
+        // By then, all that it held before the healing is past its deadline.
+        const auto old_work_ended = after(200ms);
+        const auto before = after(700ms);
+        const auto last = after(100ms);
+        EXPECT_GT(last.first, old_work_ended.first);
+        // One deep request can hold a lane for all of the last 100 ms, so taking more work counts too.
+        EXPECT_GT(last, before);
       }
     }
     trial.FinishAndCheck();

@@ -171,7 +171,7 @@ TEST(PlannedLane, SavesAThirdOfTheWakeUpsAndSpendsAsMuch) {
   EXPECT_GT(planned.SpentIn(kStart, planned.now), single.SpentIn(kStart, single.now) * 0.98);
 }
 
-TEST(PlannedLane, ABaselineWaitsAPulseAtMostAndAFinalAnswerAboutTwo) {
+TEST(PlannedLane, AnAnswerWaitsAboutAPulseAtMost) {
   Rig rig(0.9);
   rig.Play(2, 50, 10s);
   std::map<std::pair<uint64_t, bool>, Time> ends;

@@ -83,20 +83,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce) {
   NoteBaseline(now, job->BaselineLeft());
   jobs_.insert(place, std::move(job));
   Dispatch(now);
-  if (lanes_.plans()) PlanForNewcomer(now);
-}
-
-// As Decide, but final answers wait to share a write with the new job's baseline.
-void Scheduler::PlanForNewcomer(Time now) {
-  Expire(now);
-  Solve(now);
-  const auto urgent = [&](const auto& job) {
-    return job->has_baseline() && (!job->answered() || (job->done() && LastCall(*job) < now + LongestWait()));
-  };
-  if (std::ranges::any_of(jobs_, urgent)) Retire(now);
-  Dispatch(now);
-  PlanAhead(now);
-  if (std::ranges::any_of(jobs_, &Job::done)) recall_at_ = std::min(recall_at_, now + LongestWait());
+  if (lanes_.plans()) Decide(now);
 }
 
 void Scheduler::HandBackLateBaselines(Time now) {
@@ -276,7 +263,7 @@ void Scheduler::PlanAhead(Time now) {
     // It came from afar or is a retry, and someone may be about to give up on it.
     if (!optional && job.due() - now < deadline_ * 3 / 5) return false;
     const Time latest =
-        std::min((optional ? lanes_.PlanEnds() : now) + LongestWait(), LastCall(job));
+        std::min((optional ? lanes_.PlanEnds() : now) + LongestWait(), job.due() - patience / 2);
     if (latest <= lanes_.PlanEnds() + (lanes_.PlanEnds() - now) / 5) return false;
     recall_at_ = std::min(recall_at_, latest);
     return true;
@@ -323,8 +310,6 @@ Time Scheduler::NextWake() const {
 }
 
 Duration Scheduler::LongestWait() const { return Rhythm::For(deadline_).pulse; }
-
-Time Scheduler::LastCall(const Job& job) const { return job.due() - Rhythm::For(deadline_).patience / 2; }
 
 Duration Scheduler::Leisure(Time now) const {
   if (lanes_.count() > 1 && lanes_.AnyIdle()) return Duration::zero();

@@ -77,7 +77,6 @@ class Scheduler {
   // Records a batch's spend and result. Returns its job.
   std::shared_ptr<Job> Account(Time now, int lane, const BatchResult& result);
   void Decide(Time now);
-  void PlanForNewcomer(Time now);
   void Expire(Time now);
   void Solve(Time now);
   Compute RoomBy(Time now, Time due) const;
@@ -87,8 +86,6 @@ class Scheduler {
   void Remove(Time now, const Job& job);
   // How long a request or an answer may wait to share a wake-up.
   Duration LongestWait() const;
-  // When its answer stops waiting, so that a stall does not make it late.
-  Time LastCall(const Job& job) const;
   Compute BaselinesLeft() const;
   void NoteBaseline(Time now, Compute cost);
 

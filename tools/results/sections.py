@@ -31,6 +31,7 @@ SETTINGS = {
     "dcaf-mean-cost": [f"{use}:{latency}" for use in (0.95, 1, 1.05, 1.15) for latency in (0.45, 0.9)],
 }
 TUNING_SEED = 101
+HERDED = ["tariff", "stale-prices"]
 # In `herding`: when each change in demand is complete, and when the next begins.
 DEMAND_CHANGES = {"turns cheap": (13, 40), "users return": (41, 70)}
 
@@ -185,20 +186,19 @@ def _herd(bench: Bench, runs: dict[str, list[Run]], window_s: int) -> str:
             swings = Swings(results, start_s, end_s, window_s)
             prices = ", ".join(f"{swings.price_swing(at_s, at_s + 8):.0%}" for at_s in (0, 8, 16))
             figures = (f"{figure:.1%}" for figure in (*swings.inflow_peaks(), swings.chance()))
-            rows.append([f"`{allocator}`", change, *figures, prices, _span(results, "share_of_optimum")])
+            rows.append([allocator, change, *figures, prices])
     header = ["allocator", "the region", "excess until routes follow", "overshoot", "chance"]
-    return table([*header, "price swing in seconds 0-8, 8-16, 16-24", "share of optimum"], rows)
+    return table([*header, "price swing in seconds 0-8, 8-16, 16-24"], rows)
 
 
 def herd(bench: Bench) -> str:
     flags = ("--gateways", "4000", "--hosts", "10", "--traffic", "10")
-    names = ["tariff", "stale-prices", "naive"]
-    return _herd(bench, {name: [Run("herding", bench.seeds[0], name, flags)] for name in names}, 1)
+    runs = {f"`{name}`": [Run("herding", bench.seeds[0], name, flags)] for name in HERDED}
+    return _herd(bench, runs | {"`naive`, at the usual size": [Run("herding", bench.seeds[0], "naive")]}, 1)
 
 
 def real_herd(bench: Bench) -> str:
-    names = ["tariff", "stale-prices"]
-    runs = {name: [Run("herding", seed, name, real=True) for seed in bench.seeds] for name in names}
+    runs = {f"`{name}`": [Run("herding", seed, name, real=True) for seed in bench.seeds] for name in HERDED}
     return _herd(bench, runs, 2)
 
 

@@ -134,7 +134,8 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
   }
   void OnVersion(Time /*now*/, tariff::Version /*version*/, double /*allowance*/) override {}
   void OnRefusal(Time /*now*/, const Refusal& /*refusal*/) override {}
-  void OnCut(Time /*now*/, std::span<const tariff::Compute> /*rooms*/, std::span<const Step> /*steps*/) override {}
+  void OnCut(Time /*now*/, std::span<const tariff::Compute> /*rooms*/,
+             std::span<const Step> /*steps*/) override {}
 
   tariff::SnapshotPtr state_ = OwnState();
   EmulatedLanes lanes_{{}};
@@ -175,7 +176,8 @@ TEST(PlannedLane, AnAnswerWaitsAboutAPulseAtMost) {
   Rig rig(0.9);
   rig.Play(2, 50, 10s);
   std::map<std::pair<uint64_t, bool>, Time> ends;
-  for (const auto& grant : rig.grants) ends[{grant.request_id, grant.optional}] = grant.start + grant.duration;
+  for (const auto& grant : rig.grants)
+    ends[{grant.request_id, grant.optional}] = grant.start + grant.duration;
   int finals = 0;
   int prompt = 0;
   for (const auto& [id, answers] : rig.answers) {

@@ -40,7 +40,8 @@ absl::Status Burn(int begin, int end) {
 
 class ThreadLanesTest : public testing::Test {
  protected:
-  explicit ThreadLanesTest(int count = 2) : lanes_(std::make_unique<ThreadLanes>(loop_, count, Duration(500), nullptr)) {
+  explicit ThreadLanesTest(int count = 2)
+      : lanes_(std::make_unique<ThreadLanes>(loop_, count, Duration(500), nullptr)) {
     lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const BatchResult& result) {
       results_.push_back(result);
       if (results_.size() == awaited_) loop_.Stop();
@@ -162,7 +163,9 @@ class PlannedThreadTest : public ThreadLanesTest {
     entered_.wait();
   }
   static PlannedBatch Planned(int items, Duration rest = {}, absl::Status status = {}) {
-    return {MakeBatch(items, std::chrono::hours(1), [status = std::move(status)](int, int) { return status; }), nullptr, false, rest};
+    return {
+        MakeBatch(items, std::chrono::hours(1), [status = std::move(status)](int, int) { return status; }),
+        nullptr, false, rest};
   }
 
   std::latch entered_{1};
@@ -185,7 +188,8 @@ TEST_F(PlannedThreadTest, GoesOnFromAShortenedBatchAndWakesTheLoopOnlyForTheLast
 }
 
 TEST_F(PlannedThreadTest, StopsAtABatchThatFails) {
-  lanes_->Plan(Now(), std::vector{Planned(2), Planned(3, {}, absl::InternalError("no model")), Planned(4)}, kNever);
+  lanes_->Plan(Now(), std::vector{Planned(2), Planned(3, {}, absl::InternalError("no model")), Planned(4)},
+               kNever);
   EXPECT_TRUE(Await().failed);
   EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
   EXPECT_EQ(passed_.size(), 1U);

@@ -216,7 +216,9 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   }
   // It is the sum of each hop's worst usual delay, and those seldom come together.
   // With so little time, a baseline that may be late is better than a refusal.
-  const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(Duration(work.margin_us()) / 2, time_left / 4);
+  const Duration margin = time_left < rhythm_.patience
+                              ? Duration::zero()
+                              : std::min(Duration(work.margin_us()) / 2, time_left / 4);
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), *std::move(ranking), work,
                                    depths_ & ~Withdrawn(now), scheduler_.pace());
   if (v1::Explanation* explanation = job->explanation()) {
@@ -273,8 +275,8 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
 
 void HostRole::Announce(Time now) {
   warm_ = now >= scheduler_.lanes().usable_from();
-  const bool serving = warm_ && seated_ && Has(depths_, kBaseline) &&
-                       !scheduler_.hung() && drained_at_ == kNever;
+  const bool serving =
+      warm_ && seated_ && Has(depths_, kBaseline) && !scheduler_.hung() && drained_at_ == kNever;
   if (std::exchange(serving_, serving) != serving) SendBeats(now);
 }
 

@@ -24,8 +24,8 @@ class ClockedLanes : public Lanes {
 
   // Stalls are watched for while any lane is busy.
   void SetBusy(Time now, int lane, bool busy);
-  // The time from `started` to `ended`, without the process's stalls. A stall's ends are known only roughly, so
-  // a batch that met one is given its limit at most.
+  // The time from `started` to `ended`, without the process's stalls. A stall's ends are known only roughly,
+  // so a batch that met one is given its limit at most.
   Duration RunningTime(Time now, Time started, Time ended, Duration limit);
   // `status` is the ranker's, and decides whether the batch failed.
   void Finished(Time now, int lane, BatchResult result, const absl::Status& status);

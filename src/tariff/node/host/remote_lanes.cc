@@ -20,14 +20,17 @@ void RemoteLanes::Run(Time now, int lane, Batch batch) {
   const v1::ScoreRequest call =
       static_cast<RemoteRanking&>(*batch.ranking).Ask(batch.stage, batch.begin, batch.end);
   const Time deadline = now + std::min(batch.limit, kWindow) + patience_;
-  channel_.Call("/tariff.v1.Ranker/Score", call, deadline,
-                [this, lane, started = now, sent = std::move(batch)](
-                    Time ended, const absl::StatusOr<std::string>& bytes) {
-                  const absl::Status status = Take(sent, bytes);
-                  const int scored = status.ok() ? sent.end - sent.begin : 0;
-                  Finished(ended, lane,
-                           {.scored = scored, .started = started, .took = RunningTime(ended, started, ended, sent.limit)}, status);
-                });
+  channel_.Call(
+      "/tariff.v1.Ranker/Score", call, deadline,
+      [this, lane, started = now, sent = std::move(batch)](Time ended,
+                                                           const absl::StatusOr<std::string>& bytes) {
+        const absl::Status status = Take(sent, bytes);
+        const int scored = status.ok() ? sent.end - sent.begin : 0;
+        Finished(
+            ended, lane,
+            {.scored = scored, .started = started, .took = RunningTime(ended, started, ended, sent.limit)},
+            status);
+      });
 }
 
 }  // namespace tariff

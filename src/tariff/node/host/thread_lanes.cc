@@ -183,7 +183,8 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   // As many of these items as the batch has not been shortened by.
   int Claim(int items) {
     Share share = share_;
-    while (!share_.compare_exchange_weak(share, {std::min(share.claimed + items, share.items), share.items})) {
+    while (
+        !share_.compare_exchange_weak(share, {std::min(share.claimed + items, share.items), share.items})) {
     }
     return std::min(items, share.items - share.claimed);
   }

@@ -88,6 +88,20 @@ of the gap to the prediction is ignored, and the rest is closed twice as fast. S
 
 [Short deadlines](short-deadlines.md) have their own entry.
 
+## When values collapse
+
+When every value fell thirtyfold in `further/bursts`, regions spent 0.64 of their budgets for a second. A rise shows in the
+prediction at once, because a few dear samples fill the cell. A fall shows only once nearly all the dear samples have faded.
+Now they fade over 30 samples, not 200, while the backlog is low. Simulated:
+
+| while the backlog is under | share of optimum | worst 3 s | least spend in a second |
+| --- | --- | --- | --- |
+| never | 0.9885 | 0.918 | 0.64 |
+| 0.15 of the horizon | 0.9896 | 0.957 | 0.80 |
+| 0.25 | 0.9903 | 0.964 | 0.80 |
+
+We took 0.2. It costs a five-host cell about 0.001, since its backlog is often that low by chance.
+
 ## A class that no price could help
 
 A fleet budget of 0.3 once scored 0.2, with every budget spent. We suspected the gain learner, but its ratios were right. The

@@ -7,6 +7,7 @@ namespace tariff {
 namespace {
 
 constexpr float kMemorySamples = 200;
+constexpr float kHastySamples = 30;
 constexpr float kLeastSamples = 8;
 // Prices outside the range decide about less than this share of the optional work.
 constexpr float kDeciding = 0.003F;
@@ -22,8 +23,8 @@ void Clearing::Reset() {
   emphasis_ = 1;
 }
 
-void Clearing::OnSample(Compute baseline, const Hull& steps, float weight) {
-  emphasis_ *= 1 + 1 / kMemorySamples;
+void Clearing::OnSample(Compute baseline, const Hull& steps, float weight, bool haste) {
+  emphasis_ *= 1 + 1 / (haste ? kHastySamples : kMemorySamples);
   if (emphasis_ > 1e3F) {
     for (float& cost : cost_by_yield_) cost /= emphasis_;
     for (float* sum : {&samples_, &baseline_, &optional_}) *sum /= emphasis_;

@@ -15,7 +15,8 @@ class Clearing {
   // Every request.
   void OnArrival(Time now);
   // Some of them: the baseline's cost and the steps beyond it, with every cost multiplied by `weight`.
-  void OnSample(Compute baseline, const Hull& steps, float weight);
+  // In `haste`, earlier samples fade several times faster.
+  void OnSample(Compute baseline, const Hull& steps, float weight, bool haste);
   // Forgets the requests, whose choices a new policy has changed.
   void Reset();
 

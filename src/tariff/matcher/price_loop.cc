@@ -19,11 +19,14 @@ constexpr float kFar = 0.16F;
 constexpr float kSwamped = 0.2F;
 // Chance puts the prediction about this far from the right price, in logarithms.
 constexpr float kChanceGap = 0.2F;
-// A price this many times the prediction falls whatever the backlog, once baselines take less than this share.
+// A price this many times the prediction falls whatever the backlog, once baselines take less than this
+// share.
 constexpr float kStale = 3;
 constexpr float kEased = 0.7F;
 // Part of a backlog is only owed to the pacer and delays nothing, so the horizon is this much longer.
 constexpr float kOwedMs = 12;
+// In horizons: the mean backlog below which lanes are about to idle.
+constexpr float kStarved = 0.2F;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
@@ -72,7 +75,7 @@ void PriceLoop::Seed(std::span<const PoolView> pools, Price hint) {
 
 void PriceLoop::OnSample(int pool, Compute baseline, const Hull& steps) {
   // Lane time counts by its price, which puts the classes on one curve.
-  if (seeded_ && level_ > Price{}) clearing_.OnSample(baseline, steps, pools_[pool].price / level_);
+  if (seeded_ && level_ > Price{}) clearing_.OnSample(baseline, steps, pools_[pool].price / level_, starved_);
 }
 
 float PriceLoop::CommonMove(Time now, float lanes, float backlog, float deadlines) const {
@@ -119,7 +122,9 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   }
   if (income <= 0) return;
   level_ = {income / cell.lanes};
-  horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + kOwedMs / Millis(deadline) - horizon_) * deadlines;
+  starved_ = cell.backlog < kStarved * income;
+  horizon_ +=
+      (Horizon(clearing_.BaselineShare(now, cell.lanes)) + kOwedMs / Millis(deadline) - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
   const float move = quiet ? kQuietFall : CommonMove(now, cell.lanes, cell.backlog / income, deadlines);

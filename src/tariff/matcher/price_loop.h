@@ -44,6 +44,8 @@ class PriceLoop {
   Price level_;
   float horizon_ = 1;
   int baseline_scorer_ = 0;
+  // Lanes may idle because values have collapsed, and then the older samples hold the prediction up.
+  bool starved_ = false;
   bool seeded_ = false;
   Time at_ = kLongAgo;
 };

@@ -58,6 +58,18 @@ TEST_P(Stalls, OfAllAtOnceCostNoAnswerAndLittleWorth) {
   EXPECT_GT(trial_.Figure("share_of_optimum"), 0.85);
 }
 
+TEST(StalledGateway, ItsRequestsAndTheirSecondCopiesMeetDifferentHosts) {
+  Trial trial(Script(20s, kOneRegion));
+  Random random(1);
+  while (trial.run().now() < 19s) {
+    trial.run().RunUntil(trial.run().now() + 1100ms);
+    Stall(trial, {trial.Find(Kind::kGateway, static_cast<int>(trial.run().now() / 1100ms % 2))}, random);
+  }
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_host_answers_total"), trial.Figure("requests") + 10);
+  EXPECT_EQ(trial.Figure("optional_work_called_baseline"), 0);
+}
+
 // With many gateways, each link is idle most of the time.
 constexpr std::string_view kManyGateways = R"(
   min_entry_routers = 12

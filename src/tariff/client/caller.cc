@@ -194,6 +194,7 @@ void CallerRole::SendTo(Time now, Request& request, Gateway& gateway) {
   call.set_sent_us(Stamp(now));
   call.set_margin_us(gateway.lateness.get().count());
   call.set_may_bounce(may_bounce);
+  call.set_duplicate(!first);
   network_.SendCopy(gateway.link, request.message);
   if (request.hedged) return;
   const Hedges::Ways ways{.trip = gateway.way(),

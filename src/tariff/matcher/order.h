@@ -19,6 +19,8 @@ struct Order {
   wire::Message message;
   absl::InlinedVector<float, 32> predicted;
   Attempts attempts;
+  // The host that was given the same request through another gateway, if any.
+  LinkId twin{};
   Trader::Trade trade;
   Time matched_at;
   bool explored = false;

@@ -38,6 +38,10 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
 void Orders::Dispatch(Time now, Order& order) {
   if (crowded_ && order.message.work().may_bounce()) return Refuse(now, order, v1::Refusal::OVER_HARD_LIMIT);
   order.message.mutable_work()->set_id(order.id);
+  if (const v1::RankRequest& request = order.message.work().request(); request.duplicate()) {
+    const auto twin = std::ranges::find(placed_, request.request_id(), &Placed::request_id);
+    if (twin != placed_.end()) order.twin = twin->host;
+  }
   Place(now, order, crowded_ ? v1::Refusal::OVER_HARD_LIMIT : v1::Refusal::NO_TIME);
 }
 
@@ -60,7 +64,9 @@ bool Orders::TryPlace(Time now, Order& order) {
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   if (time_left < 2 * rhythm_.patience && PlaceInHaste(now, order, time_left)) return true;
   std::optional<Trader::Trade> trade = trader_.Choose(now, roster_.views(), work, time_left);
-  if (!trade) trade = Soonest(now, order, time_left);
+  if (!trade || roster_.HostOf(trade->match).link == order.twin) {
+    if (const std::optional<Trader::Trade> other = Soonest(now, order, time_left)) trade = other;
+  }
   if (trade) SendTo(now, order, *trade, time_left);
   return trade.has_value();
 }
@@ -95,7 +101,8 @@ std::optional<Trader::Trade> Orders::Soonest(Time now, const Order& order, Durat
       const float wait_ms = host.BaselineWaitMs(now);
       if (!host.usable || run_ms > Millis(time_left) || wait_ms > longest_wait_ms) continue;
       const Match match{pool, index, kBaseline, cost, cost, Price{}, true};
-      if ((best && wait_ms + run_ms >= best_ms) || order.attempts.On(roster_.HostOf(match).link) != nullptr)
+      const LinkId link = roster_.HostOf(match).link;
+      if ((best && wait_ms + run_ms >= best_ms) || link == order.twin || order.attempts.On(link) != nullptr)
         continue;
       best = Trader::Trade{match};
       best_ms = wait_ms + run_ms;
@@ -115,6 +122,7 @@ void Orders::SendTo(Time now, Order& order, const Trader::Trade& trade, Duration
   Watch(now, host);
 
   wire::Work& work = *order.message.mutable_work();
+  placed_[placements_++ % placed_.size()] = {work.request().request_id(), host.link};
   work.set_time_left_us((time_left - host.round_trip()).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((order.margin + host.lateness.get()).count());

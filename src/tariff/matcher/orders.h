@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <functional>
 #include <optional>
 #include <string>
@@ -43,6 +44,11 @@ class Orders {
   void OnWake(Time now);
 
  private:
+  struct Placed {
+    uint64_t request_id = 0;
+    LinkId host{};
+  };
+
   void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
   // False if no host can take it.
   bool TryPlace(Time now, Order& order);
@@ -65,6 +71,9 @@ class Orders {
   Books& books_;
   std::function<void(Time)> on_hosts_;
   OpenRequests<Order> open_;
+  // The latest placements, for duplicates to avoid.
+  std::array<Placed, 1024> placed_{};
+  size_t placements_ = 0;
   std::string region_;  // empty while the policy has no such cell
   Rhythm rhythm_ = Rhythm::For({});
   Duration longest_deadline_{};

@@ -33,6 +33,7 @@ regions.east = {{ hosts = {{ plain = {hosts} }}, rate = 100 }}
 HAPROXY = """global
   nbthread {threads}
   maxconn 4000
+  tune.h2.max-concurrent-streams 10000
 defaults
   mode http
   timeout connect 5s

@@ -14,6 +14,8 @@ constexpr Duration kDeadAfter = FromMillis(1200);
 // A fortieth of the time is kept back for handing over the response, within these bounds: timers fire late.
 constexpr Duration kLeastHandOver = FromMillis(1.5);
 constexpr Duration kMostHandOver = FromMillis(20);
+// On a machine that stalls, one response can meet several late timers' worth of delay.
+constexpr int kStallsAllowedFor = 3;
 constexpr uint64_t kPingBit = uint64_t{1} << 63;
 constexpr size_t kMaxOpen = 1'000'000;
 
@@ -105,6 +107,7 @@ class CallerRole final : public Caller {
   std::vector<uint64_t> waiting_;
   Rhythm rhythm_ = Rhythm::For({});
   Vigil vigil_;
+  Lateness timers_;
   Time ping_at_ = kNever;
   uint64_t retries_ = 0;
 };
@@ -144,7 +147,8 @@ void CallerRole::Ping(Time now, const Gateway& gateway) {
 
 void CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
   const Duration allowed = deadline - now;
-  const Duration hand_over = std::clamp(allowed / 40, kLeastHandOver, kMostHandOver);
+  const Duration hand_over =
+      std::clamp(allowed / 40, kLeastHandOver, kMostHandOver) + kStallsAllowedFor * timers_.get();
   Request& open = requests_.Open(deadline - std::min(hand_over, allowed / 8));
   open.allowed = allowed;
   open.done = std::move(done);
@@ -350,6 +354,7 @@ bool CallerRole::Expire(Time now) {
 }
 
 void CallerRole::OnWake(Time now) {
+  timers_.Add(now - std::min(now, NextWake()));
   Expire(now);
   if (now >= vigil_.NextCheck()) {
     vigil_.BeginCheck(now, rhythm_);

@@ -1,0 +1,1 @@
+tariff_test(client_tests tariff_client)

@@ -63,6 +63,17 @@ TEST(ShortDeadline, AClientPicksTheGatewayWithTheShortestWayToAHost) {
   EXPECT_EQ(trial.Unanswered(2200ms), 0);
 }
 
+TEST(SustainedOverload, EndsRequestsWellBeforeTheirDeadline) {
+  Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 2 }, rate = [[2, 100], [2.1, 1200]] }"));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Unanswered(3s), 1000);
+  EXPECT_EQ(std::ranges::count_if(trial.records(),
+                                  [](const RecordRow& row) {
+                                    return row.request.due > 3s && row.received - row.request.due > 168ms;
+                                  }),
+            0);
+}
+
 // Whatever the phase of TCP's back-off and of the beats, and though some of the hosts never return.
 TEST(OnlyCell, ServesWithinASecondOfItsHostsReturning) {
   Trial trial(Script(60s, kOneRegion, R"({ at_s = 1, do = "kill", fraction = 0.3 })"));

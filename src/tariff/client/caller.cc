@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tariff/client/gateways.h"
+#include "tariff/client/hand_over.h"
 #include "tariff/mesh/attempts.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/hedges.h"
@@ -11,11 +12,6 @@ namespace tariff {
 namespace {
 
 constexpr Duration kDeadAfter = FromMillis(1200);
-// A fortieth of the time is kept back for handing over the response, within these bounds: timers fire late.
-constexpr Duration kLeastHandOver = FromMillis(1.5);
-constexpr Duration kMostHandOver = FromMillis(20);
-// On a machine that stalls, one response can meet several late timers' worth of delay.
-constexpr int kStallsAllowedFor = 3;
 constexpr uint64_t kPingBit = uint64_t{1} << 63;
 constexpr size_t kMaxOpen = 1'000'000;
 
@@ -107,7 +103,7 @@ class CallerRole final : public Caller {
   std::vector<uint64_t> waiting_;
   Rhythm rhythm_ = Rhythm::For({});
   Vigil vigil_;
-  Lateness timers_;
+  HandOver hand_over_;
   Time ping_at_ = kNever;
   uint64_t retries_ = 0;
 };
@@ -147,9 +143,7 @@ void CallerRole::Ping(Time now, const Gateway& gateway) {
 
 void CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
   const Duration allowed = deadline - now;
-  const Duration hand_over =
-      std::clamp(allowed / 40, kLeastHandOver, kMostHandOver) + kStallsAllowedFor * timers_.get();
-  Request& open = requests_.Open(deadline - std::min(hand_over, allowed / 8));
+  Request& open = requests_.Open(deadline - hand_over_.For(allowed));
   open.allowed = allowed;
   open.done = std::move(done);
   open.held.set_request_id(request.request_id());
@@ -190,6 +184,7 @@ void CallerRole::SendTo(Time now, Request& request, Gateway& gateway) {
   const Duration trip = gateway.round_trip.get();
   const bool may_bounce = first && trip < rhythm_.pulse && gateways_.OthersFor(gateway).sibling;
   retries_ += first ? 0 : 1;
+  if (first) hand_over_.OnWay(gateway.way());
   request.attempts.Add(gateway.link, gateway.watchdog.Sent(now, request.id), may_bounce);
   Watch(now, gateway);
   v1::RankRequest& call = *request.message.mutable_call();
@@ -325,6 +320,7 @@ void CallerRole::Finish(Time now, Request& request) {
     });
     request.held.mutable_refusal()->set_reason(heard ? v1::Refusal::NO_TIME : v1::Refusal::UNREACHABLE);
   }
+  hand_over_.OnResponse(request.held.refusal().reason() == v1::Refusal::OVER_HARD_LIMIT);
   const std::unique_ptr<Request> closed = requests_.Close(request.id);
   closed->done(now, std::move(closed->held));
 }
@@ -354,7 +350,7 @@ bool CallerRole::Expire(Time now) {
 }
 
 void CallerRole::OnWake(Time now) {
-  timers_.Add(now - std::min(now, NextWake()));
+  hand_over_.OnTimer(now - std::min(now, NextWake()));
   Expire(now);
   if (now >= vigil_.NextCheck()) {
     vigil_.BeginCheck(now, rhythm_);

@@ -9,7 +9,7 @@ namespace {
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kTick = 100ms;
-constexpr Duration kElectionTimeout = 1000ms;  // etcd waits once to twice this long
+constexpr Duration kElectionTimeout = 600ms;  // etcd waits once to twice this long
 constexpr Duration kSync = 2ms;
 constexpr Duration kCallTimeout = 2000ms;
 constexpr Duration kCatchUp = 2000ms;

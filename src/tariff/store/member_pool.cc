@@ -12,6 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHedgeAfter = 300ms;
+// A call that was passed to a dead leader is lost, so only one that is made after the election succeeds.
+constexpr Duration kHedgeAgainAfter = 120ms;
 constexpr Duration kProbeEvery = 500ms;
 // After every member has been tried.
 constexpr Duration kRetryAfter = 100ms;
@@ -67,7 +69,7 @@ void MemberPool::Turn() {
         Duration& latency = members_[question->order[(question->tries - 1) % members_.size()]].latency;
         latency = std::max(latency, kHedgeAfter);
       }
-      question->try_at = now + kHedgeAfter;
+      question->try_at = now + (question->tries == 0 ? kHedgeAfter : kHedgeAgainAfter);
       question->send(question, question->order[question->tries++ % members_.size()]);
     }
     wake = std::min({wake, question->try_at, question->deadline});

@@ -15,7 +15,7 @@ struct GuardOptions {
   std::filesystem::path data;
   // May make an empty store, if every member has this set and an empty disk.
   bool may_create = false;
-  int election_ms = 1000;
+  int election_ms = 600;
   int quota_mb = 1024;
 };
 

@@ -35,10 +35,26 @@ TEST(DividedBudget, AClassThatIsWorthLeastGetsNothingAndStaysReady) {
 }
 
 TEST(DividedBudget, AClosedClassTakesOverWhenTheOthersDie) {
-  Trial trial(Script(9s, kMixed, R"({ at_s = 4, do = "kill", class = "gen2" }, { at_s = 4, do = "kill", class = "gen3" })"));
+  Trial trial(Script(
+      9s, kMixed, R"({ at_s = 4, do = "kill", class = "gen2" }, { at_s = 4, do = "kill", class = "gen3" })"));
   trial.run().Finish();
   EXPECT_GT(trial.Unanswered(4s, 5s), 0);
   EXPECT_EQ(trial.Unanswered(5s), 0);
+}
+
+// The cut leaves room for 60% of the baselines.
+TEST(DividedBudget, ACutStopsDepthAtOnceAndBaselinesOnlyWhenItIsDue) {
+  for (const std::string fault : {"", R"(, { at_s = 4.2, do = "kill", role = "control", for_s = 4 })"}) {
+    SCOPED_TRACE(fault);
+    Trial trial(Script(10s, "regions.east = { hosts = { gen2 = 6 }, rate = 900 }",
+                       R"({ at_s = 4, do = "budget", value = 0.27 })" + fault));
+    // Without coordinators the checker counts the old budget, though the hosts have the cut and end its
+    // reprieve.
+    fault.empty() ? trial.FinishAndCheck() : trial.FinishAndCheck({"refused_without_cause"});
+    EXPECT_EQ(trial.Unanswered(0s, 6s), 0);
+    EXPECT_EQ(trial.Lift(5s, 6s), 0);
+    EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 1.05 * 0.27 * 6);
+  }
 }
 
 // Silences of about the time that lending takes, so that hosts return at every stage of it.

@@ -59,7 +59,7 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
     scheduler_.SetTerms(kDeadline, {});
     scheduler_.SetCellPrice({0.03F}, 1);
     scheduler_.lanes().Open(kStart - tariff::kWindow);
-    scheduler_.lanes().SetAllowance(kStart - tariff::kWindow, allowance);
+    scheduler_.lanes().SetAllowance(kStart - tariff::kWindow, allowance, allowance);
   }
 
   void Send(uint64_t id, float value, std::optional<int> fixed_depth = std::nullopt) {

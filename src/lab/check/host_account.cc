@@ -184,13 +184,15 @@ void HostAccount::CheckRefusal(const SpendCurve& curve, const RefusalRow& row) {
     available = std::min(available, left(row.at + ahead - kWindow, ahead) + lanes * Millis(span - ahead));
   };
   bound_by_window(row.at);
+  const double needed = refusal.needed.amount + lanes * Millis(kCautiousMargin);
   for (const Run& run : runs_) {
+    if (needed >= available) return;
     if (run.start >= row.at) continue;
     bound_by_window(run.start);
     // Nor may the host get further ahead of its pace than the longest lead.
     available = std::min(available, left(run.start, span + kLongestLead));
   }
-  if (refusal.needed.amount < available - lanes * Millis(kCautiousMargin)) blame("grants", available);
+  if (needed < available) blame("grants", available);
 }
 
 void HostAccount::NoteUnspent() {

@@ -12,8 +12,9 @@ namespace {
 
 using Numbers = std::vector<uint32_t>;
 
-// Where an operator's cut has not reached some hosts, the others make up for it, unless the allowances that may
-// be in force are over this multiple of the budget. That would leave them too little to take over the traffic.
+// Where an operator's cut has not reached some hosts, the others make up for it, unless the allowances that
+// may be in force are over this multiple of the budget. That would leave them too little to take over the
+// traffic.
 constexpr double kMostMadeUp = 1.05;
 
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
@@ -102,7 +103,8 @@ class Enumerator {
   wire::Plan even_;
   bool fleet_short_ = policy_.fleet_budget() < policy_.host_budget();
   // By region: what is taken from its hosts now could not be given back.
-  std::vector<bool> frozen_ = std::vector<bool>(policy_.regions_size());
+  std::vector<bool> frozen_ = std::vector<bool>(
+      policy_.regions_size(), std::ranges::any_of(plan_.holds(), &wire::Plan::Hold::reprieved));
   Census census_;
   std::map<std::pair<int, int>, int> sellers_;
   std::map<int, int> shared_lots_;  // by seller
@@ -252,8 +254,9 @@ void Enumerator::SetBudgets() {
   const LaneTotals granted = Granted(policy_, stuck);
   const LaneTotals ceilings = Ceilings(policy_, stuck);
   for (int region = 0; region < policy_.regions_size(); ++region) {
-    frozen_[region] = !removed && (ceilings.regions[region] > kMostMadeUp * budgets.regions[region] ||
-                      ceilings.fleet > kMostMadeUp * budgets.fleet);
+    const bool far_over = !removed && (ceilings.regions[region] > kMostMadeUp * budgets.regions[region] ||
+                                       ceilings.fleet > kMostMadeUp * budgets.fleet);
+    if (far_over) frozen_[region] = true;
     const double held = std::max(0.0, ceilings.regions[region] - granted.regions[region]);
     budgets.regions[region] -= held;
     census_.stranded[region] += held;

@@ -26,6 +26,8 @@ constexpr double kSmallestRaise = 0.001;
 // The share of a region's allowances that may be on its way from one host to another: at least, and at most.
 constexpr double kLeastIdle = 0.05;
 constexpr double kMostIdle = 0.25;
+// Baselines that take less of a cut budget than this need no reprieve.
+constexpr double kReprieveLoad = 0.9;
 
 std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
@@ -48,6 +50,8 @@ void IgnoreSmallCuts(const wire::State& state, std::vector<wire::Plan::Cell>& wa
       const wire::Plan::Pool& target = wanted[cell].pools(index);
       // A returning host needs room, however little.
       if (!std::ranges::includes(target.excluded(), pool.excluded())) return;
+      // A sliver of an allowance upsets its cell's prices.
+      if (target.allowance() == 0 && pool.allowance() > 0) return;
       pool.set_allowance(std::min(pool.allowance(), target.allowance()));
       *pool.mutable_excluded() = target.excluded();
     }
@@ -88,7 +92,8 @@ void LimitCuts(const wire::State& state, std::span<const double> loads,
     const double from = place.In(state.plan()).allowance();
     wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
     if (cuts[place.region] <= room || target.allowance() >= from) continue;
-    target.set_allowance(std::lerp(from, target.allowance(), room / cuts[place.region]));
+    const double step = std::lerp(from, target.allowance(), room / cuts[place.region]);
+    if (target.allowance() > 0 || step > from / 4) target.set_allowance(step);
   }
 }
 
@@ -172,7 +177,9 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool was_changed = snapshot.state().change().version() > Number(version_);
   const bool news = freed || reports.news_at() > counted_at_;
   if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
-  const bool urgent = due || was_changed || freed;
+  if (was_changed) changed_at_ = now;
+  const bool reprieved = std::ranges::any_of(plan.holds(), &wire::Plan::Hold::reprieved);
+  const bool urgent = due || was_changed || freed || reprieved;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
   Census census = TakeCensus(now, snapshot, plan, reports, busy);
@@ -191,6 +198,10 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
   bool changed = released > 0 && !census.awaiting;
+  if (reprieved && (std::ranges::max(supply.loads) < kReprieveLoad || now - changed_at_ >= kReprieve)) {
+    EndReprieves(next);
+    changed = true;
+  }
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;
   if (bids.empty() ||

@@ -32,6 +32,7 @@ class Planner {
   int released_ = 0;
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;
+  Time changed_at_ = kLongAgo;
   uint64_t solves_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/allowances.h"
 
 namespace tariff {
 namespace {
@@ -93,7 +94,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
   }
   void Apply(Time now);
-  void SetAllowance(Time now, double allowance);
+  void SetAllowance(Time now, double allowance, double for_baselines);
   void OnWork(Time now, Peer& peer, wire::Work& work);
   void Refuse(Time now, const Job::Origin& origin, v1::Refusal::Reason reason);
   void Reply(Time now, const Job::Origin& origin, bool first, wire::Message&& message);
@@ -107,6 +108,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   Time started_;
   Version applied_{};
+  // The operator's last change, and until when it may spare baselines.
+  uint64_t change_ = 0;
+  Time reprieve_ends_ = kLongAgo;
+  bool reprieved_ = false;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -151,12 +156,21 @@ void HostRole::Apply(Time now) {
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
   const std::optional<int> hardware = state.FindClass(config_.hardware);
+  // The planner ends a reprieve too. A host that was out of touch cannot tell how old the cut is, and takes
+  // none.
+  if (std::exchange(change_, state.state().change().version()) != change_) {
+    const bool in_touch = applied_ != Version{} && !scheduler_.lanes().Lapsed(now);
+    reprieve_ends_ = in_touch ? now + kReprieve : kLongAgo;
+  }
   double allowance = 0;
+  double for_baselines = 0;
   seated_ = seat && hardware;
   if (seat && hardware) {
     // Lanes beyond the policy's bring no budget with them.
     const double stated_lanes = state.policy().classes(*hardware).lanes();
-    allowance = state.Allowance(*seat, config_.number) * std::min(1.0, stated_lanes / self().lanes());
+    const double part = std::min(1.0, stated_lanes / self().lanes());
+    allowance = state.Allowance(*seat, config_.number) * part;
+    for_baselines = now < reprieve_ends_ ? state.BaselineAllowance(*seat, config_.number) * part : allowance;
     std::vector<float> stated(catalog.scorer_count());
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
       stated[scorer] = 1 / state.Speed(*hardware, scorer);
@@ -168,16 +182,17 @@ void HostRole::Apply(Time now) {
   }
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
-  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), allowance);
+  reprieved_ = for_baselines > allowance;
+  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
-  SetAllowance(now, allowance);
+  SetAllowance(now, allowance, for_baselines);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
   Announce(now);
   if (serving_ == was_serving) SendBeats(now);
 }
 
-void HostRole::SetAllowance(Time now, double allowance) {
+void HostRole::SetAllowance(Time now, double allowance, double for_baselines) {
   MeteredLanes& lanes = scheduler_.lanes();
   const Version before = std::exchange(applied_, version());
   if (before == Version{}) {
@@ -187,9 +202,9 @@ void HostRole::SetAllowance(Time now, double allowance) {
                (snapshot()->DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead)));
   } else if (Number(version()) > Number(before) + 1 && lanes.Lapsed(now) && snapshot()->DividesBudgets()) {
     // A version that it missed may have excluded it.
-    lanes.SetAllowance(now, 0);
+    lanes.SetAllowance(now, 0, 0);
   }
-  lanes.SetAllowance(now, allowance);
+  lanes.SetAllowance(now, allowance, for_baselines);
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
@@ -282,12 +297,13 @@ void HostRole::Announce(Time now) {
 
 Time HostRole::NextTick() const {
   Time tick = std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                        notice_given_ ? kNever : drained_at_});
+                        notice_given_ ? kNever : drained_at_, reprieved_ ? reprieve_ends_ : kNever});
   for (const Peer* peer : peers()) tick = std::min(tick, peer->pulser.PulseAt(rhythm_));
   return tick;
 }
 
 void HostRole::OnTick(Time now) {
+  if (reprieved_ && now >= reprieve_ends_) Apply(now);
   if (now >= scheduler_.NextWake()) scheduler_.Advance(now);
   notice_given_ = now >= drained_at_;
   Announce(now);

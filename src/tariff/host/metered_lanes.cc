@@ -43,13 +43,14 @@ void MeteredLanes::Open(Time opens_at) {
   for (State& state : states_) state.window = WindowMeter(opens_at);
 }
 
-void MeteredLanes::SetAllowance(Time now, double allowance) {
+void MeteredLanes::SetAllowance(Time now, double allowance, double for_baselines) {
   if (allowance < allowance_) Preempt(now, count(), kLongAgo);
-  if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
+  allowance_ = allowance;
+  if (std::exchange(for_baselines_, for_baselines) != for_baselines) changed_at_ = now;
   for (State& state : states_) {
     // What still runs after the lapse is the end of a batch that a pause held up.
-    if (!state.running || Lapsed(now) || allowance > state.window.allowance())
-      state.window.SetAllowance(now, allowance, now, lapse_);
+    if (!state.running || Lapsed(now) || for_baselines > state.window.allowance())
+      state.window.SetAllowance(now, for_baselines, now, lapse_);
     state.pacer.SetAllowance(now, allowance);
   }
 }
@@ -57,7 +58,7 @@ void MeteredLanes::SetAllowance(Time now, double allowance) {
 Time MeteredLanes::SettledAt(Time now) const {
   Time settled_at = kLongAgo;
   for (const State& state : states_) {
-    const bool deferred = state.running && allowance_ < state.window.allowance();
+    const bool deferred = state.running && for_baselines_ < state.window.allowance();
     settled_at = std::max(settled_at, deferred ? std::max(now, OverdueAt(*state.running)) + kLongestLead
                                                : state.window.settled_at());
   }
@@ -110,7 +111,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   State& state = states_[lane];
   if (!state.running) return std::nullopt;
   state.window.Record(result.started, result.took);
-  state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
+  state.window.SetAllowance(now, for_baselines_, changed_at_, lapse_);
   state.pacer.Record(result.started, result.took);
   --running_;
   return std::exchange(state.running, std::nullopt);
@@ -127,7 +128,7 @@ bool MeteredLanes::Draft(Time now) {
   draft_.ends = run != nullptr ? std::max(now, run->started + run->expected) : now;
   draft_.pacer.Record(draft_.from, draft_.ends - draft_.from);
   // The meter does not know of a fall until the running batch ends.
-  if (allowance_ < states_[0].window.allowance()) return false;
+  if (for_baselines_ < states_[0].window.allowance()) return false;
   return run == nullptr || run->interrupted || run->expected < run->most;
 }
 

@@ -29,7 +29,7 @@ class MeteredLanes {
   // Nothing accrues before `opens_at`, by when the process's predecessor has paid for its work.
   void Open(Time opens_at);
   // A share of each lane's time. A lane that is running takes up a fall when its batch ends.
-  void SetAllowance(Time now, double allowance);
+  void SetAllowance(Time now, double allowance, double for_baselines);
   // Work has come that may run until `due`.
   void Feed(Time due) { lapse_ = std::max(lapse_, due + kLongestLead); }
   // Whether it has gone so long without work that its allowance may have been lent out.
@@ -117,7 +117,9 @@ class MeteredLanes {
   PlannedLane* planned_;
   std::vector<State> states_;
   Plan draft_;
+  // The pacers', and the windows'.
   double allowance_ = 0;
+  double for_baselines_ = 0;
   Time changed_at_;
   Time lapse_ = kLongAgo;
   int running_ = 0;

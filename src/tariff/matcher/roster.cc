@@ -79,6 +79,8 @@ void Roster::AdoptPool(Time now, int cell, int index, Pool* old, PoolView* old_v
     host.usable = false;
     host.lanes = lanes;
     host.rate = lanes * static_cast<float>(snapshot_->Allowance({cell, index}, number));
+    host.reprieve =
+        lanes * static_cast<float>(snapshot_->BaselineAllowance({cell, index}, number)) - host.rate;
     member.permitted =
         host.rate > 0 && !snapshot_->IsCellDrained(cell) &&
         !(any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));

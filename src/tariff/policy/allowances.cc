@@ -268,8 +268,20 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
     pool.set_allowance(std::min(pool.allowance(), policy.host_budget()));
   }
   CutToFit(policy, plan);
+  EndReprieves(after);
+  const int earlier = plan.holds_size();
   HoldWhatEnded(before, after);
+  for (int index = earlier; index < plan.holds_size(); ++index) {
+    plan.mutable_holds(index)->set_reprieved(!plan.holds(index).left());
+  }
   return after;
+}
+
+void EndReprieves(wire::State& state) {
+  for (Hold& hold : *state.mutable_plan()->mutable_holds()) {
+    if (hold.reprieved()) hold.set_until(state.version());
+    hold.clear_reprieved();
+  }
 }
 
 void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
@@ -282,6 +294,7 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   wire::State state = backup;
   state.set_version(Number(version));
   state.mutable_plan()->clear_planner();
+  EndReprieves(state);
   const std::vector<Place> places = Places(backup.policy());
   Pool whole;
   whole.set_allowance(backup.policy().host_budget());

@@ -16,6 +16,9 @@ namespace tariff {
 // baselines, gives less.
 inline constexpr double kLeastAllowance = 0.1;
 
+// A cut is due within two seconds. Optional work gives way at once, and baselines within this time.
+inline constexpr Duration kReprieve = FromMillis(1700);
+
 // Lanes kept busy.
 struct LaneTotals {
   std::vector<double> regions;
@@ -34,6 +37,9 @@ wire::State FirstState(const wire::Policy& policy);
 // The version after `before`, with another valid policy. Allowances are cut to fit it, and none
 // rises, so new hosts wait for the planner.
 wire::State WithPolicy(const wire::State& before, const wire::Policy& policy);
+
+// From `state` on, which is yet to be stored, baselines keep to the allowances too.
+void EndReprieves(wire::State& state);
 
 // Moves the allowances of `state`, which is yet to be stored, towards those of `wanted`: down at once, and
 // up as far as the rule lets them. Returning hosts come before raises.

@@ -168,6 +168,21 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
   return std::ranges::count(pool.excluded(), number) > 0 ? 0 : pool.allowance();
 }
 
+double Snapshot::BaselineAllowance(Seat seat, uint32_t number) const {
+  const double allowance = Allowance(seat, number);
+  const wire::Policy::Cell& cell = policy().cells(seat.cell);
+  const wire::Policy::Pool& hosts = cell.pools(seat.pool);
+  for (const wire::Plan::Hold& hold : plan().holds()) {
+    if (hold.reprieved() && allowance > 0 && hold.cell() == cell.name() &&
+        hold.hosts().hardware() == hosts.hardware() && hold.hosts().first() == hosts.first() &&
+        hold.hosts().count() == hosts.count() &&
+        hold.lanes() == policy().classes(FindClass(hosts.hardware()).value_or(0)).lanes()) {
+      return std::max(allowance, hold.granted().allowance());
+    }
+  }
+  return allowance;
+}
+
 bool Snapshot::DividesBudgets() const {
   return policy().fleet_budget() < policy().host_budget() ||
          std::ranges::any_of(policy().regions(),
@@ -199,6 +214,10 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
     *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
+  for (const wire::Plan::Hold& hold : plan().holds()) {
+    if (hold.reprieved() && hold.cell() == part.cells(0).name()) *slice.mutable_plan()->add_holds() = hold;
+  }
+  slice.mutable_change()->set_version(state_.change().version());
   return SnapshotPtr(new Snapshot(std::move(slice)));
 }
 

@@ -167,7 +167,8 @@ TEST(WindowMeter, ACutDoesNotChargeForWhatCameBeforeIt) {
   meter.Record({}, FromMillis(800));
   const Time cut(FromMillis(900));
   meter.SetAllowance(cut, 0.05);
-  EXPECT_EQ(meter.Longest(cut, kWindowLimit, FromMillis(20)), FromMillis(20));
+  const double pace = kWindowLimit * 0.05;
+  EXPECT_NEAR(Millis(meter.Longest(cut, kWindowLimit, FromMillis(90))), Millis(kLongestLead) * pace / (1 - pace), 0.01);
 }
 
 TEST(Pacer, SpreadsTheAllowanceEvenly) {

@@ -42,6 +42,19 @@ TEST(DividedBudget, AClosedClassTakesOverWhenTheOthersDie) {
   EXPECT_EQ(trial.Unanswered(5s), 0);
 }
 
+TEST(DividedBudget, ACellThatWasWhollySilentServesAgainWithoutThePlanner) {
+  for (const std::string fleet : {"regions.east = { hosts = { gen2 = 6 }, budget = 0.5, rate = 300 }",
+                                  R"(fleet_budget = 0.5
+      regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { west = 200 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 300 })"}) {
+    SCOPED_TRACE(fleet);
+    Trial trial(Script(10s, fleet, R"({ at_s = 3, for_s = 3, do = "pause", region = "east" },
+                                      { at_s = 5.5, do = "kill", role = "control" })"));
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(6500ms), 0);
+  }
+}
+
 // The cut leaves room for 60% of the baselines.
 TEST(DividedBudget, ACutStopsDepthAtOnceAndBaselinesOnlyWhenItIsDue) {
   for (const std::string fault : {"", R"(, { at_s = 4.2, do = "kill", role = "control", for_s = 4 })"}) {

@@ -25,6 +25,16 @@ double Share(Duration spent, int lanes, Duration window) {
   return Seconds(spent) / (lanes * Seconds(window));
 }
 
+// At any time of the run.
+bool DividesBudgets(const Scenario& scenario) {
+  const auto is_short = [&](double budget) { return budget < scenario.host_budget; };
+  return is_short(scenario.fleet_budget) ||
+         std::ranges::any_of(scenario.regions, [&](const auto& region) { return is_short(region.budget); }) ||
+         std::ranges::any_of(scenario.events, [&](const Event& event) {
+           return event.kind == Event::Kind::kBudget && is_short(event.value);
+         });
+}
+
 }  // namespace
 
 HostAccount::HostAccount(const Fleet& fleet, const Outages& outages, int host, Summary& summary)
@@ -146,9 +156,10 @@ bool HostAccount::KnowsItsSpend(const SpendCurve& curve, Duration time) const {
            (term.allowance < before.allowance || term.version > before.version + 1) &&
            curve.Between(term.at - kLongestLead, term.at) == Duration::zero();
   };
-  if (std::ranges::adjacent_find(terms_, was_lent) != terms_.end()) return false;
+  const bool divided = DividesBudgets(fleet_.scenario());
+  if (divided && std::ranges::adjacent_find(terms_, was_lent) != terms_.end()) return false;
   const auto just_started = [&](Duration start) {
-    return start <= time && time < start + kLongestLead + kWindow;
+    return start <= time && time < start + kWindow + (divided ? kLongestLead : Duration::zero());
   };
   const auto just_paused = [&](const Event* fault) {
     return fault->kind == Event::Kind::kPause && fault->at <= time && time - kWindow < fault->end;

@@ -80,6 +80,34 @@ std::vector<double> Loads(const Supply& supply, std::span<const ByScorer> baseli
   return loads;
 }
 
+// The allowance at which `lanes` of the seller's class, at its stated speed, have room for `baselines`.
+double Enough(const Snapshot& snapshot, const Seller& seller, const ByScorer& baselines, double lanes) {
+  double need = 0;
+  for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
+    need += baselines[scorer] / snapshot.Speed(seller.hardware, scorer);
+  }
+  const wire::Policy& policy = snapshot.policy();
+  return std::min({kLeastHeadroom * need / lanes, policy.regions(seller.region).budget(), policy.fleet_budget(),
+                   policy.host_budget()});
+}
+
+// Dark lots keep enough for their region's baselines. Those may go uncounted while it is dark, so they also keep
+// what the live lanes need on average. `baselines` is by region, and then for the fleet.
+void KeepForReturn(const Snapshot& snapshot, std::span<const ByScorer> baselines, Supply& supply) {
+  std::vector<double> charged(baselines.size());
+  double live = 0;
+  for (const Lot& lot : supply.lots) {
+    charged[supply.sellers[lot.seller].region] += lot.charged_lanes;
+    live += lot.live_lanes;
+  }
+  for (Lot& lot : supply.lots) {
+    if (!lot.dark || !lot.confirmable) continue;
+    const Seller& seller = supply.sellers[lot.seller];
+    lot.least = std::max({lot.least, Enough(snapshot, seller, baselines[seller.region], charged[seller.region]),
+                          Enough(snapshot, seller, baselines.back(), live)});
+  }
+}
+
 }  // namespace
 
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply) {
@@ -124,6 +152,7 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
         std::min(even[region], std::clamp(granted[region], kLeastHeadroom * need, kMostHeadroom * need));
     supply.reserves[region] = Yield(loads.back(), usual, kShortReserve * even[region], granted[region]);
   }
+  if (loads.back() < kEasyLoad) KeepForReturn(snapshot, baselines, supply);
   for (Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
     if (!lot.confirmable || seller.live_lanes == 0 || even[seller.region] == 0) continue;

@@ -85,6 +85,7 @@ class Enumerator {
  private:
   // Returns the pool's part of its lot.
   Lot CountPool(int cell, int index);
+  bool IsDark(const wire::Policy::Cell& cell) const;
   Numbers Idle(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const;
   int SellerOf(int region, int hardware);
   void AddToSeller(const Sighting& sighting, const Lot& lot);
@@ -142,7 +143,8 @@ Lot Enumerator::CountPool(int cell, int index) {
   if (sighting.matchers > 0) census_.heard[region] = true;
 
   wire::Plan::Pool& pool = *census_.cells[cell].mutable_pools(index);
-  const Numbers idle = Idle(cell, hosts, sighting.silent);
+  const bool dark = all_matchers && IsDark(home);
+  const Numbers idle = Idle(cell, hosts, dark ? Numbers() : sighting.silent);
   Numbers excluded;
   if (IsShort(cell, index) && reclaim_ && all_matchers && !frozen_[region]) {
     excluded = idle;
@@ -160,6 +162,7 @@ Lot Enumerator::CountPool(int cell, int index) {
   lot.seller = SellerOf(region, hardware);
   lot.live_lanes = works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - idle.size()) : 0;
   lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
+  lot.dark = dark && !snapshot_.IsCellDrained(cell);
   lot.allowance = pool.allowance();
   lot.most = policy_.host_budget();
   lot.confirmable = !frozen_[region] && (all_matchers || sighting.live_hosts == hosts.count());
@@ -173,6 +176,14 @@ Lot Enumerator::CountPool(int cell, int index) {
   census_.lots[cell].emplace_back();
   if (lot.charged_lanes > 0) census_.lots[cell].back() = Join(lot, lot.confirmable && works);
   return lot;
+}
+
+bool Enumerator::IsDark(const wire::Policy::Cell& cell) const {
+  for (int seat = 0; seat < cell.matchers_size(); ++seat) {
+    const wire::CellReport* report = reports_.Find(cell.name(), seat);
+    if (report != nullptr && std::ranges::any_of(report->pools(), &wire::CellReport::Pool::live_hosts)) return false;
+  }
+  return true;
 }
 
 // The hosts that are silent or drained.

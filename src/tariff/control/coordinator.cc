@@ -237,7 +237,8 @@ void MeshCoordinator::OnVersion(Time now) {
 void MeshCoordinator::OnTick(Time now) {
   if (now - ticked_at_ > kStall || !store_.Reachable(now)) Restart(now);
   ticked_at_ = now;
-  tick_at_ = now + kTick;
+  // News of hosts may have come too soon after the last plan.
+  tick_at_ = now + (now - reports_.news_at() < 2 * kHurry ? kHurry : kTick);
   store_.Tick(now);
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;

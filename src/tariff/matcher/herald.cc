@@ -8,6 +8,7 @@ namespace tariff {
 
 void Herald::Adopt(const Snapshot& snapshot, const std::string& cell) {
   divided_ = snapshot.DividesBudgets();
+  looked_at_ = kLongAgo;
   holds_.clear();
   std::ranges::copy_if(snapshot.plan().holds(), std::back_inserter(holds_),
                        [&](const wire::Plan::Hold& hold) { return hold.cell() == cell; });

@@ -32,45 +32,97 @@ Unary calls, with real scoring times, where HAProxy took 134 to 136:
 | period µs | gateway | matchers | together |
 | --- | --- | --- | --- |
 | 0 | 87 | 109 | 196 |
-| 500: **chosen** | 63 | 85 | 148 |
+| 500 | 63 | 85 | 148 |
 | 1000 | 52 | 80 | 132 |
 
-[The latency that each costs](../docs/request-cost.md#batching) is about 2.3 periods at the median. The first 500 µs save 48 µs for
-1.1 ms, and the next only 16 for 1.3 ms more. What that millisecond costs in share of optimum was not measured apart.
+We first chose 500 µs, for fear of what waiting would cost in share of optimum, and left the routers level with HAProxy. Measured,
+it costs nothing. One cell of 100 real hosts at 5,000 requests a second and a deadline of 180 ms, with the client library batching
+too, in two alternating rounds:
 
-## io_uring
+| period | share of optimum | client | gateways | matchers | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5 ms | 0.9988, 0.9985 | 67, 68 | 91, 97 | 98, 99 | 51, 52 | 127, 126 |
+| 2 ms: **chosen** | 0.9986, 0.9992 | 33, 33 | 59, 60 | 72, 72 | 58, 58 | 130, 133 |
+| 4 ms | 0.9990, 0.9984 | 22, 22 | 39, 39 | 63, 61 | 66, 66 | 139, 140 |
 
-A matcher's socket traffic alone, without TLS, parsing or decisions: one write and two reads a request, on 100 sockets, in turns of
-500 µs. `bench/trials/uring.cc` in commit b46f61f.
+A turn costs about 100 µs however little it does, because the caches have gone cold since the last. 4 ms saves 40 µs more, but
+every answer comes 8 ms later, and each retry has less time. So the period is a 90th of the deadline. It shrinks to a quarter of
+that as the load falls, since a router that needs a tenth of a core has nothing worth saving. The simulator does not model turns.
 
-| | three runs |
-| --- | --- |
-| epoll, `send` and `recv`: **chosen** | 34.3, 34.7, 33.8 |
-| io_uring, one submission a turn, deferred task work | 39.2, 40.5, 36.2 |
+## Sockets
 
-Entering the kernel is not the cost. TCP and waking the receiver are, and io_uring does both just the same. Multishot receives were
-not tried.
+A matcher's socket traffic alone, without TLS, parsing or decisions: one write and two reads a request, on 100 peers, in turns of
+2 ms. `bench/trials/sockets.cc` in commit 8f0bc70, three runs each on a busy machine.
 
-## Not built
+| | a write wakes the peer | the peer naps |
+| --- | --- | --- |
+| TCP, epoll, `send` and `recv`: **chosen** | 29, 31, 37 | 25, 23, 26 |
+| io_uring, one submission a turn, registered files | 26, 33, 39 | 25, 28, 28 |
+| the same with multishot receives | 23, 34, 34 | 23, 27, 25 |
+| Unix sockets | 27, 35, 40 | 13, 14, 15 |
+| UDP, one socket, `sendmmsg` and `recvmmsg` | 16, 26, 27 | 12, 13, 13 |
 
-- **Arenas, or reusing messages.** The allocator is 6 to 7% of a gateway and 3% of a matcher. Roles move parts of messages into
-  one another, which an arena would turn into copies.
+- **io_uring** gains nothing. Entering the kernel is not the cost. TCP and waking the receiver are, and it does both just the same.
+  An earlier trial with turns of 500 µs (`bench/trials/uring.cc` in b46f61f) gave 36 to 41 against epoll's 34. Many containers
+  also forbid it.
+- **Unix sockets**, with or without TLS, help only where hosts share their matcher's machine, which is the lab and not a fleet.
+  The lab's cuts and delays would not reach them either.
+- **UDP** would save about 10 µs, for our own retransmission and ordering, and DTLS.
+
+What did pay was [writing to fewer hosts](shared-writes.md). Packets for a request at 5,000 a second, from `ss -ti`:
+
+| the owner matcher | writes | segments with data read | bare acknowledgements sent |
+| --- | --- | --- | --- |
+| with turns of 2 ms | 1.09 | 1.87 | 0.67 |
+| once hosts held replies to share a write | 1.09 | 1.41 | 0.46 |
+| and with shared writes | 0.58 | 1.16 | 0.47 |
+
+HAProxy writes 3.2 to 3.7 and reads 1.7 to 1.9. The standby woke for each host's beat apart. Hosts now beat in answer to their
+matchers, so the answers come together, and the standby fell from 8 µs to 4.
+
+## Small things
+
+Two to four alternating runs each, on a busy machine, where differences under 4% are noise.
+
+| change | gateway and matchers | |
+| --- | --- | --- |
+| no `Peer` for each unary call, and no HTTP/2 priority tree | 4 µs less in the gateway | kept |
+| jemalloc | 6 to 8% less, and 10% off the simulator | kept |
+| a larger `glibc.malloc.tcache_count` | the same gain for unary calls | only the environment can set it |
+| each router pinned to a core | 8% less in the matchers | left to the operator |
+| the heap in huge pages | 12% less in the matchers once, and 3% later | dropped |
+| OpenSSL's read-ahead, or releasing its buffers | no change | dropped |
+| ChaCha20 for AES-GCM | up to 6% more | dropped |
+| Reno for BBR | no change | dropped |
+| protobuf, Abseil and libnghttp2 linked statically | no change | dropped |
+
+Not built:
+
+- **Arenas.** Roles move parts of messages into one another, which an arena would turn into copies.
+- **Sealing TLS records ourselves.** OpenSSL is about 10 µs of a matcher, little of it in the cipher, but that is not code to own.
 - **OpenSSL's memory BIOs.** A 20-line BIO reads from the socket's buffer and appends to ours, with one copy fewer each way. It was
   not measured against them.
 
 ## Where that leaves the targets
 
-All three are missed on this machine. The routers match HAProxy, and do not halve it. Half would be 68 µs, and the matcher's bare
-sockets alone take 34. A gRPC backend that only waits for one timer takes 217 µs at 50 requests a second, which is over the 180 for
-everything. The idle p99 is 2.3 to 3.7 ms, where HAProxy's, with one hop fewer, is 2.0 to 2.7.
+Commit 073aadc against c963a93, alternating on a quiet machine, at 5,000 requests a second:
 
-What would move them is fewer events a request: no provisional reply when the final one follows within a few milliseconds, longer
-batches on a host with nothing else waiting, and hosts with more lanes and so more requests for each wake-up.
+| | routers over HAProxy, unary | the same, client library | all of Tariff with the client library, µs |
+| --- | --- | --- | --- |
+| before | 1.00, 1.05, 0.97 | 0.95, 1.04, 1.00 | 409, 543, 535 |
+| after | 0.47, 0.51, 0.50 | 0.42, 0.47, 0.44 | 238, 272, 254 |
+
+The last column also has [the hosts' gains](host-wake-ups.md). Half of HAProxy is met with the client library, and for unary calls
+at 10,000 a second. At 5,000 they are on the line, and [a later run](../docs/request-cost.md#cpu) gave 0.56. The idle p99 was
+1.0 to 1.5 ms before and after: the 3 ms that we once saw did not come back. 180 µs for everything is missed. A gRPC backend
+that only waits for one timer takes 200 µs at 50 requests a second on this machine.
 
 ## Wrong guesses
 
 - **HAProxy's backends can share a process.** That process is nearly always awake, which spares HAProxy the cost of waking it:
   it took 102 to 111 µs that way, though under other background load. Each backend is now a process, like each host.
+- **HAProxy's thread is full at 10,000 a second.** It left two thirds unanswered with two threads as well. Its default of 100 calls
+  on a connection capped our four at 5,700 a second. With that lifted it answers them all, and costs the same at 5,000.
 - **A busy machine only adds noise.** With every core taken, HAProxy's cost *fell* by half, because it was starved into batching,
   while it left most requests unanswered. The benchmark prints the unanswered for that reason.
 

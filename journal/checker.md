@@ -85,3 +85,18 @@ next, so a window's error is one unit however long it is, and the series compres
 The optimum is not a strict bound. It pays each stage's mean cost, while a host learns a request's jitter from its
 first batch and can stop the dear ones: on `steady`, answers were worth 0.4% more nominal compute than was
 granted. Work also spills between seconds. Single seconds therefore reach 1.008.
+
+## Ways, rather than hosts
+
+The checker first counted a host as capacity unless it or both its matchers were down. Two faults that each take the acting
+matcher, or a one-way cut beside a pause, leave no way although that holds. It now follows every way from users to hosts
+through each stretch between two events, with the lab's own victims and cuts.
+
+Two more rules excuse what no allocator could serve, and both are looser than judging by whole seconds:
+
+- A part of a second that faults overload, by the same 10% rule. Only refusals within a deadline of it are excused.
+- A restarted host that nobody could have told the current version. Hosts that stayed up while both their matchers restarted
+  are *not* excused, since some other design might feed them.
+
+Each has a test in which the same refusals fail once the faults leave a way. We expected many of the failing seeds to be the
+checker's errors. The first two changes cleared 1 of 47: most of those runs had a real fault as well.

@@ -76,7 +76,7 @@ first and last 100 s; it now checks all of the half hour, and runs the checker.
   the scenario.
 - It excused refusals with no gateway or host left only in a fault's first second, or in whole seconds.
 
-## What random faults still break
+## What random faults broke at first
 
 Seeds 1000 to 2007 ran 84 each on `steady`, `uneven`, `version_skew`, the seven further scenarios, and the first two with
 small cells (`--duration 30 --hosts 0.4 --traffic 0.4 --no-scoring`). The first 504 ran at 76f49e9, the rest at 3d4c6d4.
@@ -106,3 +106,44 @@ what each region's lanes ran meanwhile. We did not prove each cause by removing 
 
 One of the 30 also has an answer sooner than the checker allows, from a host that was sped up and cut off inwards in the same
 instant. We left the checker's limits alone.
+
+## What random faults still break
+
+Since then came the changes in [silence.md](silence.md#stalls-that-passed-for-silence), faster lending of
+[allowances](allowances.md), and a checker that [follows ways](checker.md#ways-rather-than-hosts). We did not separate their
+effects. The random faults are as they were.
+
+Seeds 20000 to 21007 had not been run before. Each ran on the fleet whose place in this list is the seed modulo 12: `steady`,
+`uneven`, `version_skew`, `bursts`, `lanes`, `local_overload`, `long_deadline`, `one_region`, `seven_regions`,
+`short_deadline`, `steady` with cells of 5, `uneven` with cells of 8. The code was cf0e1e8 with the change of a77fa7e.
+
+| figure | runs of 1,008 that broke it |
+| --- | --- |
+| any late or lost response, lost change, fallen version or overspend | 0 |
+| `refused_by_worst_fault` | 30 |
+| `refused_without_cause` | 23 |
+| `goodput` | 10 |
+| `optional_share_while_refusing`, `optional_work_called_baseline` | 1 each |
+| any | 50, of which 39 in `local_overload`, `short_deadline` and `one_region` |
+
+Five more pass only by the new rule for brief overloads. We did not count those that pass by the other new rules. The Python
+reference, which knows neither random victims nor one-way cuts and has no limit of 0.01%, finds refusals or goodput broken in
+32 of the 50.
+
+We sorted the 50 by their refusals and by what each region's lanes ran meanwhile. We did not prove each cause by removing it.
+
+| runs | what we saw | example |
+| --- | --- | --- |
+| 22 | The regions that refused ran only baselines: no room within the allowances, though the caps had some. | `local_overload` 20357, `one_region` 20827 |
+| 12 | On a 60 ms deadline, a fault or a stall struck requests with no time for another way. Most are under 35 refusals. | `short_deadline` 20349 |
+| 7 | No host ran anything for seconds. Those that we traced on earlier seeds were matchers that had both restarted, and waited for the store. | `one_region` 20851 |
+| 5 | Some region ran optional work while others refused. We did not find out whether it was in reach. | `version_skew` 20390 |
+| 3 | A fault struck requests that were already abroad: 9 to 20 refusals. | `steady` 20040 |
+| 1 | Hosts ran too many baselines that no answer needed, probably second copies. Nothing was refused. | `lanes` 20476 |
+
+### Restarted matchers and hosts that stayed up
+
+Hosts that never lost their version could be fed by a matcher that has. But a silent host's allowance is lent out once both
+its matchers have stopped feeding it, and a matcher that has forgotten this could feed it again. Asking all of the cell's
+hosts for their versions fails if all were silent. A host could prove that it was never out of touch, if each of its dials
+had been refused rather than lost, but that helps only when processes die and machines do not. We built neither.

@@ -32,3 +32,81 @@ Simulated, 40 hosts, 30 s, seeds 1 to 60.
   seed, where one matcher of every cell is lossy and the others are being killed.
 - **A poison request.** A request that a ranker rejected was taken for the host's failure, and benched each host that
   it was retried on. It now goes back to the caller as malformed.
+
+## Stalls that passed for silence
+
+One real `herding` run had a refusal without cause while its machine stalled for 30 to 41 ms, just over a patience. The
+code could turn that into a refusal in three ways. We mended all three, and never learned which one that run had met.
+
+- A node that woke from a stall judged its peers at once, though they had stood still with it. Now its timer goes off a
+  pulse early, to see whether the node is running, and a late timer buys the peers one more pulse.
+- A matcher that ran out of hosts closed the order, and threw away the answers that came a moment later. Now its refusal
+  is provisional while any host may still answer.
+- The library took `NO_TIME` from every gateway as final, with most of the deadline left. Now it asks again.
+
+A longer patience would also have done, but each real failure would then cost that much more of the deadline.
+
+With six pauses of 40 ms in a simulated run, three of them within half a second, the worst 3 s went from 0.83, 0.84 and
+0.83 of the optimum to 0.88, 0.90 and 0.90 on three seeds. `Stalls.*` stops processes for a tenth of the time, and has no
+refusal.
+
+## Second copies
+
+Europe's users, served 75 ms away, learn of silence after 105 ms, and 71 are left. So a second fault refused all that were
+in flight.
+
+| option | why, or why not |
+| --- | --- |
+| Send every last try twice. | By arithmetic, about 6% of the fleet's compute for as long as a far region is lost. Not built. |
+| Send twice, and let the first cancel the second. | The cancel would need links between regions' matchers. Through the sender it is no sooner than a retry. Not built. |
+| Copy at the last moment that another way still fits, if the peer is quiet (chosen). | No copy in a healthy `steady` run. It saves a way of up to about 80 ms. |
+| Copy at once, within 1.5 s of a failure, when even that is too late (chosen). | Faults come in heaps. It may use only half of the copies' budget. |
+
+What went wrong on the way, on a healthy `short_deadline` run of 44,400 requests, where the last moment comes 8 ms in:
+
+| the gateway copies | copies |
+| --- | --- |
+| when a baseline is later than its 95th percentile | 521, which is the whole budget, so none was left for a fault |
+| and the cell has answered nothing else for that long | 431 |
+| and the percentile also counts the requests that were copied | 48 |
+
+Leaving the copied requests out had cut the slow tail off the estimate, which made more copies.
+
+- A copy to a far region counted as a live attempt, and held up the ordinary retry next door. Copies are now long shots.
+- Copies through a second gateway met the first one's host, which then ran two baselines for one answer. The library now
+  marks them, and the matcher avoids that host. A copy through a cell's standby can still meet it.
+
+## Baselines with little time
+
+With a region lost and the next 50 ms away on a 60 ms deadline, a host got 6.4 ms, and the matcher picked it by price: often
+one that needs up to 5.1 ms. Such a request now goes to the host that would finish first, and the hops keep back a fiftieth
+of its time rather than 0.4 ms each.
+
+| simulated, 7,000 requests, no stalls | refused | share of optimum |
+| --- | --- | --- |
+| by price | 7 | 0.767 |
+| the two soonest hosts, always (5cc59d8) | 1 | 0.711 |
+| the soonest; two only in the second after a host went silent | 0 | 0.767 |
+
+## Crowded cells
+
+Bounces used up a request's four attempts, often on one cell three times. And any cell with room ranked above a crowded one,
+so a request could go where it had 4 ms left rather than wait 15 at home. Bounces no longer count, a cell is asked at most
+twice, and a crowded cell says how long its queue is.
+
+A gateway that was cut off from other regions knew of no room, and so filled its hosts' slack: 1.012 of the budget over ten
+seconds. Steering all clients away from such a gateway would herd them onto whichever had not yet noticed a lost region. So
+it bounces only the overflow, to a library that has said it has another gateway. The same run now keeps the 1.01, with no
+refusal. The meter did not need to change.
+
+## Refusals at the last moment
+
+In a real overload of seven small regions, 4,966 of 19,990 requests were refused in the last 5 ms of their 120, so stalls of
+a few milliseconds made too many late. The simulator had shown 75. We guessed that later attempts were to blame, and gave
+those a pulse less: 2,400 remained, and we did not find out why. What worked was for the library to keep back a twentieth more
+of every deadline while over 5% are refused: 172 and 107 in two runs. Goodput there was 0.93 to 0.94, against 0.95 before.
+
+## What it cost
+
+Simulated shares of optimum just before and at 5cc59d8 differ by at most 0.0004 on `steady`, `uneven`, `herding`,
+`region_loss`, `churn` and `short_deadline`.

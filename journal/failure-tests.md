@@ -136,10 +136,12 @@ We sorted the 50 by their refusals and by what each region's lanes ran meanwhile
 | --- | --- | --- |
 | 22 | The regions that refused ran only baselines: no room within the allowances, though the caps had some. | `local_overload` 20357, `one_region` 20827 |
 | 12 | On a 60 ms deadline, a fault or a stall struck requests with no time for another way. Most are under 35 refusals. | `short_deadline` 20349 |
-| 7 | No host ran anything for seconds. Those that we traced on earlier seeds were matchers that had both restarted, and waited for the store. | `one_region` 20851 |
+| 7 | No host ran anything for seconds. Both matchers had restarted and waited for the store, or returning hosts waited for an allowance. | `steady` 20580, `one_region` 20851 |
 | 5 | Some region ran optional work while others refused. We did not find out whether it was in reach. | `version_skew` 20390 |
 | 3 | A fault struck requests that were already abroad: 9 to 20 refusals. | `steady` 20040 |
 | 1 | Hosts ran too many baselines that no answer needed, probably second copies. Nothing was refused. | `lanes` 20476 |
+
+At 533ddb9, after more changes to allowances, 41 of those 50 still fail. The other 958 were not run again.
 
 ### Restarted matchers and hosts that stayed up
 

@@ -75,9 +75,61 @@ had just fitted its baselines refused 45% of a second's requests. At 1.0, noise 
 
 Unrelated changes move the last three rows by up to 0.02.
 
-An allowance of 0 was rejected on paper: a cell whose hosts all have none stops serving, and the planner gives nothing to
-a cell that does not serve. The last row stays below 0.9. Its loss is the time until a silent host's allowance is lent on,
-which the rule above demands.
+The last row stayed below 0.9, and we put that down to the rule above. That was wrong: see the next section.
+
+## Allowances as rates
+
+A hold lasted a window and more, because the old spend had to leave the giver's trailing second. But the taker's window
+is empty over that same second. If each window may hold only what *accrued* during it, the sum fits as soon as the rates
+do, and the only wait is for work that the giver did ahead of its pace.
+
+| option | outcome |
+| --- | --- |
+| a cell-wide meter in the matcher | On paper. Two matchers may be active, and a standby cannot tell a dead owner from a cut-off one. |
+| loans inside a cell, set out by the plan in advance | On paper. It needs a lease from both matchers on each host, and still waits out the window. It would work without a planner. |
+| rates, through the planner (chosen, ee264bf) | A move idles budget for 0.1 s, for 1.5. A silent host's is lent on after 0.7 s, for 2 to 3. |
+
+A silent host cannot say how far ahead it ran, so all work may lead its pace by 0.4 s at most. Simulated, one seed each;
+the last column has all of the changes on this page:
+
+| run | before | rates alone | now |
+| --- | --- | --- | --- |
+| goodput: one region at 0.038, its best hosts silent for 3 s | 0.872 | 0.954 | 0.987 |
+| goodput: one region at 0.059, 40% of hosts paused | 0.887 | 0.986 | 0.963 |
+| goodput: two regions at 0.066, hosts cut off and routers paused | 0.803 | 0.902 | 0.911 |
+| refusals: 20 hosts at 0.4, half cut off for 8 s | 208 | 0 | 0 |
+
+Two overspends appeared on the way, both in a test that pauses full hosts for about as long as lending takes. A host must
+give up what accrued while its allowance was lent out, and first judged that by how long its lane had been idle. A pause in
+the middle of a batch made it look busy, and the region peaked at 1.18. It now counts from the deadline of its last work.
+Then a stale raise of 10^-12, read after the pause, pinned the later fall to the present: 1.07. A fall now undoes such raises.
+
+## Closing a class
+
+Under tight caps the largest loss was the 0.1 that the worst class kept. We had expected it to be small allowances on
+many hosts. Changing the fleet of `steady` told the two apart (simulated, share of optimum):
+
+| fleet budget | as it was | same lanes, no gen1 | and on about half as many hosts | built: gen1 closed |
+| --- | --- | --- | --- | --- |
+| 0.3 | 0.944 | 0.978 | 0.979 | 0.982 |
+| 0.2 | 0.759 | 0.909 | 0.933 to 0.946 | 0.915 |
+
+So a class may now get nothing. Concentrating within a class is not built: it pays only where baselines take most of the
+budget, and there it makes each failed host dearer. Closing has that cost too. In one random run of five hosts, the open
+ones died with a matcher, and nothing was served for 3 s.
+
+Wrong guess: that a very small allowance is merely useless. A class left at 0.004, one step short of closing, wound its
+price up and took the cell's share to 0.21 for five seconds. A close now always completes.
+
+## A cut below the baselines' cost
+
+A cut is due in 2 s, and hosts refused after 0.7 s, while the old budget still counted. Delaying the whole cut was
+rejected: optional work can stop at once. Now only baselines keep the old allowance, for 1.7 s. The planner ends that at
+once if they fit. Each host also ends it by its own clock, and takes none if it was out of touch. Four runs that each had
+hundreds of refusals without cause have none.
+
+A cut that misses a region leaves its old allowances counting. Making up for all of that elsewhere starved the survivors
+just when they had its users, and what was taken could not be given back. They now make up for 5% at most.
 
 ## Hosts that return
 
@@ -85,3 +137,8 @@ When half of a capped region's hosts came back, the others were cut from 0.8 to 
 its budget until that was confirmed. Now a step takes only about a fifth of the budget, and hosts are let in one by one
 as room appears. With 20 hosts at 0.4 and baselines at 56% of the budget, refusals at the return went from 35 to none.
 The first try counted lane time under a hold as room, so each step allowed the next at once and nothing changed.
+
+That rule covered only returns. Closing a class idled as much, so one limit on every step has replaced it.
+
+A cell whose hosts were all silent had them all excluded, though under a region's cap nobody could borrow the allowance.
+When they returned with the coordinators down, everything was refused for 7 s. Such a cell now keeps enough for baselines.

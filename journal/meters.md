@@ -23,8 +23,8 @@ future; separate ones are exact and add up.
 - **Lowering by rescaling history.** The first idea was to scale recorded spend down when the allowance fell. A cut from
   0.9 to 0.1 and straight back would then have forgotten most of a second. So each run kept the allowance that it ran
   under, and was weighed by that (commit 34442b5). That was safe, but stricter than the promise: the checker caught a
-  host that handed back a 4 ms baseline just after a cut, with 15 ms still open to it. A cut now opens a second, empty
-  account, and a run must fit both until the older one expires. A property test changes allowances at random.
+  host that handed back a 4 ms baseline just after a cut, with 15 ms still open to it. A cut then opened a second, empty
+  account, until [allowances became rates](allowances.md#allowances-as-rates). A property test changes allowances at random.
 - **Small allowances kept baselines.** At 0.1 a host accepted a baseline that its window could only just serve, and held
   it to the deadline while other hosts had room: 2 to 4 refusals in each `version_skew` run. A host now hands such a
   baseline back when the matcher knows of room, and the bucket no longer forgives a debt of one baseline.
@@ -47,5 +47,13 @@ future; separate ones are exact and add up.
   | 100 | 0.975 | 0.949 |
   | 200 | 0.974 | 0.946 |
 
-  We took 55. About 2.5 points stay lost there. Giving some hosts the whole allowance and others none would win them
-  back under a region's cap, but not under a low `host_budget`; it is not built.
+  We took 55. About 2.5 points stay lost there. Concentrating the allowance on fewer hosts wins little of
+  that ([allowances](allowances.md#closing-a-class)), so it is not built.
+
+## After an overload
+
+In `overload`, a region spent 0.89 to 0.93 of its budget in the second after the traffic dropped. The price waited for the
+backlog, which stayed high while the queue of baselines drained and the bucket's debt was repaid, so lanes then idled for
+150 ms. A price over three times the predicted one now falls at once if baselines take under 0.7 of the lanes. Over six
+simulated seeds that second's spend rose to 0.92 to 0.96, and its share from 0.56-0.61 to 0.63-0.69. Twice and 0.9 did no
+better. The share stays low because over a third of that second's requests arrive before the queue has gone.

@@ -47,3 +47,17 @@ shows what is stored, and the coordinator refills the store far above any versio
 
 A restore has no such witness, and a fixed jump would repeat if one backup were restored twice. So it takes the clock in
 milliseconds, which the store's writes cannot outrun.
+
+## Slack when the leader fails
+
+A change made as the leader was paused came too close to its 3 s. Real members, round trips of 25 to 135 ms, one
+region's members paused 50 ms before each change, three runs of twelve changes each:
+
+| election timeout | later hedges | changes over 1.5 s | over 2 s | slowest |
+| --- | --- | --- | --- | --- |
+| 1,000 ms | 300 ms | 17 | 5 | 3.31 s |
+| 600 ms | 300 ms | 7 | 2 | 3.09 s |
+| 600 ms (chosen) | 120 ms | 7 | 3 | 2.90 s |
+
+The usual case gained over half a second, and the tail little. The quicker hedge is within the noise. We suspect split
+votes in the tail, and did not confirm it. A shorter timeout would come too close to three round trips.

@@ -168,7 +168,8 @@ TEST(WindowMeter, ACutDoesNotChargeForWhatCameBeforeIt) {
   const Time cut(FromMillis(900));
   meter.SetAllowance(cut, 0.05);
   const double pace = kWindowLimit * 0.05;
-  EXPECT_NEAR(Millis(meter.Longest(cut, kWindowLimit, FromMillis(90))), Millis(kLongestLead) * pace / (1 - pace), 0.01);
+  EXPECT_NEAR(Millis(meter.Longest(cut, kWindowLimit, FromMillis(90))),
+              Millis(kLongestLead) * pace / (1 - pace), 0.01);
 }
 
 TEST(Pacer, SpreadsTheAllowanceEvenly) {

@@ -87,12 +87,12 @@ double Enough(const Snapshot& snapshot, const Seller& seller, const ByScorer& ba
     need += baselines[scorer] / snapshot.Speed(seller.hardware, scorer);
   }
   const wire::Policy& policy = snapshot.policy();
-  return std::min({kLeastHeadroom * need / lanes, policy.regions(seller.region).budget(), policy.fleet_budget(),
-                   policy.host_budget()});
+  return std::min({kLeastHeadroom * need / lanes, policy.regions(seller.region).budget(),
+                   policy.fleet_budget(), policy.host_budget()});
 }
 
-// Dark lots keep enough for their region's baselines. Those may go uncounted while it is dark, so they also keep
-// what the live lanes need on average. `baselines` is by region, and then for the fleet.
+// Dark lots keep enough for their region's baselines. Those may go uncounted while it is dark, so they also
+// keep what the live lanes need on average. `baselines` is by region, and then for the fleet.
 void KeepForReturn(const Snapshot& snapshot, std::span<const ByScorer> baselines, Supply& supply) {
   std::vector<double> charged(baselines.size());
   double live = 0;
@@ -103,8 +103,9 @@ void KeepForReturn(const Snapshot& snapshot, std::span<const ByScorer> baselines
   for (Lot& lot : supply.lots) {
     if (!lot.dark || !lot.confirmable) continue;
     const Seller& seller = supply.sellers[lot.seller];
-    lot.least = std::max({lot.least, Enough(snapshot, seller, baselines[seller.region], charged[seller.region]),
-                          Enough(snapshot, seller, baselines.back(), live)});
+    lot.least =
+        std::max({lot.least, Enough(snapshot, seller, baselines[seller.region], charged[seller.region]),
+                  Enough(snapshot, seller, baselines.back(), live)});
   }
 }
 

@@ -181,7 +181,8 @@ Lot Enumerator::CountPool(int cell, int index) {
 bool Enumerator::IsDark(const wire::Policy::Cell& cell) const {
   for (int seat = 0; seat < cell.matchers_size(); ++seat) {
     const wire::CellReport* report = reports_.Find(cell.name(), seat);
-    if (report != nullptr && std::ranges::any_of(report->pools(), &wire::CellReport::Pool::live_hosts)) return false;
+    if (report != nullptr && std::ranges::any_of(report->pools(), &wire::CellReport::Pool::live_hosts))
+      return false;
   }
   return true;
 }

@@ -148,8 +148,6 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   call.margin = std::min(Duration(request->margin_us()), deadline_);
   call.may_bounce = request->may_bounce();
   request->clear_may_bounce();
-  // Its caller may have given up on this gateway meanwhile.
-  if (waited > Rhythm::For(deadline_).pulse) request->set_duplicate(true);
   request->clear_margin_us();
   request->clear_tag();
   request->clear_provisional();

@@ -38,7 +38,10 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
 void Orders::Dispatch(Time now, Order& order) {
   if (crowded_ && order.message.work().may_bounce()) return Refuse(now, order, v1::Refusal::OVER_HARD_LIMIT);
   order.message.mutable_work()->set_id(order.id);
-  if (const v1::RankRequest& request = order.message.work().request(); request.duplicate()) {
+  // The first copy may be the later one to arrive, from a gateway that had stalled.
+  const v1::RankRequest& request = order.message.work().request();
+  if (request.duplicate()) duplicate_at_ = now;
+  if (now - duplicate_at_ < longest_deadline_) {
     const auto twin = std::ranges::find(placed_, request.request_id(), &Placed::request_id);
     if (twin != placed_.end()) order.twin = twin->host;
   }

@@ -74,6 +74,7 @@ class Orders {
   // The latest placements, for duplicates to avoid.
   std::array<Placed, 1024> placed_{};
   size_t placements_ = 0;
+  Time duplicate_at_ = kLongAgo;
   std::string region_;  // empty while the policy has no such cell
   Rhythm rhythm_ = Rhythm::For({});
   Duration longest_deadline_{};

@@ -21,7 +21,8 @@ costs, and reaches 0.890 where `dcaf` has 0.905. So that loan is small. The targ
 optimum's curve is concave, and its chord from 40% to 60% of the hosts, carried on to 67%, bounds it at 0.86 on seed 201.
 
 The miss against `fixed` (41% for 40%) was one seed's. A few busy users decide how much a blind allocator loses: on 40% of
-the hosts Tariff delivered 99.6%, 107% and 109% of its worth on seeds 201 to 203. The page now gives each seed.
+the hosts Tariff delivered 99.6%, 107% and 109% of its worth on seeds 201 to 203. The page now gives each seed. Later changes to the hosts took
+`fixed` from 0.612 to 0.603 on seed 201, which alone turns its 99.6% into 101%. So on that seed the two are level.
 
 ## What "compute" means in the comparison
 

@@ -25,7 +25,11 @@ TEST(PriceLoop, ClassesStayInTheRatioOfTheirSpeedsWhileBaselinesSwampTheCell) {
 TEST(PriceLoop, ABacklogThatNoWorkFeedsDoesNotWindItsClassUp) {
   std::vector<PoolView> pools(2);
   for (PoolView& pool : pools) {
-    pool = {.hardware = "any", .hosts = {{.rate = 1, .usable = true}}, .pace = {1}, .published = {1}, .floor = {}};
+    pool = {.hardware = "any",
+            .hosts = {{.rate = 1, .usable = true}},
+            .pace = {1},
+            .published = {1},
+            .floor = {}};
   }
   pools[0].hardware = "stuck";
   PriceLoop loop;

@@ -94,7 +94,8 @@ std::array<int, 2> PricedMarket::Candidates(Time now, const PoolView& pool, Dura
   return found;
 }
 
-void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_left, Compute saving, Offer& best) const {
+void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_left, Compute saving,
+                       Offer& best) const {
   const HostView& host = pool.hosts[at.host];
   const float horizon_ms = Millis(snapshot_->deadline()) * prices_.horizon();
   const float backlog_ms = host.BacklogMs(now);

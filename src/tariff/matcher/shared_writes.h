@@ -36,7 +36,8 @@ class SharedWrites {
     if (now >= turn_until_) return std::nullopt;
     std::optional<int> found;
     for (const auto& [its_pool, host] : hosts_) {
-      if (its_pool == index && (!found || pool.hosts[host].free_at < pool.hosts[*found].free_at)) found = host;
+      if (its_pool == index && (!found || pool.hosts[host].free_at < pool.hosts[*found].free_at))
+        found = host;
     }
     return found;
   }

@@ -16,6 +16,10 @@ constexpr double kLeastDebtMs = 20;
 
 double DeepestDebt(double allowance) { return -std::max(kDebtMs * allowance, kLeastDebtMs); }
 
+// In microseconds. A run can be off by this much, which on a tiny allowance is more than the limit leaves
+// of 1.05.
+double Spare(double allowance) { return std::max(0.0, 300 - (1.05 - kWindowLimit) * allowance * 1e6); }
+
 double Micros(Duration duration) { return static_cast<double>(duration.count()); }
 Duration RoundDown(double us) { return Duration(static_cast<int64_t>(std::max(us, 0.0))); }
 Duration RoundUp(double us) { return RoundDown(std::ceil(us) + 1); }
@@ -94,7 +98,7 @@ void WindowMeter::Walk(Time now, double limit, Visit visit) {
     const Time edge = end - kWindow;
     for (; run != runs_.end() && run->end <= edge; ++run) spent -= run->end - run->start;
     const bool leaving = run != runs_.end() && run->start <= edge;
-    const double inside = Micros(leaving ? spent - (edge - run->start) : spent);
+    const double inside = Spare(allowance()) + Micros(leaving ? spent - (edge - run->start) : spent);
     const Corner corner{Micros(end - now), limit * Accrued(end) - inside, limit * leanest - inside};
     if (!visit(end == now ? corner : last, corner)) return;
     last = corner;
@@ -131,7 +135,9 @@ Time WindowMeter::WhenFits(Time now, double limit, Duration length) {
   if (Longest(now, limit, length) == length) return now;
   const double needed = Micros(length);
   const double lead = needed * std::max(0.0, 1 - pace());
-  if (needed > limit * allowance() * Micros(kWindow) || lead > pace() * Micros(kLongestLead)) return kNever;
+  if (needed + Spare(allowance()) > limit * allowance() * Micros(kWindow) ||
+      lead > pace() * Micros(kLongestLead))
+    return kNever;
   Time fits = std::max(now, paid_at_ - kLongestLead + RoundUp(lead / pace()));
   Walk(now, limit, [&](const Corner& last, const Corner& corner) {
     if (last.room < needed && corner.room >= needed) {

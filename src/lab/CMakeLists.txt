@@ -1,5 +1,6 @@
 find_package(tomlplusplus REQUIRED)
-tariff_library(tariff_lab fennel tariff_disk tomlplusplus::tomlplusplus fmt::fmt)
+find_library(LIBCSV csv REQUIRED)
+tariff_library(tariff_lab fennel tariff_disk tomlplusplus::tomlplusplus fmt::fmt ${LIBCSV})
 add_subdirectory(sim)
 add_subdirectory(check)
 add_subdirectory(real)

@@ -11,6 +11,7 @@ namespace tariff::lab {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::FieldsAre;
 using ::testing::HasSubstr;
 
 TEST(Placement, SpreadsTheWholeFleetEvenlyAndKeepsMatchersApart) {
@@ -67,6 +68,18 @@ TEST(Placement, NamesWhatIsWrongWithAListOfMachines) {
   EXPECT_THAT(error("127.0.0.1,8,mars"), HasSubstr("no region `mars`"));
   EXPECT_THAT(error("127.0.0.1,8,east\n127.0.0.1,8,west"), HasSubstr("m.csv:2: 127.0.0.1 is listed twice"));
   EXPECT_THAT(error("127.0.0.1,8,east"), HasSubstr("no machine is in west"));
+}
+
+TEST(Placement, ReadsAListOfMachinesAsASpreadsheetSavesIt) {
+  const std::string text =
+      "\xEF\xBB\xBF"
+      "Address,Cores,Region\r\n,,\r\n# spare\r\n\"127.0.0.1\", 8 "
+      ",\"east\"\r\n127.0.0.2,4,west\r127.0.0.3,4,north";
+  const absl::StatusOr<std::vector<Machine>> machines = ParseMachines(Small(), text, "m.csv");
+  ASSERT_EQ(machines.status(), absl::OkStatus());
+  EXPECT_THAT(*machines, ::testing::ElementsAre(FieldsAre("127.0.0.1", 8, Small().FindRegion("east")),
+                                                FieldsAre("127.0.0.2", 4, Small().FindRegion("west")),
+                                                FieldsAre("127.0.0.3", 4, Small().FindRegion("north"))));
 }
 
 TEST(StallMeter, CountsOnlyTimeOffTheProcessorWhileARequestWasOpen) {

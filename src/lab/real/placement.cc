@@ -7,10 +7,9 @@
 #include <map>
 #include <numeric>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
-#include "absl/strings/str_split.h"
 #include "fmt/format.h"
+#include "lab/table.h"
 #include "lab/traffic.h"
 
 namespace tariff::lab {
@@ -94,26 +93,19 @@ void PlaceCells(const Layout& layout, int region, const Rack& rack, std::vector<
 
 absl::StatusOr<std::vector<Machine>> ParseMachines(const Scenario& scenario, std::string_view text,
                                                    std::string_view source) {
-  if (text.starts_with("\xEF\xBB\xBF")) text.remove_prefix(3);
   std::vector<Machine> machines;
-  int number = 0;
-  for (const std::string& line : std::vector<std::string>(absl::StrSplit(std::string(text), '\n'))) {
-    ++number;
-    std::vector<std::string> fields = absl::StrSplit(line, ',');
-    for (std::string& field : fields) absl::StripAsciiWhitespace(&field);
-    if (std::ranges::all_of(fields, &std::string::empty) || fields[0] == "address" ||
-        fields[0].starts_with('#'))
-      continue;
-    absl::StatusOr<Machine> machine = ParseMachine(scenario, fields);
-    if (machine.ok() && std::ranges::count(machines, machine->ip, &Machine::ip) > 0) {
-      machine = absl::InvalidArgumentError(machine->ip + " is listed twice");
-    }
-    if (!machine.ok()) {
-      return absl::InvalidArgumentError(
-          fmt::format("{}:{}: {}", source, number, std::string(machine.status().message())));
+  const absl::Status read = ReadRows(text, ',', [&](const Row& row) {
+    if (ColumnName(row.cells[0]) == "address" || row.cells[0].starts_with('#')) return absl::OkStatus();
+    absl::StatusOr<Machine> machine = ParseMachine(scenario, row.cells);
+    if (!machine.ok()) return machine.status();
+    if (std::ranges::count(machines, machine->ip, &Machine::ip) > 0) {
+      return absl::InvalidArgumentError(machine->ip + " is listed twice");
     }
     machines.push_back(*std::move(machine));
-  }
+    return absl::OkStatus();
+  });
+  if (!read.ok())
+    return absl::InvalidArgumentError(fmt::format("{}:{}", source, std::string(read.message())));
   for (int r = 0; r < scenario.region_count(); ++r) {
     if (Rack(machines, r).size() > 0) continue;
     return absl::InvalidArgumentError(

@@ -1,2 +1,1 @@
-find_library(LIBCSV csv REQUIRED)
-tariff_library(tariff_whatif tariff_sim absl::time ${LIBCSV})
+tariff_library(tariff_whatif tariff_sim absl::time)

@@ -10,7 +10,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/time/time.h"
 #include "fmt/format.h"
-#include "lab/whatif/table.h"
+#include "lab/table.h"
 #include "tariff/economy/estimate.h"
 
 namespace tariff::lab::whatif {

@@ -6,7 +6,7 @@
 
 #include "fmt/format.h"
 #include "lab/scaling.h"
-#include "lab/whatif/table.h"
+#include "lab/table.h"
 
 namespace tariff::lab::whatif {
 namespace {

@@ -1,4 +1,4 @@
-#include "lab/whatif/table.h"
+#include "lab/table.h"
 
 #include <csv.h>
 
@@ -8,7 +8,7 @@
 #include "absl/strings/str_replace.h"
 #include "fmt/format.h"
 
-namespace tariff::lab::whatif {
+namespace tariff::lab {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
@@ -38,6 +38,7 @@ absl::Status Parse(std::string_view text, char separator, const std::function<bo
     it.row.cells.clear();
     it.row.line = it.line + 1;
   };
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   csv_parser parser{};
   csv_init(&parser, CSV_STRICT | CSV_STRICT_FINI | CSV_REPALL_NL);
   csv_set_delim(&parser, separator);
@@ -56,27 +57,39 @@ absl::Status Parse(std::string_view text, char separator, const std::function<bo
       fmt::format("{}: a quotation mark is stray or never closed", state.row.line));
 }
 
+absl::Status CheckIsText(std::string_view text) {
+  if (text.find('\0') == std::string_view::npos) return absl::OkStatus();
+  return absl::InvalidArgumentError("1: this is not UTF-8 text; save it as CSV UTF-8");
+}
+
+// False if `on_row` fails, and `error` then says why and on which line.
+bool Take(const Row& row, const OnRow& on_row, absl::Status& error) {
+  const absl::Status status = on_row(row);
+  if (!status.ok())
+    error = absl::InvalidArgumentError(fmt::format("{}: {}", row.line, std::string(status.message())));
+  return status.ok();
+}
+
 }  // namespace
 
-absl::Status ReadTable(std::string_view text, std::string_view known_column,
-                       const std::function<absl::Status(const Row&)>& on_row) {
-  if (text.find('\0') != std::string_view::npos) {
-    return absl::InvalidArgumentError("1: this is not UTF-8 text; save it as CSV UTF-8");
-  }
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+absl::Status ReadRows(std::string_view text, char separator, const OnRow& on_row) {
+  if (absl::Status is_text = CheckIsText(text); !is_text.ok()) return is_text;
+  absl::Status status;
+  const absl::Status parsed =
+      Parse(text, separator, [&](const Row& row) { return Take(row, on_row, status); });
+  return status.ok() ? parsed : status;
+}
+
+absl::Status ReadTable(std::string_view text, std::string_view known_column, const OnRow& on_row) {
+  if (absl::Status is_text = CheckIsText(text); !is_text.ok()) return is_text;
   for (const char separator : {',', ';', '\t', '|'}) {
     bool found = false;
     absl::Status status;
     const absl::Status parsed = Parse(text, separator, [&](const Row& row) {
       found = found || std::ranges::count(row.cells, known_column, ColumnName) > 0;
-      if (!found) return row.line <= kMostLinesAboveHeader;
-      status = on_row(row);
-      if (!status.ok())
-        status = absl::InvalidArgumentError(fmt::format("{}: {}", row.line, std::string(status.message())));
-      return status.ok();
+      return found ? Take(row, on_row, status) : row.line <= kMostLinesAboveHeader;
     });
-    status.Update(parsed);
-    if (found) return status;
+    if (found) return status.ok() ? parsed : status;
   }
   return absl::InvalidArgumentError(fmt::format("1: found no header with a column '{}'", known_column));
 }
@@ -94,4 +107,4 @@ std::string ColumnName(std::string_view cell) {
   return name;
 }
 
-}  // namespace tariff::lab::whatif
+}  // namespace tariff::lab

@@ -135,7 +135,9 @@ class Files : public ::testing::Test {
     std::ofstream(folder_ / file) << prefix << absl::StrReplaceAll(text.str(), {{from, to}});
   }
   std::string Checked() const {
-    const absl::StatusOr<Verdict> verdict = CheckFolder(run_.scenario, folder_);
+    const absl::StatusOr<Summary> summary = AuditFolder(run_.scenario, folder_);
+    if (!summary.ok()) return summary.status().ToString();
+    const absl::StatusOr<Verdict> verdict = Judge(run_.scenario, *summary);
     return verdict.ok() ? ToJson(*verdict) : verdict.status().ToString();
   }
 

@@ -24,12 +24,6 @@ absl::StatusOr<Summary> AuditFolder(const Scenario& scenario, const std::filesys
   return audit.Finish();
 }
 
-absl::StatusOr<Verdict> CheckFolder(const Scenario& scenario, const std::filesystem::path& folder) {
-  const absl::StatusOr<Summary> summary = AuditFolder(scenario, folder);
-  if (!summary.ok()) return summary.status();
-  return Judge(scenario, *summary);
-}
-
 absl::Status WriteSummary(Summary summary, const std::filesystem::path& path) {
   return WriteFile(path, Encode(std::move(summary)));
 }

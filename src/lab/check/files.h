@@ -11,8 +11,6 @@ namespace tariff::lab::check {
 
 absl::StatusOr<Summary> AuditFolder(const Scenario& scenario, const std::filesystem::path& folder,
                                     const AuditOptions& options = {});
-// The verdict on a run that wrote one folder.
-absl::StatusOr<Verdict> CheckFolder(const Scenario& scenario, const std::filesystem::path& folder);
 
 absl::Status WriteSummary(Summary summary, const std::filesystem::path& path);
 // An error names the file.

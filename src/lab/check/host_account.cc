@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "absl/strings/str_format.h"
-#include "tariff/economy/meter.h"
 
 namespace tariff::lab::check {
 namespace {
@@ -20,6 +19,9 @@ constexpr double kLeastAllowance = 0.01;
 // overruns.
 constexpr double kCautiousLimit = 1.03;
 constexpr Duration kCautiousMargin = 5ms;
+// A host need not run further ahead of its allowance's pace. The figure is the checker's own, so that a
+// change to the meter cannot loosen the check.
+constexpr Duration kAllowedLead = 400ms;
 
 double Share(Duration spent, int lanes, Duration window) {
   return Seconds(spent) / (lanes * Seconds(window));
@@ -154,12 +156,12 @@ bool HostAccount::KnowsItsSpend(const SpendCurve& curve, Duration time) const {
   const auto was_lent = [&](const Term& before, const Term& term) {
     return term.at <= time && time < term.at + kWindow &&
            (term.allowance < before.allowance || term.version > before.version + 1) &&
-           curve.Between(term.at - kLongestLead, term.at) == Duration::zero();
+           curve.Between(term.at - kAllowedLead, term.at) == Duration::zero();
   };
   const bool divided = DividesBudgets(fleet_.scenario());
   if (divided && std::ranges::adjacent_find(terms_, was_lent) != terms_.end()) return false;
   const auto just_started = [&](Duration start) {
-    return start <= time && time < start + kWindow + (divided ? kLongestLead : Duration::zero());
+    return start <= time && time < start + kWindow + (divided ? kAllowedLead : Duration::zero());
   };
   const auto just_paused = [&](const Event* fault) {
     return fault->kind == Event::Kind::kPause && fault->at <= time && time - kWindow < fault->end;
@@ -188,7 +190,7 @@ void HostAccount::CheckRefusal(const SpendCurve& curve, const RefusalRow& row) {
     const double accrued = Accrued(from, row.at, allowance) + allowance * Millis(ahead);
     return kCautiousLimit * lanes * accrued - Millis(curve.Between(from, row.at));
   };
-  double available = std::min<double>(lanes * Millis(span), left(row.at, span + kLongestLead));
+  double available = std::min<double>(lanes * Millis(span), left(row.at, span + kAllowedLead));
   // A window that ends within the span bounds what comes before its end, and the clock bounds the rest.
   const auto bound_by_window = [&](Duration from) {
     const Duration ahead = std::clamp(from + kWindow - row.at, Duration::zero(), span);
@@ -200,8 +202,8 @@ void HostAccount::CheckRefusal(const SpendCurve& curve, const RefusalRow& row) {
     if (needed >= available) return;
     if (run.start >= row.at) continue;
     bound_by_window(run.start);
-    // Nor may the host get further ahead of its pace than the longest lead.
-    available = std::min(available, left(run.start, span + kLongestLead));
+    // Nor need the host get further ahead of its pace than the allowed lead.
+    available = std::min(available, left(run.start, span + kAllowedLead));
   }
   if (needed < available) blame("grants", available);
 }

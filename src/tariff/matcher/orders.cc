@@ -41,7 +41,7 @@ void Orders::Dispatch(Time now, Order& order) {
   // The first copy may be the later one to arrive, from a gateway that had stalled.
   const v1::RankRequest& request = order.message.work().request();
   if (request.duplicate()) duplicate_at_ = now;
-  if (now - duplicate_at_ < longest_deadline_) {
+  if (request.request_id() != 0 && now - duplicate_at_ < longest_deadline_) {
     const auto twin = std::ranges::find(placed_, request.request_id(), &Placed::request_id);
     if (twin != placed_.end()) order.twin = twin->host;
   }

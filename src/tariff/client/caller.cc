@@ -11,7 +11,6 @@
 namespace tariff {
 namespace {
 
-constexpr Duration kDeadAfter = FromMillis(1200);
 constexpr uint64_t kPingBit = uint64_t{1} << 63;
 constexpr size_t kMaxOpen = 1'000'000;
 

@@ -11,7 +11,6 @@ constexpr Duration kReportPeriod = std::chrono::seconds(1);
 constexpr Duration kUpkeepPeriod = FromMillis(250);
 // A gateway waits this long for its own region's cells before it serves from others alone.
 constexpr Duration kHomeWait = FromMillis(500);
-constexpr Duration kDrainNotice = FromMillis(500);
 
 wire::Hello HelloOf(const GatewayConfig& config) {
   wire::Hello hello;
@@ -132,15 +131,16 @@ void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& /*caller*
 }
 
 void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request) {
-  const Duration given = request->has_time_left_us() ? Duration(request->time_left_us()) : deadline_;
+  const Duration given =
+      request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline_;
   const Duration waited = streams_.OnRequest(now, link, *request);
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
   const bool keeps_time = request->provisional() && given < deadline_;
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
-  Call& call = calls_.Open(now, now + std::clamp(given, {}, deadline_) - waited - margin,
+  Call& call = calls_.Open(now, now + std::min(given, deadline_) - waited - margin,
                            {link, request->request_id(), request->tag(), request->provisional()});
-  if (given <= Duration::zero())
+  if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.refusal.set_reason(v1::Refusal::TOO_MANY_REQUESTS);
   if (!home_ || calls_.size() > config_.max_in_flight) return calls_.Conclude(now, call);

@@ -12,7 +12,6 @@ constexpr Duration kSurveyPeriod = FromMillis(250);
 constexpr Duration kReportPeriod = FromMillis(500);
 // Hosts return one by one, and the first few must not get the whole cell's traffic.
 constexpr Duration kGathering = FromMillis(300);
-constexpr Duration kDrainNotice = FromMillis(500);
 
 wire::Hello HelloOf(const MatcherConfig& config) {
   wire::Hello hello;

@@ -9,7 +9,6 @@ using std::chrono_literals::operator""ms;
 
 // Requests notice silence far sooner. Beats are for idle links, and hosts are many, so theirs are rare.
 constexpr Duration kHostBeatPeriod = 500ms;
-constexpr Duration kDeadAfter = 1200ms;
 
 bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   switch (kind) {

@@ -17,6 +17,9 @@ class RouterRole : public MeshRole {
   }
 
  protected:
+  // Long enough for its peers to hear that it drains, and for their last requests to arrive.
+  static constexpr Duration kDrainNotice = FromMillis(500);
+
   RouterRole(Network& network, wire::Hello self, uint64_t seed);
 
   bool ReachesControl(Time now) const;

@@ -25,6 +25,8 @@ struct Rhythm {
 
 // How often idle links between routers, and from clients, carry a beat.
 inline constexpr Duration kBeatPeriod = FromMillis(250);
+// A link that has been silent this long is closed.
+inline constexpr Duration kDeadAfter = FromMillis(1200);
 
 // Whether a peer on an idle link has missed its beat. It is not yet given up, but others are better.
 constexpr bool Overdue(Time now, Time heard_at, const Rhythm& rhythm) {

@@ -14,6 +14,10 @@
 namespace tariff::cli {
 namespace {
 
+std::string Counted(uint64_t count, const char* noun) {
+  return absl::StrCat(count, " ", noun, count == 1 ? "" : "s");
+}
+
 // Every command's flags. One command runs, and it reads only its own.
 struct Flags {
   std::string file;
@@ -80,8 +84,10 @@ void AddValidate(CLI::App& policy, const FlagsPtr& flags) {
     for (const auto& cell : read->cells()) {
       for (const auto& pool : cell.pools()) hosts += pool.count();
     }
-    print(*read, absl::StrFormat("%s is valid: %d depths, %d regions, %d cells, %d hosts.\n", flags->file,
-                                 read->depths_size(), read->regions_size(), read->cells_size(), hosts));
+    print(*read,
+          absl::StrFormat("%s is valid: %s, %s, %s, %s.\n", flags->file,
+                          Counted(read->depths_size(), "depth"), Counted(read->regions_size(), "region"),
+                          Counted(read->cells_size(), "cell"), Counted(hosts, "host")));
     return absl::OkStatus();
   });
 }
@@ -119,8 +125,7 @@ absl::Status Compare(const Flags& flags, const Connector& connect, const Printer
   if (!result.ok()) return result.status();
   result->set_version(base_version);
   const int count = result->differences_size();
-  const std::string verdict =
-      absl::StrCat(count, count == 1 ? " difference" : " differences", " from ", base_name);
+  const std::string verdict = absl::StrCat(Counted(count, "difference"), " from ", base_name);
   print(*result, absl::StrCat(FormatDifferences(*result), verdict, ".\n"));
   return flags.check && count > 0 ? absl::FailedPreconditionError(verdict) : absl::OkStatus();
 }

@@ -143,6 +143,10 @@ def test_the_demos_hints_work_and_ctrl_c_cleans_up():
             result = subprocess.run(["sh", "-ec", "\n".join(hints)], capture_output=True, text=True)
             assert result.returncode == 0, welcome + result.stderr
             assert "/gen" in result.stdout
+            status = ["sh", "-ec", f"{hints[0]}; tariff status"]
+            lost = re.compile(r"^europe +\S+ +0/4", re.MULTILINE)
+            wait_for(lambda: lost.search(subprocess.check_output(status, text=True)), "the loss of a region")
+            subprocess.run(["sh", "-ec", "\n".join(hints[:2])], stdout=subprocess.DEVNULL, check=True)
         finally:
             demo.send_signal(signal.SIGINT)
         assert demo.wait() == 0

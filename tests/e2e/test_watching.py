@@ -1,5 +1,6 @@
 """Status, metrics, alert rules and the live page."""
 
+import itertools
 import json
 import re
 import signal
@@ -110,6 +111,20 @@ def browser():
         options.add_argument(flag)
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as driver:
         yield driver
+
+
+def test_regions_without_traffic_keep_legible_labels(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    measure = """
+        const box = (node) => node.getBoundingClientRect().toJSON();
+        return [...document.querySelectorAll("#flows svg, #flows text")].map(box);"""
+    picture, *labels = wait_for(lambda: browser.execute_script(measure), "the flows")
+    assert len(labels) == 2 + 4 * 3
+    assert all(picture["top"] <= label["top"] and label["bottom"] <= picture["bottom"] for label in labels)
+    for a, b in itertools.combinations(labels, 2):
+        beside = a["right"] < b["left"] or b["right"] < a["left"]
+        # A label's box is a little taller than its letters.
+        assert beside or abs(a["top"] - b["top"]) > 0.8 * a["height"]
 
 
 def test_the_live_page_follows_the_fleet(fleet, browser):

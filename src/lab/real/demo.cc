@@ -28,6 +28,7 @@ constexpr Duration kStartLimit = 120s;
 constexpr Duration kRefresh = 1s;
 // When the output is not a terminal, the status is printed once in this many refreshes.
 constexpr int kRefreshesPerPrint = 5;
+constexpr std::string_view kPidsFile = "last-region.pids";
 
 // Each region's day takes this long, and the regions' days are evenly apart.
 constexpr int kDaySeconds = 120;
@@ -80,6 +81,20 @@ absl::Status Describe(const Fleet& fleet, const std::filesystem::path& path) {
   return ReplaceFile(path, all.dump(1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
+// The hint that crashes the last region. The page and the gateways in the other hints are the first one's.
+absl::StatusOr<std::string> CrashHint(const Fleet& fleet) {
+  const Launch& launch = fleet.launch();
+  const int last = launch.scenario.region_count() - 1;
+  if (last == 0) return "";
+  std::string pids;
+  for (const NodeId id : fleet.nodes()) {
+    if (launch.layout.nodes[id].region == last) pids += fmt::format("{}\n", fleet.pid(id));
+  }
+  const std::filesystem::path file = launch.options.folder / kPidsFile;
+  LAB_TRY(WriteFile(file, pids));
+  return fmt::format("  kill -9 $(cat '{}')  # lose {}\n", file.string(), launch.scenario.regions[last].name);
+}
+
 absl::StatusOr<std::string> Welcome(const Fleet& fleet) {
   const Launch& launch = fleet.launch();
   const Layout& layout = launch.layout;
@@ -91,6 +106,8 @@ absl::StatusOr<std::string> Welcome(const Fleet& fleet) {
       fmt::join(layout.Addresses(layout.Find(Node::Kind::kCoordinator)), ","),
       fmt::join(layout.Addresses(layout.Find(Node::Kind::kGateway, 0)), ","));
   LAB_TRY(WriteFile(settings, exports));
+  const absl::StatusOr<std::string> crash = CrashHint(fleet);
+  if (!crash.ok()) return crash.status();
   return fmt::format(
       R"(A fleet of {} processes is running. Ctrl-C stops it.
 Live page: http://{}/   gRPC: {}
@@ -99,10 +116,10 @@ In another terminal:
   tariff explain --value 2.5 --features 200,90,1  # a request, step by step
   tariff budget 0.5 --region {} --wait
   tariff status; tariff policy history
-)",
+{})",
       fleet.nodes().size(), launch.placement.sites[layout.Find(Node::Kind::kCoordinator)[0]].http,
       layout.nodes[layout.Find(Node::Kind::kGateway)[0]].address, settings.string(),
-      launch.scenario.regions[0].name);
+      launch.scenario.regions[0].name, *crash);
 }
 
 // Draws over the last screen. If the terminal is too short, paragraphs go, from the one before the last
@@ -178,6 +195,11 @@ absl::Status RunDemo(const Scenario& scenario, const DemoOptions& options, std::
   const absl::StatusOr<std::unique_ptr<Fleet>> prepared = Fleet::Prepare(loopback.launch);
   if (!prepared.ok()) return prepared.status();
   Fleet& fleet = **prepared;
+  // Process ids are reused, so a folder that is kept must not keep these.
+  const absl::Cleanup remove_pids = [&] {
+    std::error_code ignored;
+    std::filesystem::remove(fleet.launch().options.folder / kPidsFile, ignored);
+  };
   out << "Starting " << fleet.nodes().size() << " processes..." << std::endl;
   LAB_TRY(fleet.Start(Now() + kStartLimit, interrupts));
   if (!options.traffic) loopback.placement.loads.clear();

@@ -68,14 +68,15 @@ function ribbon(x0, y0, x1, y1, thickness) {
  * @param {number} width @param {import("./status").Region[]} regions
  */
 export function flowChart(width, regions) {
-  const [margin, bar, gap, head] = [84, 6, 26, 20];
+  // A region without traffic has no height, so the gaps and the ends leave room for its two labels.
+  const [margin, bar, gap, head, foot] = [84, 6, 30, 30, 16];
   const rates = regions.map((from) => regions.map((to) => from.flows[to.name] || 0));
   const entering = rates.map(sum);
   const served = regions.map((_, to) => sum(rates.map((row) => row[to])));
   const ink = Math.max(60, 190 - gap * (regions.length - 1));
   const scale = ink / (sum(entering) || 1);
-  const picture = svg("svg", { height: head + ink + gap * (regions.length - 1) + 6, role: "img" });
-  picture.append(label(margin + bar, 10, "end", "enter at"), label(width - margin - bar, 10, "start", "sent to"));
+  const picture = svg("svg", { height: head + ink + gap * (regions.length - 1) + foot, role: "img" });
+  picture.append(label(margin + bar, 12, "end", "enter at"), label(width - margin - bar, 12, "start", "sent to"));
 
   /**
    * Draws one side's bars, and returns their tops.

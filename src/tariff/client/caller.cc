@@ -86,7 +86,8 @@ class CallerRole final : public Caller {
     return request != nullptr && !request->held.has_answer() ? request : nullptr;
   }
   Time SilentAt(const Gateway& gateway) const {
-    return gateway.watchdog.SilentAt(gateway.round_trip.get(), rhythm_);
+    return gateway.watchdog.SilentAt(gateway.round_trip.get(),
+                                     gateway.retries.Stretch(gateway.heard_at, rhythm_));
   }
   void Watch(Time now, const Gateway& gateway) { vigil_.Watch(now, SilentAt(gateway), rhythm_); }
   // A live gateway speaks once a pulse.
@@ -242,7 +243,9 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   v1::RankResponse& response = *message.mutable_response();
   const bool was_usable = gateway->usable();
   gateway->heard_at = now;
+  const bool was_suspect = gateway->watchdog.suspect();
   gateway->watchdog.Heard(now, response.received());
+  if (was_suspect && !gateway->watchdog.suspect()) gateway->retries.OnReturn(now);
   if (response.has_sent_us()) gateway->lateness.Add(gateway->clock.Observe(now, response.sent_us()));
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
   Watch(now, *gateway);
@@ -325,7 +328,10 @@ void CallerRole::Finish(Time now, Request& request) {
 }
 
 void CallerRole::FailOver(Time now, Gateway& gateway, bool closed) {
-  if (!gateway.watchdog.suspect()) hedges_.OnTrouble(now);
+  if (!gateway.watchdog.suspect()) {
+    hedges_.OnTrouble(now);
+    gateway.retries.OnSilence(now, rhythm_);
+  }
   const std::vector<uint64_t> ids = gateway.watchdog.GiveUp(now);
   gateways_.Survey();
   // Silence is often a whole region's. Asking the rest now saves finding out one patience at a time.

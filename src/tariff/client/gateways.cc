@@ -29,9 +29,10 @@ Gateways::Gateway* Gateways::Choose(Time now, Duration time_left, bool retry, co
     // Further than those already found, as nearly all abroad are.
     if (gateway->way() - kAsNear - rhythm.pulse >= least) continue;
     if (!gateway->usable() || gateway->way() >= time_left || !eligible(*gateway)) continue;
-    const Duration distance = (retry ? gateway->watchdog.Distance(gateway->way(), rhythm) : gateway->way()) +
-                              (gateway->watchdog.Flaky(now) ? rhythm.patience : Duration{}) +
-                              (Overdue(now, gateway->heard_at, rhythm) ? time_left : Duration{});
+    const Duration distance =
+        (retry ? gateway->watchdog.Distance(gateway->way(), rhythm) : gateway->way()) +
+        (gateway->watchdog.Flaky(now) || gateway->retries.Spent(now) ? rhythm.patience : Duration{}) +
+        (Overdue(now, gateway->heard_at, rhythm) ? time_left : Duration{});
     candidates_.emplace_back(distance, gateway.get());
     least = std::min(least, distance);
   }

@@ -5,6 +5,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "tariff/client/retry_budget.h"
 #include "tariff/mesh/link_clock.h"
 #include "tariff/mesh/role.h"
 #include "tariff/mesh/silence.h"
@@ -25,6 +26,7 @@ class Gateways {
     Lateness lateness;
     Time heard_at;
     bool serving = false;
+    RetryBudget retries;
 
     bool usable() const { return serving && round_trip.known() && !watchdog.suspect(); }
     // To a host and back.

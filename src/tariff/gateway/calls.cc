@@ -29,7 +29,7 @@ void Calls::Route(Time now, Call& call) {
       router_.Route(now, *call.message.mutable_work(), usable, regions & ~cells(now).serving());
   tally_.OnRouted(region);
   hedges_.OnRequest();
-  Attempt(now, call, cells(now).Pick(region));
+  Attempt(now, call, cells(now).Pick(region, time_left));
 }
 
 void Calls::Retry(Time now, Call& call) {

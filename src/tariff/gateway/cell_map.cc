@@ -18,6 +18,11 @@ constexpr float kMostLean = 1.5F;
 constexpr float kTakeOver = 1.2F;
 // A matcher this much further away than its neighbours has a link in trouble.
 constexpr Duration kFurther = FromMillis(20);
+// A matcher that reads its work later than this on average, and than half a pulse, is on a slow machine.
+constexpr Duration kUsualLag = FromMillis(5);
+constexpr float kLeastPromptness = 0.25F;
+// The standby takes over when it is this much prompter.
+constexpr float kPrompter = 1.5F;
 // With less than this, a retry is not worth its messages.
 constexpr Duration kLeastTime = FromMillis(1);
 
@@ -26,6 +31,19 @@ bool Takes(const Peer* matcher, bool desperate) {
   return matcher != nullptr && (matcher->beat.serving() || (desperate && matcher->beat.cell().gathering())) &&
          !matcher->watchdog.suspect() && matcher->clock.round_trip().known() &&
          matcher->beat.cell().capacity() > 0;
+}
+
+// 1, or less for a matcher that lags.
+float Promptness(const Peer& matcher, const Rhythm& rhythm) {
+  const float usual_ms = Millis(std::max(kUsualLag, rhythm.pulse / 2));
+  const float lag_ms = matcher.beat.cell().lag_ms();
+  return lag_ms > usual_ms ? std::max(usual_ms / lag_ms, kLeastPromptness) : 1;
+}
+
+// What a matcher that lags may add to a request's way there and back.
+Duration Delay(const Peer& matcher, const Rhythm& rhythm) {
+  return Promptness(matcher, rhythm) < 1 ? FromMillis(4 * std::min(matcher.beat.cell().lag_ms(), 1e3F))
+                                         : Duration{};
 }
 
 Peer* Active(Time now, const std::array<Peer*, 2>& matchers, bool desperate, const Rhythm& rhythm) {
@@ -37,7 +55,8 @@ Peer* Active(Time now, const std::array<Peer*, 2>& matchers, bool desperate, con
   };
   if (unsound(*owner) != unsound(*standby)) return unsound(*standby) < unsound(*owner) ? standby : owner;
   const bool outdone = standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ||
-                       owner->round_trip() > standby->round_trip() + kFurther;
+                       owner->round_trip() > standby->round_trip() + kFurther ||
+                       Promptness(*standby, rhythm) > kPrompter * Promptness(*owner, rhythm);
   return outdone ? standby : owner;
 }
 
@@ -133,7 +152,8 @@ void CellMap::Weigh(Time now, Region& region, bool desperate) {
     if (cell.active != nullptr) {
       const wire::CellLoad& load = cell.active->beat.cell();
       const float lean = load.price() > 0 ? std::pow(income / priced / load.price(), kPriceLean) : 1;
-      const float weight = cell.part * load.capacity() * std::clamp(lean, 1 / kMostLean, kMostLean);
+      const float weight = cell.part * load.capacity() * std::clamp(lean, 1 / kMostLean, kMostLean) *
+                           Promptness(*cell.active, rhythm_);
       total += weight > 0 && weight < 1e12F ? weight : 1e-3F;
     }
     cell.cumulative_weight = total;
@@ -148,11 +168,18 @@ RegionSet CellMap::Within(Duration round_trip) const {
   return near;
 }
 
-CellMap::Target CellMap::Pick(int region) {
+CellMap::Target CellMap::Pick(int region, Duration time_left) {
   const std::vector<Cell>& cells = regions_[region].cells;
   const auto point = static_cast<float>(picks_.Next()) * cells.back().cumulative_weight;
   const auto picked = std::ranges::find_if(
       cells, [&](const Cell& cell) { return cell.active != nullptr && cell.cumulative_weight >= point; });
+  // A request that could not wait for a matcher that lags goes to the next that does not.
+  if (picked->active->round_trip() + Delay(*picked->active, rhythm_) + rhythm_.patience > time_left) {
+    for (size_t step = 0; step < cells.size(); ++step) {
+      Peer* matcher = cells[(picked - cells.begin() + step) % cells.size()].active;
+      if (matcher != nullptr && Promptness(*matcher, rhythm_) == 1) return {matcher, region};
+    }
+  }
   return {picked->active, region};
 }
 
@@ -172,7 +199,8 @@ CellMap::Target CellMap::Alternative(const Attempts& tried, Duration time_left) 
       const bool doubtful = Doubtful(*matcher, index);
       const bool roomy = !load.crowded() && !doubtful && earlier == nullptr &&
                          matcher->round_trip() + rhythm_.patience <= time_left;
-      const Duration wait = FromMillis(load.wait_ms() > 0 ? std::min(load.wait_ms(), 1e6F) : 0);
+      const Duration wait =
+          FromMillis(load.wait_ms() > 0 ? std::min(load.wait_ms(), 1e6F) : 0) + Delay(*matcher, rhythm_);
       const Duration distance = matcher->watchdog.Distance(region.round_trip, rhythm_) + wait;
       const std::tuple rank(!roomy, region.round_trip + wait >= time_left, distance);
       if (best.matcher != nullptr && rank >= best_rank) continue;

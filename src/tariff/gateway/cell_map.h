@@ -38,8 +38,8 @@ class CellMap {
   Duration RoomBesides(int region) const { return regions_[region].room_elsewhere; }
   // Whether a region that the plan counts on does not serve this gateway, or may just have gone silent.
   bool CutOff() const { return cut_off_; }
-  // A serving region's cell, by capacity, and a little by price.
-  Target Pick(int region);
+  // A serving region's cell, by capacity, a little by price, and less if its matcher lags.
+  Target Pick(int region, Duration time_left);
   // For a retry: the nearest cell with room, or else the one that would leave a baseline the most time.
   Target Alternative(const Attempts& tried, Duration time_left);
   // For a second copy of what was sent to `region`: the nearest matcher that is not crowded, if possible in

@@ -160,6 +160,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.mutable_cell()->set_crowded(orders_.crowded());
   beat.mutable_cell()->set_wait_ms(Millis(wait_));
   beat.mutable_cell()->set_gathering(gathering_);
+  beat.mutable_cell()->set_lag_ms(Millis(orders_.lag(now)));
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {
@@ -176,6 +177,9 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (from_host) {
     orders_.OnBeat(now, peer);
     Announce(now);
+  } else if (peer.Is(wire::Hello::GATEWAY)) {
+    // A standby has only beats to tell its lag by.
+    orders_.Waited(now, peer, peer.beat.sent_us());
   } else if (snapshot() && peer.Is(wire::Hello::MATCHER) && peer.hello.cell() == config_.cell) {
     OnPartnerBeat(now, peer);
   }

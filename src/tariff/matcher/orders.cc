@@ -15,9 +15,16 @@ void Orders::Adopt(const Snapshot& snapshot, std::optional<int> cell) {
   longest_deadline_ = std::max(longest_deadline_, snapshot.deadline());
 }
 
+Duration Orders::Waited(Time now, Peer& gateway, int64_t sent_us) {
+  const Duration waited = gateway.clock.Observe(now, sent_us);
+  // A longer wait was a pause or a cut, and says nothing of the time since.
+  if (waited < 2 * rhythm_.patience) lag_.Add(now, waited);
+  return waited;
+}
+
 Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trusted) {
   wire::Work& work = *message.mutable_work();
-  const Duration waited = gateway.clock.Observe(now, work.sent_us());
+  const Duration waited = Waited(now, gateway, work.sent_us());
   const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, longest_deadline_) - waited;
   gateway.pulser.Owe(now);
   vigil_.WakeBy(gateway.pulser.PulseAt(rhythm_));

@@ -28,6 +28,9 @@ class Orders {
   // A crowded cell hands work straight back if the gateway knows of room elsewhere.
   void SetCrowded(bool crowded) { crowded_ = crowded; }
   bool crowded() const { return crowded_; }
+  // How long a gateway's message lay unread. The lag is the mean of that.
+  Duration Waited(Time now, Peer& gateway, int64_t sent_us);
+  Duration lag(Time now) const { return lag_.At(now); }
   size_t size() const { return open_.size(); }
 
   // Null if the work was handed straight back, as by a matcher that is not yet `trusted` to feed hosts.
@@ -80,6 +83,7 @@ class Orders {
   Duration longest_deadline_{};
   bool crowded_ = false;
   Vigil vigil_;
+  Lag lag_;
   Time silence_at_ = kLongAgo;
   Time roll_call_at_ = kLongAgo;
 };

@@ -1,6 +1,7 @@
 #include "tariff/mesh/link_clock.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tariff {
 namespace {
@@ -9,12 +10,29 @@ constexpr double kDrift = 0.002;
 // Stamps come from outside, and arithmetic on them must not overflow.
 constexpr int64_t kStampLimit = INT64_MAX / 8;
 constexpr Duration kLongestTrip = std::chrono::seconds(60);
+constexpr float kLagMemoryMs = 1000;
+// It counts this many samples of no delay besides.
+constexpr float kLagPrior = 5;
 
 }  // namespace
 
 void RoundTrip::Add(Duration sample) {
   samples_[count_++ % samples_.size()] = std::clamp(sample, Duration::zero(), kLongestTrip);
   least_ = *std::min_element(samples_.begin(), samples_.begin() + std::min(count_, samples_.size()));
+}
+
+float Lag::Kept(Time now) const { return std::exp(-Millis(now - std::min(now, added_at_)) / kLagMemoryMs); }
+
+void Lag::Add(Time now, Duration sample) {
+  const float kept = now == added_at_ ? 1 : Kept(now);
+  sum_ms_ = kept * sum_ms_ + Millis(sample);
+  count_ = kept * count_ + 1;
+  added_at_ = now;
+}
+
+Duration Lag::At(Time now) const {
+  const float kept = Kept(now);
+  return FromMillis(kept * sum_ms_ / (kept * count_ + kLagPrior));
 }
 
 Duration LinkClock::Observe(Time now, int64_t sent_us) {

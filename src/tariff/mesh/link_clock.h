@@ -36,6 +36,21 @@ class Lateness {
   float ms_ = 0;
 };
 
+// The mean of some delay over the last second or two. One stall barely moves it, and it fades with no
+// samples.
+class Lag {
+ public:
+  void Add(Time now, Duration sample);
+  Duration At(Time now) const;
+
+ private:
+  float Kept(Time now) const;
+
+  Time added_at_;
+  float sum_ms_ = 0;
+  float count_ = 0;
+};
+
 // Tells how long a message waited in buffers, from the sender's stamps and without synchronised clocks:
 // the fastest message so far waited for nothing. The clocks' rates may differ by 0.2%.
 class LinkClock {

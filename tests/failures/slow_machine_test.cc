@@ -1,0 +1,79 @@
+// Machines that are alive, but keep their processes waiting again and again.
+#include "failures/trial.h"
+#include "tariff/economy/random.h"
+
+namespace tariff::lab {
+namespace {
+
+constexpr Duration kEnd = 12s;
+
+// From 2 s until `end`, each machine stands still for 10 to 40 ms, runs for 1 to 5, and stands still again.
+void Crawl(Trial& trial, const std::vector<std::vector<NodeId>>& machines, Duration end = kEnd) {
+  Random random(1);
+  std::vector<Duration> turn_at(machines.size(), 2s);
+  std::vector<bool> paused(machines.size());
+  while (std::ranges::min(turn_at) != Duration::max()) {
+    const size_t next = std::ranges::min_element(turn_at) - turn_at.begin();
+    Duration& at = turn_at[next];
+    trial.run().RunUntil(at);
+    paused[next] = !paused[next];
+    for (const NodeId node : machines[next]) {
+      paused[next] ? trial.engine().Pause(node) : trial.engine().Resume(node);
+    }
+    at += FromMillis(paused[next] ? 10 + 30 * random.Uniform() : 1 + 4 * random.Uniform());
+    if (!paused[next] && at >= end) at = Duration::max();
+  }
+}
+
+// West's users are served in east's four cells, and have 40 ms to spare.
+Scenario FarFromHosts() {
+  return Script(kEnd, R"(
+      cell_hosts = 6
+      min_entry_routers = 4
+      regions.east = { hosts = { gen2 = 24 }, rate = 600, rtt_ms = { west = 135 } }
+      regions.west = { hosts = { gen2 = 1 }, rate = 600 })",
+                R"({ at_s = 0.5, do = "kill", region = "west" })");
+}
+
+int AnswersOfFirstCell(Trial& trial, Duration from, Duration to) {
+  int answers = 0;
+  for (int host = 0; host < 6; ++host) answers += trial.Answers(trial.Find(Kind::kHost, host), from, to);
+  return answers;
+}
+
+TEST(SlowMachine, AnOwnerThatLagsLeavesItsHostsToTheStandby) {
+  Trial trial(FarFromHosts(), {{.noise = {.stalls_per_second = 0}}});
+  Crawl(trial, {{trial.Find(Kind::kMatcher)}});
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(3s), 0);
+  EXPECT_GT(AnswersOfFirstCell(trial, 3s, kEnd), 0.2 * 1200 * 9);
+}
+
+TEST(SlowMachine, ACellWhoseMatchersLagGetsLessAndNothingUrgentUntilTheyRecover) {
+  Trial trial(FarFromHosts(), {{.noise = {.stalls_per_second = 0}}});
+  Crawl(trial, {{trial.Find(Kind::kMatcher, 0), trial.Find(Kind::kMatcher, 1)}}, 8s);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(3s), 0);
+  EXPECT_LT(AnswersOfFirstCell(trial, 3s, 8s), 0.1 * 1200 * 5);
+  EXPECT_GT(AnswersOfFirstCell(trial, 10s, kEnd), 0.2 * 1200 * 2);
+}
+
+TEST(SlowMachine, WhenEveryRouterLagsRetriesDoNotMultiplyTheWork) {
+  Trial trial(Script(kEnd, R"(
+      cell_hosts = 6
+      min_entry_routers = 4
+      regions.east = { hosts = { gen2 = 24 }, rate = 1200, rtt_ms = { west = 60 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 900 })"));
+  std::vector<std::vector<NodeId>> routers;
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher}) {
+    for (const NodeId node : trial.run().fleet().layout().Find(kind)) routers.push_back({node});
+  }
+  Crawl(trial, routers);
+  trial.run().Finish();
+  EXPECT_LT(trial.Metric(Kind::kHost, "tariff_host_answers_total"),
+            1.4 * static_cast<double>(trial.records().size()));
+  EXPECT_EQ(trial.Sum(0s, kEnd).late, 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -68,6 +68,7 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
   rhythm_ = Rhythm::For(snapshot->deadline());
   const wire::Policy& policy = snapshot->policy();
   regions_.assign(policy.regions_size(), {});
+  reopenings_.resize(regions_.size());
   by_name_.clear();
   stale_ = true;
   std::vector<std::string> addresses;
@@ -122,10 +123,26 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
   }
 }
 
+float CellMap::Present(const Region& region) {
+  float present = 0;
+  float all = 0;
+  for (const Cell& cell : region.cells) {
+    all += cell.part;
+    if (Takes(cell.matchers[0], false) || Takes(cell.matchers[1], false)) present += cell.part;
+  }
+  return present > 0 ? present / all : 0;
+}
+
 RegionSet CellMap::Weigh(Time now, bool desperate) {
   RegionSet serving = 0;
   for (size_t region = 0; region < regions_.size(); ++region) {
-    Weigh(now, regions_[region], desperate);
+    if (desperate || reopenings_[region].Open(now, Present(regions_[region]))) {
+      Weigh(now, regions_[region], desperate);
+    } else {
+      for (Cell& cell : regions_[region].cells) cell.active = nullptr;
+      regions_[region].round_trip = Duration::max();
+      regions_[region].has_room = false;
+    }
     if (regions_[region].round_trip != Duration::max()) serving |= RegionSet{1} << region;
   }
   return serving;

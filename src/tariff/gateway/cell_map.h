@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tariff/economy/random.h"
+#include "tariff/gateway/reopening.h"
 #include "tariff/mesh/attempts.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/routing.h"
@@ -69,6 +70,8 @@ class CellMap {
   // Returns the regions that serve.
   RegionSet Weigh(Time now, bool desperate);
   void Weigh(Time now, Region& region, bool desperate);
+  // The share of the region's traffic that is due to cells that serve.
+  static float Present(const Region& region);
   // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
   bool Doubtful(const Peer& matcher, int region) const {
     return (region != home_ && matcher.watchdog.challenged()) ||
@@ -77,6 +80,7 @@ class CellMap {
 
   SnapshotPtr snapshot_;
   std::vector<Region> regions_;
+  std::vector<Reopening> reopenings_;  // by region
   absl::flat_hash_map<std::string, std::pair<int, int>> by_name_;
   int home_ = 0;
   RegionSet serving_ = 0;

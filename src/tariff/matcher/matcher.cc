@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kSurveyPeriod = FromMillis(250);
 constexpr Duration kReportPeriod = FromMillis(500);
-// Hosts return one by one, and the first few must not get the whole cell's traffic.
+// Hosts return one by one, and the first few must not get the whole cell's traffic. The cell waits this long
+// for each next one.
 constexpr Duration kGathering = FromMillis(300);
 
 wire::Hello HelloOf(const MatcherConfig& config) {
@@ -91,7 +92,9 @@ class Matcher final : public RouterRole {
   bool gathering_ = false;
   Duration wait_{};
   bool partner_serving_ = false;
+  // When the most hosts that it has had since it had none were there.
   Time hosts_since_ = kNever;
+  int most_hosts_ = 0;
   Time drain_at_ = kNever;
   Time surveyed_at_;
   Time reported_at_;
@@ -128,7 +131,10 @@ void Matcher::Trust(Time now) {
 }
 
 void Matcher::Announce(Time now) {
-  hosts_since_ = roster_.usable() == 0 ? kNever : std::min(hosts_since_, now);
+  if (roster_.usable() == 0 || roster_.usable() > most_hosts_) {
+    most_hosts_ = roster_.usable();
+    hosts_since_ = most_hosts_ == 0 ? kNever : now;
+  }
   const bool gathered =
       hosts_since_ != kNever &&
       (serving_ || 10 * roster_.usable() >= 9 * roster_.expected() || now >= hosts_since_ + kGathering);

@@ -126,7 +126,9 @@ class Chaos {
       default:
         policy.mutable_cells(cell)->set_name("cell-" + std::to_string(cell) + "-" + std::to_string(Below(3)));
     }
-    Store(WithPolicy(newest(), policy));
+    wire::State next = WithPolicy(newest(), policy);
+    PassOnRaises(newest(), next);
+    Store(next);
   }
 
   void Plan() {
@@ -142,6 +144,7 @@ class Chaos {
     }
     wire::State next = newest();
     next.set_version(next.version() + 1);
+    EndReprieves(next, Below(2 * next.version()));
     ReleaseHolds(next.policy(), reports, *next.mutable_plan());
     std::vector<wire::Plan::Cell> wanted(next.plan().cells().begin(), next.plan().cells().end());
     for (int cell = 0; cell < std::ssize(wanted); ++cell) {
@@ -219,6 +222,34 @@ TEST(Allowances, HoldsStayBoundedWhileNothingIsConfirmed) {
   }
   EXPECT_LE(state.plan().holds_size(), 4 * 16);
   EXPECT_NEAR(Ceilings(state.policy(), state.plan()).fleet, 0.9 * 44, kRounding);
+}
+
+TEST(Allowances, AStreamOfCutsKeepsHoldsBoundedAndExtendsNoReprieve) {
+  wire::State state = FirstState(SmallPolicy());
+  wire::Policy policy = state.policy();
+  const auto budget_at = [](uint64_t version) { return 0.91 - 0.01 * static_cast<double>(version); };
+  while (state.version() < 80) {
+    policy.set_fleet_budget(budget_at(state.version() + 1));
+    state = WithPolicy(state, policy);
+    EndReprieves(state, state.version() - std::min<uint64_t>(state.version(), 6));
+    ASSERT_LE(state.plan().holds_size(), 8 * 16);
+    for (const wire::Plan::Hold& hold : state.plan().holds()) {
+      if (!hold.reprieved()) continue;
+      ASSERT_NEAR(hold.granted().allowance(), budget_at(hold.cut() - 1), kRounding);
+    }
+  }
+  EXPECT_NEAR(Ceilings(policy, state.plan()).fleet, 0.9 * 44, kRounding);
+}
+
+TEST(Allowances, AnOperatorsRaiseAppliesInTheSameVersionButNotInALostRegion) {
+  wire::State first = FirstState(SmallPolicy("fleet_budget = 0.2"));
+  first.mutable_plan()->mutable_regions(3)->set_lost(true);
+  wire::Policy policy = first.policy();
+  policy.set_fleet_budget(0.6);
+  wire::State raised = WithPolicy(first, policy);
+  PassOnRaises(first, raised);
+  EXPECT_NEAR(Granted(policy, raised.plan()).regions[0], 0.6 * 11, kRounding);
+  EXPECT_NEAR(Granted(policy, raised.plan()).regions[3], 0.2 * 11, kRounding);
 }
 
 TEST(Allowances, ARestoreStopsOnlyHostsWhoseBudgetIsDivided) {

@@ -230,6 +230,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 void MeshCoordinator::OnVersion(Time now) {
   store_.Know(snapshot());
   election_.OnVersion(now, *snapshot());
+  planner_.OnVersion(now, *snapshot());
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
 }

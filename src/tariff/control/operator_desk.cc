@@ -101,6 +101,7 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   }
 
   wire::State next = WithPolicy(current->state(), *policy);
+  PassOnRaises(current->state(), next);
   *next.mutable_change() = proposal->change;
   link_.Swap(
       now, current->version(), std::move(next),

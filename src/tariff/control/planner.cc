@@ -176,8 +176,10 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
   const bool news = freed || reports.news_at() > counted_at_;
-  if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
-  if (was_changed) changed_at_ = now;
+  OnVersion(now, snapshot);
+  const uint64_t due_cut = reprieves_.LastDue(now);
+  if (!due && !was_changed && due_cut == 0 && now - solved_at_ < (news ? kNewsGap : kShortestGap))
+    return std::nullopt;
   const bool reprieved = std::ranges::any_of(plan.holds(), &wire::Plan::Hold::reprieved);
   const bool urgent = due || was_changed || freed || reprieved;
   counted_at_ = now;
@@ -198,8 +200,8 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
   bool changed = released > 0 && !census.awaiting;
-  if (reprieved && (std::ranges::max(supply.loads) < kReprieveLoad || now - changed_at_ >= kReprieve)) {
-    EndReprieves(next);
+  if (const bool fit = reprieved && std::ranges::max(supply.loads) < kReprieveLoad; fit || due_cut > 0) {
+    EndReprieves(next, fit ? next.version() : due_cut);
     changed = true;
   }
   std::vector<double> allowances;

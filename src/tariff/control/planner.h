@@ -6,6 +6,7 @@
 #include "tariff/control/census.h"
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/solver.h"
+#include "tariff/policy/reprieves.h"
 
 namespace tariff {
 
@@ -22,6 +23,8 @@ class Planner {
                                     const DemandTracker& demand, bool due);
 
   uint64_t solves() const { return solves_; }
+  // Every coordinator times reprieves, in case it becomes the planner.
+  void OnVersion(Time now, const Snapshot& snapshot) { reprieves_.Note(snapshot.plan(), now); }
 
  private:
   bool HasMoved(const std::vector<double>& inputs) const;
@@ -32,7 +35,7 @@ class Planner {
   int released_ = 0;
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;
-  Time changed_at_ = kLongAgo;
+  Reprieves reprieves_;
   uint64_t solves_ = 0;
 };
 

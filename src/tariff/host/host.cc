@@ -7,13 +7,15 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/mesh_role.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/reprieves.h"
 
 namespace tariff {
 namespace {
 
 // Long enough for the matchers to hear that the host drains, and for their last work to arrive.
 constexpr Duration kDrainNotice = FromMillis(200);
+// A busy host gets work more often than this, so a longer gap may have held up a version.
+constexpr Duration kWorkGap = FromMillis(100);
 constexpr size_t kLongestCause = 512;
 
 wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes& lanes) {
@@ -108,10 +110,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   Time started_;
   Version applied_{};
-  // The operator's last change, and until when it may spare baselines.
-  uint64_t change_ = 0;
-  Time reprieve_ends_ = kLongAgo;
-  bool reprieved_ = false;
+  // When a matcher last sent it work.
+  Time fed_at_ = kLongAgo;
+  Reprieves reprieves_;
+  Time reprieve_ends_ = kNever;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -156,12 +158,9 @@ void HostRole::Apply(Time now) {
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
   const std::optional<int> hardware = state.FindClass(config_.hardware);
-  // The planner ends a reprieve too. A host that was out of touch cannot tell how old the cut is, and takes
-  // none.
-  if (std::exchange(change_, state.state().change().version()) != change_) {
-    const bool in_touch = applied_ != Version{} && !scheduler_.lanes().Lapsed(now);
-    reprieve_ends_ = in_touch ? now + kReprieve : kLongAgo;
-  }
+  // The planner ends a reprieve too. A cut may be as old as the host's last sign of being in touch.
+  reprieves_.Note(state.plan(), std::min(now, fed_at_ + kWorkGap));
+  reprieve_ends_ = reprieves_.NextDue(now);
   double allowance = 0;
   double for_baselines = 0;
   seated_ = seat && hardware;
@@ -170,7 +169,7 @@ void HostRole::Apply(Time now) {
     const double stated_lanes = state.policy().classes(*hardware).lanes();
     const double part = std::min(1.0, stated_lanes / self().lanes());
     allowance = state.Allowance(*seat, config_.number) * part;
-    for_baselines = now < reprieve_ends_ ? state.BaselineAllowance(*seat, config_.number) * part : allowance;
+    for_baselines = state.BaselineAllowance(*seat, config_.number, reprieves_.LastDue(now)) * part;
     std::vector<float> stated(catalog.scorer_count());
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
       stated[scorer] = 1 / state.Speed(*hardware, scorer);
@@ -182,7 +181,6 @@ void HostRole::Apply(Time now) {
   }
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
-  reprieved_ = for_baselines > allowance;
   if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
   SetAllowance(now, allowance, for_baselines);
@@ -213,6 +211,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Duration waited = peer.clock.Observe(now, work.sent_us());
   // Its matcher has been waiting for as long as the work lay unread.
   peer.pulser.Owe(now - waited);
+  fed_at_ = std::max(fed_at_, now - waited);
   if (!current_ || scheduler_.lanes().allowance() <= 0 || !Has(depths_, kBaseline)) {
     return Refuse(now, origin, v1::Refusal::NO_TIME);
   }
@@ -297,13 +296,13 @@ void HostRole::Announce(Time now) {
 
 Time HostRole::NextTick() const {
   Time tick = std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                        notice_given_ ? kNever : drained_at_, reprieved_ ? reprieve_ends_ : kNever});
+                        notice_given_ ? kNever : drained_at_, reprieve_ends_});
   for (const Peer* peer : peers()) tick = std::min(tick, peer->pulser.PulseAt(rhythm_));
   return tick;
 }
 
 void HostRole::OnTick(Time now) {
-  if (reprieved_ && now >= reprieve_ends_) Apply(now);
+  if (now >= reprieve_ends_) Apply(now);
   if (now >= scheduler_.NextWake()) scheduler_.Advance(now);
   notice_given_ = now >= drained_at_;
   Announce(now);

@@ -132,6 +132,14 @@ Pool Inherit(const Place& place, const std::vector<Place>& old_places, const wir
   return pool;
 }
 
+bool SamePools(const wire::Policy& one, const wire::Policy& other) {
+  return std::ranges::equal(Places(one), Places(other), [](const Place& a, const Place& b) {
+    return a.cell == b.cell && a.lanes == b.lanes && a.home->name() == b.home->name() &&
+           a.home->region() == b.home->region() && a.hosts->hardware() == b.hosts->hardware() &&
+           a.hosts->first() == b.hosts->first() && a.hosts->count() == b.hosts->count();
+  });
+}
+
 // Adds holds for the old pools that lost hosts or allowance.
 void HoldWhatEnded(const wire::State& before, wire::State& after) {
   const std::vector<Place> places = Places(after.policy());
@@ -145,7 +153,7 @@ void HoldWhatEnded(const wire::State& before, wire::State& after) {
     if (heir == places.end() || heir->lanes != old.lanes ||
         heir->home->matchers_size() < old.home->matchers_size() ||
         heir->In(after.plan()).allowance() < granted.allowance()) {
-      AddHold(old, granted, after);
+      AddHold(old, granted, after, /*reprieved=*/heir != places.end());
     }
     if (heir != places.end()) continue;
     for (Hold& hold : *after.mutable_plan()->mutable_holds()) {
@@ -268,19 +276,37 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
     pool.set_allowance(std::min(pool.allowance(), policy.host_budget()));
   }
   CutToFit(policy, plan);
-  EndReprieves(after);
-  const int earlier = plan.holds_size();
   HoldWhatEnded(before, after);
-  for (int index = earlier; index < plan.holds_size(); ++index) {
-    plan.mutable_holds(index)->set_reprieved(!plan.holds(index).left());
-  }
   return after;
 }
 
-void EndReprieves(wire::State& state) {
-  for (Hold& hold : *state.mutable_plan()->mutable_holds()) {
-    if (hold.reprieved()) hold.set_until(state.version());
+void PassOnRaises(const wire::State& before, wire::State& after) {
+  if (!SamePools(before.policy(), after.policy())) return;
+  const wire::Plan old_even = FirstState(before.policy()).plan();
+  const wire::Plan even = FirstState(after.policy()).plan();
+  std::vector<wire::Plan::Cell> wanted(after.plan().cells().begin(), after.plan().cells().end());
+  for (const Place& place : Places(after.policy())) {
+    const wire::Plan::Region& region = after.plan().regions(place.region);
+    const double from = place.In(old_even).allowance();
+    // What silent hosts get could not be taken back.
+    if (region.lost() || region.stranded() > 0 || from == 0) continue;
+    Pool& pool = *wanted[place.cell].mutable_pools(place.pool);
+    pool.set_allowance(pool.allowance() * std::max(1.0, place.In(even).allowance() / from));
+  }
+  Raise(wanted, after);
+}
+
+void EndReprieves(wire::State& state, uint64_t last_cut) {
+  auto& holds = *state.mutable_plan()->mutable_holds();
+  const auto ending = std::stable_partition(holds.begin(), holds.end(), [&](const Hold& hold) {
+    return !hold.reprieved() || hold.cut() > last_cut;
+  });
+  std::vector<Hold> ended(ending, holds.end());
+  holds.erase(ending, holds.end());
+  for (Hold& hold : ended) {
     hold.clear_reprieved();
+    hold.set_until(state.version());
+    allowances::AddHold(std::move(hold), state);
   }
 }
 
@@ -294,7 +320,7 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   wire::State state = backup;
   state.set_version(Number(version));
   state.mutable_plan()->clear_planner();
-  EndReprieves(state);
+  EndReprieves(state, state.version());
   const std::vector<Place> places = Places(backup.policy());
   Pool whole;
   whole.set_allowance(backup.policy().host_budget());

@@ -16,9 +16,6 @@ namespace tariff {
 // baselines, gives less.
 inline constexpr double kLeastAllowance = 0.1;
 
-// A cut is due within two seconds. Optional work gives way at once, and baselines within this time.
-inline constexpr Duration kReprieve = FromMillis(1700);
-
 // Lanes kept busy.
 struct LaneTotals {
   std::vector<double> regions;
@@ -38,8 +35,12 @@ wire::State FirstState(const wire::Policy& policy);
 // rises, so new hosts wait for the planner.
 wire::State WithPolicy(const wire::State& before, const wire::Policy& policy);
 
-// From `state` on, which is yet to be stored, baselines keep to the allowances too.
-void EndReprieves(wire::State& state);
+// Passes on the budgets that `after` raises, in proportion to the allowances and as far as the rule lets it,
+// so that an overload need not wait for the planner. `after` is WithPolicy(before), and yet to be stored.
+void PassOnRaises(const wire::State& before, wire::State& after);
+
+// From `state` on, which is yet to be stored, baselines keep to the cuts up to this version too.
+void EndReprieves(wire::State& state, uint64_t last_cut);
 
 // Moves the allowances of `state`, which is yet to be stored, towards those of `wanted`: down at once, and
 // up as far as the rule lets them. Returning hosts come before raises.

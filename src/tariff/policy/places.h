@@ -40,7 +40,9 @@ inline uint64_t End(const wire::Policy::Pool& hosts) { return uint64_t{hosts.fir
 std::vector<Place> Places(const wire::Policy& policy);
 
 // Counts `granted` against the budgets until the place's cell confirms the state's version.
-void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state);
+void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state, bool reprieved = false);
+// A pool has only so many holds with a reprieve, and so many without. Further ones are merged, with none.
+void AddHold(wire::Plan::Hold hold, wire::State& state);
 // Takes what `lower` takes away, with a hold, and gives nothing.
 void Lower(const Place& place, const wire::Plan::Pool& lower, wire::State& state);
 

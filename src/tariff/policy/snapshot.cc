@@ -168,16 +168,17 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
   return std::ranges::count(pool.excluded(), number) > 0 ? 0 : pool.allowance();
 }
 
-double Snapshot::BaselineAllowance(Seat seat, uint32_t number) const {
-  const double allowance = Allowance(seat, number);
+double Snapshot::BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due) const {
+  double allowance = Allowance(seat, number);
   const wire::Policy::Cell& cell = policy().cells(seat.cell);
   const wire::Policy::Pool& hosts = cell.pools(seat.pool);
   for (const wire::Plan::Hold& hold : plan().holds()) {
-    if (hold.reprieved() && allowance > 0 && hold.cell() == cell.name() &&
-        hold.hosts().hardware() == hosts.hardware() && hold.hosts().first() == hosts.first() &&
-        hold.hosts().count() == hosts.count() &&
+    if (hold.reprieved() && hold.cut() > last_due && allowance > 0 &&
+        std::ranges::count(hold.granted().excluded(), number) == 0 && hold.cell() == cell.name() &&
+        hold.region() == cell.region() && hold.hosts().hardware() == hosts.hardware() &&
+        hold.hosts().first() == hosts.first() && hold.hosts().count() == hosts.count() &&
         hold.lanes() == policy().classes(FindClass(hosts.hardware()).value_or(0)).lanes()) {
-      return std::max(allowance, hold.granted().allowance());
+      allowance = std::max(allowance, hold.granted().allowance());
     }
   }
   return allowance;
@@ -217,7 +218,6 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   for (const wire::Plan::Hold& hold : plan().holds()) {
     if (hold.reprieved() && hold.cell() == part.cells(0).name()) *slice.mutable_plan()->add_holds() = hold;
   }
-  slice.mutable_change()->set_version(state_.change().version());
   return SnapshotPtr(new Snapshot(std::move(slice)));
 }
 

@@ -62,8 +62,8 @@ class Snapshot {
   Price Floor(std::string_view region, std::string_view hardware) const;
   // The share of its lane time that a host may spend.
   double Allowance(Seat seat, uint32_t number) const;
-  // The same for its baselines, which is more while a cut's reprieve lasts.
-  double BaselineAllowance(Seat seat, uint32_t number) const;
+  // The same for its baselines, which is more while a cut after version `last_due` has a reprieve.
+  double BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due = 0) const;
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
   // Whether the policy drains this name itself.

@@ -21,3 +21,17 @@ def test_the_version_is_the_newest_in_the_changelog():
 def test_a_misspelt_word_is_named(words):
     result = run(*words)
     assert result.returncode == 2 and words[-1] in result.stderr
+
+
+@pytest.mark.parametrize(
+    "flags, cause",
+    [
+        ("--regoin east", "--regoin"),
+        ("--region east", "is required"),
+        ("--region e --class c --number 0 --matchers 127.0.0.1:1 --ranker fennel --certs absent", "absent"),
+    ],
+)
+def test_both_host_programs_exit_with_2_on_bad_input(flags, cause):
+    for program in ([TARIFF, "host"], [f"{TARIFF}-host"]):
+        result = subprocess.run(program + flags.split(), capture_output=True, text=True, env={}, timeout=60)
+        assert result.returncode == 2 and cause in result.stderr

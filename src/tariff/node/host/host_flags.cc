@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "tariff/node/exit_code.h"
 #include "tariff/node/flags.h"
 
 namespace tariff {
@@ -30,11 +31,11 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
 }
 
 int ParseAndRun(CLI::App& app, int argc, char** argv, const std::function<absl::Status()>& run) {
-  CLI11_PARSE(app, argc, argv);
+  if (const std::optional<int> code = ParseOrExitCode(app, argc, argv)) return *code;
   const absl::Status status = run();
   if (status.ok()) return 0;
   std::cerr << std::filesystem::path(app.get_name()).filename().string() << ": " << status.message() << '\n';
-  return 1;
+  return ExitCode(status);
 }
 
 int HostMain(int argc, char** argv, const std::shared_ptr<Ranker>& ranker) {

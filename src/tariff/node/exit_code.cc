@@ -1,0 +1,52 @@
+#include "tariff/node/exit_code.h"
+
+#include <CLI/CLI.hpp>
+#include <iostream>
+
+namespace tariff {
+namespace {
+
+constexpr int kBadInput = 2;
+
+}  // namespace
+
+int ExitCode(const absl::Status& failure) {
+  switch (failure.code()) {
+    case absl::StatusCode::kInvalidArgument:
+    case absl::StatusCode::kNotFound:
+      return kBadInput;
+    case absl::StatusCode::kFailedPrecondition:
+      return 3;
+    case absl::StatusCode::kUnavailable:
+      return 4;
+    case absl::StatusCode::kUnknown:
+      return 5;
+    case absl::StatusCode::kDeadlineExceeded:
+      return 6;
+    case absl::StatusCode::kPermissionDenied:
+    case absl::StatusCode::kUnauthenticated:
+      return 7;
+    case absl::StatusCode::kResourceExhausted:
+      return 8;
+    default:
+      return 1;
+  }
+}
+
+std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::RuntimeError& failure) {
+    return failure.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    // CLI11 would say only that something required is missing, when a misspelt word is the cause.
+    if (const auto unknown = app.remaining(/*recurse=*/true);
+        error.get_exit_code() != 0 && !unknown.empty()) {
+      std::cerr << app.get_name() << ": did not understand '" << unknown.front() << "'\n";
+    }
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tariff

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <CLI/App.hpp>
+#include <optional>
+
+#include "absl/status/status.h"
+
+// How `tariff`, `tariff-host` and users' own hosts end.
+namespace tariff {
+
+inline constexpr const char* kExitCodes = R"(Exit codes:
+  0  success
+  1  any other failure
+  2  bad usage or input
+  3  a condition does not hold, such as --if-version
+  4  the fleet is out of reach; nothing changed
+  5  the change may or may not be stored
+  6  a wait ran out; a change is stored, but not yet in force everywhere
+  7  the credential is not allowed to do this
+  8  the request was refused)";
+
+int ExitCode(const absl::Status& failure);
+
+// Parses the command line and runs its callbacks. Returns the exit code if that ends the program, as help
+// and errors do.
+std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv);
+
+}  // namespace tariff

@@ -32,9 +32,14 @@ TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
       regions.europe = { hosts = { gen2 = 6 }, rate = 300 })",
                      R"({ at_s = 4, do = "pause", role = "all", region = "europe" },
                         { at_s = 4, do = "pause", role = "all", region = "east" })"));
-  trial.run().Finish();
-  // Those that europe's gateways had already sent abroad have no time left for central.
-  EXPECT_EQ(trial.Unanswered(4s), 0);
+  trial.FinishAndCheck({"refused_by_worst_fault"});
+  // Only those that europe's gateways had already sent to east are excused. Their baselines were due back 80 ms
+  // after they left, and from 82 ms on there is no time for central.
+  for (const RecordRow& row : trial.records()) {
+    if (row.outcome == RecordRow::Outcome::kAnswered) continue;
+    EXPECT_EQ(row.request.origin, 2);
+    EXPECT_THAT(row.request.due, ::testing::AllOf(::testing::Gt(3920ms), ::testing::Lt(4s)));
+  }
 }
 
 // A baseline takes 3 ms on gen2 and up to 5.1 ms on gen1, and the way leaves 10.

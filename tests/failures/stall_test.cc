@@ -32,9 +32,7 @@ class Stalls : public ::testing::TestWithParam<std::string_view> {
       trial_.run().RunUntil(trial_.run().now() + FromMillis(100 + 500 * random_.Uniform()));
       Stall(trial_, victims(), random_);
     }
-    // With so few hosts, a second copy often meets the first, and that host runs two baselines for one
-    // answer.
-    trial_.FinishAndCheck({"optional_work_called_baseline"});
+    trial_.FinishAndCheck();
     EXPECT_EQ(trial_.Unanswered(), 0);
   }
 
@@ -55,7 +53,7 @@ TEST_P(Stalls, OfEveryProcessOfOneKindCostNoAnswer) {
 TEST_P(Stalls, OfAllAtOnceCostNoAnswerAndLittleWorth) {
   Play([&] { return RequestPath(trial_); });
   // The lanes stand still for a tenth of the time.
-  EXPECT_GT(trial_.Figure("share_of_optimum"), 0.85);
+  EXPECT_GT(trial_.Figure("share_of_optimum"), 0.9);
 }
 
 TEST(StalledGateway, ItsRequestsAndTheirSecondCopiesMeetDifferentHosts) {

@@ -192,11 +192,16 @@ bool Calls::Expire(Time now) {
   return any;
 }
 
+void Calls::OnTimer(Time now, Duration late_by) {
+  // A node that is always late must still judge.
+  if (late_by > rhythm_.patience / 2 && now > woke_at_ + deadline_ / 2) woke_at_ = now;
+}
+
 bool Calls::Check(Time now) {
   vigil_.BeginCheck(now, rhythm_);
   bool any = false;
   for (Peer* peer : mesh_.peers()) {
-    if (vigil_.IsSilent(now, peer->watchdog.SilentAt(peer->round_trip(), rhythm_))) {
+    if (vigil_.IsSilent(now, SilentAt(*peer))) {
       FailOver(now, *peer, false);
       any = true;
     }

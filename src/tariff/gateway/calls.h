@@ -59,8 +59,10 @@ class Calls {
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
   // The matcher's watchdog has changed.
   void Watch(Time now, const Peer& matcher) {
-    vigil_.Watch(now, matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_), rhythm_);
+    vigil_.Watch(now, SilentAt(matcher), rhythm_);
   }
+  // This node's timer has gone off this late.
+  void OnTimer(Time now, Duration late_by);
   // The matcher is silent, or its link is `closed`.
   void FailOver(Time now, Peer& matcher, bool closed);
   // Sends the second copies that are due.
@@ -74,6 +76,10 @@ class Calls {
   bool Check(Time now);
 
  private:
+  // A peer that stood still with this node speaks now, but is heard only after the way here.
+  Time SilentAt(const Peer& matcher) const {
+    return std::max(matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_), woke_at_ + matcher.round_trip() / 2 + rhythm_.pulse);
+  }
   void Retry(Time now, Call& call);
   bool MayBounceToCaller(Time now, const Call& call);
   // Sends the call, and plans a second copy.
@@ -100,6 +106,8 @@ class Calls {
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
   Vigil vigil_;
+  // The end of this node's last long stall.
+  Time woke_at_ = kLongAgo;
   Hedges hedges_;
   // How long a first answer takes, the round trip aside.
   Lateness usual_;

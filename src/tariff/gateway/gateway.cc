@@ -180,6 +180,7 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 }
 
 void Gateway::OnTick(Time now) {
+  calls_.OnTimer(now, now - NextTick());
   OnUplinkTick(now);
   calls_.Expire(now);
   if (now >= NextCheck()) {

@@ -6,6 +6,7 @@
 #include "absl/strings/str_replace.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/host/twins.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/reprieves.h"
 
@@ -108,6 +109,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ranker& ranker_;
   Ledger* ledger_;
   Scheduler scheduler_;
+  Twins twins_;
   Time started_;
   Version applied_{};
   // When a matcher last sent it work.
@@ -217,6 +219,10 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   }
   const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - waited;
   if (time_left <= Duration::zero()) return Refuse(now, origin, v1::Refusal::NO_TIME);
+  const bool copy = work.retry() || work.request().duplicate();
+  if (work.may_bounce() && time_left > rhythm_.patience && twins_.Has(now, origin.request_id, copy)) {
+    return Refuse(now, origin, v1::Refusal::NO_TIME);
+  }
 
   absl::StatusOr<std::unique_ptr<Ranking>> ranking = ranker_.Begin(work.request(), snapshot()->catalog());
   if (absl::IsInvalidArgument(ranking.status())) {
@@ -240,6 +246,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
     explanation->set_time_left_ms(Millis(time_left));
   }
+  twins_.Add(origin.request_id, copy, now + time_left);
   scheduler_.lanes().Feed(now + time_left);
   scheduler_.Admit(now, std::move(job), work.may_bounce());
 }

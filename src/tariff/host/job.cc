@@ -90,6 +90,7 @@ const Hull& Job::StepsWithin(Compute room) {
 }
 
 bool Job::Aim(int steps, v1::Explanation::Stop stop, Price price) {
+  aimed_ = true;
   const Worth planned = worth_[target_];
   if (steps > 0 || best_ == kBaseline) cleared_ = price;
   target_ = steps > 0 && hull_ ? (*hull_)[steps - 1].depth : best_;
@@ -100,6 +101,7 @@ bool Job::Aim(int steps, v1::Explanation::Stop stop, Price price) {
 }
 
 void Job::Stop(v1::Explanation::Stop stop) {
+  aimed_ = true;
   allowed_ = 0;
   costed_ = false;
   target_ = best_;

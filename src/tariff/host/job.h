@@ -40,7 +40,8 @@ class Job {
   bool Aim(int steps, v1::Explanation::Stop stop, Price price);
   // The price that its last step cleared; without steps, the one that they failed to.
   Price cleared() const { return cleared_; }
-  bool done() const { return has_baseline_ && target_ == best_; }
+  // A job that has not been aimed yet may still go deeper.
+  bool done() const { return has_baseline_ && aimed_ && target_ == best_; }
   // Gives up the optional work that is left.
   void Stop(v1::Explanation::Stop stop);
 
@@ -83,6 +84,7 @@ class Job {
   DepthSet allowed_;
   bool fixed_ = false;
   bool has_baseline_ = false;
+  bool aimed_ = false;
   int best_ = kBaseline;
   int target_ = kBaseline;
   Price cleared_;

@@ -22,6 +22,11 @@ constexpr float kBaselineMemorySeconds = 0.3F;
 constexpr float kQueueOverrun = 0.4F;
 constexpr Compute kMostQueueOverrun{4};
 constexpr size_t kMaxJobs = 4096;
+// Solving takes time with the square of the queue, and one batch changes little in a long one. So its
+// solution stands for a while: this long for each job, and at most this part of the deadline.
+constexpr size_t kLongQueue = 64;
+constexpr Duration kStandsForEachJob{25};
+constexpr int kSolutionsADeadline = 50;
 
 v1::Explanation::Stop StopFor(Fate fate) {
   if (fate == Fate::kKept) return v1::Explanation::DEEPEST;
@@ -160,7 +165,8 @@ void Scheduler::Advance(Time now) {
 
 void Scheduler::Decide(Time now) {
   Expire(now);
-  Solve(now);
+  unsolved_ = jobs_.size() > kLongQueue && now < stands_until_;
+  if (!unsolved_) Solve(now);
   Retire(now);
   Dispatch(now);
   if (lanes_.plans()) PlanAhead(now);
@@ -191,6 +197,7 @@ Compute Scheduler::RoomBy(Time now, Time due) const {
 }
 
 void Scheduler::Solve(Time now) {
+  stands_until_ = now + std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / kSolutionsADeadline);
   const Compute committed = BaselinesLeft() + lanes_.Committed(now);
   knapsack_.Clear();
   for (const auto& job : jobs_) {
@@ -306,7 +313,8 @@ void Scheduler::Abandon(Time now, LinkId link) {
 
 Time Scheduler::NextWake() const {
   const Time hung_at = hung_ ? kNever : lanes_.HungAt(Rhythm::For(deadline_).patience);
-  return std::min({retry_at_, recall_at_, hung_at, jobs_.empty() ? kNever : jobs_.front()->due()});
+  return std::min({retry_at_, recall_at_, hung_at, unsolved_ ? stands_until_ : kNever,
+                   jobs_.empty() ? kNever : jobs_.front()->due()});
 }
 
 Duration Scheduler::LongestWait() const { return Rhythm::For(deadline_).pulse; }

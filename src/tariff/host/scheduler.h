@@ -111,6 +111,9 @@ class Scheduler {
   Compute typical_baseline_;
   // Until then, the last solution has no room for another baseline.
   Time tight_until_ = kLongAgo;
+  // A long queue keeps its solution until then, and is `unsolved_` if anything has happened since.
+  Time stands_until_ = kLongAgo;
+  bool unsolved_ = false;
   Time retry_at_ = kNever;
   // When answers that the lane has gone on from must be sent, or it lacks a plan.
   Time recall_at_ = kNever;

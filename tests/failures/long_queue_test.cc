@@ -1,0 +1,20 @@
+// A wide host under a long deadline holds hundreds of requests, and does not solve after each batch.
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+TEST(LongQueue, CostsNoWorth) {
+  Trial trial(Script(6s, R"(
+    deadline_ms = 600
+    classes.wide = { lanes = 16, speed = { light = 2, medium = 2, large = 2, rerank = 2 } }
+    regions.east = { hosts = { wide = 1 }, rate = 1600 }
+  )"));
+  trial.run().RunUntil(4s);
+  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_open_requests"), 200);
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.99);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -217,9 +217,10 @@ Compute MeteredLanes::Committed(Time now, bool baselines_only) const {
   return {Millis(left)};
 }
 
-Compute MeteredLanes::ForBaselines(Time now, Duration span) {
+Compute MeteredLanes::ForBaselines(Time now, Duration span, Compute enough) {
   Duration available{};
   for (State& state : states_) {
+    if (Millis(available) > enough.amount) break;
     // A running batch is not in the meter yet, so ask from where it started.
     const Time from = state.running ? state.running->started : now;
     // After a stall, it may have ended long ago.

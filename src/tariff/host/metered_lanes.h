@@ -76,8 +76,9 @@ class MeteredLanes {
   Time FirstFree() const;
   // Lane time that running batches still need.
   Compute Committed(Time now, bool baselines_only = false) const;
-  // What baselines could spend in the coming `span`: under the hard limit, or by the clock alone.
-  Compute ForBaselines(Time now, Duration span);
+  // What baselines could spend in the coming `span`: under the hard limit, or by the clock alone. The first
+  // stops counting lanes once it has found more than `enough`.
+  Compute ForBaselines(Time now, Duration span, Compute enough);
   Compute ByClock(Time now, Duration span) const;
   // The pacers' balance, and what it lacks of being full.
   Compute Balance(Time now) const;

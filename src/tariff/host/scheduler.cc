@@ -57,7 +57,8 @@ void Scheduler::NoteBaseline(Time now, Compute cost) {
 bool Scheduler::RefuseIfLate(Time now, const Job& job, Time by, Compute needed) {
   const Duration span = std::max(by - now, Duration::zero());
   const Compute overrun = std::min((needed - job.BaselineLeft()) * kQueueOverrun, kMostQueueOverrun);
-  const Compute by_meter = std::max(lanes_.ForBaselines(now, span) - overrun, Compute{});
+  const Compute by_meter =
+      std::max(lanes_.ForBaselines(now, span, (needed + overrun) * 2) - overrun, Compute{});
   if (needed <= by_meter && by > now) return false;
   const Compute by_clock = lanes_.ByClock(now, span);
   // It is the limit that refuses, unless this baseline would be late even alone on a lane without one.
@@ -228,13 +229,14 @@ void Scheduler::Solve(Time now) {
 // Answers the jobs that have reached their baseline or their target.
 void Scheduler::Retire(Time now) {
   for (size_t index = 0; index < jobs_.size();) {
-    const std::shared_ptr<Job> job = jobs_[index];
+    Job& job = *jobs_[index];
     // Even right before a deeper answer, since matchers learn from the difference.
-    const bool goes_deeper = !job->done() || job->best() != kBaseline;
-    if (job->has_baseline() && !job->answered() && goes_deeper) listener_.OnAnswer(now, *job, true, true);
-    if (job->done()) {
-      Remove(now, *job);
-      listener_.OnAnswer(now, *job, !job->answered(), false);
+    const bool goes_deeper = !job.done() || job.best() != kBaseline;
+    if (job.has_baseline() && !job.answered() && goes_deeper) listener_.OnAnswer(now, job, true, true);
+    if (job.done()) {
+      const std::shared_ptr<Job> owner = jobs_[index];
+      Remove(now, job);
+      listener_.OnAnswer(now, job, !job.answered(), false);
     } else {
       ++index;
     }

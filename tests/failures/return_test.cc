@@ -45,6 +45,16 @@ TEST(Return, ACellWaitsForAsLongAsHostsKeepComing) {
   EXPECT_LT(Busiest(trial), 30);
 }
 
+TEST(Return, AGatewayThatHasYetToLinkAbroadDrawsNoCallersToTheFirstHosts) {
+  std::string events(kEastDies);
+  absl::StrAppend(&events, R"(, { at_s = 3, for_s = 3.8, do = "isolate", from = "other_regions", )",
+                  R"(role = "router", region = "east" })");
+  for (int step = 1; step < 12; ++step) events += HostsStayDown(1 - step / 12.0 - 0.001, 6.2 + 0.15 * step);
+  Trial trial(Script(10s, kTwoRegions, events));
+  trial.FinishAndCheck();
+  EXPECT_LT(Busiest(trial), 30);
+}
+
 TEST(Return, CellsThatStayDownHoldTheRestBackOnlyForASecond) {
   Scenario scenario = Script(10s, kTwoRegions, absl::StrCat(std::string(kEastDies), HostsStayDown(0.5, 20)));
   scenario.cell_hosts = 4;

@@ -107,7 +107,8 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
         peer;
   }
   serving_ = Weigh(now, false);
-  if (serving_ == 0) serving_ = Weigh(now, true);
+  desperate_ = serving_ == 0;
+  if (desperate_) serving_ = Weigh(now, true);
   cut_off_ = false;
   for (int index = 0; index < std::ssize(regions_); ++index) {
     Region& region = regions_[index];

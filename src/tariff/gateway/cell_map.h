@@ -31,6 +31,8 @@ class CellMap {
   void Refresh(Time now, const std::vector<Peer*>& peers);
 
   RegionSet serving() const { return serving_; }
+  // Whether those are only regions and cells that are still returning.
+  bool desperate() const { return desperate_; }
   // The regions with a serving cell within this round trip.
   RegionSet Within(Duration round_trip) const;
   // The round trip to the nearest region that serves, or Duration::max().
@@ -87,6 +89,7 @@ class CellMap {
   Rhythm rhythm_ = Rhythm::For({});
   Time refreshed_at_;
   bool cut_off_ = false;
+  bool desperate_ = false;
   bool stale_ = true;
   EvenSequence picks_;
   uint64_t turn_ = 0;

@@ -119,8 +119,10 @@ void Gateway::Announce(Time now) {
   const RegionSet regions = home_ ? cells(now).serving() : 0;
   abroad_since_ = regions == 0 ? kNever : std::min(abroad_since_, now);
   const bool at_home = home_ && ((regions >> *home_) & 1) != 0;
+  // A new gateway's links abroad take longer than its first hosts, which must not draw all its callers back.
+  const bool ready = at_home && !(cells(now).desperate() && cells(now).CutOff());
   streams_.SetServing(
-      now, drain_at_ == kNever && regions != 0 && (Serving() || at_home || now >= abroad_since_ + kHomeWait),
+      now, drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + kHomeWait),
       regions == 0 || at_home ? Duration{} : cells(now).Nearest());
 }
 

@@ -33,8 +33,8 @@ TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
                      R"({ at_s = 4, do = "pause", role = "all", region = "europe" },
                         { at_s = 4, do = "pause", role = "all", region = "east" })"));
   trial.FinishAndCheck({"refused_by_worst_fault"});
-  // Only those that europe's gateways had already sent to east are excused. Their baselines were due back 80 ms
-  // after they left, and from 82 ms on there is no time for central.
+  // Only those that europe's gateways had already sent to east are excused. Their baselines were due back 80
+  // ms after they left, and from 82 ms on there is no time for central.
   for (const RecordRow& row : trial.records()) {
     if (row.outcome == RecordRow::Outcome::kAnswered) continue;
     EXPECT_EQ(row.request.origin, 2);
@@ -66,6 +66,27 @@ TEST(ShortDeadline, AClientPicksTheGatewayWithTheShortestWayToAHost) {
               {{.noise = {.stalls_per_second = 0}}});
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(2200ms), 0);
+}
+
+// Restarted hosts wait before they serve, and their allowance must not be lent out meanwhile.
+TEST(ShortDeadline, ACellThatReturnsUnderACapHasRoomForItsBaselines) {
+  // Whatever the phase of the planner's rounds.
+  for (Duration back = 5s; back < 7s; back += 250ms) {
+    SCOPED_TRACE(Seconds(back));
+    Trial trial(Script(8s, R"(
+        deadline_ms = 60
+        fleet_budget = 0.54
+        regions.near = { hosts = { gen2 = 14 }, rate = 700, rtt_ms = { far = 45 } }
+        regions.far = { hosts = { gen2 = 7 }, rate = 400 })",
+                       absl::StrCat(R"({ at_s = 3, do = "kill", region = "far", for_s = )",
+                                    Seconds(back - 3s), " }")),
+                {{.noise = {.stalls_per_second = 0}}});
+    trial.run().RunUntil(back + 450ms);
+    // The baselines take 0.17 of each host.
+    EXPECT_GT(trial.Metric(trial.Find(Kind::kHost, 0, 1), "tariff_host_allowance"), 0.2);
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(4s), 0);
+  }
 }
 
 TEST(SustainedOverload, EndsRequestsWellBeforeTheirDeadline) {

@@ -162,7 +162,8 @@ Lot Enumerator::CountPool(int cell, int index) {
   lot.seller = SellerOf(region, hardware);
   lot.live_lanes = works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - idle.size()) : 0;
   lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
-  lot.dark = dark && !snapshot_.IsCellDrained(cell);
+  // Restarted hosts are heard for a while before they serve.
+  lot.dark = (dark || (all_matchers && !sighting.serving)) && !snapshot_.IsCellDrained(cell);
   lot.allowance = pool.allowance();
   lot.most = policy_.host_budget();
   lot.confirmable = !frozen_[region] && (all_matchers || sighting.live_hosts == hosts.count());

@@ -41,7 +41,7 @@ struct Lot {
   bool confirmable = true;
   // Whether it may get nothing instead of `least`, since each of its cells has another pool to work with.
   bool closable = false;
-  // All of its cell's hosts are silent. They may return when no plan can reach them.
+  // All of its cell's hosts are silent, or do not serve yet. They may return when no plan can reach them.
   bool dark = false;
 };
 

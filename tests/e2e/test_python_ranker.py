@@ -162,8 +162,8 @@ def test_one_bad_ranker_costs_no_answer_and_its_host_returns(pair, scorer, fault
     pair.rankers[0].spoil(scorer, fault)
     seen = served(pair.ask(count=60))
     # Callers without pause can fill the one sound lane with baselines, which rightly come first. At a pace
-    # that leaves it time, as many requests of the same value must get all the depth.
-    for _ in range(60):
+    # that leaves it time, requests of the same value must get all the depth again within two seconds.
+    for _ in range(20):
         time.sleep(0.1)
         latest = served([pair.ask_once(100)])
         seen |= latest

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The figures were first defined by a separate reference in Python. It holds a
+The figures were first defined by a separate reference in Python, which is not in this repository. It holds a
 run in memory at about 1.3 GB a million requests, and took 29 s for 200,000. The full fleet makes 225 million. It
 also sees only what clients see and what hosts granted, so it cannot tell whether a host cut the right step, or
 whether the operators' history was linearizable.

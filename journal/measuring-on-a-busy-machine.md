@@ -40,7 +40,7 @@ At full size a region has dozens of gateways. One sender of 15,000 requests a se
 | 4 | 27, 28, 29 | 46, 49, 49 | 77, 81, 79 |
 
 Calling all of them (as in `88871c1`) would keep the sender's one thread two thirds busy, with little room for a burst.
-Each sender now calls four in each region. The gateway's column overstates the gain, since in a full fleet other
+Each sender now calls as few as leave every gateway two senders: two at least, and four in the full fleet. The gateway's column overstates the gain, since in a full fleet other
 senders would fill those 38 gateways too.
 
 ## Several machines

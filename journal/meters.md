@@ -50,6 +50,12 @@ future; separate ones are exact and add up.
   We took 55. About 2.5 points stay lost there. Concentrating the allowance on fewer hosts wins little of
   that ([allowances](allowances.md#closing-a-class)), so it is not built.
 
+## Tiny allowances
+
+The limit of 1.046 leaves 0.004 of the allowance for an item that overruns. At an allowance of 0.025 that is 100 µs, and hosts
+reached 1.052. So the margin is topped up to 300 µs. Unlike a lower limit, that
+touches only allowances under 0.075 (217eab7).
+
 ## After an overload
 
 In `overload`, a region spent 0.89 to 0.93 of its budget in the second after the traffic dropped. The price waited for the

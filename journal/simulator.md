@@ -36,7 +36,8 @@ and most of the time in the roles themselves. What grows with the fleet is cache
 | 3,000 hosts, one thread | 80 µs; 84 with jemalloc; 68 with huge pages |
 | 30,000 hosts, 32 threads | 118 µs |
 
-So one thread would take minutes for a second, and no allocator would save it. We kept glibc's.
+So one thread would take minutes for a second, and no allocator would save it. We kept glibc's, until the
+routers [gained from jemalloc](event-loop.md#small-things).
 
 | parallel design | a second of the full fleet |
 | --- | --- |

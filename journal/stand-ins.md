@@ -43,7 +43,8 @@ most likely the reference's own sampling error.
 A batch holds its lane from the moment that it is started, never from when the one before was due to end. Back-dating
 would hide each late timer, and would let a host skip the wake-up between stages, which is the largest cost that it
 has: a host runs 2.9 batches a request, and its profile has no other hot spot. But it would record work at times when
-the host had not yet decided on it. We kept the honest version.
+the host had not yet decided on it. We kept the honest version. The wake-up went later, once a host could decide
+[several batches ahead](host-wake-ups.md#a-plan-for-the-lane).
 
 ## The ledger
 

@@ -58,9 +58,7 @@ class Calls {
 
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
   // The matcher's watchdog has changed.
-  void Watch(Time now, const Peer& matcher) {
-    vigil_.Watch(now, SilentAt(matcher), rhythm_);
-  }
+  void Watch(Time now, const Peer& matcher) { vigil_.Watch(now, SilentAt(matcher), rhythm_); }
   // This node's timer has gone off this late.
   void OnTimer(Time now, Duration late_by);
   // The matcher is silent, or its link is `closed`.
@@ -78,7 +76,8 @@ class Calls {
  private:
   // A peer that stood still with this node speaks now, but is heard only after the way here.
   Time SilentAt(const Peer& matcher) const {
-    return std::max(matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_), woke_at_ + matcher.round_trip() / 2 + rhythm_.pulse);
+    return std::max(matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_),
+                    woke_at_ + matcher.round_trip() / 2 + rhythm_.pulse);
   }
   void Retry(Time now, Call& call);
   bool MayBounceToCaller(Time now, const Call& call);

@@ -12,7 +12,9 @@ namespace tariff {
 class Twins {
  public:
   // `copy`: the request has been sent more than once.
-  void Add(uint64_t request_id, bool copy, Time due) { taken_[count_++ % taken_.size()] = {request_id, copy, due}; }
+  void Add(uint64_t request_id, bool copy, Time due) {
+    taken_[count_++ % taken_.size()] = {request_id, copy, due};
+  }
 
   // Either may come first. Callers' ids need not be unique, so this is only a hint.
   bool Has(Time now, uint64_t request_id, bool copy) const {

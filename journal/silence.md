@@ -50,6 +50,43 @@ With six pauses of 40 ms in a simulated run, three of them within half a second,
 0.83 of the optimum to 0.88, 0.90 and 0.90 on three seeds. `Stalls.*` stops processes for a tenth of the time, and has no
 refusal.
 
+That test had asked for 0.9 of the optimum when all processes stall together, and was lowered to 0.85 when it failed. The fleet with
+far regions gave 0.884, and the test was right. A gateway woke before its watch on a far matcher was due, so it never knew of its own
+stall, and gave up on replies that were on their way. Any late timer now counts, and buys a far peer its way here: 0.912. The
+one-region fleet went from 0.971 to 0.963 with it, and we did not find out why.
+
+## Machines that are slow but alive
+
+On real machines, one whose processes waited 10 to 40 ms for minutes kept its full share, and about 900 of 34 million requests
+were refused. When all were slow, retries tripled the bytes. `SlowMachine.*` pauses processes for 10 to 40 ms, with 1 to 5 in
+between. Pauses do not lengthen with load, so this shows the extra work but not its feedback.
+
+At first we could not get a refusal from one slow matcher. It takes requests that come from far away: here 135 ms of 180.
+
+| simulated, one of four cells slow for 12 s | refused in the last 10 s, before | after |
+| --- | --- | --- |
+| nothing is slow (the far region is overloaded) | 5 | 5 |
+| the owner | 77 | 5 |
+| both matchers | 230 | 8 |
+| those, the hosts and a gateway | 352 | 7 |
+
+The matcher measures its own lag, since each of 4,000 gateways sees too little of it. With both matchers slow, cutting the cell's
+weight alone left the refusals as they were. What ended them is that a request with no time for the lag passes the cell by. The
+standby tells its lag from beats, so that it does not look prompt merely because it is idle.
+
+For retries, a bucket of tokens would be emptied by slowness and then fail a real fault. We did not build it. Only silences that
+prove needless are counted, and an empty budget doubles the patience rather than forbidding the retry.
+
+| twice the patience at | every router slow: runs a request, share of optimum | one whole cell slow: refused |
+| --- | --- | --- |
+| no hop | 2.82, 0.21 | 0 |
+| all three | 1.16, 0.72 | 914 |
+| library and gateway, leaning too | 1.17, 0.70 | 187 |
+| the library alone, leaning too (chosen) | 1.28, 0.66 | 0 |
+
+Waiting longer for a cell that is short of lane time only delays the move to one that is not. So gateways' and matchers'
+retries have no budget but their four attempts. With every router slow, about 30 of 29,000 requests are refused either way.
+
 ## Second copies
 
 Europe's users, served 75 ms away, learn of silence after 105 ms, and 71 are left. So a second fault refused all that were
@@ -74,7 +111,8 @@ Leaving the copied requests out had cut the slow tail off the estimate, which ma
 
 - A copy to a far region counted as a live attempt, and held up the ordinary retry next door. Copies are now long shots.
 - Copies through a second gateway met the first one's host, which then ran two baselines for one answer. The library now
-  marks them, and the matcher avoids that host. A copy through a cell's standby can still meet it.
+  marks them, and the matcher avoids that host. A copy through a cell's standby still met it, so `Stalls.*` had to excuse
+  `optional_work_called_baseline`: up to 92 of 18,045 answers. Now the host hands such a copy back, which leaves at most 4.
 
 ## Baselines with little time
 
@@ -98,6 +136,10 @@ A gateway that was cut off from other regions knew of no room, and so filled its
 seconds. Steering all clients away from such a gateway would herd them onto whichever had not yet noticed a lost region. So
 it bounces only the overflow, to a library that has said it has another gateway. The same run now keeps the 1.01, with no
 refusal. The meter did not need to change.
+
+We also tried passing over a crowded cell at the first attempt, when its bounce would come too late. Of 50 failing seeds 39 failed
+rather than 40, and of 200 others 8 rather than 9. But it refused more in several overloads, and took one seed's goodput below 0.9,
+so it was not kept.
 
 ## Refusals at the last moment
 

@@ -63,5 +63,14 @@ TEST(LinkClock, TellsTheWaitWhateverTheClocksSay) {
   EXPECT_NEAR(Millis(clock.Observe(At(105'030), kSkew + 99'900'000)), 5000, 20);
 }
 
+TEST(Lag, FollowsLastingDelayButNotOneStallAndFadesWhenIdle) {
+  Lag lag;
+  for (int ms = 0; ms < 3000; ++ms) lag.Add(At(ms), FromMillis(ms < 2960 ? 0 : 3000 - ms));
+  EXPECT_LT(Millis(lag.At(At(3000))), 1);
+  for (int ms = 3000; ms < 6000; ++ms) lag.Add(At(ms), FromMillis(15));
+  EXPECT_NEAR(Millis(lag.At(At(6000))), 15, 1);
+  EXPECT_LT(Millis(lag.At(At(15000))), 1);
+}
+
 }  // namespace
 }  // namespace tariff

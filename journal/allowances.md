@@ -131,6 +131,43 @@ hundreds of refusals without cause have none.
 A cut that misses a region leaves its old allowances counting. Making up for all of that elsewhere starved the survivors
 just when they had its users, and what was taken could not be given back. They now make up for 5% at most.
 
+## Several cuts, late cuts and raises
+
+The first reprieve had one clock, which belonged to the operator's last change. Random runs of deep cuts, raises and faults
+(simulated, 64 seeds) and cases reduced from them showed four faults:
+
+| fault | before | now (76b3e8a) |
+| --- | --- | --- |
+| The same cut again after 0.3 s ended the first one's reprieve. | 486 refused early | none |
+| Half of the hosts were paused for 0.5 s across a cut, and the planner died. They timed the reprieve from when they read it. | 1.5 times the budget in a second | 1.04 |
+| Both matchers restarted across a cut, and the planner's end of the reprieve waited for its next solution. | 1.23 times the budget | 1.046 |
+| A raise out of overload waited 0.5 s for the planner. | 156 refused after it | 13, all before it was acknowledged |
+
+Each hold now names its cut, and every host and coordinator times each cut by itself. We had taken "it has had work within a
+deadline and 0.4 s" to mean that a host was in touch, but the margin is only 0.3 s. A host now dates a cut from its last work.
+Sending the cut's age along with each version would be exact, but needs every hop to keep it; it was not built. Of 90 runs with
+one to three faults across a deep cut, none passes 1.05.
+
+A longer reprieve was considered and not built. With 1.7 s, one region whose budget is cut to a tenth of its baselines' cost
+refuses 256 requests in the last 0.3 s, at a third 14, and at a half none. But each 10 ms that a reprieve overruns adds 9% to a
+second's spend at a tenth, so the margin stays.
+
+34 of the 64 seeds still refuse outside what counts as overload, against 38. In those that we read, hosts had died at the cut, or
+round trips took most of the deadline, or no system could pass. In one, a cut to 0.022 is due at 6.26 s and a raise comes at 7.4 s.
+No whole second is overloaded, yet the window from 6.3 s may hold only a fraction of the baselines.
+
+Keeping a reprieve while the coordinators are down was rejected. A host cannot tell that from being cut off from coordinators that
+are up, and then the cut is due.
+
+## Killed hosts
+
+Lending takes two writes: one excludes the host, and one raises the others once that is confirmed. Both came after 0.6 s of
+silence. A closed link now counts as silence after 0.2 s, so the first write overlaps the wait for the host's last work. With 40% of
+30 hosts killed twice under a fleet cap, in four simulated layouts, refusals fell from 1,894 to 1,292 and ended about 0.2 s sooner.
+
+Paused hosts gain nothing, and the wait itself is the price of the 0.4 s lead. With half of six full hosts silent for 0.5 to 1.2 s
+of every 1.9 s, goodput is 0.88. A shorter lead would raise that and make bursts of baselines dearer; it was not measured.
+
 ## Hosts that return
 
 When half of a capped region's hosts came back, the others were cut from 0.8 to 0.4 at once, and the region ran on half

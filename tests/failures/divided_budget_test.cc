@@ -17,6 +17,16 @@ TEST(DividedBudget, ASilentHostsAllowanceIsLentOnWithinASecond) {
   }
 }
 
+// The plan that excludes them is then stored while their last work is being paid for.
+TEST(DividedBudget, KilledHostsAreReportedSoonerThanPausedOnes) {
+  for (const std::string fault : {"kill", "pause"}) {
+    Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 750 }",
+                       R"({ at_s = 3, fraction = 0.5, do = ")" + fault + R"(" })"));
+    trial.run().RunUntil(3350ms);
+    EXPECT_EQ(trial.Status().laggard_count(), fault == "kill" ? 5 : 0);
+  }
+}
+
 // The old hosts serve a baseline at 0.7 of the others' speed, and all else at less.
 constexpr std::string_view kMixed = R"(
   fleet_budget = 0.3

@@ -20,12 +20,11 @@ TEST(Reprieve, ALaterChangeNeitherEndsNorExtendsIt) {
 }
 
 TEST(Reprieve, AHostThatGetsTheCutLateKeepsToItInTime) {
-  for (const std::string late : {"0.35", "0.45", "0.55"}) {
+  for (const std::string late : {"0.4", "0.5", "0.7"}) {
     SCOPED_TRACE(late);
-    Trial trial(
-        Script(8s, kBusy, R"({ at_s = 3.99, do = "isolate", from = "everyone", for_s = )" + late + R"( },
+    Trial trial(Script(8s, kBusy, R"({ at_s = 3.99, do = "pause", fraction = 0.5, for_s = )" + late + R"( },
                           { at_s = 4, do = "budget", value = 0.15 },
-                          { at_s = 4.8, do = "kill", role = "control" })"));
+                          { at_s = 4.3, do = "kill", role = "control" })"));
     trial.run().Finish();
     EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 1.05 * 0.15 * 6);
   }

@@ -12,6 +12,9 @@ class Attendance {
  public:
   // Longer than a host's beats are apart.
   static constexpr Duration kSilent = FromMillis(600);
+  // A host whose link has closed gets only the time to dial again. The planner can then exclude it while its
+  // last work is being paid for.
+  static constexpr Duration kRedial = FromMillis(200);
 
   // The host stands on `version`, and its older allowances accrue for another `settles_in`.
   void OnHeard(Time now, Version version, Duration settles_in) {
@@ -24,6 +27,7 @@ class Attendance {
   }
   // Its silence until now says nothing: it is new, or the matcher was not listening.
   void Excuse(Time now) { heard_at_ = now; }
+  void OnLeft(Time now) { heard_at_ = std::min(heard_at_, now + kRedial - kSilent); }
   // Work that may run for this long was sent to it, or may have been by the matcher's predecessor.
   void OnFed(Time now, Duration time_left) { paid_at_ = std::max(paid_at_, now + PaidWithin(time_left)); }
 

@@ -119,6 +119,7 @@ void Roster::Leave(Time now, const Peer& peer) {
   if (!place) return;
   Member& member = pools_[place.mapped().first].hosts[place.mapped().second];
   member.peer = nullptr;
+  member.attendance.OnLeft(now);
   member.unread.clear();
   Refresh(now, place.mapped());
 }

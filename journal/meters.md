@@ -31,6 +31,11 @@ future; separate ones are exact and add up.
 - **The slack became income.** In a region where baselines took nearly all of the budget, hosts ran at the hard limit
   with no queue to show for it, and ten seconds averaged 1.011. Hosts now report their overdraft, and the matcher counts
   it as backlog. The same run averages 1.003.
+- **Forgiven debt became depth.** The bucket's debt is capped, so that depth soon returns after an overload. Under a deadline of
+  0.8 to 2 s, slowed hosts ran baselines for long enough to pass the cap again and again, and ten seconds averaged up to 1.026.
+  Three times the cap everywhere mended most of that, but took `overload`'s worst 3 s from 0.64 to 0.59. So the cap grows with
+  the deadline, from 200 ms to 1 s, and shorter deadlines are as they were. Ten such runs now average at most 1.007. Under a
+  deadline of 1 s, the longer repayment cost a 22 s run with an overload 1 to 2 points of its share.
 - **Baselines were begun and not finished.** In overload a host's queue reaches to the deadline, and 2% of the lane time
   went to baselines that missed it by a millisecond. Admission now counts the baseline that is on a lane and keeps up to
   4 ms for the ones ahead to run over, and a baseline that does run over has the queue checked again. That left 0.2%.

@@ -75,5 +75,20 @@ TEST(SlowMachine, WhenEveryRouterLagsRetriesDoNotMultiplyTheWork) {
   EXPECT_EQ(trial.Sum(0s, kEnd).late, 0);
 }
 
+// Runs of slow baselines overdraw the hosts' pace, and depth must wait until that is paid for.
+TEST(SlowRegion, UnderALongDeadlineDoesNotLiveOnItsSlack) {
+  for (const std::string terms :
+       {"deadline_ms = 800\nhost_budget = 0.4", "deadline_ms = 2000\nhost_budget = 0.4"}) {
+    SCOPED_TRACE(terms);
+    Trial trial(Script(16s, terms + R"(
+        regions.east = { hosts = { gen2 = 8 }, rate = 360, rtt_ms = { west = 200 } }
+        regions.west = { hosts = { gen1 = 8 }, rate = 120 })",
+                       R"({ at_s = 4, do = "slow", region = "west", factor = 0.3 })"));
+    trial.FinishAndCheck();
+    EXPECT_THAT(trial.Figure("spend_peak_over_10s"),
+                ::testing::AllOf(::testing::Gt(0.99), ::testing::Le(1.01)));
+  }
+}
+
 }  // namespace
 }  // namespace tariff::lab

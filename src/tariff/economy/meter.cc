@@ -13,6 +13,10 @@ namespace {
 constexpr double kDebtMs = 40;
 // On a small allowance one baseline is more than that, and must not be forgiven.
 constexpr double kLeastDebtMs = 20;
+// A long deadline lets baselines queue for longer. What is forgiven of such a run would be spent again on
+// depth.
+constexpr Duration kDeadlinePerDebt = FromMillis(200);
+constexpr double kMostDebts = 5;
 
 double DeepestDebt(double allowance) { return -std::max(kDebtMs * allowance, kLeastDebtMs); }
 
@@ -175,14 +179,19 @@ double Pacer::BalanceMs(Time now) const {
   return std::min(Capacity(), balance_ms_ + allowance_ * Micros(now - at_) * 1e-3);
 }
 
+void Pacer::SetDeadline(Duration deadline) {
+  debts_kept_ = std::clamp(Seconds(deadline) / Seconds(kDeadlinePerDebt), 1.0, kMostDebts);
+}
+
 void Pacer::SetAllowance(Time now, double allowance) {
-  balance_ms_ = std::max(BalanceMs(now), DeepestDebt(allowance));
+  balance_ms_ = std::max(BalanceMs(now), debts_kept_ * DeepestDebt(allowance));
   at_ = now;
   allowance_ = allowance;
 }
 
 void Pacer::Record(Time start, Duration took) {
-  balance_ms_ = std::max(BalanceMs(start) - (1 - allowance_) * Micros(took) * 1e-3, DeepestDebt(allowance_));
+  balance_ms_ = std::max(BalanceMs(start) - (1 - allowance_) * Micros(took) * 1e-3,
+                         debts_kept_ * DeepestDebt(allowance_));
   at_ = start + took;
 }
 

@@ -83,6 +83,7 @@ constexpr float BucketMs(float allowance) { return 35 + 55 * (1 - allowance); }
 // token bucket: the long-run mean of work that obeys it is at most the allowance.
 class Pacer {
  public:
+  void SetDeadline(Duration deadline);
   void SetAllowance(Time now, double allowance);
   void Record(Time start, Duration took);
 
@@ -103,6 +104,7 @@ class Pacer {
 
   double allowance_ = 0;
   double balance_ms_ = 0;
+  double debts_kept_ = 1;
   Time at_;
 };
 

@@ -55,6 +55,10 @@ void MeteredLanes::SetAllowance(Time now, double allowance, double for_baselines
   }
 }
 
+void MeteredLanes::SetDeadline(Duration deadline) {
+  for (State& state : states_) state.pacer.SetDeadline(deadline);
+}
+
 Time MeteredLanes::SettledAt(Time now) const {
   Time settled_at = kLongAgo;
   for (const State& state : states_) {

@@ -34,6 +34,7 @@ class MeteredLanes {
   void Feed(Time due) { lapse_ = std::max(lapse_, due + kLongestLead); }
   // Whether it has gone so long without work that its allowance may have been lent out.
   bool Lapsed(Time now) const { return now >= lapse_; }
+  void SetDeadline(Duration deadline);
   double allowance() const { return allowance_; }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }

@@ -37,6 +37,7 @@ v1::Explanation::Stop StopFor(Fate fate) {
 
 void Scheduler::SetTerms(Duration deadline, Price floor) {
   deadline_ = deadline;
+  lanes_.SetDeadline(deadline);
   floor_ = floor;
 }
 

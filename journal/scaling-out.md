@@ -1,4 +1,4 @@
-# From one machine to twenty
+# From one machine to 164
 
 `docs/scaling.md` has the final runs. This is how we got there.
 
@@ -10,10 +10,20 @@
 | 20 | 150 | hosts yield to routers; the client keeps 1.5 ms | 0.864 | 5,182 of 6.8M | 696 |
 | 20 | 150 | adaptive margins; the client keeps 2.5% of the deadline | 0.917 | 1,043 of 6.8M | 5 |
 | 20 | 100 | the same build | 0.957 | 1 of 4.5M | 1 |
+| 20 | 117 | the load calls two gateways, one on its own machine, and sends on a tick | 0.991 | 0 of 5.3M | 0 |
+| 20 | 188 | the same build | 0.964 | 636 of 8.4M | 7 |
+| 28 | 129 | planned lanes, batching by the deadline, new hedges | 0.991 | 0 of 8.1M | 0 |
+| 28 | 188 | the same build | 0.929 | 4,820 of 11.8M | 18 |
+| 28 | 161 | the same build, for the whole 150 s | 0.983 | 120 of 33.7M | 48 |
+| 28 | 161 | the client keeps more back while it stalls | 0.984 | 1,005 of 33.7M | 0 |
+| 76 | 132 | | 0.993 | 0 of 75M | 0 |
+| 128 | 133 | | 0.993 | 817 of 127M | 8 |
+| 128 | 167 | gateways lean away from lagging matchers; a returning region waits; tuned hosts; 45 s | 0.987 | 167 of 48M | 0 |
+| 163 | 183 | a new gateway draws no callers to its first hosts | 0.988 | 1,111 of 225M | 1 |
+| 164 | 183 | the same build, and no cell straddles machines | 0.993 | 45 of 225M | 0 |
 
-One run each, on shared machines whose speed wandered, so the third row's gain is not all the margins'. We asked for 24,
-32 and 256 machines and could have none of these, so the full size never ran on real processes. At 100 hosts a machine it
-would need 300.
+One run each, on shared machines whose speed wandered, so no single row's gain is all its change's. No run above 133 hosts a
+machine was clean. At that density the full fleet needs 228 machines, and 176 were the most to be had.
 
 ## Margins
 
@@ -29,13 +39,46 @@ queues, and the caller had already settled for the baseline. Only the outward wa
   are. Only the host takes it off, so the hops share it. Wasted compute fell from 11.9% to 5.3%. In the simulator
   `steady` stayed at 0.996.
 
+## One slow machine
+
+Among a hundred machines, one is always slow. With a third of its time stolen, one made 48 responses late, all its own
+client's: several stalls in a row add up to more than the fixed 4.5 ms that the library kept back.
+
+- **A larger fixed hand-over** (not built) charges every caller, and costs points at a 60 ms deadline.
+- **The longest recent stall** (not built) lets one pause shorten every request for seconds.
+- **Three times a high quantile of how late the library's own timers fire** (chosen), up to an eighth of the deadline. It is
+  nothing on a quiet machine. The next run had no late response, and only 9 in the 723M requests after that.
+
+The same machine's matcher kept its full share of the traffic, and requests ran out of time in its queue. Gateways now lean
+away from a matcher that lags (`silence.md`). Its gateway still gets its share, and that is what we suspect behind the
+refusals that remain. We did not prove it.
+
+## A region's return
+
+In the simulator a region's processes all start in the same instant. On real machines they take a second, and whatever
+was ready first got everything. It took two runs to find all three ways.
+
+| who was first | what it got | now |
+| --- | --- | --- |
+| a cell | the whole traffic of its six gateways | a gateway waits for two thirds of its cells, or a second |
+| a cell's first hosts | the cell's traffic, after a fixed 0.3 s | the cell waits as long as more hosts keep coming |
+| a gateway with no link abroad yet | its callers, and then only such cells to send them to | it does not offer to serve on those alone |
+
+The first two took the return's refusals from 340 to 164, on a fuller machine. With the third they were 0 in the better
+full run, and about 400 in the other. The price is that the region idles for up to a second.
+
 ## Wrong guesses
 
 - We took 1,160 answers "not covered by grants" in the first run for lost grants or a fault of the checker. The machines'
   clocks differed by up to 15 ms and the check allows 2. We set the clocks, kept the check, and none came back.
+- Setting the clocks once was not enough for 150 s: they drift by up to 30 parts in a million, and 27 answers failed the same
+  check. They are now steered throughout a run.
+- We expected the coordinators to give way first, since 260 small cells on 20 machines took one to 0.86 of a core. At full
+  size the planner wrote 22 to 35 versions in a run, not 99 in a minute, and the busiest coordinator averaged 0.15.
 - We expected a host to get cheaper on a full machine, where cores never go idle. It did not: see `host-wake-ups.md`.
 
 ## Still weak
 
 A lost region's users all move to the nearest region's gateways, which doubles the load on them and on their network, even
-though the work is then spread. That is where the remaining refusals are. Clients could divide themselves among regions.
+though the work is then spread. That is where the remaining refusals are. Clients could divide themselves among regions,
+and lean away from a gateway that lags.

@@ -70,6 +70,18 @@ Three tests had been changed after they failed, and a review made them strict ag
 `CutOffAdded*` had excused refusals, and passes without since hosts return in steps. `NothingDrifts*` had compared only the
 first and last 100 s; it now checks all of the half hour, and runs the checker.
 
+A second review took three more.
+
+- `Stalls.*` excused baselines that ran twice on one host, and asked for 0.85 of the optimum. Both hid
+  [real faults](silence.md#stalls-that-passed-for-silence). It now excuses nothing, and asks for 0.9.
+- `SecondFault.ThatCloses*` had been narrowed to requests sent after the fault. Five earlier ones are refused, sent 36 to 71 ms
+  before it and already on their way to the region that stops. The oldest would have had to leave for the third region 6 ms after
+  the fault, which is under one pulse. The youngest three could be saved by copies to two regions at once, which we did not build.
+  The test now runs the checker, and allows refusals only from that origin in those 80 ms.
+- `test_one_bad_ranker*` first asked for the deepest depth from callers without pause on one lane. That form still fails 3 times
+  in 44, and nothing promises depth on a full lane. The paced form is right, but its 60 tries could hide a stuck price. It needed
+  at most 3 in 12 runs, and now has 20.
+
 ## The checker's own errors
 
 - It assumed cells of 100 hosts, so with any other size it drew other victims than the run had. The size is now part of
@@ -107,7 +119,7 @@ what each region's lanes ran meanwhile. We did not prove each cause by removing 
 One of the 30 also has an answer sooner than the checker allows, from a host that was sped up and cut off inwards in the same
 instant. We left the checker's limits alone.
 
-## What random faults still break
+## What random faults broke next
 
 Since then came the changes in [silence.md](silence.md#stalls-that-passed-for-silence), faster lending of
 [allowances](allowances.md), and a checker that [follows ways](checker.md#ways-rather-than-hosts). We did not separate their
@@ -149,3 +161,61 @@ Hosts that never lost their version could be fed by a matcher that has. But a si
 its matchers have stopped feeding it, and a matcher that has forgotten this could feed it again. Asking all of the cell's
 hosts for their versions fails if all were silent. A host could prove that it was never out of touch, if each of its dials
 had been refused rather than lost, but that helps only when processes die and machines do not. We built neither.
+
+## A second thousand seeds
+
+More random runs showed two faults that one event is enough for, both now mended:
+
+- Under a cap, a cell whose hosts had just restarted counted as neither dark nor working. The planner took its allowance from 0.34
+  to 0.11 during their 0.4 s wait (`short_deadline` 20457).
+- Slow hosts under a long deadline [lived on their slack](meters.md): 1.017 of the budget over ten seconds (`long_deadline` 21365).
+
+They did not move the rate. At a1d0a26, 41 of the 50 seeds above still fail. So do **51 of the new seeds 30000 to 31007**, on the same
+fleets, with the checker's rules for refusals and the random faults unchanged.
+
+| figure | runs of 1,008 that broke it |
+| --- | --- |
+| any late or lost response, lost change, fallen version or overspend | 0 |
+| `refused_without_cause` | 25 |
+| `refused_by_worst_fault` | 22 |
+| `goodput` | 11 |
+| `optional_share_while_refusing` | 5 |
+| `optional_work_called_baseline` | 1 |
+| any | 51, of which 28 in `local_overload`, `short_deadline` and `one_region` |
+
+We ran each again without its budget changes, and without its faults of the control plane and the store. The first row rests on
+that, and the rest mostly on reading. Removing an event also reshuffles a run, so a pass is only a hint where refusals are few.
+
+| runs | what we saw | seeds |
+| --- | --- | --- |
+| 16 | They pass without their budget changes; 12 are `local_overload`. | 30257 30281 30329 30353 30383 30425 30449 30497 30509 30629 30697 30857 30881 30929 30964 30971 |
+| 11 | After overlapping faults, the regions that refused ran little but baselines. | 30304 30344 30503 30555 30574 30619 30638 30696 30846 30867 30871 |
+| 8 | The deadline is 60 ms, and one region is 45 to 50 ms from the others. Seven have under 45 refusals. | 30057 30105 30225 30285 30357 30705 30849 30981 |
+| 7 | No host ran for seconds, after restarts without the store. Three pass without the control plane's own faults; in the rest a fault of every role took it. | 30145 30151 30211 30288 30301 30451 30540 |
+| 5 | Links to hosts or routers lost 5 to 30% of their packets. Refusals are then excused, but 7 to 84% of the spend was optional. | 30307 30523 30640 30784 31000 |
+| 2 | A later fault struck requests that were already abroad: 10 and 27 refusals. | 30732 30937 |
+| 2 | Not known. | 30367 30779 |
+
+We have not shown that no system could pass these. For two kinds, passing would risk the budgets:
+
+- In 30288 one matcher of each cell restarts at 4.2 s while the other is paused until 12.65 s, and 21,216 requests are refused. The
+  last was sent at 12.61 s. Serving sooner means [feeding hosts whose allowance may be lent](#restarted-matchers-and-hosts-that-stayed-up).
+- When half of every role dies under a fleet cap of 0.4, the survivors spend 5.2 lanes of the 13.4 spent before, and 26 requests are
+  refused after the first second. The rest lies with silent hosts and a silent matcher, which might be serving behind a cut.
+
+That second case is one of 5 that failed among 300 short runs with a single fault each, under caps of 0.4 to 1. The other four broke
+only the 0.01% limit, with 9 to 128 refusals within a second of the fault, all on the 60 ms deadline.
+
+### What the looser rules let through
+
+Of the 957 that pass, 132 refused anything. We ran those again with four of the checker's rules switched off, and **63 failed**.
+
+| rule that the Python reference lacks | of the 63, fail with only this one off |
+| --- | --- |
+| refusals while no way is left, and in the second after | 43 |
+| refusals under partial packet loss | 11 |
+| overload in part of a second | 6 |
+| restarted hosts that wait for the store are no capacity | 1 |
+
+This is our checker made stricter, not the reference, which cannot read these faults and has no limit of 0.01%. We did not switch off
+the longer wait for a change under overlapping faults.

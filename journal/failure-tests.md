@@ -171,7 +171,7 @@ More random runs showed two faults that one event is enough for, both now mended
 - Slow hosts under a long deadline [lived on their slack](meters.md): 1.017 of the budget over ten seconds (`long_deadline` 21365).
 
 They did not move the rate. At a1d0a26, 41 of the 50 seeds above still fail. So do **51 of the new seeds 30000 to 31007**, on the same
-fleets, with the checker's rules for refusals and the random faults unchanged.
+fleets, with the random faults and the limits on clients' refusals unchanged.
 
 | figure | runs of 1,008 that broke it |
 | --- | --- |
@@ -191,7 +191,7 @@ that, and the rest mostly on reading. Removing an event also reshuffles a run, s
 | 16 | They pass without their budget changes; 12 are `local_overload`. | 30257 30281 30329 30353 30383 30425 30449 30497 30509 30629 30697 30857 30881 30929 30964 30971 |
 | 11 | After overlapping faults, the regions that refused ran little but baselines. | 30304 30344 30503 30555 30574 30619 30638 30696 30846 30867 30871 |
 | 8 | The deadline is 60 ms, and one region is 45 to 50 ms from the others. Seven have under 45 refusals. | 30057 30105 30225 30285 30357 30705 30849 30981 |
-| 7 | No host ran for seconds, after restarts without the store. Three pass without the control plane's own faults; in the rest a fault of every role took it. | 30145 30151 30211 30288 30301 30451 30540 |
+| 7 | No host ran for seconds, after restarts, apparently waiting for the store. Three pass without the control plane's own faults; the rest have faults of every role, which may take it too. | 30145 30151 30211 30288 30301 30451 30540 |
 | 5 | Links to hosts or routers lost 5 to 30% of their packets. Refusals are then excused, but 7 to 84% of the spend was optional. | 30307 30523 30640 30784 31000 |
 | 2 | A later fault struck requests that were already abroad: 10 and 27 refusals. | 30732 30937 |
 | 2 | Not known. | 30367 30779 |

@@ -29,10 +29,11 @@ a worst 3 s of 0.986.
 - We sized the runs at 3 to 4 cores a fleet. Five fleets took 26 cores, so the comparison includes stalls, and the late
   answers and refusals in the table below cannot be laid wholly on the product or on the machine. Run three at once.
 - We expected 1,000 hosts to fit on 32 cores, since their roles need 26. They reached a share of 0.62.
-- We meant to compare with HAProxy at a much higher rate, but its one thread was full at 10,000 requests a second. The only
-  ratio is at 5,000: 0.95 to 1.34 over four runs, and 1.00 to 1.09 in three earlier runs on a busy machine. The aim was 0.5.
+- We took HAProxy's one thread to be full at 10,000 requests a second. It was its limit of calls on a connection
+  ([the loop](event-loop.md#wrong-guesses)). So the only ratio was at 5,000: 0.95 to 1.34 over four runs, and 1.00 to 1.09
+  in three earlier runs on a busy machine. The aim was 0.5.
 - We allowed too little time for the cost benchmarks, and two of three rounds were cut off with their output still
-  buffered. That is why docs/request-cost.md has one run for most figures.
+  buffered.
 
 ## The whole table at b7298dd
 
@@ -50,7 +51,82 @@ Seeds 8301 to 8303, five fleets at once on 32 cores. These late answers and refu
 | `bad_estimates` | 0.993 to 0.995 | 0.966 to 0.970 | 0.984 | 0.996 to 0.997 | 0 | `late` 0, 0, 1 |
 | `overload`, goodput 1.031 to 1.037 | 0.969 to 0.974 | 0.538 to 0.565 | 0.816 to 0.900 | 0.965 to 0.984 | 52661 to 52975 | `late` 16, 1, 5; `late_by_client_stall` 630, within its limit, 800 |
 
-## The tag
+## Against the tag
 
-`first-working` is commit 2b4d135, the first on which the whole of CI passed in one run. Real runs of it gave 0.996 on
-`steady` and 0.991 on `uneven`, with nothing broken. It came late, so the comparison above uses the earlier c9825ad.
+`first-working` is commit 2b4d135, the first on which the whole of CI passed in one run. It came late, so the comparison above
+uses the earlier c9825ad. We ran the tag and 9db16f8 alternately, three times each, on a 32-core AMD EPYC virtual machine with
+nothing else on it. Each run was these commands, one after another, and each commit's own checker judged its fleets:
+
+    tariff lab run scenarios/steady.toml --duration 20 --out small
+    tariff lab run scenarios/steady.toml --duration 20 --hosts 10 --traffic 10 --out large
+    tariff-bench --benchmark_filter='^EstimateAndMatch|^Plan/300'
+    tariff lab simulate scenarios/fennel.toml --gateways 4000 --duration 3 --no-scoring --threads 32
+
+Cells list the runs in order. All have the scenario's own seed, so they show the machine's noise and not the traffic's.
+The machine shared its processors with others. Over a whole run, of 100 to 125 s, they waited 159, 158 and 19
+processor-seconds with the tag, and 103, 182 and 11 with 9db16f8. The third pair is the cleanest.
+
+### 100 hosts
+
+| | the tag | 9db16f8 |
+| --- | --- | --- |
+| share of optimum | 0.9962, 0.9962, 0.9964 | 0.9970, 0.9971, 0.9968 |
+| worst 3 s | 0.9944, 0.9945, 0.9948 | 0.9958, 0.9960, 0.9958 |
+| late, lost, refused or broken | nothing | nothing |
+| p50, ms | 45, 46, 45 | 57, 57, 57 |
+| p99, ms | 126, 127, 127 | 142, 142, 143 |
+| client library, µs of CPU a request | 165, 159, 150 | 147, 143, 137 |
+| gateways, µs | 288, 280, 255 | 235, 234, 215 |
+| matchers, µs | 251, 246, 231 | 203, 197, 189 |
+| hosts without scoring, µs | 398, 383, 345 | 229, 225, 212 |
+| coordinators, µs | 62, 57, 51 | 50, 49, 47 |
+| store, µs | 120, 134, 121 | 128, 128, 114 |
+| all of these, µs | 1,284, 1,259, 1,153 | 992, 976, 914 |
+
+A request costs 21 to 23% less, pair for pair, and hosts about 40% less. The store did not change. The share gained under
+0.001, and answers take 11 ms longer at the median and 15 ms at p99, of a deadline of 180 ms. We suppose that this is from
+planning closer to the deadline (ab362ae), but did not run that commit alone.
+
+### 1,000 hosts
+
+| | the tag | 9db16f8 |
+| --- | --- | --- |
+| share of optimum | -0.587, -0.587, -0.087 | 0.999, **-0.064**, 0.994 |
+| worst 3 s | -0.711, -0.669, -0.196 | 0.998, **-0.390**, 0.985 |
+| refused, of 1,001,111 | 322,385; 342,879; 154,891 | 0; **199,516**; 0 |
+| `late` | 124,724; 126,185; 60,413 | 0; **7,904**; 0 |
+| `late_by_client_stall` | 362,334; 362,503; 218,243 | 25; **101,505**; 8 |
+| rules broken | 6, 6, 6 | 0, **5**, 0 |
+| client library, µs of CPU a request | 12, 12, 13 | 12, 11, 12 |
+| gateways, µs | 30, 30, 32 | 28, 24, 27 |
+| matchers, µs | 98, 96, 107 | 80, 86, 78 |
+| hosts without scoring, µs | 334, 319, 359 | 216, 301, 210 |
+| coordinators and store, µs | 39, 38, 24 | 22, 44, 23 |
+| all of these, µs | 513, 495, 535 | 358, 466, 350 |
+
+CPU is divided by all requests, refused ones too, which flatters the runs that failed.
+
+The tag's roles take 25 to 27 of the 32 cores, and it failed every time, in the cleanest run too. 9db16f8 takes 18, and failed
+once. That run broke `late`, `late_by_client_stall`, `refused_by_client_stall`, `refused_without_cause` and
+`optional_share_while_refusing`; the tag's also broke `optional_work_called_baseline`. It was the run in which the machine waited
+longest, and the load's own threads stalled, so we infer that it was short of processors. The wait was not measured for each
+command, and we kept no logs, so that is not shown. Either way, a fleet without processors to spare does not lose a little
+worth: it refuses a fifth of its requests.
+
+### Benchmarks
+
+| | target | the tag | 9db16f8 |
+| --- | --- | --- | --- |
+| estimate and match in a cell of 25 hosts, µs | 1 | 1.08, 1.08, 1.05 | 1.24, 1.43, 1.20 |
+| of 100 hosts, µs | 1 | 1.08, 0.93, 0.90 | 1.50, 1.44, 1.30 |
+| of 250 hosts, µs | 1 | 1.13, 1.02, 0.98 | 2.24, 1.74, 1.74 |
+| a plan for 30,000 hosts, ms | 100 | 13.6, 19.4, 12.5 | 12.8, 14.2, 12.7 |
+| a simulated second of the full fleet, s | 10 | 13.0, 12.2, 9.3 | 11.4, 11.6, 8.8 |
+
+Matching got slower and misses its target, which the tag about met. It also grows with the cell now. The likely causes, from
+reading the change and not from a profile, are the extra offer for [shared writes](shared-writes.md) and the test for a tight
+plan in the scan of hosts (6951ae0). The loss is at most about 1 µs of the 80 that matchers spend on a request. We had gone on
+quoting 1.0 µs from before those changes.
+
+Planning did not change. The simulator is 5 to 12% faster pair for pair, which is less than the machine's noise, and both
+commits met its target only in the cleanest pair. One earlier run, of four simulated seconds at 381d043, took 7.2 s for each.

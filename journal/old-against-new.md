@@ -128,5 +128,10 @@ reading the change and not from a profile, are the extra offer for [shared write
 plan in the scan of hosts (6951ae0). The loss is at most about 1 µs of the 80 that matchers spend on a request. We had gone on
 quoting 1.0 µs from before those changes.
 
+A profile then put a third of the time in the loop that prices each depth, which GCC had not vectorised. Rounding its length up
+to a multiple of four did not help. `-O3 -fno-trapping-math` on that file did, with an earlier exit in the scan of hosts. Four
+alternating runs on a busy machine gave 1.5 to 1.7 µs before and 0.8 to 1.3 after, with 100 hosts. Four scenarios simulate to the
+same figures as before.
+
 Planning did not change. The simulator is 5 to 12% faster pair for pair, which is less than the machine's noise, and both
 commits met its target only in the cleanest pair. One earlier run, of four simulated seconds at 381d043, took 7.2 s for each.

@@ -83,6 +83,7 @@ std::array<int, 2> PricedMarket::Candidates(Time now, const PoolView& pool, Dura
   const auto count = static_cast<int>(pool.hosts.size());
   for (int index = 0; index < count; ++index) {
     const HostView& host = pool.hosts[index];
+    if (host.free_at >= free_at[1]) continue;
     const Time at = FreeAt(now, host);
     if (at >= free_at[1] || !host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
     if (at < free_at[0]) std::tie(found[0], free_at[0]) = std::pair(index, at);
@@ -109,13 +110,19 @@ void PricedMarket::Ask(Time now, const PoolView& pool, Match at, Duration time_l
 
   const int count = snapshot_->catalog().depth_count();
   std::array<float, kMaxDepths> surplus{};
+  // Bare numbers, so that the compiler does several depths at once.
   for (int depth = 0; depth < count; ++depth) {
-    const Price asked = std::max(floor, price * Congestion(backlog + costs_[depth].amount * to_midpoint));
-    surplus[depth] = (worth_[depth] - asked * costs_[depth]).amount;
+    const float cost = costs_[depth].amount;
+    const float asked = price.amount * Congestion(backlog + cost * to_midpoint);
+    surplus[depth] = worth_[depth].amount - (floor.amount < asked ? asked : floor.amount) * cost;
   }
   int chosen = kBaseline;
+  float highest = surplus[kBaseline];
   for (int depth = 1; depth < count; ++depth) {
-    if (surplus[depth] > surplus[chosen] && costs_[depth] <= most && Has(host.depths, depth)) chosen = depth;
+    if (surplus[depth] > highest && costs_[depth] <= most && Has(host.depths, depth)) {
+      chosen = depth;
+      highest = surplus[depth];
+    }
   }
   surplus[chosen] += (price * saving).amount;
   if (surplus[chosen] <= best.surplus) return;

@@ -30,6 +30,20 @@ TEST(Reprieve, AHostThatGetsTheCutLateKeepsToItInTime) {
   }
 }
 
+TEST(Reprieve, ACutThatMatchersGetLateIsKeptInTimeWithoutThePlanner) {
+  for (const std::string fault : {R"("isolate", from = "control")", R"("pause")"}) {
+    for (const std::string late : {"0.2", "0.3", "0.6", "1", "1.3"}) {
+      SCOPED_TRACE(fault + late);
+      std::string events = R"({ at_s = 3.99, role = "router", do = )" + fault;
+      events += ", for_s = " + late + R"( }, { at_s = 4, do = "budget", value = 0.15 },
+                                            { at_s = 5.68, do = "kill", role = "control" })";
+      Trial trial(Script(8s, kBusy, events));
+      trial.run().Finish();
+      EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 1.05 * 0.15 * 6);
+    }
+  }
+}
+
 TEST(Reprieve, StatusShowsACutInForceOnlyOnceItIsOver) {
   Trial trial(Script(9s, kBusy, R"({ at_s = 3, do = "budget", value = 0.15 })"));
   trial.run().RunUntil(4200ms);

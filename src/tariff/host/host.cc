@@ -160,8 +160,10 @@ void HostRole::Apply(Time now) {
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
   const std::optional<int> hardware = state.FindClass(config_.hardware);
-  // The planner ends a reprieve too. A cut may be as old as the host's last sign of being in touch.
-  reprieves_.Note(state.plan(), std::min(now, fed_at_ + kWorkGap));
+  // The planner ends a reprieve too. A cut may be as old as the host's last sign of being in touch, or
+  // its matcher's.
+  const Duration overdue = std::clamp(Duration(state.state().overdue_us()), {}, kReprieve);
+  reprieves_.Note(state.plan(), std::min(now, fed_at_ + kWorkGap) - overdue);
   reprieve_ends_ = reprieves_.NextDue(now);
   double allowance = 0;
   double for_baselines = 0;

@@ -103,7 +103,8 @@ class Matcher final : public RouterRole {
 void Matcher::OnVersion(Time now) {
   const Snapshot& state = *snapshot();
   cell_ = state.FindCell(config_.cell);
-  slice_ = cell_ ? state.SliceFor(*cell_) : nullptr;
+  const Duration overdue = std::max(now - current_at() - kBeatPeriod, Duration{});
+  slice_ = cell_ ? state.SliceFor(*cell_, overdue) : nullptr;
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);

@@ -93,7 +93,9 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     peer.beat = message.beat();
     peer.version = Version{peer.beat.version()};
     peer.offered = std::max(peer.offered, peer.version);
-    peer.clock.Observe(now, peer.beat.sent_us());
+    const Duration waited = peer.clock.Observe(now, peer.beat.sent_us());
+    if (peer.Is(wire::Hello::COORDINATOR) && peer.beat.reaches_control())
+      current_at_ = std::max(current_at_, now - waited);
     if (peer.beat.has_echo_us()) peer.clock.OnEcho(now, peer.beat.echo_us());
     // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
     const bool due = self_.kind() == wire::Hello::HOST && now - peer.beat_at > kHostBeatPeriod / 2;

@@ -66,6 +66,8 @@ class MeshRole : public virtual Role {
   void SendBeats(Time now);
   // Asks for a sign of life, which the peer's watchdog then awaits. False if it is asked or suspect already.
   bool Challenge(Time now, Peer& peer);
+  // When a coordinator last showed that it had no newer version.
+  Time current_at() const { return current_at_; }
   Peer* FindPeer(LinkId link);
   // In the order that they came up.
   const std::vector<Peer*>& peers() const { return peers_; }
@@ -128,6 +130,7 @@ class MeshRole : public virtual Role {
   std::vector<Peer*> coordinators_;
   std::vector<LinkId> greeting_;  // open, and yet to say hello
   Time sweep_at_ = kNever;
+  Time current_at_ = kLongAgo;
 };
 
 }  // namespace tariff

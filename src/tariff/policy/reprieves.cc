@@ -1,5 +1,6 @@
 #include "tariff/policy/reprieves.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tariff {
@@ -20,10 +21,11 @@ uint64_t Reprieves::LastDue(Time now) const {
 }
 
 Time Reprieves::NextDue(Time now) const {
+  Time next = kNever;
   for (const auto& [cut, due_at] : due_at_) {
-    if (due_at > now) return due_at;
+    if (due_at > now) next = std::min(next, due_at);
   }
-  return kNever;
+  return next;
 }
 
 }  // namespace tariff

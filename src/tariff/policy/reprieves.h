@@ -14,7 +14,7 @@ inline constexpr Duration kReprieve = FromMillis(1700);
 // Times each cut's reprieve by one node's clock, so that a later change neither ends nor extends it.
 class Reprieves {
  public:
-  // The plan's cuts that are new to it count as made at `made_at`, which never goes back.
+  // The plan's cuts that are new to it count as made at `made_at`.
   void Note(const wire::Plan& plan, Time made_at);
   // The version of the last cut whose time has run out, or 0.
   uint64_t LastDue(Time now) const;

@@ -168,6 +168,15 @@ silence. A closed link now counts as silence after 0.2 s, so the first write ove
 Paused hosts gain nothing, and the wait itself is the price of the 0.4 s lead. With half of six full hosts silent for 0.5 to 1.2 s
 of every 1.9 s, goodput is 0.88. A shorter lead would raise that and make bursts of baselines dearer; it was not measured.
 
+A fifth was found from outside. Both matchers were cut off from the coordinators for 0.6 s across a deep cut, and went on feeding
+their hosts, so the hosts took the cut for new. With the planner killed before it could end the reprieve, a second held 2.07 times
+the budget on real processes. We had known of that case, and had only written it down as a limit.
+
+- **No reprieve** (not chosen) is safe, but any deep cut then refuses requests more than a second before it is due.
+- **The time of the cut in the state** (not built) needs synchronised clocks.
+- **The matcher's own gap** (chosen, 36ff364). A coordinator's beat shows that it had no newer version when it was sent. The
+  matcher puts the time since the last one, less a beat's period, in the slice, and hosts take it off. The case now peaks at 1.045.
+
 ## Hosts that return
 
 When half of a capped region's hosts came back, the others were cut from 0.8 to 0.4 at once, and the region ran on half

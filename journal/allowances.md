@@ -177,6 +177,10 @@ the budget on real processes. We had known of that case, and had only written it
 - **The matcher's own gap** (chosen, 36ff364). A coordinator's beat shows that it had no newer version when it was sent. The
   matcher puts the time since the last one, less a beat's period, in the slice, and hosts take it off. The case now peaks at 1.045.
 
+That has a price, and is not the whole cure. Of 420 simulated runs aimed at such cuts, 15 that passed now refuse early, because an
+outage of the coordinators that ends near the cut looks like lateness. Six still peak at 1.2 to 2.5: the whole region was cut off, so
+its coordinators were late too, and said that they reached the store. They would have to pass on their own gap.
+
 ## Hosts that return
 
 When half of a capped region's hosts came back, the others were cut from 0.8 to 0.4 at once, and the region ran on half

@@ -74,6 +74,19 @@ TEST(Lag, FollowsLastingDelayButNotOneStallAndFadesWhenIdle) {
   EXPECT_LT(Millis(lag.get()), 1);
 }
 
+TEST(StandingDelay, CountsOnceItHasStoodAndFadesWithinASecond) {
+  StandingDelay standing;
+  Time now;
+  // A backlog is read in one go.
+  for (int ms = 500; ms >= 0; --ms) standing.Add(now += Duration(2), FromMillis(ms));
+  EXPECT_LT(standing.get(now), FromMillis(1.1));
+  for (int ms = 0; ms <= 25; ++ms) standing.Add(now += FromMillis(1), FromMillis(25));
+  EXPECT_EQ(standing.get(now), FromMillis(25));
+  standing.Add(now += FromMillis(200), {});
+  EXPECT_EQ(standing.get(now), FromMillis(20));
+  EXPECT_EQ(standing.get(now + FromMillis(800)), Duration::zero());
+}
+
 TEST(Lag, IsNotForgottenAfterAFewPromptBeats) {
   Lag lag;
   for (int ms = 0; ms < 3000; ++ms) lag.Add(At(ms), FromMillis(8));

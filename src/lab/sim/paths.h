@@ -18,6 +18,8 @@ class Paths {
  public:
   using LossRule = std::function<double(MachineId from, MachineId to)>;
 
+  using DelayRule = std::function<Duration(MachineId from, MachineId to, Instant now, const Packet& packet)>;
+
   explicit Paths(Duration between_racks) : between_racks_(between_racks) {}
 
   // `address` is empty for a node that listens on nothing.
@@ -26,12 +28,17 @@ class Paths {
 
   // The share of packets that vanish on each path. None do if it is empty.
   void SetLoss(LossRule rule) { loss_ = std::move(rule); }
+  // What each packet waits on top of its path's delay. A rule that keeps state needs a run on one thread.
+  void SetDelay(DelayRule rule) { delay_ = std::move(rule); }
 
   std::optional<MachineId> Find(const std::string& address) const;
   Duration OneWay(MachineId from, MachineId to) const {
     const Spot a = spots_[from];
     const Spot b = spots_[to];
     return (a.rack == b.rack ? kLeastDelay : between_racks_) + one_way_[a.site][b.site];
+  }
+  Duration Delay(MachineId from, MachineId to, Instant now, const Packet& packet) const {
+    return delay_ ? delay_(from, to, now, packet) : Duration{};
   }
   double Loss(MachineId from, MachineId to) const { return loss_ ? loss_(from, to) : 0; }
   bool IsCut(MachineId from, MachineId to) const { return Loss(from, to) >= 1; }
@@ -48,6 +55,7 @@ class Paths {
   std::array<std::array<Duration, kMaxRegions>, kMaxRegions> one_way_{};
   absl::flat_hash_map<std::string, MachineId> addresses_;
   LossRule loss_;
+  DelayRule delay_;
 };
 
 }  // namespace tariff::lab::sim

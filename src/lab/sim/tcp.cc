@@ -137,7 +137,8 @@ bool Tcp::MayTransmit(End& end) {
 void Tcp::Transmit(End& end, PacketPtr packet) {
   Random& random = port_.random();
   const Duration one_way = port_.paths().OneWay(port_.id(), end.peer);
-  Duration delay = one_way + FromSeconds(Seconds(jitter_) * random.Uniform());
+  Duration delay = one_way + FromSeconds(Seconds(jitter_) * random.Uniform()) +
+                   port_.paths().Delay(port_.id(), end.peer, port_.now(), *packet);
   if (const double loss = port_.paths().Loss(port_.id(), end.peer); loss > 0 && random.Uniform() < loss) {
     // On a busy link the next packet's acknowledgement shows the loss, long before the timeout.
     Duration timeout = Timeout(end, *packet);

@@ -248,7 +248,8 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const bool was_suspect = gateway->watchdog.suspect();
   gateway->watchdog.Heard(now, response.received());
   if (was_suspect && !gateway->watchdog.suspect()) gateway->retries.OnReturn(now);
-  if (response.has_sent_us()) gateway->lateness.Add(gateway->clock.Observe(now, response.sent_us()));
+  const Duration waited = gateway->clock.Observe(now, response.sent_us());
+  if (!response.has_pulse()) gateway->lateness.Add(waited);
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
   Watch(now, *gateway);
   if (was_usable != gateway->usable()) gateways_.Survey();
@@ -266,7 +267,7 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
 void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response) {
   gateway.serving = response.pulse().serving();
   gateway.onward = std::chrono::milliseconds(response.pulse().onward_ms());
-  gateway.lag_ms = response.pulse().lag_ms();
+  gateway.stated_lag_ms = response.pulse().lag_ms();
   rhythm_ = Rhythm::For(Duration(response.pulse().deadline_us()));
   if ((response.tag() & kPingBit) != 0) {
     gateway.round_trip.Add(Duration((static_cast<uint64_t>(Stamp(now)) - response.tag()) & ~kPingBit));

@@ -26,15 +26,16 @@ void Gateways::Remove(LinkId link) {
 Gateways::Gateway* Gateways::Choose(Time now, Duration time_left, bool retry, const Rhythm& rhythm,
                                     Filter eligible) {
   Gateway* nearest = Nearest(now, time_left, retry, rhythm, eligible);
-  const float promptness = nearest != nullptr ? Promptness(nearest->lag_ms, rhythm) : 1;
+  const float promptness = nearest != nullptr ? Promptness(nearest->LagMs(now), rhythm) : 1;
   if (promptness == 1) return nearest;
-  const Duration delay = DelayOfLag(nearest->lag_ms, rhythm);
+  const Duration delay = DelayOfLag(nearest->LagMs(now), rhythm);
   const bool urgent = nearest->way() + delay + rhythm.patience > time_left;
   if (!urgent && random_.Uniform() < promptness) return nearest;
-  // The way round may cost what the lag would.
+  // The way round may cost what the gateway's own lag would. Late replies may be this caller's own fault.
+  const Duration detour = std::max(DelayOfLag(nearest->stated_lag_ms, rhythm), kAsNear + rhythm.pulse);
   Gateway* other =
-      Nearest(now, std::min(time_left, nearest->way() + delay), retry, rhythm, [&](const Gateway& one) {
-        return Promptness(one.lag_ms, rhythm) >= std::min(kPrompter * promptness, 1.F) && eligible(one);
+      Nearest(now, std::min(time_left, nearest->way() + detour), retry, rhythm, [&](const Gateway& one) {
+        return Promptness(one.LagMs(now), rhythm) >= std::min(kPrompter * promptness, 1.F) && eligible(one);
       });
   return other != nullptr ? other : nearest;
 }
@@ -50,7 +51,9 @@ Gateways::Gateway* Gateways::Nearest(Time now, Duration time_left, bool retry, c
     const Duration distance =
         (retry ? gateway->watchdog.Distance(gateway->way(), rhythm) : gateway->way()) +
         (gateway->watchdog.Flaky(now) || gateway->retries.Spent(now) ? rhythm.patience : Duration{}) +
-        (Overdue(now, gateway->heard_at, rhythm) ? time_left : Duration{});
+        (Overdue(now, gateway->heard_at, rhythm) ? time_left : Duration{}) +
+        // A way that leaves a baseline little time is worse than one that is only in doubt.
+        (retry && gateway->way() + rhythm.pulse > time_left ? time_left : Duration{});
     candidates_.emplace_back(distance, gateway.get());
     least = std::min(least, distance);
   }

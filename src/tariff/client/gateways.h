@@ -23,7 +23,7 @@ class Gateways {
     RoundTrip round_trip;
     // From it to the nearest cell that serves it.
     Duration onward{};
-    float lag_ms = 0;
+    float stated_lag_ms = 0;
     LinkClock clock;
     Lateness lateness;
     Time heard_at;
@@ -33,6 +33,7 @@ class Gateways {
     bool usable() const { return serving && round_trip.known() && !watchdog.suspect(); }
     // To a host and back.
     Duration way() const { return round_trip.get() + onward; }
+    float LagMs(Time now) const { return stated_lag_ms + Millis(clock.Standing(now)); }
   };
   // What is left to try for a request that was sent to some region.
   struct Others {

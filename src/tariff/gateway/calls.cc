@@ -23,6 +23,7 @@ void Calls::Route(Time now, Call& call) {
   RegionSet usable = cells(now).Within(time_left - call.margin - reserve);
   if (usable == 0) {
     const CellMap::Target nearest = cells(now).Alternative(call.attempts, time_left);
+    if (!call.self_reliant && cells(now).JustLostAll(now)) return stranded_.push_back(call.id);
     if (nearest.matcher == nullptr) return Conclude(now, call);
     usable = cells(now).Within(nearest.matcher->round_trip());
   }
@@ -38,6 +39,13 @@ void Calls::Route(Time now, Call& call) {
     if (other.roomy) target = other;
   }
   Attempt(now, call, target);
+}
+
+void Calls::Resume(Time now) {
+  if (stranded_.empty() || cells(now).serving() == 0) return;
+  for (const uint64_t id : std::exchange(stranded_, {})) {
+    if (Call* call = open_.Find(id)) Route(now, *call);
+  }
 }
 
 void Calls::Retry(Time now, Call& call) {

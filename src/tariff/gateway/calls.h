@@ -24,6 +24,8 @@ struct Call {
   Time hedge_at = kNever;
   // Its second copy goes at once.
   bool twice = false;
+  // Its caller holds the baseline, keeps the deadline, and has other gateways.
+  bool self_reliant = false;
   // As in `RankRequest`.
   bool may_bounce = false;
   // What to say if nothing better comes in time.
@@ -52,6 +54,8 @@ class Calls {
   Call& Open(Time now, Time due, const Addressee& caller);
   // Sends the call's work on its way.
   void Route(Time now, Call& call);
+  // Routes the calls that found no cell, if there now is one.
+  void Resume(Time now);
   // Ends the call with what it holds.
   void Conclude(Time now, Call& call);
   void Reject(Time now, Call& call, std::string error);
@@ -102,6 +106,7 @@ class Calls {
   Tally& tally_;
   std::string region_;
   OpenRequests<Call> open_;
+  std::vector<uint64_t> stranded_;
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
   Vigil vigil_;

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "tariff/gateway/aperture.h"
-#include "tariff/mesh/promptness.h"
 
 namespace tariff {
 namespace {
@@ -25,36 +24,32 @@ constexpr Duration kStrainedFor = FromMillis(3000);
 // With less than this, a retry is not worth its messages.
 constexpr Duration kLeastTime = FromMillis(1);
 
-// A gateway that is `desperate` has no cell that serves.
-bool Takes(const Peer* matcher, bool desperate) {
+}  // namespace
+
+bool CellMap::Takes(const Peer* matcher, bool desperate) const {
   return matcher != nullptr && (matcher->beat.serving() || (desperate && matcher->beat.cell().gathering())) &&
          !matcher->watchdog.suspect() && matcher->clock.round_trip().known() &&
-         matcher->beat.cell().capacity() > 0;
+         matcher->beat.cell().capacity() > 0 && refreshed_at_ < matcher->heard_at + kDeadAfter;
 }
 
-float Promptness(const Peer& matcher, const Rhythm& rhythm) {
-  return Promptness(matcher.beat.cell().lag_ms(), rhythm);
+float CellMap::LagMs(const Peer& matcher) const {
+  return matcher.beat.cell().lag_ms() + Millis(matcher.clock.Standing(refreshed_at_));
 }
 
-Duration Delay(const Peer& matcher, const Rhythm& rhythm) {
-  return DelayOfLag(matcher.beat.cell().lag_ms(), rhythm);
-}
-
-Peer* Active(Time now, const std::array<Peer*, 2>& matchers, bool desperate, const Rhythm& rhythm) {
+Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) const {
   const auto [owner, standby] = matchers;
   if (!Takes(standby, desperate)) return Takes(owner, desperate) ? owner : nullptr;
   if (!Takes(owner, desperate)) return standby;
   const auto unsound = [&](const Peer& matcher) {
-    return std::pair(Overdue(now, matcher.heard_at, rhythm), matcher.watchdog.Flaky(now));
+    return std::pair(Overdue(refreshed_at_, matcher.heard_at, rhythm_),
+                     matcher.watchdog.Flaky(refreshed_at_));
   };
   if (unsound(*owner) != unsound(*standby)) return unsound(*standby) < unsound(*owner) ? standby : owner;
   const bool outdone = standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ||
                        owner->round_trip() > standby->round_trip() + kFurther ||
-                       Promptness(*standby, rhythm) > kPrompter * Promptness(*owner, rhythm);
+                       Promptness(*standby) > kPrompter * Promptness(*owner);
   return outdone ? standby : owner;
 }
-
-}  // namespace
 
 std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, uint32_t gateway) {
   snapshot_ = snapshot;
@@ -102,8 +97,9 @@ void CellMap::Seat(const std::vector<Peer*>& peers) {
 }
 
 void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
-  if (!std::exchange(stale_, false)) return;
+  if (!std::exchange(stale_, false) && now < refreshed_at_ + kDeadAfter) return;
   refreshed_at_ = now;
+  if (serving_ != 0) none_since_ = now;
   if (!std::exchange(seated_, true)) Seat(peers);
   serving_ = Weigh(now, false);
   desperate_ = serving_ == 0;
@@ -123,7 +119,7 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
   }
 }
 
-float CellMap::Present(const Region& region) {
+float CellMap::Present(const Region& region) const {
   float present = 0;
   float all = 0;
   for (const Cell& cell : region.cells) {
@@ -154,7 +150,7 @@ void CellMap::Weigh(Time now, Region& region, bool desperate) {
   float priced = 0;
   float income = 0;
   for (Cell& cell : region.cells) {
-    cell.active = cell.part > 0 ? Active(now, cell.matchers, desperate, rhythm_) : nullptr;
+    cell.active = cell.part > 0 ? Active(cell.matchers, desperate) : nullptr;
     if (cell.active == nullptr) continue;
     region.round_trip = std::min(region.round_trip, cell.active->round_trip());
     const wire::CellLoad& load = cell.active->beat.cell();
@@ -170,8 +166,8 @@ void CellMap::Weigh(Time now, Region& region, bool desperate) {
     if (cell.active != nullptr) {
       const wire::CellLoad& load = cell.active->beat.cell();
       const float lean = load.price() > 0 ? std::pow(income / priced / load.price(), kPriceLean) : 1;
-      const float weight = cell.part * load.capacity() * std::clamp(lean, 1 / kMostLean, kMostLean) *
-                           Promptness(*cell.active, rhythm_);
+      const float weight =
+          cell.part * load.capacity() * std::clamp(lean, 1 / kMostLean, kMostLean) * Promptness(*cell.active);
       total += weight > 0 && weight < 1e12F ? weight : 1e-3F;
     }
     cell.cumulative_weight = total;
@@ -192,10 +188,10 @@ CellMap::Target CellMap::Pick(int region, Duration time_left) {
   const auto picked = std::ranges::find_if(
       cells, [&](const Cell& cell) { return cell.active != nullptr && cell.cumulative_weight >= point; });
   // A request that could not wait for a matcher that lags goes to the next that does not.
-  if (picked->active->round_trip() + Delay(*picked->active, rhythm_) + rhythm_.patience > time_left) {
+  if (picked->active->round_trip() + Delay(*picked->active) + rhythm_.patience > time_left) {
     for (size_t step = 0; step < cells.size(); ++step) {
       Peer* matcher = cells[(picked - cells.begin() + step) % cells.size()].active;
-      if (matcher != nullptr && Promptness(*matcher, rhythm_) == 1)
+      if (matcher != nullptr && Promptness(*matcher) == 1)
         return {matcher, region, Roomy(*matcher, region, time_left)};
     }
   }
@@ -217,7 +213,7 @@ CellMap::Target CellMap::Alternative(const Attempts& tried, Duration time_left) 
       const wire::CellLoad& load = matcher->beat.cell();
       const bool roomy = earlier == nullptr && Roomy(*matcher, index, time_left);
       const Duration wait =
-          FromMillis(load.wait_ms() > 0 ? std::min(load.wait_ms(), 1e6F) : 0) + Delay(*matcher, rhythm_);
+          FromMillis(load.wait_ms() > 0 ? std::min(load.wait_ms(), 1e6F) : 0) + Delay(*matcher);
       const Duration distance = matcher->watchdog.Distance(region.round_trip, rhythm_) + wait;
       // Room that comes and goes may be gone on arrival, and the trip may put the rest out of reach.
       const bool fickle = roomy && index != home_ && refreshed_at_ < strained_until_[index];
@@ -244,7 +240,7 @@ CellMap::Target CellMap::Spare(const Attempts& tried, Duration round_trip, std::
             tried.On(matcher->link) != nullptr)
           continue;
         const std::tuple rank(Doubtful(*matcher, index), index == silent, matcher != cell.active,
-                              regions_[index].round_trip + Delay(*matcher, rhythm_));
+                              regions_[index].round_trip + Delay(*matcher));
         if (best.matcher != nullptr && rank >= best_rank) continue;
         best = {matcher, index};
         best_rank = rank;

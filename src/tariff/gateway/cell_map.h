@@ -8,6 +8,7 @@
 #include "tariff/gateway/reopening.h"
 #include "tariff/mesh/attempts.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/mesh/promptness.h"
 #include "tariff/policy/routing.h"
 
 namespace tariff {
@@ -28,6 +29,11 @@ class CellMap {
   std::vector<std::string> Adopt(const SnapshotPtr& snapshot, int home, uint32_t gateway);
   // A matcher beat or fell silent. The map is worked out again when it is next asked.
   void Invalidate() { stale_ = true; }
+  // The same if its link is slow, since a busy matcher's beats are far apart.
+  void OnReply(Time now, const Peer& matcher) {
+    if (now >= refreshed_at_ + rhythm_.pulse / 2 && matcher.clock.Standing(now) > Duration::zero())
+      Invalidate();
+  }
   // The same, when one came or went.
   void OnLinks() {
     seated_ = false;
@@ -37,6 +43,8 @@ class CellMap {
   void Refresh(Time now, const std::vector<Peer*>& peers);
 
   RegionSet serving() const { return serving_; }
+  // Whether none does, but its links may be about to return, as after a pause of this gateway.
+  bool JustLostAll(Time now) const { return serving_ == 0 && now < none_since_ + kDeadAfter; }
   // Whether those are only regions and cells that are still returning.
   bool desperate() const { return desperate_; }
   // The regions with a serving cell within this round trip.
@@ -81,11 +89,19 @@ class CellMap {
 
   // Finds each cell's matchers.
   void Seat(const std::vector<Peer*>& peers);
+  // A gateway that is `desperate` has no cell that serves.
+  bool Takes(const Peer* matcher, bool desperate) const;
+  // What the matcher states, and what its link adds.
+  float LagMs(const Peer& matcher) const;
+  float Promptness(const Peer& matcher) const { return tariff::Promptness(LagMs(matcher), rhythm_); }
+  Duration Delay(const Peer& matcher) const { return DelayOfLag(LagMs(matcher), rhythm_); }
+  // Which of a cell's matchers takes its work, if either.
+  Peer* Active(const std::array<Peer*, 2>& matchers, bool desperate) const;
   // Returns the regions that serve.
   RegionSet Weigh(Time now, bool desperate);
   void Weigh(Time now, Region& region, bool desperate);
   // The share of the region's traffic that is due to cells that serve.
-  static float Present(const Region& region);
+  float Present(const Region& region) const;
   bool Roomy(const Peer& matcher, int region, Duration time_left) const;
   // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
   bool Doubtful(const Peer& matcher, int region) const {
@@ -102,6 +118,7 @@ class CellMap {
   RegionSet serving_ = 0;
   Rhythm rhythm_ = Rhythm::For({});
   Time refreshed_at_;
+  Time none_since_ = kLongAgo;
   bool cut_off_ = false;
   bool desperate_ = false;
   bool seated_ = false;

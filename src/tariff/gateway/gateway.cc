@@ -149,6 +149,7 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   if (!home_ || calls_.size() > config_.max_in_flight) return calls_.Conclude(now, call);
 
   call.margin = std::min(Duration(request->margin_us()), deadline_);
+  call.self_reliant = keeps_time;
   call.may_bounce = request->may_bounce();
   request->clear_may_bounce();
   request->clear_margin_us();
@@ -173,9 +174,11 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     return OnUplinkMessage(now, peer, message);
   }
   if (message.has_reply()) {
+    cells_.OnReply(now, peer);
     calls_.OnReply(now, peer, *message.mutable_reply());
   } else {
     cells_.Invalidate();
+    calls_.Resume(now);
     if (!Serving() || !peer.beat.serving() || streams_.onward() > Duration::zero()) Announce(now);
   }
   calls_.Watch(now, peer);

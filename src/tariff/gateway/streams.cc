@@ -33,6 +33,7 @@ Duration Streams::Waited(Time now, Stream& stream, const v1::RankRequest& reques
   if (!request.has_sent_us()) return {};
   const Duration waited = stream.clock.Observe(now, request.sent_us());
   if (CountsAsLag(waited, rhythm_)) lag_.Add(now, waited);
+  standing_.Add(now, waited);
   return waited;
 }
 
@@ -81,9 +82,10 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool struggling, boo
   v1::RankResponse& response = *message.mutable_response();
   response.set_tag(tag);
   response.set_received(stream.received);
+  response.set_sent_us(Stamp(now));
   response.mutable_pulse()->set_serving(serving_);
   response.mutable_pulse()->set_onward_ms(onward_.count());
-  response.mutable_pulse()->set_lag_ms(Millis(lag_.get()));
+  response.mutable_pulse()->set_lag_ms(Millis(std::max(lag_.get(), standing_.get(now))));
   response.mutable_pulse()->set_stuck(stuck);
   response.mutable_pulse()->set_struggling(struggling);
   response.mutable_pulse()->set_deadline_us(deadline_.count());

@@ -64,6 +64,7 @@ class Streams {
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
   Lag lag_;
+  StandingDelay standing_;
   bool serving_ = false;
   std::chrono::milliseconds onward_{};
   Time pulse_at_ = kNever;

@@ -170,7 +170,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.mutable_cell()->set_crowded(orders_.crowded());
   beat.mutable_cell()->set_wait_ms(Millis(wait_));
   beat.mutable_cell()->set_gathering(gathering_);
-  beat.mutable_cell()->set_lag_ms(Millis(orders_.lag()));
+  beat.mutable_cell()->set_lag_ms(Millis(orders_.LagFor(now, peer)));
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {

@@ -58,6 +58,7 @@ void Orders::Dispatch(Time now, Order& order) {
 }
 
 void Orders::OnBeat(Time now, Peer& host) {
+  hosts_delay_.Add(now, std::max(host.clock.waited(), host.round_trip()));
   roster_.OnLoad(now, host, host.beat.received(), host.beat.host());
   Rescue(now, host);
   Watch(now, host);
@@ -168,6 +169,7 @@ void Orders::Rescue(Time now, Peer& host) {
 
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
+  hosts_delay_.Add(now, std::max(host.clock.waited(), host.round_trip()));
   roster_.OnLoad(now, host, reply.received(), reply.load());
   Order* order = open_.Find(reply.id());
   Attempts::Attempt* attempt = order != nullptr ? order->attempts.On(host.link) : nullptr;
@@ -252,7 +254,7 @@ void Orders::RollCall(Time now) {
 
 void Orders::Watch(Time now, Peer& peer) {
   const Time pulse_at = peer.pulser.PulseAt(rhythm_);
-  const Time silent_at = peer.watchdog.SilentAt(peer.round_trip(), rhythm_);
+  const Time silent_at = SilentAt(peer);
   if (std::min(pulse_at, silent_at) == kNever) return;
   vigil_.WakeBy(pulse_at);
   vigil_.Watch(now, silent_at, rhythm_);
@@ -268,8 +270,7 @@ void Orders::CheckLinks(Time now) {
     if (peer == nullptr) continue;
     peer->watched = false;
     if (now >= peer->pulser.PulseAt(rhythm_)) mesh_.SendBeat(now, *peer);
-    if (vigil_.IsSilent(now, peer->watchdog.SilentAt(peer->round_trip(), rhythm_)))
-      FailOver(now, *peer, false);
+    if (vigil_.IsSilent(now, SilentAt(*peer))) FailOver(now, *peer, false);
     Watch(now, *peer);
   }
 }

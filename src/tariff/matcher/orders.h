@@ -31,7 +31,9 @@ class Orders {
   bool crowded() const { return crowded_; }
   // How long a gateway's message lay unread. The lag is the mean of that.
   Duration Waited(Time now, Peer& gateway, int64_t sent_us);
-  Duration lag() const { return lag_.get(); }
+  Duration LagFor(Time now, const Peer& gateway) const {
+    return std::max(lag_.get(), gateway.clock.Standing(now)) + hosts_delay_.get(now);
+  }
   size_t size() const { return open_.size(); }
 
   // Null if the work was handed straight back, as by a matcher that is not yet `trusted` to feed hosts.
@@ -68,6 +70,10 @@ class Orders {
   void Refuse(Time now, Order& order, v1::Refusal::Reason reason);
   void Forward(Time now, Order& order, wire::Message&& message);
   void Close(Order& order);
+  // A cell's hosts are near. One that seems far has a slow link, and is not to be waited for.
+  Time SilentAt(const Peer& peer) const {
+    return peer.watchdog.SilentAt(std::min(peer.round_trip(), rhythm_.patience), rhythm_);
+  }
   void CheckLinks(Time now);
   // Has CheckLinks look at the peer in time, if either end owes the other a word.
   void Watch(Time now, Peer& peer);
@@ -91,6 +97,7 @@ class Orders {
   std::vector<LinkId> watched_;
   std::vector<LinkId> checking_;
   Lag lag_;
+  StandingDelay hosts_delay_;
   Time silence_at_ = kLongAgo;
   Time roll_call_at_ = kLongAgo;
 };

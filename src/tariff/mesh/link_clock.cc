@@ -14,6 +14,9 @@ constexpr Duration kLongestTrip = std::chrono::seconds(60);
 constexpr float kLagMemoryMs = 1000;
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
 constexpr float kLeastSamples = 20;
+// Batching alone holds a message for less.
+constexpr Duration kLate = FromMillis(5);
+constexpr int kLateInARow = 3;
 
 }  // namespace
 
@@ -31,6 +34,19 @@ void Lag::Add(Time now, Duration sample) {
   mean_ms_ += (Millis(sample) - mean_ms_) / count_;
 }
 
+void StandingDelay::Add(Time now, Duration sample) {
+  if (sample < kLate) {
+    late_in_a_row_ = 0;
+    return;
+  }
+  if (late_in_a_row_ == 0) late_since_ = now;
+  late_in_a_row_ = std::min(late_in_a_row_ + 1, kLateInARow);
+  const Duration stood = std::min({sample, now - late_since_, kMemory});
+  if (late_in_a_row_ < kLateInARow || stood <= get(now)) return;
+  peak_ = stood;
+  peak_at_ = now;
+}
+
 Duration LinkClock::Observe(Time now, int64_t sent_us) {
   last_sent_us_ = std::clamp(sent_us, -kStampLimit, kStampLimit);
   const auto offset_us = static_cast<double>(Stamp(now) - last_sent_us_);
@@ -39,7 +55,9 @@ Duration LinkClock::Observe(Time now, int64_t sent_us) {
                               least_offset_us_ + kDrift * static_cast<double>((now - *observed_at_).count()))
                    : offset_us;
   observed_at_ = now;
-  return Duration(static_cast<int64_t>(offset_us - least_offset_us_));
+  waited_ = Duration(static_cast<int64_t>(offset_us - least_offset_us_));
+  standing_.Add(now, waited_);
+  return waited_;
 }
 
 std::optional<int64_t> LinkClock::Echo(Time now) const {

@@ -49,6 +49,26 @@ class Lag {
   float count_ = 0;
 };
 
+// Delay that stays, as on a slow link or behind a queue that never empties. It counts once every message has
+// been late for as long, which one stall cannot bring about. It then fades over a second, since a link that
+// is short of bandwidth looks sound as soon as it is spared.
+class StandingDelay {
+ public:
+  void Add(Time now, Duration sample);
+  Duration get(Time now) const {
+    return now >= peak_at_ + kMemory ? Duration{}
+                                     : peak_ * (peak_at_ + kMemory - now).count() / kMemory.count();
+  }
+
+ private:
+  static constexpr Duration kMemory = std::chrono::seconds(1);
+
+  Time late_since_;
+  int late_in_a_row_ = 0;
+  Time peak_at_ = kLongAgo;
+  Duration peak_{};
+};
+
 // Tells how long a message waited in buffers, from the sender's stamps and without synchronised clocks:
 // the fastest message so far waited for nothing. The clocks' rates may differ by 0.2%.
 class LinkClock {
@@ -61,8 +81,13 @@ class LinkClock {
   int64_t EarliestReading(Time time) const;
   void OnEcho(Time now, int64_t echo_us);
   const RoundTrip& round_trip() const { return round_trip_; }
+  // What Observe last returned, and how much of that stays.
+  Duration waited() const { return waited_; }
+  Duration Standing(Time now) const { return standing_.get(now); }
 
  private:
+  Duration waited_{};
+  StandingDelay standing_;
   std::optional<Time> observed_at_;
   int64_t last_sent_us_ = 0;
   double least_offset_us_ = 0;

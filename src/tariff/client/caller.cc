@@ -4,7 +4,7 @@
 
 #include "tariff/client/gateways.h"
 #include "tariff/client/hand_over.h"
-#include "tariff/mesh/attempts.h"
+#include "tariff/client/pending_request.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/hedges.h"
 
@@ -15,25 +15,7 @@ constexpr uint64_t kPingBit = uint64_t{1} << 63;
 constexpr size_t kMaxOpen = 1'000'000;
 
 using Gateway = Gateways::Gateway;
-
-struct Request {
-  uint64_t id = 0;
-  Time due;
-  Time deadline;
-  Duration allowed{};
-  wire::Message message;
-  Caller::Done done;
-  Attempts attempts;
-  // A baseline or a refusal: what to say if nothing better comes in time.
-  v1::RankResponse held;
-  // When the gateways that refused it may be asked again.
-  Time again_at = kLongAgo;
-  // A second copy is to go at once, by this client's judgement or by its gateway's.
-  bool twice = false;
-  bool struggling = false;
-  // One has gone.
-  bool hedged = false;
-};
+using Request = PendingRequest;
 
 class CallerRole final : public Caller {
  public:
@@ -286,8 +268,10 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   gateway.watchdog.Settle(attempt->ticket);
   attempt->ended = !response.provisional();
   if (response.has_answer()) {
-    request->held.set_allocated_answer(response.release_answer());
-    if (!response.provisional()) return Finish(now, *request);
+    const bool first = !request->held.has_answer();
+    if (first) request->lead = gateway.link;
+    if (first || !response.provisional()) request->held.set_allocated_answer(response.release_answer());
+    if (request->attempts.On(request->lead)->ended) return Finish(now, *request);
     requests_.Hasten(*request, request->deadline - HandOver::WithBaseline(request->allowed - gateway.way()));
   } else if (response.has_error()) {
     request->held.set_error(response.error());

@@ -12,6 +12,7 @@ constexpr double kDrift = 0.002;
 constexpr int64_t kStampLimit = INT64_MAX / 8;
 constexpr Duration kLongestTrip = std::chrono::seconds(60);
 constexpr float kLagMemoryMs = 1000;
+constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
 constexpr float kLeastSamples = 20;
 // Batching alone holds a message for less.
@@ -26,12 +27,12 @@ void RoundTrip::Add(Duration sample) {
 }
 
 void Lag::Add(Time now, Duration sample) {
-  if (now > added_at_) {
-    const float kept = std::exp(-Millis(now - std::exchange(added_at_, now)) / kLagMemoryMs);
-    count_ = std::max(kept * count_, kLeastSamples);
-  }
+  sum_ms_ += Millis(sample);
   count_ += 1;
-  mean_ms_ += (Millis(sample) - mean_ms_) / count_;
+  if (now < since_ + kLagStep) return;
+  const float by_time = 1 - std::exp(-Millis(now - std::exchange(since_, now)) / kLagMemoryMs);
+  mean_ms_ += std::min(by_time, count_ / (count_ + kLeastSamples)) * (sum_ms_ / count_ - mean_ms_);
+  sum_ms_ = count_ = 0;
 }
 
 void StandingDelay::Add(Time now, Duration sample) {

@@ -37,15 +37,17 @@ class Lateness {
 };
 
 // The mean of some delay over the last second, or over a few dozen samples if those take longer. One stall
-// barely moves it.
+// barely moves it. Busy moments count no more than quiet ones, since a router that lags is soon made quiet.
 class Lag {
  public:
   void Add(Time now, Duration sample);
   Duration get() const { return FromMillis(mean_ms_); }
 
  private:
-  Time added_at_ = kLongAgo;
   float mean_ms_ = 0;
+  // The samples since the mean last moved.
+  Time since_ = kLongAgo;
+  float sum_ms_ = 0;
   float count_ = 0;
 };
 

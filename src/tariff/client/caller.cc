@@ -230,8 +230,8 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const bool was_suspect = gateway->watchdog.suspect();
   gateway->watchdog.Heard(now, response.received());
   if (was_suspect && !gateway->watchdog.suspect()) gateway->retries.OnReturn(now);
-  const Duration waited = gateway->clock.Observe(now, response.sent_us());
-  if (!response.has_pulse()) gateway->lateness.Add(waited);
+  if (response.has_sent_us()) gateway->clock.Observe(now, response.sent_us());
+  if (!response.has_pulse()) gateway->lateness.Add(gateway->clock.waited());
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
   Watch(now, *gateway);
   if (was_usable != gateway->usable()) gateways_.Survey();

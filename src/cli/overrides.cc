@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <memory>
 
+#include "absl/strings/numbers.h"
 #include "cli/commands.h"
 #include "cli/operating.h"
 
@@ -45,7 +46,11 @@ void AddBudget(CLI::App& app, const std::shared_ptr<Flags>& flags) {
         request.mutable_budget()->set_share(flags->number);
       });
   budget.add_option("share", flags->number, "Of the lane time of all its hosts: above 0 and at most 1")
-      ->required();
+      ->required()
+      ->check([](const std::string& text) -> std::string {
+        if (double share = 0; absl::SimpleAtod(text, &share)) return "";
+        return "'" + text + "' is not a number above 0 and at most 1; for a half, give 0.5";
+      });
   AddName(budget, "--region", flags->region, "Set this region's budget");
   budget.footer("Example: tariff budget 0.6 --region east --wait");
 }

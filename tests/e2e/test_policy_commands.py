@@ -83,6 +83,7 @@ def test_a_bad_change_stores_nothing(fleet):
     ):
         result = fleet.tariff(*arguments, check=False)
         assert result.returncode == 2 and result.stderr, arguments
+    assert "for a half, give 0.5" in fleet.tariff("budget", "50%", check=False).stderr
     assert last_change(fleet)["version"] == "1"
 
 

@@ -72,3 +72,19 @@ request would have counted as a ranker's failure on each host that it was retrie
 `INVALID_ARGUMENT` from a lane goes back to the caller.
 
 A hung thread cannot be ended. It shares ownership of the ranker and its batch, and is left behind at exit.
+
+## A request that hangs its scorer
+
+A stage's shares went to all idle lanes at once, so one request that hung a gRPC ranker stopped a whole host for 0.5 s, and
+then each host that it was tried on. Simulated shares of optimum on `lanes`, means of two seeds, with each rule applied to every lane:
+
+| until a scorer's first batch is back | a hang holds | 180 ms | 60 ms | 60 ms, nearly idle |
+| --- | --- | --- | --- | --- |
+| no rule | all lanes | 0.998 | 0.987 | 0.976 |
+| it runs alone, for 3 ms: **chosen for gRPC** | one | 0.998 | 0.979 | 0.959 |
+| alone, for 1 ms | one | 0.998 | 0.984 | 0.968 |
+| for 0.5 ms, beside half of the lanes | half | | 0.984 | 0.973 |
+| for 1 ms, and one lane stays free | all but one | | 0.985 | 0.976 |
+
+Only running alone keeps a host useful. A call of 1 ms would be mostly gRPC's own cost, and a host learns a scorer's cost from
+that first call. Each rule costs share at short deadlines and a wake-up for each stage, so lanes in the host's own process are left as they were.

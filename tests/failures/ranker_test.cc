@@ -1,12 +1,13 @@
 // A ranker that fails or hangs.
 #include <array>
+#include <span>
 
 #include "failures/trial.h"
 
 namespace tariff::lab {
 namespace {
 
-enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs };
+enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs, kOneRequestHangs };
 
 // Stands between a host and its ranker and lanes.
 class Patient final : public Ranker, public Lanes {
@@ -22,13 +23,15 @@ class Patient final : public Ranker, public Lanes {
   }
 
   int count() const override { return lanes_.count(); }
-  bool interruptible() const override { return true; }
+  bool interruptible() const override { return !remote; }
   void Interrupt(Time now, int lane) override { lanes_.Interrupt(now, lane); }
   void Run(Time now, int lane, Batch batch) override {
+    if (ailment == Ailment::kOneRequestHangs && !poison_ && batch.scorer == fennel::kLarge)
+      poison_ = batch.ranking;
     if (ailment == Ailment::kFails ||
         (ailment == Ailment::kLargeModelFails && batch.scorer == fennel::kLarge)) {
       machine->After(50us, [this, lane](Time then) { Fail(then, lane); });
-    } else if (ailment == Ailment::kHangs) {
+    } else if (ailment == Ailment::kHangs || batch.ranking == poison_) {
       hung_.push_back(lane);
     } else {
       lanes_.Run(now, lane, std::move(batch));
@@ -40,6 +43,9 @@ class Patient final : public Ranker, public Lanes {
     for (const int lane : std::exchange(hung_, {})) Fail(now, lane);
   }
 
+  size_t hung() const { return hung_.size(); }
+
+  bool remote = false;
   Ailment ailment = Ailment::kNone;
   int failures = 0;
   Host* host = nullptr;
@@ -54,7 +60,36 @@ class Patient final : public Ranker, public Lanes {
   Ranker& ranker_;
   Lanes& lanes_;
   std::vector<int> hung_;
+  std::shared_ptr<Ranking> poison_;
 };
+
+// Makes a patient of each host.
+sim::Options Ward(std::span<std::unique_ptr<Patient>> patients) {
+  sim::Options options;
+  options.parts.host = [patients](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                                  Ledger* ledger) {
+    Patient& patient = *(patients[config.number] = std::make_unique<Patient>(ranker, lanes));
+    std::unique_ptr<Host> host = MakeHost(std::move(config), network, patient, patient, ledger);
+    patient.host = host.get();
+    return host;
+  };
+  return options;
+}
+
+TEST(RemoteRanker, ARequestThatHangsAScorerHoldsOneLane) {
+  std::array<std::unique_ptr<Patient>, 1> patients;
+  Trial trial(Script(6s, R"(
+    classes.wide = { lanes = 4, speed = { light = 1, medium = 0.3, large = 0.3, rerank = 1 } }
+    regions.east = { hosts = { wide = 1 }, rate = 10 }
+  )"),
+              Ward(patients));
+  trial.run().RunUntil(1s);
+  patients[0]->remote = true;
+  patients[0]->ailment = Ailment::kOneRequestHangs;
+  trial.run().Finish();
+  EXPECT_EQ(patients[0]->hung(), 1);
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
 
 // The first `sick` hosts of six are ill from 3 s to 7 s.
 class BadRanker : public ::testing::TestWithParam<Ailment> {
@@ -72,20 +107,8 @@ class BadRanker : public ::testing::TestWithParam<Ailment> {
     }
   }
 
-  sim::Options Options() {
-    sim::Options options;
-    options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
-                                Ledger* ledger) {
-      Patient& patient = *(patients_.at(config.number) = std::make_unique<Patient>(ranker, lanes));
-      std::unique_ptr<Host> host = MakeHost(std::move(config), network, patient, patient, ledger);
-      patient.host = host.get();
-      return host;
-    };
-    return options;
-  }
-
   std::array<std::unique_ptr<Patient>, 6> patients_;
-  Trial trial_{Script(12s, kOneRegion), Options()};
+  Trial trial_{Script(12s, kOneRegion), Ward(patients_)};
 };
 
 TEST_P(BadRanker, OnOneHostCostsNoAnswerGainsNoShareAndIsForgiven) {

@@ -227,7 +227,7 @@ TEST(SeveralLanes, ShareAStageOnlyAsItsDeadlineNears) {
   pace.Reset(std::vector<float>(kScorerCount, 1), kLight);
   Job job({}, kStart + kDeadline, state, *Ranker().Begin(Request(1, {}), state->catalog()), work,
           state->catalog().enabled(), pace);
-  const auto next = [&](Time now, int lanes) { return job.Peek(now, lanes).value_or(tariff::Batch{}); };
+  const auto next = [&](Time now, int lanes) { return job.Peek(now, lanes, true).value_or(tariff::Batch{}); };
   const tariff::Batch baseline = next(kStart, 1);
   job.Take(baseline);
   job.Return(baseline, {.scored = baseline.end, .started = kStart, .took = baseline.limit});

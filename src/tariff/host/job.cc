@@ -123,14 +123,19 @@ Batch Job::BatchOf(const Depth& depth, const Progress::Claim& claim) const {
           .expected_item_time = std::max(Duration(1), FromMillis(item_ms))};
 }
 
-std::optional<Batch> Job::Peek(Time now, int lanes) const {
+std::optional<Batch> Job::Peek(Time now, int lanes, bool interruptible) const {
   std::optional<Progress::Claim> claim = done() ? std::nullopt : progress_.Next(aim());
   if (!claim) return std::nullopt;
   const Stage& stage = aim().stages[claim->stage];
   const Compute least = std::max(kLeastShare, Compute{has_baseline_ ? Millis(due_ - now) * kShareOfTime : 0});
-  const float share = std::max(static_cast<float>(stage.items) / static_cast<float>(lanes),
-                               least / item_costs_[stage.scorer]);
+  float share = std::max(static_cast<float>(stage.items) / static_cast<float>(lanes),
+                         least / item_costs_[stage.scorer]);
   Progress::Items& items = claim->items;
+  if (!interruptible && measured_[stage.scorer] == Compute{}) {
+    if (progress_.OnALane()) return std::nullopt;
+    // The other shares wait for this one, so it is short.
+    if (share < static_cast<float>(items.size())) share = kLeastShare / item_costs_[stage.scorer];
+  }
   items.end = items.begin + static_cast<int>(std::min(static_cast<float>(items.size()), std::ceil(share)));
   return BatchOf(aim(), *claim);
 }

@@ -48,7 +48,9 @@ class Job {
   void Stop(v1::Explanation::Stop stop);
 
   // The next batch towards the baseline, or after it towards the target, cut to share it among `lanes`.
-  std::optional<Batch> Peek(Time now, int lanes) const;
+  // Unless they are `interruptible`, each scorer's first batch runs alone, so that a request that hangs it
+  // holds one lane.
+  std::optional<Batch> Peek(Time now, int lanes, bool interruptible) const;
   // Hands a lane what Peek returned, perhaps with fewer items.
   void Take(const Batch& batch);
   // Offers the batches that would follow on one lane, up to the baseline or from there up to the target, and

@@ -86,7 +86,7 @@ std::pair<Duration, Time> MeteredLanes::Permit(Time now, State& state, const Bat
 }
 
 Time MeteredLanes::TryRun(Time now, const std::shared_ptr<Job>& job, Duration longest_baseline) {
-  std::optional<Batch> batch = job->Peek(now, count());
+  std::optional<Batch> batch = job->Peek(now, count(), lanes_.interruptible());
   if (!batch) return kNever;
   const bool optional = job->has_baseline();
   Time retry_at = kNever;

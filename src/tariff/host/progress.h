@@ -27,6 +27,7 @@ class Progress {
   // The cost of the items of `depth` that no lane has taken yet. Nothing if the ranking has gone another way.
   std::optional<Compute> Remaining(const Depth& depth, std::span<const Compute> item_costs) const;
   bool Completes(const Depth& depth) const;
+  bool OnALane() const { return !running_.empty(); }
 
   // The next items on the way to `depth`. Nothing if lanes must first finish what they hold.
   std::optional<Claim> Next(const Depth& depth) const;

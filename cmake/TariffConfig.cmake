@@ -10,6 +10,5 @@ find_dependency(tomlplusplus)
 find_dependency(PkgConfig)
 pkg_check_modules(prometheus REQUIRED QUIET IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(nghttp2 REQUIRED QUIET IMPORTED_TARGET libnghttp2)
-pkg_check_modules(nettle REQUIRED QUIET IMPORTED_TARGET nettle)
 
 include(${CMAKE_CURRENT_LIST_DIR}/TariffTargets.cmake)

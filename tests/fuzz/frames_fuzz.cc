@@ -1,4 +1,4 @@
-// The decoders of TLS records and of frames, and all that parses a frame's body.
+// The frame decoder, and all that parses a frame's body.
 
 #include <cstdlib>
 
@@ -6,7 +6,6 @@
 #include "tariff/net/frames.h"
 #include "tariff/net/grpc_headers.h"
 #include "tariff/net/state_frames.h"
-#include "tariff/net/tls_records.h"
 
 namespace {
 
@@ -22,25 +21,6 @@ std::string Reframe(std::string_view bytes, size_t piece) {
   return again;
 }
 
-// The plaintext of `bytes` once sealed. The same bytes follow unsealed, and must add nothing.
-std::string Reopen(std::string_view bytes, size_t piece) {
-  tariff::TlsRecords records(tariff::TlsRecords::Cipher::kAes128Gcm, {}, {},
-                             {.plaintext = 64, .records_a_key = 8});
-  std::string wire;
-  records.Seal(bytes, wire);
-  wire += bytes;
-  std::string again;
-  tariff::TlsRecords::Buffer buffer;
-  for (size_t at = 0; at < wire.size(); at += piece) {
-    for (std::string_view input = std::string_view(wire).substr(at, piece); !input.empty();) {
-      const absl::StatusOr<std::string_view> text = records.Open(input, buffer);
-      if (!text.ok()) return again;
-      again += *text;
-    }
-  }
-  return again;
-}
-
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -48,7 +28,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   const std::string whole = Reframe(bytes, size);
   if (!bytes.starts_with(whole) || Reframe(bytes, 1 + size % 11) != whole) std::abort();
-  if (Reopen(bytes, 1 + size % 101) != bytes) std::abort();
 
   for (const uint8_t type : {tariff::kSliceFrame, tariff::kStateFrame}) {
     tariff::ReadState(type, bytes, 1 << 16).IgnoreError();

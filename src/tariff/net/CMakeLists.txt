@@ -1,6 +1,5 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
-pkg_check_modules(nettle REQUIRED IMPORTED_TARGET nettle)
 find_library(HTTP_PARSER http_parser REQUIRED)
 find_library(LIBZ z REQUIRED)
 find_path(GRPC_PROTOS grpc/health/v1/health.proto PATHS /usr/share/grpc-proto REQUIRED)
@@ -16,4 +15,4 @@ target_include_directories(tariff_grpc_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${C
 target_link_libraries(tariff_grpc_proto PUBLIC protobuf::libprotobuf)
 
 tariff_library(tariff_net tariff_disk tariff_mesh tariff_grpc_proto OpenSSL::SSL PkgConfig::nghttp2 ${HTTP_PARSER}
-  ${LIBZ} PkgConfig::nettle PkgConfig::prometheus spdlog::spdlog absl::flat_hash_set Threads::Threads)
+  ${LIBZ} PkgConfig::prometheus spdlog::spdlog absl::flat_hash_set Threads::Threads)

@@ -17,6 +17,7 @@ constexpr std::string_view kReno = "reno";
 constexpr size_t kReadBytes = 64 << 10;
 // From one stream, before the others have their turn.
 constexpr int kMaxReads = 16;
+constexpr size_t kTlsRecordBytes = 16 << 10;
 constexpr size_t kKeptBufferBytes = 256 << 10;
 
 void Empty(std::string& buffer) {
@@ -37,7 +38,7 @@ class TcpStream final : public Stream {
         unverified_(std::move(unverified)) {}
 
   ~TcpStream() override {
-    if (socket_ && ready_) Write();
+    if (socket_ && ready_ && Seal().ok()) Write();
   }
 
   void Start(Handler& handler) override {
@@ -130,7 +131,7 @@ class TcpStream final : public Stream {
     if (!tls_) return handler_->OnBytes(now, bytes);
     tls_->Feed(bytes);
     if (!ready_) Greet(now);
-    TlsRecords::Buffer buffer;
+    std::array<char, kTlsRecordBytes> buffer;
     while (!alive.expired() && ready_) {
       const absl::StatusOr<std::string_view> plaintext = tls_->Decrypt(buffer);
       if (!plaintext.ok()) return End(std::string(plaintext.status().message()));
@@ -146,7 +147,7 @@ class TcpStream final : public Stream {
       Write();  // also the alert that tells the peer why it failed
       if (!done.ok()) return End(std::string(done.status().message()));
       if (!*done) return;
-      peer = tls_->peer();
+      peer = tls_->Peer();
       if (!peer) return End("bad certificate: it names no kind");
       if (std::ranges::count(options_.peers, peer->kind) == 0) {
         return End(
@@ -171,15 +172,21 @@ class TcpStream final : public Stream {
     if (ready_) handler_->OnFlush(loop_.Tick());
     if (alive.expired()) return;
     flush_due_ = false;
+    if (const absl::Status sealed = Seal(); !sealed.ok()) return End(std::string(sealed.message()));
     if (!Write()) return End(LastError());
     if (Unsent() > kMaxUnsentBytes) return End("the peer has stopped reading");
     if (finishing_ && Unsent() == 0) End("");
   }
 
+  absl::Status Seal() {
+    if (!tls_ || plaintext_.empty()) return absl::OkStatus();
+    absl::Status status = tls_->Encrypt(plaintext_);
+    Empty(plaintext_);
+    return status;
+  }
+
   // Gives the socket as much as it takes. False, with errno, if it is broken.
   bool Write() {
-    if (tls_ && ready_) tls_->Encrypt(plaintext_);
-    Empty(plaintext_);
     if (wire_.empty()) return true;
     const ssize_t sent = send(socket_->number(), &wire_[written_], wire_.size() - written_, MSG_NOSIGNAL);
     if (sent < 0 && errno != EAGAIN) return false;

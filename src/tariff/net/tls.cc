@@ -8,7 +8,6 @@
 #include <system_error>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/net/tls_session.h"
 
 namespace tariff {
 namespace {
@@ -80,12 +79,10 @@ absl::StatusOr<TlsPtr> Tls::Load(const std::filesystem::path& folder, std::strin
   if (const char* why = CheckOwnCertificate(context)) return unusable(certificate, why);
 
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Peers already have the authority's certificate, and decoding one is most of a handshake's cost.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  // TlsRecords takes over after the handshake. It knows these two suites, and expects no ticket to be sent.
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_keylog_callback(context, TlsSession::NoteSecret);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_alpn_select_cb(context, SelectProtocol, nullptr);

@@ -3,14 +3,13 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <utility>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
 
 namespace tariff {
 
-// Unlike OpenSSL's memory BIO, it leaves what follows the handshake in the input.
+// OpenSSL's memory BIO would copy every byte once more each way.
 const BIO_METHOD* TlsSession::Method() {
   static const BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "tariff");
@@ -57,38 +56,26 @@ TlsSession::~TlsSession() { SSL_free(ssl_); }
 absl::StatusOr<bool> TlsSession::Handshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_);
-  if (absl::Status status = result == 1 ? TakeOver() : Failure(result); !status.ok()) return status;
-  return result == 1;
+  if (result == 1) return true;
+  if (absl::Status failure = Failure(result); !failure.ok()) return failure;
+  return false;
 }
 
-// A line is a label, the client's random number and a secret in hexadecimal, with spaces between.
-void TlsSession::NoteSecret(const SSL* ssl, const char* line) {
-  const std::string_view text(line);
-  const bool servers = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
-  if (!servers && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
-  auto& session = *static_cast<TlsSession*>(BIO_get_data(SSL_get_rbio(ssl)));
-  auto& secret = servers == (SSL_is_server(ssl) == 1) ? session.own_secret_ : session.peers_secret_;
+std::optional<Credential> TlsSession::Peer() const { return CredentialOf(SSL_get0_peer_certificate(ssl_)); }
+
+absl::StatusOr<std::string_view> TlsSession::Decrypt(std::span<char> buffer) {
+  if (input_.empty() && SSL_pending(ssl_) == 0) return std::string_view();
   size_t size = 0;
-  secret.emplace();
-  OPENSSL_hexstr2buf_ex(secret->data(), secret->size(), &size, line + text.rfind(' ') + 1, '\0');
-  if (size != secret->size()) secret.reset();
+  const int result = SSL_read_ex(ssl_, buffer.data(), buffer.size(), &size);
+  if (result == 1) return std::string_view(buffer.data(), size);
+  if (absl::Status failure = Failure(result); !failure.ok()) return failure;
+  return std::string_view();
 }
 
-// OpenSSL reads no further than the handshake's last record, and sends no ticket, so both secrets are unused.
-absl::Status TlsSession::TakeOver() {
-  if (!own_secret_ || !peers_secret_) return absl::UnavailableError("TLS: the handshake gave no secrets");
-  const bool aes = SSL_CIPHER_get_id(SSL_get_current_cipher(ssl_)) == TLS1_3_CK_AES_128_GCM_SHA256;
-  TlsRecords::Limits limits;
-  const uint8_t asked = SSL_SESSION_get_max_fragment_length(SSL_get0_session(ssl_));
-  if (asked >= TLSEXT_max_fragment_length_512 && asked <= TLSEXT_max_fragment_length_4096) {
-    limits.plaintext = size_t{256} << asked;
-  }
-  records_.emplace(aes ? TlsRecords::Cipher::kAes128Gcm : TlsRecords::Cipher::kChaCha20Poly1305, *own_secret_,
-                   *peers_secret_, limits);
-  for (auto* secret : {&*own_secret_, &*peers_secret_}) OPENSSL_cleanse(secret->data(), secret->size());
-  peer_ = CredentialOf(SSL_get0_peer_certificate(ssl_));
-  SSL_free(std::exchange(ssl_, nullptr));
-  return absl::OkStatus();
+absl::Status TlsSession::Encrypt(std::string_view plaintext) {
+  size_t written = 0;
+  const int result = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written);
+  return result == 1 ? absl::OkStatus() : absl::UnavailableError("TLS: " + TakeTlsError());
 }
 
 absl::Status TlsSession::Failure(int result) {

@@ -50,6 +50,12 @@ The change made `SlowMachine.AnOwnerThatLags*` fail on 10 of 20 other seeds, aga
 lag still consisted mostly of prompt samples from its busy time, and they came back when the standing delay faded. The mean now weighs time, not
 samples. That test then passed on all of 24.
 
+## A mean that dips
+
+A gateway that stalls for 10 to 25 ms again and again has a mean lag near the 5 ms at which callers lean away. Whenever it dipped below, users 135 ms away
+came back, and two stalls in a row lost their requests: `SlowGateway.GetsNothing*` failed on 11 of 100 other patterns of stalls. Such requests now go by the lag of the
+last second, and 4 fail. A lower threshold for them might end those, but a sound gateway that batches under load could pass it too. We did not try it.
+
 ## Which copy wins
 
 Tracing stalls of a whole fleet showed that 8% of requests ran more than once, and that the first *final* answer won. That is the shallowest. The

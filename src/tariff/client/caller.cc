@@ -249,8 +249,8 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
 void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response) {
   gateway.serving = response.pulse().serving();
   gateway.onward = std::chrono::milliseconds(response.pulse().onward_ms());
-  gateway.stated_lag_ms = response.pulse().lag_ms();
   rhythm_ = Rhythm::For(Duration(response.pulse().deadline_us()));
+  gateway.OnLag(now, response.pulse().lag_ms(), rhythm_);
   if ((response.tag() & kPingBit) != 0) {
     gateway.round_trip.Add(Duration((static_cast<uint64_t>(Stamp(now)) - response.tag()) & ~kPingBit));
   }

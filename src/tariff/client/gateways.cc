@@ -9,8 +9,20 @@ namespace {
 
 // Of regions this close in round trip, the first listed is used.
 constexpr Duration kAsNear = FromMillis(2);
+constexpr Duration kFearedFor = FromMillis(1000);
 
 }  // namespace
+
+float Gateways::Gateway::FearedLagMs(Time now) const {
+  return std::max(LagMs(now), now - lagged_at < kFearedFor ? past_lag_ms : 0);
+}
+
+void Gateways::Gateway::OnLag(Time now, float lag_ms, const Rhythm& rhythm) {
+  stated_lag_ms = lag_ms;
+  if (Promptness(lag_ms, rhythm) == 1) return;
+  past_lag_ms = lag_ms;
+  lagged_at = now;
+}
 
 Gateways::Gateway& Gateways::Add(LinkId link, size_t region) {
   Gateway& gateway = *all_.emplace_back(std::make_unique<Gateway>(Gateway{.link = link, .region = region}));
@@ -26,16 +38,19 @@ void Gateways::Remove(LinkId link) {
 Gateways::Gateway* Gateways::Choose(Time now, Duration time_left, bool retry, const Rhythm& rhythm,
                                     Filter eligible) {
   Gateway* nearest = Nearest(now, time_left, retry, rhythm, eligible);
-  const float promptness = nearest != nullptr ? Promptness(nearest->LagMs(now), rhythm) : 1;
-  if (promptness == 1) return nearest;
-  const Duration delay = DelayOfLag(nearest->LagMs(now), rhythm);
+  if (nearest == nullptr) return nullptr;
+  const Duration delay = DelayOfLag(nearest->FearedLagMs(now), rhythm);
   const bool urgent = nearest->way() + delay + rhythm.patience > time_left;
-  if (!urgent && random_.Uniform() < promptness) return nearest;
+  const auto promptness_of = [&](const Gateway& one) {
+    return Promptness(urgent ? one.FearedLagMs(now) : one.LagMs(now), rhythm);
+  };
+  const float promptness = promptness_of(*nearest);
+  if (promptness == 1 || (!urgent && random_.Uniform() < promptness)) return nearest;
   // The way round may cost what the gateway's own lag would. Late replies may be this caller's own fault.
   const Duration detour = std::max(DelayOfLag(nearest->stated_lag_ms, rhythm), kAsNear + rhythm.pulse);
   Gateway* other =
       Nearest(now, std::min(time_left, nearest->way() + detour), retry, rhythm, [&](const Gateway& one) {
-        return Promptness(one.LagMs(now), rhythm) >= std::min(kPrompter * promptness, 1.F) && eligible(one);
+        return promptness_of(one) >= std::min(kPrompter * promptness, 1.F) && eligible(one);
       });
   return other != nullptr ? other : nearest;
 }

@@ -24,6 +24,9 @@ class Gateways {
     // From it to the nearest cell that serves it.
     Duration onward{};
     float stated_lag_ms = 0;
+    // The last lag that it stated of those that count, and when.
+    float past_lag_ms = 0;
+    Time lagged_at = kLongAgo;
     LinkClock clock;
     Lateness lateness;
     Time heard_at;
@@ -34,6 +37,9 @@ class Gateways {
     // To a host and back.
     Duration way() const { return round_trip.get() + onward; }
     float LagMs(Time now) const { return stated_lag_ms + Millis(clock.Standing(now)); }
+    // A mean dips between stalls. A request that a single stall would lose does not rely on that.
+    float FearedLagMs(Time now) const;
+    void OnLag(Time now, float lag_ms, const Rhythm& rhythm);
   };
   // What is left to try for a request that was sent to some region.
   struct Others {

@@ -130,6 +130,6 @@ Neither refused anything. The smaller cell halves each thread's load and what a 
 No full run has been clean. The 6 refusals in the first half second of one are unexplained: the simulator shows none at that size. The run after it refused 76
 from many callers within half a second, 3 s after the loss. A new version had just gone out, and a slow machine of that region held a coordinator, so we suspect
 that machine's network. We did not prove it. Twelve machines are enough to show the like: with a region lost, holding one of its neighbour's
-machines to 55 Mbit/s for 2 s cost 110 refusals, and adding 20 to 50 ms to its packets cost 10. A link that is slow but not silent is the next thing to mend.
+machines to 55 Mbit/s for 2 s cost 110 refusals, and adding 20 to 50 ms to its packets cost 10. That is [since mended](slow-links.md#on-separate-machines).
 
 A request costs 210 µs against a target of 180. Hosts that were 15 to 20% cheaper on one machine showed no gain at full size, where the machines differ from run to run by more than that.

@@ -44,6 +44,16 @@ In the runs that we traced, what is left was already on its way when the link tu
 of bandwidth looks sound once it is spared, so it is tried again after about 1.4 s, and users 120 ms away pay again. A longer memory after a relapse
 would help there. We did not build it.
 
+## On separate machines
+
+Twelve virtual machines of 4 cores ran 1,128 hosts at 56,400 requests a second for 12 s. East was killed at 3 s, and one of central's machines was held to
+28 Mbit/s from about 5 to 7 s. We ran 88edf54 and e7bac16 in turn, on three seeds.
+
+| | before | after |
+| --- | --- | --- |
+| refused, of about 676,000 | 8, 10, 18 | 0, 0, 0 |
+| share of optimum in the worst 3 s | 0.948, 0.950, 0.942 | 0.961, 0.961, 0.948 |
+
 ## A wrong turn
 
 The change made `SlowMachine.AnOwnerThatLags*` fail on 10 of 20 other seeds, against 2 before. Gateways now left the slow owner so soon that its mean

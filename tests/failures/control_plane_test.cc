@@ -60,11 +60,19 @@ TEST_F(WithoutControlPlane, ARestartedHostWaitsForAMatcherThatIsSilent) {
   EXPECT_TRUE(trial_.Serving(host_));
 }
 
-TEST_F(WithoutControlPlane, ARestartedHostWaitsForTheStoreIfAMatcherRestartedToo) {
+TEST_F(WithoutControlPlane, ARestartedHostRejoinsIfARestartedMatcherHasMetItSince) {
+  EXPECT_TRUE(Restart(standby_));
+  EXPECT_TRUE(Restart(host_));
+  trial_.FinishAndCheck();
+  EXPECT_GT(trial_.Answers(host_, 6s, 7s), 25);
+}
+
+TEST_F(WithoutControlPlane, AHostThatRestartsWithAMatcherWaitsForTheStore) {
+  trial_.engine().Kill(host_);
   EXPECT_TRUE(Restart(standby_));
   EXPECT_FALSE(Restart(host_));
   trial_.FinishAndCheck();
-  EXPECT_EQ(trial_.Answers(host_, 5s, 11s), 0);
+  EXPECT_EQ(trial_.Answers(host_, 3s, 11s), 0);
   EXPECT_TRUE(trial_.Serving(host_));
   EXPECT_EQ(trial_.Unanswered(), 0);
 }
@@ -78,10 +86,21 @@ TEST_F(WithoutControlPlane, EveryRouterCanBeRestartedInTurn) {
   EXPECT_EQ(trial_.Unanswered(), 0);
 }
 
-// The gateways that would tell them a version may be behind.
-TEST_F(WithoutControlPlane, MatchersThatRestartTogetherWaitForTheStore) {
+TEST_F(WithoutControlPlane, MatchersThatRestartTogetherWithinTwoSecondsServeAgain) {
   trial_.engine().Kill(standby_);
   trial_.engine().Kill(owner_);
+  trial_.run().RunUntil(4500ms);
+  trial_.engine().Start(standby_);
+  trial_.engine().Start(owner_);
+  trial_.run().Finish();
+  EXPECT_EQ(trial_.Unanswered(5s), 0);
+}
+
+// The hosts' allowance may have been lent meanwhile, and the gateways may be behind.
+TEST_F(WithoutControlPlane, MatchersThatAreAwayTogetherForLongerWaitForTheStore) {
+  trial_.engine().Kill(standby_);
+  trial_.engine().Kill(owner_);
+  trial_.run().RunUntil(5500ms);
   trial_.engine().Start(standby_);
   EXPECT_FALSE(Restart(owner_));
   EXPECT_FALSE(trial_.Serving(standby_));

@@ -1,4 +1,4 @@
-// How soon hosts that have been restarted serve again.
+// How soon hosts and matchers that have been restarted serve again.
 #include <set>
 
 #include "absl/strings/str_format.h"
@@ -34,6 +34,15 @@ TEST(Restart, AMatcherThatIsSilentMayHaveFedTheHost) {
   trial.run().RunUntil(5300ms);
   EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
   trial.run().Finish();
+}
+
+TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfACoordinatorAndHosts) {
+  Trial trial(Script(14s, "regions.east = { hosts = { gen2 = 6 }, rate = 150, budget = 0.5 }", R"(
+      { at_s = 2, do = "kill", role = "store" },
+      { at_s = 3, do = "pause", role = "all", fraction = 0.5 },
+      { at_s = 4, for_s = 5, do = "kill", role = "router" })"));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(9700ms), 0);
 }
 
 TEST(Restart, MeanwhileRefusalsSayThatThereIsNoHost) {

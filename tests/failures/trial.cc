@@ -27,9 +27,13 @@ Trial::Trial(Scenario scenario, sim::Options options)
       audit_(scenario_, {.recompute_rankings = false}),
       run_(scenario_, WithoutScoring(std::move(options)), {this, &audit_}) {}
 
-void Trial::FinishAndCheck(const std::vector<std::string>& excused) {
+void Trial::Finish() {
   run_.Finish();
   verdict_ = check::Judge(scenario_, audit_.Finish()).value();
+}
+
+void Trial::FinishAndCheck(const std::vector<std::string>& excused) {
+  Finish();
   EXPECT_THAT(verdict_.broken, ::testing::IsSubsetOf(excused)) << check::ToJson(verdict_);
 }
 

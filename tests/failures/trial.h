@@ -35,7 +35,9 @@ class Trial : private RunSink {
  public:
   explicit Trial(Scenario scenario, sim::Options options = {});
 
-  // Runs to the end, and expects the checker to find every promise kept, but for those `excused`.
+  // Runs to the end, and has the checker work out its figures.
+  void Finish();
+  // The same, and expects the checker to find every promise kept, but for those `excused`.
   void FinishAndCheck(const std::vector<std::string>& excused = {});
   double Figure(std::string_view name) const { return verdict_.Figure(name).value(); }
 

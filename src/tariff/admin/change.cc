@@ -226,6 +226,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (!result.ok()) return result.status();
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
 
+  change.set_previous_version(change.version());
   change.set_version(Number(current.version()) + 1);
   change.set_author(author);
   change.set_summary(Summarize({result->differences().begin(), result->differences().end()}));

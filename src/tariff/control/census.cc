@@ -27,7 +27,7 @@ bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
     if (confirmation == Confirmation::kByHosts) return true;
     matchers += confirmation == Confirmation::kByMatcher ? 1 : 0;
   }
-  return matchers == hold.matchers();
+  return matchers == hold.matchers() && reports.Paired(hold.cell(), matchers);
 }
 
 // One pool, by the matchers that have reported lately.
@@ -145,7 +145,8 @@ Lot Enumerator::CountPool(int cell, int index) {
   const wire::Policy::Pool& hosts = home.pools(index);
   const Sighting sighting =
       Sight(now_, home.name(), home.matchers_size(), hosts, reports_, snapshot_.catalog().layout());
-  const bool all_matchers = std::cmp_equal(sighting.matchers, home.matchers_size());
+  const bool all_matchers = std::cmp_equal(sighting.matchers, home.matchers_size()) &&
+                            reports_.CanConfirm(home.name(), sighting.matchers, now_ - ReportBook::kFresh);
   const int region = snapshot_.RegionOf(cell);
   if (sighting.matchers > 0) census_.heard[region] = true;
 
@@ -274,13 +275,10 @@ void Enumerator::SetBudgets() {
   wire::Plan stuck = plan_;
   stuck.clear_holds();
   for (const wire::Plan::Hold& hold : plan_.holds()) {
-    uint32_t matchers = 0;
-    for (uint32_t seat = 0; seat < hold.matchers(); ++seat) {
-      if (reports_.Find(hold.cell(), seat, now_ - ReportBook::kFresh) != nullptr) ++matchers;
-    }
     const uint32_t live_hosts =
         Sight(now_, hold.cell(), hold.matchers(), hold.hosts(), reports_, 0).live_hosts;
-    if (matchers == hold.matchers() || (!hold.left() && live_hosts == hold.hosts().count())) {
+    if (reports_.CanConfirm(hold.cell(), hold.matchers(), now_ - ReportBook::kFresh) ||
+        (!hold.left() && live_hosts == hold.hosts().count())) {
       census_.awaiting = true;
     } else {
       *stuck.add_holds() = hold;

@@ -88,6 +88,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(store_.Reachable(now));
+    beat.set_vouches(store_.EverReached() && !store_.Behind());
   }
   Time NextTick() const override { return tick_at_; }
   void OnTick(Time now) override;

@@ -14,6 +14,9 @@ void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
   report.set_sent_us(news.sent_us());
   report.set_fed_version(news.fed_version());
   report.set_serving(news.serving());
+  report.set_life(news.life());
+  report.set_partner_life(news.partner_life());
+  report.set_unwitnessed(news.unwitnessed());
   for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
     const wire::CellReport::Pool* counted = PoolIn(news, pool.hardware());
     if (counted == nullptr) continue;
@@ -64,6 +67,20 @@ void ReportBook::Prune(Time now, const Snapshot& snapshot) {
 const wire::CellReport* ReportBook::Find(const std::string& cell, uint32_t seat, Time since) const {
   const auto found = cells_.find({cell, seat});
   return found == cells_.end() || found->second.at < since ? nullptr : &found->second.report;
+}
+
+bool ReportBook::CanConfirm(const std::string& cell, uint32_t matchers, Time since) const {
+  for (uint32_t seat = 0; seat < matchers; ++seat) {
+    const wire::CellReport* report = Find(cell, seat, since);
+    if (report == nullptr || report->unwitnessed()) return false;
+  }
+  return Paired(cell, matchers);
+}
+
+bool ReportBook::Paired(const std::string& cell, uint32_t matchers) const {
+  const wire::CellReport* owner = Find(cell, 0);
+  const wire::CellReport* standby = Find(cell, 1);
+  return matchers < 2 || (owner != nullptr && standby != nullptr && ArePartners(*owner, *standby));
 }
 
 void ReportBook::Fill(Time now, FleetView& view) const {

@@ -25,6 +25,10 @@ class ReportBook {
   const wire::CellReport* Find(const std::string& cell, uint32_t seat, Time since = kLongAgo) const;
   // When news of hosts last came between reports.
   Time news_at() const { return news_at_; }
+  // Whether the cell's matchers, by their reports since then, are able to confirm for its silent hosts.
+  bool CanConfirm(const std::string& cell, uint32_t matchers, Time since) const;
+  // Whether their last reports count together.
+  bool Paired(const std::string& cell, uint32_t matchers) const;
   void Fill(Time now, FleetView& view) const;
 
  private:

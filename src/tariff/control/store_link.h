@@ -24,6 +24,7 @@ class StoreLink {
   void Tick(Time now);
 
   bool Reachable(Time now) const;
+  bool EverReached() const { return reached_at_ != kLongAgo; }
   // What the last read found, if it started after a version was known and still found less: the
   // store has lost versions, or has never had any.
   std::optional<Version> Behind() const { return behind_; }

@@ -1,13 +1,13 @@
 #include "tariff/host/host.h"
 
 #include <algorithm>
-#include <array>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_replace.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/host/standing.h"
 #include "tariff/host/twins.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -61,8 +61,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Collect(MetricSink& sink) const override;
 
  private:
-  bool OnPeerUp(Time /*now*/, Peer& peer) override {
+  bool OnPeerUp(Time now, Peer& peer) override {
     if (!peer.Is(wire::Hello::MATCHER) || peer.address.empty()) return false;
+    standing_.OnLinkUp(now, peer);
     if (!current_) {
       wire::Message message;
       message.mutable_read_request();
@@ -73,7 +74,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnPeerDown(Time now, Peer& peer) override { scheduler_.Abandon(now, peer.link); }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
-  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
+    beat.set_vouches(current_);
+    standing_.Testify(peer, beat);
     scheduler_.CatchUp(now);
     scheduler_.pace().Doubt(now);
     Describe(now, *beat.mutable_host());
@@ -94,7 +97,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   }
 
   Time NextPulse() const;
-  bool BothMatchersVouch() const;
   DepthSet Withdrawn(Time now) const {
     return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
   }
@@ -115,8 +117,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   Twins twins_;
   Time started_;
-  // By seat: when the work that this matcher sent to the host's predecessors is paid for.
-  std::array<Time, 2> paid_at_ = {kNever, kNever};
+  Standing standing_;
   Version applied_{};
   Time reprieve_ends_ = kNever;
   // Its version is as new as any that it applied before it was restarted.
@@ -135,27 +136,15 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   uint64_t refusals_ = 0;
 };
 
-// A host takes versions only from its two matchers, so it never had one that both of them lack.
-bool HostRole::BothMatchersVouch() const {
-  uint32_t seats = 0;
-  for (const Peer* peer : peers()) {
-    if (peer->beat.vouches() && peer->version <= version()) seats |= peer->hello.seat() == 0 ? 1 : 2;
-  }
-  return seats == 3;
-}
-
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
   if (message.has_lease()) return OnLease(now, message.lease());
-  if (!warm_ && message.beat().has_paid_in_us()) {
-    paid_at_[peer.hello.seat() == 0 ? 0 : 1] =
-        now + std::clamp(Duration(message.beat().paid_in_us()), {}, kLongestLead);
-    if (current_) Apply(now);
-  }
+  if (message.has_beat()) standing_.OnBeat(now, peer);
+  if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
   if (message.has_cut_times() && current_) return Apply(now);
   if (current_ || !snapshot()) return;
   const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
-  if (!read && !BothMatchersVouch()) return;
+  if (!read && !Standing::BothVouch(peers(), version())) return;
   current_ = true;
   Apply(now);
 }
@@ -208,7 +197,7 @@ void HostRole::SetAllowance(Time now, double allowance, double for_baselines) {
     // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
     const Duration window_lead = FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * allowance));
     const Duration lead = snapshot()->DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead);
-    lanes.Open(std::min(started_ + lead, std::max(now, std::ranges::max(paid_at_))));
+    lanes.Open(std::min(started_ + lead, std::max(now, standing_.paid_at())));
   } else if (Number(version()) > Number(before) + 1 && lanes.Lapsed(now) && snapshot()->DividesBudgets()) {
     // A version that it missed may have excluded it.
     lanes.SetAllowance(now, 0, 0);

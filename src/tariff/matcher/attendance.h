@@ -36,8 +36,10 @@ class Attendance {
   Time paid_at() const { return paid_at_; }
   bool Silent(Time now) const { return now >= silent_at_; }
   Version Acknowledged(Time now) const { return now >= coming_at_ ? coming_ : acknowledged_; }
-  // Work from now on follows `current`, the matcher's own version, down the link.
-  Version Settled(Time now, Version current) const { return now >= paid_at_ ? current : Acknowledged(now); }
+  // Work from now on follows `confirmable`, or a later version, down the link.
+  Version Settled(Time now, Version confirmable) const {
+    return std::max(Acknowledged(now), now >= paid_at_ ? confirmable : Version{});
+  }
 
   // Clocks drift.
   static constexpr Duration WithDrift(Duration length) { return length * 51 / 50; }

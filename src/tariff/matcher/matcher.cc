@@ -3,6 +3,7 @@
 #include "tariff/matcher/herald.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/version_trail.h"
+#include "tariff/matcher/witnesses.h"
 #include "tariff/mesh/router_role.h"
 
 namespace tariff {
@@ -30,11 +31,13 @@ class Matcher final : public RouterRole {
         config_(std::move(config)),
         trader_(config_.make_market()),
         books_(config_, trader_.market()),
-        orders_(*this, roster_, trader_, books_, [this](Time now) { Announce(now); }) {}
+        orders_(*this, roster_, trader_, books_, [this](Time now) { Announce(now); }),
+        witnesses_(config_.cell, config_.coordinators) {}
 
   void Start(Time now) override {
     KeepLinks(now, config_.coordinators);
     Read(now);
+    life_ = Random::Mix(config_.seed + static_cast<uint64_t>(Stamp(now))) | 1;
     surveyed_at_ = reported_at_ = now;
   }
   bool Serving() const override { return serving_; }
@@ -48,7 +51,11 @@ class Matcher final : public RouterRole {
   void Collect(MetricSink& sink) const override;
 
  private:
+  bool IsPartner(const Peer& peer) const {
+    return peer.Is(wire::Hello::MATCHER) && peer.hello.cell() == config_.cell;
+  }
   bool OnPeerUp(Time now, Peer& peer) override {
+    if (IsPartner(peer)) std::tie(partner_met_at_, partner_life_) = std::pair(now, 0);
     return !peer.Is(wire::Hello::HOST) || roster_.Join(now, peer);
   }
   void OnPeerDown(Time now, Peer& peer) override;
@@ -68,16 +75,19 @@ class Matcher final : public RouterRole {
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void OnPartnerBeat(Time now, const Peer& partner);
   void Trust(Time now);
+  void TrustWitnesses(Time now);
   void Announce(Time now);
   void SendReport(Time now);
   void SendNews(Time now);
-  void Sign(Time now, wire::CellReport& report);
+  // Returns the newest version that the report may confirm for silent hosts.
+  Version Sign(Time now, wire::CellReport& report);
 
   MatcherConfig config_;
   Roster roster_;
   Trader trader_;
   Books books_;
   Orders orders_;
+  Witnesses witnesses_;
   Herald herald_;
   std::optional<int> cell_;
   SnapshotPtr slice_;
@@ -87,6 +97,10 @@ class Matcher final : public RouterRole {
   // Its version is as new as any that both of the cell's matchers have confirmed, so it may feed hosts.
   bool trusted_ = false;
   VersionTrail fed_;
+  uint64_t life_ = 0;
+  // When a link to the other seat last came up, and the life that has been heard there since.
+  Time partner_met_at_;
+  uint64_t partner_life_ = 0;
   // As the gateways were last told.
   bool serving_ = false;
   bool gathering_ = false;
@@ -107,6 +121,7 @@ void Matcher::OnVersion(Time now) {
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
+  witnesses_.Adopt(now, state);
   herald_.Adopt(state, config_.cell);
   trader_.Adopt(now, snapshot(), roster_.views());
   // Dropping a host may move its work to another, which must have this version first.
@@ -116,6 +131,10 @@ void Matcher::OnVersion(Time now) {
   if (cell_ && config_.seat != 0) addresses.push_back(state.policy().cells(*cell_).matchers(0));
   KeepLinks(now, addresses);
   if (trusted_) Trust(now);
+  TrustWitnesses(now);
+  if (herald_.silent_hosts() == 0) return;
+  // Their next beats would hold up the lending.
+  for (Peer* coordinator : coordinators()) SendBeat(now, *coordinator, true);
 }
 
 void Matcher::OnRead(Time now) {
@@ -128,6 +147,12 @@ void Matcher::Trust(Time now) {
   trusted_ = true;
   fed_.Add(now + Attendance::WithDrift(LongestLease(orders_.longest_deadline())), version());
   Announce(now);
+}
+
+void Matcher::TrustWitnesses(Time now) {
+  if (trusted_ || !witnesses_.Vouch(peers())) return;
+  Trust(now);
+  SendBeats(now);
 }
 
 void Matcher::Announce(Time now) {
@@ -158,13 +183,18 @@ void Matcher::Announce(Time now) {
 }
 
 void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
-  beat.set_vouches(vouches_);
+  beat.set_trusted(trusted_);
   if (peer.Is(wire::Hello::HOST)) {
+    witnesses_.OnBeatTo(now, peer, beat);
+    beat.set_vouches(vouches_ || witnesses_.KnowsPastOf(peer));
     if (!peer.beat.serving()) beat.set_paid_in_us(roster_.PaidIn(now, peer).count());
     return;
   }
   beat.set_reaches_control(ReachesControl(now));
-  if (peer.Is(wire::Hello::MATCHER)) beat.set_silent_hosts(herald_.silent_hosts());
+  if (peer.Is(wire::Hello::MATCHER)) {
+    beat.set_silent_hosts(herald_.silent_hosts());
+    beat.set_life(life_);
+  }
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.Describe(trader_.market(), *beat.mutable_cell());
   beat.mutable_cell()->set_crowded(orders_.crowded());
@@ -189,21 +219,25 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     return;
   }
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
+  if (from_host || peer.Is(wire::Hello::COORDINATOR)) {
+    witnesses_.OnBeatFrom(peer);
+    TrustWitnesses(now);
+  }
   if (from_host) {
     orders_.OnBeat(now, peer);
     Announce(now);
   } else if (peer.Is(wire::Hello::GATEWAY)) {
     // A standby has only beats to tell its lag by.
     orders_.Waited(now, peer, peer.beat.sent_us());
-  } else if (snapshot() && peer.Is(wire::Hello::MATCHER) && peer.hello.cell() == config_.cell) {
+  } else if (snapshot() && IsPartner(peer)) {
     OnPartnerBeat(now, peer);
   }
 }
 
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
-  // A partner that serves is trusted itself, so the two can restart in turn without the store.
-  const bool partner_trusted = partner.beat.vouches() || partner.beat.serving();
-  if (!trusted_ && partner_trusted && partner.version <= version()) Trust(now);
+  // The beat may be a predecessor's that lay in a buffer. Its echo is never later than its sending.
+  if (partner.beat.echo_us() >= Stamp(partner_met_at_)) partner_life_ = partner.beat.life();
+  if (!trusted_ && partner.beat.trusted() && partner.version <= version()) Trust(now);
   // Its traffic is about to come here, and it may have stopped because the hosts did.
   if (std::exchange(partner_serving_, partner.beat.serving()) && !partner_serving_) orders_.RollCall(now);
   // The planner needs both matchers' word, and one that sends no work is slow to miss a host.
@@ -226,6 +260,8 @@ void Matcher::OnTick(Time now) {
   if (now >= herald_.NextLook()) SendNews(now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     if (snapshot()) {
+      // Without a planner nothing is lent, and a successor may need every witness.
+      if (vouches_ && HasUplink(now)) witnesses_.Review(life_ + Stamp(now), coordinators());
       roster_.Survey();
       trader_.Survey(roster_.views());
       books_.Update(now - surveyed_at_);
@@ -236,20 +272,24 @@ void Matcher::OnTick(Time now) {
   Announce(now);
 }
 
-void Matcher::Sign(Time now, wire::CellReport& report) {
+Version Matcher::Sign(Time now, wire::CellReport& report) {
+  const Version confirmable = witnesses_.Confirmable(now);
   report.set_cell(config_.cell);
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
-  report.set_fed_version(Number(fed_.At(now)));
+  report.set_fed_version(Number(std::min(fed_.At(now), confirmable)));
+  report.set_unwitnessed(confirmable < fed_.At(now));
+  report.set_life(life_);
+  report.set_partner_life(partner_life_);
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
+  return confirmable;
 }
 
 void Matcher::SendNews(Time now) {
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();
-  Sign(now, report);
-  roster_.CountHeads(now, report);
+  roster_.CountHeads(now, Sign(now, report), report);
   const uint32_t silent_before = herald_.silent_hosts();
   if (herald_.HasNews(now, report)) Report(now, message);
   if (herald_.silent_hosts() <= silent_before) return;
@@ -262,7 +302,7 @@ void Matcher::SendReport(Time now) {
   const Duration period = now - std::exchange(reported_at_, now);
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();
-  Sign(now, report);
+  roster_.CountHeads(now, Sign(now, report), report);
   report.set_period_us(period.count());
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);

@@ -316,7 +316,6 @@ void Roster::Describe(const Market& market, wire::CellLoad& load) const {
 }
 
 void Roster::Describe(Time now, Duration period, const Market& market, wire::CellReport& report) {
-  CountHeads(now, report);
   for (int index = 0; index < static_cast<int>(pools_.size()); ++index) {
     wire::CellReport::Pool& pool = *report.mutable_pools(index);
     pool.set_price(std::max(market.PriceOf(index), views_[index].floor).amount);
@@ -364,7 +363,7 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   report.set_oldest_version(Number(oldest_live));
 }
 
-void Roster::CountHeads(Time now, wire::CellReport& report) const {
+void Roster::CountHeads(Time now, Version confirmable, wire::CellReport& report) const {
   for (size_t index = 0; index < pools_.size(); ++index) {
     wire::CellReport::Pool& pool = *report.add_pools();
     pool.set_hardware(views_[index].hardware);
@@ -372,7 +371,7 @@ void Roster::CountHeads(Time now, wire::CellReport& report) const {
     Version settled = snapshot_->version();
     for (const Member& member : pools_[index].hosts) {
       acknowledged = std::min(acknowledged, member.attendance.Acknowledged(now));
-      settled = std::min(settled, member.attendance.Settled(now, snapshot_->version()));
+      settled = std::min(settled, member.attendance.Settled(now, confirmable));
       if (member.attendance.Silent(now)) {
         pool.add_silent(member.number);
       } else if (member.peer != nullptr) {

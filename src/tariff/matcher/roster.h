@@ -54,9 +54,10 @@ class Roster {
   // Of a baseline, on any usable host. At most a second.
   Duration ShortestWait(Time now) const;
   void Describe(const Market& market, wire::CellLoad& load) const;
-  void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
   // Adds the pools to a report, with only who is there and what is settled.
-  void CountHeads(Time now, wire::CellReport& report) const;
+  void CountHeads(Time now, Version confirmable, wire::CellReport& report) const;
+  // Fills in the rest of those pools.
+  void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
   // The matcher was stopped in between, so silence that began then says nothing.
   void ExcuseSilence(Time from, Time to);
 

@@ -11,7 +11,9 @@ constexpr Duration kUplinkRetry = FromMillis(50);
 
 bool IsFresh(Time now, const Peer& peer) { return now - peer.heard_at < kFresh; }
 
-bool Leads(Time now, const Peer& peer) { return peer.beat.reaches_control() && IsFresh(now, peer); }
+bool Leads(Time now, const Peer& peer) {
+  return !peer.Is(wire::Hello::HOST) && peer.beat.reaches_control() && IsFresh(now, peer);
+}
 
 }  // namespace
 
@@ -22,10 +24,14 @@ bool RouterRole::ReachesControl(Time now) const {
   return std::ranges::any_of(coordinators(), [&](const Peer* peer) { return Leads(now, *peer); });
 }
 
+bool RouterRole::HasUplink(Time now) const {
+  return std::ranges::any_of(peers(), [&](const Peer* peer) { return Leads(now, *peer); });
+}
+
 Peer* RouterRole::PickUplink(Time now) {
   std::vector<Peer*> choices;
   for (Peer* peer : ReachesControl(now) ? coordinators() : peers()) {
-    if (!peer->Is(wire::Hello::HOST) && Leads(now, *peer)) choices.push_back(peer);
+    if (Leads(now, *peer)) choices.push_back(peer);
   }
   return choices.empty() ? nullptr : choices[turn_++ % choices.size()];
 }

@@ -23,6 +23,8 @@ class RouterRole : public MeshRole {
   RouterRole(Network& network, wire::Hello self, uint64_t seed);
 
   bool ReachesControl(Time now) const;
+  // Itself, or through a neighbour.
+  bool HasUplink(Time now) const;
   void Report(Time now, const wire::Message& report);
   // Starts a linearizable read, and retries until OnRead.
   void Read(Time now);

@@ -31,4 +31,10 @@ inline Confirmation ConfirmationOf(const wire::Plan::Hold& hold, const wire::Cel
   return settled >= hold.until() ? Confirmation::kByMatcher : Confirmation::kNone;
 }
 
+// Two matchers confirm only together if each was the other's partner. Otherwise one may have vouched for the
+// other's successor, on a version older than the one that it goes on to confirm.
+inline bool ArePartners(const wire::CellReport& one, const wire::CellReport& other) {
+  return one.partner_life() == other.life() && other.partner_life() == one.life();
+}
+
 }  // namespace tariff

@@ -66,6 +66,7 @@ absl::Status Supersede(Rpc& rpc, const std::string& url, const Snapshot& last, c
   wire::State state = RestoredState(last.state(), version);
   wire::Change& change = *state.mutable_change();
   change.set_version(Number(version));
+  change.clear_previous_version();
   change.set_author("store");
   change.set_unix_ms(unix_ms);
   change.set_summary(absl::StrCat(source.copy ? "recovered" : "restored", " from version ",

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "tariff/economy/meter.h"
+#include "tariff/mesh/mesh_role.h"
+
+namespace tariff {
+
+// What a host has from its two matchers' beats that matters after a restart, its own or theirs.
+class Standing {
+ public:
+  void OnLinkUp(Time now, const Peer& matcher) {
+    Seat& seat = seats_[SeatOf(matcher)];
+    seat.in_touch = now < seat.trusted_beat_at + kInTouch;
+  }
+  void OnBeat(Time now, const Peer& matcher) {
+    Seat& seat = seats_[SeatOf(matcher)];
+    const wire::Beat& beat = matcher.beat;
+    if (beat.has_paid_in_us()) seat.paid_at = now + std::clamp(Duration(beat.paid_in_us()), {}, kLongestLead);
+    if (beat.has_memo()) seat.memo = beat.memo();
+    // The beat may have lain in a buffer. Its echo is never later than its sending.
+    if (beat.trusted() && beat.has_echo_us())
+      seat.trusted_beat_at = Time(Duration(std::clamp(beat.echo_us(), Stamp(kLongAgo), Stamp(now))));
+  }
+
+  // Adds what a restarted matcher needs to know of its predecessor.
+  void Testify(const Peer& matcher, wire::Beat& beat) const {
+    const Seat& seat = seats_[SeatOf(matcher)];
+    beat.set_memo_id(seat.memo.id());
+    if (matcher.beat.trusted()) return;
+    beat.set_in_touch(seat.in_touch);
+    *beat.mutable_memo() = seat.memo;
+  }
+  // When the work that either sent to the host's predecessors is paid for.
+  Time paid_at() const { return std::max(seats_[0].paid_at, seats_[1].paid_at); }
+
+  // A host takes versions only from its two matchers, so it never had one that both of them lack.
+  static bool BothVouch(const std::vector<Peer*>& matchers, Version version) {
+    std::array<bool, 2> vouches{};
+    for (const Peer* matcher : matchers) {
+      if (matcher->beat.vouches() && matcher->version <= version) vouches[SeatOf(*matcher)] = true;
+    }
+    return vouches[0] && vouches[1];
+  }
+
+ private:
+  struct Seat {
+    Time paid_at = kNever;
+    Time trusted_beat_at = kLongAgo;
+    bool in_touch = false;
+    wire::Memo memo;
+  };
+
+  static size_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }
+
+  std::array<Seat, 2> seats_;
+};
+
+}  // namespace tariff

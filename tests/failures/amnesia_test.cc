@@ -1,0 +1,274 @@
+// An adversary cuts nodes off while allowance is lent, and restarts others on the side that knows nothing of
+// it.
+#include <deque>
+
+#include "failures/trial.h"
+#include "tariff/economy/random.h"
+
+namespace tariff::lab {
+namespace {
+
+using Edit = std::function<void(wire::Message&)>;
+
+// Weakens a rule from outside, by changing what one kind of node says.
+struct Lie {
+  std::string name;
+  Kind of;
+  Edit edit;
+};
+void PrintTo(const Lie& lie, std::ostream* out) { *out << lie.name; }
+
+class Liar final : public Network {
+ public:
+  Liar(Network& network, Edit edit) : network_(network), edit_(std::move(edit)) {}
+
+  LinkId Dial(const std::string& address) override { return network_.Dial(address); }
+  void Send(LinkId link, wire::Message&& message) override {
+    edit_(message);
+    network_.Send(link, std::move(message));
+  }
+  void SendState(LinkId link, const SnapshotPtr& snapshot) override { network_.SendState(link, snapshot); }
+  void Close(LinkId link) override { network_.Close(link); }
+
+ private:
+  Network& network_;
+  Edit edit_;
+};
+
+// The most that the version counts for a host, with its holds.
+double Ceiling(const Snapshot& state, uint32_t number) {
+  double most = state.Allowance(state.FindHost("east", "gen2", number).value(), number);
+  for (const wire::Plan::Hold& hold : state.plan().holds()) {
+    if (number - hold.hosts().first() < hold.hosts().count() &&
+        std::ranges::count(hold.granted().excluded(), number) == 0)
+      most = std::max(most, hold.granted().allowance());
+  }
+  return most;
+}
+
+// Two cells under one cap. Nodes are on the mainland, with the store, or on an island. Users reach both.
+class Adversary {
+ public:
+  struct Harm {
+    // Answers from hosts whose allowance had been lent.
+    int on_lent = 0;
+    double spend_peak = 0;
+    double reversions = 0;
+
+    bool any() const { return on_lent > 0 || spend_peak > 1.05 || reversions > 0; }
+  };
+
+  Adversary(uint64_t seed, Duration duration, const std::optional<Lie>& lie)
+      : random_(Random::Mix(seed)), trial_(Fleet(seed, duration), Telling(lie)) {
+    island_.resize(trial_.run().fleet().layout().size());
+    trial_.engine().paths().SetLoss([this](sim::MachineId from, sim::MachineId to) {
+      return std::max(from, to) < std::ssize(island_) && island_[from] != island_[to] ? 1.0 : 0.0;
+    });
+  }
+
+  const Cell& cell() { return trial_.run().fleet().layout().cells[0]; }
+  NodeId gateway() { return trial_.Find(Kind::kGateway); }
+  NodeId coordinator(int index) { return trial_.Find(Kind::kCoordinator, index); }
+  void Move(NodeId node, bool to_island) { island_[node] = to_island; }
+  void Restart(NodeId node, bool on_island, Duration down) {
+    trial_.engine().Kill(node);
+    Wait(down);
+    Move(node, on_island);
+    trial_.engine().Start(node);
+  }
+  void SetBudget(double share) {
+    wire::AdminRequest request;
+    request.mutable_change()->mutable_budget()->set_share(share);
+    trial_.run().Ask(request, [](Time, const wire::AdminResponse&) {});
+  }
+  void Wait(Duration length) {
+    for (const Duration end = trial_.run().now() + length; trial_.run().now() < end;) {
+      trial_.run().RunUntil(trial_.run().now() + 10ms);
+      stored_[trial_.run().now()] = trial_.run().fleet().store().newest();
+    }
+  }
+
+  void PlayEpisode() {
+    std::vector<NodeId> others = {coordinator(0), coordinator(1)};
+    Move(others[Below(2)], Chance(0.5));
+    if (Chance(0.5)) Wait(Between(1, 2.5));
+    const double share = 0.25 * (1 + Below(4));
+    for (const NodeId host : cell().hosts) Move(host, Chance(share));
+    Move(cell().matchers[Below(2)], Chance(0.3));
+    Move(gateway(), true);
+    if (Chance(0.5)) SetBudget(Chance(0.5) ? 0.3 : 1);
+    others.insert(others.end(), cell().hosts.begin(), cell().hosts.end());
+    Wait(Between(0.2, 4.5));
+    for (int step = 0; step < 5; ++step) {
+      const NodeId node = Chance(0.45) ? cell().matchers[Below(2)] : others[Below(std::ssize(others))];
+      if (Chance(0.85)) {
+        Restart(node, Chance(0.8), Between(0.01, 0.2));
+      } else {
+        Move(node, !island_[node]);
+      }
+      Wait(Between(0.02, 0.8));
+    }
+    Wait(1500ms);
+    island_.assign(island_.size(), false);
+    Wait(3s);
+  }
+
+  Harm Finish() {
+    trial_.Finish();
+    Harm harm{0, trial_.Figure("region_spend_peak"), trial_.Figure("host_version_reversions")};
+    std::map<uint64_t, SnapshotPtr> versions;
+    for (const SnapshotPtr& state : trial_.run().fleet().store().versions())
+      versions[Number(state->version())] = state;
+    for (const RecordRow& row : trial_.records()) {
+      const auto later = stored_.upper_bound(row.request.due);
+      if (row.outcome != RecordRow::Outcome::kAnswered || later == stored_.begin()) continue;
+      const Snapshot& stored = *std::prev(later)->second;
+      const Snapshot& applied = *versions.at(row.version);
+      const auto number = static_cast<uint32_t>(row.host.number);
+      const double allowance = applied.Allowance(applied.FindHost("east", "gen2", number).value(), number);
+      harm.on_lent += applied.version() < stored.version() && allowance > Ceiling(stored, number) ? 1 : 0;
+    }
+    return harm;
+  }
+
+ private:
+  static Scenario Fleet(uint64_t seed, Duration duration) {
+    Scenario scenario =
+        Script(duration, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 150, budget = 0.4 }");
+    scenario.seed = seed;
+    return scenario;
+  }
+
+  sim::Options Telling(const std::optional<Lie>& lie) {
+    const auto through = [this, lie](Kind kind, Network& network) -> Network& {
+      return lie && lie->of == kind ? liars_.emplace_back(network, lie->edit) : network;
+    };
+    sim::Options options;
+    options.parts.coordinator = [=](CoordinatorConfig config, Network& network, Store& store) {
+      return MakeCoordinator(std::move(config), through(Kind::kCoordinator, network), store);
+    };
+    options.parts.matcher = [=](MatcherConfig config, Network& network) {
+      return MakeMatcher(std::move(config), through(Kind::kMatcher, network));
+    };
+    options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                             Ledger* ledger) {
+      return MakeHost(std::move(config), through(Kind::kHost, network), ranker, lanes, ledger);
+    };
+    return options;
+  }
+
+  int Below(int64_t limit) { return static_cast<int>(random_.Next() % limit); }
+  bool Chance(double share) { return random_.Uniform() < share; }
+  Duration Between(double least_s, double most_s) {
+    return FromSeconds(std::lerp(least_s, most_s, random_.Uniform()));
+  }
+
+  Random random_;
+  std::deque<Liar> liars_;
+  std::vector<bool> island_;
+  std::map<Duration, SnapshotPtr> stored_;
+  Trial trial_;
+};
+
+Adversary::Harm Play(uint64_t seed, const std::optional<Lie>& lie = {}) {
+  constexpr int kEpisodes = 4;
+  Adversary adversary(seed, 2s + kEpisodes * 17s, lie);
+  adversary.Wait(2s);
+  for (int episode = 0; episode < kEpisodes; ++episode) adversary.PlayEpisode();
+  return adversary.Finish();
+}
+
+constexpr int kSeeds = 24;
+
+class Amnesia : public ::testing::TestWithParam<int> {};
+
+TEST_P(Amnesia, SpendsNothingThatWasLentAndLowersNoVersion) {
+  const Adversary::Harm harm = Play(GetParam());
+  EXPECT_EQ(harm.on_lent, 0);
+  EXPECT_LE(harm.spend_peak, 1.05);
+  EXPECT_EQ(harm.reversions, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, Amnesia, ::testing::Range(1, kSeeds + 1));
+
+class WeakenedRule : public ::testing::TestWithParam<Lie> {};
+
+TEST_P(WeakenedRule, IsCaughtOnTheSameSeeds) {
+  int seed = 1;
+  while (seed <= kSeeds && !Play(seed, GetParam()).any()) ++seed;
+  EXPECT_LE(seed, kSeeds);
+}
+
+void AlwaysVouch(wire::Message& message) {
+  if (message.has_beat()) message.mutable_beat()->set_vouches(true);
+}
+
+void AlwaysInTouch(wire::Message& message) {
+  if (message.has_beat()) message.mutable_beat()->set_in_touch(true);
+}
+
+void ClaimWitnesses(wire::Message& message) {
+  if (message.has_beat()) message.mutable_beat()->mutable_memo()->set_witnessed(UINT32_MAX);
+}
+
+INSTANTIATE_TEST_SUITE_P(, WeakenedRule,
+                         ::testing::Values(Lie{"RestartedCoordinatorsVouch", Kind::kCoordinator, AlwaysVouch},
+                                           Lie{"RestartedHostsVouch", Kind::kHost, AlwaysVouch},
+                                           Lie{"RestartedMatchersVouch", Kind::kMatcher, AlwaysVouch},
+                                           Lie{"HostsAreInTouchForEver", Kind::kHost, AlwaysInTouch},
+                                           Lie{"MatchersNeedNoWitnesses", Kind::kHost, ClaimWitnesses}),
+                         ::testing::PrintToStringParamName());
+
+// The owner confirms a cut and restarts. The standby, which has not heard of the cut, vouches for the new
+// owner, and then leaves it to confirm the cut too.
+Adversary::Harm ConfirmInTurn(const std::optional<Lie>& lie) {
+  Adversary adversary(1, 16s, lie);
+  const auto [owner, standby] = std::pair(adversary.cell().matchers[0], adversary.cell().matchers[1]);
+  adversary.Wait(2s);
+  for (const NodeId host : adversary.cell().hosts) adversary.Move(host, true);
+  adversary.Move(standby, true);
+  adversary.Move(adversary.gateway(), true);
+  adversary.SetBudget(0.3);
+  adversary.Wait(5s);
+  adversary.Restart(owner, true, 100ms);
+  adversary.Wait(1s);
+  adversary.Move(standby, false);
+  adversary.Wait(7s);
+  return adversary.Finish();
+}
+
+TEST(ConfirmingInTurn, ReleasesNothing) {
+  EXPECT_FALSE(ConfirmInTurn({}).any());
+  const Edit hide_lives = [](wire::Message& message) {
+    if (!message.has_cell_report()) return;
+    message.mutable_cell_report()->clear_life();
+    message.mutable_cell_report()->clear_partner_life();
+  };
+  EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, hide_lives}).on_lent, 0);
+}
+
+// Allowance is lent without a coordinator, which then meets the silent hosts and a restarted matcher.
+Adversary::Harm MeetALostCoordinator(const std::optional<Lie>& lie) {
+  Adversary adversary(1, 14s, lie);
+  adversary.Wait(2s);
+  adversary.Move(adversary.coordinator(1), true);
+  adversary.Wait(3s);
+  for (const NodeId node : {adversary.cell().hosts[0], adversary.cell().hosts[1], adversary.gateway()})
+    adversary.Move(node, true);
+  adversary.Wait(4s);
+  adversary.Restart(adversary.cell().matchers[0], true, 100ms);
+  adversary.Wait(4s);
+  return adversary.Finish();
+}
+
+TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
+  EXPECT_FALSE(MeetALostCoordinator({}).any());
+  const Edit name_it = [](wire::Message& message) {
+    if (message.beat().has_memo())
+      message.mutable_beat()->mutable_memo()->add_coordinators("east-coordinator-1:1");
+  };
+  EXPECT_GT(MeetALostCoordinator(Lie{"", Kind::kHost, name_it}).on_lent, 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -12,10 +12,14 @@ using ::testing::Contains;
 using ::testing::IsEmpty;
 
 // Budgets are tight, and some hosts turn slow, so that the meters have work to do.
-Verdict Simulate(const Parts& parts) {
+Verdict Simulate(const Parts& parts, double host_budget = 0.9) {
   Scenario scenario =
       SmallScenario("[[events]]\nat_s = 5\ndo = 'slow'\nfactor = 0.2\nclass = 'gen3'\nfor_s = 5");
-  for (Region& region : scenario.regions) region.rate = {{0, 150}};
+  scenario.host_budget = host_budget;
+  for (Region& region : scenario.regions) {
+    region.rate = {{0, 150}};
+    region.budget = host_budget;
+  }
   scenario.events[0].value = 0.3;
   Audit audit(scenario);
   sim::Options options;
@@ -53,7 +57,9 @@ TEST(BrokenSystem, LanesThatIgnoreTheMeter) {
   parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger* ledger) {
     return MakeHost(std::move(config), network, ranker, deaf.emplace_back(lanes), ledger);
   };
-  EXPECT_THAT(Simulate(parts).broken, Contains("host_allowance_peak"));
+  // Nearer a whole lane, such lanes pass the limit only by chance.
+  EXPECT_THAT(Simulate(parts, 0.35).broken, Contains("host_allowance_peak"));
+  EXPECT_THAT(Simulate({}, 0.35).broken, IsEmpty());
 }
 
 class BrokenStore final : public Store {

@@ -131,7 +131,6 @@ class PaperFleet {
     }
     recorder.Flush(kStep, *report.mutable_demand());
     reports_.Add(now_, report);
-    demand_.Count(*snapshot_, report);
     demand_.AddCurves(*snapshot_, cell.region(), report.demand());
   }
 

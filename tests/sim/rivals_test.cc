@@ -83,6 +83,20 @@ TEST(StalePrices, DelayTheMoveToACheapRegionAndCauseNoHerd) {
   }
 }
 
+TEST(StalePrices, DoNotKeepImportsComingWhenARegionsOwnUsersReturn) {
+  Scenario scenario = ReadScenario(TARIFF_SOURCE_DIR "/scenarios/herding.toml").value();
+  SetDuration(scenario, 58s);
+  const Trial trial(scenario, "stale-prices");
+  for (int region = 0; region < scenario.region_count(); ++region) {
+    const auto inflow = [&](Duration from, Duration to) {
+      return static_cast<double>(trial.run.series().Sum(from, to, region).inflow) / Seconds(to - from);
+    };
+    // They are back at 41 s, and the plan that knows is followed from 46 s.
+    for (Duration from = 41s; from <= 46s; from += 1s)
+      EXPECT_LT(inflow(from, from + 3s), 1.05 * inflow(48s, 58s)) << region << " " << Seconds(from);
+  }
+}
+
 TEST(Naive, IsSoundWhileNothingHappens) {
   const Trial trial(Public("steady", 25s), "naive");
   EXPECT_LT(trial.Unanswered(10s, 25s), 0.002);

@@ -66,8 +66,9 @@ template <rivals::DcafCosts kCosts>
 Parts Dcaf(const Settings& s) {
   return WithMarket([s](uint64_t seed) { return rivals::MakeDcaf(seed, s[0], s[1], kCosts); }, AtHome());
 }
+template <auto kMakeRouter>
 Parts Stale(const Settings& /*s*/) {
-  return WithMarket(rivals::MakeStaleMarket, WithRouter(rivals::MakeStaleRouter));
+  return WithMarket(rivals::MakeStaleMarket, WithRouter(kMakeRouter));
 }
 Parts Naive(const Settings& s) {
   Parts parts;
@@ -99,7 +100,8 @@ std::vector<Allocator> Allocators() {
       {"no-routing", "", {}, [](const Settings&) { return AtHome(); }},
       {"no-matching", "", {}, [](const Settings&) { return WithMarket(rivals::MakeUnmatched); }},
       {"no-host-choice", "", {}, [](const Settings&) { return WithMarket(rivals::MakeBinding); }},
-      {"stale-prices", "", {}, Stale},
+      {"stale-prices", "", {}, Stale<rivals::MakeStaleRouter>},
+      {"stale-everything", "", {}, Stale<rivals::MakeWhollyStaleRouter>},
   };
 }
 

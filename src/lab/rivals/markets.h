@@ -49,5 +49,7 @@ std::unique_ptr<Market> MakeBinding(uint64_t seed);
 // old.
 std::unique_ptr<Market> MakeStaleMarket(uint64_t seed);
 std::unique_ptr<RegionRouter> MakeStaleRouter(uint64_t seed);
+// The same, and the turnouts that it goes by are as old.
+std::unique_ptr<RegionRouter> MakeWhollyStaleRouter(uint64_t seed);
 
 }  // namespace tariff::lab::rivals

@@ -7,7 +7,7 @@ namespace tariff::lab::rivals {
 namespace {
 
 constexpr Duration kAge = std::chrono::seconds(5);
-constexpr Duration kPricePeriod = FromMillis(100);
+constexpr Duration kSamplePeriod = FromMillis(100);
 
 // Shows what was put in kAge ago, or else the first thing.
 template <class T>
@@ -36,8 +36,11 @@ class StaleRouter final : public RegionRouter {
     if (plans_.empty()) router_->Adopt(now, snapshot, home);
     plans_.Put(now, {snapshot, home});
   }
-  int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
+  void Observe(Time now, std::span<const Turnout> turnouts) override {
     if (plans_.Advance(now)) router_->Adopt(now, plans_.get().first, plans_.get().second);
+    router_->Observe(now, turnouts);
+  }
+  int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
     return router_->Route(now, work, usable, lost);
   }
 
@@ -46,12 +49,31 @@ class StaleRouter final : public RegionRouter {
   Delayed<std::pair<SnapshotPtr, int>> plans_;
 };
 
+class WhollyStaleRouter final : public RegionRouter {
+ public:
+  explicit WhollyStaleRouter(uint64_t seed) : router_(seed) {}
+
+  void Adopt(Time now, const SnapshotPtr& snapshot, int home) override { router_.Adopt(now, snapshot, home); }
+  void Observe(Time now, std::span<const Turnout> turnouts) override {
+    if (now - turnouts_.put_at() >= kSamplePeriod) turnouts_.Put(now, {turnouts.begin(), turnouts.end()});
+    turnouts_.Advance(now);
+    router_.Observe(now, turnouts_.get());
+  }
+  int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
+    return router_.Route(now, work, usable, lost);
+  }
+
+ private:
+  StaleRouter router_;
+  Delayed<std::vector<Turnout>> turnouts_;
+};
+
 class StaleMarket final : public OverPriced {
  public:
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
                               Duration time_left) override {
     const std::optional<Match> match = priced().Choose(now, pools, work, time_left);
-    if (now - prices_.put_at() >= kPricePeriod) {
+    if (now - prices_.put_at() >= kSamplePeriod) {
       std::vector<Price> prices(pools.size());
       for (int pool = 0; pool < std::ssize(pools); ++pool) prices[pool] = priced().PriceOf(pool);
       prices_.Put(now, std::move(prices));
@@ -70,6 +92,9 @@ class StaleMarket final : public OverPriced {
 }  // namespace
 
 std::unique_ptr<RegionRouter> MakeStaleRouter(uint64_t seed) { return std::make_unique<StaleRouter>(seed); }
+std::unique_ptr<RegionRouter> MakeWhollyStaleRouter(uint64_t seed) {
+  return std::make_unique<WhollyStaleRouter>(seed);
+}
 std::unique_ptr<Market> MakeStaleMarket(uint64_t /*seed*/) { return std::make_unique<StaleMarket>(); }
 
 }  // namespace tariff::lab::rivals

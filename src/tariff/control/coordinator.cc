@@ -178,7 +178,6 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire:
 
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
   if (!reports_.Add(now, report)) return false;
-  if (snapshot()) demand_.Count(*snapshot(), report);
   if (Duration(report.period_us()) < kEarlyReport) {
     share_at_ = std::min(share_at_, now + kHurry);
     tick_at_ = std::min(tick_at_, share_at_);

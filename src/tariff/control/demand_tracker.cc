@@ -26,6 +26,33 @@ Bid MeanOf(const DemandCurves::Row& row) {
   return bid;
 }
 
+double PeriodOf(const wire::CellReport& report) {
+  return std::max(Seconds(Duration(report.period_us())), 0.1);
+}
+
+double RateOf(const wire::CellReport& report) {
+  double requests = 0;
+  for (const auto& [source, count] : report.demand().requests()) requests += count;
+  return requests / PeriodOf(report);
+}
+
+// The reports that stand for a cell's demand. A matcher that is cut off from the coordinators loses a report
+// or two before it finds another way. Had it stopped working, its partner would have its requests by now.
+std::vector<const wire::CellReport*> Standing(Time now, const wire::Policy::Cell& cell,
+                                              const ReportBook& reports) {
+  std::vector<const wire::CellReport*> fresh;
+  const wire::CellReport* overdue = nullptr;
+  for (int seat = 0; seat < cell.matchers_size(); ++seat) {
+    if (const wire::CellReport* report = reports.Find(cell.name(), seat, now - ReportBook::kFresh)) {
+      fresh.push_back(report);
+    } else {
+      overdue = reports.Find(cell.name(), seat, now - 2 * ReportBook::kFresh);
+    }
+  }
+  if (overdue == nullptr || fresh.empty() || !fresh.front()->serving()) return fresh;
+  return 2 * RateOf(*fresh.front()) < RateOf(*overdue) ? std::vector{overdue} : fresh;
+}
+
 }  // namespace
 
 void DemandTracker::Follow(const Snapshot& snapshot) {
@@ -37,15 +64,6 @@ void DemandTracker::Follow(const Snapshot& snapshot) {
     levels_.resize(regions_.size());
   }
   for (Served& served : served_) served.curves.Follow(snapshot.catalog());
-}
-
-void DemandTracker::Count(const Snapshot& snapshot, const wire::CellReport& report) {
-  const std::optional<int> cell = snapshot.FindCell(report.cell());
-  if (!cell) return;
-  Follow(snapshot);
-  for (const auto& [source, count] : report.demand().requests()) {
-    served_[snapshot.RegionOf(*cell)].requests += count;
-  }
 }
 
 void DemandTracker::AddCurves(const Snapshot& snapshot, const std::string& region,
@@ -90,11 +108,10 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
   const double seconds = Seconds(now - std::exchange(updated_at_, now));
   Fade(seconds);
   std::map<uint32_t, Reading> counted;
-  for (const auto& cell : snapshot.policy().cells()) {
-    for (int seat = 0; seat < cell.matchers_size(); ++seat) {
-      const wire::CellReport* report = reports.Find(cell.name(), seat, now - ReportBook::kFresh);
-      if (report == nullptr) continue;
-      const double period = std::max(Seconds(Duration(report->period_us())), 0.1);
+  for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
+    for (const wire::CellReport* report : Standing(now, snapshot.policy().cells(index), reports)) {
+      const double period = PeriodOf(*report);
+      served_[snapshot.RegionOf(index)].requests += RateOf(*report) * std::min(seconds, kCurveSeconds);
       for (const auto& [source, count] : report->demand().requests()) {
         if (DemandKey::EntryOf(source) >= std::ssize(regions_)) continue;
         counted[source].rate += count / period;

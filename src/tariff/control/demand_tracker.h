@@ -14,8 +14,6 @@ namespace tariff {
 // matcher's latest report. What they are like changes slowly, and comes from the last few seconds' curves.
 class DemandTracker {
  public:
-  // Each report once.
-  void Count(const Snapshot& snapshot, const wire::CellReport& report);
   // Curves that one region's cells reported. Several coordinators may pass on the same ones.
   void AddCurves(const Snapshot& snapshot, const std::string& region, const wire::Demand& demand);
   // Called a few times a second.
@@ -33,6 +31,8 @@ class DemandTracker {
  private:
   struct Served {
     DemandCurves curves;
+    // What the curves stand for. It grows at the reported rate, so a region's weight in the mix depends
+    // neither on when its reports come nor on whether one is lost.
     double requests = 0;
   };
   struct Mean {

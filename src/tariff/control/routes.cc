@@ -166,6 +166,41 @@ void WriteSegments(std::span<const Bid> bids, const std::vector<Move>& moves, in
   }
 }
 
+// What the requests that enter at `home` would load each region with, under its new `routes`.
+wire::Quantities QuantitiesOf(std::span<const Bid> bids, const Equilibrium& equilibrium,
+                              std::span<const double> capacities, int home, const wire::Routes& routes) {
+  Shares loads(capacities.size());
+  Shares loads_at_home(capacities.size());
+  double turnout = 0;
+  // Stands in for a region that has no users yet.
+  double anyones_load = 0;
+  double anyones_rate = 0;
+  for (size_t bid = 0; bid < bids.size(); ++bid) {
+    const std::vector<Equilibrium::Trade>& trades = equilibrium.trades[bid];
+    const auto load_in = [&](int region) {
+      return capacities[region] > 0 ? bids[bid].rate * trades[region].cost_ms / 1000 / capacities[region] : 0;
+    };
+    anyones_load += load_in(home);
+    anyones_rate += trades[home].reachable ? bids[bid].rate : 0;
+    if (bids[bid].key.entry_region() != home) continue;
+    const std::span<const float> shares = SharesOf(routes, bids[bid].key.segment());
+    for (int region = 0; region < std::ssize(capacities); ++region) {
+      const double share = shares.empty() ? static_cast<double>(region == home) : shares[region];
+      loads[region] += share * load_in(region);
+      loads_at_home[region] += share * load_in(home);
+      if (region == home) turnout += share * bids[bid].rate;
+    }
+  }
+  wire::Quantities quantities;
+  for (const double load : loads) quantities.add_loads(static_cast<float>(load));
+  for (const double load : loads_at_home) quantities.add_loads_at_home(static_cast<float>(load));
+  quantities.set_turnout(static_cast<float>(turnout));
+  quantities.set_load_of_one(
+      static_cast<float>(turnout >= 1 ? loads[home] / turnout : anyones_load / std::max(anyones_rate, 1.0)));
+  quantities.set_capacity(static_cast<float>(equilibrium.capacities[home]));
+  return quantities;
+}
+
 }  // namespace
 
 std::vector<wire::Routes> PlainRoutes(const Snapshot& snapshot, std::span<const double> capacities,
@@ -207,7 +242,11 @@ RouteStep StepRoutes(const Snapshot& snapshot, std::span<const Bid> bids, const 
   if (shed > (cold ? kSwamped : kStrained)) stride = 1;
   if (effect.gain > kRegret * reluctance * equilibrium.turnover) step.needed = true;
   for (int home = 0; home < std::ssize(capacities); ++home) {
-    if (heard[home]) WriteSegments(bids, moves, home, stride, step.routes[home]);
+    if (!heard[home]) continue;
+    wire::Routes& routes = step.routes[home];
+    WriteSegments(bids, moves, home, stride, routes);
+    if (capacities[home] > 0)
+      *routes.mutable_quantities() = QuantitiesOf(bids, equilibrium, capacities, home, routes);
   }
   return step;
 }

@@ -256,9 +256,18 @@ Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
 }
 
 Equilibrium Dual::Describe(const Point& point) {
-  Equilibrium result{
-      {point.prices.begin(), point.prices.end()}, point.division, {}, kNegligible * middle_price_,
-      MeanPrice(point.prices) * lanes_.sum(),     evaluations_};
+  Equilibrium result{{point.prices.begin(), point.prices.end()},
+                     point.division,
+                     {},
+                     kNegligible * middle_price_,
+                     MeanPrice(point.prices) * lanes_.sum(),
+                     evaluations_,
+                     std::vector<double>(snapshot_.policy().regions_size())};
+  for (size_t lot = 0; lot < supply_.lots.size(); ++lot) {
+    const Seller& seller = supply_.sellers[supply_.lots[lot].seller];
+    result.capacities[seller.region] +=
+        supply_.lots[lot].live_lanes * point.division.allowances[lot] * snapshot_.MeanSpeed(seller.hardware);
+  }
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     std::vector<Equilibrium::Trade>& trades = result.trades.emplace_back(snapshot_.policy().regions_size());
     Choose(bid, point.prices);

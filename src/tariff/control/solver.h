@@ -28,6 +28,8 @@ struct Equilibrium {
   // What all the lanes would sell for, in worth a millisecond.
   double turnover = 0;
   int evaluations = 0;
+  // By region: the allowances of the live hosts, in lanes of speed 1.
+  std::vector<double> capacities;
 };
 
 // Minimises the dual of the fleet's linear programme by Newton's method. The dual is smoothed in a way that

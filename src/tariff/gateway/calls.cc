@@ -28,6 +28,7 @@ void Calls::Route(Time now, Call& call) {
     usable = cells(now).Within(nearest.matcher->round_trip());
   }
   const auto regions = static_cast<RegionSet>((uint64_t{1} << mesh_.snapshot()->policy().regions_size()) - 1);
+  router_.Observe(now, cells(now).turnouts());
   const int region =
       router_.Route(now, *call.message.mutable_work(), usable, regions & ~cells(now).serving());
   tally_.OnRouted(region);

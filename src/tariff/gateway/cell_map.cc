@@ -59,6 +59,7 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
   regions_.assign(policy.regions_size(), {});
   reopenings_.resize(regions_.size());
   strained_until_.resize(regions_.size(), kLongAgo);
+  turnouts_.assign(regions_.size(), {});
   by_name_.clear();
   OnLinks();
   std::vector<std::string> addresses;
@@ -107,6 +108,7 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
   cut_off_ = false;
   for (int index = 0; index < std::ssize(regions_); ++index) {
     Region& region = regions_[index];
+    turnouts_[index] = TurnoutOf(region);
     region.room_elsewhere = Duration::max();
     for (const Region& other : regions_) {
       if (&other != &region && other.has_room)
@@ -117,6 +119,16 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
     });
     cut_off_ = cut_off_ || (!heard && !region.cells.empty() && !snapshot_->plan().regions(index).lost());
   }
+}
+
+Turnout CellMap::TurnoutOf(const Region& region) {
+  Turnout sum;
+  for (const Cell& cell : region.cells) {
+    if (cell.active == nullptr) continue;
+    sum.rate += cell.active->beat.cell().turnout();
+    sum.capacity += cell.active->beat.cell().capacity();
+  }
+  return sum;
 }
 
 float CellMap::Present(const Region& region) const {

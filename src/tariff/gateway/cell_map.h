@@ -59,6 +59,8 @@ class CellMap {
   bool Strained(Time now) const {
     return std::ranges::any_of(strained_until_, [&](Time until) { return now < until; });
   }
+  // By region.
+  std::span<const Turnout> turnouts() const { return turnouts_; }
   // A serving region's cell, by capacity, a little by price, and less if its matcher lags.
   Target Pick(int region, Duration time_left);
   // For a retry: the nearest cell with room, or else the one that would leave a baseline the most time.
@@ -97,6 +99,7 @@ class CellMap {
   Duration Delay(const Peer& matcher) const { return DelayOfLag(LagMs(matcher), rhythm_); }
   // Which of a cell's matchers takes its work, if either.
   Peer* Active(const std::array<Peer*, 2>& matchers, bool desperate) const;
+  static Turnout TurnoutOf(const Region& region);
   // Returns the regions that serve.
   RegionSet Weigh(Time now, bool desperate);
   void Weigh(Time now, Region& region, bool desperate);
@@ -113,6 +116,7 @@ class CellMap {
   std::vector<Region> regions_;
   std::vector<Reopening> reopenings_;  // by region
   std::vector<Time> strained_until_;   // likewise
+  std::vector<Turnout> turnouts_;      // likewise
   absl::flat_hash_map<std::string, std::pair<int, int>> by_name_;
   int home_ = 0;
   RegionSet serving_ = 0;

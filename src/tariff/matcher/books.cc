@@ -1,5 +1,7 @@
 #include "tariff/matcher/books.h"
 
+#include <utility>
+
 #include "tariff/economy/estimate.h"
 
 namespace tariff {
@@ -14,13 +16,17 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   answers_by_depth_.assign(catalog().depth_count(), 0);
 }
 
-void Books::OnOrder(Order& order) {
+void Books::OnOrder(Time now, Order& order) {
   wire::Work& work = *order.message.mutable_work();
   Conform(catalog(), work);
   order.predicted.assign(work.gain().begin(), work.gain().end());
   order.explored = gains_.Correct(catalog(), work);
   explored_ += order.explored ? 1 : 0;
   if (!work.retry()) demand_.Add(catalog(), work);
+  if (work.turnout() && !work.retry() && cell_ &&
+      std::cmp_equal(work.entry_region(), snapshot_->RegionOf(*cell_))) {
+    turnout_.Add(now);
+  }
 }
 
 void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {

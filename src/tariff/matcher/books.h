@@ -7,6 +7,7 @@
 #include "tariff/matcher/gain_learner.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
+#include "tariff/policy/recall.h"
 
 namespace tariff {
 
@@ -20,7 +21,7 @@ class Books {
   void Adopt(const SnapshotPtr& snapshot, std::optional<int> cell);
 
   // Corrects the work's gains, and counts it as demand.
-  void OnOrder(Order& order);
+  void OnOrder(Time now, Order& order);
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
   void OnRetry() { ++retries_; }
@@ -28,6 +29,7 @@ class Books {
   // Folds in what was observed during `period`.
   void Update(Duration period) { gains_.Update(catalog(), period); }
 
+  double Turnout(Time now) const { return turnout_.Rate(now); }
   // Whether the planner should hear of the demand before the next report is due.
   bool DemandHasJumped(Duration since_report) { return demand_.HasJumped(since_report); }
   // Writes what has happened in the `period` since the last time.
@@ -44,6 +46,7 @@ class Books {
   uint64_t layout_ = 0;
   GainLearner gains_;
   DemandRecorder demand_;
+  TurnoutMeter turnout_;
   EvenSequence sampling_;
 
   std::vector<uint32_t> answers_by_depth_;

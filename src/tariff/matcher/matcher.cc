@@ -201,6 +201,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.mutable_cell()->set_wait_ms(Millis(wait_));
   beat.mutable_cell()->set_gathering(gathering_);
   beat.mutable_cell()->set_lag_ms(Millis(orders_.LagFor(now, peer)));
+  beat.mutable_cell()->set_turnout(static_cast<float>(books_.Turnout(now)));
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {

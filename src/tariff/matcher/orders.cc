@@ -40,7 +40,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
     return nullptr;
   }
   order.message = std::move(message);
-  books_.OnOrder(order);
+  books_.OnOrder(now, order);
   return &order;
 }
 

@@ -287,11 +287,6 @@ void Roster::Describe(const Market& market, wire::CellLoad& load) const {
   float baselines_a_ms = 0;
   for (int index = 0; index < static_cast<int>(views_.size()); ++index) {
     const PoolView& view = views_[index];
-    const int scorers = snapshot_->catalog().scorer_count();
-    float mean_speed = 0;
-    for (int scorer = 0; scorer < scorers; ++scorer) {
-      mean_speed += std::log(snapshot_->Speed(pools_[index].hardware, scorer)) / static_cast<float>(scorers);
-    }
     float lanes = 0;
     for (size_t offset = 0; offset < view.hosts.size(); ++offset) {
       // A host that is benched or suspect for a moment is still capacity.
@@ -307,7 +302,7 @@ void Roster::Describe(const Market& market, wire::CellLoad& load) const {
       baseline_us += static_cast<float>(stage.items) * item_us * view.pace[stage.scorer];
     }
     baselines_a_ms += lanes * 1e3F / baseline_us;
-    capacity += lanes * std::exp(mean_speed);
+    capacity += lanes * snapshot_->MeanSpeed(pools_[index].hardware);
     income += lanes * market.PriceOf(index).amount;
   }
   load.set_capacity(capacity);

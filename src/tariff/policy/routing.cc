@@ -12,6 +12,8 @@
 namespace tariff {
 namespace {
 
+constexpr Duration kRecallPeriod = FromMillis(20);
+
 constexpr bool In(RegionSet set, int region) { return ((set >> region) & 1) != 0; }
 
 std::span<const float> View(const wire::Routes::Shares& shares) {
@@ -81,9 +83,19 @@ class ShareRouter final : public RegionRouter {
   void Adopt(Time /*now*/, const SnapshotPtr& snapshot, int home) override {
     snapshot_ = snapshot;
     home_ = home;
+    observed_at_ = kLongAgo;
+    recalls_.clear();
     planned_lost_ = 0;
     for (int region = 0; region < snapshot->plan().regions_size(); ++region) {
       if (snapshot->plan().regions(region).lost()) planned_lost_ |= RegionSet{1} << region;
+    }
+  }
+
+  void Observe(Time now, std::span<const Turnout> turnouts) override {
+    if (now - observed_at_ < kRecallPeriod) return;
+    observed_at_ = now;
+    if (snapshot_->plan().regions(home_).routes().has_otherwise()) {
+      recalls_ = Recalls(*snapshot_, home_, turnouts);
     }
   }
 
@@ -99,10 +111,23 @@ class ShareRouter final : public RegionRouter {
     if (surprises != 0 && random_.Uniform() < surge_.share()) {
       return Displace(routes, std::countr_zero(surprises), usable);
     }
+    work.set_turnout(region == home_);
+    region = Recalled(region);
     return In(usable, region) ? region : Nearest(usable);
   }
 
  private:
+  int Recalled(int region) {
+    if (recalls_.empty()) return region;
+    double point = random_.Uniform();
+    for (const Recall& recall : recalls_) {
+      if (recall.to != region) continue;
+      point -= recall.part;
+      if (point < 0) return recall.instead;
+    }
+    return region;
+  }
+
   int Displace(const wire::Routes& routes, int lost, RegionSet usable) {
     if (lost >= routes.if_lost_size()) return Nearest(usable);
     const std::optional<int> region = Pick(View(routes.if_lost(lost)), usable, random_.Uniform());
@@ -141,6 +166,8 @@ class ShareRouter final : public RegionRouter {
   SnapshotPtr snapshot_;
   int home_ = 0;
   RegionSet planned_lost_ = 0;
+  Time observed_at_ = kLongAgo;
+  std::vector<Recall> recalls_;
   EvenSequence picks_;
   // For the draws that follow a pick, which the same sequence would skew.
   Random random_;

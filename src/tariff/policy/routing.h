@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 
+#include "tariff/policy/recall.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
 
@@ -20,9 +21,11 @@ class RegionRouter {
   virtual ~RegionRouter() = default;
 
   virtual void Adopt(Time now, const SnapshotPtr& snapshot, int home) = 0;
+  // What the cells last said, by region. It comes before each request.
+  virtual void Observe(Time /*now*/, std::span<const Turnout> /*turnouts*/) {}
 
-  // Returns a member of `usable`, which is not empty, and sets the work's segment. `lost` holds the regions
-  // where no matcher serves; the others outside `usable` are too far for this request.
+  // Returns a member of `usable`, which is not empty, and sets the work's segment and turnout. `lost` holds
+  // the regions where no matcher serves; the others outside `usable` are too far for this request.
   virtual int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) = 0;
 };
 
@@ -32,7 +35,7 @@ std::span<const float> SharesOf(const wire::Routes& routes, uint32_t segment);
 
 // Follows the plan's shares, and never a price. While a region is lost and the plan does not know, the
 // requests meant for it, and the arrivals above this gateway's earlier rate, follow the plan's shares for
-// that loss.
+// that loss. Requests meant for a region whose own users have outgrown the plan are recalled.
 std::unique_ptr<RegionRouter> MakeShareRouter(uint64_t seed);
 
 }  // namespace tariff

@@ -4,6 +4,7 @@
 #include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "absl/strings/str_cat.h"
@@ -20,7 +21,14 @@ std::optional<int> FindNamed(const List& list, std::string_view name) {
   return std::nullopt;
 }
 
-bool IsPrice(double price) { return std::isfinite(price) && price >= 0; }
+bool IsAmount(double amount) { return std::isfinite(amount) && amount >= 0; }
+
+bool QuantitiesFit(const wire::Quantities& quantities, int regions) {
+  const auto are_amounts = [](const auto& list) { return std::ranges::all_of(list, IsAmount); };
+  return quantities.loads_size() == regions && quantities.loads_at_home_size() == regions &&
+         are_amounts(quantities.loads()) && are_amounts(quantities.loads_at_home()) &&
+         are_amounts(std::array{quantities.turnout(), quantities.load_of_one(), quantities.capacity()});
+}
 
 bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   if (plan.regions_size() != policy.regions_size() || plan.cells_size() != policy.cells_size()) return false;
@@ -30,10 +38,12 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   };
   for (const auto& region : plan.regions()) {
     if (region.class_prices_size() != policy.classes_size() ||
-        !std::ranges::all_of(region.class_prices(), IsPrice) ||
+        !std::ranges::all_of(region.class_prices(), IsAmount) ||
         !std::ranges::all_of(region.routes().by_segment(), are_shares) ||
         (region.routes().has_otherwise() && !are_shares(region.routes().otherwise())) ||
-        !std::ranges::all_of(region.routes().if_lost(), are_shares)) {
+        !std::ranges::all_of(region.routes().if_lost(), are_shares) ||
+        (region.routes().has_quantities() &&
+         !QuantitiesFit(region.routes().quantities(), policy.regions_size()))) {
       return false;
     }
   }
@@ -143,6 +153,15 @@ Duration Snapshot::RoundTrip(int from_region, int to_region) const {
     if (trip != trips.end()) return FromMillis(trip->second);
   }
   return Duration::zero();
+}
+
+float Snapshot::MeanSpeed(int hardware) const {
+  const int scorers = catalog_.scorer_count();
+  float mean = 0;
+  for (int scorer = 0; scorer < scorers; ++scorer) {
+    mean += std::log(Speed(hardware, scorer)) / static_cast<float>(scorers);
+  }
+  return std::exp(mean);
 }
 
 float Snapshot::SurfaceWeight(const std::string& surface) const {

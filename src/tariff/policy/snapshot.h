@@ -58,6 +58,8 @@ class Snapshot {
   Duration RoundTrip(int from_region, int to_region) const;
   // The class's stated speed for a scorer.
   float Speed(int hardware, int scorer) const { return speeds_[hardware * catalog_.scorer_count() + scorer]; }
+  // The geometric mean of those.
+  float MeanSpeed(int hardware) const;
   float SurfaceWeight(const std::string& surface) const;
   Price Floor(std::string_view region, std::string_view hardware) const;
   // The share of its lane time that a host may spend.

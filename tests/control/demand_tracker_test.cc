@@ -1,0 +1,76 @@
+#include "tariff/control/demand_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include "control/paper_fleet.h"
+
+namespace tariff {
+namespace {
+
+// The first region's users are served half at home, in segment 1, and half next door, in segment 2.
+class Tracker : public testing::Test {
+ protected:
+  Tracker() : fleet_(FourRegions({"rate = 10", "rate = 0", "rate = 0", "rate = 0"})) {
+    fleet_.observer = [&](const wire::Work& work) { work_ = work; };
+    fleet_.RunUntil(1);
+    Run(10, 500, 0);
+  }
+
+  // Half seconds in which the matchers next door report so many requests, or nothing.
+  void Run(int steps, std::optional<int> owner, std::optional<int> standby) {
+    for (int step = 0; step < steps; ++step) {
+      now_ += PaperFleet::kStep;
+      Report(0, 0, 500);
+      if (owner) Report(1, 0, *owner);
+      if (standby) Report(1, 1, *standby);
+      tracker_.Update(now_, fleet_.snapshot(), reports_);
+    }
+  }
+
+  void Report(int index, int seat, int requests) {
+    const wire::Policy::Cell& cell = fleet_.snapshot().policy().cells(index);
+    DemandRecorder recorder;
+    work_.set_segment(1 + index);
+    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.snapshot().catalog(), work_);
+    wire::CellReport report;
+    report.set_cell(cell.name());
+    report.set_seat(seat);
+    report.set_serving(true);
+    report.set_sent_us(Stamp(now_));
+    report.set_period_us(PaperFleet::kStep.count());
+    recorder.Flush(PaperFleet::kStep, *report.mutable_demand());
+    reports_.Add(now_, report);
+    tracker_.AddCurves(fleet_.snapshot(), cell.region(), report.demand());
+  }
+
+  PaperFleet fleet_;
+  wire::Work work_;
+  Time now_;
+  ReportBook reports_;
+  DemandTracker tracker_;
+};
+
+TEST_F(Tracker, LostReportsChangeNeitherTheRateNorTheMix) {
+  Run(3, std::nullopt, 0);
+  const std::vector<Bid> bids = tracker_.Bids(fleet_.snapshot());
+  ASSERT_EQ(bids.size(), 2);
+  for (const Bid& bid : bids) EXPECT_NEAR(bid.rate, 1000, 10);
+}
+
+TEST_F(Tracker, AStandbyThatHasTakenOverIsNotCountedBesideItsOwner) {
+  Run(3, std::nullopt, 500);
+  EXPECT_NEAR(tracker_.Rates()[0], 2000, 20);
+}
+
+TEST_F(Tracker, ACellThatIsWhollySilentHasNoDemand) {
+  Run(3, std::nullopt, std::nullopt);
+  EXPECT_NEAR(tracker_.Rates()[0], 1000, 10);
+}
+
+TEST_F(Tracker, NorHasAMatcherThatStaysSilent) {
+  Run(6, std::nullopt, 0);
+  EXPECT_NEAR(tracker_.Rates()[0], 1000, 10);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -216,3 +216,20 @@ of every deadline while over 5% are refused: 172 and 107 in two runs. Goodput th
 
 Simulated shares of optimum just before and at 5cc59d8 differ by at most 0.0004 on `steady`, `uneven`, `herding`,
 `region_loss`, `churn` and `short_deadline`.
+
+## Retries that meet the same fault
+
+A fault that takes a share of every role, in every region, sends a retry to another of its victims. A request in a far region has time for about three
+such tries. We simulated 900 small fleets with one such fault each. In 771, one region had already lost its hosts, its routers or both.
+
+| refused | the fault alone | after a region's loss | the same, on the 60 ms deadline |
+| --- | --- | --- | --- |
+| before | 10 | 321 | 379 |
+| a matcher's retry prefers a host that has spoken since the silence began | 0 | 228 | 375 |
+| and it goes on trying after it has handed the request back (chosen) | 0 | 222 | 374 |
+
+The share of optimum did not move. Hosts answer many times a second, so the evidence costs no message. Giving such a retry only its baseline was simpler, and cost 0.001.
+
+Three more ideas changed the total by under 1%, and are not in the code: a last attempt that goes twice after any fresh trouble, a gateway's second copy that discounts
+the cells already tried, and a third copy from the library. In the runs that we traced, what is left was abroad when its gateway or matcher stopped. It then had
+time for one more way or none, and that way had been struck too.

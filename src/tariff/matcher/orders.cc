@@ -69,7 +69,7 @@ void Orders::Place(Time now, Order& order, v1::Refusal::Reason otherwise) {
   if (!TryPlace(now, order)) Refuse(now, order, otherwise);
 }
 
-bool Orders::TryPlace(Time now, Order& order) {
+bool Orders::TryPlace(Time now, Order& order, std::optional<Time> heard_since) {
   const wire::Work& work = order.message.work();
   if (order.attempts.spent() || region_.empty() || work.layout() != mesh_.snapshot()->catalog().layout()) {
     return false;
@@ -77,11 +77,25 @@ bool Orders::TryPlace(Time now, Order& order) {
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   if (time_left < 2 * rhythm_.patience && PlaceInHaste(now, order, time_left)) return true;
   std::optional<Trader::Trade> trade = trader_.Choose(now, roster_.views(), work, time_left);
+  if (trade && heard_since && roster_.HostOf(trade->match).heard_at < *heard_since) {
+    if (const auto heard = trader_.Choose(now, HeardSince(*heard_since), work, time_left)) trade = heard;
+  }
   if (!trade || roster_.HostOf(trade->match).link == order.twin) {
     if (const std::optional<Trader::Trade> other = Soonest(now, order, time_left)) trade = other;
   }
   if (trade) SendTo(now, order, *trade, time_left);
   return trade.has_value();
+}
+
+std::vector<PoolView> Orders::HeardSince(Time since) const {
+  std::vector<PoolView> pools(roster_.views().begin(), roster_.views().end());
+  for (int pool = 0; pool < std::ssize(pools); ++pool) {
+    for (int index = 0; index < std::ssize(pools[pool].hosts); ++index) {
+      bool& usable = pools[pool].hosts[index].usable;
+      usable = usable && roster_.HostOf({.pool = pool, .host = index}).heard_at >= since;
+    }
+  }
+  return pools;
 }
 
 bool Orders::PlaceInHaste(Time now, Order& order, Duration time_left) {
@@ -233,12 +247,17 @@ void Orders::FailOver(Time now, Peer& host, bool closed) {
   // A second silence so soon is seldom chance.
   if (!ids.empty() && now - std::exchange(silence_at_, now) < 2 * rhythm_.patience) RollCall(now);
   on_hosts_(now);
+  // Hosts fail together. Those that have spoken since this one missed its pulse were spared.
+  const Time missed_at = now - rhythm_.patience + rhythm_.pulse;
   for (const uint64_t id : ids) {
     Order* order = open_.Find(id);
     if (order == nullptr || order->answered || !order->attempts.GiveUp(host.link, closed)) continue;
     // Hosts that stall again and again hold work up just as a matcher does.
     if (!closed) lag_.Add(now, now - order->matched_at);
-    if (BetterElsewhere(*order) || !TryPlace(now, *order)) Refuse(now, *order, v1::Refusal::NO_TIME);
+    // Another cell may have been struck too, so one that has room goes on trying.
+    const bool hand_back = BetterElsewhere(*order);
+    const bool placed = !(hand_back && crowded_) && TryPlace(now, *order, missed_at);
+    if (hand_back || !placed) Refuse(now, *order, v1::Refusal::NO_TIME);
   }
 }
 

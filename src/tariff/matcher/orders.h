@@ -56,8 +56,10 @@ class Orders {
   };
 
   void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
-  // False if no host can take it.
-  bool TryPlace(Time now, Order& order);
+  // False if no host can take it. It prefers one that has spoken since `heard_since`.
+  bool TryPlace(Time now, Order& order, std::optional<Time> heard_since = std::nullopt);
+  // The roster's views, in which only the hosts that have spoken since then are usable.
+  std::vector<PoolView> HeardSince(Time since) const;
   // False if the order has time for more than a few baselines.
   bool PlaceInHaste(Time now, Order& order, Duration time_left);
   std::optional<Trader::Trade> Soonest(Time now, const Order& order, Duration time_left);

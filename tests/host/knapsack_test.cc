@@ -58,6 +58,14 @@ TEST(Knapsack, KeepsWhatFitsAndNeverCutsAStepForAWorseOne) {
   EXPECT_GT(cuts, 1000);
 }
 
+TEST(Knapsack, RoundingDoesNotAddUpOverHundredsOfSteps) {
+  Knapsack knapsack;
+  const Hull hull{{1, Worth{1}, Compute{1.1F}}};
+  for (int job = 0; job < 400; ++job) knapsack.Add(hull, Compute{1000}, true);
+  knapsack.Solve({Price{}, Price{}, Compute{}, Compute{1000}});
+  EXPECT_NEAR(knapsack.left(399).amount, 1000 - 400 * 1.1, 1e-4);
+}
+
 TEST(Knapsack, AFixedJobIgnoresThePriceButNotTheDeadline) {
   Knapsack knapsack;
   const Hull hull{{1, Worth{2}, Compute{10}}, {2, Worth{1}, Compute{10}}};

@@ -25,13 +25,15 @@ void Knapsack::Add(std::span<const Step> steps, Compute room, bool fixed) {
 }
 
 bool Knapsack::Fits(const Ledger::Step& step) const {
-  return std::all_of(left_.begin() + step.job, left_.end(), [&](Compute left) { return step.cost <= left; });
+  return std::all_of(left_.begin() + step.job, left_.end(),
+                     [&](double left) { return step.cost.amount <= left; });
 }
 
 void Knapsack::Solve(const Terms& terms) {
   std::ranges::sort(order_);
   choices_.assign(rooms_.size(), {});
-  left_ = rooms_;
+  left_.resize(rooms_.size());
+  std::ranges::transform(rooms_, left_.begin(), &Compute::amount);
   bought_ = {};
   const auto price_at = [&](Compute backlog) {
     return std::max(terms.floor, terms.price * Congestion((terms.committed + backlog) / terms.horizon));
@@ -55,7 +57,7 @@ void Knapsack::Solve(const Terms& terms) {
     if (step.fate != Fate::kKept) continue;
     ++choice.steps;
     bought_ += step.cost;
-    for (size_t job = step.job; job < left_.size(); ++job) left_[job] -= step.cost;
+    for (size_t job = step.job; job < left_.size(); ++job) left_[job] -= step.cost.amount;
   }
 }
 

@@ -35,7 +35,7 @@ class Knapsack {
 
   const Choice& choice(size_t job) const { return choices_[job]; }
   // What the bought steps leave of a job's room.
-  Compute left(size_t job) const { return left_[job]; }
+  Compute left(size_t job) const { return {static_cast<float>(left_[job])}; }
   Compute bought() const { return bought_; }
   // Every bought step's worth per cost is at least this.
   Price cleared() const { return cleared_; }
@@ -47,7 +47,8 @@ class Knapsack {
 
   std::vector<Ledger::Step> steps_;
   std::vector<Compute> rooms_;
-  std::vector<Compute> left_;
+  // Hundreds of steps may be taken from each, and a float's errors would add up.
+  std::vector<double> left_;
   std::vector<bool> fixed_;
   std::vector<Choice> choices_;
   std::vector<std::pair<float, size_t>> order_;

@@ -1,6 +1,7 @@
 #include <benchmark/benchmark.h>
 
 #include "control/paper_fleet.h"
+#include "tariff/control/allotment.h"
 #include "tariff/control/routes.h"
 
 namespace tariff {
@@ -18,14 +19,15 @@ void Plan(benchmark::State& state) {
   PaperFleet fleet = UnevenFleet(static_cast<int>(state.range(0)));
   fleet.RunUntil(static_cast<double>(state.range(1)) / 2);
   for ([[maybe_unused]] auto round : state) {
-    const Census census = fleet.Count();
+    Census census = fleet.Count();
     const std::vector<Bid> bids = fleet.Bids();
+    SetMinimums(fleet.snapshot(), bids, census.supply);
     const Equilibrium equilibrium = Solve(fleet.snapshot(), census.supply, bids);
     const std::vector<double>& allowances = equilibrium.division.allowances;
     RouteStep step =
         StepRoutes(fleet.snapshot(), bids, equilibrium, census.Capacities(allowances), census.heard);
     wire::State next = fleet.snapshot().state();
-    Grant(census.Wanted(allowances), next);
+    Allot(census, allowances, 1, next);
     benchmark::DoNotOptimize(step);
     state.counters["bids"] = static_cast<double>(bids.size());
     state.counters["evaluations"] = equilibrium.evaluations;

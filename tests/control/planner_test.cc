@@ -1,6 +1,6 @@
 #include "tariff/control/planner.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "control/paper_fleet.h"
 
@@ -189,33 +189,41 @@ regions.new = { hosts = { gen3 = 30 }, rate = 1000 })");
   EXPECT_GT(Allowance(fleet, 1, 0), 0.5);
 }
 
-TEST(Planner, ReusesSilentHostsAllowanceAndGivesItBack) {
-  PaperFleet fleet(FourRegions({"rate = 1250\nbudget = 0.6\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
+TEST(Planner, ReusesSilentHostsAllowanceAndGivesItBackWhenTheyAreNeeded) {
+  PaperFleet fleet(
+      FourRegions({"rate = 1250\nbudget = 0.75\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
   fleet.RunUntil(2);
-  fleet.silent[fleet.snapshot().policy().cells(0).name()] = {0, 1, 2, 3};
+  std::vector<uint32_t>& silent = fleet.silent[fleet.snapshot().policy().cells(0).name()];
+  silent = {0, 1, 2};
   fleet.RunUntil(2.5);
-  EXPECT_EQ(fleet.plan().cells(0).pools(0).excluded_size(), 4);
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.6, 1e-6) << "not before it is confirmed";
+  EXPECT_THAT(fleet.plan().cells(0).pools(0).excluded(), ::testing::ElementsAre(0, 1, 2));
+  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.75, 1e-6) << "not before it is confirmed";
   fleet.RunUntil(4);
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.75, 1e-6);
-  fleet.silent.clear();
+  EXPECT_NEAR(Allowance(fleet, 0, 0), 15.0 / 17, 1e-6);
+  silent = {};
   fleet.RunUntil(6);
-  EXPECT_EQ(fleet.plan().cells(0).pools(0).excluded_size(), 0);
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.6, 1e-6);
+  EXPECT_EQ(fleet.plan().cells(0).pools(0).excluded_size(), 3);
+  silent = {7, 8, 9};
+  fleet.RunUntil(8);
+  EXPECT_THAT(fleet.plan().cells(0).pools(0).excluded(), ::testing::ElementsAre(7, 8, 9));
+  EXPECT_NEAR(Allowance(fleet, 0, 0), 15.0 / 17, 1e-6);
 }
 
+// The baselines take half of the budget, which is too much for it to stay with so few.
 TEST(Planner, ManyHostsReturnInStepsThatLeaveMostOfTheBudgetInUse) {
-  PaperFleet fleet(FourRegions({"rate = 1250\nbudget = 0.4\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
-  fleet.silent[fleet.snapshot().policy().cells(0).name()] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9};
+  PaperFleet fleet(
+      FourRegions({"rate = 1250\nbudget = 0.32\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
+  fleet.silent[fleet.snapshot().policy().cells(0).name()] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
   fleet.RunUntil(4);
   ASSERT_NEAR(Allowance(fleet, 0, 0), 0.8, 1e-6);
   fleet.silent.clear();
+  const auto granted = [&] { return Granted(fleet.snapshot().policy(), fleet.plan()).regions[kEast]; };
   for (int step = 9; step <= 20; ++step) {
     fleet.RunUntil(step * 0.5);
-    EXPECT_GT(Granted(fleet.snapshot().policy(), fleet.plan()).regions[kEast], 0.65 * 8) << step;
+    EXPECT_GT(granted(), 0.65 * 6.4) << step;
   }
-  EXPECT_EQ(fleet.plan().cells(0).pools(0).excluded_size(), 0);
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.4, 1e-6);
+  EXPECT_NEAR(granted(), 6.4, 1e-6);
+  EXPECT_LT(Allowance(fleet, 0, 0), 0.6);
 }
 
 TEST(Planner, SlowHardwareIsClosedWhileOthersCanSpendTheBudget) {

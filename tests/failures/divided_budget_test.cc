@@ -45,10 +45,11 @@ TEST(DividedBudget, AHostAsksForTheLeaseThatLongWorkNeeds) {
   EXPECT_GT(trial.Figure("share_of_optimum"), 0.8);
 }
 
-TEST(DividedBudget, ReturnedHostsWaitUntilTheBaselinesLeaveRoomForTheMove) {
+TEST(DividedBudget, ReturnedHostsRestUntilTheyAreNeeded) {
   Trial trial(Script(12s,
                      "regions.east = { hosts = { gen2 = 10 }, budget = 0.3, rate = [[8, 900], [8.1, 300]] }",
-                     R"({ at_s = 3, for_s = 2, fraction = 0.3, do = "kill" })"));
+                     R"({ at_s = 3, for_s = 2, fraction = 0.3, do = "kill" },
+                        { at_s = 9, do = "budget", region = "east", value = 0.85 })"));
   trial.FinishAndCheck();
   const NodeId returned = trial.Find(Kind::kHost);
   EXPECT_EQ(trial.Unanswered(4s), 0);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <span>
 
+#include "tariff/control/crews.h"
 #include "tariff/policy/places.h"
 
 namespace tariff {
@@ -12,9 +13,27 @@ namespace {
 // The least share of a region's allowances that is worth taking back, and the least raise worth a version.
 constexpr double kSmallestCut = 0.01;
 constexpr double kSmallestRaise = 0.001;
-// The share of a region's allowances that may be on its way from one host to another: at least, and at most.
-constexpr double kLeastIdle = 0.05;
-constexpr double kMostIdle = 0.25;
+
+int Included(const allowances::Place& place, const wire::Plan::Pool& pool) {
+  return static_cast<int>(place.hosts->count()) - pool.excluded_size();
+}
+
+// These hosts, which `target` excludes, work on for now and share its lane time.
+void KeepOn(const allowances::Place& place, std::span<const uint32_t> hosts, wire::Plan::Pool& target) {
+  if (hosts.empty()) return;
+  const double total = target.allowance() * Included(place, target);
+  std::vector<uint32_t> excluded;
+  std::ranges::set_difference(target.excluded(), hosts, std::back_inserter(excluded));
+  target.mutable_excluded()->Assign(excluded.begin(), excluded.end());
+  target.set_allowance(total / Included(place, target));
+}
+
+// The hosts that have an allowance in `pool` and none in `target`.
+std::vector<uint32_t> Leaving(const wire::Plan::Pool& pool, const wire::Plan::Pool& target) {
+  std::vector<uint32_t> leaving;
+  std::ranges::set_difference(target.excluded(), pool.excluded(), std::back_inserter(leaving));
+  return leaving;
+}
 
 // Drops the cuts from `wanted` if they are all too small to be worth their idle time.
 void IgnoreSmallCuts(const wire::State& state, double smallest, std::vector<wire::Plan::Cell>& wanted) {
@@ -36,35 +55,83 @@ void IgnoreSmallCuts(const wire::State& state, double smallest, std::vector<wire
   for (size_t region = 0; region < before.regions.size(); ++region) {
     if (after.regions[region] < (1 - smallest) * before.regions[region]) return;
   }
-  for (int cell = 0; cell < cut.cells_size(); ++cell) {
-    for (int index = 0; index < cut.cells(cell).pools_size(); ++index) {
-      wire::Plan::Pool& target = *wanted[cell].mutable_pools(index);
-      const double allowance = target.allowance();
-      target = state.plan().cells(cell).pools(index);
-      target.set_allowance(std::max(allowance, target.allowance()));
-    }
+  for (const allowances::Place& place : allowances::Places(state.policy())) {
+    const wire::Plan::Pool& pool = place.In(state.plan());
+    wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
+    if (pool.allowance() > 0) KeepOn(place, Leaving(pool, target), target);
+    target.set_allowance(std::max(pool.allowance(), target.allowance()));
   }
 }
 
-// Shortens the cuts in `wanted`, so that the baselines still fit while they are confirmed. Where they do not
-// fit anyway, the move is best over soon.
-void LimitCuts(const wire::State& state, std::span<const double> loads,
-               std::vector<wire::Plan::Cell>& wanted) {
-  const std::vector<allowances::Place> places = allowances::Places(state.policy());
+// What one step may idle in a region.
+struct Room {
+  double lanes = 0;
+  // Nothing is idle from earlier steps.
+  bool whole = false;
+};
+
+std::vector<Room> Rooms(const wire::State& state, const Supply& supply) {
   const LaneTotals granted = Granted(state.policy(), state.plan());
   const LaneTotals ceilings = Ceilings(state.policy(), state.plan());
-  std::vector<double> cuts(granted.regions.size());
-  for (const allowances::Place& place : places) {
+  const LaneTotals budgets = Budgets(state.policy());
+  const bool overloaded =
+      std::ranges::all_of(supply.loads, [](double load) { return load == 0 || load >= 1; });
+  std::vector<Room> rooms;
+  for (size_t region = 0; region < supply.loads.size(); ++region) {
+    const double load = supply.loads[region];
+    // Holds that nobody can confirm are no reason to wait.
+    const double stuck = budgets.regions[region] - supply.budgets.regions[region];
+    const double held = ceilings.regions[region] - granted.regions[region] - stuck;
+    // Where the baselines fit nowhere, a move is best over soon.
+    const double share = overloaded && load > 0 ? 1 : IdleShare(supply.loads_settled ? load : 1);
+    const double most = share * ceilings.regions[region];
+    rooms.push_back({most - held >= most / 4 ? most - held : 0, held < most / 100});
+  }
+  return rooms;
+}
+
+// By region: the lanes that `wanted` takes by lowering allowances.
+std::vector<double> Cuts(const wire::State& state, const std::vector<wire::Plan::Cell>& wanted) {
+  std::vector<double> cuts(state.policy().regions_size());
+  for (const allowances::Place& place : allowances::Places(state.policy())) {
     const double cut = place.In(state.plan()).allowance() - wanted[place.cell].pools(place.pool).allowance();
     cuts[place.region] += std::max(0.0, cut) * place.IncludedLanes(state.plan());
   }
-  for (const allowances::Place& place : places) {
-    const double held = ceilings.regions[place.region] - granted.regions[place.region];
-    const double load = loads[place.region];
-    const double idle = load < 1 ? std::clamp((1 - load) / 2, kLeastIdle, kMostIdle) : 1;
-    const double most = idle * ceilings.regions[place.region];
-    const double room = std::max(most / 4, most - held);
+  return cuts;
+}
+
+// Hosts go to rest in the room that the cuts leave. Each goes whole, so one may exceed it if little else
+// moves.
+void PutOffRests(const wire::State& state, const Census& census, const std::vector<Room>& rooms,
+                 std::vector<wire::Plan::Cell>& wanted) {
+  std::vector<double> idled = Cuts(state, wanted);
+  for (const allowances::Place& place : allowances::Places(state.policy())) {
+    const wire::Plan::Pool& pool = place.In(state.plan());
+    wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
+    const Room& room = rooms[place.region];
+    const double each = pool.allowance() * place.lanes;
+    double& sum = idled[place.region];
+    std::vector<uint32_t> staying;
+    for (const uint32_t number : Leaving(pool, target)) {
+      if (each == 0 || std::ranges::binary_search(census.pools[place.cell][place.pool].gone, number))
+        continue;
+      if (sum + each <= room.lanes || (room.whole && sum < room.lanes / 4)) {
+        sum += each;
+      } else {
+        staying.push_back(number);
+      }
+    }
+    KeepOn(place, staying, target);
+  }
+}
+
+// Shortens the cuts in `wanted`, so that the baselines still fit while they are confirmed.
+void LimitCuts(const wire::State& state, const std::vector<Room>& rooms,
+               std::vector<wire::Plan::Cell>& wanted) {
+  const std::vector<double> cuts = Cuts(state, wanted);
+  for (const allowances::Place& place : allowances::Places(state.policy())) {
     const double from = place.In(state.plan()).allowance();
+    const double room = rooms[place.region].lanes;
     wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
     if (cuts[place.region] <= room || target.allowance() >= from) continue;
     const double step = std::lerp(from, target.allowance(), room / cuts[place.region]);
@@ -81,7 +148,7 @@ void LeaveSpare(const wire::State& state, const LaneTotals& budgets, std::vector
     wire::Plan::Pool& pool = *wanted[place.cell].mutable_pools(place.pool);
     const double each = pool.allowance() * place.lanes;
     double& region = granted.regions[place.region];
-    while (pool.excluded_size() > 0 &&
+    while (each > 0 && pool.excluded_size() > 0 &&
            region + each <= budgets.regions[place.region] * allowances::kRounding &&
            granted.fleet + each <= budgets.fleet * allowances::kRounding) {
       pool.mutable_excluded()->RemoveLast();
@@ -93,11 +160,14 @@ void LeaveSpare(const wire::State& state, const LaneTotals& budgets, std::vector
 
 }  // namespace
 
-bool Allot(std::vector<wire::Plan::Cell> wanted, const Supply& supply, double reluctance,
+bool Allot(const Census& census, const std::vector<double>& allowances, double reluctance,
            wire::State& state) {
-  LeaveSpare(state, supply.budgets, wanted);
+  std::vector<wire::Plan::Cell> wanted = FormCrews(state, census, allowances);
+  LeaveSpare(state, census.supply.budgets, wanted);
   IgnoreSmallCuts(state, kSmallestCut * reluctance, wanted);
-  LimitCuts(state, supply.loads, wanted);
+  const std::vector<Room> rooms = Rooms(state, census.supply);
+  PutOffRests(state, census, rooms, wanted);
+  LimitCuts(state, rooms, wanted);
   const wire::Plan before = state.plan();
   Grant(wanted, state);
   for (int cell = 0; cell < before.cells_size(); ++cell) {

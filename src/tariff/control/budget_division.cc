@@ -26,6 +26,8 @@ constexpr double kShortLoad = 1.1;
 constexpr double kShortReserve = 0.4;
 constexpr double kFewestBaselines = 2.5;
 constexpr double kDeepestYield = 10;
+// A second's allowance ends in part of a baseline. With this many, that part is small.
+constexpr double kAmpleBaselines = 20;
 
 using ByScorer = std::array<double, kMaxScorers>;
 
@@ -156,7 +158,9 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   for (Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
     if (!lot.confirmable || seller.live_lanes == 0 || even[seller.region] == 0) continue;
-    const double few = kFewestBaselines * LanesOn(seller, baselines[regions]) / rate;
+    const double baseline = LanesOn(seller, baselines[regions]) / rate;
+    const double few = kFewestBaselines * baseline;
+    lot.for_baselines = kAmpleBaselines * baseline;
     lot.least = Yield(supply.loads[seller.region], lot.least, std::max(few, lot.least / kDeepestYield),
                       lot.allowance);
   }

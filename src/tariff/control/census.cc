@@ -16,8 +16,6 @@ using Numbers = std::vector<uint32_t>;
 // may be in force are over this multiple of the budget. That would leave them too little to take over the
 // traffic.
 constexpr double kMostMadeUp = 1.05;
-// The share of the host budget at which a pool needs the hosts that it has in reserve.
-constexpr double kFullPool = 0.9;
 
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
   uint32_t matchers = 0;
@@ -37,6 +35,8 @@ struct Sighting {
   uint32_t live_hosts = 0;
   // To every one of those matchers, in rising order.
   Numbers silent;
+  // To any of them, in rising order.
+  Numbers slow;
   // From the matcher that hears the most hosts, or null.
   const wire::CellReport::Pool* fullest = nullptr;
 };
@@ -59,6 +59,7 @@ Sighting Sight(Time now, const std::string& cell, uint32_t matchers, const wire:
     std::ranges::sort(silent);
     silent.erase(std::ranges::unique(silent).begin(), silent.end());
     sighting.silent = std::move(silent);
+    sighting.slow.insert(sighting.slow.end(), pool->slow().begin(), pool->slow().end());
     ++sighting.matchers;
     sighting.serving = sighting.serving || report->serving();
     if (report->layout() == layout &&
@@ -67,20 +68,20 @@ Sighting Sight(Time now, const std::string& cell, uint32_t matchers, const wire:
     }
     sighting.live_hosts = std::max(sighting.live_hosts, std::min(pool->live_hosts(), hosts.count()));
   }
+  std::ranges::sort(sighting.slow);
   return sighting;
 }
 
 class Enumerator {
  public:
   Enumerator(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,
-             bool reclaim, std::span<const double> loads)
+             bool reclaim)
       : now_(now),
         snapshot_(snapshot),
         policy_(snapshot.policy()),
         plan_(plan),
         reports_(reports),
         reclaim_(reclaim),
-        loads_(loads),
         even_(FirstState(policy_).plan()) {}
 
   Census Take() &&;
@@ -89,9 +90,7 @@ class Enumerator {
   // Returns the pool's part of its lot.
   Lot CountPool(int cell, int index);
   bool IsDark(const wire::Policy::Cell& cell) const;
-  Numbers Idle(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const;
-  void KeepInReserve(int region, const wire::Policy::Pool& hosts, const wire::Plan::Pool& pool,
-                     Numbers& idle) const;
+  Numbers Gone(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const;
   int SellerOf(int region, int hardware);
   void AddToSeller(const Sighting& sighting, const Lot& lot);
   int Join(const Lot& part, bool shared);
@@ -106,9 +105,7 @@ class Enumerator {
   const wire::Plan& plan_;
   const ReportBook& reports_;
   bool reclaim_;
-  std::span<const double> loads_;
   wire::Plan even_;
-  LaneTotals granted_ = Granted(policy_, plan_);
   bool fleet_short_ = policy_.fleet_budget() < policy_.host_budget();
   // By region: what is taken from its hosts now could not be given back.
   std::vector<bool> frozen_ = std::vector<bool>(
@@ -123,7 +120,7 @@ Census Enumerator::Take() && {
   census_.stranded.resize(policy_.regions_size());
   census_.supply.reserves.resize(policy_.regions_size());
   census_.cells.assign(plan_.cells().begin(), plan_.cells().end());
-  census_.lots.resize(policy_.cells_size());
+  census_.pools.resize(policy_.cells_size());
   SetBudgets();
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
     std::optional<int> mainstay;
@@ -131,7 +128,7 @@ Census Enumerator::Take() && {
     for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) {
       const Lot part = CountPool(cell, pool);
       if (part.live_lanes == 0 || (mainstay && part.allowance <= most)) continue;
-      mainstay = census_.lots[cell].back();
+      mainstay = census_.pools[cell].back().lot;
       most = part.allowance;
     }
     // Gateways count on every cell, so its best-funded working pool stays open.
@@ -152,8 +149,12 @@ Lot Enumerator::CountPool(int cell, int index) {
 
   wire::Plan::Pool& pool = *census_.cells[cell].mutable_pools(index);
   const bool dark = all_matchers && (!sighting.serving || IsDark(home));
-  Numbers idle = Idle(cell, hosts, dark ? Numbers() : sighting.silent);
-  if (!dark) KeepInReserve(region, hosts, pool, idle);
+  const int hardware = snapshot_.FindClass(hosts.hardware()).value_or(0);
+  Census::Pool& counted = census_.pools[cell].emplace_back();
+  counted.may_rest = IsShort(cell, index) && !dark;
+  counted.gone = Gone(cell, hosts, dark ? Numbers() : sighting.silent);
+  counted.slow = sighting.slow;
+  const Numbers& idle = counted.gone;
   Numbers excluded;
   if (IsShort(cell, index) && reclaim_ && all_matchers && !frozen_[region]) {
     excluded = idle;
@@ -162,9 +163,10 @@ Lot Enumerator::CountPool(int cell, int index) {
   } else if (IsShort(cell, index)) {
     excluded.assign(pool.excluded().begin(), pool.excluded().end());
   }
+  Numbers resting;
+  std::ranges::set_difference(pool.excluded(), excluded, std::back_inserter(resting));
   pool.mutable_excluded()->Assign(excluded.begin(), excluded.end());
 
-  const int hardware = snapshot_.FindClass(hosts.hardware()).value_or(0);
   const double lanes = policy_.classes(hardware).lanes();
   const bool works = sighting.serving && !snapshot_.IsCellDrained(cell);
   Lot lot;
@@ -172,18 +174,18 @@ Lot Enumerator::CountPool(int cell, int index) {
   lot.live_lanes = works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - idle.size()) : 0;
   lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
   lot.dark = dark && !snapshot_.IsCellDrained(cell);
-  lot.allowance = pool.allowance();
+  const double crew_lanes = lot.charged_lanes - lanes * static_cast<double>(resting.size());
+  lot.allowance = resting.empty() ? pool.allowance() : pool.allowance() * crew_lanes / lot.charged_lanes;
   lot.most = policy_.host_budget();
   lot.confirmable = !frozen_[region] && (all_matchers || sighting.live_hosts == hosts.count());
   lot.least = std::min(kLeastAllowance, even_.cells(cell).pools(index).allowance() / 2);
   lot.closable = reclaim_ && lot.confirmable && works;
   if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
   if (!lot.confirmable && IsShort(cell, index)) {
-    census_.stranded[region] += (lot.charged_lanes - lot.live_lanes) * lot.allowance;
+    census_.stranded[region] += (lot.charged_lanes - lot.live_lanes) * pool.allowance();
   }
   AddToSeller(sighting, lot);
-  census_.lots[cell].emplace_back();
-  if (lot.charged_lanes > 0) census_.lots[cell].back() = Join(lot, lot.confirmable && works);
+  if (lot.charged_lanes > 0) counted.lot = Join(lot, lot.confirmable && works);
   return lot;
 }
 
@@ -197,7 +199,7 @@ bool Enumerator::IsDark(const wire::Policy::Cell& cell) const {
 }
 
 // The hosts that are silent or drained.
-Numbers Enumerator::Idle(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const {
+Numbers Enumerator::Gone(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const {
   if (policy_.drained().empty()) return silent;
   Numbers idle;
   for (uint32_t number = hosts.first(); number - hosts.first() < hosts.count(); ++number) {
@@ -207,24 +209,6 @@ Numbers Enumerator::Idle(int cell, const wire::Policy::Pool& hosts, const Number
     }
   }
   return idle;
-}
-
-// Allowance lies idle while it moves. So while baselines take most of the budget, hosts that have returned
-// count as idle still, unless their part has not been lent on yet or the rest of their pool is nearly full.
-void Enumerator::KeepInReserve(int region, const wire::Policy::Pool& hosts, const wire::Plan::Pool& pool,
-                               Numbers& idle) const {
-  if (region >= std::ssize(loads_) || loads_[region] < kBusyLoad) return;
-  Numbers out;
-  std::ranges::set_union(pool.excluded(), idle, std::back_inserter(out));
-  const double lanes = policy_.classes(snapshot_.FindClass(hosts.hardware()).value_or(0)).lanes();
-  const double working = lanes * static_cast<double>(hosts.count() - out.size());
-  const double returned = lanes * static_cast<double>(out.size() - idle.size());
-  const LaneTotals& budgets = census_.supply.budgets;
-  const double spare = std::max(
-      0.0, std::min(budgets.regions[region] - granted_.regions[region], budgets.fleet - granted_.fleet));
-  const bool lent = spare < pool.allowance() * returned / 2;
-  const bool full = pool.allowance() * working + spare >= kFullPool * policy_.host_budget() * working;
-  if (lent && !full) idle = std::move(out);
 }
 
 int Enumerator::SellerOf(int region, int hardware) {
@@ -318,7 +302,7 @@ std::vector<wire::Plan::Cell> Census::Wanted(const std::vector<double>& allowanc
   std::vector<wire::Plan::Cell> wanted = cells;
   for (size_t cell = 0; cell < wanted.size(); ++cell) {
     for (int pool = 0; pool < wanted[cell].pools_size(); ++pool) {
-      if (const std::optional<int> lot = lots[cell][pool]) {
+      if (const std::optional<int> lot = pools[cell][pool].lot) {
         wanted[cell].mutable_pools(pool)->set_allowance(allowances[*lot]);
       }
     }
@@ -336,8 +320,8 @@ std::vector<double> Census::Capacities(const std::vector<double>& allowances) co
 }
 
 Census TakeCensus(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,
-                  bool reclaim, std::span<const double> loads) {
-  return Enumerator(now, snapshot, plan, reports, reclaim, loads).Take();
+                  bool reclaim) {
+  return Enumerator(now, snapshot, plan, reports, reclaim).Take();
 }
 
 }  // namespace tariff

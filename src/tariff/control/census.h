@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "tariff/control/report_book.h"
@@ -17,8 +16,18 @@ struct Census {
   Supply supply;
   // The plan's pools, with the hosts that should now be excluded.
   std::vector<wire::Plan::Cell> cells;
-  // By cell and pool. A pool whose hosts are all excluded is in no lot.
-  std::vector<std::vector<std::optional<int>>> lots;
+  struct Pool {
+    // A pool whose hosts are all excluded is in no lot.
+    std::optional<int> lot;
+    // Its budget is divided, and its cell has hosts that serve.
+    bool may_rest = false;
+    // The hosts that are silent or drained, in rising order. Excluding them idles nothing.
+    std::vector<uint32_t> gone;
+    // Those that a matcher finds slow, likewise.
+    std::vector<uint32_t> slow;
+  };
+  // By cell and pool.
+  std::vector<std::vector<Pool>> pools;
   // By region.
   std::vector<bool> heard;
   std::vector<double> stranded;
@@ -33,8 +42,7 @@ struct Census {
 
 // `plan` is the snapshot's, less the holds that have ended. An allowance may fall only where that can be
 // confirmed. Silent and drained hosts are excluded only if `reclaim`, and a budget is short of their share.
-// `loads` are the last census's, if there was one.
 Census TakeCensus(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,
-                  bool reclaim, std::span<const double> loads = {});
+                  bool reclaim);
 
 }  // namespace tariff

@@ -18,6 +18,8 @@ constexpr Duration kNewsGap = 50ms;
 constexpr Duration kStepGap = 600ms;
 // Changes in the mix of requests show only in a solution.
 constexpr Duration kLongestGap = 2000ms;
+// The first counts of demand are of part of a report's period, and from part of the fleet.
+constexpr Duration kFirstCounts = 1000ms;
 // Each version goes to every node. So each recent plan past the first few raises what the next must be worth,
 // unless it answers a change of hosts or policy.
 constexpr double kRecentSeconds = 4;
@@ -120,7 +122,9 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool urgent = due || was_changed || freed || reprieved;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
-  Census census = TakeCensus(now, snapshot, plan, reports, busy, loads_);
+  Census census = TakeCensus(now, snapshot, plan, reports, busy);
+  busy_since_ = busy ? std::min(busy_since_, now) : kNever;
+  census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
   std::vector<double> inputs = InputsOf(census, demand);
   const Duration gap = snapshot.version() == version_ ? kLongestGap : kStepGap;
   if (!urgent && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
@@ -135,7 +139,6 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
-  loads_ = supply.loads;
   bool changed = released > 0 && !census.awaiting;
   if (const bool fit = reprieved && BaselinesFit(supply, bids, demand.PeakRate()); fit || due_cut > 0) {
     EndReprieves(next, fit ? next.version() : due_cut);
@@ -159,7 +162,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   }
   changed =
       SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
-  changed = Allot(census.Wanted(allowances), supply, reluctance, next) || changed;
+  changed = Allot(census, allowances, reluctance, next) || changed;
   if (!changed && !due) return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;
   planned_at_ = now;

@@ -30,11 +30,11 @@ class Planner {
 
   // As of the last solve.
   std::vector<double> inputs_;
-  std::vector<double> loads_;
   Version version_{};
   int released_ = 0;
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;
+  Time busy_since_ = kNever;
   // A fading count, as of the last plan.
   double recent_plans_ = 0;
   Time planned_at_ = kLongAgo;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -28,7 +29,7 @@ struct Seller {
   std::array<float, kMaxScorers> pace{};
 };
 
-// Hosts of one seller that get the same allowance.
+// Hosts of one seller that get the same allowance, on average over those that work and those that rest.
 struct Lot {
   int seller = 0;
   // The lanes that can work, and those whose allowance counts against the budgets.
@@ -37,6 +38,8 @@ struct Lot {
   double allowance = 0;
   double least = 0;
   double most = 0;
+  // The allowance with which a lane wastes little on whole baselines.
+  double for_baselines = 0;
   // Whether anyone is there to confirm a fall.
   bool confirmable = true;
   // Whether it may get nothing instead of `least`, since each of its cells has another pool to work with.
@@ -48,6 +51,9 @@ struct Lot {
 // Where baselines take this share of a budget, there is little to spare for moving it or for reserves.
 inline constexpr double kBusyLoad = 0.7;
 
+// The share of a region's allowances that its baselines can do without for a moment.
+constexpr double IdleShare(double load) { return std::clamp((1 - load) / 2, 0.05, 0.25); }
+
 struct Supply {
   std::vector<Seller> sellers;
   std::vector<Lot> lots;
@@ -57,6 +63,8 @@ struct Supply {
   std::vector<double> reserves;
   // By region: the share of its part of the budgets that baselines take.
   std::vector<double> loads;
+  // Demand has been counted for long enough to size crews by.
+  bool loads_settled = false;
 };
 
 }  // namespace tariff

@@ -10,8 +10,8 @@ namespace tariff {
 // What a matcher can say of one host's old allowances, which the planner waits for before it lends them on.
 class Attendance {
  public:
-  // Longer than a host's beats are apart.
-  static constexpr Duration kSilent = FromMillis(600);
+  // An idle host answers the beats that come each 0.5 s, unless it has spoken in the last 0.25 s.
+  static constexpr Duration kSilent = FromMillis(800);
   // Enough for one that was asked something. The planner can then exclude it while its last work is being
   // paid for.
   static constexpr Duration kUnanswered = FromMillis(200);

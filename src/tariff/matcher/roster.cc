@@ -7,6 +7,8 @@ namespace tariff {
 namespace {
 
 constexpr Duration kBehind = std::chrono::seconds(1);
+// An overdrawn host counts as busy for no longer than this, or it would idle and overdraw the others.
+constexpr Duration kDebtRepaid = FromMillis(90);
 constexpr int kMostDoublings = 6;
 constexpr size_t kSpendPeriods = 4;
 
@@ -166,7 +168,8 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   host.free_at = host.baselines_done_at = now + FromMillis(Sane(load.blocked_ms(), 1e3F));
   host.tight_until = now + FromMillis(Sane(load.tight_ms(), 1e6F));
   host.overdrawn = load.overdrawn() > 0.5F;
-  host.free_at += FromMillis(Sane(load.overdrawn(), 1) * Millis(snapshot_->deadline()) / 2);
+  host.free_at +=
+      FromMillis(Sane(load.overdrawn(), 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
   host.Charge(now, {Sane(load.backlog_ms(), 1e6F)}, {Sane(load.baseline_ms(), 1e6F)});
   for (const Unread& work : member.unread) host.Charge(now, work.cost, work.baseline_cost);
 }
@@ -222,10 +225,13 @@ void Roster::Survey() {
 void Roster::Survey(Pool& pool, PoolView& view) const {
   const int base = baseline_scorer();
   std::vector<float> figures;
+  // What a resting host last measured may be long out of date.
+  const bool any_permitted = std::ranges::any_of(pool.hosts, &Member::permitted);
   const auto median = [&](auto figure_of, float otherwise) {
     figures.clear();
     for (const Member& member : pool.hosts) {
-      if (member.peer != nullptr && !member.pace.empty() && figure_of(member) > 0)
+      if (member.peer != nullptr && member.permitted == any_permitted && !member.pace.empty() &&
+          figure_of(member) > 0)
         figures.push_back(figure_of(member));
     }
     return figures.empty() ? otherwise : Median(figures);
@@ -341,19 +347,20 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   report.set_spend(spent_us / elapsed_us);
   Version oldest_live = snapshot_->version();
   float backlog_ms = 0;
-  float speed = 0;
+  const Speeds speeds = SpeedsOf(view);
   for (size_t offset = 0; offset < pool.hosts.size(); ++offset) {
-    const Member& member = pool.hosts[offset];
+    Member& member = pool.hosts[offset];
+    member.slowness.Observe(period, view.hosts[offset], speeds);
+    if (member.slowness.slow()) report.add_slow(member.number);
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, member.version);
     backlog_ms += view.hosts[offset].BacklogMs(now);
-    speed += view.hosts[offset].speed;
   }
   const auto live = static_cast<float>(report.live_hosts());
   report.set_backlog_ms(live > 0 ? backlog_ms / live : 0);
   for (int scorer = 0; scorer < snapshot_->catalog().scorer_count(); ++scorer) {
-    report.add_pace(view.pace[scorer] * (live > 0 ? live / speed : 1));
+    report.add_pace(view.pace[scorer] / speeds.mean);
   }
   report.set_oldest_version(Number(oldest_live));
 }

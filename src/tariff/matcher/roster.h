@@ -9,6 +9,7 @@
 #include "absl/container/inlined_vector.h"
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/market.h"
+#include "tariff/matcher/speeds.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -75,6 +76,7 @@ class Roster {
     Version version{};
     Time up_to_date_at;
     Attendance attendance;
+    Slowness slowness;
     Time benched_until = kLongAgo;
     int failures = 0;
     std::optional<uint64_t> spent_us;

@@ -97,6 +97,15 @@ TEST(StalePrices, DoNotKeepImportsComingWhenARegionsOwnUsersReturn) {
   }
 }
 
+// A herd between cells leaves each region's inflow as it was, and shows in the worth.
+TEST(StalePrices, CauseNoHerdBetweenTheCellsOfARegion) {
+  Scenario scenario = ReadScenario(TARIFF_SOURCE_DIR "/scenarios/steady.toml").value();
+  SetDuration(scenario, 40s);
+  scenario.cell_hosts = 9;
+  EXPECT_NEAR(Trial(scenario, "stale-prices").Figure("share_of_optimum"),
+              Trial(scenario, "tariff").Figure("share_of_optimum"), 0.002);
+}
+
 TEST(Naive, IsSoundWhileNothingHappens) {
   const Trial trial(Public("steady", 25s), "naive");
   EXPECT_LT(trial.Unanswered(10s, 25s), 0.002);

@@ -31,7 +31,7 @@ SETTINGS = {
     "dcaf-mean-cost": [f"{use}:{latency}" for use in (0.95, 1, 1.05, 1.15) for latency in (0.45, 0.9)],
 }
 TUNING_SEED = 101
-HERDED = ["tariff", "stale-prices"]
+HERDED = ["tariff", "stale-prices", "stale-everything"]
 # In `herding`: when each change in demand is complete, and when the next begins.
 DEMAND_CHANGES = {"turns cheap": (13, 40), "users return": (41, 70)}
 

@@ -1,7 +1,7 @@
 #include "tariff/gateway/cell_map.h"
 
 #include <algorithm>
-#include <cmath>
+#include <utility>
 
 #include "tariff/gateway/aperture.h"
 
@@ -10,10 +10,6 @@ namespace {
 
 constexpr int kHomeCells = 6;
 constexpr int kCellsAbroad = 2;
-// A cell's weight falls with this power of its price. Demand's elasticity is about 1, so below 1 a round
-// of stale prices leaves a smaller error than it found, and gateways cannot herd.
-constexpr float kPriceLean = 0.6F;
-constexpr float kMostLean = 1.5F;
 // The standby takes over when it reaches this much more capacity than the owner.
 constexpr float kTakeOver = 1.2F;
 // A matcher this much further away than its neighbours has a link in trouble.
@@ -56,11 +52,11 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
   home_ = home;
   rhythm_ = Rhythm::For(snapshot->deadline());
   const wire::Policy& policy = snapshot->policy();
-  regions_.assign(policy.regions_size(), {});
+  const std::vector<Region> before = std::exchange(regions_, std::vector<Region>(policy.regions_size()));
   reopenings_.resize(regions_.size());
   strained_until_.resize(regions_.size(), kLongAgo);
   turnouts_.assign(regions_.size(), {});
-  by_name_.clear();
+  const auto names_before = std::exchange(by_name_, {});
   OnLinks();
   std::vector<std::string> addresses;
   for (int region = 0; region < policy.regions_size(); ++region) {
@@ -79,6 +75,8 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
       by_name_[cell.name()] = {region, regions_[region].cells.size()};
       regions_[region].cells.push_back(
           {cells[place], snapshot->IsCellDrained(cells[place]) ? 0 : parts[place]});
+      if (const auto known = names_before.find(cell.name()); known != names_before.end())
+        regions_[region].cells.back().lean = before[known->second.first].cells[known->second.second].lean;
       addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
     }
   }
@@ -177,9 +175,8 @@ void CellMap::Weigh(Time now, Region& region, bool desperate) {
       cell.active = nullptr;
     if (cell.active != nullptr) {
       const wire::CellLoad& load = cell.active->beat.cell();
-      const float lean = load.price() > 0 ? std::pow(income / priced / load.price(), kPriceLean) : 1;
-      const float weight =
-          cell.part * load.capacity() * std::clamp(lean, 1 / kMostLean, kMostLean) * Promptness(*cell.active);
+      const float lean = cell.lean.Follow(now, load.price() > 0 ? income / priced / load.price() : 1);
+      const float weight = cell.part * load.capacity() * lean * Promptness(*cell.active);
       total += weight > 0 && weight < 1e12F ? weight : 1e-3F;
     }
     cell.cumulative_weight = total;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/economy/random.h"
+#include "tariff/gateway/lean.h"
 #include "tariff/gateway/reopening.h"
 #include "tariff/mesh/attempts.h"
 #include "tariff/mesh/mesh_role.h"
@@ -81,6 +82,7 @@ class CellMap {
     std::array<Peer*, 2> matchers{};
     Peer* active = nullptr;
     float cumulative_weight = 0;
+    Lean lean{};
   };
   struct Region {
     std::vector<Cell> cells;

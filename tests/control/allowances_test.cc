@@ -99,7 +99,7 @@ class Chaos {
 
   void ChangePolicy() {
     wire::Policy policy = newest().policy();
-    const double share = 0.2 + 0.8 * random_.Uniform();
+    const double share = Below(4) == 0 ? 0.2 * random_.Uniform() : 0.2 + 0.8 * random_.Uniform();
     // A region has two cells, and the second one's hosts follow the first one's.
     const int cell = 2 * Below(4);
     wire::Policy::Pool& low = *policy.mutable_cells(cell)->mutable_pools(0);
@@ -155,6 +155,12 @@ class Chaos {
         pool.set_allowance(1.3 * random_.Uniform());
         if (Below(3) == 0) pool.add_excluded(hosts.first() + Below(hosts.count()));
       }
+    }
+    for (wire::Plan::Region& region : *next.mutable_plan()->mutable_regions()) {
+      region.set_demand(Below(3000));
+      region.clear_baseline_yields();
+      for (int index = 0; index < next.policy().classes_size(); ++index)
+        region.add_baseline_yields(100 * Below(5));
     }
     Grant(wanted, next);
     if (Granted(next.policy(), next.plan()).fleet > Granted(next.policy(), newest().plan()).fleet) ++raises_;

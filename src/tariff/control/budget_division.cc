@@ -22,14 +22,17 @@ constexpr double kOpening = 0.7;
 // Minimums give way where baselines take this share of a budget, and return at kBusyLoad. In between, the
 // lane time that a move leaves idle would cause more refusals than it prevents.
 constexpr double kShortLoad = 1.1;
-// What is then left: of a region's even share, and for a lane, in baselines a second and as a divisor.
-constexpr double kShortReserve = 0.4;
+// What is then left for a lane: in baselines a second, and as a divisor.
 constexpr double kFewestBaselines = 2.5;
 constexpr double kDeepestYield = 10;
-// A second's allowance ends in part of a baseline. With this many, that part is small.
-constexpr double kAmpleBaselines = 20;
 
 using ByScorer = std::array<double, kMaxScorers>;
+
+void AddBaselines(const Snapshot& snapshot, const Bid& bid, ByScorer& lanes) {
+  for (const Stage& stage : snapshot.catalog().depths()[kBaseline].stages) {
+    lanes[stage.scorer] += bid.rate * stage.items * bid.item_cost_us[stage.scorer] * 1e-6;
+  }
+}
 
 double LanesOn(const Seller& seller, const ByScorer& work) {
   return std::inner_product(work.begin(), work.end(), seller.pace.begin(), 0.0);
@@ -110,6 +113,22 @@ void KeepForReturn(const Snapshot& snapshot, std::span<const ByScorer> baselines
   }
 }
 
+// Prices in an overload tell how far a region is oversold, and not where lane time answers the most. So the
+// reserves take all that silent hosts do not hold.
+std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids) {
+  std::vector<double> demand(supply.budgets.regions.size());
+  for (const Bid& bid : bids) demand[bid.key.entry_region()] += bid.rate;
+  std::vector<BaselineSource> sources = BaselineSources(snapshot, supply, bids);
+  std::erase_if(sources, [](const BaselineSource& source) { return source.yield == 0; });
+  LaneTotals budgets = supply.budgets;
+  for (const Lot& lot : supply.lots) {
+    if (supply.sellers[lot.seller].live_lanes == 0 && !lot.confirmable)
+      budgets.fleet -= lot.charged_lanes * lot.allowance;
+  }
+  return DivideForBaselines(snapshot.policy(), sources, std::move(demand), budgets,
+                            Granted(snapshot.policy(), snapshot.plan()).regions);
+}
+
 }  // namespace
 
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply) {
@@ -119,11 +138,8 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   double rate = 0;
   for (const Bid& bid : bids) {
     rate += bid.rate;
-    for (const Stage& stage : snapshot.catalog().depths()[kBaseline].stages) {
-      const double lanes = bid.rate * stage.items * bid.item_cost_us[stage.scorer] * 1e-6;
-      baselines[bid.key.entry_region()][stage.scorer] += lanes;
-      baselines[regions][stage.scorer] += lanes;
-    }
+    AddBaselines(snapshot, bid, baselines[bid.key.entry_region()]);
+    AddBaselines(snapshot, bid, baselines[regions]);
   }
   // By region: its live lanes, and those that its own baselines and the fleet's would take there.
   std::vector<double> live(regions);
@@ -143,6 +159,8 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   supply.loads.assign(regions, 0);
   if (total == 0 || rate == 0) return;
   const std::vector<double> loads = Loads(supply, baselines, even);
+  const std::vector<double> when_short =
+      loads.back() > kBusyLoad ? ShortReserves(snapshot, supply, bids) : even;
   for (size_t region = 0; region < regions; ++region) {
     if (even[region] == 0) continue;
     supply.loads[region] = std::max(loads.back(), loads[region]);
@@ -152,7 +170,9 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
     }
     const double usual =
         std::min(even[region], std::clamp(granted[region], kLeastHeadroom * need, kMostHeadroom * need));
-    supply.reserves[region] = Yield(loads.back(), usual, kShortReserve * even[region], granted[region]);
+    supply.reserves[region] = loads.back() >= kShortLoad
+                                  ? when_short[region]
+                                  : Yield(loads.back(), usual, when_short[region], granted[region]);
   }
   if (loads.back() < kBusyLoad) KeepForReturn(snapshot, baselines, supply);
   for (Lot& lot : supply.lots) {
@@ -160,10 +180,30 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
     if (!lot.confirmable || seller.live_lanes == 0 || even[seller.region] == 0) continue;
     const double baseline = LanesOn(seller, baselines[regions]) / rate;
     const double few = kFewestBaselines * baseline;
-    lot.for_baselines = kAmpleBaselines * baseline;
+    lot.for_baselines = kUsefulBaselines * baseline;
     lot.least = Yield(supply.loads[seller.region], lot.least, std::max(few, lot.least / kDeepestYield),
                       lot.allowance);
   }
+}
+
+std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supply& supply,
+                                            std::span<const Bid> bids) {
+  ByScorer work{};
+  double rate = 0;
+  for (const Bid& bid : bids) {
+    rate += bid.rate;
+    AddBaselines(snapshot, bid, work);
+  }
+  std::vector<double> charged(supply.sellers.size());
+  for (const Lot& lot : supply.lots) charged[lot.seller] += lot.charged_lanes;
+  std::vector<BaselineSource> sources;
+  for (const Seller& seller : supply.sellers) {
+    const double lanes = charged[sources.size()];
+    const double need = LanesOn(seller, work);
+    sources.push_back({seller.region, lanes * snapshot.policy().host_budget(),
+                       need > 0 && lanes > 0 ? seller.live_lanes / lanes * rate / need : 0});
+  }
+  return sources;
 }
 
 Division Divide(const Supply& supply, std::span<const double> prices, double usual_price) {

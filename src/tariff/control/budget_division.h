@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/control/supply_and_demand.h"
+#include "tariff/policy/overload.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
@@ -27,6 +28,10 @@ struct Division {
 // Sets these reserves, and the loads. Where the baselines do not fit, lane time that is kept on slow hardware
 // means refusals now, so the reserves and the lots' least allowances shrink.
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply);
+
+// By seller. `bids` is not empty.
+std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supply& supply,
+                                            std::span<const Bid> bids);
 
 // `prices` is by seller, and `usual_price` sets the size of the charge.
 Division Divide(const Supply& supply, std::span<const double> prices, double usual_price);

@@ -41,12 +41,9 @@ Candidates CandidatesOf(const Place& place, const Pool& present, const Pool& fit
     const uint32_t number = place.hosts->first() + offset;
     if (!std::ranges::binary_search(fit.excluded(), number)) hosts.numbers.push_back(number);
   }
-  // Any first few are then spread evenly, so a crew loses only its share when a range of hosts fails.
-  constexpr double kGolden = 0.6180339887498949;
   const auto rank = [&](uint32_t number) {
-    const double turns = 0.5 + (number - place.hosts->first()) * kGolden;
     return std::tuple(std::ranges::binary_search(slow, number),
-                      std::ranges::binary_search(present.excluded(), number), turns - std::floor(turns));
+                      std::ranges::binary_search(present.excluded(), number), place.Turn(number));
   };
   std::ranges::sort(hosts.numbers, {}, rank);
   for (const uint32_t number : hosts.numbers) {

@@ -26,8 +26,6 @@ constexpr double kRecentSeconds = 4;
 constexpr double kCalmPlans = 3;
 constexpr double kInputMoved = 0.04;
 constexpr double kPriceMoved = 0.2;
-// Baselines that take less of a cut budget than this need no reprieve.
-constexpr double kReprieveLoad = 0.9;
 
 std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
@@ -46,7 +44,7 @@ bool BaselinesFit(const Supply& supply, std::span<const Bid> bids, double peak_r
   double rate = 0;
   for (const Bid& bid : bids) rate += bid.rate;
   const double load = std::ranges::max(supply.loads);
-  return peak_rate == 0 || (load > 0 && load * peak_rate < kReprieveLoad * rate);
+  return peak_rate == 0 || (load > 0 && load * peak_rate < kFittingLoad * rate);
 }
 
 // Returns whether any moved far.
@@ -79,6 +77,24 @@ bool SetPrices(const Supply& supply, const Equilibrium& equilibrium, double relu
   }
   plan.set_fleet_price(price_of(plan.regions_size(), division.fleet_price));
   return moved;
+}
+
+// What an operator's cut needs to know.
+void NoteBaselines(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids,
+                   wire::Plan& plan) {
+  for (wire::Plan::Region& region : *plan.mutable_regions()) {
+    region.clear_demand();
+    region.mutable_baseline_yields()->Resize(snapshot.policy().classes_size(), 0);
+  }
+  for (const Bid& bid : bids) {
+    wire::Plan::Region& region = *plan.mutable_regions(bid.key.entry_region());
+    region.set_demand(region.demand() + bid.rate);
+  }
+  const std::vector<BaselineSource> sources = BaselineSources(snapshot, supply, bids);
+  for (size_t index = 0; index < sources.size(); ++index) {
+    plan.mutable_regions(sources[index].region)
+        ->set_baseline_yields(supply.sellers[index].hardware, sources[index].yield);
+  }
 }
 
 // Returns whether a region was lost or regained, or its budget stranded or freed.
@@ -155,6 +171,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
     ++solves_;
     const Equilibrium equilibrium = Solve(snapshot, supply, bids);
     allowances = equilibrium.division.allowances;
+    NoteBaselines(snapshot, supply, bids, *next.mutable_plan());
     RouteStep step =
         StepRoutes(snapshot, bids, equilibrium, census.Capacities(allowances), census.heard, reluctance);
     routes = std::move(step.routes);

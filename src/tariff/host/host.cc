@@ -183,7 +183,10 @@ void HostRole::Apply(Time now) {
   rhythm_ = Rhythm::For(state.deadline());
   if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
+  const bool falls = for_baselines < scheduler_.lanes().for_baselines();
+  scheduler_.lanes().StopAt(for_baselines > allowance ? reprieve_ends_ : kNever);
   SetAllowance(now, allowance, for_baselines);
+  if (falls) scheduler_.HandBackLateBaselines(now);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
   Announce(now);
@@ -211,7 +214,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Duration waited = peer.clock.Observe(now, work.sent_us());
   // Its matcher has been waiting for as long as the work lay unread.
   peer.pulser.Owe(now - waited);
-  if (!current_ || scheduler_.lanes().allowance() <= 0 || !Has(depths_, kBaseline)) {
+  if (!current_ || scheduler_.lanes().for_baselines() <= 0 || !Has(depths_, kBaseline)) {
     return Refuse(now, origin, v1::Refusal::NO_TIME);
   }
   const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - waited;

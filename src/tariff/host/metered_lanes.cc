@@ -77,8 +77,10 @@ Time MeteredLanes::SettledAt(Time now) const {
 std::pair<Duration, Time> MeteredLanes::Permit(Time now, State& state, const Batch& batch, bool optional) {
   Time ready = state.window.WhenFits(now, Limit(optional), LeastRun(batch));
   if (optional) ready = std::max(ready, state.pacer.WhenReady(now, batch.limit));
+  if (now >= stop_at_ - batch.expected_item_time) ready = std::max({ready, stop_at_, now + Duration(1)});
   if (ready > now) return {Duration::zero(), ready};
-  const Duration run = state.window.Longest(now, Limit(optional), Wanted(now, state.pacer, batch, optional));
+  const Duration wanted = std::min(Wanted(now, state.pacer, batch, optional), UntilStop(now));
+  const Duration run = state.window.Longest(now, Limit(optional), wanted);
   const Duration leased = state.window.PaidBy(now, lapse_);
   if (leased >= LeastRun(batch)) return {std::min(run, leased), now};
   wish_ = std::max(wish_, state.window.PaidAt(now, LeastRun(batch)));
@@ -154,7 +156,7 @@ bool MeteredLanes::Extend(const std::shared_ptr<Job>& job, PlannedBatch&& planne
   // No window holds more of the plan than if all of it ran to its limits without a break.
   WindowMeter& window = states_[0].window;
   const Duration permit = std::min(window.Longest(draft_.from, Limit(optional), draft_.most + wanted),
-                                   window.PaidBy(start, lapse_)) -
+                                   std::min(window.PaidBy(start, lapse_), UntilStop(start))) -
                           draft_.most;
   if (permit < std::min(wanted, std::max(batch.limit, LeastRun(batch)))) return false;
   const Duration expected = std::min(batch.limit, permit);

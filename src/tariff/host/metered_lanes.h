@@ -30,6 +30,8 @@ class MeteredLanes {
   void Open(Time opens_at);
   // A share of each lane's time. A lane that is running takes up a fall when its batch ends.
   void SetAllowance(Time now, double allowance, double for_baselines);
+  // The allowance for baselines may fall then, so no batch runs past it, however late the host wakes.
+  void StopAt(Time at) { stop_at_ = at; }
   // The allowance will not be lent out before `lapse`. Only work that is paid for by then may run.
   void Lease(Time lapse) { lapse_ = std::max(lapse_, lapse); }
   // Whether work waits for a longer lease. TakeWish says how long, and forgets it.
@@ -39,6 +41,7 @@ class MeteredLanes {
   bool Lapsed(Time now) const { return now >= lapse_; }
   void SetDeadline(Duration deadline);
   double allowance() const { return allowance_; }
+  double for_baselines() const { return for_baselines_; }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   // From then on, no lane accrues more than the allowance.
@@ -115,6 +118,7 @@ class MeteredLanes {
   // The lane time that the batch may have on this lane now, or when to ask again.
   std::pair<Duration, Time> Permit(Time now, State& state, const Batch& batch, bool optional);
   void Interrupt(Time now, int lane);
+  Duration UntilStop(Time from) const { return stop_at_ == kNever ? Duration::max() : stop_at_ - from; }
 
   Lanes& lanes_;
   PlannedLane* planned_;
@@ -126,6 +130,7 @@ class MeteredLanes {
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
+  Time stop_at_ = kNever;
   int running_ = 0;
   Time usable_from_ = kNever;
 };

@@ -50,6 +50,8 @@ class Scheduler {
   void OnBatchDone(Time now, int lane, const BatchResult& result);
   // Forgets the jobs whose answers can no longer be sent.
   void Abandon(Time now, LinkId link);
+  // For when a baseline has run past its estimate, or the allowance has fallen.
+  void HandBackLateBaselines(Time now);
   // Does whatever is possible now.
   void Advance(Time now);
   Time NextWake() const;
@@ -70,8 +72,6 @@ class Scheduler {
   // Refuses the job if the baselines due by `by`, which cost `needed`, cannot be done by then.
   // The meters are slow to ask, so a pass over the queue carries the `room` that they last gave.
   bool RefuseIfLate(Time now, const Job& job, Time by, Compute needed, Compute* room = nullptr);
-  // For when a baseline has run past its estimate.
-  void HandBackLateBaselines(Time now);
   // Records a batch's spend and result. Returns its job.
   std::shared_ptr<Job> Account(Time now, int lane, const BatchResult& result);
   void Decide(Time now);

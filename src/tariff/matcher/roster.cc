@@ -23,7 +23,8 @@ float Median(std::vector<float>& figures) {
 
 }  // namespace
 
-std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell) {
+std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell,
+                                  uint64_t last_due) {
   const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_ = cell;
@@ -32,11 +33,12 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   std::vector<PoolView> old_views = std::exchange(views_, {});
   places_.clear();
   usable_ = expected_ = 0;
+  const CellRates rates(*snapshot, cell, last_due);
   for (int index = 0; cell && index < snapshot->policy().cells(*cell).pools_size(); ++index) {
     const std::string& hardware = snapshot->policy().cells(*cell).pools(index).hardware();
     const auto old = std::ranges::find(old_views, hardware, &PoolView::hardware);
     const bool known = old != old_views.end();
-    AdoptPool(now, *cell, index, known ? &old_pools[old - old_views.begin()] : nullptr,
+    AdoptPool(now, rates, index, known ? &old_pools[old - old_views.begin()] : nullptr,
               known ? &*old : nullptr);
     for (Member& member : pools_.back().hosts) {
       if (!same_layout) member.pace.clear();
@@ -52,7 +54,8 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   return gone;
 }
 
-void Roster::AdoptPool(Time now, int cell, int index, Pool* old, PoolView* old_view) {
+void Roster::AdoptPool(Time now, const CellRates& rates, int index, Pool* old, PoolView* old_view) {
+  const int cell = cell_.value_or(0);
   const wire::Policy::Cell& stated_cell = snapshot_->policy().cells(cell);
   const wire::Policy::Pool& stated = stated_cell.pools(index);
   Pool& pool = pools_.emplace_back();
@@ -80,9 +83,8 @@ void Roster::AdoptPool(Time now, int cell, int index, Pool* old, PoolView* old_v
     }
     host.usable = false;
     host.lanes = lanes;
-    host.rate = lanes * static_cast<float>(snapshot_->Allowance({cell, index}, number));
-    host.reprieve =
-        lanes * static_cast<float>(snapshot_->BaselineAllowance({cell, index}, number)) - host.rate;
+    host.rate = lanes * static_cast<float>(rates.Of(index, number));
+    host.reprieve = lanes * static_cast<float>(rates.ForBaselines(index, number)) - host.rate;
     member.permitted =
         host.rate > 0 && !snapshot_->IsCellDrained(cell) &&
         !(any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));

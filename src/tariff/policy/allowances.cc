@@ -99,9 +99,11 @@ void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
       region.clear_routes();
     }
     region.clear_class_prices();
+    region.clear_baseline_yields();
     for (const auto& hardware : policy.classes()) {
       const int old_class = IndexOf(before.policy().classes(), hardware.name());
       region.add_class_prices(old_class < old.class_prices_size() ? old.class_prices(old_class) : 0);
+      region.add_baseline_yields(old_class < old.baseline_yields_size() ? old.baseline_yields(old_class) : 0);
     }
   }
 }
@@ -140,6 +142,14 @@ bool SamePools(const wire::Policy& one, const wire::Policy& other) {
   });
 }
 
+// Whether `after` excludes a host of the place that `before` does not.
+bool Drops(const Place& place, const Pool& before, const Pool& after) {
+  return std::ranges::any_of(after.excluded(), [&](uint32_t number) {
+    return number >= place.hosts->first() && number < End(*place.hosts) &&
+           !std::ranges::binary_search(before.excluded(), number);
+  });
+}
+
 // Adds holds for the old pools that lost hosts or allowance.
 void HoldWhatEnded(const wire::State& before, wire::State& after) {
   const std::vector<Place> places = Places(after.policy());
@@ -152,7 +162,8 @@ void HoldWhatEnded(const wire::State& before, wire::State& after) {
     const Pool& granted = old.In(before.plan());
     if (heir == places.end() || heir->lanes != old.lanes ||
         heir->home->matchers_size() < old.home->matchers_size() ||
-        heir->In(after.plan()).allowance() < granted.allowance()) {
+        heir->In(after.plan()).allowance() < granted.allowance() ||
+        Drops(old, granted, heir->In(after.plan()))) {
       AddHold(old, granted, after, /*reprieved=*/heir != places.end());
     }
     if (heir != places.end()) continue;
@@ -289,28 +300,18 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
     Pool& pool = place.In(plan) = Inherit(place, old_places, before.plan());
     pool.set_allowance(std::min(pool.allowance(), policy.host_budget()));
   }
+  const wire::Plan uncut = plan;
   CutToFit(policy, plan);
+  allowances::FavourBaselines(policy, uncut, plan);
   HoldWhatEnded(before, after);
   return after;
 }
 
 void PassOnRaises(const wire::State& before, wire::State& after) {
   if (!SamePools(before.policy(), after.policy())) return;
-  const wire::Plan old_even = FirstState(before.policy()).plan();
-  const wire::Plan even = FirstState(after.policy()).plan();
-  std::vector<wire::Plan::Cell> wanted(after.plan().cells().begin(), after.plan().cells().end());
-  for (const Place& place : Places(after.policy())) {
-    const wire::Plan::Region& region = after.plan().regions(place.region);
-    const double from = place.In(old_even).allowance();
-    const double to = place.In(even).allowance();
-    Pool& pool = *wanted[place.cell].mutable_pools(place.pool);
-    // While a budget is divided, what silent hosts get could not be taken back for the others.
-    if (to > from && to >= after.policy().host_budget()) {
-      pool.set_allowance(to);
-    } else if (!region.lost() && region.stranded() == 0 && from > 0) {
-      pool.set_allowance(pool.allowance() * std::max(1.0, to / from));
-    }
-  }
+  const std::vector<wire::Plan::Cell> wanted = allowances::RaisedInProportion(
+      FirstState(before.policy()).plan(), FirstState(after.policy()).plan(), after);
+  ReadmitHosts(wanted, after);
   Raise(wanted, after);
 }
 

@@ -16,6 +16,11 @@ namespace tariff {
 // baselines, gives less.
 inline constexpr double kLeastAllowance = 0.1;
 
+// Baselines are whole, so a lane needs room for this many a second to waste little of its allowance.
+inline constexpr double kUsefulBaselines = 20;
+// Baselines that take less of a cut budget than this fit it.
+inline constexpr double kFittingLoad = 0.9;
+
 // Lanes kept busy.
 struct LaneTotals {
   std::vector<double> regions;

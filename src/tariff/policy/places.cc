@@ -1,5 +1,8 @@
 #include "tariff/policy/places.h"
 
+#include <cmath>
+#include <numbers>
+
 namespace tariff::allowances {
 namespace {
 
@@ -22,6 +25,10 @@ void KeepExcludedInBoth(const Pool& other, Pool& pool) {
 }
 
 }  // namespace
+
+double Place::Turn(uint32_t number) const {
+  return std::fmod(0.5 + (number - hosts->first()) * std::numbers::phi, 1.0);
+}
 
 std::vector<Place> Places(const wire::Policy& policy) {
   std::vector<Place> places;

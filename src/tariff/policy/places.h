@@ -27,6 +27,9 @@ struct Place {
   double IncludedLanes(const wire::Plan& plan) const {
     return AllLanes() - static_cast<double>(In(plan).excluded_size()) * lanes;
   }
+  // Where only some hosts work, those with the lowest turns do. Any first few are spread evenly, so they lose
+  // only their share when a range of hosts fails.
+  double Turn(uint32_t number) const;
 };
 
 template <class List>
@@ -49,5 +52,11 @@ void Lower(const Place& place, const wire::Plan::Pool& lower, wire::State& state
 // Lowers allowances until they fit the budgets, where the plan's prices say that it costs least. Adds no
 // hold.
 void CutToFit(const wire::Policy& policy, wire::Plan& plan);
+// Makes the cut from `uncut` to `plan` again where baselines would take nearly all that is left, so that it
+// answers the most requests even if no planner follows it up. No host gets more than in `uncut`.
+void FavourBaselines(const wire::Policy& policy, const wire::Plan& uncut, wire::Plan& plan);
+// The pools of `state`, with each cell's lanes raised as its even share is from one plan to the other.
+std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, const wire::Plan& even,
+                                                 const wire::State& state);
 
 }  // namespace tariff::allowances

@@ -9,8 +9,8 @@
 namespace tariff {
 
 // A cut is due two seconds after its acknowledgement. Optional work gives way at once, and baselines within
-// this time. The rest is for work that is already on a lane.
-inline constexpr Duration kReprieve = FromMillis(1950);
+// this time. No batch is given time past it, and the rest is for clocks' drift and an item's overrun.
+inline constexpr Duration kReprieve = FromMillis(1992);
 
 // Times each cut's reprieve from the latest moment at which the cut is known to have been unacknowledged. So
 // a reprieve never outlasts the cut's two seconds, and a cut of unknown age has none.

@@ -146,10 +146,10 @@ std::optional<Snapshot::Seat> Snapshot::FindHost(std::string_view region, std::s
   return std::nullopt;
 }
 
-Duration Snapshot::RoundTrip(int from_region, int to_region) const {
+Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_region) {
   for (const auto& [a, b] : {std::pair(from_region, to_region), std::pair(to_region, from_region)}) {
-    const auto& trips = policy().regions(a).rtt_ms();
-    const auto trip = trips.find(policy().regions(b).name());
+    const auto& trips = policy.regions(a).rtt_ms();
+    const auto trip = trips.find(policy.regions(b).name());
     if (trip != trips.end()) return FromMillis(trip->second);
   }
   return Duration::zero();
@@ -192,7 +192,7 @@ double Snapshot::BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due
   const wire::Policy::Cell& cell = policy().cells(seat.cell);
   const wire::Policy::Pool& hosts = cell.pools(seat.pool);
   for (const wire::Plan::Hold& hold : plan().holds()) {
-    if (hold.reprieved() && hold.cut() > last_due && allowance > 0 &&
+    if (hold.reprieved() && hold.cut() > last_due &&
         std::ranges::count(hold.granted().excluded(), number) == 0 && hold.cell() == cell.name() &&
         hold.region() == cell.region() && hold.hosts().hardware() == hosts.hardware() &&
         hold.hosts().first() == hosts.first() && hold.hosts().count() == hosts.count() &&

@@ -25,6 +25,8 @@ std::string SerializeInOrder(const google::protobuf::Message& message);
 // REGION/CLASS/NUMBER.
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number);
 
+Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_region);
+
 // One validated version, indexed for lookup. Immutable, so threads and simulated nodes share it.
 class Snapshot {
  public:
@@ -55,7 +57,9 @@ class Snapshot {
   int RegionOf(int cell) const { return cell_regions_[cell]; }
   const std::vector<int>& CellsOf(int region) const { return region_cells_[region]; }
 
-  Duration RoundTrip(int from_region, int to_region) const;
+  Duration RoundTrip(int from_region, int to_region) const {
+    return StatedRoundTrip(policy(), from_region, to_region);
+  }
   // The class's stated speed for a scorer.
   float Speed(int hardware, int scorer) const { return speeds_[hardware * catalog_.scorer_count() + scorer]; }
   // The geometric mean of those.
@@ -65,7 +69,7 @@ class Snapshot {
   // The share of its lane time that a host may spend.
   double Allowance(Seat seat, uint32_t number) const;
   // The same for its baselines, which is more while a cut after version `last_due` has a reprieve.
-  double BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due = 0) const;
+  double BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due) const;
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
   // Whether the policy drains this name itself.

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tariff/policy/allowances.h"
+
+// Where the baselines do not fit a budget, lane time is worth the answers that it gives.
+namespace tariff {
+
+// Lanes of one class in one region.
+struct BaselineSource {
+  int region = 0;
+  // The most that it may be granted.
+  double lanes = 0;
+  // Baselines a second for each lane granted.
+  double yield = 0;
+};
+
+// By region: a division of the fleet's budget that is as even as it can be while it answers nearly the most
+// requests. A silent region takes its part with it, so none gets more than is worth that risk. `demand` is
+// requests a second, by the region where they enter. Regions keep what they are `granted` unless moving it
+// clearly pays.
+std::vector<double> DivideForBaselines(const wire::Policy& policy, std::span<const BaselineSource> sources,
+                                       std::vector<double> demand, const LaneTotals& budgets,
+                                       std::span<const double> granted = {});
+
+}  // namespace tariff

@@ -1,0 +1,83 @@
+// Goodput under an operator's cut to below the baselines' cost.
+#include "absl/strings/str_format.h"
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+// A fraction of 0.99 takes every coordinator, and yet does not put off the time at which a cut is due.
+constexpr std::string_view kNoPlanner = R"(, { at_s = 4.3, do = "kill", role = "control", fraction = 0.99 })";
+
+std::string CutTo(double budget, std::string_view more = "") {
+  return absl::StrFormat(R"({ at_s = 4, do = "budget", value = %f }%s)", budget, std::string(more));
+}
+
+// The baselines take 0.06 of the lanes. Spread evenly, a tenth of that is too little for any host to run one.
+TEST(DeepCut, ATinyBudgetGoesToFewHostsWithOrWithoutThePlanner) {
+  for (const double budget : {0.012, 0.006}) {
+    for (const std::string_view fault : {std::string_view(), kNoPlanner}) {
+      SCOPED_TRACE(CutTo(budget, fault));
+      Trial trial(Script(12s, "regions.east = { hosts = { gen2 = 10 }, rate = 200 }", CutTo(budget, fault)));
+      trial.FinishAndCheck();
+      EXPECT_GT(trial.Figure("goodput"), 0.97);
+    }
+  }
+}
+
+// The class that is worth most for depth is the slowest at baselines, and the west has no other.
+constexpr std::string_view kUnlike = R"(
+  classes.deep = { lanes = 2, speed = { light = 0.6, medium = 3, large = 4, rerank = 4 } }
+  classes.quick = { lanes = 1, speed = { light = 1.6, medium = 0.5, large = 0.4, rerank = 0.4 } }
+  regions.east = { hosts = { deep = 2, quick = 5 }, rate = 900, rtt_ms = { west = 70 } }
+  regions.west = { hosts = { deep = 2 }, rate = 400 }
+)";
+
+TEST(DeepCut, GoesToTheClassAndRegionThatAnswerTheMostWithOrWithoutThePlanner) {
+  for (const std::string_view fault : {std::string_view(), kNoPlanner}) {
+    SCOPED_TRACE(fault);
+    Trial trial(Script(11s, kUnlike, CutTo(0.08, fault)));
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(0s, 6s), 0);
+    EXPECT_GT(trial.Figure("goodput"), 0.97);
+  }
+}
+
+// The hosts that the cut leaves working could not serve the baselines, even at the host budget.
+TEST(DeepCut, ARaiseBringsRestingHostsBackWithoutThePlanner) {
+  for (const double raised : {0.6, 0.9}) {
+    SCOPED_TRACE(raised);
+    Trial trial(Script(11s, "regions.east = { hosts = { gen1 = 6, gen2 = 4 }, rate = 1200 }",
+                       CutTo(0.03, absl::StrFormat(R"(, { at_s = 8, do = "budget", value = %f },
+                         { at_s = 8.02, do = "kill", role = "control", fraction = 0.99 })",
+                                                   raised))));
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(8100ms), 0);
+  }
+}
+
+// With a fraction of 1 the checker lets the cut wait for the fault's end, and so calls each refusal early.
+// The run is the very same as with 0.99, where to wait would be to overspend. So the cut binds on time.
+TEST(DeepCut, BindsOnTimeThoughAllCoordinatorsFailOrAllRoutersLoseThem) {
+  for (const char* fault :
+       {R"(do = "kill", role = "control")", R"(do = "isolate", role = "router", from = "control")"}) {
+    SCOPED_TRACE(fault);
+    const auto script = [&](double fraction) {
+      return Script(
+          13s, "regions.east = { hosts = { gen2 = 6 }, rate = 900 }",
+          CutTo(0.27, absl::StrFormat(", { at_s = 4.2, for_s = 4, fraction = %f, %s }", fraction, fault)));
+    };
+    Trial all(script(1));
+    Trial nearly(script(0.99));
+    all.FinishAndCheck({"refused_without_cause"});
+    nearly.FinishAndCheck();
+    EXPECT_EQ(all.Unanswered(0s, 6s), 0);
+    EXPECT_GT(all.Figure("goodput"), 0.97);
+    for (Duration from = 0s; from < 13s; from += 250ms) {
+      EXPECT_EQ(all.Unanswered(from, from + 250ms), nearly.Unanswered(from, from + 250ms));
+      EXPECT_EQ(all.Sum(from, from + 250ms).spend, nearly.Sum(from, from + 250ms).spend);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -60,6 +60,14 @@ The change made `SlowMachine.AnOwnerThatLags*` fail on 10 of 20 other seeds, aga
 lag still consisted mostly of prompt samples from its busy time, and they came back when the standing delay faded. The mean now weighs time, not
 samples. That test then passed on all of 24.
 
+## A cut is no slow link
+
+After a cut of 100 ms each host's backlog arrives when its own TCP timer fires. The matcher pools its hosts' samples, so it saw late messages
+and no prompt one for 25 ms, stated that as delay that stays, and lost its cell to the standby for a second. `SilentLink.*` passed only on its own seed.
+A wait of over two patiences now counts only as far as that host's own link shows it to stay. The test then failed on 12 of 100 other seeds, against 72 before, and
+the tests of slow links, machines and gateways on 2 of 30, against 4. In the cases that we traced, the rest is TCP's back-off after a cut of 700 ms, or a mean
+lag that takes over a second to fade. The standby serves meanwhile, and no answer was lost.
+
 ## A mean that dips
 
 A gateway that stalls for 10 to 25 ms again and again has a mean lag near the 5 ms at which callers lean away. Whenever it dipped below, users 135 ms away

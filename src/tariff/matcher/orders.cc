@@ -57,8 +57,15 @@ void Orders::Dispatch(Time now, Order& order) {
   Place(now, order, crowded_ ? v1::Refusal::OVER_HARD_LIMIT : v1::Refusal::NO_TIME);
 }
 
+// After a cut, each link's backlog comes at its own time, and together they would pass for delay that stays.
+void Orders::NoteDelay(Time now, const Peer& host) {
+  const Duration waited = host.clock.waited();
+  hosts_delay_.Add(
+      now, std::max(CountsAsLag(waited, rhythm_) ? waited : host.clock.Standing(now), host.round_trip()));
+}
+
 void Orders::OnBeat(Time now, Peer& host) {
-  hosts_delay_.Add(now, std::max(host.clock.waited(), host.round_trip()));
+  NoteDelay(now, host);
   roster_.OnLoad(now, host, host.beat.received(), host.beat.host());
   Rescue(now, host);
   Watch(now, host);
@@ -183,7 +190,7 @@ void Orders::Rescue(Time now, Peer& host) {
 
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
-  hosts_delay_.Add(now, std::max(host.clock.waited(), host.round_trip()));
+  NoteDelay(now, host);
   roster_.OnLoad(now, host, reply.received(), reply.load());
   Order* order = open_.Find(reply.id());
   Attempts::Attempt* attempt = order != nullptr ? order->attempts.On(host.link) : nullptr;

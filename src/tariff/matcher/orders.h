@@ -55,6 +55,7 @@ class Orders {
     LinkId host{};
   };
 
+  void NoteDelay(Time now, const Peer& host);
   void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
   // False if no host can take it. It prefers one that has spoken since `heard_since`.
   bool TryPlace(Time now, Order& order, std::optional<Time> heard_since = std::nullopt);

@@ -1,4 +1,5 @@
 // How soon hosts and matchers that have been restarted serve again.
+#include <array>
 #include <set>
 
 #include "absl/strings/str_format.h"
@@ -10,6 +11,42 @@ namespace {
 Scenario AllHostsRestart(double rate, double down_s) {
   return Script(8s, absl::StrFormat("regions.east = { hosts = { gen2 = 6 }, rate = %f, budget = 0.5 }", rate),
                 absl::StrFormat(R"({ at_s = 3, do = "kill", for_s = %f })", down_s));
+}
+
+class DialCounter final : public Network {
+ public:
+  LinkId Dial(const std::string& address) override {
+    ++dials;
+    return inner->Dial(address);
+  }
+  void Send(LinkId link, wire::Message&& message) override { inner->Send(link, std::move(message)); }
+  void SendState(LinkId link, const SnapshotPtr& snapshot) override { inner->SendState(link, snapshot); }
+  void Close(LinkId link) override { inner->Close(link); }
+
+  Network* inner = nullptr;
+  int dials = 0;
+};
+
+TEST(Restart, HostsSeldomDialMatchersThatHaveNoVersion) {
+  std::array<DialCounter, 6> counters;
+  sim::Options options;
+  options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                           Ledger* ledger) {
+    DialCounter& counter = counters.at(config.number);
+    counter.inner = &network;
+    return MakeHost(std::move(config), counter, ranker, lanes, ledger);
+  };
+  Trial trial(Script(16s, kOneRegion, R"(
+      { at_s = 1, for_s = 11, do = "kill", role = "control" },
+      { at_s = 2, for_s = 1, do = "kill", role = "router" })"),
+              options);
+  trial.run().RunUntil(4s);
+  counters[0].dials = 0;
+  trial.run().RunUntil(11s);
+  // Each of two matchers at most once in 1.2 s.
+  EXPECT_LE(counters[0].dials, 12);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(15s), 0);
 }
 
 TEST(Restart, HostsThatHaveLongHadNoWorkServeAtOnce) {

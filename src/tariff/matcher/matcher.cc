@@ -54,6 +54,7 @@ class Matcher final : public RouterRole {
   bool IsPartner(const Peer& peer) const {
     return peer.Is(wire::Hello::MATCHER) && peer.hello.cell() == config_.cell;
   }
+  bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
   bool OnPeerUp(Time now, Peer& peer) override {
     if (IsPartner(peer)) std::tie(partner_met_at_, partner_life_) = std::pair(now, 0);
     return !peer.Is(wire::Hello::HOST) || roster_.Join(now, peer);

@@ -43,12 +43,17 @@ void MeshRole::OnOpen(Time now, LinkId link, const Credential& peer) {
   opened.peer.address = dialer_.OnOpen(link).value_or("");
   greeting_.push_back(link);
   sweep_at_ = std::min(sweep_at_, now + kBeatPeriod);
+  if (snapshot_ || !NeedsVersion(peer)) Greet(now, opened);
+}
 
+void MeshRole::Greet(Time now, Link& link) {
+  link.greeted = true;
   wire::Message message;
   *message.mutable_hello() = self_;
   message.mutable_hello()->set_version(Number(version()));
   message.mutable_hello()->set_sent_us(Stamp(now));
-  network_.Send(link, std::move(message));
+  Send(link.peer, std::move(message));
+  if (link.heard) Admit(now, link);
 }
 
 void MeshRole::OnClose(Time now, LinkId link) { Forget(now, link); }
@@ -80,7 +85,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   Link& from = *found->second;
   Peer& peer = from.peer;
   peer.heard_at = now;
-  if (from.up == message.has_hello()) return Drop(now, link);
+  if (from.up ? message.has_hello() : from.heard || !message.has_hello()) return Drop(now, link);
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
 
   if (message.has_work()) ++peer.received;
@@ -109,11 +114,18 @@ void MeshRole::OnHello(Time now, Link& link, wire::Hello&& hello) {
   peer.hello = std::move(hello);
   peer.version = peer.offered = Version{peer.hello.version()};
   peer.clock.Observe(now, peer.hello.sent_us());
+  link.heard = true;
+  if (link.greeted) Admit(now, link);
+}
+
+void MeshRole::Admit(Time now, Link& link) {
+  Peer& peer = link.peer;
   if (peer.hello.protocol() != kProtocol || !MayActAs(peer.credential.kind, peer.hello.kind()) ||
       !OnPeerUp(now, peer)) {
     return Drop(now, peer.link);
   }
   link.up = true;
+  peer.heard_at = now;
   std::erase(greeting_, peer.link);
   peers_.push_back(&peer);
   if (peer.Is(wire::Hello::COORDINATOR)) coordinators_.push_back(&peer);
@@ -139,6 +151,10 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
   snapshot_ = std::move(snapshot);
   OnVersion(now);
   OfferVersion();
+  for (const LinkId id : std::vector(greeting_)) {
+    const auto found = links_.find(id);
+    if (found != links_.end() && !found->second->greeted) Greet(now, *found->second);
+  }
 }
 
 void MeshRole::OfferVersion() {

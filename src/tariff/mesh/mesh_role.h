@@ -81,6 +81,9 @@ class MeshRole : public virtual Role {
   // `self` needs no protocol, version or time.
   MeshRole(Network& network, wire::Hello self, uint64_t seed);
 
+  // Whether such a peer is of no use before the first version. It is then not greeted until that comes: if
+  // it were refused, it would be back for another TLS handshake four times a second.
+  virtual bool NeedsVersion(const Credential& /*peer*/) const { return false; }
   // A peer's reference holds from OnPeerUp until OnPeerDown returns. Its kind matches its credential.
   // Returning false closes the link, without OnPeerDown.
   virtual bool OnPeerUp(Time now, Peer& peer) = 0;
@@ -119,10 +122,16 @@ class MeshRole : public virtual Role {
  private:
   struct Link {
     Peer peer;
+    // Whether it has been sent a hello, and has sent one.
+    bool greeted = false;
+    bool heard = false;
     bool up = false;
   };
 
   void OnHello(Time now, Link& link, wire::Hello&& hello);
+  void Greet(Time now, Link& link);
+  // Once both ends have said hello.
+  void Admit(Time now, Link& link);
   void Offer(Peer& peer);
   void TellCutTimes(Time now, const Peer& peer);
   void Forget(Time now, LinkId link);
@@ -137,7 +146,7 @@ class MeshRole : public virtual Role {
   absl::flat_hash_map<LinkId, Credential> callers_;
   std::vector<Peer*> peers_;
   std::vector<Peer*> coordinators_;
-  std::vector<LinkId> greeting_;  // open, and yet to say hello
+  std::vector<LinkId> greeting_;  // open, and not yet up
   Time sweep_at_ = kNever;
   Reprieves reprieves_;
 };

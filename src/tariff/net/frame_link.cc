@@ -66,11 +66,11 @@ class FrameLink final : public Link, Stream::Handler {
     if (frames_read_ == 1 && !greeted_.empty()) {
       Warn(absl::StrCat(
           greeted_,
-          " closed it right after hello: it has no version yet, or this node is not in the policy"));
+          " closed it right after hello: the matcher has no version yet, or a host is not in the policy"));
     } else if (!why.empty()) {
       Warn(std::string(why));
     } else if (dialled_ && frames_read_ == 0) {
-      Warn("closed before any message: is this node's kind of certificate accepted there?");
+      Warn("closed before any message: it has no version yet, or refuses this node's kind of certificate");
     }
     const bool known = open_ || dialled_;
     open_ = false;

@@ -64,9 +64,12 @@ samples. That test then passed on all of 24.
 
 After a cut of 100 ms each host's backlog arrives when its own TCP timer fires. The matcher pools its hosts' samples, so it saw late messages
 and no prompt one for 25 ms, stated that as delay that stays, and lost its cell to the standby for a second. `SilentLink.*` passed only on its own seed.
-A wait of over two patiences now counts only as far as that host's own link shows it to stay. The test then failed on 12 of 100 other seeds, against 72 before, and
-the tests of slow links, machines and gateways on 2 of 30, against 4. In the cases that we traced, the rest is TCP's back-off after a cut of 700 ms, or a mean
-lag that takes over a second to fade. The standby serves meanwhile, and no answer was lost.
+A wait of over two patiences now counts only as far as that host's own link shows it to stay. The test then failed on 13 of 100 seeds, against 72 before.
+In the cases that we traced, the rest is TCP's back-off after a cut of 700 ms, or a mean lag that takes over a second to fade. The standby serves meanwhile.
+
+The pool erred the other way too. A slow way *to* the hosts shows only in the round trip, which is the least of eight, so a host that had been asked little still
+looked prompt and cleared the rest. One whose last round trip was over a patience now gives no prompt sample. With 100 ms more on the way in, users 120 ms away lost a request
+after the first half second on 1 of 60 seeds, against 6.
 
 ## A mean that dips
 

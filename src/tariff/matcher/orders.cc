@@ -57,11 +57,15 @@ void Orders::Dispatch(Time now, Order& order) {
   Place(now, order, crowded_ ? v1::Refusal::OVER_HARD_LIMIT : v1::Refusal::NO_TIME);
 }
 
-// After a cut, each link's backlog comes at its own time, and together they would pass for delay that stays.
 void Orders::NoteDelay(Time now, const Peer& host) {
+  // After a cut, each link's backlog comes at its own time, and together they would pass for delay that
+  // stays.
   const Duration waited = host.clock.waited();
-  hosts_delay_.Add(
-      now, std::max(CountsAsLag(waited, rhythm_) ? waited : host.clock.Standing(now), host.round_trip()));
+  const Duration delay =
+      std::max(CountsAsLag(waited, rhythm_) ? waited : host.clock.Standing(now), host.round_trip());
+  // A link whose last round trip was long may have turned slow on the way out. It must not clear the others.
+  if (delay < rhythm_.pulse && host.clock.round_trip().latest() > rhythm_.patience) return;
+  hosts_delay_.Add(now, delay);
 }
 
 void Orders::OnBeat(Time now, Peer& host) {

@@ -15,6 +15,7 @@ class RoundTrip {
   void Add(Duration sample);
   bool known() const { return count_ > 0; }
   Duration get() const { return least_; }
+  Duration latest() const { return samples_[(count_ - 1) % samples_.size()]; }
 
  private:
   std::array<Duration, 8> samples_{};

@@ -1,5 +1,5 @@
-// An adversary cuts nodes off while allowance is lent, and restarts others on the side that knows nothing of
-// it.
+// An adversary pauses nodes and cuts them off while allowance is lent, and restarts others on the side that
+// knows nothing of it.
 #include <deque>
 
 #include "failures/trial.h"
@@ -62,7 +62,8 @@ class Adversary {
       : random_(Random::Mix(seed)), trial_(Fleet(seed, duration), Telling(lie)) {
     island_.resize(trial_.run().fleet().layout().size());
     trial_.engine().paths().SetLoss([this](sim::MachineId from, sim::MachineId to) {
-      return std::max(from, to) < std::ssize(island_) && island_[from] != island_[to] ? 1.0 : 0.0;
+      const bool crosses = std::max(from, to) < std::ssize(island_) && island_[from] != island_[to];
+      return crosses && open_from_island_ != island_[from] ? 1.0 : 0.0;
     });
   }
 
@@ -89,7 +90,9 @@ class Adversary {
   }
 
   void PlayEpisode() {
+    constexpr int kSteps = 5;
     std::vector<NodeId> others = {coordinator(0), coordinator(1)};
+    open_from_island_ = Chance(0.3) ? std::optional(Chance(0.5)) : std::nullopt;
     Move(others[Below(2)], Chance(0.5));
     if (Chance(0.5)) Wait(Between(1, 2.5));
     const double share = 0.25 * (1 + Below(4));
@@ -98,8 +101,12 @@ class Adversary {
     Move(gateway(), true);
     if (Chance(0.5)) SetBudget(Chance(0.5) ? 0.3 : 1);
     others.insert(others.end(), cell().hosts.begin(), cell().hosts.end());
+    const NodeId sleeper = Chance(0.4) ? cell().matchers[Below(2)] : others[Below(std::ssize(others))];
+    const int wakes_at_step = Below(kSteps);
+    if (Chance(0.5)) trial_.engine().Pause(sleeper);
     Wait(Between(0.2, 4.5));
-    for (int step = 0; step < 5; ++step) {
+    for (int step = 0; step < kSteps; ++step) {
+      if (step == wakes_at_step) trial_.engine().Resume(sleeper);
       const NodeId node = Chance(0.45) ? cell().matchers[Below(2)] : others[Below(std::ssize(others))];
       if (Chance(0.85)) {
         Restart(node, Chance(0.8), Between(0.01, 0.2));
@@ -166,6 +173,8 @@ class Adversary {
   Random random_;
   std::deque<Liar> liars_;
   std::vector<bool> island_;
+  // Which way the cut lets packets pass, if either.
+  std::optional<bool> open_from_island_;
   std::map<Duration, SnapshotPtr> stored_;
   Trial trial_;
 };
@@ -203,10 +212,6 @@ void AlwaysVouch(wire::Message& message) {
   if (message.has_beat()) message.mutable_beat()->set_vouches(true);
 }
 
-void AlwaysInTouch(wire::Message& message) {
-  if (message.has_beat()) message.mutable_beat()->set_in_touch(true);
-}
-
 void ClaimWitnesses(wire::Message& message) {
   if (message.has_beat()) message.mutable_beat()->mutable_memo()->set_witnessed(UINT32_MAX);
 }
@@ -215,7 +220,6 @@ INSTANTIATE_TEST_SUITE_P(, WeakenedRule,
                          ::testing::Values(Lie{"RestartedCoordinatorsVouch", Kind::kCoordinator, AlwaysVouch},
                                            Lie{"RestartedHostsVouch", Kind::kHost, AlwaysVouch},
                                            Lie{"RestartedMatchersVouch", Kind::kMatcher, AlwaysVouch},
-                                           Lie{"HostsAreInTouchForEver", Kind::kHost, AlwaysInTouch},
                                            Lie{"MatchersNeedNoWitnesses", Kind::kHost, ClaimWitnesses}),
                          ::testing::PrintToStringParamName());
 

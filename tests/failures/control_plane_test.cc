@@ -86,21 +86,10 @@ TEST_F(WithoutControlPlane, EveryRouterCanBeRestartedInTurn) {
   EXPECT_EQ(trial_.Unanswered(), 0);
 }
 
-TEST_F(WithoutControlPlane, MatchersThatRestartTogetherWithinTwoSecondsServeAgain) {
+// The gateways that would tell them a version may be behind.
+TEST_F(WithoutControlPlane, MatchersThatRestartTogetherWaitForTheStore) {
   trial_.engine().Kill(standby_);
   trial_.engine().Kill(owner_);
-  trial_.run().RunUntil(4500ms);
-  trial_.engine().Start(standby_);
-  trial_.engine().Start(owner_);
-  trial_.run().Finish();
-  EXPECT_EQ(trial_.Unanswered(5s), 0);
-}
-
-// The hosts' allowance may have been lent meanwhile, and the gateways may be behind.
-TEST_F(WithoutControlPlane, MatchersThatAreAwayTogetherForLongerWaitForTheStore) {
-  trial_.engine().Kill(standby_);
-  trial_.engine().Kill(owner_);
-  trial_.run().RunUntil(5500ms);
   trial_.engine().Start(standby_);
   EXPECT_FALSE(Restart(owner_));
   EXPECT_FALSE(trial_.Serving(standby_));

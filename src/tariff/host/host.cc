@@ -61,9 +61,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Collect(MetricSink& sink) const override;
 
  private:
-  bool OnPeerUp(Time now, Peer& peer) override {
+  bool OnPeerUp(Time /*now*/, Peer& peer) override {
     if (!peer.Is(wire::Hello::MATCHER) || peer.address.empty()) return false;
-    standing_.OnLinkUp(now, peer);
     if (!current_) {
       wire::Message message;
       message.mutable_read_request();

@@ -12,27 +12,18 @@ namespace tariff {
 // What a host has from its two matchers' beats that matters after a restart, its own or theirs.
 class Standing {
  public:
-  void OnLinkUp(Time now, const Peer& matcher) {
-    Seat& seat = seats_[SeatOf(matcher)];
-    seat.in_touch = now < seat.trusted_beat_at + kInTouch;
-  }
   void OnBeat(Time now, const Peer& matcher) {
     Seat& seat = seats_[SeatOf(matcher)];
     const wire::Beat& beat = matcher.beat;
     if (beat.has_paid_in_us()) seat.paid_at = now + std::clamp(Duration(beat.paid_in_us()), {}, kLongestLead);
     if (beat.has_memo()) seat.memo = beat.memo();
-    // The beat may have lain in a buffer. Its echo is never later than its sending.
-    if (beat.trusted() && beat.has_echo_us())
-      seat.trusted_beat_at = Time(Duration(std::clamp(beat.echo_us(), Stamp(kLongAgo), Stamp(now))));
   }
 
   // Adds what a restarted matcher needs to know of its predecessor.
   void Testify(const Peer& matcher, wire::Beat& beat) const {
     const Seat& seat = seats_[SeatOf(matcher)];
     beat.set_memo_id(seat.memo.id());
-    if (matcher.beat.trusted()) return;
-    beat.set_in_touch(seat.in_touch);
-    *beat.mutable_memo() = seat.memo;
+    if (!matcher.beat.trusted()) *beat.mutable_memo() = seat.memo;
   }
   // When the work that either sent to the host's predecessors is paid for.
   Time paid_at() const { return std::max(seats_[0].paid_at, seats_[1].paid_at); }
@@ -49,8 +40,6 @@ class Standing {
  private:
   struct Seat {
     Time paid_at = kNever;
-    Time trusted_beat_at = kLongAgo;
-    bool in_touch = false;
     wire::Memo memo;
   };
 

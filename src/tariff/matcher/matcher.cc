@@ -127,7 +127,7 @@ void Matcher::OnVersion(Time now) {
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = AdoptRates(now);
-  witnesses_.Adopt(now, state);
+  witnesses_.Adopt(state);
   herald_.Adopt(state, config_.cell);
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
@@ -207,7 +207,7 @@ void Matcher::Announce(Time now) {
 void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_trusted(trusted_);
   if (peer.Is(wire::Hello::HOST)) {
-    witnesses_.OnBeatTo(now, peer, beat);
+    witnesses_.OnBeatTo(peer, beat);
     beat.set_vouches(vouches_ || witnesses_.KnowsPastOf(peer));
     if (!peer.beat.serving()) beat.set_paid_in_us(roster_.PaidIn(now, peer).count());
     return;
@@ -298,7 +298,7 @@ void Matcher::OnTick(Time now) {
 }
 
 Version Matcher::Sign(Time now, wire::CellReport& report) {
-  const Version confirmable = witnesses_.Confirmable(now);
+  const Version confirmable = witnesses_.Confirmable();
   report.set_cell(config_.cell);
   report.set_seat(config_.seat);
   report.set_version(Number(version()));

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "tariff/matcher/attendance.h"
-
 namespace tariff {
 namespace {
 
@@ -30,7 +28,7 @@ Witnesses::Witnesses(std::string cell, const std::vector<std::string>& coordinat
   for (const std::string& address : coordinators) coordinators_[address] = {};
 }
 
-void Witnesses::Adopt(Time now, const Snapshot& snapshot) {
+void Witnesses::Adopt(const Snapshot& snapshot) {
   version_ = snapshot.version();
   const wire::Change& change = snapshot.state().change();
   const std::optional<uint64_t> last_change = std::exchange(last_change_, change.version());
@@ -40,12 +38,10 @@ void Witnesses::Adopt(Time now, const Snapshot& snapshot) {
   for (std::string& name : HostsOf(snapshot, cell_)) {
     const auto known = hosts_.find(name);
     same = same && known != hosts_.end();
-    hosts.emplace(std::move(name), known != hosts_.end() ? known->second : Host{.beat_to_at = now});
+    hosts.emplace(std::move(name), known != hosts_.end() ? known->second : Host{});
   }
   if (!same || hosts.size() != hosts_.size()) {
     regrouped_ = Version{change.version()};
-    // No older version can have had other hosts than the first.
-    regrouped_at_ = change.version() <= 1 ? kLongAgo : now;
     for (auto& [address, coordinator] : coordinators_) coordinator.counts = true;
   }
   hosts_ = std::move(hosts);
@@ -63,9 +59,7 @@ void Witnesses::OnBeatFrom(const Peer& peer) {
   witnessed_ = std::max(witnessed_, Version{peer.beat.memo().witnessed()});
 }
 
-void Witnesses::OnBeatTo(Time now, const Peer& host, wire::Beat& beat) {
-  if (const auto known = hosts_.find(host.hello.name()); known != hosts_.end())
-    known->second.beat_to_at = now;
+void Witnesses::OnBeatTo(const Peer& host, wire::Beat& beat) const {
   if (memo_.id() != 0 && host.beat.memo_id() != memo_.id()) *beat.mutable_memo() = memo_;
 }
 
@@ -86,7 +80,7 @@ void Witnesses::Review(uint64_t id, const std::vector<Peer*>& linked) {
     memo_ = std::move(memo);
   }
   const auto behind = [&](const auto& named) { return named.second.memo_id != memo_.id(); };
-  if (std::cmp_greater_equal(std::ranges::count_if(hosts_, behind), Quarters(1))) return;
+  if (std::cmp_greater_equal(std::ranges::count_if(hosts_, behind), Quarter())) return;
   for (auto& [address, coordinator] : coordinators_) coordinator.counts = Names(memo_, address);
 }
 
@@ -94,44 +88,34 @@ bool Witnesses::Vouch(const std::vector<Peer*>& peers) const {
   const auto vouches = [&](const Peer* peer, wire::Hello::Kind kind) {
     return peer->Is(kind) && peer->beat.vouches() && peer->version <= version_;
   };
-  const auto hosts_say = [&](size_t quarters, const auto& says) {
-    const auto agrees = [&](const Peer* peer) {
-      return vouches(peer, wire::Hello::HOST) && says(peer->beat);
+  return !hosts_.empty() && std::ranges::any_of(peers, [&](const Peer* coordinator) {
+    const auto names_it = [&](const Peer* host) {
+      return vouches(host, wire::Hello::HOST) && Names(host->beat.memo(), coordinator->address);
     };
-    return !hosts_.empty() &&
-           std::cmp_greater_equal(std::ranges::count_if(peers, agrees), Quarters(quarters));
-  };
-  const auto leads_group = [&](const Peer* peer) {
-    return vouches(peer, wire::Hello::COORDINATOR) &&
-           hosts_say(1, [&](const wire::Beat& beat) { return Names(beat.memo(), peer->address); });
-  };
-  return hosts_say(3, [](const wire::Beat& beat) { return beat.in_touch(); }) ||
-         std::ranges::any_of(peers, leads_group);
+    return vouches(coordinator, wire::Hello::COORDINATOR) &&
+           std::cmp_greater_equal(std::ranges::count_if(peers, names_it), Quarter());
+  });
 }
 
-Version Witnesses::InEvery(size_t group, Time since) const {
+Version Witnesses::InEveryQuarter() const {
+  if (hosts_.empty()) return version_;
   std::vector<Version> versions;
-  for (const auto& [name, host] : hosts_) {
-    if (host.beat_to_at >= since) versions.push_back(host.version);
-  }
-  if (group == 0 || versions.size() < group) return version_;
-  const auto newest_of_oldest = versions.begin() + static_cast<ptrdiff_t>(group - 1);
+  versions.reserve(hosts_.size());
+  for (const auto& [name, host] : hosts_) versions.push_back(host.version);
+  const auto newest_of_oldest = versions.begin() + static_cast<ptrdiff_t>(Quarter() - 1);
   std::ranges::nth_element(versions, newest_of_oldest);
   return std::min(*newest_of_oldest, version_);
 }
 
-Version Witnesses::Confirmable(Time now) {
+Version Witnesses::Confirmable() {
   Version at_coordinators = version_;
   for (const auto& [address, coordinator] : coordinators_) {
     if (coordinator.counts || witnessed_ < regrouped_)
       at_coordinators = std::min(at_coordinators, coordinator.version);
   }
   witnessed_ = std::max(witnessed_, at_coordinators);
-  if (witnessed_ >= regrouped_) witnessed_ = std::max(witnessed_, InEvery(Quarters(1), kLongAgo));
-  const Time out_of_touch = now - Attendance::WithDrift(kInTouch);
-  if (regrouped_at_ <= out_of_touch)
-    confirmable_ = std::max(confirmable_, std::min(witnessed_, InEvery(Quarters(3), out_of_touch)));
-  return confirmable_;
+  if (witnessed_ >= regrouped_) witnessed_ = std::max(witnessed_, InEveryQuarter());
+  return std::min(witnessed_, version_);
 }
 
 bool Witnesses::KnowsPastOf(const Peer& host) const {

@@ -12,29 +12,25 @@ namespace tariff {
 
 // A matcher that confirms a version for silent hosts promises never to feed them under an older one, and
 // their allowance is lent on the strength of it. Its neighbours remember that for its successor, which may
-// feed hosts without the store once its version is as new as that of either group, all vouching for their
-// own:
-//
-//   - a coordinator, and a quarter of the cell's hosts whose memo from the matcher's seat names it;
-//   - three quarters of the hosts, each in touch with the matcher's seat until just before it restarted.
-//
-// So a matcher confirms a version only when neither group could be made up of nodes that lack it.
+// feed hosts without the store once it is as new as a group of witnesses: a coordinator, and a quarter of the
+// cell's hosts whose memo from the matcher's seat names it, all vouching for their own versions. So a matcher
+// confirms a version only when no such group could be made up of nodes that lack it.
 class Witnesses {
  public:
   Witnesses(std::string cell, const std::vector<std::string>& coordinators);
 
-  void Adopt(Time now, const Snapshot& snapshot);
+  void Adopt(const Snapshot& snapshot);
   // From a host or a coordinator.
   void OnBeatFrom(const Peer& peer);
-  void OnBeatTo(Time now, const Peer& host, wire::Beat& beat);
+  void OnBeatTo(const Peer& host, wire::Beat& beat) const;
   // Names just the `linked` coordinators in the memo, so that one that is down holds up no lending. Only for
   // a matcher that has read the store. `id` is new each time.
   void Review(uint64_t id, const std::vector<Peer*>& linked);
 
-  // Whether one of the groups is among `peers`, and has nothing newer than the adopted version.
+  // Whether a group is among `peers`, and has nothing newer than the adopted version.
   bool Vouch(const std::vector<Peer*>& peers) const;
   // The newest version that no group lacks.
-  Version Confirmable(Time now);
+  Version Confirmable();
   // Whether the host has said that it had nothing newer, in any life, than the adopted version.
   bool KnowsPastOf(const Peer& host) const;
 
@@ -43,7 +39,6 @@ class Witnesses {
     Version version{};
     bool vouched = false;
     uint64_t memo_id = 0;
-    Time beat_to_at;
   };
   struct Coordinator {
     Version version{};
@@ -51,24 +46,22 @@ class Witnesses {
     bool counts = true;
   };
 
-  // The newest version that some host has in every group of this size, of those sent a beat since `since`.
-  Version InEvery(size_t group, Time since) const;
-  size_t Quarters(size_t count) const { return (count * hosts_.size() + 3) / 4; }
+  // The newest version that some host has in every quarter of them.
+  Version InEveryQuarter() const;
+  size_t Quarter() const { return (hosts_.size() + 3) / 4; }
 
   std::string cell_;
   // By address, and by name.
   std::map<std::string, Coordinator> coordinators_;
   absl::flat_hash_map<std::string, Host> hosts_;
   Version version_{};
-  // A successor on an old version counts the hosts that the cell had then. These are the version from which
-  // it has had the present ones for certain, and when the matcher got that.
+  // A successor on an old version counts the hosts that the cell had then. From this version on, it has
+  // had the present ones for certain.
   Version regrouped_{};
-  Time regrouped_at_ = kNever;
   std::optional<uint64_t> last_change_;
   wire::Memo memo_;
-  // No group of the first kind lacks it.
+  // No group lacks it.
   Version witnessed_{1};
-  Version confirmable_{};
 };
 
 }  // namespace tariff

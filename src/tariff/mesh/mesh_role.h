@@ -14,9 +14,6 @@
 namespace tariff {
 
 inline constexpr uint32_t kProtocol = 1;
-// Hosts that were without a matcher for less than this can tell its successor that they missed nothing. Each
-// second more would delay the lending of a silent cell's allowance by as much.
-inline constexpr Duration kInTouch = FromMillis(2500);
 
 // A node at the other end of a link, once it has said hello.
 struct Peer {

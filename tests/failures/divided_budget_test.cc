@@ -17,6 +17,15 @@ TEST(DividedBudget, ASilentHostsAllowanceIsLentOnWithinASecond) {
   }
 }
 
+TEST(DividedBudget, LendingResumesWithinASecondOfTheStoresReturn) {
+  Trial trial(Script(10s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 500 }",
+                     R"({ at_s = 3, for_s = 4, do = "pause", role = "store" },
+                        { at_s = 5, fraction = 0.5, do = "kill" })"));
+  trial.FinishAndCheck();
+  EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 0.7 * 4);
+  EXPECT_GT(Seconds(trial.Sum(8s, 9s).spend), 0.95 * 4);
+}
+
 // The plan that excludes them is then stored while their leases run out.
 TEST(DividedBudget, SilentHostsAreReportedBeforeTheirBeatIsMissed) {
   for (const auto& [fault, by] : {std::pair("kill", 3150ms), std::pair("pause", 3400ms)}) {

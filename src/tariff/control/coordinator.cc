@@ -108,6 +108,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   Election::Hearing Listen(Time now) const;
   bool HearsPlanner(Time now) const;
+  bool HearsMostCells(Time now) const;
   bool IsPlanner() const { return snapshot() && snapshot()->plan().planner() == config_.name; }
   bool ChangeUnderWay(Time now) const;
 
@@ -246,7 +247,10 @@ void MeshCoordinator::OnVersion(Time now) {
 }
 
 void MeshCoordinator::OnTick(Time now) {
-  if (now - ticked_at_ > kStall || !store_.Reachable(now)) Restart(now);
+  const bool reaches_store = store_.Reachable(now);
+  // If only the store is away, what the fleet says stays good, and planning resumes as soon as it is back.
+  if (now - ticked_at_ > kStall || (!reaches_store && !HearsMostCells(now))) Restart(now);
+  if (!reaches_store) election_.AwaitStore(now);
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry ? kHurry : kTick);
@@ -255,7 +259,7 @@ void MeshCoordinator::OnTick(Time now) {
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
   if (const std::optional<Version> stored = store_.Behind()) return Refill(now, *stored);
-  if (snapshot()) Govern(now);
+  if (snapshot() && reaches_store) Govern(now);
 }
 
 void MeshCoordinator::Share(Time now) {
@@ -339,6 +343,14 @@ bool MeshCoordinator::HearsPlanner(Time now) const {
   const auto planner = colleagues_.find(snapshot()->plan().planner());
   return planner != colleagues_.end() && planner->second.able &&
          now - planner->second.heard_at < kHeardWithin;
+}
+
+bool MeshCoordinator::HearsMostCells(Time now) const {
+  if (!snapshot()) return false;
+  const auto& cells = snapshot()->policy().cells();
+  const auto heard = std::ranges::count_if(
+      cells, [&](const wire::Policy::Cell& cell) { return reports_.Hears(cell, now - ReportBook::kFresh); });
+  return 2 * heard > cells.size();
 }
 
 Election::Hearing MeshCoordinator::Listen(Time now) const {

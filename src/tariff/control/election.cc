@@ -28,7 +28,9 @@ void Election::OnVersion(Time now, const Snapshot& snapshot) {
   seen_version_ = true;
 }
 
-void Election::Restart(Time now) { started_at_ = now; }
+void Election::Restart(Time now) { excused_until_ = now + kLinkUpTime; }
+
+void Election::AwaitStore(Time now) { excused_until_ = std::max(excused_until_, now); }
 
 bool Election::ShouldStand(Time now, const Hearing& hearing) {
   if (hearing.planner) heard_at_ = now;
@@ -37,7 +39,7 @@ bool Election::ShouldStand(Time now, const Hearing& hearing) {
   // A planner that writes and cannot be heard is alive beyond a cut. The side that hears more wins.
   const bool beyond_cut = !planner_.empty() && planned_at_ > heard_at_ + kInFlight;
   if (beyond_cut && hearing.peers <= planner_peers_) patience += kSignOfLife * 3 / 2;
-  return now - std::max({heard_at_, planned_at_, started_at_ + kLinkUpTime}) >= patience;
+  return now - std::max({heard_at_, planned_at_, excused_until_}) >= patience;
 }
 
 }  // namespace tariff

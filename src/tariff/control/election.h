@@ -27,14 +27,16 @@ class Election {
   void OnVersion(Time now, const Snapshot& snapshot);
   // Called several times a second by a coordinator that is not the planner.
   bool ShouldStand(Time now, const Hearing& hearing);
-  // The coordinator has just started, was stalled or cannot reach the store: silence so far proves nothing.
+  // The coordinator has just started, was stalled or is cut off: silence so far proves nothing.
   void Restart(Time now);
+  // It cannot reach the store, so the planner probably cannot either.
+  void AwaitStore(Time now);
 
  private:
   std::string planner_;
   int planner_peers_ = 0;
   Time heard_at_ = kLongAgo;
-  Time started_at_ = kLongAgo;
+  Time excused_until_ = kLongAgo;
   Time planned_at_ = kLongAgo;
   bool seen_version_ = false;
 };

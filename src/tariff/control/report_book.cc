@@ -83,6 +83,13 @@ bool ReportBook::Paired(const std::string& cell, uint32_t matchers) const {
   return matchers < 2 || (owner != nullptr && standby != nullptr && ArePartners(*owner, *standby));
 }
 
+bool ReportBook::Hears(const wire::Policy::Cell& cell, Time since) const {
+  for (int seat = 0; seat < cell.matchers_size(); ++seat) {
+    if (Find(cell.name(), seat, since) != nullptr) return true;
+  }
+  return false;
+}
+
 void ReportBook::Fill(Time now, FleetView& view) const {
   for (const auto& [key, entry] : cells_) view.cells.push_back({&entry.report, now - entry.at});
   for (const auto& [key, entry] : gateways_) view.gateways.push_back({&entry.report, now - entry.at});

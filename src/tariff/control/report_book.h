@@ -23,6 +23,8 @@ class ReportBook {
 
   // Null if the matcher has not been heard since `since`.
   const wire::CellReport* Find(const std::string& cell, uint32_t seat, Time since = kLongAgo) const;
+  // Whether any of the cell's matchers has been.
+  bool Hears(const wire::Policy::Cell& cell, Time since) const;
   // When news of hosts last came between reports.
   Time news_at() const { return news_at_; }
   // Whether the cell's matchers, by their reports since then, are able to confirm for its silent hosts.

@@ -4,8 +4,8 @@
 namespace tariff::lab {
 namespace {
 
-// The baselines take 0.4 of the budget.
-constexpr std::string_view kTight = "regions.east = { hosts = { gen2 = 24 }, budget = 0.16, rate = 500 }";
+// The baselines take 0.27 of the budget.
+constexpr std::string_view kTight = "regions.east = { hosts = { gen2 = 48 }, budget = 0.1, rate = 400 }";
 constexpr std::string_view kHalf = "regions.east = { hosts = { gen2 = 10 }, budget = 0.45, rate = 500 }";
 
 // Of `count` hosts from `first`.
@@ -20,9 +20,9 @@ int Working(Trial& trial, int first, int count, Duration from, Duration to) {
 TEST(Crew, TakesATightBudgetAndIsSpreadOverThePool) {
   Trial trial(Script(12s, kTight));
   trial.FinishAndCheck();
-  EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
-  for (const int first : {0, 8, 16}) {
-    EXPECT_THAT(Working(trial, first, 8, 6s, 12s), ::testing::AllOf(::testing::Ge(2), ::testing::Le(4)));
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.93) << "0.74 on all hosts";
+  for (const int first : {0, 16, 32}) {
+    EXPECT_THAT(Working(trial, first, 16, 6s, 12s), ::testing::AllOf(::testing::Ge(3), ::testing::Le(6)));
   }
   EXPECT_EQ(trial.Unanswered(), 0);
 }
@@ -37,7 +37,19 @@ TEST(Crew, IsFilledUpFromThoseThatRest) {
   Trial trial(Script(9s, kTight, R"({ at_s = 6, fraction = 0.4, do = "kill" })"));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
-  EXPECT_GT(Seconds(trial.Sum(7s, 9s).spend), 2 * 0.95 * 24 * 0.16);
+  EXPECT_GT(Seconds(trial.Sum(7s, 9s).spend), 2 * 0.95 * 48 * 0.1);
+}
+
+// Nobody can call on those that rest.
+TEST(Crew, CanLoseHalfOfThePoolWhileTheCoordinatorsAreDown) {
+  for (int pick = 1; pick <= 6; ++pick) {
+    Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 24 }, budget = 0.16, rate = 500 }",
+                       R"({ at_s = 4, do = "kill", role = "control" },
+                          { at_s = 5, fraction = 0.5, do = "kill", pick = )" +
+                           std::to_string(pick) + " }"));
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(), 0) << pick;
+  }
 }
 
 // Hosts with no work speak only when asked, and a version shifts when that is.
@@ -49,7 +61,7 @@ TEST(Crew, HostsThatRestAreNeverTakenForSilent) {
   Trial trial(Script(14s, kTight, changes));
   for (Duration at = 4s; at < 13s; at += 50ms) {
     trial.run().RunUntil(at);
-    ASSERT_EQ(trial.Metric(Kind::kCoordinator, "tariff_class_live_hosts"), 2 * 24) << Seconds(at);
+    ASSERT_EQ(trial.Metric(Kind::kCoordinator, "tariff_class_live_hosts"), 2 * 48) << Seconds(at);
   }
 }
 
@@ -57,9 +69,11 @@ TEST(Crew, LeavesOutSlowHostsUntilTheyRecover) {
   Trial trial(Script(22s, kHalf, R"({ at_s = 4, for_s = 8, fraction = 0.6, do = "slow", factor = 0.3 })"));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
+  Trial healthy(Script(22s, kHalf));
+  healthy.FinishAndCheck();
   // The four healthy hosts cannot spend all of the budget, so one slow host stays.
-  EXPECT_GT(trial.Lift(7s, 12s), 0.8 * trial.Lift(2s, 4s));
-  EXPECT_GT(trial.Lift(19s, 22s), 0.93 * trial.Lift(2s, 4s));
+  EXPECT_GT(trial.Lift(7s, 12s), 0.8 * healthy.Lift(7s, 12s));
+  EXPECT_GT(trial.Lift(19s, 22s), 0.97 * healthy.Lift(19s, 22s));
 }
 
 TEST(Crew, KeepsSlowHostsIfNobodyElseCouldSpendTheirPart) {

@@ -16,14 +16,16 @@ using Pool = wire::Plan::Pool;
 
 // A crew stands while its allowance is within this factor of the best.
 constexpr double kTolerance = 1.25;
-// The share of its region's lane time that one host may hold, if there were no baselines.
-constexpr double kExposure = 0.4;
+// Nobody can call on resting hosts while the planner or the store is down. If half of a region's hosts fail
+// then, a crew of n loses half, with a deviation of 0.5 over the root of n. The baselines must spare this
+// many.
+constexpr double kDeviations = 1.75;
+// Where they could not spare half anyway: the share of what they can spare that this chance may take.
+constexpr double kLeastMargin = 0.15;
 
-// Failures take more or less than their share of a crew, by about the root of what one host holds. That must
-// stay small beside what the baselines can spare.
 double BestAllowance(const Lot& lot, double load, double region_in_hosts) {
-  const double spare = std::max(0.0, 1 - load);
-  return std::max(kExposure * spare * spare * region_in_hosts, lot.for_baselines);
+  const double margin = std::max({0.5 - load, kLeastMargin * (1 - load), 0.0});
+  return std::max(region_in_hosts * std::pow(2 * margin / kDeviations, 2), lot.for_baselines);
 }
 
 // A pool's hosts that can work, in the order in which they are wanted. Slow ones come last, since lane time

@@ -250,7 +250,7 @@ while before, the hosts heard from neither matcher. Take two histories:
 The nodes that can talk have the same memories in both. Serving is right in the first and overspends in the second. So a system must wait here, or never
 lend the allowance of a cell whose hosts are all silent, or let loans lapse without the control plane. Under a cap, the last two cost budget after
 more common faults. The matcher's disk cannot tell the histories apart either, since it may be old. A coordinator or gateway that stayed up cannot, since it
-may have been cut off too. Our checker still counts these refusals.
+may have been cut off too. Our checker still counts these refusals. [Witnesses](witnesses.md) later showed a fourth way.
 
 ### Every link to the hosts loses packets
 

@@ -56,7 +56,7 @@ or dropping a coordinator before the hosts knew. The other three each skip a com
 
 Random faults on the twelve fleets of the [failure tests](failure-tests.md#what-random-faults-broke-next). The later columns include a few other changes since ff989cd.
 
-| | before (ff989cd) | with a second kind of group (5d434ed) | chosen |
+| | before (ff989cd) | with a second kind of group (5d434ed) | with one kind (37908c2) |
 | --- | --- | --- | --- |
 | of the 16 seeds, fail | 16 | 5 | 5 |
 | new seeds 46000 to 47007: fail | 47 | 47 | 47 |
@@ -73,6 +73,10 @@ in the simulator. That is one run, on a machine with a load of 65.
 **Hosts alone as witnesses** (5d434ed). Three quarters of the hosts could vouch with no coordinator, if they had heard from the predecessor within 2.5 s. A matcher then had to wait that long
 before confirming for a cell whose hosts were nearly all silent, and after its own start. None of the 16 seeds needed it, and no new seed refused even 150 fewer with it. But with one region's hosts paused under a
 fleet cap (46073), refusals rose from 1,139 to 2,718 and goodput fell from 1.00 to 0.85. It also rested on clocks.
+
+**Witnesses under every budget** (37908c2). A coordinator and a quarter of the hosts that fall silent together may be a group behind a cut, so their allowance cannot be lent. We killed one region's hosts of three, under
+a fleet cap that baselines fill to 0.75, along with half of the coordinators, or that region's. About 1,200 requests were refused, against 1 or none before. Whoever may serve without the store cannot be lent from, so the plan now chooses:
+where baselines take 0.45 of the budget, memos name no coordinator. Those runs refuse nothing again, and the same 11 of the 16 seeds pass.
 
 **Larger groups.** With half of the hosts in a group, lending would outlast the loss of a coordinator and more hosts, and a matcher would need more of them to serve. An idle cell is worse than
 idle allowance, so we kept a quarter. We did not measure this.

@@ -82,6 +82,17 @@ TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfACoordinatorAn
   EXPECT_EQ(trial.Unanswered(9700ms), 0);
 }
 
+TEST(Restart, UnderATightBudgetLendingWaitsForNoWitness) {
+  Trial trial(Script(12s, R"(fleet_budget = 0.2
+      regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
+                     R"(
+      { at_s = 5, do = "kill", role = "host", region = "west" },
+      { at_s = 5, do = "kill", role = "control", region = "west" })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(8s), 0);
+}
+
 TEST(Restart, MeanwhileRefusalsSayThatThereIsNoHost) {
   std::set<v1::Refusal::Reason> reasons;
   sim::Options options;

@@ -30,6 +30,8 @@ Witnesses::Witnesses(std::string cell, const std::vector<std::string>& coordinat
 
 void Witnesses::Adopt(const Snapshot& snapshot) {
   version_ = snapshot.version();
+  const std::optional<int> cell = snapshot.FindCell(cell_);
+  tight_ = cell && snapshot.plan().regions(snapshot.RegionOf(*cell)).tight();
   const wire::Change& change = snapshot.state().change();
   const std::optional<uint64_t> last_change = std::exchange(last_change_, change.version());
   if (last_change == change.version()) return;
@@ -66,7 +68,7 @@ void Witnesses::OnBeatTo(const Peer& host, wire::Beat& beat) const {
 void Witnesses::Review(uint64_t id, const std::vector<Peer*>& linked) {
   wire::Memo memo;
   for (auto& [address, coordinator] : coordinators_) {
-    if (std::ranges::count(linked, address, &Peer::address) == 0) continue;
+    if (tight_ || std::ranges::count(linked, address, &Peer::address) == 0) continue;
     // One that returns must first have all that was confirmed without it.
     if (!Names(memo_, address) && coordinator.version < version_) continue;
     memo.add_coordinators(address);

@@ -23,8 +23,9 @@ class Witnesses {
   // From a host or a coordinator.
   void OnBeatFrom(const Peer& peer);
   void OnBeatTo(const Peer& host, wire::Beat& beat) const;
-  // Names just the `linked` coordinators in the memo, so that one that is down holds up no lending. Only for
-  // a matcher that has read the store. `id` is new each time.
+  // Names just the `linked` coordinators in the memo, so that one that is down holds up no lending.
+  // Under a tight budget it names none, since lending cannot wait for one that fails along with the hosts.
+  // Only for a matcher that has read the store. `id` is new each time.
   void Review(uint64_t id, const std::vector<Peer*>& linked);
 
   // Whether a group is among `peers`, and has nothing newer than the adopted version.
@@ -55,6 +56,7 @@ class Witnesses {
   std::map<std::string, Coordinator> coordinators_;
   absl::flat_hash_map<std::string, Host> hosts_;
   Version version_{};
+  bool tight_ = false;
   // A successor on an old version counts the hosts that the cell had then. From this version on, it has
   // had the present ones for certain.
   Version regrouped_{};

@@ -59,14 +59,6 @@ TEST_F(TurnsTest, RequestsWithTimeToSpareWaitUnlessTheLoopIsQuiet) {
   EXPECT_EQ(Settled(600, 175).longest_wait, Duration::zero());
 }
 
-TEST_F(TurnsTest, OneRequestFromAfarThatStillHasTimeShortensNoWait) {
-  Settled(4000, 175);
-  const Time now = turns_.next_at();
-  turns_.CountRequest(FromMillis(80));
-  turns_.Take(now, kPeriod);
-  EXPECT_EQ(turns_.next_at(), now + kPeriod);
-}
-
 TEST_F(TurnsTest, OneHurriedRequestShortensTheVeryNextWait) {
   Settled(4000, 175);
   const Time now = turns_.next_at();

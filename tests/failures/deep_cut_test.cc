@@ -55,6 +55,19 @@ TEST(DeepCut, ARaiseBringsRestingHostsBackWithoutThePlanner) {
   }
 }
 
+// A batch that ran across the reprieve's end would be paid for at the old pace, and unknown to the successor.
+TEST(DeepCut, AHostThatRestartsJustAfterItsReprieveKeepsToItsAllowance) {
+  for (int step = 0; step < 30; ++step) {
+    const std::string kill =
+        absl::StrFormat(R"(, { at_s = %f, for_s = 0.24, do = "kill" })", 6.05 + 0.008 * step);
+    Scenario scenario =
+        Script(7500ms, "regions.east = { hosts = { gen1 = 1 }, rate = 180 }", CutTo(0.01, kill));
+    scenario.seed = step;
+    Trial trial(std::move(scenario));
+    trial.FinishAndCheck({"goodput"});
+  }
+}
+
 // With a fraction of 1 the checker lets the cut wait for the fault's end, and so calls each refusal early.
 // The run is the very same as with 0.99, where to wait would be to overspend. So the cut binds on time.
 TEST(DeepCut, BindsOnTimeThoughAllCoordinatorsFailOrAllRoutersLoseThem) {

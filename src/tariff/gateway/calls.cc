@@ -34,8 +34,9 @@ void Calls::Route(Time now, Call& call) {
   tally_.OnRouted(region);
   hedges_.OnRequest();
   CellMap::Target target = cells(now).Pick(region, time_left);
-  // With no time for a bounce, this is the last chance to reach room elsewhere.
-  if (!target.roomy && !cells(now).RoomAfter(*target.matcher, call.attempts, time_left)) {
+  // A bounce from afar puts most other room out of reach, and with no time for a bounce, all of it.
+  if (!target.roomy && (target.matcher->round_trip() >= rhythm_.pulse ||
+                        !cells(now).RoomAfter(*target.matcher, call.attempts, time_left))) {
     const CellMap::Target other = cells(now).Alternative(call.attempts, time_left);
     if (other.roomy) target = other;
   }

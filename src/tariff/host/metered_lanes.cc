@@ -10,6 +10,9 @@ namespace {
 constexpr double kOptionalLimit = 1.032;
 // A batch that cannot be stopped is sized for items this much slower than expected.
 constexpr double kOverrun = 1.5;
+// A baseline that overruns into a full window is stuck, so a lane counts as blocked without room for that. It
+// asks for at most this share of a window, or a tiny allowance would never have the room.
+constexpr double kSpareShare = 0.04;
 constexpr Duration kLeastRun = FromMillis(2);
 constexpr Duration kLeaseRetry = FromMillis(50);
 constexpr size_t kLongestPlan = 16;
@@ -265,6 +268,7 @@ float MeteredLanes::Overdrawn(Time now) const {
 }
 
 Duration MeteredLanes::Blocked(Time now, Duration length) {
+  length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * for_baselines_));
   Time ready = now + kWindow;
   for (State& state : states_) {
     ready = std::min(ready, state.running ? now : state.window.WhenFits(now, kWindowLimit, length));

@@ -89,7 +89,7 @@ class MeteredLanes {
   Compute Balance(Time now) const;
   Compute Deficit(Time now) const;
   float Overdrawn(Time now) const;
-  // How long until the hard limit lets a baseline of this length start.
+  // How long until the hard limit lets a baseline of this length start, and run a little over.
   Duration Blocked(Time now, Duration length);
 
   // When every lane will be so far past its batch's limit that the ranker must have hung.

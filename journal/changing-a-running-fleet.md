@@ -46,6 +46,9 @@ applying last week's file lifted a power cap, with one line of diff as the only 
 | **Refuse a raise unless `--if-version` shows that the sender has seen today's policy** | One more flag on a deliberate raise; the error gives it |
 
 Rollback is the client reading the history and applying what it finds, so coordinators have one write path.
+It passes over changes that made no difference: a cut given twice used to leave `rollback` undoing only the second, with
+exit code 0. Not storing such a change was the other way, but the write is what moves `--if-version` on, and so
+fences an earlier change whose outcome is unknown.
 
 ## In force
 

@@ -12,6 +12,7 @@
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
 #include "tariff/node/flags.h"
+#include "tariff/policy/settings.h"
 
 namespace tariff::cli {
 namespace {
@@ -50,13 +51,34 @@ absl::StatusOr<Operator> Connect(const FleetFlags& flags) {
                    .timeout = FromSeconds(flags.timeout_s)});
 }
 
+// What the change does to `policy`, and what a user may have expected of it in vain.
+std::string Outcome(const wire::ChangeRequest& request, const wire::ChangeResult& result,
+                    wire::Policy policy) {
+  std::string text = FormatDifferences(result);
+  const absl::StatusOr<wire::ChangeResult> foreseen = Edit(request, policy);
+  if (!foreseen.ok()) return text;
+  if (request.has_floor() && request.floor().price() == 0) {
+    for (const auto& floor : policy.price_floors())
+      absl::StrAppend(&text, "leaves the price floor on ", FloorKey(floor), "\n");
+  }
+  if (request.has_undrain() && !policy.drained().empty()) {
+    absl::StrAppend(
+        &text, "leaves the drain of ", policy.drained(0),
+        policy.drained_size() > 1 ? absl::StrCat(" and ", policy.drained_size() - 1, " more") : "", "\n");
+  }
+  // The result of a retry lists no differences either.
+  return result.differences().empty() && foreseen->differences().empty() ? text + "This changes nothing.\n"
+                                                                         : text;
+}
+
 absl::Status DryRun(const wire::ChangeRequest& request, wire::State current, const Printer& print) {
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(std::move(current));
   if (!snapshot.ok()) return snapshot.status();
   absl::StatusOr<Proposal> proposal = Propose(**snapshot, request, "");
   if (!proposal.ok()) return proposal.status();
   proposal->result.clear_version();
-  print(proposal->result, FormatDifferences(proposal->result) + "Nothing was stored.\n");
+  print(proposal->result,
+        Outcome(request, proposal->result, (*snapshot)->policy()) + "Nothing was stored.\n");
   return absl::OkStatus();
 }
 
@@ -74,10 +96,11 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
   if (flags.dry_run) return DryRun(*request, *current, print);
 
-  const absl::StatusOr<wire::ChangeResult> result = fleet.Change(*std::move(request));
+  const absl::StatusOr<wire::ChangeResult> result = fleet.Change(*request);
   if (!result.ok()) return result.status();
-  print(*result, absl::StrCat(FormatDifferences(*result), "Stored as version ", result->version(), ".",
-                              flags.wait ? "\n" : " `tariff status` shows where it is in force.\n"));
+  print(*result,
+        absl::StrCat(Outcome(*request, *result, current->policy()), "Stored as version ", result->version(),
+                     ".", flags.wait ? "\n" : " `tariff status` shows where it is in force.\n"));
   if (!flags.wait) return absl::OkStatus();
   absl::Status in_force = fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s));
   if (in_force.ok()) std::cerr << "In force in every region.\n";

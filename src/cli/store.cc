@@ -29,10 +29,13 @@ using FlagsPtr = std::shared_ptr<Flags>;
 CLI::App& AddCommand(CLI::App& family, const std::string& name, const std::string& help, Flags& flags) {
   CLI::App& command = *family.add_subcommand(name, help);
   command.add_option("--members", flags.access.members, "Every member's HOST:PORT, with commas between")
+      ->envname("TARIFF_MEMBERS")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
-  command.add_option("--certs", flags.access.certs, "The folder that `tariff certs` made")->required();
+  command.add_option("--certs", flags.access.certs, "The folder that `tariff certs` made")
+      ->envname("TARIFF_CERTS")
+      ->required();
   return command;
 }
 

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import json
+import os
 import select
 import shutil
 import signal
@@ -11,6 +12,7 @@ import ssl
 import struct
 import subprocess
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -63,6 +65,42 @@ def test_a_change_reaches_answers_and_is_rolled_back_as_a_new_version(fleet):
     assert "large" in await_deepest(fleet)["depth"]
     assert last_change(fleet)["reason"] == "rollback to version 1"
     assert "disabled" in fleet.tariff("policy", "show", version).stdout
+
+
+def test_a_command_that_changes_nothing_says_so_and_hides_no_change_from_rollback(fleet):
+    assert "changes nothing" in fleet.tariff("unpin").stdout
+    assert fleet.tariff("policy", "rollback", check=False).returncode == 2
+    fleet.tariff("price", "set", 0.5, "--region", "east")
+    fleet.tariff("drain", "west")
+    before = ask(fleet, "policy", "show")["policy"]
+    assert "changes nothing" not in fleet.tariff("budget", 0.5).stdout
+    for arguments, caveat in (
+        (("budget", 0.5), ""),
+        (("price", "clear"), "leaves the price floor on east/*\n"),
+        (("undrain", "west/gen2/0"), "leaves the drain of west\n"),
+    ):
+        assert fleet.tariff(*arguments).stdout.startswith(caveat + "This changes nothing.")
+    fleet.tariff("policy", "rollback")
+    assert ask(fleet, "policy", "show")["policy"] == before
+
+
+def test_the_demos_settings_reach_the_store(fleet):
+    shell = ["sh", "-c", '. "$0" && tariff store status', fleet.folder / "fleet" / "env"]
+    assert "leading" in subprocess.run(shell, capture_output=True, text=True, env={}).stdout
+
+
+def test_a_command_that_waits_for_a_paused_store_points_to_it(fleet):
+    guards = [Path(f"/proc/{node.pid}") for node in fleet.find("store")]
+    lists = [path for guard in guards for path in guard.glob("task/*/children")]
+    etcds = [int(pid) for path in lists for pid in path.read_text().split()]
+    for pid in etcds:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        result = fleet.tariff("budget", 0.5, "--timeout", 3, check=False)
+    finally:
+        for pid in etcds:
+            os.kill(pid, signal.SIGCONT)
+    assert result.returncode == 4 and "store" in result.stderr
 
 
 def test_a_bad_change_stores_nothing(fleet):

@@ -24,6 +24,14 @@ def test_a_misspelt_word_is_named(words):
 
 
 @pytest.mark.parametrize(
+    "words, choice", [([], "status"), (["price"], "clear"), (["price", "0.1"], "set"), (["store"], "backup")]
+)
+def test_a_missing_command_is_answered_with_the_choices(words, choice):
+    result = run(*words)
+    assert result.returncode == 2 and re.search(f"takes one of:.* {choice}", result.stderr)
+
+
+@pytest.mark.parametrize(
     "flags, cause",
     [
         ("--regoin east", "--regoin"),

@@ -137,10 +137,11 @@ absl::StatusOr<std::string> Welcome(const Fleet& fleet) {
   const std::filesystem::path settings = launch.options.folder / "env";
   const std::string exports = fmt::format(
       "export PATH='{}':\"$PATH\"\nexport TARIFF_CERTS='{}'\nexport TARIFF_COORDINATORS={}\nexport "
-      "TARIFF_GATEWAYS={}\n",
+      "TARIFF_GATEWAYS={}\nexport TARIFF_MEMBERS={}\n",
       TariffPath().parent_path().string(), launch.options.certs.string(),
       fmt::join(layout.Addresses(layout.Find(Node::Kind::kCoordinator)), ","),
-      fmt::join(layout.Addresses(layout.Find(Node::Kind::kGateway, 0)), ","));
+      fmt::join(layout.Addresses(layout.Find(Node::Kind::kGateway, 0)), ","),
+      fmt::join(layout.Addresses(layout.Find(Node::Kind::kStore)), ","));
   LAB_TRY(WriteFile(settings, exports));
   LAB_TRY(ListLastRegion(fleet));
   return fmt::format(

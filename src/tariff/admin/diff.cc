@@ -49,7 +49,7 @@ std::string Describe(const wire::Difference& difference) {
 }
 
 std::string Summarize(const std::vector<wire::Difference>& differences) {
-  if (differences.empty()) return "no difference";
+  if (differences.empty()) return kNoDifference;
   std::string summary = Describe(differences.front()).substr(0, kSummaryLength);
   for (size_t shown = 1; shown < differences.size(); ++shown) {
     const std::string next = Describe(differences[shown]);

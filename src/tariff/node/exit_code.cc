@@ -8,6 +8,20 @@ namespace {
 
 constexpr int kBadInput = 2;
 
+// CLI11 would say only that a subcommand is required.
+void ListChoices(const CLI::App& app) {
+  const CLI::App* command = &app;
+  std::string words = app.get_name();
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+    words += " " + command->get_name();
+  }
+  if (command->get_require_subcommand_min() == 0) return;
+  std::cerr << '`' << words << "` takes one of:";
+  for (const CLI::App* choice : command->get_subcommands(nullptr)) std::cerr << ' ' << choice->get_name();
+  std::cerr << '\n';
+}
+
 }  // namespace
 
 int ExitCode(const absl::Status& failure) {
@@ -44,6 +58,7 @@ std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
         error.get_exit_code() != 0 && !unknown.empty()) {
       std::cerr << app.get_name() << ": did not understand '" << unknown.front() << "'\n";
     }
+    if (error.get_exit_code() != 0) ListChoices(app);
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
   return std::nullopt;

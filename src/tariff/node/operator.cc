@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/diff.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
 
@@ -31,7 +32,13 @@ bool IsWorthRetrying(const absl::Status& status) {
 absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire::Message& request,
                                             std::string& used) {
   absl::StatusOr<wire::Message> reply = CallCoordinator(call, request, &used);
-  if (!reply.ok()) return reply.status();
+  if (!reply.ok()) {
+    if (used.empty() || request.admin_request().has_status()) return reply.status();
+    // A coordinator that took the request and says nothing is most often waiting for the store.
+    return absl::Status(
+        reply.status().code(),
+        absl::StrCat(reply.status().message(), "; `tariff status` says whether the store is within reach"));
+  }
   if (!reply->has_admin_response()) return absl::UnavailableError(used + " is not a coordinator");
   if (absl::Status status = StatusOf(reply->admin_response()); !status.ok()) return status;
   return std::move(*reply->mutable_admin_response());
@@ -156,10 +163,16 @@ absl::StatusOr<wire::ChangeRequest> Operator::MakeRollback(Version version, bool
 absl::StatusOr<wire::ChangeRequest> Operator::MakeUndo() const {
   const absl::StatusOr<wire::State> current = Read();
   if (!current.ok()) return current.status();
-  const uint64_t last = current->change().version();
-  if (last <= 1) return absl::NotFoundError("the first policy has no change to undo");
-  absl::StatusOr<wire::ChangeRequest> request = MakeRollback(Version{last - 1}, /*exact=*/true);
-  if (request.ok()) request->set_if_version(last);
+  // A command given twice, or a file that a job applies every hour, must not hide the change before it.
+  wire::Change undone = current->change();
+  while (undone.summary() == kNoDifference) {
+    const absl::StatusOr<wire::ChangeHistory::Entry> earlier = PolicyAt(Version{undone.version() - 1});
+    if (!earlier.ok()) return earlier.status();
+    undone = earlier->change();
+  }
+  if (undone.version() <= 1) return absl::NotFoundError("the first policy has no change to undo");
+  absl::StatusOr<wire::ChangeRequest> request = MakeRollback(Version{undone.version() - 1}, /*exact=*/true);
+  if (request.ok()) request->set_if_version(current->change().version());
   return request;
 }
 

@@ -30,7 +30,7 @@ class Operator {
 
   // The change that restores the policy of `version`, with today's drains, floors and pin unless `exact`.
   absl::StatusOr<wire::ChangeRequest> MakeRollback(Version version, bool exact) const;
-  // The change that undoes the last one, and fails if another comes between.
+  // The change that undoes the last one that made a difference, and fails if another comes between.
   absl::StatusOr<wire::ChangeRequest> MakeUndo() const;
 
  private:

@@ -98,3 +98,16 @@ the lane, not of the allowance. The highest second of any host, in budgets, in o
 | over 1.001 s (chosen) | 1.047 | 1.047 | 1.045 | 1.036 |
 
 Goodput moved by at most 0.003. Keeping that millisecond spare in every window was not built: at 0.02 it is 5% of the allowance.
+
+## The idlest host
+
+The target is that every host spends 0.95 of its allowance over any ten seconds. Two kinds of run missed it.
+
+**At a deadline of 60 ms** it was 0.98 to 0.99 on twelve simulated seeds, and 0.94 to 0.95 on four. In the two of those that we opened, one host had stood idle once, for half a second.
+Two stalls of 10 ms within two seconds count as a flaky link at that deadline, and the matcher then rests the host for that long. It costs 0.03% of the run's budget.
+With a rest of three deadlines, two such seeds went from 0.947 to 0.977, and fourteen others did not change. But over 200 random-fault seeds the share stayed at 0.910, and refusals without cause rose from 28 to 65. The rest stays.
+
+**On separate machines** it was 0.65 to 0.84, as the least of up to 30,000 hosts. The simulator gives 0.993 for 600 hosts through the same events. In each of those runs, some machines lost
+30 to 53% of a second to their neighbours. So on real processes we stopped one cell's hosts and owner for about 40% of the time, in spells of 4 to 30 ms. Their idlest
+spent 0.71, and all were back at 1.00 within a second of the end. The figure counts lane time that such a machine never had. That is the likely cause and not a proven one,
+since we no longer have the large runs' grants.

@@ -27,7 +27,7 @@ class DialCounter final : public Network {
   int dials = 0;
 };
 
-TEST(Restart, HostsSeldomDialMatchersThatHaveNoVersion) {
+TEST(Restart, HostsDoNotDialAgainWhileTheirMatchersHaveNoVersion) {
   std::array<DialCounter, 6> counters;
   sim::Options options;
   options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
@@ -43,8 +43,7 @@ TEST(Restart, HostsSeldomDialMatchersThatHaveNoVersion) {
   trial.run().RunUntil(4s);
   counters[0].dials = 0;
   trial.run().RunUntil(11s);
-  // Each of two matchers at most once in 1.2 s.
-  EXPECT_LE(counters[0].dials, 12);
+  EXPECT_EQ(counters[0].dials, 0);
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(15s), 0);
 }

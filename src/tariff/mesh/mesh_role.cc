@@ -85,6 +85,11 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   Link& from = *found->second;
   Peer& peer = from.peer;
   peer.heard_at = now;
+  // An empty message keeps a link open while its hello has to wait. The end that waits answers it.
+  if (message.body_case() == wire::Message::BODY_NOT_SET) {
+    if (from.greeted && !from.heard) Send(peer, {});
+    return;
+  }
   if (from.up ? message.has_hello() : from.heard || !message.has_hello()) return Drop(now, link);
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
 
@@ -266,7 +271,12 @@ void MeshRole::Sweep(Time now) {
   sweep_at_ = now + (is_host ? kHostBeatPeriod : kBeatPeriod);
   std::vector<LinkId> dead;
   for (const LinkId link : greeting_) {
-    if (now - links_[link]->peer.heard_at > kDeadAfter) dead.push_back(link);
+    const Link& waiting = *links_[link];
+    if (now - waiting.peer.heard_at > kDeadAfter) {
+      dead.push_back(link);
+    } else if (!waiting.greeted && now - waiting.peer.heard_at > kDeadAfter / 2) {
+      Send(waiting.peer, {});
+    }
   }
   for (Peer* peer : peers_) {
     if (now - peer->heard_at > kDeadAfter) {

@@ -25,8 +25,7 @@ class FrameLink final : public Link, Stream::Handler {
 
   void Close() override {
     if (frames_read_ == 1 && !greeted_.empty()) {
-      Warn(absl::StrCat("refused ", greeted_,
-                        ": there is no version yet, or its protocol, kind or name does not fit the policy"));
+      Warn(absl::StrCat("refused ", greeted_, ": its protocol, kind or name does not fit the policy"));
     }
     open_ = false;
     stream_.reset();
@@ -66,11 +65,11 @@ class FrameLink final : public Link, Stream::Handler {
     if (frames_read_ == 1 && !greeted_.empty()) {
       Warn(absl::StrCat(
           greeted_,
-          " closed it right after hello: the matcher has no version yet, or a host is not in the policy"));
+          " closed it right after hello: this node is not in the policy, or still has an older link there"));
     } else if (!why.empty()) {
       Warn(std::string(why));
     } else if (dialled_ && frames_read_ == 0) {
-      Warn("closed before any message: it has no version yet, or refuses this node's kind of certificate");
+      Warn("closed before any message: is this node's kind of certificate accepted there?");
     }
     const bool known = open_ || dialled_;
     open_ = false;

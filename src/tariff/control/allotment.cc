@@ -14,18 +14,18 @@ namespace {
 constexpr double kSmallestCut = 0.01;
 constexpr double kSmallestRaise = 0.001;
 
-int Included(const allowances::Place& place, const wire::Plan::Pool& pool) {
+int CountIncluded(const allowances::Place& place, const wire::Plan::Pool& pool) {
   return static_cast<int>(place.hosts->count()) - pool.excluded_size();
 }
 
 // These hosts, which `target` excludes, work on for now and share its lane time.
 void KeepOn(const allowances::Place& place, std::span<const uint32_t> hosts, wire::Plan::Pool& target) {
   if (hosts.empty()) return;
-  const double total = target.allowance() * Included(place, target);
+  const double total = target.allowance() * CountIncluded(place, target);
   std::vector<uint32_t> excluded;
   std::ranges::set_difference(target.excluded(), hosts, std::back_inserter(excluded));
   target.mutable_excluded()->Assign(excluded.begin(), excluded.end());
-  target.set_allowance(total / Included(place, target));
+  target.set_allowance(total / CountIncluded(place, target));
 }
 
 // The hosts that have an allowance in `pool` and none in `target`.

@@ -38,11 +38,7 @@ struct Candidates {
 
 Candidates CandidatesOf(const Place& place, const Pool& present, const Pool& fit,
                         std::span<const uint32_t> slow) {
-  Candidates hosts;
-  for (uint32_t offset = 0; offset < place.hosts->count(); ++offset) {
-    const uint32_t number = place.hosts->first() + offset;
-    if (!std::ranges::binary_search(fit.excluded(), number)) hosts.numbers.push_back(number);
-  }
+  Candidates hosts{place.Included(fit)};
   const auto rank = [&](uint32_t number) {
     return std::tuple(std::ranges::binary_search(slow, number),
                       std::ranges::binary_search(present.excluded(), number), place.Turn(number));
@@ -107,8 +103,7 @@ std::vector<wire::Plan::Cell> FormCrews(const wire::State& state, const Census& 
     if (!census.supply.loads_settled) size = std::max(size, crew.size);
     if (size > 0) pool.set_allowance(std::min(crew.total / size, most));
     if (!lot.confirmable) pool.set_allowance(std::max(pool.allowance(), crew.allowance));
-    pool.mutable_excluded()->Add(hosts.numbers.begin() + static_cast<ptrdiff_t>(size), hosts.numbers.end());
-    std::ranges::sort(*pool.mutable_excluded());
+    allowances::KeepFirst(static_cast<size_t>(size), hosts.numbers, pool);
   }
   return wanted;
 }

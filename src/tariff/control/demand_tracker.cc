@@ -38,8 +38,8 @@ double RateOf(const wire::CellReport& report) {
 
 // The reports that stand for a cell's demand. A matcher that is cut off from the coordinators loses a report
 // or two before it finds another way. Had it stopped working, its partner would have its requests by now.
-std::vector<const wire::CellReport*> Standing(Time now, const wire::Policy::Cell& cell,
-                                              const ReportBook& reports) {
+std::vector<const wire::CellReport*> DemandReports(Time now, const wire::Policy::Cell& cell,
+                                                   const ReportBook& reports) {
   std::vector<const wire::CellReport*> fresh;
   const wire::CellReport* overdue = nullptr;
   for (int seat = 0; seat < cell.matchers_size(); ++seat) {
@@ -109,7 +109,7 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
   Fade(seconds);
   std::map<uint32_t, Reading> counted;
   for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
-    for (const wire::CellReport* report : Standing(now, snapshot.policy().cells(index), reports)) {
+    for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports)) {
       const double period = PeriodOf(*report);
       served_[snapshot.RegionOf(index)].requests += RateOf(*report) * std::min(seconds, kCurveSeconds);
       for (const auto& [source, count] : report->demand().requests()) {

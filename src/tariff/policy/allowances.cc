@@ -175,14 +175,25 @@ void HoldWhatEnded(const wire::State& before, wire::State& after) {
   }
 }
 
-// The lanes that holds count for one host of a place.
-double Held(const wire::Plan& plan, const Place& place, uint32_t number) {
-  double most = 0;
+// The holds that cover any of the place's hosts.
+std::vector<const Hold*> HoldsOn(const wire::Plan& plan, const Place& place) {
+  std::vector<const Hold*> holds;
   for (const Hold& hold : plan.holds()) {
-    if (number >= hold.hosts().first() && number < End(hold.hosts()) &&
-        hold.region() == place.home->region() && hold.hosts().hardware() == place.hosts->hardware() &&
-        !std::ranges::binary_search(hold.granted().excluded(), number)) {
-      most = std::max(most, hold.granted().allowance() * hold.lanes());
+    if (hold.hosts().first() < End(*place.hosts) && place.hosts->first() < End(hold.hosts()) &&
+        hold.region() == place.home->region() && hold.hosts().hardware() == place.hosts->hardware()) {
+      holds.push_back(&hold);
+    }
+  }
+  return holds;
+}
+
+// The lanes that a place's holds count for one of its hosts.
+double Held(const std::vector<const Hold*>& holds, uint32_t number) {
+  double most = 0;
+  for (const Hold* hold : holds) {
+    if (number >= hold->hosts().first() && number < End(hold->hosts()) &&
+        !std::ranges::binary_search(hold->granted().excluded(), number)) {
+      most = std::max(most, hold->granted().allowance() * hold->lanes());
     }
   }
   return most;
@@ -194,12 +205,14 @@ void ReadmitHosts(const std::vector<wire::Plan::Cell>& wanted, wire::State& stat
   for (const Place& place : Places(state.policy())) {
     Pool& pool = place.In(*state.mutable_plan());
     const Pool& target = wanted[place.cell].pools(place.pool);
+    if (std::ranges::includes(target.excluded(), pool.excluded())) continue;
+    const std::vector<const Hold*> holds = HoldsOn(state.plan(), place);
     double& region = ceilings.regions[place.region];
     std::vector<uint32_t> excluded;
     for (const uint32_t number : pool.excluded()) {
       excluded.push_back(number);
       if (std::ranges::binary_search(target.excluded(), number)) continue;
-      const double more = std::max(0.0, pool.allowance() * place.lanes - Held(state.plan(), place, number));
+      const double more = std::max(0.0, pool.allowance() * place.lanes - Held(holds, number));
       if (region + more > budgets.regions[place.region] * kRounding ||
           ceilings.fleet + more > budgets.fleet * kRounding) {
         continue;
@@ -253,8 +266,7 @@ LaneTotals Budgets(const wire::Policy& policy) {
 }
 
 LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan) {
-  return Sum(policy,
-             [&](const Place& place) { return place.In(plan).allowance() * place.IncludedLanes(plan); });
+  return Sum(policy, [&](const Place& place) { return place.GrantedLanes(plan); });
 }
 
 LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan) {

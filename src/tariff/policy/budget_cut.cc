@@ -1,3 +1,4 @@
+// An operator's cut of a budget.
 #include <map>
 #include <numeric>
 

@@ -1,3 +1,4 @@
+// An operator's raise of a budget.
 #include <algorithm>
 #include <cmath>
 
@@ -38,7 +39,7 @@ std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, con
     const double from = place.In(old_even).allowance();
     const double to = place.In(even).allowance();
     const double full = host_budget * place.AllLanes();
-    double wanted = place.In(plan).allowance() * place.IncludedLanes(plan);
+    double wanted = place.GrantedLanes(plan);
     // While a budget is divided, what silent hosts get could not be taken back for the others.
     if (to > from && to >= host_budget) {
       wanted = full;
@@ -54,7 +55,7 @@ std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, con
     const Place& place = places[index];
     const double part = room[place.cell] > 0 ? std::min(1.0, over[place.cell] / room[place.cell]) : 0;
     const double raised = std::lerp(lanes[index], host_budget * place.AllLanes(), part);
-    if (raised > place.In(plan).allowance() * place.IncludedLanes(plan))
+    if (raised > place.GrantedLanes(plan))
       Widen(place, raised, host_budget, *wanted[place.cell].mutable_pools(place.pool));
   }
   return wanted;

@@ -18,14 +18,10 @@ double YieldOf(const wire::Policy& policy, const wire::Plan& plan, const Place& 
   return !region.lost() && yield > 0 && std::isfinite(yield) ? yield : 0;
 }
 
-double LanesOf(const wire::Plan& plan, const Place& place) {
-  return place.In(plan).allowance() * place.IncludedLanes(plan);
-}
-
 std::vector<BaselineSource> SourcesOf(const wire::Policy& policy, const wire::Plan& plan) {
   std::map<std::pair<int, double>, double> lanes;
   for (const Place& place : Places(policy))
-    lanes[{place.region, YieldOf(policy, plan, place)}] += LanesOf(plan, place);
+    lanes[{place.region, YieldOf(policy, plan, place)}] += place.GrantedLanes(plan);
   std::vector<BaselineSource> sources;
   sources.reserve(lanes.size());
   for (const auto& [key, amount] : lanes) sources.push_back({key.first, amount, key.second});
@@ -60,17 +56,12 @@ std::vector<std::optional<double>> ShortRegions(const wire::Policy& policy, cons
 
 // Gives a pool's lane time to so few of its hosts that each has a useful allowance, but none over `most`.
 void RestHosts(const Place& place, double useful, double most, wire::Plan::Pool& pool) {
-  std::vector<uint32_t> working;
-  for (uint32_t offset = 0; offset < place.hosts->count(); ++offset) {
-    if (!std::ranges::binary_search(pool.excluded(), place.hosts->first() + offset))
-      working.push_back(place.hosts->first() + offset);
-  }
+  std::vector<uint32_t> working = place.Included(pool);
   const double total = pool.allowance() * static_cast<double>(working.size());
   const auto kept = static_cast<size_t>(std::max(std::floor(total / useful), std::ceil(total / most)));
   if (kept >= working.size()) return;
   std::ranges::sort(working, {}, [&](uint32_t number) { return place.Turn(number); });
-  pool.mutable_excluded()->Add(working.begin() + static_cast<ptrdiff_t>(kept), working.end());
-  std::ranges::sort(*pool.mutable_excluded());
+  KeepFirst(kept, working, pool);
   pool.set_allowance(std::min(most, total / static_cast<double>(kept)));
 }
 
@@ -83,14 +74,14 @@ void FavourBaselines(const wire::Policy& policy, const wire::Plan& uncut, wire::
   std::vector<double> left(policy.cells_size());
   std::map<std::pair<double, int>, std::vector<Place>, std::greater<>> by_yield_and_cell;
   for (const Place& place : Places(policy)) {
-    if (LanesOf(uncut, place) == 0) continue;
-    left[place.cell] += LanesOf(uncut, place) * kept[place.region].value_or(0) / before[place.region];
+    if (place.GrantedLanes(uncut) == 0) continue;
+    left[place.cell] += place.GrantedLanes(uncut) * kept[place.region].value_or(0) / before[place.region];
     by_yield_and_cell[{YieldOf(policy, plan, place), place.cell}].push_back(place);
   }
   for (const auto& [key, places] : by_yield_and_cell) {
     const auto [yield, cell] = key;
     double lanes = 0;
-    for (const Place& place : places) lanes += LanesOf(uncut, place);
+    for (const Place& place : places) lanes += place.GrantedLanes(uncut);
     const double taken = std::min(lanes, left[cell]);
     left[cell] -= taken;
     for (const Place& place : places) {

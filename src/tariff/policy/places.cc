@@ -26,6 +26,14 @@ void KeepExcludedInBoth(const Pool& other, Pool& pool) {
 
 }  // namespace
 
+std::vector<uint32_t> Place::Included(const Pool& granted) const {
+  std::vector<uint32_t> numbers;
+  for (uint32_t number = hosts->first(); number < End(*hosts); ++number) {
+    if (!std::ranges::binary_search(granted.excluded(), number)) numbers.push_back(number);
+  }
+  return numbers;
+}
+
 double Place::Turn(uint32_t number) const {
   return std::fmod(0.5 + (number - hosts->first()) * std::numbers::phi, 1.0);
 }
@@ -91,6 +99,11 @@ void Lower(const Place& place, const Pool& lower, wire::State& state) {
   AddHold(place, pool, state);
   pool.set_allowance(std::min(pool.allowance(), lower.allowance()));
   pool.mutable_excluded()->Assign(excluded.begin(), excluded.end());
+}
+
+void KeepFirst(size_t kept, const std::vector<uint32_t>& hosts, Pool& pool) {
+  pool.mutable_excluded()->Add(hosts.begin() + static_cast<ptrdiff_t>(kept), hosts.end());
+  std::ranges::sort(*pool.mutable_excluded());
 }
 
 }  // namespace tariff::allowances

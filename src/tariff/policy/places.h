@@ -27,6 +27,9 @@ struct Place {
   double IncludedLanes(const wire::Plan& plan) const {
     return AllLanes() - static_cast<double>(In(plan).excluded_size()) * lanes;
   }
+  double GrantedLanes(const wire::Plan& plan) const { return In(plan).allowance() * IncludedLanes(plan); }
+  // The numbers of the hosts that `granted` does not exclude, in rising order.
+  std::vector<uint32_t> Included(const wire::Plan::Pool& granted) const;
   // Where only some hosts work, those with the lowest turns do. Any first few are spread evenly, so they lose
   // only their share when a range of hosts fails.
   double Turn(uint32_t number) const;
@@ -49,6 +52,8 @@ void AddHold(wire::Plan::Hold hold, wire::State& state);
 // Takes what `lower` takes away, with a hold, and gives nothing.
 void Lower(const Place& place, const wire::Plan::Pool& lower, wire::State& state);
 
+// Excludes all of `hosts` but the first `kept`.
+void KeepFirst(size_t kept, const std::vector<uint32_t>& hosts, wire::Plan::Pool& pool);
 // Lowers allowances until they fit the budgets, where the plan's prices say that it costs least. Adds no
 // hold.
 void CutToFit(const wire::Policy& policy, wire::Plan& plan);

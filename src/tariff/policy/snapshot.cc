@@ -114,6 +114,11 @@ Snapshot::Snapshot(wire::State state)
       speeds_.push_back(speed == hardware.speed().end() ? 1 : static_cast<float>(speed->second));
     }
   }
+  for (int index = 0; index < plan().holds_size(); ++index) {
+    const wire::Plan::Hold& hold = plan().holds(index);
+    if (const std::optional<int> cell = hold.reprieved() ? FindCell(hold.cell()) : std::nullopt)
+      reprieved_[*cell].push_back(index);
+  }
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
@@ -189,14 +194,17 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
 
 double Snapshot::BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due) const {
   double allowance = Allowance(seat, number);
+  const auto reprieved = reprieved_.find(seat.cell);
+  if (reprieved == reprieved_.end()) return allowance;
   const wire::Policy::Cell& cell = policy().cells(seat.cell);
   const wire::Policy::Pool& hosts = cell.pools(seat.pool);
-  for (const wire::Plan::Hold& hold : plan().holds()) {
-    if (hold.reprieved() && hold.cut() > last_due &&
-        std::ranges::count(hold.granted().excluded(), number) == 0 && hold.cell() == cell.name() &&
-        hold.region() == cell.region() && hold.hosts().hardware() == hosts.hardware() &&
-        hold.hosts().first() == hosts.first() && hold.hosts().count() == hosts.count() &&
-        hold.lanes() == policy().classes(FindClass(hosts.hardware()).value_or(0)).lanes()) {
+  for (const int index : reprieved->second) {
+    const wire::Plan::Hold& hold = plan().holds(index);
+    if (hold.cut() > last_due && hold.region() == cell.region() &&
+        hold.hosts().hardware() == hosts.hardware() && hold.hosts().first() == hosts.first() &&
+        hold.hosts().count() == hosts.count() &&
+        hold.lanes() == policy().classes(FindClass(hosts.hardware()).value_or(0)).lanes() &&
+        std::ranges::count(hold.granted().excluded(), number) == 0) {
       allowance = std::max(allowance, hold.granted().allowance());
     }
   }

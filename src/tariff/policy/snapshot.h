@@ -92,6 +92,8 @@ class Snapshot {
   std::vector<int> cell_regions_;
   std::vector<std::vector<int>> region_cells_;
   std::vector<float> speeds_;
+  // By cell: the indices of its holds that have a reprieve. A cut leaves one for each pool of the fleet.
+  absl::flat_hash_map<int, std::vector<int>> reprieved_;
 };
 
 }  // namespace tariff

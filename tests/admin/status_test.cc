@@ -123,6 +123,22 @@ TEST_F(StatusTest, AHostThatNeitherMatcherFeedsHoldsNothingUp) {
   EXPECT_THAT(FormatStatus(status), HasSubstr("east/old/7 is silent"));
 }
 
+TEST_F(StatusTest, RestingHostsAreCountedAndAreNoFault) {
+  for (const uint32_t number : {2, 5, 7})
+    state_.mutable_plan()->mutable_cells(2)->mutable_pools(0)->add_excluded(number);
+  for (const int seat : {0, 1}) {
+    LoseHost(seat, 7);
+    EastPool(seat).set_backlog_ms(50);
+  }
+  const Status status = Make();
+  const Status::HardwareClass& old = status.regions(kEast).classes(0);
+  EXPECT_EQ(old.live_hosts(), 9);
+  EXPECT_EQ(old.resting_hosts(), 2);
+  EXPECT_DOUBLE_EQ(old.backlog_ms(), 50);
+  EXPECT_EQ(status.laggard_count(), 1);
+  EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("east/old +9/10 +2 "));
+}
+
 TEST_F(StatusTest, AMatcherThatHasJustStartedHidesNoDeadHost) {
   LoseHost(1, 7);
   EastPool(0).set_live_hosts(2);

@@ -68,6 +68,8 @@ class PaperFleet {
   Duration lag{};
   // Cells that send no reports, and matchers, as CELL/SEAT.
   std::set<std::string> mute;
+  // Cells whose matchers report that they do not serve.
+  std::set<std::string> closed;
   // By cell: the hosts of its first pool that its matchers do not hear.
   std::map<std::string, std::vector<uint32_t>> silent;
   // Sees each request.
@@ -117,7 +119,7 @@ class PaperFleet {
     wire::CellReport report;
     report.set_cell(cell.name());
     report.set_seat(seat);
-    report.set_serving(true);
+    report.set_serving(!closed.contains(cell.name()));
     report.set_sent_us(Stamp(now_));
     report.set_period_us(kStep.count());
     report.set_fed_version(history_.size() > 1 ? Number(history_[history_.size() - 2]->version()) : 0);

@@ -259,6 +259,19 @@ TEST(Planner, OneMatchersWordFreesNothing) {
   EXPECT_NEAR(fleet.plan().regions(kEast).stranded(), 4 * 0.6, 1e-6);
 }
 
+TEST(Planner, RestingHostsStrandNothing) {
+  PaperFleet fleet(FourRegions({"rate = 200\nbudget = 0.1\nhosts = { gen2 = 40 }", kUsual, kUsual, kUsual}));
+  fleet.RunUntil(10);
+  ASSERT_GT(fleet.plan().cells(0).pools(0).excluded_size(), 10);
+  const std::string cell = fleet.snapshot().policy().cells(0).name();
+  fleet.mute = {cell + "/1"};
+  fleet.RunUntil(13);
+  fleet.silent[cell] = {0};
+  fleet.closed = {cell};
+  fleet.RunUntil(16);
+  EXPECT_NEAR(fleet.plan().regions(kEast).stranded(), 40 * 0.1, 0.01);
+}
+
 TEST(Planner, ASilentRegionKeepsItsBudgetAndIsReportedAsStranded) {
   PaperFleet fleet(Even("fleet_budget = 0.6"));
   fleet.RunUntil(10);

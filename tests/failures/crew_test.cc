@@ -52,6 +52,17 @@ TEST(Crew, CanLoseHalfOfThePoolWhileTheCoordinatorsAreDown) {
   }
 }
 
+TEST(Crew, StatusShowsWhoRestsAndTheBacklogOfThoseThatWork) {
+  Trial trial(Script(9s, kTight));
+  trial.run().RunUntil(8s);
+  const wire::FleetStatus status = trial.Status();
+  const wire::FleetStatus::HardwareClass& pool = status.regions(0).classes(0);
+  EXPECT_EQ(pool.resting_hosts(), 48 - Working(trial, 0, 48, 7s, 8s));
+  EXPECT_GT(pool.resting_hosts(), 0);
+  EXPECT_GT(pool.backlog_ms(), 45) << "prices aim at 76 ms";
+  EXPECT_EQ(status.laggard_count(), 0);
+}
+
 // Hosts with no work speak only when asked, and a version shifts when that is.
 TEST(Crew, HostsThatRestAreNeverTakenForSilent) {
   std::string changes;

@@ -53,11 +53,12 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
     out.set_name(snapshot.policy().classes(hardware).name());
     out.set_hosts(pool.hosts);
     out.set_live_hosts(pool.live_hosts);
+    out.set_resting_hosts(pool.resting_hosts);
     out.set_spend(pool.spend);
     out.set_allowance(pool.allowance);
     out.set_plan_price(snapshot.plan().regions(index).class_prices(hardware));
     out.set_cell_price(pool.price_sum / std::max(pool.live_hosts, 1U));
-    out.set_backlog_ms(pool.backlog_ms_sum / std::max(pool.live_hosts, 1U));
+    out.set_backlog_ms(pool.backlog_ms_sum / std::max(pool.live_hosts - pool.resting_hosts, 1U));
     out.set_floor(snapshot.Floor(region.name(), out.name()).amount);
     region.set_spend(region.spend() + pool.spend);
     region.set_hosts(region.hosts() + pool.hosts);

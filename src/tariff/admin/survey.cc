@@ -206,10 +206,15 @@ class Surveyor {
     sum.hosts += pool.count();
 
     uint32_t live = 0;
+    uint32_t resting = 0;
     for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
       const bool silent = state.fullest == nullptr || std::ranges::binary_search(state.silent, number);
-      sum.allowance += silent ? 0 : lanes * snapshot_.Allowance(seat, number);
-      live += silent ? 0 : 1;
+      if (!silent) {
+        const double allowance = snapshot_.Allowance(seat, number);
+        sum.allowance += lanes * allowance;
+        ++live;
+        resting += allowance == 0 ? 1 : 0;
+      }
       // The hosts of a cell that nobody hears are unknown; its matchers are named instead.
       if (state.fullest == nullptr || (!silent && !std::ranges::binary_search(state.behind, number)))
         continue;
@@ -219,11 +224,12 @@ class Surveyor {
     }
     if (state.fullest == nullptr) return;
     const wire::CellReport::Pool* busiest = FindPool(Busiest(seats), pool.hardware());
+    if (busiest == nullptr) busiest = state.fullest;
     sum.live_hosts += live;
+    sum.resting_hosts += resting;
     sum.spend += state.fullest->spend();
-    sum.price_sum += static_cast<double>(live) * (busiest != nullptr ? busiest : state.fullest)->price();
-    sum.backlog_ms_sum +=
-        static_cast<double>(live) * (busiest != nullptr ? busiest : state.fullest)->backlog_ms();
+    sum.price_sum += static_cast<double>(live) * busiest->price();
+    sum.backlog_ms_sum += static_cast<double>(live - resting) * busiest->backlog_ms();
   }
 
   // An idle standby's prices are not those that requests pay.

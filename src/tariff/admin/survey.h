@@ -16,10 +16,12 @@ struct RegionSurvey {
   struct Class {
     uint32_t hosts = 0;
     uint32_t live_hosts = 0;
+    uint32_t resting_hosts = 0;
     // Of the live hosts.
     double allowance = 0;
     double spend = 0;
     double price_sum = 0;
+    // Of those that do not rest.
     double backlog_ms_sum = 0;
   };
   // Sums over answers of how far each ratio is from 1.

@@ -125,18 +125,18 @@ std::string Regions(const Status& status) {
 }
 
 std::string Classes(const Status& status) {
-  std::vector<Row> rows = {
-      {"CLASS", "HOSTS", "SPEND", "ALLOWANCE", "USED", "PLAN PRICE", "CELL PRICE", "FLOOR", "BACKLOG"}};
+  std::vector<Row> rows = {{"CLASS", "HOSTS", "RESTING", "SPEND", "ALLOWANCE", "USED", "PLAN PRICE",
+                            "CELL PRICE", "FLOOR", "BACKLOG"}};
   for (const auto& region : status.regions()) {
     for (const auto& pool : region.classes()) {
       rows.push_back({region.name() + "/" + pool.name(), absl::StrCat(pool.live_hosts(), "/", pool.hosts()),
-                      Fixed(pool.spend(), 1), Fixed(pool.allowance(), 1),
+                      absl::StrCat(pool.resting_hosts()), Fixed(pool.spend(), 1), Fixed(pool.allowance(), 1),
                       Percent(pool.spend(), pool.allowance()), Figure(pool.plan_price()),
                       Figure(pool.cell_price()), pool.floor() > 0 ? Figure(pool.floor()) : "-",
                       Fixed(pool.backlog_ms(), 0) + " ms"});
     }
   }
-  return Table("lrrrrrrrr", rows);
+  return Table("lrrrrrrrrr", rows);
 }
 
 std::string Footer(const Status& status) {

@@ -154,12 +154,11 @@ Lot Enumerator::CountPool(int cell, int index) {
   counted.may_rest = IsShort(cell, index) && !dark;
   counted.gone = Gone(cell, hosts, dark ? Numbers() : sighting.silent);
   counted.slow = sighting.slow;
-  const Numbers& idle = counted.gone;
   Numbers excluded;
   if (IsShort(cell, index) && reclaim_ && all_matchers && !frozen_[region]) {
-    excluded = idle;
+    excluded = counted.gone;
   } else if (IsShort(cell, index) && sighting.matchers > 0) {
-    std::ranges::set_intersection(pool.excluded(), idle, std::back_inserter(excluded));
+    std::ranges::set_intersection(pool.excluded(), counted.gone, std::back_inserter(excluded));
   } else if (IsShort(cell, index)) {
     excluded.assign(pool.excluded().begin(), pool.excluded().end());
   }
@@ -171,7 +170,8 @@ Lot Enumerator::CountPool(int cell, int index) {
   const bool works = sighting.serving && !snapshot_.IsCellDrained(cell);
   Lot lot;
   lot.seller = SellerOf(region, hardware);
-  lot.live_lanes = works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - idle.size()) : 0;
+  lot.live_lanes =
+      works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - counted.gone.size()) : 0;
   lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
   lot.dark = dark && !snapshot_.IsCellDrained(cell);
   const double crew_lanes = lot.charged_lanes - lanes * static_cast<double>(resting.size());
@@ -182,7 +182,8 @@ Lot Enumerator::CountPool(int cell, int index) {
   lot.closable = reclaim_ && lot.confirmable && works;
   if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
   if (!lot.confirmable && IsShort(cell, index)) {
-    census_.stranded[region] += (lot.charged_lanes - lot.live_lanes) * pool.allowance();
+    // Resting hosts hold nothing.
+    census_.stranded[region] += std::min(crew_lanes, lot.charged_lanes - lot.live_lanes) * pool.allowance();
   }
   AddToSeller(sighting, lot);
   if (lot.charged_lanes > 0) counted.lot = Join(lot, lot.confirmable && works);
@@ -201,14 +202,14 @@ bool Enumerator::IsDark(const wire::Policy::Cell& cell) const {
 // The hosts that are silent or drained.
 Numbers Enumerator::Gone(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const {
   if (policy_.drained().empty()) return silent;
-  Numbers idle;
+  Numbers gone;
   for (uint32_t number = hosts.first(); number - hosts.first() < hosts.count(); ++number) {
     if (std::ranges::binary_search(silent, number) ||
         snapshot_.IsDrained(HostName(policy_.cells(cell).region(), hosts.hardware(), number))) {
-      idle.push_back(number);
+      gone.push_back(number);
     }
   }
-  return idle;
+  return gone;
 }
 
 int Enumerator::SellerOf(int region, int hardware) {

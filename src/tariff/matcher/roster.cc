@@ -349,6 +349,7 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   report.set_spend(spent_us / elapsed_us);
   Version oldest_live = snapshot_->version();
   float backlog_ms = 0;
+  float working = 0;
   const Speeds speeds = SpeedsOf(view);
   for (size_t offset = 0; offset < pool.hosts.size(); ++offset) {
     Member& member = pool.hosts[offset];
@@ -357,10 +358,11 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, member.version);
+    if (view.hosts[offset].rate == 0) continue;
     backlog_ms += view.hosts[offset].BacklogMs(now);
+    ++working;
   }
-  const auto live = static_cast<float>(report.live_hosts());
-  report.set_backlog_ms(live > 0 ? backlog_ms / live : 0);
+  report.set_backlog_ms(working > 0 ? backlog_ms / working : 0);
   for (int scorer = 0; scorer < snapshot_->catalog().scorer_count(); ++scorer) {
     report.add_pace(view.pace[scorer] / speeds.mean);
   }

@@ -14,9 +14,9 @@ constexpr double kEvenness = 0.03;
 // Of the deadline: the longest round trip to a region that can help another.
 constexpr double kReach = 0.7;
 // In shares of a yield: how much lanes count for more if they serve their own region, and if they need not
-// move. Measured yields differ by a few percent by chance, and lane time is idle while it moves.
+// move. The yields of a few hosts differ by a tenth by chance, and lane time is idle while it moves.
 constexpr double kHomeBonus = 0.02;
-constexpr double kStayBonus = 0.08;
+constexpr double kStayBonus = 0.2;
 constexpr int kSlices = 1000;
 
 // A region, as the budget is handed out.

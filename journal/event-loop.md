@@ -91,6 +91,20 @@ and hosts that [hold final answers](host-wake-ups.md).
 
 The cost is still not flat. A small fleet's routers now wake 300 to 400 times a second each, and fewer would take longer waits.
 
+## The mean, or the most hurried
+
+Gateways of a steady fleet turned 400 to 500 times a second, not 250. About one request in a hundred is served abroad, so nearly every tenth of a second has one
+that is hurried enough to halve the period. 259ed29 went by the mean time left, and by the most hurried only below 77 ms. Pairs side by side, at a load of 60 to 80:
+
+| fleet | pairs | processor time saved | points of share lost | p99 |
+| --- | --- | --- | --- | --- |
+| two cells of 90 hosts, 75 ms apart | 9 | -4 to 6%, median 2% | -0.1 to 1.1, median 0.06 | -1 to +8 ms |
+| `steady` | 3 | 9, 9, 5% | 0.04, 0.17, 0.13 | +1 ms |
+
+We took it out. In a small fleet the 25 µs are 0.14% of a request's compute, so the trade is even, and three of the large cells' pairs lost over half a point. We suspect
+that longer waits and stalls together pass for lag, and did not confirm it. Making every timer wait for the next turn, as a bound on what merging timers could give,
+saved nothing in two runs of a cell of 90, and 2% in one of `steady`.
+
 ## Estimate and match
 
 Choosing a depth without branches, and not clearing arrays that are about to be filled, took the median of three runs on a
@@ -150,6 +164,7 @@ Not built:
 
 - **Arenas.** Roles move parts of messages into one another, which an arena would turn into copies.
 - **Sealing TLS records ourselves.** OpenSSL is about 10 µs of a matcher, little of it in the cipher, but that is not code to own.
+  We later [built it, and took it out](tls-records.md).
 - **OpenSSL's memory BIOs.** A 20-line BIO reads from the socket's buffer and appends to ours, with one copy fewer each way. It was
   not measured against them.
 

@@ -186,6 +186,25 @@ Not built:
 - **A shared tick.** Ticks a pulse apart are two a request, which is more than hosts wake now.
 - **Kernel TLS.** The test machines' kernel lacks it. OpenSSL's record layer is about a sixth of a host.
 
+## Warming the caches
+
+Under `strace`, a host at 50 requests a second wakes to read a delivery, and again a pulse later to write its baselines. Those two are most of its wake-ups. Dropping the second
+would hold a baseline for the next delivery, about 40 ms, which is longer than a matcher's patience. So we tried to make each one cheaper. `make tuned`, one cell of 90 hosts, four fleets
+side by side at a load of 40 to 50:
+
+| | a host's µs, against the plain build in the same run |
+| --- | --- |
+| all allocations after the start from one small region, last freed first | -2% |
+| prefetching the 120 KB of busy code at each wake-up | +1% |
+| both, and prefetching that region | +1, +1, -2, +1% |
+| static OpenSSL and libstdc++, at a fixed address | -7, +3, +1, +1% |
+| 1 ms of timer slack | -6, -4, -3, -6%, and p99 rose by 0.5, 3, 8 and 1 ms |
+
+None was kept. The slack would also come out of every deadline's margin, which is about as long.
+
+All of this is for emulated lanes. In one pair of runs of four hosts, a host with `--real-cpu` woke 142 times a second and its lane's thread 37, against 88 in all when emulated.
+We suspect [the timer that watches for stalls](real-lanes.md#which-clock), and did not try to do without it.
+
 ## Several lanes
 
 These hosts woke 6.8 times a request, because every stage was split over all lanes, into shares of 3 ms or more. Splitting matters only

@@ -96,3 +96,16 @@ in use is untouched at first, and so not resident. It is probably etcd's fixed q
 With `GOGC=25` a member starts at 23 MB, reaches 38 MB by minute 13, and stays at 41 MB from minute 20 on. So it
 is bounded, but it does not level off before faults have come. Touching the pages at the start would only hide that. Where the log does
 dominate, a version of 100 KB now takes about 145 KB of memory, not 205.
+
+We then looked for a setting that ends the growth, with the soak's faults in 8 minutes, one run each. The collector found 20 or 21 MB in use from the first seconds to the
+last, but for moments after a fault. etcd keeps several queues of 4,096 messages for each peer, and makes a new one whenever a stream breaks. No flag sizes them. That fits the steps: Go need
+not touch fresh pages to clear them, but must clear pages that it uses again.
+
+| largest member with its guard, MB | minute 1 | minute 4 | minute 8 | seconds of processor time, three members |
+| --- | --- | --- | --- | --- |
+| `GOGC=25`: **chosen** | 22.5 | 35.9 | 40.7 | 49 |
+| without transparent huge pages | 22.0 | 36.8 | 38.4 | 49 |
+| and `GOGC=5` | 19.2 | 33.8 | 34.9 | 57 |
+| `GOMEMLIMIT=32MiB` | 17.0 | 31.4 | 32.0 | 560 |
+
+Each grows by 15 MB or more. A limit so near to what is in use makes the collector run without end, and a larger fleet's versions would not fit under it.

@@ -16,6 +16,8 @@ using Pool = wire::Plan::Pool;
 
 // A crew stands while its allowance is within this factor of the best.
 constexpr double kTolerance = 1.25;
+// Above this allowance, a smaller crew gains too little to be worth the move.
+constexpr double kAmple = 0.35;
 // Nobody can call on resting hosts while the planner or the store is down. If half of a region's hosts fail
 // then, a crew of n loses half, with a deviation of 0.5 over the root of n. The baselines must spare this
 // many.
@@ -67,7 +69,7 @@ struct Crew {
 
 // A `busy` region has little to spare for a move, so its crews grow only as they must.
 double NextSize(const Crew& crew, double best, double most, bool busy) {
-  if (crew.size == 0 || crew.allowance == 0 || crew.total * kTolerance < best * crew.size)
+  if (crew.size == 0 || crew.allowance == 0 || crew.total < std::min(best / kTolerance, kAmple) * crew.size)
     return crew.AtMost(best);
   return std::max(crew.Grown(best), crew.AtMost(busy ? most : std::min(most, kTolerance * best)));
 }

@@ -43,6 +43,7 @@ class PaperFleet {
     wire::Policy policy = snapshot_->policy();
     edit(policy);
     wire::State next = WithPolicy(snapshot_->state(), policy);
+    PassOnRaises(snapshot_->state(), next);
     next.mutable_change()->set_version(next.version());
     snapshot_ = Snapshot::Make(next).value();
   }

@@ -19,12 +19,14 @@ constexpr double kTolerance = 1.25;
 // Above this allowance, a smaller crew gains too little to be worth the move.
 constexpr double kAmple = 0.35;
 // Nobody can call on resting hosts while the planner or the store is down. If half of a region's hosts fail
-// then, a crew of n loses half, with a deviation of 0.5 over the root of n. The baselines must spare this
-// many.
+// then, a crew of n loses half of its lane time, with a deviation of 0.5 over the root of n. The baselines
+// must still fit if it loses this many deviations more.
 constexpr double kDeviations = 1.75;
-// Where they could not spare half anyway: the share of what they can spare that this chance may take.
+// Where they could not spare half anyway, those deviations may take this share of what they can spare.
 constexpr double kLeastMargin = 0.15;
 
+// The largest allowance that is safe by that rule, unless whole baselines need more. `region_in_hosts` is the
+// region's lane time, in hosts kept busy.
 double BestAllowance(const Lot& lot, double load, double region_in_hosts) {
   const double margin = std::max({0.5 - load, kLeastMargin * (1 - load), 0.0});
   return std::max(region_in_hosts * std::pow(2 * margin / kDeviations, 2), lot.for_baselines);

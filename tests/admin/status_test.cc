@@ -89,7 +89,7 @@ TEST_F(StatusTest, ACutIsNotInForceUntilHostsHaveTheEndOfItsReprieve) {
   policy.mutable_regions(kEast)->set_budget(0.1);
   state_.set_version(kChange - 1);
   state_ = WithPolicy(state_, policy);
-  EXPECT_EQ(Lacking(), "east");
+  EXPECT_EQ(Lacking(), "east (baselines have a reprieve)");
   state_.set_version(kChange + 1);
   EndReprieves(state_, kChange);
   EXPECT_EQ(Lacking(), "east");
@@ -180,6 +180,16 @@ TEST_F(StatusTest, NothingNewIsInForceInASilentRegion) {
   EXPECT_EQ(east.spend(), 0);
   cells_.clear();
   EXPECT_EQ(Make().regions(kEast).version_in_force(), 0);
+}
+
+TEST_F(StatusTest, DoesNotClaimThatASilentRegionSpendsNothing) {
+  EXPECT_THAT(FormatStatus(Make()), testing::Not(HasSubstr("Stranded")));
+  Silence(0);
+  Silence(1);
+  state_.mutable_plan()->mutable_regions(kEast)->set_stranded(0.04);
+  const std::string text = FormatStatus(Make());
+  EXPECT_THAT(text, testing::ContainsRegex("Stranded +0.04 lanes, which silent hosts in east"));
+  EXPECT_THAT(text, testing::ContainsRegex("0/10 +[?] +5.00 +[?] "));
 }
 
 TEST_F(StatusTest, CountsSpendOnceAndTakesPricesFromTheMatcherAtWork) {

@@ -154,3 +154,16 @@ def test_the_live_page_follows_the_fleet(fleet, browser):
     wait_for(lambda: "No news from this coordinator" in text("notices"), "the page to own up")
     fleet.start(coordinator)
     wait_for(lambda: "No news" not in text("notices"), "the page to recover")
+
+
+def test_the_live_page_says_what_a_tight_budget_does(fleet, browser):
+    def text():
+        return browser.execute_script("return document.body.textContent")
+
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    with fleet.load():
+        fleet.tariff("budget", 0.2, "--wait")
+        wait_for(lambda: "of 2.40 lanes" in text() and "resting" in text(), "hosts to rest")
+        for matcher in fleet.find("matcher", "west"):
+            matcher.stop()
+        wait_for(lambda: re.search(r"stranded with silent hosts: [0-9.]+ in west", text()), "the warning")

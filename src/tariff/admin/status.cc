@@ -110,6 +110,9 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   region.set_version_in_force(InForce(snapshot.plan(), region.name(), seen.in_force));
   region.set_in_force(region.version_in_force() >=
                       std::max<uint64_t>(snapshot.state().change().version(), 1));
+  region.set_reprieved(std::ranges::any_of(snapshot.plan().holds(), [&](const wire::Plan::Hold& hold) {
+    return hold.reprieved() && hold.region() == region.name();
+  }));
   region.set_stranded(snapshot.plan().regions(index).stranded());
   region.set_price(snapshot.plan().regions(index).price());
   AddClasses(snapshot, index, seen, region);

@@ -48,6 +48,7 @@ std::string Table(std::string_view sides, const std::vector<Row>& rows) {
 
 std::string Fixed(double number, int digits) { return absl::StrFormat("%.*f", digits, number); }
 std::string Figure(double number) { return absl::StrFormat("%.3g", number); }
+std::string Lanes(double lanes) { return Fixed(lanes, lanes < 10 ? 2 : 1); }
 std::string Percent(double part, double whole) {
   return whole > 0 ? Fixed(100 * part / whole, 0) + "%" : "-";
 }
@@ -88,12 +89,18 @@ std::string Heading(const Status& status) {
       {"Last change",
        absl::StrCat("version ", change.version(), " by ", change.author(), ": ", change.summary())},
       {"", lacking.empty() ? "in force in every region" : "stored, but NOT YET IN FORCE in " + lacking},
-      {"Fleet", absl::StrFormat("spends %.1f of %.1f lanes (%s), price %s", status.spend(), status.budget(),
-                                Percent(status.spend(), status.budget()), Figure(status.price()))},
+      {"Fleet",
+       absl::StrFormat("spends %s of %s lanes (%s), price %s", Lanes(status.spend()), Lanes(status.budget()),
+                       Percent(status.spend(), status.budget()), Figure(status.price()))},
       {"Traffic",
        absl::StrFormat("%.0f answers/s, %.0f refusals/s, p50 %.0f ms and p99 %.0f ms of %.0f",
                        status.traffic().answers(), status.traffic().refusals(), status.traffic().p50_ms(),
                        status.traffic().p99_ms(), status.deadline_ms())}};
+  for (const auto& region : status.regions()) {
+    if (region.stranded() > 0)
+      rows.push_back({"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " +
+                                      region.name() + " may be spending"});
+  }
   if (!status.pinned_depth().empty())
     rows.push_back({status.shadow() ? "Shadow mode" : "PINNED", "serves " + status.pinned_depth()});
   if (!status.drained().empty())
@@ -114,12 +121,14 @@ std::string Regions(const Status& status) {
       all += rate;
       abroad += to == region.name() ? 0 : rate;
     }
+    // A silent region may only be cut off, and still spending.
+    const bool heard = region.limit() != Status::UNKNOWN;
     rows.push_back({region.name(), absl::StrCat(region.version_in_force()),
-                    absl::StrCat(region.live_hosts(), "/", region.hosts()), Fixed(region.spend(), 1),
-                    Fixed(region.budget(), 1), Percent(region.spend(), region.budget()),
-                    Figure(region.price()), Fixed(region.traffic().answers(), 0),
-                    Fixed(region.traffic().refusals(), 0), Percent(abroad, all),
-                    Words(Status::Limit_Name(region.limit()))});
+                    absl::StrCat(region.live_hosts(), "/", region.hosts()),
+                    heard ? Lanes(region.spend()) : "?", Lanes(region.budget()),
+                    heard ? Percent(region.spend(), region.budget()) : "?", Figure(region.price()),
+                    Fixed(region.traffic().answers(), 0), Fixed(region.traffic().refusals(), 0),
+                    Percent(abroad, all), Words(Status::Limit_Name(region.limit()))});
   }
   return Table("lrrrrrrrrrl", rows);
 }
@@ -130,7 +139,7 @@ std::string Classes(const Status& status) {
   for (const auto& region : status.regions()) {
     for (const auto& pool : region.classes()) {
       rows.push_back({region.name() + "/" + pool.name(), absl::StrCat(pool.live_hosts(), "/", pool.hosts()),
-                      absl::StrCat(pool.resting_hosts()), Fixed(pool.spend(), 1), Fixed(pool.allowance(), 1),
+                      absl::StrCat(pool.resting_hosts()), Lanes(pool.spend()), Lanes(pool.allowance()),
                       Percent(pool.spend(), pool.allowance()), Figure(pool.plan_price()),
                       Figure(pool.cell_price()), pool.floor() > 0 ? Figure(pool.floor()) : "-",
                       Fixed(pool.backlog_ms(), 0) + " ms"});
@@ -241,8 +250,9 @@ std::string DescribeLacking(const Status& status, Version version) {
   std::vector<std::string> regions;
   for (const auto& region : status.regions()) {
     if (region.version_in_force() >= Number(version)) continue;
-    const std::string laggards = Laggards(status, region.name());
-    regions.push_back(laggards.empty() ? region.name() : absl::StrCat(region.name(), " (", laggards, ")"));
+    std::string cause = Laggards(status, region.name());
+    if (cause.empty() && region.reprieved()) cause = "baselines have a reprieve";
+    regions.push_back(cause.empty() ? region.name() : absl::StrCat(region.name(), " (", cause, ")"));
   }
   return absl::StrJoin(regions, ", ");
 }

@@ -37,6 +37,8 @@ export const colour = (index) => `c${index % 8}`;
 export const whole = (number) => Math.round(number).toLocaleString("en-US");
 /** @param {number} number */
 export const figure = (number) => String(Number(number.toPrecision(3)));
+/** @param {number} number */
+export const lanes = (number) => number.toFixed(number < 10 ? 2 : 1);
 /** @param {number} part @param {number} all */
 export const percent = (part, all) => (all > 0 ? (100 * part) / all : 0);
 /** @param {number[]} numbers */

@@ -1,7 +1,7 @@
 // Polls the coordinator once a second, and draws what it says.
 
 import { SPAN, depthChart, flowChart, lineChart } from "./charts.js";
-import { byId, colour, figure, fill, html, percent, sum, whole } from "./dom.js";
+import { byId, colour, figure, fill, html, lanes, percent, sum, whole } from "./dom.js";
 
 /** @typedef {import("./status").Status} Status */
 /** @typedef {import("./status").Region} Region */
@@ -18,12 +18,14 @@ function drawTiles(status) {
   const { answers, refusals, p99_ms } = status.traffic;
   const live = sum(status.regions.map((region) => region.live_hosts));
   const hosts = sum(status.regions.map((region) => region.hosts));
+  const resting = sum(status.regions.flatMap((region) => region.classes.map((pool) => pool.resting_hosts)));
+  const rest = resting > 0 ? `, ${whole(resting)} resting` : "";
   const refused = `${percent(refusals, answers + refusals).toFixed(2)}% of requests`;
-  const lanes = `${status.spend.toFixed(1)} of ${status.budget.toFixed(1)} lanes`;
+  const spent = `${lanes(status.spend)} of ${lanes(status.budget)} lanes`;
   drawTile("answers", whole(answers), `p99 ${whole(p99_ms)} of ${status.deadline_ms} ms`);
   drawTile("refusals", whole(refusals), refused, refusals > 0 ? "bad" : "");
-  drawTile("spend", `${whole(percent(status.spend, status.budget))}%`, `${lanes}, price ${figure(status.price)}`);
-  drawTile("hosts", whole(live), `of ${whole(hosts)}`, live < hosts ? "warn" : "");
+  drawTile("spend", `${whole(percent(status.spend, status.budget))}%`, `${spent}, price ${figure(status.price)}`);
+  drawTile("hosts", whole(live), `of ${whole(hosts)}${rest}`, live < hosts ? "warn" : "");
 }
 
 /** @param {string} title @param {string[]} names */
@@ -35,7 +37,11 @@ function listed(title, names) {
 /** @param {Status} status */
 function drawNotices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
-  const overrides =
+  const stranded = status.regions.filter((it) => it.stranded > 0).map((it) => `${lanes(it.stranded)} in ${it.name}`);
+  const reprieved = status.regions.filter((it) => it.reprieved).map((it) => it.name);
+  const warnings =
+    listed("Lanes stranded with silent hosts", stranded) +
+    listed("Baselines have a reprieve from the cut in", reprieved) +
     listed(status.shadow ? "Shadow mode serves" : "Pinned to", status.pinned_depth ? [status.pinned_depth] : []) +
     listed("Drained", status.drained) +
     listed("Disabled", status.disabled) +
@@ -43,7 +49,7 @@ function drawNotices(status) {
   const cutOff = "This coordinator cannot reach the store. The fleet may have a newer version.";
   fill("notices");
   if (!status.reaches_store) byId("notices").append(html("li", "bad", cutOff));
-  if (overrides) byId("notices").append(html("li", "warn", overrides));
+  if (warnings) byId("notices").append(html("li", "warn", warnings));
 }
 
 /**
@@ -88,7 +94,7 @@ function poolCells(pool, limit, planPrice, tint) {
   return [
     html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${whole(pool.live_hosts)} / ${whole(pool.hosts)}`),
     html("div", `meter ${tint}`, bar),
-    `${pool.spend.toFixed(1)} / ${limit.toFixed(1)}`,
+    `${lanes(pool.spend)} / ${lanes(limit)}`,
     figure(planPrice),
     figure(pool.cell_price),
   ];
@@ -105,7 +111,8 @@ function drawRegions(status) {
     const limit = region.limit.toLowerCase().replace("_", " ");
     const classes = region.classes.map((pool) => {
       const cells = poolCells(pool, pool.allowance, pool.plan_price, tint);
-      return row("class", pool.name, ...cells, `${whole(pool.backlog_ms)} ms`, "");
+      const rest = pool.resting_hosts > 0 ? `${whole(pool.resting_hosts)} resting` : "";
+      return row("class", pool.name, ...cells, `${whole(pool.backlog_ms)} ms`, rest);
     });
     return [row("region", name, ...poolCells(region, region.budget, region.price, tint), "", limit), ...classes];
   });

@@ -16,6 +16,7 @@ export interface Pool {
 }
 
 export interface HardwareClass extends Pool {
+  resting_hosts: number;
   allowance: number;
   plan_price: number;
   backlog_ms: number;
@@ -27,6 +28,8 @@ export interface Region extends Pool {
   budget: number;
   price: number;
   limit: string;
+  stranded: number;
+  reprieved: boolean;
   classes: HardwareClass[];
   flows: Record<string, number>;
 }

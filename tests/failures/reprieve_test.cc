@@ -93,6 +93,21 @@ TEST(Reprieve, ACutThatIsSlowToStoreIsTimedFromItsAcknowledgement) {
   EXPECT_EQ(trial.Unanswered(0s, 6550ms), 0);
 }
 
+// The coordinators' last read that lacked the cut is seconds old, and the receipt has far to go.
+TEST(Reprieve, ACutStoredAfterAnOutageIsNotEndedBeforeItsReceipt) {
+  constexpr std::string_view kFarApart = R"(
+    regions.east = { hosts = { gen2 = 4 }, rate = 200, rtt_ms = { west = 94, north = 82 } }
+    regions.west = { hosts = { gen2 = 4 }, rate = 200, rtt_ms = { north = 90 } }
+    regions.north = { hosts = { gen2 = 4 }, rate = 200 }
+  )";
+  Scenario scenario = Script(13s, kFarApart, R"({ at_s = 4, do = "budget", value = 0.05 },
+    { at_s = 3.17, for_s = 3.92, do = "kill", role = "store", fraction = 0.3 })");
+  for (scenario.seed = 0; scenario.seed < 8; ++scenario.seed) {
+    SCOPED_TRACE(scenario.seed);
+    Trial(scenario).FinishAndCheck();
+  }
+}
+
 TEST(Reprieve, NeverOutlastsTheCutsTwoSecondsWhoeverHearsLate) {
   constexpr std::array kRoles = {"host", "router", "control", "store", "all"};
   constexpr std::array kRegions = {"east", "west", "north"};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "tariff/control/allotment.h"
 #include "tariff/control/routes.h"
@@ -20,6 +21,7 @@ constexpr Duration kStepGap = 600ms;
 constexpr Duration kLongestGap = 2000ms;
 // The first counts of demand are of part of a report's period, and from part of the fleet.
 constexpr Duration kFirstCounts = 1000ms;
+constexpr Duration kReceiptWait = 600ms;
 // Each version goes to every node. So each recent plan past the first few raises what the next must be worth,
 // unless it answers a change of hosts or policy.
 constexpr double kRecentSeconds = 4;
@@ -133,6 +135,17 @@ double Planner::RecentPlans(Time now) const {
   return recent_plans_ * std::exp(-Seconds(now - planned_at_) / kRecentSeconds);
 }
 
+// After an outage of the store, a new cut seems long due until the operator's receipt arrives. Hosts end
+// their reprieves themselves, so it is safe to wait for that.
+uint64_t Planner::DueCut(Time now, const Snapshot& snapshot, const Reprieves& reprieves) {
+  const uint64_t cut = reprieves.LastDue(now, snapshot.plan());
+  if (now >= noted_at_ + kReceiptWait) {
+    receipted_ = std::exchange(noted_, snapshot.version());
+    noted_at_ = now;
+  }
+  return Version{cut} <= receipted_ ? cut : 0;
+}
+
 bool Planner::HasMoved(const std::vector<double>& inputs) const {
   return !std::ranges::equal(
       inputs, inputs_, [](double a, double b) { return std::abs(a - b) <= kInputMoved * std::max(a, b); });
@@ -146,7 +159,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
   const bool news = freed || reports.news_at() > counted_at_;
-  const uint64_t due_cut = reprieves.LastDue(now, plan);
+  const uint64_t due_cut = DueCut(now, snapshot, reprieves);
   if (!due && !was_changed && due_cut == 0 && now - solved_at_ < (news ? kNewsGap : kShortestGap))
     return std::nullopt;
   const bool reprieved = std::ranges::any_of(plan.holds(), &wire::Plan::Hold::reprieved);

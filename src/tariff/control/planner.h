@@ -26,11 +26,17 @@ class Planner {
 
  private:
   bool HasMoved(const std::vector<double>& inputs) const;
+  // The last cut whose reprieve is to be ended, or 0.
+  uint64_t DueCut(Time now, const Snapshot& snapshot, const Reprieves& reprieves);
   double RecentPlans(Time now) const;
 
   // As of the last solve.
   std::vector<double> inputs_;
   Version version_{};
+  // Cuts up to `receipted_` have had time for their receipts, and those up to `noted_` are next.
+  Version receipted_{};
+  Version noted_{};
+  Time noted_at_ = kLongAgo;
   int released_ = 0;
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;

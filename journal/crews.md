@@ -70,3 +70,17 @@ From 5d434ed to 41b5b7f, which includes other changes. Runs that fail the checke
 | the same, with region budgets of 0.35 | 25, 9,048, 0.839 | 26, 8,815, 0.844 |
 
 No second of any region or fleet passed 1.047 times its budget. So crews mend quality, and hardly change how often faults cost refusals.
+
+## At full size
+
+With crews, most hosts can be excluded, and a cut leaves a hold for every pool. Two lookups that scanned all holds for each
+host had been cheap until then. They now look only at the host's own cell or pool (36d53d6). In processor
+time, from one run each of a paper fleet of 30,000 hosts after three cuts in a row, with 2,100 holds and a state of 250 KB:
+
+| what | before | after |
+| --- | --- | --- |
+| a matcher works out its hosts' allowances | 5.2 ms | 0.03 ms |
+| an operator's raise | 94 ms | 26 ms |
+| a plan | 110 ms | 56 ms |
+
+A plan with no holds takes 12 ms there. What is left was not profiled.

@@ -21,6 +21,7 @@ constexpr Duration kStepGap = 600ms;
 constexpr Duration kLongestGap = 2000ms;
 // The first counts of demand are of part of a report's period, and from part of the fleet.
 constexpr Duration kFirstCounts = 1000ms;
+// An operator's receipt for a cut arrives within this time, if it does at all.
 constexpr Duration kReceiptWait = 600ms;
 // Each version goes to every node. So each recent plan past the first few raises what the next must be worth,
 // unless it answers a change of hosts or policy.

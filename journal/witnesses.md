@@ -62,10 +62,13 @@ Random faults on the twelve fleets of the [failure tests](failure-tests.md#what-
 | new seeds 46000 to 47007: fail | 47 | 47 | 47 |
 | their refusals | 291,727 | 281,679 | 279,650 |
 
-So the kind is mended, and the rate is not: it was rarer among the new seeds than among the old. Three of them refused far less or gained much worth, 46353 going from 13,113 refusals
+The kind was rarer among these seeds than among the old, so their rate did not move. Three of them refused far less or gained much worth, 46353 going from 13,113 refusals
 to 2,274. Two refused about 400 more (46407 and 46697), and 46613 lost worth. We did not trace those to these rules. The public scenarios' shares of optimum moved by under 0.001 at 5d434ed.
 
-On real processes, with six hosts, the store down for 10 s and every router killed for 1 s of that, 130 requests of 1,656 were refused, 118 of them in that second. The old code refused 816
+To separate the rules from other changes, we ran new seeds 47008 to 48015 at fd88414, and again with witnesses and the vouching for known hosts switched off. Failures fell from 39 to 31 (nine mended, one new),
+refusals from 267,901 to 252,337, and the mean share of optimum rose from 0.935 to 0.937. None broke a promise other than by refusals or goodput.
+
+On real processes at 37908c2's rules, with six hosts, the store down for 10 s and every router killed for 1 s of that, 130 requests of 1,656 were refused, 118 of them in that second. The old code refused 816
 in the simulator. That is one run, on a machine with a load of 65.
 
 ## What lost

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
 #include "cli/operating.h"
@@ -69,7 +70,12 @@ absl::Status Rank(const Flags& flags, bool explain, const Printer& print) {
   if (!response.ok()) return response.status();
   print(*response, response->has_answer() ? FormatAnswer(response->answer()) : "");
   if (response->has_answer()) return absl::OkStatus();
-  if (!response->has_refusal()) return absl::InvalidArgumentError(response->error());
+  if (!response->has_refusal()) {
+    // Only the fleet knows whether its ranker wants features, and it does not know this command's flags.
+    const bool lacks_features = flags.features.empty() && absl::StrContains(response->error(), "features");
+    return absl::InvalidArgumentError(
+        absl::StrCat(response->error(), lacks_features ? "; give them with --features" : ""));
+  }
   const v1::Refusal& refusal = response->refusal();
   return absl::ResourceExhaustedError(
       absl::StrCat("refused", refusal.region().empty() ? "" : " by ", refusal.region(), ": ",

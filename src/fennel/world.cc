@@ -49,8 +49,9 @@ std::optional<ScorerId> FindScorer(std::string_view name) {
 
 absl::StatusOr<Features> ReadFeatures(const tariff::v1::RankRequest& request) {
   if (request.features_size() != 3) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "features must be [breadth, ambiguity, history], but there are %d", request.features_size()));
+    return absl::InvalidArgumentError(
+        absl::StrFormat("features must be breadth, ambiguity and history, such as 200,90,1, but there are %d",
+                        request.features_size()));
   }
   const double breadth = request.features(0);
   const double ambiguity = request.features(1);

@@ -79,6 +79,8 @@ def test_rank_takes_a_callers_estimate_and_reports_a_malformed_request(fleet):
     assert answer["depth"] == "400_none" and len(answer["items"]) == 10
     for flags in (("--features", "1,2"), ("--features", "1,2,1", "--value", "nan"), ("--fields", "{")):
         assert fleet.tariff("rank", *flags, check=False).returncode == 2
+    bare = fleet.tariff("rank", check=False)
+    assert bare.returncode == 2 and "200,90,1" in bare.stderr and "--features" in bare.stderr
     nowhere = f"{fleet.ip}:12999"
     assert fleet.tariff("rank", "--gateways", nowhere, "--timeout", 0.2, check=False).returncode == 4
 

@@ -1,1 +1,1 @@
-tariff_test(gateway_tests tariff_gateway fennel)
+tariff_test(gateway_tests tariff_gateway tariff_policy_file fennel)

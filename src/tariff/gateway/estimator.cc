@@ -135,7 +135,8 @@ absl::Status Estimator::Estimate(wire::Work& work) {
   work.set_value(value);
   if (!estimated.ok() || !Write(work, request.has_estimate())) {
     MakeBlind(catalog, work);
-    work.set_value(mean_value_);
+    // With no model at all, the caller's value is the only guide there will be.
+    if (model_ != nullptr) work.set_value(mean_value_);
   }
   work.mutable_request()->clear_estimate();
   return absl::OkStatus();

@@ -98,3 +98,10 @@ round of old prices left 1.5 times the error that it found. Shares of optimum, s
 
 On three new seeds, `steady` on old prices went from 0.987 to 0.993, which is its share on fresh ones. Six scenarios on fresh prices moved by -0.0003 to +0.006.
 With 4,000 gateways on old prices, two new seeds then overshot by 3.0 and 2.4%.
+
+## What is left on real processes
+
+In three sets of real runs on a busy machine, the users' return stayed under 5%, but the cheap phase [did not](../docs/results.md#herding-on-old-prices).
+In three more runs on fresh plans, the planner's figure for a steady region jumped by 10 to 25% again and again, and 17 to 27 plans came in 23 s. A stall bunches
+requests, so one report has too few and the next too many, and the planner allows only for Poisson noise. The old code was as unsteady in three alternate runs.
+A jump of under a fifth could be made to last two reports before it counts, now that recalls cover the wait. That was not built.

@@ -296,3 +296,35 @@ region's only store member.
 
 Of the 959 that pass, 138 refused anything, and **74 fail** with the four [looser rules](#what-the-looser-rules-let-through) off. With one off at a time, 53 need the rule for no way left,
 13 the one for packet loss, 5 the one for brief overloads and 2 the one for restarted hosts.
+
+## A fourth thousand seeds
+
+At 389e121, **42 of the new seeds 50000 to 51007** fail, against 49 of the last thousand. That is within chance. The fleets, the random faults and the checker are the same.
+[Witnesses](witnesses.md) mended most of the worst kind of the last thousand, and [crews](crews.md) and [deep cuts](deep-cuts.md) mended quality and goodput under caps.
+
+| figure | runs of 1,008 that broke it |
+| --- | --- |
+| any late or lost response, lost change, fallen version or overspend | 0 |
+| `refused_by_worst_fault` | 27 |
+| `refused_without_cause` | 17 |
+| `goodput` | 7 |
+| `optional_share_while_refusing` | 3 |
+
+We ran each again without its budget changes, and sorted the rest by their unexcused refusals. We did not trace these seeds, nor count again how many others pass only by the looser rules.
+
+| runs | | seeds |
+| --- | --- | --- |
+| 11 | pass without budget changes | 50043 50140 50199 50254 50417 50477 50519 50631 50925 50973 51005 |
+| 18 | up to 76 | 50042 50061 50085 50091 50141 50195 50301 50332 50351 50392 50411 50481 50590 50627 50695 50748 50837 50966 |
+| 11 | 109 to 9,143 | 50272 50319 50347 50377 50503 50596 50703 50704 50719 50771 50916 |
+| 2 | goodput | 50359 50489 |
+
+## Other scenarios, on separate machines
+
+A check that shared no work with the fixes wrote four scenarios of 180 to 250 hosts, each with eight to eleven faults and changes. We ran them at 389e121, each on three
+virtual machines of 4 cores, and two of them again on another seed. No response of 1.7 million was late or lost, and nothing was lost, reverted or overspent. Two of the six runs refused without cause.
+
+| refused | what we found |
+| --- | --- |
+| 435 | A region was killed again 1.2 s after its store member had restarted with an empty disk. The store then stored nothing for 9 s, as when a member [dies while it rejoins](../docs/store.md#limits), so the restarted region stood idle through a surge. The other seed refused none. |
+| 570 | A third of a region's hosts were slowed under a tight cap, on a machine where a request cost a host 230 µs. The same programs refused none on one faster machine, twice, nor in the simulator. |

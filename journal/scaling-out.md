@@ -125,6 +125,24 @@ Neither refused anything. The smaller cell halves each thread's load and what a 
   size the planner wrote 22 to 35 versions in a run, not 99 in a minute, and the busiest coordinator averaged 0.15.
 - We expected a host to get cheaper on a full machine, where cores never go idle. It did not: see `host-wake-ups.md`.
 
+## A run on slower machines
+
+6,240 hosts on 36 machines, at 389e121, gave a share of 0.939 and refused 3,183 requests. Earlier runs at that density gave 0.994, so we looked for a fault in the newer code.
+
+| evidence | for the machines, or the code |
+| --- | --- |
+| Scoring, which is plain arithmetic, took 10.5 µs a request. It took 5 to 6 on twelve other machines 90 minutes earlier. | the machines |
+| The loss came in seconds with a new version, of which there were 200. Seconds without one scored 0.98 to 0.99. Pausing whole machines in the simulator gives the same kinds of loss, and twice the versions. | the machines |
+| In that simulation, 88edf54 and 389e121 differ by under 0.005 at each of four rates of stalls. | the machines |
+| With 360 real hosts on one machine, three pairs of runs gave 0.998 to 0.999 for both commits, and the newer cost about 2% more. | the machines |
+| The lab's own timers on those machines were under 2.5 ms late 99 times in 100, so whole machines seldom stood still. | unexplained |
+| Delay that [stands](slow-links.md) now counts as lag, and may move cells to their standbys on a slow machine, which costs more. An attempt to compare the commits on too few cores collapsed, and showed nothing. | the code, perhaps |
+
+We did not run the older commit on the same machines, which would have settled it.
+
+The simulation shows a weakness of both commits. With 720 hosts on 18 machines that each stall for 5 to 65 ms about every 2 s, the share falls from 0.995 to 0.954. Turning off one reaction at a time did not find a
+culprit: never avoiding a flaky link gave 0.962, no price jumps 0.958, and no new plans, no benching or no lag 0.953 to 0.955.
+
 ## Still weak
 
 No full run has been clean. The 6 refusals in the first half second of one are unexplained: the simulator shows none at that size. The run after it refused 76

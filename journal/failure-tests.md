@@ -327,4 +327,4 @@ virtual machines of 4 cores, and two of them again on another seed. No response 
 | refused | what we found |
 | --- | --- |
 | 435 | A region was killed again 1.2 s after its store member had restarted with an empty disk. The store then stored nothing for 9 s, as when a member [dies while it rejoins](../docs/store.md#limits), so the restarted region stood idle through a surge. The other seed refused none. |
-| 570 | A third of a region's hosts were slowed under a tight cap, on a machine where a request cost a host 230 µs. The same programs refused none on one faster machine, twice, nor in the simulator. |
+| 570 | Under a tight cap, hosts were cut off in one region and slowed in another, on a machine where a request cost a host 230 µs. The same programs refused none on one faster machine, twice, nor in the simulator. |

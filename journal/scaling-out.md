@@ -127,7 +127,7 @@ Neither refused anything. The smaller cell halves each thread's load and what a 
 
 ## A run on slower machines
 
-6,240 hosts on 36 machines, at 389e121, gave a share of 0.939 and refused 3,183 requests. Earlier runs at that density gave 0.994, so we looked for a fault in the newer code.
+6,240 hosts on 36 machines, at 389e121, gave a share of 0.939 and refused 3,183 requests. Earlier runs at that density gave 0.994, so we looked for a fault in the newer code. Both may have a part.
 
 | evidence | for the machines, or the code |
 | --- | --- |
@@ -136,7 +136,7 @@ Neither refused anything. The smaller cell halves each thread's load and what a 
 | In that simulation, 88edf54 and 389e121 differ by under 0.005 at each of four rates of stalls. | the machines |
 | With 360 real hosts on one machine, three pairs of runs gave 0.998 to 0.999 for both commits, and the newer cost about 2% more. | the machines |
 | The lab's own timers on those machines were under 2.5 ms late 99 times in 100, so whole machines seldom stood still. | unexplained |
-| Delay that [stands](slow-links.md) now counts as lag, and may move cells to their standbys on a slow machine, which costs more. An attempt to compare the commits on too few cores collapsed, and showed nothing. | the code, perhaps |
+| On too few cores the newer code [refuses more](slow-links.md#what-it-costs-a-starved-fleet), and gives way sooner. | the code |
 
 We did not run the older commit on the same machines, which would have settled it.
 

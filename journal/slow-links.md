@@ -54,6 +54,22 @@ Twelve virtual machines of 4 cores ran 1,128 hosts at 56,400 requests a second f
 | refused, of about 676,000 | 8, 10, 18 | 0, 0, 0 |
 | share of optimum in the worst 3 s | 0.948, 0.950, 0.942 | 0.961, 0.961, 0.948 |
 
+## What it costs a starved fleet
+
+We confined 360 real hosts and their routers, at 18,000 requests a second, to fewer and fewer cores. Each pair ran side by side for 24 s, once.
+
+| cores | 10 | 9 | 8 | 7 | 6 | 5 | 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| refused at 88edf54, thousands of 432 | 0 | 0 | 38 | 57 | 121 | 179 | 218 |
+| at 389e121 | 0 | 5 | 51 | 84 | 164 | 212 | 274 |
+
+Both collapse, since retries cost processor time too, but the newer does so sooner and further. On 8 cores we then turned the changes off one at a time, three runs side by side.
+Runs of one setting differ threefold. Without standing delay the fleet refused the fewest in six batches of seven. Turning it off at only the library, the gateway or the matcher's hosts
+showed nothing clear.
+
+Our guess is that a node which is behind sees delay stand on its busy links and not on its idle ones, and so moves cells to their standbys, which costs it more. Counting only the delay by which a link
+exceeds the node's other links would avoid that. It is not built. We kept standing delay, since a slow link harms a fleet that is sized rightly, and a starved fleet refuses either way.
+
 ## A wrong turn
 
 The change made `SlowMachine.AnOwnerThatLags*` fail on 10 of 20 other seeds, against 2 before. Gateways now left the slow owner so soon that its mean

@@ -99,7 +99,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Over 5% of the requests in {{ $labels.region }} have no usable estimate."
+          summary: "The value model fails on over 5% of the requests in {{ $labels.region }}."
           runbook: docs/runbook.md#tariffvaluemodelfailing
       - alert: TariffEstimatesOff
         expr: abs(log2(avg by (scorer, of) (tariff_fleet_estimate_ratio))) > 1

@@ -71,6 +71,28 @@ On the demo fleet (49 processes on one busy 32-core AMD EPYC machine, no delay b
 
 Most of the wait is the half second between matchers' reports.
 
+## Warning of a cut that will refuse
+
+New users cut a budget to below the baselines' cost, and learned of it from the refusals.
+
+| option | why not, or cost |
+| --- | --- |
+| Ask, or refuse without `--force` | A power cap is cut in a hurry, or by a script, and must go through |
+| Compare with the baselines' spend in status | One more call before an emergency cut, and in an overload spend understates demand |
+| **Work it out from the state that the command has just read** | The plan already holds demand and each class's baselines a lane, for deep cuts. It is as old as the last plan |
+
+The same sum, over allowances in place of budgets, catches a second surprise. Under a budget of 0.25, the planner gave six
+`gen3` hosts everything and six `gen1` nothing. Simulated at 300 requests a second, seed 1:
+
+| what is done to `gen3` | refused, one region | with a second region 40 ms away |
+| --- | --- | --- |
+| drained at once | 60 | 0 |
+| removed from the policy | 158 | 0 |
+| drained one every 2 s | 0 | not run |
+
+The allowance cannot rise on `gen1` before `gen3` has confirmed its fall. Keeping drained hosts at work until it has moved
+would close the gap, but a drain is also how one stops a host that gives wrong answers. So the drain stays prompt, and warns.
+
 ## What it costs
 
 Every node validates every version in full. We expected to need a cheaper path for plans, which leave the policy alone,
@@ -90,6 +112,10 @@ in 300 cells and 4,000 gateways, three runs:
   since hosts may spend unevenly within their window. And a cut from 0.9 to 0.5 drew a spike to 175% on the live
   page: old spend over the new budget. Matchers now report spend over two seconds, and the page draws it against the
   loosest budget of that time.
+- **Status blamed demand for two seconds after every raise,** for the same reason: old spend under the new allowance. It now
+  says "settling" for 4 s after a change. It also blamed demand at 0.83 to 0.87 of a tiny allowance, where a raise tripled
+  the spend, so 0.8 now counts as spent.
+- **A silent region spent 0,** on the page and in the metrics, just when it may have been serving behind a partition.
 - **JSON from Protobuf lists maps in a random order,** so the same policy printed differently on each run. It now goes by
   way of deterministic bytes.
 - **An address could hold any printable character.** The fuzzer found within a minute that one with an apostrophe was

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/response.h"
+#include "tariff/admin/shortfall.h"
 #include "tariff/admin/text.h"
 #include "tariff/node/flags.h"
 #include "tariff/policy/settings.h"
@@ -71,15 +72,20 @@ std::string Outcome(const wire::ChangeRequest& request, const wire::ChangeResult
                                                                          : text;
 }
 
-absl::Status DryRun(const wire::ChangeRequest& request, wire::State current, const Printer& print) {
-  const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(std::move(current));
-  if (!snapshot.ok()) return snapshot.status();
-  absl::StatusOr<Proposal> proposal = Propose(**snapshot, request, "");
+absl::Status DryRun(const wire::ChangeRequest& request, const Snapshot& current, const Printer& print) {
+  absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   if (!proposal.ok()) return proposal.status();
   proposal->result.clear_version();
-  print(proposal->result,
-        Outcome(request, proposal->result, (*snapshot)->policy()) + "Nothing was stored.\n");
+  print(proposal->result, Outcome(request, proposal->result, current.policy()) + "Nothing was stored.\n");
   return absl::OkStatus();
+}
+
+// It asks nothing and fails nothing, since the cut may be an emergency.
+void WarnOfRefusals(const wire::ChangeRequest& request, const Snapshot& current) {
+  const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
+  if (!proposal.ok() || !proposal->policy) return;
+  for (const Shortfall& shortfall : Shortfalls(current.state(), *proposal->policy))
+    std::cerr << "tariff: warning: " << FormatShortfall(shortfall);
 }
 
 absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const ChangeFlags& flags,
@@ -94,7 +100,9 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
         std::min(*flags.if_version, request->has_if_version() ? request->if_version() : UINT64_MAX));
   if (!flags.reason.empty())
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
-  if (flags.dry_run) return DryRun(*request, *current, print);
+  const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
+  if (snapshot.ok()) WarnOfRefusals(*request, **snapshot);
+  if (flags.dry_run) return snapshot.ok() ? DryRun(*request, **snapshot, print) : snapshot.status();
 
   const absl::StatusOr<wire::ChangeResult> result = fleet.Change(*request);
   if (!result.ok()) return result.status();

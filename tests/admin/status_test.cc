@@ -5,6 +5,8 @@
 #include <map>
 
 #include "policy/sample_policy.h"
+#include "tariff/admin/metrics.h"
+#include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/admin/text.h"
 
@@ -18,6 +20,25 @@ using testing::HasSubstr;
 constexpr int kWest = 0;
 constexpr int kEast = 1;
 constexpr uint64_t kChange = 5;
+
+// The names of one region's metrics.
+class MetricNames final : public MetricSink {
+ public:
+  MetricNames(const Status& status, std::string region) : region_(std::move(region)) {
+    CollectFleet(status, *this);
+  }
+  void Counter(std::string_view /*name*/, std::string_view /*help*/, double /*total*/,
+               Labels /*labels*/) override {}
+  void Gauge(std::string_view name, std::string_view /*help*/, double /*value*/, Labels labels) override {
+    if (std::ranges::any_of(labels, [&](const auto& label) { return label.second == region_; }))
+      names.emplace_back(name);
+  }
+
+  std::vector<std::string> names;
+
+ private:
+  std::string region_;
+};
 
 // A healthy, idle fleet that has applied the last change. Tests then spoil it.
 class StatusTest : public testing::Test {
@@ -62,9 +83,9 @@ class StatusTest : public testing::Test {
   Status Make() {
     FleetView view;
     view.reaches_store = true;
-    view.change_age = 1min;
+    view.change_age = change_age_;
     for (const auto& [key, report] : cells_) view.cells.push_back({&report, ages_[&report]});
-    for (const auto& report : gateways_) view.gateways.push_back({&report, 0s});
+    for (const auto& report : gateways_) view.gateways.push_back({&report, gateway_age_});
     return MakeStatus(*Snapshot::Make(state_).value(), view);
   }
   std::string Lacking() { return DescribeLacking(Make(), Version{kChange}); }
@@ -73,6 +94,8 @@ class StatusTest : public testing::Test {
   std::map<std::pair<std::string, int>, wire::CellReport> cells_;
   std::map<const wire::CellReport*, Duration> ages_;
   std::vector<wire::GatewayReport> gateways_;
+  Duration gateway_age_{};
+  Duration change_age_ = 1min;
 };
 
 TEST_F(StatusTest, AChangeIsInForceThoughANewerPlanIsNot) {
@@ -177,7 +200,7 @@ TEST_F(StatusTest, NothingNewIsInForceInASilentRegion) {
   const Status::Region east = Make().regions(kEast);
   EXPECT_EQ(east.version_in_force(), kChange - 1);
   EXPECT_EQ(east.limit(), Status::UNKNOWN);
-  EXPECT_EQ(east.spend(), 0);
+  EXPECT_FALSE(east.has_spend());
   cells_.clear();
   EXPECT_EQ(Make().regions(kEast).version_in_force(), 0);
 }
@@ -190,6 +213,36 @@ TEST_F(StatusTest, DoesNotClaimThatASilentRegionSpendsNothing) {
   const std::string text = FormatStatus(Make());
   EXPECT_THAT(text, testing::ContainsRegex("Stranded +0.04 lanes, which silent hosts in east"));
   EXPECT_THAT(text, testing::ContainsRegex("0/10 +[?] +5.00 +[?] "));
+}
+
+TEST_F(StatusTest, ASilentRegionsFiguresAreAbsentFromMetrics) {
+  const auto figures = testing::AnyOfArray({"tariff_region_spend_lanes", "tariff_class_spend_lanes",
+                                            "tariff_class_cell_price", "tariff_region_answers_per_second"});
+  gateways_.emplace_back().set_region("east");
+  EXPECT_THAT(MetricNames(Make(), "east").names, testing::Contains(figures).Times(4));
+  Silence(0);
+  Silence(1);
+  EXPECT_THAT(MetricNames(Make(), "east").names, testing::Contains(figures).Times(1));
+  gateway_age_ = 10s;
+  EXPECT_THAT(MetricNames(Make(), "east").names, testing::Not(testing::Contains(figures)));
+  EXPECT_THAT(ToJson(Make().regions(kEast)), testing::Not(HasSubstr("spend")));
+}
+
+TEST_F(StatusTest, SaysThatSpendLeavesOutASilentCell) {
+  EXPECT_THAT(FormatStatus(Make()), testing::Not(HasSubstr("at least")));
+  for (const int seat : {0, 1}) ages_[&cells_[{"west-1", seat}]] = 10s;
+  const Status status = Make();
+  EXPECT_TRUE(status.regions(kWest).has_spend());
+  EXPECT_THAT(FormatStatus(status), HasSubstr("spends at least"));
+  EXPECT_THAT(FormatStatus(status), HasSubstr("what 2 of 8 hosts in west spend"));
+}
+
+TEST_F(StatusTest, BlamesDemandOnlyOnceSpendCouldShowAChange) {
+  change_age_ = 3s;
+  EXPECT_EQ(EastLimit(2), Status::SETTLING);
+  EXPECT_EQ(EastLimit(4.2F), Status::REGION_BUDGET);
+  change_age_ = 5s;
+  EXPECT_EQ(EastLimit(2), Status::DEMAND);
 }
 
 TEST_F(StatusTest, CountsSpendOnceAndTakesPricesFromTheMatcherAtWork) {

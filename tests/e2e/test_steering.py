@@ -51,6 +51,15 @@ def test_a_budget_cuts_spend_and_status_names_it(fleet):
     assert not failures(rows)
 
 
+def test_a_cut_below_the_baselines_warns_and_goes_ahead(fleet):
+    with fleet.load():
+        wait_for(lambda: "warning" in fleet.tariff("budget", 0.01, "--dry-run").stderr, "a plan with demand")
+        assert fleet.tariff("budget", 0.8, "--dry-run").stderr == ""
+        cut = fleet.tariff("budget", 0.01, "--json")
+    assert "0.06 lanes" in cut.stderr and "will be refused" in cut.stderr
+    assert json.loads(cut.stdout)["differences"][0]["after"] == "0.01"
+
+
 def test_explain_shows_the_steps_that_a_floor_lets_through(fleet):
     free = await_deepest(fleet, value=10)
     rates = [step["worth"] / step["cost_ms"] for step in free["explanation"]["steps"] if step["worth"] > 0]

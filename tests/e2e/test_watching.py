@@ -167,3 +167,9 @@ def test_the_live_page_says_what_a_tight_budget_does(fleet, browser):
         for matcher in fleet.find("matcher", "west"):
             matcher.stop()
         wait_for(lambda: re.search(r"stranded with silent hosts: [0-9.]+ in west", text()), "the warning")
+        wait_for(lambda: "spend is unknown: 4 in west" in text() and "? / 3.60" in text(), "west's spend")
+        assert "≥" in browser.execute_script("return document.getElementById('spend').textContent")
+        series = samples(fleet.find("coordinator")[0])
+        assert series['tariff_region_unknown_hosts{region="west"}'] == 4
+        assert 'tariff_region_spend_lanes{region="west"}' not in series
+    assert browser.get_log("browser") == []

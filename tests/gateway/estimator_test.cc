@@ -18,6 +18,7 @@ TEST(Estimator, WithoutAModelEachRequestKeepsItsOwnValue) {
     ASSERT_TRUE(estimator.Estimate(work).ok());
     EXPECT_TRUE(work.blind());
     EXPECT_EQ(work.value(), value);
+    EXPECT_FALSE(estimator.FellBack(work)) << "that would raise TariffValueModelFailing";
   }
 }
 

@@ -13,27 +13,18 @@ void CollectClass(const std::string& region, const Status::HardwareClass& hardwa
   sink.Gauge("tariff_class_live_hosts", "Hosts that a matcher hears.", hardware.live_hosts(), labels);
   sink.Gauge("tariff_class_resting_hosts", "Live hosts without an allowance.", hardware.resting_hosts(),
              labels);
-  sink.Gauge("tariff_class_spend_lanes", "Lanes kept busy.", hardware.spend(), labels);
   sink.Gauge("tariff_class_allowance_lanes", "The live hosts' allowances.", hardware.allowance(), labels);
   sink.Gauge("tariff_class_plan_price", "The plan's price.", hardware.plan_price(), labels);
-  sink.Gauge("tariff_class_cell_price", "The cells' mean price.", hardware.cell_price(), labels);
   sink.Gauge("tariff_class_floor_price", "The operator's floor.", hardware.floor(), labels);
+  if (!hardware.has_spend()) return;
+  sink.Gauge("tariff_class_spend_lanes", "Lanes kept busy.", hardware.spend(), labels);
+  sink.Gauge("tariff_class_cell_price", "The cells' mean price.", hardware.cell_price(), labels);
   sink.Gauge("tariff_class_backlog_seconds", "Mean work planned on a working host.",
              hardware.backlog_ms() / 1e3, labels);
 }
 
-void CollectRegion(const Status::Region& region, MetricSink& sink) {
+void CollectTraffic(const Status::Region& region, MetricSink& sink) {
   const MetricSink::Labels labels = {{"region", region.name()}};
-  sink.Gauge("tariff_region_spend_lanes", "Lanes kept busy.", region.spend(), labels);
-  sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
-  sink.Gauge("tariff_region_stranded_lanes", "Budget that silent hosts hold.", region.stranded(), labels);
-  sink.Gauge("tariff_region_price", "The plan's price.", region.price(), labels);
-  sink.Gauge("tariff_region_version", "The version in force.", region.version_in_force(), labels);
-  sink.Gauge("tariff_region_change_in_force", "1 if the last operator's change is in force.",
-             region.in_force(), labels);
-  sink.Gauge(
-      "tariff_region_limit", "1 for the limit that binds.", 1,
-      {{"region", region.name()}, {"limit", absl::AsciiStrToLower(Status::Limit_Name(region.limit()))}});
   const Status::Traffic& traffic = region.traffic();
   sink.Gauge("tariff_region_answers_per_second", "Answers at the region's gateways.", traffic.answers(),
              labels);
@@ -48,6 +39,23 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
     sink.Gauge("tariff_region_routed_per_second", "Requests by the region first tried.", rate,
                {{"region", region.name()}, {"to", to}});
   }
+}
+
+void CollectRegion(const Status::Region& region, MetricSink& sink) {
+  const MetricSink::Labels labels = {{"region", region.name()}};
+  if (region.has_spend()) sink.Gauge("tariff_region_spend_lanes", "Lanes kept busy.", region.spend(), labels);
+  sink.Gauge("tariff_region_unknown_hosts", "Hosts that no matcher reports, and that spend leaves out.",
+             region.unknown_hosts(), labels);
+  sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
+  sink.Gauge("tariff_region_stranded_lanes", "Budget that silent hosts hold.", region.stranded(), labels);
+  sink.Gauge("tariff_region_price", "The plan's price.", region.price(), labels);
+  sink.Gauge("tariff_region_version", "The version in force.", region.version_in_force(), labels);
+  sink.Gauge("tariff_region_change_in_force", "1 if the last operator's change is in force.",
+             region.in_force(), labels);
+  sink.Gauge(
+      "tariff_region_limit", "1 for the limit that binds.", 1,
+      {{"region", region.name()}, {"limit", absl::AsciiStrToLower(Status::Limit_Name(region.limit()))}});
+  if (region.has_traffic()) CollectTraffic(region, sink);
   for (const auto& hardware : region.classes()) CollectClass(region.name(), hardware, sink);
 }
 

@@ -15,6 +15,10 @@ using Status = wire::FleetStatus;
 // A limit counts as reached at this share of it.
 constexpr double kSpent = 0.9;
 constexpr double kGranted = 0.98;
+// Small allowances leave this much over, because steps are whole.
+constexpr double kNearlySpent = 0.8;
+// Spend is a mean of two seconds from reports up to one old, and a plan takes up to one more.
+constexpr Duration kSettling = std::chrono::seconds(4);
 constexpr int kLatencySteps = 20;
 
 double Quantile(const std::vector<double>& counts, double share, double deadline_ms) {
@@ -54,18 +58,20 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
     out.set_hosts(pool.hosts);
     out.set_live_hosts(pool.live_hosts);
     out.set_resting_hosts(pool.resting_hosts);
-    out.set_spend(pool.spend);
     out.set_allowance(pool.allowance);
     out.set_plan_price(snapshot.plan().regions(index).class_prices(hardware));
-    out.set_cell_price(pool.price_sum / std::max(pool.live_hosts, 1U));
-    out.set_backlog_ms(pool.backlog_ms_sum / std::max(pool.live_hosts - pool.resting_hosts, 1U));
     out.set_floor(snapshot.Floor(region.name(), out.name()).amount);
-    region.set_spend(region.spend() + pool.spend);
     region.set_hosts(region.hosts() + pool.hosts);
     region.set_live_hosts(region.live_hosts() + pool.live_hosts);
+    region.set_unknown_hosts(region.unknown_hosts() + pool.unknown_hosts);
+    if (pool.unknown_hosts == pool.hosts) continue;
+    out.set_spend(pool.spend);
+    out.set_cell_price(pool.price_sum / std::max(pool.live_hosts, 1U));
+    out.set_backlog_ms(pool.backlog_ms_sum / std::max(pool.live_hosts - pool.resting_hosts, 1U));
+    region.set_spend(region.spend() + pool.spend);
     price_sum += pool.price_sum;
   }
-  region.set_cell_price(price_sum / std::max(region.live_hosts(), 1U));
+  if (region.has_spend()) region.set_cell_price(price_sum / std::max(region.live_hosts(), 1U));
 }
 
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
@@ -87,6 +93,7 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   if (allowed >= kGranted * snapshot.policy().host_budget() * live_lanes) cap = Status::HOST_BUDGET;
   if (region.spend() >= kSpent * allowed) return cap;
   if (floored) return Status::PRICE_FLOOR;
+  if (region.spend() >= kNearlySpent * allowed) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
   return cap == Status::FLEET_BUDGET && fleet_spent ? cap : Status::DEMAND;
 }
@@ -116,7 +123,8 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   region.set_stranded(snapshot.plan().regions(index).stranded());
   region.set_price(snapshot.plan().regions(index).price());
   AddClasses(snapshot, index, seen, region);
-  *region.mutable_traffic() = SumTraffic({&seen, 1}, policy.deadline_ms());
+  if (seen.live_gateways > 0 || (seen.heard && seen.silent_gateways == 0))
+    *region.mutable_traffic() = SumTraffic({&seen, 1}, policy.deadline_ms());
   for (int to = 0; to < policy.regions_size(); ++to) {
     if (seen.routed[to] > 0) (*region.mutable_flows())[policy.regions(to).name()] = seen.routed[to];
   }
@@ -183,7 +191,8 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   const bool fleet_spent = status.spend() >= kSpent * budgets.fleet;
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.mutable_regions(index);
-    region.set_limit(BindingLimit(snapshot, surveys[index], region, fleet_granted, fleet_spent));
+    const Status::Limit limit = BindingLimit(snapshot, surveys[index], region, fleet_granted, fleet_spent);
+    region.set_limit(limit == Status::DEMAND && view.change_age < kSettling ? Status::SETTLING : limit);
   }
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));
   AddAnswers(policy, surveys, status);

@@ -172,8 +172,9 @@ class Surveyor {
     const std::optional<int> index = snapshot_.FindRegion(report.region());
     if (!index) return;
     if (!report.name().empty()) NameIfLagging(*index, report.name(), IsFresh(&heard), report.version());
-    if (!IsFresh(&heard)) return;
     RegionSurvey& region = regions_[*index];
+    ++(IsFresh(&heard) ? region.live_gateways : region.silent_gateways);
+    if (!IsFresh(&heard)) return;
     const double rate = PerSecond(report);
     region.traffic.answers += report.answers() * rate;
     region.traffic.refusals += report.refusals() * rate;
@@ -222,7 +223,10 @@ class Surveyor {
           index, [&] { return HostName(policy_.regions(index).name(), pool.hardware(), number); }, silent,
           silent || state.oldest_live == UINT64_MAX ? state.acknowledged : state.oldest_live);
     }
-    if (state.fullest == nullptr) return;
+    if (state.fullest == nullptr) {
+      sum.unknown_hosts += pool.count();
+      return;
+    }
     const wire::CellReport::Pool* busiest = FindPool(Busiest(seats), pool.hardware());
     if (busiest == nullptr) busiest = state.fullest;
     sum.live_hosts += live;

@@ -17,6 +17,8 @@ struct RegionSurvey {
     uint32_t hosts = 0;
     uint32_t live_hosts = 0;
     uint32_t resting_hosts = 0;
+    // No matcher reports on them.
+    uint32_t unknown_hosts = 0;
     // Of the live hosts.
     double allowance = 0;
     double spend = 0;
@@ -43,6 +45,9 @@ struct RegionSurvey {
   std::vector<double> answers_by_depth;
   std::vector<Errors> errors_by_scorer;
 
+  // Gateways that have reported lately, and those that have ceased to.
+  int live_gateways = 0;
+  int silent_gateways = 0;
   Traffic traffic;
   std::vector<double> routed;
 

@@ -52,6 +52,8 @@ std::string Lanes(double lanes) { return Fixed(lanes, lanes < 10 ? 2 : 1); }
 std::string Percent(double part, double whole) {
   return whole > 0 ? Fixed(100 * part / whole, 0) + "%" : "-";
 }
+// A silent region may only be cut off, and still at work.
+std::string IfKnown(bool known, std::string figure) { return known ? std::move(figure) : "?"; }
 std::string Words(const std::string& constant) {
   return absl::StrReplaceAll(absl::AsciiStrToLower(constant), {{"_", " "}});
 }
@@ -81,6 +83,7 @@ std::string Laggards(const Status& status, const std::string& region) {
 std::string Heading(const Status& status) {
   const wire::Change& change = status.change();
   const std::string lacking = DescribeLacking(status, Version{change.version()});
+  const bool partly_known = std::ranges::any_of(status.regions(), &Status::Region::unknown_hosts);
   std::vector<Row> rows = {
       {"Stored",
        absl::StrCat("version ", status.version(), ", planned by ",
@@ -89,14 +92,18 @@ std::string Heading(const Status& status) {
       {"Last change",
        absl::StrCat("version ", change.version(), " by ", change.author(), ": ", change.summary())},
       {"", lacking.empty() ? "in force in every region" : "stored, but NOT YET IN FORCE in " + lacking},
-      {"Fleet",
-       absl::StrFormat("spends %s of %s lanes (%s), price %s", Lanes(status.spend()), Lanes(status.budget()),
-                       Percent(status.spend(), status.budget()), Figure(status.price()))},
+      {"Fleet", absl::StrFormat("spends %s%s of %s lanes (%s), price %s", partly_known ? "at least " : "",
+                                Lanes(status.spend()), Lanes(status.budget()),
+                                Percent(status.spend(), status.budget()), Figure(status.price()))},
       {"Traffic",
        absl::StrFormat("%.0f answers/s, %.0f refusals/s, p50 %.0f ms and p99 %.0f ms of %.0f",
                        status.traffic().answers(), status.traffic().refusals(), status.traffic().p50_ms(),
                        status.traffic().p99_ms(), status.deadline_ms())}};
   for (const auto& region : status.regions()) {
+    if (region.unknown_hosts() > 0)
+      rows.push_back(
+          {"Unknown", absl::StrCat("what ", region.unknown_hosts(), " of ", region.hosts(), " hosts in ",
+                                   region.name(), " spend: no matcher reports them")});
     if (region.stranded() > 0)
       rows.push_back({"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " +
                                       region.name() + " may be spending"});
@@ -121,13 +128,13 @@ std::string Regions(const Status& status) {
       all += rate;
       abroad += to == region.name() ? 0 : rate;
     }
-    // A silent region may only be cut off, and still spending.
-    const bool heard = region.limit() != Status::UNKNOWN;
     rows.push_back({region.name(), absl::StrCat(region.version_in_force()),
                     absl::StrCat(region.live_hosts(), "/", region.hosts()),
-                    heard ? Lanes(region.spend()) : "?", Lanes(region.budget()),
-                    heard ? Percent(region.spend(), region.budget()) : "?", Figure(region.price()),
-                    Fixed(region.traffic().answers(), 0), Fixed(region.traffic().refusals(), 0),
+                    IfKnown(region.has_spend(), Lanes(region.spend())), Lanes(region.budget()),
+                    IfKnown(region.has_spend(), Percent(region.spend(), region.budget())),
+                    Figure(region.price()),
+                    IfKnown(region.has_traffic(), Fixed(region.traffic().answers(), 0)),
+                    IfKnown(region.has_traffic(), Fixed(region.traffic().refusals(), 0)),
                     Percent(abroad, all), Words(Status::Limit_Name(region.limit()))});
   }
   return Table("lrrrrrrrrrl", rows);
@@ -139,10 +146,12 @@ std::string Classes(const Status& status) {
   for (const auto& region : status.regions()) {
     for (const auto& pool : region.classes()) {
       rows.push_back({region.name() + "/" + pool.name(), absl::StrCat(pool.live_hosts(), "/", pool.hosts()),
-                      absl::StrCat(pool.resting_hosts()), Lanes(pool.spend()), Lanes(pool.allowance()),
-                      Percent(pool.spend(), pool.allowance()), Figure(pool.plan_price()),
-                      Figure(pool.cell_price()), pool.floor() > 0 ? Figure(pool.floor()) : "-",
-                      Fixed(pool.backlog_ms(), 0) + " ms"});
+                      absl::StrCat(pool.resting_hosts()), IfKnown(pool.has_spend(), Lanes(pool.spend())),
+                      Lanes(pool.allowance()),
+                      IfKnown(pool.has_spend(), Percent(pool.spend(), pool.allowance())),
+                      Figure(pool.plan_price()), IfKnown(pool.has_spend(), Figure(pool.cell_price())),
+                      pool.floor() > 0 ? Figure(pool.floor()) : "-",
+                      IfKnown(pool.has_spend(), Fixed(pool.backlog_ms(), 0) + " ms")});
     }
   }
   return Table("lrrrrrrrrr", rows);
@@ -234,6 +243,23 @@ std::string FormatDifferences(const wire::ChangeResult& result) {
   for (const std::string& kept : result.kept())
     text += Line(absl::StrCat("keeps ", kept, " (--exact would remove it)"));
   return text;
+}
+
+std::string FormatShortfall(const Shortfall& shortfall) {
+  const std::string room = absl::StrFormat(
+      "this leaves %s lanes%s%s, enough for about %.0f baselines a second, and %.0f arrive%s. ",
+      Lanes(shortfall.lanes), shortfall.brief ? " of allowance" : "",
+      shortfall.region.empty() ? "" : " in reach of " + shortfall.region, shortfall.room, shortfall.demand,
+      shortfall.region.empty() ? "" : " there");
+  const std::string loss = shortfall.room < shortfall.demand
+                               ? "About " + Percent(shortfall.demand - shortfall.room, shortfall.demand) +
+                                     " of them will be refused"
+                               : "Some may be refused";
+  return Line(absl::StrCat(room, loss,
+                           shortfall.brief
+                               ? " until the planner has moved the rest, usually within a second. "
+                                 "To avoid that, take hosts out a part at a time."
+                               : "."));
 }
 
 std::string FormatAnswer(const v1::Answer& answer) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "tariff/admin/shortfall.h"
 #include "tariff/economy/units.h"
 #include "tariff/v1/ranking.pb.h"
 #include "tariff/wire/admin.pb.h"
@@ -14,6 +15,7 @@ std::string FormatStatus(const wire::FleetStatus& status);
 std::string FormatHistory(const wire::ChangeHistory& history);
 // A line for each difference, and for each override that was kept.
 std::string FormatDifferences(const wire::ChangeResult& result);
+std::string FormatShortfall(const Shortfall& shortfall);
 // With its explanation, if it has one.
 std::string FormatAnswer(const v1::Answer& answer);
 

@@ -136,7 +136,7 @@ absl::Status Estimator::Estimate(wire::Work& work) {
   if (!estimated.ok() || !Write(work, request.has_estimate())) {
     MakeBlind(catalog, work);
     // With no model at all, the caller's value is the only guide there will be.
-    if (model_ != nullptr) work.set_value(mean_value_);
+    if (FellBack(work)) work.set_value(mean_value_);
   }
   work.mutable_request()->clear_estimate();
   return absl::OkStatus();

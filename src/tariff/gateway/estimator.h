@@ -17,6 +17,8 @@ class Estimator {
   void Adopt(const SnapshotPtr& snapshot);
   // Fills in the estimate of `work.request()`. An error says why the request is malformed.
   absl::Status Estimate(wire::Work& work);
+  // Whether the model failed on that work. Without a model, blind work is no fault.
+  bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind(); }
 
  private:
   absl::Status ReadCallers(const v1::Estimate& estimate);

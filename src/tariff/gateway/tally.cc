@@ -11,8 +11,8 @@ void Tally::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate)
   last.assign(estimate.begin(), estimate.end());
 }
 
-void Tally::OnEstimate(const wire::Work& work) {
-  totals_.fallbacks += work.blind() ? 1 : 0;
+void Tally::OnEstimate(const wire::Work& work, bool fell_back) {
+  totals_.fallbacks += fell_back ? 1 : 0;
   gains_.Add(work.gain());
   costs_.Add(work.item_cost_us());
 }
@@ -52,7 +52,7 @@ void Tally::Collect(MetricSink& sink) const {
   };
   counter("tariff_gateway_answers_total", "Requests answered.", totals_.answers);
   counter("tariff_gateway_errors_total", "Malformed requests.", totals_.errors);
-  counter("tariff_gateway_fallbacks_total", "Requests served without a usable estimate.", totals_.fallbacks);
+  counter("tariff_gateway_fallbacks_total", "Requests for which the value model failed.", totals_.fallbacks);
   counter("tariff_gateway_retries_total", "Requests sent to another matcher.", retries_);
   for (const auto& [of, repeats] : {std::pair("gain", &gains_), {"cost", &costs_}}) {
     counter("tariff_gateway_unchanged_estimates_total", "Estimates equal to the previous request's.",

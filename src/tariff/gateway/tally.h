@@ -11,7 +11,7 @@ namespace tariff {
 class Tally {
  public:
   void OnRouted(int region) { ++routed_.at(region); }
-  void OnEstimate(const wire::Work& work);
+  void OnEstimate(const wire::Work& work, bool fell_back);
   void OnRetry() { ++retries_; }
   void OnResponse(const v1::RankResponse& response, Duration took, Duration deadline);
 

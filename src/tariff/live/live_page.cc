@@ -35,8 +35,9 @@ std::string ChartedPart(const wire::FleetStatus& status) {
   for (const auto& region : status.regions()) {
     wire::FleetStatus::Region& line = *part.add_regions();
     line.set_name(region.name());
-    line.set_spend(region.spend());
     line.set_budget(region.budget());
+    if (!region.has_spend()) continue;
+    line.set_spend(region.spend());
     line.set_cell_price(region.cell_price());
   }
   return ToJson(part);

@@ -23,11 +23,12 @@ function tickStep(top) {
 
 /**
  * Lines of one value a second, newest last, with a dashed `limit` and a mark at each change of policy.
+ * A NaN is unknown, and leaves a gap.
  * @param {number} width @param {Series[]} series @param {boolean[]} changes @param {number} limit 0 for none
  */
 export function lineChart(width, series, changes, limit = 0) {
   const [left, height] = [40, 150];
-  const highest = Math.max(limit, ...series.flatMap((line) => line.values)) || 1;
+  const highest = Math.max(limit, ...series.flatMap((line) => line.values).filter(Number.isFinite)) || 1;
   const step = tickStep(highest);
   const top = highest * 1.08;
   const span = Math.max(changes.length - 1, SPAN / 4);
@@ -46,8 +47,9 @@ export function lineChart(width, series, changes, limit = 0) {
     picture.append(svg("line", { x1: x(at), x2: x(at), y1: 0, y2: height, class: "change" }));
   });
   for (const line of series) {
-    const points = line.values.map((value, at) => `${x(at)},${y(value)}`).join(" ");
-    picture.append(svg("polyline", { points, class: `series ${line.colour}` }));
+    const known = line.values.map(Number.isFinite);
+    const d = line.values.map((value, at) => (known[at] ? `${known[at - 1] ? "L" : "M"}${x(at)},${y(value)}` : ""));
+    picture.append(svg("path", { d: d.join(""), class: `series ${line.colour}` }));
   }
   picture.append(label(left, height + 15, "start", `${span} s ago`), label(width, height + 15, "end", "now"));
   const legend = series.map((line) => html("span", `dot ${line.colour}`, line.name));

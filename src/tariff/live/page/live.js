@@ -8,6 +8,9 @@ import { byId, colour, figure, fill, html, lanes, percent, sum, whole } from "./
 
 const NAMES_SHOWN = 20;
 
+/** @param {number | undefined} number @param {(number: number) => string} format */
+const ifKnown = (number, format) => (number === undefined ? "?" : format(number));
+
 /** @param {string} id @param {string} headline @param {string} detail */
 function drawTile(id, headline, detail, tone = "") {
   fill(id, html("span", tone, headline), html("small", "", detail));
@@ -21,10 +24,12 @@ function drawTiles(status) {
   const resting = sum(status.regions.flatMap((region) => region.classes.map((pool) => pool.resting_hosts)));
   const rest = resting > 0 ? `, ${whole(resting)} resting` : "";
   const refused = `${percent(refusals, answers + refusals).toFixed(2)}% of requests`;
-  const spent = `${lanes(status.spend)} of ${lanes(status.budget)} lanes`;
+  const atLeast = status.regions.some((region) => region.unknown_hosts > 0) ? "≥ " : "";
+  const used = `${atLeast}${whole(percent(status.spend, status.budget))}%`;
+  const spent = `${atLeast}${lanes(status.spend)} of ${lanes(status.budget)} lanes`;
   drawTile("answers", whole(answers), `p99 ${whole(p99_ms)} of ${status.deadline_ms} ms`);
   drawTile("refusals", whole(refusals), refused, refusals > 0 ? "bad" : "");
-  drawTile("spend", `${whole(percent(status.spend, status.budget))}%`, `${spent}, price ${figure(status.price)}`);
+  drawTile("spend", used, `${spent}, price ${figure(status.price)}`);
   drawTile("hosts", whole(live), `of ${whole(hosts)}${rest}`, live < hosts ? "warn" : "");
 }
 
@@ -39,7 +44,9 @@ function drawNotices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
   const stranded = status.regions.filter((it) => it.stranded > 0).map((it) => `${lanes(it.stranded)} in ${it.name}`);
   const reprieved = status.regions.filter((it) => it.reprieved).map((it) => it.name);
+  const unknown = status.regions.filter((it) => it.unknown_hosts > 0);
   const warnings =
+    listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
     listed("Lanes stranded with silent hosts", stranded) +
     listed("Baselines have a reprieve from the cut in", reprieved) +
     listed(status.shadow ? "Shadow mode serves" : "Pinned to", status.pinned_depth ? [status.pinned_depth] : []) +
@@ -57,8 +64,8 @@ function drawNotices(status) {
  * @param {Region[]} recent
  */
 function budgetUsed(recent) {
-  if (recent.length === 0) return 0;
-  return percent(recent[recent.length - 1].spend, Math.max(...recent.map((region) => region.budget)));
+  const { spend = NaN } = recent[recent.length - 1] || {};
+  return (100 * spend) / Math.max(...recent.map((region) => region.budget));
 }
 
 /** @param {Status} status @param {Status[]} history */
@@ -71,7 +78,7 @@ function drawCharts(status, history) {
       const values = own.map((_, at) => read(own.slice(Math.max(0, at + 1 - samples), at + 1).flat()));
       return { name, colour: colour(index), values };
     });
-  const prices = byRegion(1, (recent) => sum(recent.map((region) => region.cell_price)));
+  const prices = byRegion(1, ([{ cell_price = NaN } = {}]) => cell_price);
   const latency = [
     { name: "median", colour: "c5", values: history.map((sample) => sample.traffic.p50_ms) },
     { name: "99th percentile", colour: "c4", values: history.map((sample) => sample.traffic.p99_ms) },
@@ -90,13 +97,13 @@ function drawCharts(status, history) {
  */
 function poolCells(pool, limit, planPrice, tint) {
   const bar = html("div", "");
-  bar.style.width = `${Math.min(100, percent(pool.spend, limit))}%`;
+  bar.style.width = `${Math.min(100, percent(pool.spend || 0, limit))}%`;
   return [
     html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${whole(pool.live_hosts)} / ${whole(pool.hosts)}`),
     html("div", `meter ${tint}`, bar),
-    `${lanes(pool.spend)} / ${lanes(limit)}`,
+    `${ifKnown(pool.spend, lanes)} / ${lanes(limit)}`,
     figure(planPrice),
-    figure(pool.cell_price),
+    ifKnown(pool.cell_price, figure),
   ];
 }
 
@@ -112,7 +119,7 @@ function drawRegions(status) {
     const classes = region.classes.map((pool) => {
       const cells = poolCells(pool, pool.allowance, pool.plan_price, tint);
       const rest = pool.resting_hosts > 0 ? `${whole(pool.resting_hosts)} resting` : "";
-      return row("class", pool.name, ...cells, `${whole(pool.backlog_ms)} ms`, rest);
+      return row("class", pool.name, ...cells, ifKnown(pool.backlog_ms, (ms) => `${whole(ms)} ms`), rest);
     });
     return [row("region", name, ...poolCells(region, region.budget, region.price, tint), "", limit), ...classes];
   });

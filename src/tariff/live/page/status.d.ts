@@ -1,4 +1,5 @@
-// The JSON form of proto/tariff/wire/status.proto. Its 64-bit integers are strings.
+// The JSON form of proto/tariff/wire/status.proto. Its 64-bit integers are strings, and figures that are
+// unknown are absent.
 
 export interface Traffic {
   answers: number;
@@ -11,15 +12,15 @@ export interface Pool {
   name: string;
   hosts: number;
   live_hosts: number;
-  spend: number;
-  cell_price: number;
+  spend?: number;
+  cell_price?: number;
 }
 
 export interface HardwareClass extends Pool {
   resting_hosts: number;
   allowance: number;
   plan_price: number;
-  backlog_ms: number;
+  backlog_ms?: number;
 }
 
 export interface Region extends Pool {
@@ -30,6 +31,7 @@ export interface Region extends Pool {
   limit: string;
   stranded: number;
   reprieved: boolean;
+  unknown_hosts: number;
   classes: HardwareClass[];
   flows: Record<string, number>;
 }

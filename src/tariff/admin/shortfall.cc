@@ -1,0 +1,158 @@
+#include "tariff/admin/shortfall.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "absl/container/flat_hash_set.h"
+#include "tariff/policy/named.h"
+#include "tariff/policy/overload.h"
+#include "tariff/policy/places.h"
+#include "tariff/policy/snapshot.h"
+
+namespace tariff {
+namespace {
+
+using allowances::IndexOf;
+using allowances::Place;
+using allowances::Places;
+using Names = absl::flat_hash_set<std::string>;
+// By the names of region and class.
+using ByClass = std::map<std::pair<std::string, std::string>, double>;
+
+// Less of a loss than this is within the error of the figures.
+constexpr double kWorse = 0.99;
+
+ByClass::key_type ClassOf(const Place& place) { return {place.home->region(), place.hosts->hardware()}; }
+
+// The lanes of the hosts that `pool` includes and that are not drained.
+double OpenLanes(const Place& place, const wire::Plan::Pool& pool, const Names& drained) {
+  if (drained.contains(place.home->name()) || drained.contains(place.home->region())) return 0;
+  const auto hosts = std::ranges::count_if(place.Included(pool), [&](uint32_t number) {
+    return drained.empty() ||
+           !drained.contains(HostName(place.home->region(), place.hosts->hardware(), number));
+  });
+  return static_cast<double>(hosts) * place.lanes;
+}
+
+// The baselines a second that an open lane answers. The plan's figure is a mean that also takes in drained
+// hosts, for as long as they keep an allowance.
+ByClass Yields(const wire::State& state) {
+  const Names drained(state.policy().drained().begin(), state.policy().drained().end());
+  ByClass yields;
+  ByClass open;
+  for (const Place& place : Places(state.policy())) {
+    const auto& planned = state.plan().regions(place.region).baseline_yields();
+    const int hardware = IndexOf(state.policy().classes(), place.hosts->hardware());
+    const double lanes = OpenLanes(place, {}, drained);
+    const double idle = place.IncludedLanes(state.plan()) - OpenLanes(place, place.In(state.plan()), drained);
+    const bool known = hardware < planned.size() && !state.plan().regions(place.region).lost();
+    yields[ClassOf(place)] += known ? planned[hardware] * (lanes + idle) : 0;
+    open[ClassOf(place)] += lanes;
+  }
+  // What is drained whole is not measured.
+  std::erase_if(yields, [&](const auto& entry) { return open[entry.first] == 0; });
+  for (auto& [key, yield] : yields) yield /= open[key];
+  return yields;
+}
+
+// At the item costs of `priced` where it has them, since to restate a cost changes no work.
+double BaselineCost(const wire::Policy& policy, const wire::Policy& priced) {
+  double cost = 0;
+  for (const wire::Policy::Stage& stage : policy.depths(kBaseline).stages()) {
+    const wire::Policy::Scorer* scorer = Named(priced.scorers(), stage.scorer());
+    if (scorer == nullptr) scorer = Named(policy.scorers(), stage.scorer());
+    cost += stage.items() * scorer->item_cost_us();
+  }
+  return cost;
+}
+
+// What one version's hosts could answer.
+class Capacity {
+ public:
+  // With `granted`, each host keeps to its allowance. Otherwise the planner has moved them for the best.
+  Capacity(const wire::State& state, const ByClass& yields, bool granted)
+      : policy_(state.policy()), budgets_(Budgets(policy_)) {
+    const Names drained(policy_.drained().begin(), policy_.drained().end());
+    double best = 0;
+    for (const auto& [key, yield] : yields) best = std::max(best, yield);
+    wire::Plan::Pool whole;
+    whole.set_allowance(policy_.host_budget());
+    for (const Place& place : Places(policy_)) {
+      const wire::Plan::Pool& pool = granted ? place.In(state.plan()) : whole;
+      // Hardware that is not yet measured gets the benefit of the doubt.
+      const auto measured = yields.find(ClassOf(place));
+      const double yield = measured == yields.end() ? best : measured->second;
+      if (yield > 0)
+        sources_.push_back({place.region, pool.allowance() * OpenLanes(place, pool, drained), yield});
+    }
+    std::ranges::sort(sources_, std::greater(), &BaselineSource::yield);
+  }
+
+  // For the requests that enter at `region`, or for all if that is empty.
+  Shortfall For(const std::string& region) const {
+    const int entry = IndexOf(policy_.regions(), region);
+    LaneTotals left = budgets_;
+    Shortfall found{.region = region};
+    for (const BaselineSource& source : sources_) {
+      if (!region.empty() && !IsInReach(policy_, entry, source.region)) continue;
+      const double lanes = std::min({source.lanes, left.regions[source.region], left.fleet});
+      left.regions[source.region] -= lanes;
+      left.fleet -= lanes;
+      found.lanes += lanes;
+      found.room += lanes * source.yield;
+    }
+    return found;
+  }
+
+ private:
+  const wire::Policy& policy_;
+  LaneTotals budgets_;
+  std::vector<BaselineSource> sources_;  // the best first
+};
+
+std::vector<Shortfall> Compare(const wire::State& current, const Capacity& before, const Capacity& after,
+                               const wire::Policy& policy) {
+  std::vector<Shortfall> shortfalls;
+  const auto check = [&](const std::string& region, double demand) {
+    Shortfall found = after.For(region);
+    found.demand = demand;
+    if (kFittingLoad * found.room < demand && found.room < kWorse * before.For(region).room)
+      shortfalls.push_back(std::move(found));
+  };
+  double demand = 0;
+  for (const wire::Plan::Region& region : current.plan().regions()) demand += region.demand();
+  check("", demand);
+  if (!shortfalls.empty()) return shortfalls;
+  for (int index = 0; index < current.policy().regions_size(); ++index) {
+    const std::string& name = current.policy().regions(index).name();
+    if (Named(policy.regions(), name) != nullptr) check(name, current.plan().regions(index).demand());
+  }
+  return shortfalls;
+}
+
+}  // namespace
+
+std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy) {
+  const ByClass yields = Yields(current);
+  ByClass next_yields = yields;
+  const double dearer = BaselineCost(policy, policy) / BaselineCost(current.policy(), policy);
+  for (auto& [key, yield] : next_yields) yield /= dearer;
+  const auto compare = [&](const wire::Policy& wanted, bool granted) {
+    const wire::State next = WithPolicy(current, wanted);
+    return Compare(current, Capacity(current, yields, granted), Capacity(next, next_yields, granted), policy);
+  };
+  std::vector<Shortfall> shortfalls = compare(policy, /*granted=*/false);
+  if (!shortfalls.empty()) return shortfalls;
+  // What a cut takes, baselines keep during its reprieve. So only hosts that go can leave a gap.
+  wire::Policy uncut = policy;
+  uncut.set_host_budget(current.policy().host_budget());
+  uncut.set_fleet_budget(1);
+  for (wire::Policy::Region& region : *uncut.mutable_regions()) region.set_budget(1);
+  shortfalls = compare(uncut, /*granted=*/true);
+  for (Shortfall& shortfall : shortfalls) shortfall.brief = true;
+  return shortfalls;
+}
+
+}  // namespace tariff

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "tariff/wire/state.pb.h"
+
+namespace tariff {
+
+// Baselines that would not fit, or only just. Rates are a second.
+struct Shortfall {
+  // Where the requests enter. Empty for the whole fleet.
+  std::string region;
+  double demand = 0;
+  // What is left within their reach, and the baselines that it answers at best.
+  double lanes = 0;
+  double room = 0;
+  // The budgets have room, but their allowance is with hosts that go, and the planner must first move it.
+  bool brief = false;
+};
+
+// What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names
+// only what the change makes worse: the fleet, or else regions that are too far from the room that is left.
+std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy);
+
+}  // namespace tariff

@@ -1,0 +1,79 @@
+#include "tariff/admin/shortfall.h"
+
+#include <gmock/gmock.h>
+
+#include "policy/sample_policy.h"
+#include "tariff/admin/text.h"
+
+namespace tariff {
+namespace {
+
+// Of 20 lanes, the budgets allow 14. Each answers 100 baselines a second, and 800 arrive.
+class ShortfallTest : public testing::Test {
+ protected:
+  ShortfallTest() {
+    for (wire::Plan::Region& region : *state_.mutable_plan()->mutable_regions()) {
+      region.set_demand(400);
+      region.mutable_baseline_yields()->Resize(2, 100);
+    }
+  }
+
+  std::string Warnings() const {
+    std::string text;
+    for (const Shortfall& shortfall : Shortfalls(state_, policy_)) text += FormatShortfall(shortfall);
+    return text;
+  }
+
+  wire::Policy policy_ = SamplePolicy();
+  wire::State state_ = FirstState(policy_);
+};
+
+TEST_F(ShortfallTest, GivesTheFiguresOfACut) {
+  policy_.set_fleet_budget(0.5);
+  EXPECT_EQ(Warnings(), "");
+  policy_.set_fleet_budget(0.42);
+  EXPECT_THAT(Warnings(), testing::EndsWith("Some may be refused.\n"));
+  policy_.set_fleet_budget(0.3);
+  EXPECT_EQ(Warnings(),
+            "this leaves 6.00 lanes, enough for about 600 baselines a second, and 800 arrive. "
+            "About 25% of them will be refused.\n");
+}
+
+TEST_F(ShortfallTest, IsSilentOnWhatMakesAnOverloadNoWorse) {
+  policy_.set_fleet_budget(0.2);
+  state_ = WithPolicy(state_, policy_);
+  EXPECT_EQ(Warnings(), "");
+  policy_.set_fleet_budget(0.3);
+  EXPECT_EQ(Warnings(), "");
+}
+
+TEST_F(ShortfallTest, IsSilentBeforeAnyTraffic) {
+  state_ = FirstState(policy_);
+  policy_.set_fleet_budget(0.01);
+  EXPECT_EQ(Warnings(), "");
+}
+
+TEST_F(ShortfallTest, CountsABiggerBaselineButNotARestatedCost) {
+  policy_.mutable_scorers(0)->set_item_cost_us(40);
+  EXPECT_EQ(Warnings(), "");
+  policy_.mutable_depths(0)->mutable_stages(0)->set_items(400);
+  EXPECT_THAT(Warnings(), testing::HasSubstr("about 350 baselines"));
+}
+
+TEST_F(ShortfallTest, CountsDrainedHostsOnce) {
+  // The planner's yield for the class then has the drained host in it.
+  policy_.add_drained("west/new/0");
+  state_ = WithPolicy(state_, policy_);
+  state_.mutable_plan()->mutable_regions(0)->set_baseline_yields(1, 50);
+  policy_.add_drained("east");
+  EXPECT_THAT(Warnings(), testing::HasSubstr("7.20 lanes, enough for about 720 baselines"));
+}
+
+TEST_F(ShortfallTest, CountsNothingOnALostRegion) {
+  state_.mutable_plan()->mutable_regions(1)->set_lost(true);
+  policy_.mutable_regions(0)->set_budget(0.5);
+  EXPECT_THAT(Warnings(), testing::HasSubstr("about 500 baselines"));
+}
+
+}  // namespace
+}  // namespace tariff

@@ -7,6 +7,7 @@
 
 #include "store/harness.h"
 #include "tariff/disk/files.h"
+#include "tariff/store/etcd_api.h"
 
 namespace tariff::store {
 namespace {
@@ -186,12 +187,28 @@ TEST(Guard, AMemberKilledWhileJoiningDoesNotHoldUpAnother) {
   while (members.ReportOf(0).phase() < Report::JOINING) std::this_thread::yield();
   members.Kill(0);
   members.Start(1);
-  // If the kill came just after a promotion, member 0 holds two dead seats and must itself return.
-  if (Client(members.access()).Read().ok()) {
-    EXPECT_TRUE(Eventually([&] { return members.ReportOf(1).phase() == Report::VOTING; }));
-  }
+  EXPECT_TRUE(Eventually([&] { return members.ReportOf(1).phase() == Report::VOTING; }));
   members.Start(0);
   EXPECT_TRUE(Eventually([&] { return members.AllVoting(); }));
+}
+
+TEST(Guard, AMemberKilledJustAsItGetsItsVoteLeavesAQuorum) {
+  Members members(3);
+  members.Create();
+  Rpc rpc(members.access());
+  const auto roster = [&] {
+    const auto list = rpc.Await(UrlOf(members.access().members[0], Port::kClient), kMemberList, {}, 30s);
+    return RosterOf({.access = members.access(), .listen = {}, .data = {}}, list.value());
+  };
+  const std::vector<Seat> before = roster();
+  const auto is_new_voter = [&](const Seat& seat) {
+    return !seat.learner && std::ranges::count(before, seat.id, &Seat::id) == 0;
+  };
+  members.Kill(2, Members::kEmpty);
+  members.Start(2);
+  while (std::ranges::none_of(roster(), is_new_voter)) std::this_thread::yield();
+  members.Signal(2, SIGKILL);
+  Client(members.access()).Append("by the other two");
 }
 
 TEST(Guard, SurvivesKillsAndPausesInTheMiddleOfFounding) {

@@ -1,5 +1,5 @@
-// Guards follow Decide() in a model where reports are stale, foundings take many steps, and members crash
-// with old or empty disks at any step. etcd is reduced to this: a majority of a roster continues its best
+// Guards follow Decide() in a model where reports are stale, foundings take many steps, changes of membership
+// land late, and members crash with old or empty disks at any step. etcd is reduced to this: a majority of a roster continues its best
 // log.
 #include "tariff/store/guard/rules.h"
 
@@ -52,6 +52,7 @@ class World {
   }
 
   void Step(bool faults) {
+    if (!late_.empty() && Draw(200) == 0) return Land();
     Node& node = nodes_[Draw(nodes_.size())];
     if (faults && Draw(fault_gap_) == 0) return Crash(node);
     if (!node.up) return Draw(20) == 0 ? Boot(node) : void();
@@ -127,13 +128,11 @@ class World {
   // The running voters of a generation, if they are a quorum.
   std::vector<Node*> Quorum(uint64_t founding) {
     std::vector<Node*> running;
-    int voters = 0;
     for (const Seat& seat : rosters_[founding]) {
       Node& node = nodes_[std::stoi(seat.member)];
-      voters += seat.learner ? 0 : 1;
       if (!seat.learner && node.running && node.self().member_id() == seat.id) running.push_back(&node);
     }
-    return std::ssize(running) >= Majority(voters) ? running : std::vector<Node*>();
+    return std::ssize(running) >= Majority(Voters(founding)) ? running : std::vector<Node*>();
   }
 
   void Replicate(Node& node) {
@@ -154,8 +153,7 @@ class World {
       voter->running = leader;
       ++copies;
     }
-    const auto& roster = rosters_[founding];
-    if (copies < Majority(static_cast<int>(std::ranges::count(roster, false, &Seat::learner)))) return;
+    if (copies < Majority(Voters(founding))) return;
     ASSERT_GE(copies, Majority(static_cast<int>(nodes_.size()))) << "a write is not on a majority";
     acknowledged_ = leader.log;
   }
@@ -220,24 +218,48 @@ class World {
   }
 
   void Reconfigure(Node& node, const Action& action, const wire::Founding& founding) {
-    std::vector<Seat>& roster = rosters_[founding.id()];
-    // Like any entry, the change needs a quorum's logs, and that brings those logs up to date.
-    const std::vector<Node*> quorum = Quorum(founding.id());
+    if (action.kind == Action::kAddLearner) {
+      Commit(founding.id());
+      rosters_[founding.id()].push_back({++serial_, Name(node), true});
+      return Run(node, founding, {}, serial_, Report::JOINING);
+    }
+    if (action.kind == Action::kRetire) node.self().set_ticket(++serial_);
+    if (action.kind == Action::kPromote) node.labelled = true;
+    if (Draw(2) == 0) return late_.push_back({founding.id(), action});
+    Change(founding.id(), action);
+  }
+
+  void Land() {
+    std::swap(late_[Draw(late_.size())], late_.back());
+    const auto [founding, action] = late_.back();
+    late_.pop_back();
+    if (!Quorum(founding).empty()) Change(founding, action);
+  }
+
+  // Like any entry, a change needs a quorum's logs, and that brings those logs up to date.
+  void Commit(uint64_t founding) {
+    const std::vector<Node*> quorum = Quorum(founding);
     Replicate(*quorum.front());
     for (Node* voter : quorum) voter->running = quorum.front()->running;
-    const auto seat = std::ranges::find(roster, action.seat, &Seat::id);
-    if (action.kind == Action::kAddLearner) {
-      roster.push_back({++serial_, Name(node), true});
-      Run(node, founding, {}, serial_, Report::JOINING);
-    } else if (action.kind == Action::kRetire) {
-      seat->retired = true;
-      node.self().set_ticket(++serial_);
-    } else if (action.kind == Action::kPromote) {
-      seat->learner = false;
-      node.labelled = true;
-    } else {
-      roster.erase(seat);
-    }
+  }
+
+  void Change(uint64_t founding, const Action& action) {
+    std::vector<Seat>& roster = rosters_[founding];
+    const auto seat = std::ranges::find(roster, action.seat.id, &Seat::id);
+    if (seat == roster.end()) return;
+    Commit(founding);
+    if (action.kind == Action::kRetire) seat->retired = true;
+    if (action.kind == Action::kPromote) seat->learner = false;
+    if (action.kind != Action::kRemove) return;
+    roster.erase(seat);
+    ASSERT_GE(Majority(Voters(founding)), Majority(static_cast<int>(nodes_.size()))) << "too few voters";
+    // etcd ends when it is removed.
+    Node& owner = nodes_[std::stoi(action.seat.member)];
+    if (owner.running && owner.self().member_id() == action.seat.id) Stop(owner);
+  }
+
+  int Voters(uint64_t founding) {
+    return static_cast<int>(std::ranges::count(rosters_[founding], false, &Seat::learner));
   }
 
   std::mt19937_64 random_;
@@ -245,6 +267,8 @@ class World {
   uint64_t serial_ = 1;
   std::vector<Node> nodes_;
   std::map<uint64_t, std::vector<Seat>> rosters_;
+  // Changes of membership that are on their way, each with its founding.
+  std::vector<std::pair<uint64_t, Action>> late_;
   std::set<uint64_t> identities_;
   Log acknowledged_;
 };
@@ -263,6 +287,41 @@ TEST(Rules, LoseNoAcknowledgedWriteAndRecoverOnceFaultsEnd) {
   }
   EXPECT_GT(writes, 10000);
   EXPECT_GT(foundings, 600);
+}
+
+// Member 0 has restarted, and the others have a quorum.
+View Rejoining(int members) {
+  View view;
+  view.self.set_address("0");
+  view.self.set_phase(Report::WAITING);
+  view.peers.emplace_back().set_quorum(true);
+  view.roster.emplace();
+  for (int member = 0; member < members; ++member) {
+    view.self.add_members(std::to_string(member));
+    view.roster->push_back({static_cast<uint64_t>(member), std::to_string(member)});
+  }
+  return view;
+}
+
+TEST(Rules, AFormerIdentityGoesFirstOnlyIfAQuorumStaysAMajorityOfAll) {
+  const auto next = [](int members, int retired) {
+    View view = Rejoining(members);
+    for (int seat = 0; seat < retired; ++seat) view.roster->at(seat).retired = true;
+    return Decide(view).kind;
+  };
+  EXPECT_EQ(next(3, 0), Action::kRetire);
+  EXPECT_EQ(next(3, 1), Action::kRemove);
+  EXPECT_EQ(next(5, 1), Action::kRemove);
+  EXPECT_EQ(next(5, 2), Action::kAddLearner);
+  EXPECT_EQ(next(4, 1), Action::kAddLearner);
+}
+
+TEST(Rules, AnAbandonedLearnerIsRetiredBeforeItIsRemoved) {
+  View view = Rejoining(3);
+  view.roster->front().learner = true;
+  EXPECT_EQ(Decide(view).kind, Action::kRetire);
+  view.roster->front().retired = true;
+  EXPECT_EQ(Decide(view).kind, Action::kRemove);
 }
 
 TEST(Rules, RecoveryWaitsUntilEveryMemberHasTakenTheOrder) {

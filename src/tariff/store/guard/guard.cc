@@ -115,7 +115,7 @@ class Guard {
 
   absl::Status Perform(const Action& action) {
     etcd::MemberRequest seat;
-    seat.set_id(action.seat);
+    seat.set_id(action.seat.id);
     switch (action.kind) {
       case Action::kWait:
         break;
@@ -130,20 +130,25 @@ class Guard {
       case Action::kRetire:
         // An invitation that is still on its way would be for the seat that is now retired.
         DrawTicket();
-        seat.add_peer_urls(PeerUrl(options_, {action.seat, options_.listen, false, /*retired=*/true}));
-        return rpc_.Await(sponsor_, kMemberUpdate, seat).status();
+        seat.add_peer_urls(PeerUrl(options_, {action.seat.id, action.seat.member, false, /*retired=*/true}));
+        return Change(kMemberUpdate, seat);
       case Action::kRemove:
-        return rpc_.Await(sponsor_, kMemberRemove, seat).status();
+        return Change(kMemberRemove, seat);
       case Action::kAddLearner:
         return AddLearner();
       case Action::kPromote:
         if (absl::Status labelled = WriteLabel(*running_); !labelled.ok()) return labelled;
-        return rpc_.Await(sponsor_, kMemberPromote, seat).status();
+        return Change(kMemberPromote, seat);
       case Action::kVote:
         Enter(Report::VOTING);
         break;
     }
     return absl::OkStatus();
+  }
+
+  // A change that went to a dead leader is lost without an error. These are safe to repeat, or to land late.
+  absl::Status Change(Method<etcd::MemberRequest, etcd::Empty> method, const etcd::MemberRequest& seat) {
+    return rpc_.Await(sponsor_, method, seat, 2 * view_.election_timeout).status();
   }
 
   absl::Status Found() {

@@ -89,29 +89,35 @@ const Report* Ahead(const View& view) {
   return nullptr;
 }
 
-// etcd allows one learner at a time. Removing one is always safe.
+// etcd allows one learner at a time. An abandoned one is retired before it is removed, so that nobody can have
+// counted on its vote if its promotion is still on the way.
 Action DecideOnLearner(const View& view, const Seat& learner) {
+  if (learner.retired) return {Action::kRemove, "removing an abandoned learner of " + learner.member, learner};
   const Report* owner = FindPeer(view, learner.member);
   const bool claimed = owner != nullptr && owner->member_id() == learner.id;
   if (learner.member == view.self.address() ||
       view.learner_age > (claimed ? kSlowLearner : kUnclaimedLearner)) {
-    return {Action::kRemove, "removing an abandoned learner of " + learner.member, learner.id};
+    return {Action::kRetire, "retiring an abandoned learner of " + learner.member, learner};
   }
   return {.note = "waiting for " + learner.member + " to join"};
 }
 
 Action DecideWaiting(const View& view) {
   if (const Report* founder = Inviter(view, view.self)) {
-    return {Action::kAdopt, "taking a new generation from " + founder->address(), 0, founder};
+    return {Action::kAdopt, "taking a new generation from " + founder->address(), {}, founder};
   }
   if (Sponsor(view) == nullptr) return DecideFounding(view);
   if (const Report* ahead = Ahead(view)) return {.note = "waiting for " + ahead->address() + " to join"};
   if (!view.roster) return {.note = "asking for the membership"};
   const auto learner = std::ranges::find_if(*view.roster, &Seat::learner);
   if (learner != view.roster->end()) return DecideOnLearner(view, *learner);
+  // First, if it can be: a member that died with two voters' seats would count as two failures.
+  if (const auto former = Removable(*view.roster, view.self.members_size())) {
+    return {Action::kRemove, "removing a former identity", *former};
+  }
   for (const Seat& seat : *view.roster) {
     if (seat.member == view.self.address() && !seat.retired) {
-      return {Action::kRetire, "retiring this member's former identity", seat.id};
+      return {Action::kRetire, "retiring this member's former identity", seat};
     }
   }
   return {Action::kAddLearner, "joining as a learner"};
@@ -120,12 +126,12 @@ Action DecideWaiting(const View& view) {
 Action DecideJoining(const View& view) {
   if (!view.roster) return {.note = "asking for the membership"};
   const auto own = std::ranges::find(*view.roster, view.self.member_id(), &Seat::id);
-  if (own == view.roster->end()) {
+  if (own == view.roster->end() || own->retired) {
     if (view.in_phase > kUnclaimedLearner) return {Action::kStop, "the learner was removed"};
   } else if (own->learner) {
-    if (view.caught_up) return {Action::kPromote, "caught up; asking for a vote", own->id};
+    if (view.caught_up) return {Action::kPromote, "caught up; asking for a vote", *own};
     if (view.in_phase > kSlowLearner) return {Action::kStop, "the learner is not catching up"};
-  } else if (const auto former = Superseded(*view.roster)) {
+  } else if (const auto former = Removable(*view.roster, view.self.members_size())) {
     return {Action::kRemove, "removing a former identity", *former};
   } else {
     return {Action::kVote, "current, and voting"};
@@ -205,12 +211,15 @@ std::vector<const Report*> Participants(const View& view) {
   return all;
 }
 
-std::optional<uint64_t> Superseded(const std::vector<Seat>& roster) {
+std::optional<Seat> Removable(const std::vector<Seat>& roster, int members) {
+  const auto votes = [](const Seat& seat) { return !seat.retired && !seat.learner; };
+  // An odd number of members can spare one seat. Retiring is for good, so of two members that both try, the
+  // later sees that the other has, and keeps its seat until its successor votes.
+  const bool spare =
+      Majority(members - 1) == Majority(members) && std::ranges::count_if(roster, votes) >= members - 1;
   for (const Seat& former : roster) {
-    const auto succeeds = [&](const Seat& seat) {
-      return seat.member == former.member && !seat.retired && !seat.learner;
-    };
-    if (former.retired && std::ranges::any_of(roster, succeeds)) return former.id;
+    const auto succeeds = [&](const Seat& seat) { return seat.member == former.member && votes(seat); };
+    if (former.retired && (spare || std::ranges::any_of(roster, succeeds))) return former;
   }
   return std::nullopt;
 }

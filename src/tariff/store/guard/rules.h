@@ -9,7 +9,7 @@
 
 // What a guard does next, as a pure function of what it sees. Safety rests on three rules.
 //  1. No etcd identity ever runs twice, so no voter can have forgotten a vote or an entry.
-//  2. A member's new identity votes before its old one is removed, so a quorum is always a majority of all.
+//  2. A former identity is removed only if a quorum will still be a majority of all members.
 //  3. A new generation starts only from the best log of all members, seen while all were stopped at once.
 // Stopping etcd is always safe. Every duration here affects only how soon the store is back.
 namespace tariff::store {
@@ -21,8 +21,10 @@ struct Seat {
   uint64_t id = 0;
   std::string member;
   bool learner = false;
-  // Its process has ended, and it has given up its address to a successor.
+  // It has given up its address for good, and nobody counts on its vote.
   bool retired = false;
+
+  bool operator==(const Seat&) const = default;
 };
 
 struct View {
@@ -60,7 +62,7 @@ struct Action {
   Kind kind = kWait;
   // Why, in words for an operator.
   std::string note = {};
-  uint64_t seat = 0;
+  Seat seat = {};
   const Report* founder = nullptr;
 };
 
@@ -73,8 +75,8 @@ bool NeedsRoster(const View& view);
 bool IsStalled(const View& view);
 // This guard and its peers, but those excused.
 std::vector<const Report*> Participants(const View& view);
-// A retired seat whose successor votes.
-std::optional<uint64_t> Superseded(const std::vector<Seat>& roster);
+// A retired seat that rule 2 lets go. That stays true, however old the roster or late the removal.
+std::optional<Seat> Removable(const std::vector<Seat>& roster, int members);
 
 bool Precedes(const wire::LogPosition& a, const wire::LogPosition& b);
 // Where a log stands among all generations. Until one has elected a leader, it is only a copy of its origin.

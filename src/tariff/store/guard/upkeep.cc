@@ -56,11 +56,12 @@ absl::Status Upkeep::TrimHistory() {
 
 absl::Status Upkeep::TidyRoster() {
   const absl::StatusOr<etcd::MemberListResponse> list = rpc_.Await(url_, kMemberList, {});
-  const auto former = list.ok() ? Superseded(RosterOf(options_, *list)) : std::nullopt;
+  const int members = static_cast<int>(options_.access.members.size());
+  const auto former = list.ok() ? Removable(RosterOf(options_, *list), members) : std::nullopt;
   // A live guard removes it sooner, and etcd drops one of two changes made at once.
-  if (std::exchange(superseded_, former) != former || !former) return list.status();
+  if (std::exchange(removable_, former) != former || !former) return list.status();
   etcd::MemberRequest removal;
-  removal.set_id(*former);
+  removal.set_id(former->id);
   return rpc_.Await(url_, kMemberRemove, removal).status();
 }
 

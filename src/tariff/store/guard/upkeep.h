@@ -3,6 +3,7 @@
 #include <string>
 
 #include "tariff/store/guard/options.h"
+#include "tariff/store/guard/rules.h"
 #include "tariff/store/rpc.h"
 
 namespace tariff::store {
@@ -29,7 +30,7 @@ class Upkeep {
   int64_t compacted_ = 0;
   int64_t seen_revision_ = 0;
   int64_t quiet_periods_ = 0;
-  std::optional<uint64_t> superseded_;
+  std::optional<Seat> removable_;
 };
 
 // Succeeds too if that revision is already compacted.

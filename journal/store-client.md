@@ -48,6 +48,28 @@ shows what is stored, and the coordinator refills the store far above any versio
 A restore has no such witness, and a fixed jump would repeat if one backup were restored twice. So it takes the clock in
 milliseconds, which the store's writes cannot outrun.
 
+## Stale reads from a paused leader
+
+`EtcdStore.IsLinearizableWhileMembersArePausedAndKilled` had failed once at a load of 80, and its output was not kept. We looked for ways in which it
+could. Its bounds on time are a minute each, and 72 runs at loads of 40 to 180 passed. Three more failed because we relinked the program that they were about to
+start. But etcd has a [known fault](https://github.com/etcd-io/etcd/issues/20418) that fits, and 3.4.23 lacks its [mending](https://github.com/etcd-io/etcd/pull/21399).
+
+A leader proves that it still leads by a round of heartbeats that carry the read's id. A member that hears nothing for 0.5 s asks again under the same id, so
+old answers can pass for new ones, and they release every read that is queued ahead. We put a proxy between three bare members, and only held messages back:
+
+1. A follower asks for a read. The leader sends its heartbeats and is paused. The answers wait, and so does the repeated question.
+2. The other two elect a leader and acknowledge a write.
+3. The old leader wakes. It gets the first answers, a client's read, the repeated question, and then the other answers.
+
+That client got the old value in three tries of three. A host that restarts on such a read could lower its version. We do not know that this is what the test saw.
+
+| option | outcome |
+| --- | --- |
+| Require a later etcd | Debian 12 has none, and the guard reads this release's log. |
+| Read twice | Not built. More old answers may be waiting. |
+| Every read as a write that changes nothing | Not built. Eight coordinators would have an idle store flush 16 times a second, and a slow disk would hold up its heartbeats. |
+| The same, but for periodic probes (chosen) | Behind the same proxy, the read timed out rather than answer. A stale probe can only date a cut too late, at a coordinator that hears of it from nobody else. |
+
 ## Slack when the leader fails
 
 A change made as the leader was paused came too close to its 3 s. Real members, round trips of 25 to 135 ms, one

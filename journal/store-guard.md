@@ -16,8 +16,23 @@ accept a different version 2. So every restart has to be treated as amnesia.
 | Remove, add as a learner, promote | Two of five doing this at once leave three voters, so a write is acknowledged on two disks. Put into the model (below), it fails "a write is not on a majority" at the fourth seed. |
 | Retire the address, add as a learner, promote, then remove | Chosen. Each member has a voter's seat at all times. It took 3.4 to 4.0 s with round trips of 60 to 200 ms, and 0.2 s on loopback. |
 
-The cost of the third is a window of one round trip in which the member has two voting seats. If it dies then, it counts
-twice. That can stall the store, but cannot lose a write.
+The cost of the third is a window of a few round trips in which the member has two voting seats. If it dies then, it counts
+twice. That cannot lose a write, but it stops a store of three until the member is back and a new generation is founded. We took the window for too short to matter,
+until a region that was killed twice [hit it](failure-tests.md#other-scenarios-on-separate-machines).
+
+### Removing first, where a seat can be spared
+
+A majority of two voters is two, as of three, and a majority of four is three, as of five. So an odd number of members can spare one seat, though not two. etcd
+cannot make a removal depend on the membership, and a removal may land long after it was sent. A lock would not help, since its holder may be paused.
+
+Retiring is for good, and every guard sees retirements in the same order. So a retired seat may go once any roster shows it beside a voter of every other member,
+none of them retired. Of two members that try, the later sees the other's mark, and goes the old way. A guard also clears any such seat before it retires its own.
+
+We had thought that removing a learner is always safe. But its promotion may be on the way, and then a voter goes on which another removal has counted. So an abandoned learner
+is now retired first. In the model, half of the changes of membership now land late.
+
+`Guard.AMemberKilledJustAsItGetsItsVoteLeavesAQuorum` stored nothing for its two minutes before, and passes now. A change of membership that went to a dead leader
+also held a rejoin up for 3 s. It is now repeated after two election timeouts.
 
 ## Without a quorum
 

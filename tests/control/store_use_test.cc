@@ -33,6 +33,10 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   void SendState(LinkId /*link*/, const SnapshotPtr& snapshot) override { offered_ = snapshot->version(); }
   void Close(LinkId /*link*/) override {}
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override { reads_.push_back(std::move(done)); }
+  void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) override {
+    ++probes_;
+    Read(std::move(done));
+  }
   void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {
     writes_.push_back({expected, std::move(next), std::move(done)});
   }
@@ -71,6 +75,7 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   std::vector<wire::Message> sent_;
   Version offered_{};
   std::deque<Callback<absl::StatusOr<SnapshotPtr>>> reads_;
+  int probes_ = 0;
   std::vector<Write> writes_;
   Callback<SnapshotPtr> watcher_;
 };
@@ -88,6 +93,20 @@ TEST_F(LoneCoordinator, AnswersAReadRequestOnlyFromALaterReadAndSendsTheStateFir
   EXPECT_EQ(sent_[0].read_reply().id(), 9);
   EXPECT_EQ(sent_[0].read_reply().version(), 5);
   EXPECT_EQ(offered_, Version{5});
+}
+
+TEST_F(LoneCoordinator, ProbesOnlyWhereNobodyWillVouchForTheAnswer) {
+  coordinator_->Start(now_);
+  while (reads_.size() < 2) Tick();
+  while (!reads_.empty()) FinishRead(At(4));
+  ConnectMatcher();
+  wire::Message message;
+  message.mutable_read_request()->set_id(9);
+  coordinator_->OnMessage(now_, kLink, std::move(message));
+  FinishRead(At(4));
+  EXPECT_EQ(probes_, 0);
+  while (reads_.empty()) Tick();
+  EXPECT_EQ(probes_, 1);
 }
 
 TEST_F(LoneCoordinator, AcknowledgesAChangeOnlyOnceItIsStored) {

@@ -65,6 +65,27 @@ TEST(EtcdStore, ARepeatedWriteKnowsItsOwnSuccessAfterLaterWrites) {
   EXPECT_TRUE(absl::IsAborted(write(8)));
 }
 
+// etcd's own linearizable reads can be stale after a leader's pause.
+TEST(EtcdStore, ReadsGoThroughTheLogAndChangeNothing) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  client.Append("kept");
+  Rpc rpc(members.access());
+  const auto status = [&] {
+    return rpc.Await(UrlOf(members.access().members[0], Port::kClient), kStatus, {}, 30s).value();
+  };
+  constexpr int kTurns = 10;
+  const etcd::StatusResponse before = status();
+  for (int turn = 0; turn < kTurns; ++turn) {
+    EXPECT_EQ(MarkOf(client.Newest()), "kept");
+    EXPECT_TRUE(Eventually([&] { return client.History(1, 1).ok(); }));
+  }
+  const etcd::StatusResponse after = status();
+  EXPECT_GE(after.raft_index(), before.raft_index() + 2 * kTurns);
+  EXPECT_EQ(after.header().revision(), before.header().revision());
+}
+
 TEST(EtcdStore, AWatchResumesPastACompaction) {
   Members members(3);
   members.Create();

@@ -1,6 +1,6 @@
 // Guards follow Decide() in a model where reports are stale, foundings take many steps, changes of membership
-// land late, and members crash with old or empty disks at any step. etcd is reduced to this: a majority of a roster continues its best
-// log.
+// land late, and members crash with old or empty disks at any step. etcd is reduced to this: a majority of a
+// roster continues its best log.
 #include "tariff/store/guard/rules.h"
 
 #include <gtest/gtest.h>

@@ -37,8 +37,11 @@ void StoreLink::Tick(Time now) {
 void StoreLink::StartRead(Time now) {
   ++reading_;
   read_at_ = now;
-  store_.Read([this, now, known = known_ ? known_->version() : Version{},
-               readers = std::exchange(waiting_, {})](Time at, const absl::StatusOr<SnapshotPtr>& read) {
+  // Nodes vouch for their versions on the strength of a read that they asked for, and of a coordinator's
+  // first.
+  const auto ask = waiting_.empty() && EverReached() ? &Store::Probe : &Store::Read;
+  (store_.*ask)([this, now, known = known_ ? known_->version() : Version{},
+                 readers = std::exchange(waiting_, {})](Time at, const absl::StatusOr<SnapshotPtr>& read) {
     --reading_;
     if (read.ok()) {
       reached_at_ = at;

@@ -20,6 +20,8 @@ class Store {
 
   // Linearizable. Null before the first version.
   virtual void Read(Callback<absl::StatusOr<SnapshotPtr>> done) = 0;
+  // A read that costs the store no write to its disks. Rarely, after a leader has stalled, it may be stale.
+  virtual void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) { Read(std::move(done)); }
 
   // Makes `next` the newest version if that is still `expected` (0 for none), and succeeds only once a
   // majority has it. Aborted means that it was not written; after any other error it may have been.

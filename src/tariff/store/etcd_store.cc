@@ -43,7 +43,11 @@ class EtcdStore final : public MeteredStore {
   }
 
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
-    Call(std::move(done), [this](const auto& finish) { ReadNewest(finish); });
+    Call(std::move(done), [this](const auto& finish) { ReadLogged(ReadState(), ToState(finish)); });
+  }
+
+  void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) override {
+    Call(std::move(done), [this](const auto& finish) { pool_.Ask(kRange, ReadState(), ToState(finish)); });
   }
 
   void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {
@@ -53,7 +57,7 @@ class EtcdStore final : public MeteredStore {
   void History(Version at_most, int limit, Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) override {
     Call(std::move(done), [this, at_most, limit](const auto& finish) {
       if (limit <= 0) return finish(std::vector<SnapshotPtr>());
-      pool_.Ask(kRange, ReadHistory(at_most, limit), [finish](const auto& response) {
+      ReadLogged(ReadHistory(at_most, limit), [finish](const auto& response) {
         finish(response.ok() ? HistoryIn(*response) : response.status());
       });
     });
@@ -121,15 +125,19 @@ class EtcdStore final : public MeteredStore {
     for (const auto& watcher : watchers_) Reply(watcher, snapshot);
   }
 
-  void ReadNewest(const Finish<absl::StatusOr<SnapshotPtr>>& finish) {
-    pool_.Ask(kRange, ReadState(), [this, finish, known = newest_](const auto& response) {
+  void ReadLogged(const etcd::RangeRequest& read, const Rpc::Done<etcd::RangeResponse>& done) {
+    pool_.Ask(kTxn, Logged(read), [done](const auto& response) { done(RangeIn(response)); });
+  }
+
+  Rpc::Done<etcd::RangeResponse> ToState(const Finish<absl::StatusOr<SnapshotPtr>>& finish) {
+    return [this, finish, known = newest_](const auto& response) {
       if (!response.ok()) return finish(response.status());
       if (known && !response->kvs().empty() && response->kvs(0).value() == known->bytes())
         return finish(known);
       const absl::StatusOr<SnapshotPtr> stored = StateIn(*response);
       if (stored.ok()) Learn(*stored);
       finish(stored);
-    });
+    };
   }
 
   void Write(Version expected, const SnapshotPtr& next, const Finish<absl::Status>& finish) {

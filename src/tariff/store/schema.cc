@@ -11,6 +11,7 @@ namespace {
 
 constexpr const char* kVersionKey = "tariff/1/version";
 constexpr const char* kStateKey = "tariff/1/state";
+constexpr const char* kAbsentKey = "tariff/1/absent";
 // A write's last copy is answered within seconds, long before this many more versions are made.
 constexpr uint64_t kReceipts = 1024;
 constexpr Version kLast{std::numeric_limits<uint64_t>::max()};
@@ -37,6 +38,19 @@ void Put(etcd::TxnRequest& txn, const std::string& key, const std::string& value
 }
 
 }  // namespace
+
+etcd::TxnRequest Logged(const etcd::RangeRequest& read) {
+  etcd::TxnRequest txn;
+  *txn.add_success()->mutable_range() = read;
+  txn.add_success()->mutable_delete_range()->set_key(kAbsentKey);
+  return txn;
+}
+
+absl::StatusOr<etcd::RangeResponse> RangeIn(const absl::StatusOr<etcd::TxnResponse>& response) {
+  if (!response.ok()) return response.status();
+  if (response->responses().empty()) return absl::UnknownError("the store's reply to a read is malformed");
+  return response->responses(0).range();
+}
 
 etcd::RangeRequest ReadVersion() { return Read(kVersionKey); }
 

@@ -15,6 +15,12 @@ namespace tariff::store {
 inline constexpr int kHistoryLength = 256;
 inline constexpr size_t kMaxStateBytes = size_t{1} << 20;
 
+// The read as a write that changes nothing, so that it takes its place in the log. etcd's own linearizable
+// read can be stale: a deposed leader may take late answers to a repeated question for proof that it still
+// leads.
+etcd::TxnRequest Logged(const etcd::RangeRequest& read);
+absl::StatusOr<etcd::RangeResponse> RangeIn(const absl::StatusOr<etcd::TxnResponse>& response);
+
 etcd::RangeRequest ReadVersion();
 Version VersionIn(const etcd::RangeResponse& response);
 

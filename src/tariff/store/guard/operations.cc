@@ -64,7 +64,7 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
   for (const std::string& member : access.members) {
     const std::string url = UrlOf(member, Port::kClient);
     // A snapshot is of the member's own copy, which this read brings up to date.
-    const absl::StatusOr<etcd::RangeResponse> read = rpc.Await(url, kRange, ReadVersion());
+    const absl::StatusOr<etcd::RangeResponse> read = RangeIn(rpc.Await(url, kTxn, Logged(ReadVersion())));
     const absl::StatusOr<std::string> database = read.ok() ? FetchDatabase(rpc, url) : read.status();
     failure = database.ok() ? absl::DataLossError("the database arrived damaged") : database.status();
     if (!database.ok() || !IsWhole(*database)) continue;

@@ -89,10 +89,11 @@ const Report* Ahead(const View& view) {
   return nullptr;
 }
 
-// etcd allows one learner at a time. An abandoned one is retired before it is removed, so that nobody can have
-// counted on its vote if its promotion is still on the way.
+// etcd allows one learner at a time. An abandoned one is retired before it is removed, so that nobody can
+// have counted on its vote if its promotion is still on the way.
 Action DecideOnLearner(const View& view, const Seat& learner) {
-  if (learner.retired) return {Action::kRemove, "removing an abandoned learner of " + learner.member, learner};
+  if (learner.retired)
+    return {Action::kRemove, "removing an abandoned learner of " + learner.member, learner};
   const Report* owner = FindPeer(view, learner.member);
   const bool claimed = owner != nullptr && owner->member_id() == learner.id;
   if (learner.member == view.self.address() ||

@@ -319,6 +319,22 @@ We ran each again without its budget changes, and sorted the rest by their unexc
 | 11 | 109 to 9,143 | 50272 50319 50347 50377 50503 50596 50703 50704 50719 50771 50916 |
 | 2 | goodput | 50359 50489 |
 
+### The eleven with most refusals
+
+We later dropped each seed's events for as long as two fifths of its refusals remained, which left two to five. We also ran each seed with hosts, and with matchers, that trust any version.
+The first two rows rest on that, and the rest on reading who was struck and what the lanes ran. In all but 50503, 50347 and 50719, the store had lost its quorum.
+
+| seeds | cause | why serving would not be safe |
+| --- | --- | --- |
+| 50272 50319 50596 50704 | Hosts restarted, and one of their matchers restarted before it had heard from them. They pass if hosts trust any version. | That matcher's predecessor [may have given them a newer version](witnesses.md#what-still-waits), and nobody who runs would know. |
+| 50703 | A matcher restarted, with its partner and one coordinator cut off, and the other restarted. It passes if matchers trust any version. | No witness is left to say whether the hosts' allowance was lent. |
+| 50503 | All routers restarted while both coordinators were cut off. | No node in reach has a whole state: hosts keep only a slice. |
+| 50347 50719 50771 50916 | Hosts fell silent along with a matcher, or without the store. The others ran little but baselines, and refused at their limits. | Their allowance [cannot be lent](lending.md#what-cannot-be-lent): they may be serving behind a cut. |
+| 50377 | One matcher and gateway of a region were paused, and the others cut off for 0.7 s. Refusals went on for half a second after that. | Not a matter of safety. The links probably waited for TCP to resend. |
+
+We mended none. The commonest cause of idle fleets needs a matcher to tell someone before it passes a version on. Then it could not pass one on alone, and the loss of half of the
+machines would hold up every change.
+
 ## Other scenarios, on separate machines
 
 A check that shared no work with the fixes wrote four scenarios of 180 to 250 hosts, each with eight to eleven faults and changes. We ran them at 389e121, each on three
@@ -326,5 +342,5 @@ virtual machines of 4 cores, and two of them again on another seed. No response 
 
 | refused | what we found |
 | --- | --- |
-| 435 | A region was killed again 1.2 s after its store member had restarted with an empty disk. The store then stored nothing for 9 s, as when a member [dies while it rejoins](../docs/store.md#limits), so the restarted region stood idle through a surge. The other seed refused none. |
+| 435 | A region was killed again 1.2 s after its store member had restarted with an empty disk. The store then stored nothing for 9 s, so the restarted region stood idle through a surge. The other seed refused none. That stall has since been reproduced and [mended](store-guard.md#removing-first-where-a-seat-can-be-spared). |
 | 570 | Under a tight cap, hosts were cut off in one region and slowed in another, on a machine where a request cost a host 230 µs. The same programs refused none on one faster machine, twice, nor in the simulator. |

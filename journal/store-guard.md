@@ -29,9 +29,17 @@ Retiring is for good, and every guard sees retirements in the same order. So a r
 none of them retired. Of two members that try, the later sees the other's mark, and goes the old way. A guard also clears any such seat before it retires its own.
 
 We had thought that removing a learner is always safe. But its promotion may be on the way, and then a voter goes on which another removal has counted. So an abandoned learner
-is now retired first. In the model, half of the changes of membership now land late.
+is now retired first. In the model, half of the changes of membership now land late. It notices a rule that spares two seats at seed 1. It does not reach the
+learner's case, which has only a direct test.
 
-`Guard.AMemberKilledJustAsItGetsItsVoteLeavesAQuorum` stored nothing for its two minutes before, and passes now. A change of membership that went to a dead leader
+We killed one real member of three again, 1.3 to 2.7 s after it had restarted, with round trips of 25 to 60 ms and a load of 90. A change was made 0.1 s later.
+
+| eight kills each | the change was acknowledged in |
+| --- | --- |
+| before | 0.1 to 0.2 s seven times, and 9.3 s once |
+| now | 0.1 to 0.2 s |
+
+`Guard.AMemberKilledJustAsItGetsItsVoteLeavesAQuorum` aims at the window. It stored nothing for its two minutes before, and passes now. A change of membership that went to a dead leader
 also held a rejoin up for 3 s. It is now repeated after two election timeouts.
 
 ## Without a quorum

@@ -25,6 +25,8 @@ class StoreCluster {
 
   // The member comes back with an old or empty disk, and has no vote until it has caught up.
   void LoseDisk(MachineId member);
+  // While the members are down: they will return with this as their newest version.
+  void Restore(SnapshotPtr restored) { versions_.push_back(std::move(restored)); }
   std::optional<MachineId> leader() const;
   // Every version that was committed, in order.
   const std::vector<SnapshotPtr>& versions() const { return versions_; }

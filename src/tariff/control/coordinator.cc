@@ -36,6 +36,16 @@ constexpr Duration kWarmUp = 1500ms;
 constexpr uint64_t kLostVersions = 1 << 20;
 constexpr int kMaxShared = 4096;
 
+// Whether a region's hosts have no allowance, and only holds stand in the way.
+bool AwaitsAllowances(const Snapshot& snapshot) {
+  const LaneTotals granted = Granted(snapshot.policy(), snapshot.plan());
+  const LaneTotals ceilings = Ceilings(snapshot.policy(), snapshot.plan());
+  for (size_t region = 0; region < granted.regions.size(); ++region) {
+    if (granted.regions[region] == 0 && ceilings.regions[region] > 0) return true;
+  }
+  return false;
+}
+
 wire::Hello HelloOf(const CoordinatorConfig& config) {
   wire::Hello hello;
   hello.set_kind(wire::Hello::COORDINATOR);
@@ -108,7 +118,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   Election::Hearing Listen(Time now) const;
   bool HearsPlanner(Time now) const;
-  bool HearsMostCells(Time now) const;
+  double ShareOfCellsHeard(Time now) const;
   bool IsPlanner() const { return snapshot() && snapshot()->plan().planner() == config_.name; }
   bool ChangeUnderWay(Time now) const;
 
@@ -249,7 +259,7 @@ void MeshCoordinator::OnVersion(Time now) {
 void MeshCoordinator::OnTick(Time now) {
   const bool reaches_store = store_.Reachable(now);
   // If only the store is away, what the fleet says stays good, and planning resumes as soon as it is back.
-  if (now - ticked_at_ > kStall || (!reaches_store && !HearsMostCells(now))) Restart(now);
+  if (now - ticked_at_ > kStall || (!reaches_store && ShareOfCellsHeard(now) <= 0.5)) Restart(now);
   if (!reaches_store) election_.AwaitStore(now);
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
@@ -318,6 +328,8 @@ void MeshCoordinator::Govern(Time now) {
     next.set_version(next.version() + 1);
     return Publish(now, std::move(next), hearing);
   }
+  // After a restore, a plan on rough counts of demand is better than none.
+  if (now < warm_at_ && ShareOfCellsHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;
   if (!IsPlanner() || now < warm_at_ || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
   const bool due = now - published_at_ >= period;
@@ -345,12 +357,12 @@ bool MeshCoordinator::HearsPlanner(Time now) const {
          now - planner->second.heard_at < kHeardWithin;
 }
 
-bool MeshCoordinator::HearsMostCells(Time now) const {
-  if (!snapshot()) return false;
+double MeshCoordinator::ShareOfCellsHeard(Time now) const {
+  if (!snapshot()) return 0;
   const auto& cells = snapshot()->policy().cells();
   const auto heard = std::ranges::count_if(
       cells, [&](const wire::Policy::Cell& cell) { return reports_.Hears(cell, now - ReportBook::kFresh); });
-  return 2 * heard > cells.size();
+  return static_cast<double>(heard) / std::max(cells.size(), 1);
 }
 
 Election::Hearing MeshCoordinator::Listen(Time now) const {

@@ -33,11 +33,13 @@ void Election::Restart(Time now) { excused_until_ = now + kLinkUpTime; }
 void Election::AwaitStore(Time now) { excused_until_ = std::max(excused_until_, now); }
 
 bool Election::ShouldStand(Time now, const Hearing& hearing) {
+  // After a restore there is nobody to wait for, and hosts may have no allowance until someone plans.
+  if (planner_.empty()) return true;
   if (hearing.planner) heard_at_ = now;
   Duration patience = kPatience + kTurn * hearing.ahead;
   if (2 * (hearing.peers + 1) < hearing.all_peers + 1) patience += kMinorityPatience;
   // A planner that writes and cannot be heard is alive beyond a cut. The side that hears more wins.
-  const bool beyond_cut = !planner_.empty() && planned_at_ > heard_at_ + kInFlight;
+  const bool beyond_cut = planned_at_ > heard_at_ + kInFlight;
   if (beyond_cut && hearing.peers <= planner_peers_) patience += kSignOfLife * 3 / 2;
   return now - std::max({heard_at_, planned_at_, excused_until_}) >= patience;
 }

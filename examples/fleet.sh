@@ -27,8 +27,10 @@ for seat in 0 1; do
 done
 start gateway gateway --region local --number 0 --listen "$ip:7400" --coordinators "$ip:7420"
 
-echo "Gateway $ip:7400, coordinator $ip:7420. Start hosts 0 and 1 with:"
+echo "Gateway $ip:7400, coordinator $ip:7420. Start the policy's hosts, numbered from 0, with:"
 echo "  --region local --class standard --number N --lanes LANES --matchers $ip:7410,$ip:7411 --certs $folder/certs"
+echo "For the operator's commands:"
+echo "  export TARIFF_CERTS=$folder/certs TARIFF_COORDINATORS=$ip:7420 TARIFF_GATEWAYS=$ip:7400"
 wait -n || true
 echo "A node has stopped: see the logs in $folder" >&2
 exit 1

@@ -81,6 +81,10 @@ New users cut a budget to below the baselines' cost, and learned of it from the 
 | Compare with the baselines' spend in status | One more call before an emergency cut, and in an overload spend understates demand |
 | **Work it out from the state that the command has just read** | The plan already holds demand and each class's baselines a lane, for deep cuts. It is as old as the last plan |
 
+On the demo fleet, a cut to 0.1 foretold 33% refused, and status then showed 35%. Simulated with one of three regions
+dead, cuts to 0.1 and 0.14 foretold 32% and 5%, and cost 32% and 4%; one to 0.17 gave no warning, and cost 0.8%. The first version
+took the planner's reach of 0.7 deadlines, and warned of refusals that never came: gateways go as far as 0.875 when they must.
+
 The same sum, over allowances in place of budgets, catches a second surprise. Under a budget of 0.25, the planner gave six
 `gen3` hosts everything and six `gen1` nothing. Simulated at 300 requests a second, seed 1:
 
@@ -115,6 +119,9 @@ in 300 cells and 4,000 gateways, three runs:
 - **Status blamed demand for two seconds after every raise,** for the same reason: old spend under the new allowance. It now
   says "settling" for 4 s after a change. It also blamed demand at 0.83 to 0.87 of a tiny allowance, where a raise tripled
   the spend, so 0.8 now counts as spent.
+- **Four reports are not two seconds.** Matchers report early when demand leaps, so the window shrank just when hosts ran ahead
+  of their pace. The page drew 135% at the demo's start, and simulated leaps showed up to 1.12. By time, they show up to 1.04.
+- **A resting class's price drifts anywhere,** since nobody pays it: 39 where the others' were 0.2. It swamped its region's mean.
 - **A silent region spent 0,** on the page and in the metrics, just when it may have been serving behind a partition.
 - **JSON from Protobuf lists maps in a random order,** so the same policy printed differently on each run. It now goes by
   way of deterministic bytes.

@@ -162,7 +162,8 @@ void OnChange(CLI::App& command, ChangeMaker make) {
   command
       .add_option("--if-version", flags->if_version,
                   "Fail if an operator has changed anything since this version")
-      ->type_name("VERSION");
+      ->type_name("VERSION")
+      ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
   command.add_option("-m,--reason", flags->reason, "Why, for the history");
   CLI::Option* dry_run =
       command.add_flag("--dry-run", flags->dry_run, "Show what would change, and store nothing");

@@ -57,7 +57,8 @@ absl::StatusOr<v1::RankResponse> Send(const Flags& flags, v1::RankRequest reques
   if (!client.ok()) return client.status();
   if (!(*client)->AwaitServing(FromSeconds(flags.timeout_s))) {
     return absl::UnavailableError(
-        absl::StrCat("no gateway takes requests", flags.tls ? "" : "; one that serves TLS needs --tls"));
+        absl::StrCat("no gateway takes requests: none runs there, or no host serves (see `tariff status`)",
+                     flags.tls ? "" : ", or it needs --tls"));
   }
   return (*client)->Rank(std::move(request), FromMillis(flags.deadline_ms));
 }

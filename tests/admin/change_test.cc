@@ -181,5 +181,12 @@ TEST(Summarize, StaysShort) {
   EXPECT_THAT(summary, testing::EndsWith("; and 3991 more"));
 }
 
+TEST_F(ChangeTest, ADrainOfAnUnknownNameShowsNamesThatWouldDo) {
+  for (const std::string edit : {"drain", "undrain"}) {
+    EXPECT_THAT(std::string(Submit(edit + " { names: 'west/old' }").status().message()),
+                HasSubstr("such as west, west-0 or west/"));
+  }
+}
+
 }  // namespace
 }  // namespace tariff

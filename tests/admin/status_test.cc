@@ -237,6 +237,27 @@ TEST_F(StatusTest, SaysThatSpendLeavesOutASilentCell) {
   EXPECT_THAT(FormatStatus(status), HasSubstr("what 2 of 8 hosts in west spend"));
 }
 
+TEST_F(StatusTest, BlamesNoBudgetOrDrainWhereNothingIsHeardToWork) {
+  for (uint32_t host = 0; host < 20; ++host) LoseHost(static_cast<int>(host % 2), host / 2);
+  EXPECT_EQ(EastLimit(0), Status::NO_HOSTS);
+  state_.mutable_policy()->add_drained("east");
+  Silence(0);
+  Silence(1);
+  EXPECT_EQ(EastLimit(0), Status::UNKNOWN);
+}
+
+TEST_F(StatusTest, LeavesTheIdlePriceOfARestingClassOutOfItsRegions) {
+  for (auto& [seat, report] : cells_) {
+    for (wire::CellReport::Pool& pool : *report.mutable_pools())
+      pool.set_price(pool.hardware() == "new" ? 40 : 2);
+  }
+  for (int pool = 0; pool < 2; ++pool) {
+    if (state_.policy().cells(0).pools(pool).hardware() == "new")
+      state_.mutable_plan()->mutable_cells(0)->mutable_pools(pool)->set_allowance(0);
+  }
+  EXPECT_DOUBLE_EQ(Make().regions(kWest).cell_price(), 2);
+}
+
 TEST_F(StatusTest, BlamesDemandOnlyOnceSpendCouldShowAChange) {
   change_age_ = 3s;
   EXPECT_EQ(EastLimit(2), Status::SETTLING);

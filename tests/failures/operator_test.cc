@@ -1,4 +1,5 @@
 // What an operator is told, against what then happens.
+#include "absl/strings/str_replace.h"
 #include "failures/trial.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/shortfall.h"
@@ -82,6 +83,13 @@ TEST(Warning, NamesARegionThatIsTooFarFromTheRoom) {
   EXPECT_NEAR(1 - warned[0].room / warned[0].demand, RefusedShare(trial, 9s, 14s, kEast), 0.12);
 }
 
+TEST(Warning, CountsOnRoomThatIsNearlyADeadlineAway) {
+  Trial trial(Script(12s, absl::StrReplaceAll(std::string(kFarApart), {{"200", "140"}})));
+  EXPECT_THAT(Change(trial, 5s, Budget(0.05, "east")), IsEmpty());
+  trial.run().Finish();
+  EXPECT_LT(RefusedShare(trial, 8s, 12s, kEast), 0.01);
+}
+
 TEST(Warning, DrainingTheOnlyFundedClassCostsUnderHalfASecond) {
   Trial trial(Script(13s, kOneFundedClass));
   const std::vector<Shortfall> warned = Change(trial, 10s, DrainGen3(0, 6));
@@ -97,6 +105,17 @@ TEST(Warning, DrainingItAPartAtATimeCostsNothing) {
     EXPECT_THAT(Change(trial, 10s + host * 2s, DrainGen3(host, host + 1)), IsEmpty()) << host;
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+// Matchers then report early, and hosts may run ahead of their pace for part of a second.
+TEST(ShownSpend, IsNotOverTheBudgetAfterTrafficLeaps) {
+  Trial trial(Script(
+      9s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.4, rate = [[0, 0], [4, 0], [4.01, 800]] }"));
+  for (Duration at = 4s; at < 8s; at += 100ms) {
+    trial.run().RunUntil(at);
+    const Status::Region east = trial.Status().regions(kEast);
+    EXPECT_LT(east.spend(), 1.05 * east.budget()) << Seconds(at);
+  }
 }
 
 TEST(BindingLimit, IsNeverDemandWhileABusyFleetTakesUpARaise) {

@@ -25,6 +25,20 @@ absl::Status Unknown(const char* kind, const std::string& name) {
   return absl::InvalidArgumentError(absl::StrCat("there is no ", kind, " ", Quote(name)));
 }
 
+absl::Status CheckPlaces(const Policy& policy, const Names& names) {
+  const std::vector<std::string> found = KnownPlaces(policy, {names.begin(), names.end()});
+  const absl::flat_hash_set<std::string> known(found.begin(), found.end());
+  for (const std::string& name : names) {
+    if (known.contains(name)) continue;
+    const Policy::Cell& cell = policy.cells(0);
+    return absl::InvalidArgumentError(absl::StrCat(
+        "there is no region, cell or host ", Quote(name), "; give names such as ", cell.region(), ", ",
+        cell.name(), " or ", HostName(cell.region(), cell.pools(0).hardware(), cell.pools(0).first()),
+        ", with spaces between them"));
+  }
+  return absl::OkStatus();
+}
+
 template <class List, class Predicate>
 void EraseIf(List& list, const Predicate& unwanted) {
   list.erase(std::remove_if(list.begin(), list.end(), unwanted), list.end());
@@ -106,11 +120,8 @@ absl::Status SetFloor(const Policy::PriceFloor& floor, Policy& policy) {
 }
 
 absl::Status Undrain(const Names& names, Policy& policy) {
-  const std::vector<std::string> known = KnownPlaces(policy, {names.begin(), names.end()});
-  const absl::flat_hash_set<std::string> undrained(known.begin(), known.end());
-  for (const std::string& name : names) {
-    if (!undrained.contains(name)) return Unknown("region, cell or host", name);
-  }
+  if (absl::Status known = CheckPlaces(policy, names); !known.ok()) return known;
+  const absl::flat_hash_set<std::string> undrained(names.begin(), names.end());
   EraseIf(*policy.mutable_drained(), [&](const std::string& name) { return undrained.contains(name); });
   return absl::OkStatus();
 }
@@ -130,7 +141,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       return SetFloor(request.floor(), policy);
     case Request::kDrain:
       Drain({request.drain().names().begin(), request.drain().names().end()}, policy);
-      return absl::OkStatus();
+      return CheckPlaces(policy, request.drain().names());
     case Request::kUndrain:
       return Undrain(request.undrain().names(), policy);
     case Request::kPin:

@@ -23,6 +23,8 @@ using ByClass = std::map<std::pair<std::string, std::string>, double>;
 
 // Less of a loss than this is within the error of the figures.
 constexpr double kWorse = 0.99;
+// Of the deadline: the longest round trip over which a gateway sends a request that has no room nearer.
+constexpr double kReach = 0.875;
 
 ByClass::key_type ClassOf(const Place& place) { return {place.home->region(), place.hosts->hardware()}; }
 
@@ -96,7 +98,9 @@ class Capacity {
     LaneTotals left = budgets_;
     Shortfall found{.region = region};
     for (const BaselineSource& source : sources_) {
-      if (!region.empty() && !IsInReach(policy_, entry, source.region)) continue;
+      if (!region.empty() &&
+          Millis(StatedRoundTrip(policy_, entry, source.region)) > kReach * policy_.deadline_ms())
+        continue;
       const double lanes = std::min({source.lanes, left.regions[source.region], left.fleet});
       left.regions[source.region] -= lanes;
       left.fleet -= lanes;

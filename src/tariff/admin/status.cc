@@ -50,6 +50,7 @@ Status::Traffic SumTraffic(std::span<const RegionSurvey> regions, double deadlin
 
 void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, Status::Region& region) {
   double price_sum = 0;
+  uint32_t all_working = 0;
   for (int hardware = 0; hardware < snapshot.policy().classes_size(); ++hardware) {
     const RegionSurvey::Class& pool = seen.classes[hardware];
     if (pool.hosts == 0) continue;
@@ -66,18 +67,21 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
     region.set_unknown_hosts(region.unknown_hosts() + pool.unknown_hosts);
     if (pool.unknown_hosts == pool.hosts) continue;
     out.set_spend(pool.spend);
-    out.set_cell_price(pool.price_sum / std::max(pool.live_hosts, 1U));
-    out.set_backlog_ms(pool.backlog_ms_sum / std::max(pool.live_hosts - pool.resting_hosts, 1U));
+    const uint32_t working = pool.live_hosts - pool.resting_hosts;
+    out.set_cell_price(pool.price_sum / std::max(working, 1U));
+    out.set_backlog_ms(pool.backlog_ms_sum / std::max(working, 1U));
     region.set_spend(region.spend() + pool.spend);
     price_sum += pool.price_sum;
+    all_working += working;
   }
-  if (region.has_spend()) region.set_cell_price(price_sum / std::max(region.live_hosts(), 1U));
+  if (region.has_spend()) region.set_cell_price(price_sum / std::max(all_working, 1U));
 }
 
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
                            bool fleet_granted, bool fleet_spent) {
-  if (snapshot.IsDrained(region.name())) return Status::DRAINED;
   if (!seen.heard) return Status::UNKNOWN;
+  if (snapshot.IsDrained(region.name())) return Status::DRAINED;
+  if (region.live_hosts() == 0) return Status::NO_HOSTS;
   if (snapshot.pinned_depth()) return Status::PIN;
   double allowed = 0;
   double live_lanes = 0;

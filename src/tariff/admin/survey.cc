@@ -232,7 +232,7 @@ class Surveyor {
     sum.live_hosts += live;
     sum.resting_hosts += resting;
     sum.spend += state.fullest->spend();
-    sum.price_sum += static_cast<double>(live) * busiest->price();
+    sum.price_sum += static_cast<double>(live - resting) * busiest->price();
     sum.backlog_ms_sum += static_cast<double>(live - resting) * busiest->backlog_ms();
   }
 

@@ -22,8 +22,8 @@ struct RegionSurvey {
     // Of the live hosts.
     double allowance = 0;
     double spend = 0;
+    // Of those that do not rest. Nobody pays the price of a class at rest, so it drifts anywhere.
     double price_sum = 0;
-    // Of those that do not rest.
     double backlog_ms_sum = 0;
   };
   // Sums over answers of how far each ratio is from 1.

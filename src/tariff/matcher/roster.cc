@@ -10,7 +10,8 @@ constexpr Duration kBehind = std::chrono::seconds(1);
 // An overdrawn host counts as busy for no longer than this, or it would idle and overdraw the others.
 constexpr Duration kDebtRepaid = FromMillis(90);
 constexpr int kMostDoublings = 6;
-constexpr size_t kSpendPeriods = 4;
+// Reported spend covers four usual periods, or more of the short ones that follow a leap in demand.
+constexpr Duration kSpendWindow = FromMillis(1900);
 
 // Hosts' figures cross a socket.
 float Sane(float figure, float most) { return figure >= 0 ? std::min(figure, most) : 0; }
@@ -339,14 +340,16 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   Pool& pool = pools_[index];
   const PoolView& view = views_[index];
   pool.periods.emplace_back(std::exchange(pool.spent_us, 0), period);
-  if (pool.periods.size() > kSpendPeriods) pool.periods.pop_front();
-  float spent_us = 0;
-  float elapsed_us = 0;
-  for (const auto& [spent, length] : pool.periods) {
-    spent_us += static_cast<float>(spent);
-    elapsed_us += static_cast<float>(length.count());
+  uint64_t spent_us = 0;
+  Duration elapsed{};
+  auto first = pool.periods.end();
+  while (first != pool.periods.begin() && elapsed < kSpendWindow) {
+    --first;
+    spent_us += first->first;
+    elapsed += first->second;
   }
-  report.set_spend(spent_us / elapsed_us);
+  pool.periods.erase(pool.periods.begin(), first);
+  report.set_spend(static_cast<float>(spent_us) / static_cast<float>(elapsed.count()));
   Version oldest_live = snapshot_->version();
   float backlog_ms = 0;
   float working = 0;

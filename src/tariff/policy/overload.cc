@@ -45,7 +45,8 @@ std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSo
     taker.staying = granted.empty() ? 0 : granted[region];
     taker.origins.push_back(region);
     for (int other = 0; other < policy.regions_size(); ++other) {
-      if (other != region && IsInReach(policy, region, other)) taker.origins.push_back(other);
+      if (other != region && Millis(StatedRoundTrip(policy, region, other)) <= kReach * policy.deadline_ms())
+        taker.origins.push_back(other);
     }
   }
   for (Taker& taker : takers) taker.even = all > 0 ? taker.most / all * budgets.fleet : 0;
@@ -67,10 +68,6 @@ double Gain(const Taker& taker, std::span<const double> unserved) {
 }
 
 }  // namespace
-
-bool IsInReach(const wire::Policy& policy, int region, int other) {
-  return Millis(StatedRoundTrip(policy, region, other)) <= kReach * policy.deadline_ms();
-}
 
 // Hands the budget out in slices, so as to raise the answers plus each region's logarithm of its lanes.
 std::vector<double> DivideForBaselines(const wire::Policy& policy, std::span<const BaselineSource> sources,

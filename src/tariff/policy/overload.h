@@ -17,9 +17,6 @@ struct BaselineSource {
   double yield = 0;
 };
 
-// Whether one region is near enough to serve the other's baselines.
-bool IsInReach(const wire::Policy& policy, int region, int other);
-
 // By region: a division of the fleet's budget that is as even as it can be while it answers nearly the most
 // requests. A silent region takes its part with it, so none gets more than is worth that risk. `demand` is
 // requests a second, by the region where they enter. Regions keep what they are `granted` unless moving it

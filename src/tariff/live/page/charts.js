@@ -93,7 +93,7 @@ export function flowChart(width, regions) {
       picture.append(
         svg("rect", { x, y, width: bar, height: Math.max(1, scale * total), class: `solid ${colour(index)}` }),
         label(text, middle - 2, anchor, regions[index].name, "name"),
-        label(text, middle + 11, anchor, whole(total)),
+        label(text, middle + 11, anchor, left && !regions[index].traffic ? "?" : whole(total)),
       );
       return y;
     });

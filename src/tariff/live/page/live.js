@@ -26,7 +26,7 @@ function drawTiles(status) {
   const refused = `${percent(refusals, answers + refusals).toFixed(2)}% of requests`;
   const atLeast = status.regions.some((region) => region.unknown_hosts > 0) ? "≥ " : "";
   const used = `${atLeast}${whole(percent(status.spend, status.budget))}%`;
-  const spent = `${atLeast}${lanes(status.spend)} of ${lanes(status.budget)} lanes`;
+  const spent = `${lanes(status.spend)} of ${lanes(status.budget)} lanes`;
   drawTile("answers", whole(answers), `p99 ${whole(p99_ms)} of ${status.deadline_ms} ms`);
   drawTile("refusals", whole(refusals), refused, refusals > 0 ? "bad" : "");
   drawTile("spend", used, `${spent}, price ${figure(status.price)}`);

@@ -33,6 +33,7 @@ export interface Region extends Pool {
   reprieved: boolean;
   unknown_hosts: number;
   classes: HardwareClass[];
+  traffic?: Traffic;
   flows: Record<string, number>;
 }
 

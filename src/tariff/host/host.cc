@@ -7,6 +7,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/host/shared_runs.h"
 #include "tariff/host/standing.h"
 #include "tariff/host/twins.h"
 #include "tariff/mesh/mesh_role.h"
@@ -30,6 +31,12 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_lanes(lanes.count());
   for (const std::string& scorer : ranker.Scorers()) hello.add_scorers(scorer);
   return hello;
+}
+
+wire::Message RefusalFor(v1::Refusal::Reason reason) {
+  wire::Message message;
+  message.mutable_reply()->mutable_refusal()->set_reason(reason);
+  return message;
 }
 
 class HostRole final : public Host, public MeshRole, private Scheduler::Listener {
@@ -70,7 +77,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     }
     return true;
   }
-  void OnPeerDown(Time now, Peer& peer) override { scheduler_.Abandon(now, peer.link); }
+  void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
@@ -102,10 +109,13 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Apply(Time now);
   void SetAllowance(Time now, double allowance, double for_baselines);
   void OnWork(Time now, Peer& peer, wire::Work& work);
+  void AnswerCopy(Time now, const Job::Origin& origin, const wire::Reply& latest);
   void AskForLease(Time now);
   void OnLease(Time now, const wire::Lease& lease);
   void Refuse(Time now, const Job::Origin& origin, v1::Refusal::Reason reason);
+  // To the request, and to the copies that share its run.
   void Reply(Time now, const Job::Origin& origin, bool first, wire::Message&& message);
+  void ReplyOnce(Time now, const Job::Origin& origin, bool first, wire::Message message);
   void Describe(Time now, wire::HostLoad& load);
   // Tells the matchers at once when the host starts or stops taking work.
   void Announce(Time now);
@@ -115,6 +125,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ledger* ledger_;
   Scheduler scheduler_;
   Twins twins_;
+  SharedRuns shared_;
   Time started_;
   Standing standing_;
   Version applied_{};
@@ -134,6 +145,13 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   uint64_t answers_ = 0;
   uint64_t refusals_ = 0;
 };
+
+void HostRole::OnPeerDown(Time now, Peer& peer) {
+  scheduler_.Abandon(now, peer.link);
+  for (const auto& [copy, first] : shared_.Abandon(peer.link)) {
+    ReplyOnce(now, copy, first, RefusalFor(v1::Refusal::NO_TIME));
+  }
+}
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
@@ -222,6 +240,9 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   if (work.may_bounce() && time_left > rhythm_.patience && twins_.Has(now, origin.request_id, copy)) {
     return Refuse(now, origin, v1::Refusal::NO_TIME);
   }
+  scheduler_.lanes().Lease(now - waited - peer.round_trip() + kLease);
+  if (const wire::Reply* latest = shared_.Join(now, origin, work, copy))
+    return AnswerCopy(now, origin, *latest);
 
   absl::StatusOr<std::unique_ptr<Ranking>> ranking = ranker_.Begin(work.request(), snapshot()->catalog());
   if (absl::IsInvalidArgument(ranking.status())) {
@@ -245,8 +266,20 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     explanation->set_time_left_ms(Millis(time_left));
   }
   twins_.Add(origin.request_id, copy, now + time_left);
-  scheduler_.lanes().Lease(now - waited - peer.round_trip() + kLease);
+  // Elsewhere a copy finds another host, so the record would be of no use.
+  if (!work.may_bounce() || copy) shared_.Open(now, origin, work, copy, job->due());
   scheduler_.Admit(now, std::move(job), work.may_bounce());
+}
+
+void HostRole::AnswerCopy(Time now, const Job::Origin& origin, const wire::Reply& latest) {
+  if (latest.has_answer()) {
+    wire::Message message;
+    *message.mutable_reply() = latest;
+    message.mutable_reply()->mutable_answer()->set_version(Number(version()));
+    ReplyOnce(now, origin, true, std::move(message));
+  }
+  // The run may have been waiting for a lease.
+  scheduler_.Advance(now);
 }
 
 void HostRole::AskForLease(Time now) {
@@ -285,12 +318,16 @@ void HostRole::OnAnswer(Time now, Job& job, bool first, bool provisional) {
 
 void HostRole::Refuse(Time now, const Job::Origin& origin, v1::Refusal::Reason reason) {
   ++refusals_;
-  wire::Message message;
-  message.mutable_reply()->mutable_refusal()->set_reason(reason);
-  Reply(now, origin, true, std::move(message));
+  Reply(now, origin, true, RefusalFor(reason));
 }
 
 void HostRole::Reply(Time now, const Job::Origin& origin, bool first, wire::Message&& message) {
+  for (const Job::Origin& copy : shared_.OnReply(origin, message.reply()))
+    ReplyOnce(now, copy, first, message);
+  ReplyOnce(now, origin, first, std::move(message));
+}
+
+void HostRole::ReplyOnce(Time now, const Job::Origin& origin, bool first, wire::Message message) {
   Peer* peer = FindPeer(origin.link);
   if (peer == nullptr) return;
   if (first) peer->pulser.Paid();

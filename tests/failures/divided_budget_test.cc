@@ -45,6 +45,16 @@ TEST(DividedBudget, LendingDoesNotWaitForALongDeadline) {
   EXPECT_GT(Seconds(trial.Sum(5s, 6s).spend), 0.9 * 4);
 }
 
+// They hear that they were excluded only after their leases have ended, and cannot spend what accrued
+// between.
+TEST(DividedBudget, HostsThatReturnRefuseOnlyWhatTheirLedgersHaveNoRoomFor) {
+  Trial trial(Script(6s,
+                     "deadline_ms = 500\nregions.east = { hosts = { gen2 = 6 }, budget = 0.1, rate = 400 }",
+                     R"({ at_s = 2.75, for_s = 0.3, fraction = 0.5, do = "isolate", from = "everyone" })"));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("host_refusals_checked"), 100);
+}
+
 // Each request takes several leases' worth of the allowance, and no other comes meanwhile.
 TEST(DividedBudget, AHostAsksForTheLeaseThatLongWorkNeeds) {
   Trial trial(

@@ -129,6 +129,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Time started_;
   Standing standing_;
   Version applied_{};
+  Time applied_at_;
   Time reprieve_ends_ = kNever;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
@@ -198,7 +199,6 @@ void HostRole::Apply(Time now) {
   }
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
-  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
   const bool falls = for_baselines < scheduler_.lanes().for_baselines();
   scheduler_.lanes().StopAt(for_baselines > allowance ? reprieve_ends_ : kNever);
@@ -218,10 +218,16 @@ void HostRole::SetAllowance(Time now, double allowance, double for_baselines) {
     const Duration window_lead = FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * allowance));
     const Duration lead = snapshot()->DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead);
     lanes.Open(std::min(started_ + lead, std::max(now, standing_.paid_at())));
-  } else if (Number(version()) > Number(before) + 1 && lanes.Lapsed(now) && snapshot()->DividesBudgets()) {
+  } else if (lanes.Lapsed(now)) {
     // A version that it missed may have excluded it.
-    lanes.SetAllowance(now, 0, 0);
+    const bool missed = Number(version()) > Number(before) + 1 && snapshot()->DividesBudgets();
+    // Others may have spent the difference since the lease ended, so the meter dates the fall from then.
+    if (const double kept = missed ? 0 : for_baselines; ledger_ != nullptr && kept < lanes.for_baselines())
+      ledger_->OnVersion(std::max(lanes.lapse(), applied_at_), before, kept);
+    if (missed) lanes.SetAllowance(now, 0, 0);
   }
+  applied_at_ = now;
+  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
   lanes.SetAllowance(now, allowance, for_baselines);
 }
 

@@ -39,7 +39,8 @@ class Ledger {
 
   // Before the answer that the work belongs to is sent.
   virtual void OnGrant(const Grant& grant) = 0;
-  // The host began to serve under this version and allowance, a share of its lane time.
+  // The host began to serve under this version and allowance, a share of its lane time. A host that hears of
+  // a fall only after its lease has ended first adds an entry for when that was, under its old version.
   virtual void OnVersion(Time now, Version version, double allowance) = 0;
   virtual void OnRefusal(Time now, const Refusal& refusal) = 0;
   // A solution that cut a step bought earlier. Jobs are in deadline order, and the kept steps of jobs 0

@@ -39,6 +39,7 @@ class MeteredLanes {
   Time TakeWish() { return std::exchange(wish_, kLongAgo); }
   // Whether its lease has ended, so that its allowance may have been lent out.
   bool Lapsed(Time now) const { return now >= lapse_; }
+  Time lapse() const { return lapse_; }
   void SetDeadline(Duration deadline);
   double allowance() const { return allowance_; }
   double for_baselines() const { return for_baselines_; }

@@ -42,6 +42,25 @@ TEST(DeepCut, GoesToTheClassAndRegionThatAnswerTheMostWithOrWithoutThePlanner) {
   }
 }
 
+// The baselines would take 0.8 of an even cut. They outgrow it during the reprieve, so the planner would have
+// to move lane time to the quicker class just when none can be spared.
+TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
+  constexpr std::string_view kFleet = R"(
+    deadline_ms = 90
+    host_budget = 0.6
+    classes.cpu = { lanes = 2, speed = { light = 1.1, medium = 2, large = 3.2, rerank = 5.4 } }
+    classes.tpu = { lanes = 4, speed = { light = 1.5, medium = 2.4, large = 3.9, rerank = 6.7 } }
+    regions.pune = { hosts = { cpu = 10, tpu = 3 }, rate = 720, rtt_ms = { oslo = 42, perth = 29, accra = 20 } }
+    regions.oslo = { hosts = { cpu = 14 }, rate = [[5.2, 470], [5.7, 1100]], rtt_ms = { perth = 17, accra = 28 } }
+    regions.perth = { hosts = { cpu = 6, tpu = 3 }, rate = 1100, rtt_ms = { accra = 16 } }
+    regions.accra = { hosts = { cpu = 13, tpu = 3 }, rate = 1100 }
+  )";
+  Trial trial(Script(8s, kFleet, R"({ at_s = 3.1, do = "budget", value = 0.089 },
+                                    { at_s = 4.3, do = "budget", value = 0.074 })"));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
 // The hosts that the cut leaves working could not serve the baselines, even at the host budget.
 TEST(DeepCut, ARaiseBringsRestingHostsBackWithoutThePlanner) {
   for (const double raised : {0.6, 0.9}) {
@@ -70,9 +89,9 @@ TEST(DeepCut, AHostThatRestartsJustAfterItsReprieveKeepsToItsAllowance) {
 
 // With a fraction of 1 the checker lets the cut wait for the fault's end, and so calls each refusal early.
 // The run is the very same as with 0.99, where to wait would be to overspend. So the cut binds on time.
-TEST(DeepCut, BindsOnTimeThoughAllCoordinatorsFailOrAllRoutersLoseThem) {
-  for (const char* fault :
-       {R"(do = "kill", role = "control")", R"(do = "isolate", role = "router", from = "control")"}) {
+TEST(DeepCut, BindsOnTimeThoughTheStoreOrAllCoordinatorsFailOrAllRoutersLoseThem) {
+  for (const char* fault : {R"(do = "kill", role = "control")", R"(do = "kill", role = "store")",
+                            R"(do = "isolate", role = "router", from = "control")"}) {
     SCOPED_TRACE(fault);
     const auto script = [&](double fraction) {
       return Script(

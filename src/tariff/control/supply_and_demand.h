@@ -48,9 +48,6 @@ struct Lot {
   bool dark = false;
 };
 
-// Where baselines take this share of a budget, there is little to spare for moving it or for reserves.
-inline constexpr double kBusyLoad = 0.7;
-
 // The share of a region's allowances that its baselines can do without for a moment.
 constexpr double IdleShare(double load) { return std::clamp((1 - load) / 2, 0.05, 0.25); }
 

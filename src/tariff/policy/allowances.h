@@ -20,6 +20,8 @@ inline constexpr double kLeastAllowance = 0.1;
 inline constexpr double kUsefulBaselines = 20;
 // Baselines that take less of a cut budget than this fit it.
 inline constexpr double kFittingLoad = 0.9;
+// Where baselines take this share of a budget, there is little to spare for moving it or for reserves.
+inline constexpr double kBusyLoad = 0.7;
 
 // Lanes kept busy.
 struct LaneTotals {

@@ -35,7 +35,7 @@ std::vector<std::optional<double>> ShortRegions(const wire::Policy& policy, cons
   for (const wire::Plan::Region& region : plan.regions()) demand.push_back(region.demand());
   std::vector<double> fitting(demand.size());
   for (const BaselineSource& source : SourcesOf(policy, plan))
-    fitting[source.region] += kFittingLoad * source.lanes * source.yield;
+    fitting[source.region] += kBusyLoad * source.lanes * source.yield;
   const double all_fitting = std::accumulate(fitting.begin(), fitting.end(), 0.0);
   const LaneTotals budgets = Budgets(policy);
   const LaneTotals before = Granted(policy, uncut);

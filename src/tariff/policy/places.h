@@ -57,8 +57,9 @@ void KeepFirst(size_t kept, const std::vector<uint32_t>& hosts, wire::Plan::Pool
 // Lowers allowances until they fit the budgets, where the plan's prices say that it costs least. Adds no
 // hold.
 void CutToFit(const wire::Policy& policy, wire::Plan& plan);
-// Makes the cut from `uncut` to `plan` again where baselines would take nearly all that is left, so that it
-// answers the most requests even if no planner follows it up. No host gets more than in `uncut`.
+// Makes the cut from `uncut` to `plan` again where baselines would take most of what is left, so that it
+// answers the most requests. The planner could do that only after the reprieve, when lane time that moves is
+// missed. No host gets more than in `uncut`.
 void FavourBaselines(const wire::Policy& policy, const wire::Plan& uncut, wire::Plan& plan);
 // The pools of `state`, with each cell's lanes raised as its even share is from one plan to the other.
 std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, const wire::Plan& even,

@@ -55,6 +55,17 @@ TEST_F(SharedRun, AnotherRequestWithTheSameIdGetsNoneOfItsAnswers) {
   EXPECT_EQ(runs_.OnReply(kFirst, Answer(false)).size(), 1);
 }
 
+TEST(SharedRuns, ACellWithRoomKeepsRecordsOnlyAfterACopy) {
+  SharedRuns runs;
+  wire::Work work;
+  work.set_may_bounce(true);
+  runs.Open(kStart, kFirst, work, false, kDue);
+  EXPECT_EQ(runs.Join(kStart, kCopy, work, true), nullptr);
+  runs.Open(kStart, {kCopy.link, 21, 8}, work, true, kDue);
+  runs.Open(kStart, kFirst, work, false, kDue);
+  EXPECT_NE(runs.Join(kStart, kCopy, work, true), nullptr);
+}
+
 TEST_F(SharedRun, ARefusalIsPassedOnButNotKept) {
   Join();
   wire::Reply refusal;

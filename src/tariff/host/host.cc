@@ -272,8 +272,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     explanation->set_time_left_ms(Millis(time_left));
   }
   twins_.Add(origin.request_id, copy, now + time_left);
-  // Elsewhere a copy finds another host, so the record would be of no use.
-  if (!work.may_bounce() || copy) shared_.Open(now, origin, work, copy, job->due());
+  shared_.Open(now, origin, work, copy, job->due());
   scheduler_.Admit(now, std::move(job), work.may_bounce());
 }
 

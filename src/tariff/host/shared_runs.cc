@@ -6,6 +6,8 @@
 namespace tariff {
 namespace {
 
+constexpr Duration kCopiesExpected = std::chrono::seconds(2);
+
 // Of all that an answer depends on.
 size_t Fingerprint(const wire::Work& work) {
   const v1::RankRequest& request = work.request();
@@ -23,7 +25,10 @@ void SharedRuns::Forget(Time now) {
 
 void SharedRuns::Open(Time now, const Job::Origin& origin, const wire::Work& work, bool copy, Time due) {
   Forget(now);
-  if (origin.request_id != 0) runs_.try_emplace(origin.request_id, Run{origin, Fingerprint(work), copy, due});
+  if (copy) copy_at_ = now;
+  // A healthy cell sends no copies and has another host for one, so it is spared the cost of the record.
+  if (origin.request_id == 0 || (work.may_bounce() && now >= copy_at_ + kCopiesExpected)) return;
+  runs_.try_emplace(origin.request_id, Run{origin, Fingerprint(work), copy, due});
 }
 
 const wire::Reply* SharedRuns::Join(Time now, const Job::Origin& origin, const wire::Work& work, bool copy) {

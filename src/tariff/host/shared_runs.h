@@ -40,6 +40,7 @@ class SharedRuns {
   absl::btree_map<uint64_t, Run> runs_;  // by request id
   // Their ids in the order in which they finished, and when each is due.
   std::deque<std::pair<uint64_t, Time>> finished_;
+  Time copy_at_ = kLongAgo;
 };
 
 }  // namespace tariff

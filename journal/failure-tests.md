@@ -314,7 +314,7 @@ We ran each again without its budget changes, and sorted the rest by their unexc
 
 | runs | | seeds |
 | --- | --- | --- |
-| 11 | pass without budget changes | 50043 50140 50199 50254 50417 50477 50519 50631 50925 50973 51005 |
+| 11 | [pass without budget changes](refusals-around-budgets.md#thirteen-random-fault-seeds) | 50043 50140 50199 50254 50417 50477 50519 50631 50925 50973 51005 |
 | 18 | up to 76 | 50042 50061 50085 50091 50141 50195 50301 50332 50351 50392 50411 50481 50590 50627 50695 50748 50837 50966 |
 | 11 | 109 to 9,143 | 50272 50319 50347 50377 50503 50596 50703 50704 50719 50771 50916 |
 | 2 | goodput | 50359 50489 |

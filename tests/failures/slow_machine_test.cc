@@ -75,6 +75,43 @@ TEST(SlowMachine, WhenEveryRouterLagsRetriesDoNotMultiplyTheWork) {
   EXPECT_EQ(trial.Sum(0s, kEnd).late, 0);
 }
 
+Scenario TwoRegionsOfCells(std::string_view events = "") {
+  return Script(kEnd, R"(
+      cell_hosts = 6
+      regions.east = { hosts = { gen2 = 24 }, rate = 1200, rtt_ms = { west = 60 } }
+      regions.west = { hosts = { gen2 = 12 }, rate = 600 })",
+                events);
+}
+
+void CrawlMatchers(Trial& trial, Duration end) {
+  std::vector<std::vector<NodeId>> matchers;
+  for (const NodeId node : trial.run().fleet().layout().Find(Kind::kMatcher)) matchers.push_back({node});
+  Crawl(trial, matchers, end);
+}
+
+TEST(Sluggish, RequestsRunOnceAndKeepTheirDepth) {
+  Trial trial(TwoRegionsOfCells());
+  CrawlMatchers(trial, 8s);
+  EXPECT_GT(trial.Metric(Kind::kGateway, "tariff_gateway_sluggish_matchers"), 0);
+  trial.Finish();
+  EXPECT_EQ(trial.Metric(Kind::kGateway, "tariff_gateway_sluggish_matchers"), 0);
+  EXPECT_EQ(trial.Unanswered(), 0);
+  EXPECT_LT(trial.Metric(Kind::kHost, "tariff_host_answers_total"), 1.05 * trial.Figure("requests"));
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.93);
+}
+
+// This is a second fault, so a few of the requests in flight may find no way in time.
+TEST(Sluggish, APeerThatHasReallyFailedIsStillLeft) {
+  for (const std::string victims : {R"(role = "router", fraction = 0.5)", "fraction = 0.25"}) {
+    SCOPED_TRACE(victims);
+    Trial trial(TwoRegionsOfCells(R"({ at_s = 5, do = "isolate", from = "everyone", )" + victims + " }"));
+    CrawlMatchers(trial, 8s);
+    trial.run().Finish();
+    EXPECT_LE(trial.Unanswered(), 5);
+    EXPECT_EQ(trial.Unanswered(5100ms), 0);
+  }
+}
+
 // Runs of slow baselines overdraw the hosts' pace, and depth must wait until that is paid for.
 TEST(SlowRegion, UnderALongDeadlineDoesNotLiveOnItsSlack) {
   for (const std::string terms :

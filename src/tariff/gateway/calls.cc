@@ -124,6 +124,7 @@ void Calls::SendTo(Time now, Call& call, const CellMap::Target& target) {
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
   work.set_may_bounce(may_bounce);
+  work.set_sluggish(matcher.sluggish);
   mesh_.SendCopy(matcher, call.message);
 }
 

@@ -80,7 +80,8 @@ class Calls {
  private:
   // A peer that stood still with this node speaks now, but is heard only after the way here.
   Time SilentAt(const Peer& matcher) const {
-    return std::max(matcher.watchdog.SilentAt(matcher.round_trip(), rhythm_),
+    const Rhythm rhythm = matcher.sluggish ? ForSluggish(rhythm_, deadline_, matcher.round_trip()) : rhythm_;
+    return std::max(matcher.watchdog.SilentAt(matcher.round_trip(), rhythm),
                     woke_at_ + matcher.round_trip() / 2 + rhythm_.pulse);
   }
   void Retry(Time now, Call& call);

@@ -38,12 +38,12 @@ Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) cons
   if (!Takes(owner, desperate)) return standby;
   const auto unsound = [&](const Peer& matcher) {
     return std::pair(Overdue(refreshed_at_, matcher.heard_at, rhythm_),
-                     matcher.watchdog.Flaky(refreshed_at_));
+                     !matcher.sluggish && matcher.watchdog.Flaky(refreshed_at_));
   };
   if (unsound(*owner) != unsound(*standby)) return unsound(*standby) < unsound(*owner) ? standby : owner;
   const bool outdone = standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ||
                        owner->round_trip() > standby->round_trip() + kFurther ||
-                       Promptness(*standby) > kPrompter * Promptness(*owner);
+                       (!owner->sluggish && Promptness(*standby) > kPrompter * Promptness(*owner));
   return outdone ? standby : owner;
 }
 
@@ -75,8 +75,11 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
       by_name_[cell.name()] = {region, regions_[region].cells.size()};
       regions_[region].cells.push_back(
           {cells[place], snapshot->IsCellDrained(cells[place]) ? 0 : parts[place]});
-      if (const auto known = names_before.find(cell.name()); known != names_before.end())
-        regions_[region].cells.back().lean = before[known->second.first].cells[known->second.second].lean;
+      if (const auto known = names_before.find(cell.name()); known != names_before.end()) {
+        const Cell& was = before[known->second.first].cells[known->second.second];
+        regions_[region].cells.back().lean = was.lean;
+        regions_[region].cells.back().lag = was.lag;
+      }
       addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
     }
   }
@@ -95,11 +98,35 @@ void CellMap::Seat(const std::vector<Peer*>& peers) {
   }
 }
 
+void CellMap::FindSluggish(Time now) {
+  const auto lags = [&](const Peer* matcher) { return matcher == nullptr || Promptness(*matcher) < 1; };
+  int lagging = 0;
+  for (Region& region : regions_) {
+    region.linked_cells = region.lagging_cells = 0;
+    for (Cell& cell : region.cells) {
+      const auto [owner, standby] = cell.matchers;
+      if (owner == nullptr && standby == nullptr) continue;
+      ++region.linked_cells;
+      region.lagging_cells += cell.lag.Follow(now, lags(owner), lags(standby)) ? 1 : 0;
+    }
+    lagging += region.lagging_cells;
+  }
+  for (const Region& region : regions_) {
+    const bool sluggish = IsSluggish(region.lagging_cells, region.linked_cells, lagging);
+    for (const Cell& cell : region.cells) {
+      for (Peer* matcher : cell.matchers) {
+        if (matcher != nullptr) matcher->sluggish = sluggish;
+      }
+    }
+  }
+}
+
 void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
   if (!std::exchange(stale_, false) && now < refreshed_at_ + kDeadAfter) return;
   refreshed_at_ = now;
   if (serving_ != 0) none_since_ = now;
   if (!std::exchange(seated_, true)) Seat(peers);
+  FindSluggish(now);
   serving_ = Weigh(now, false);
   desperate_ = serving_ == 0;
   if (desperate_) serving_ = Weigh(now, true);

@@ -7,6 +7,7 @@
 #include "tariff/economy/random.h"
 #include "tariff/gateway/lean.h"
 #include "tariff/gateway/reopening.h"
+#include "tariff/gateway/sluggish.h"
 #include "tariff/mesh/attempts.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/mesh/promptness.h"
@@ -83,16 +84,21 @@ class CellMap {
     Peer* active = nullptr;
     float cumulative_weight = 0;
     Lean lean{};
+    CellLag lag{};
   };
   struct Region {
     std::vector<Cell> cells;
     Duration round_trip{};
     Duration room_elsewhere{};
     bool has_room = false;
+    int linked_cells = 0;
+    int lagging_cells = 0;
   };
 
   // Finds each cell's matchers.
   void Seat(const std::vector<Peer*>& peers);
+  // Marks the matchers of sluggish regions.
+  void FindSluggish(Time now);
   // A gateway that is `desperate` has no cell that serves.
   bool Takes(const Peer* matcher, bool desperate) const;
   // What the matcher states, and what its link adds.

@@ -50,6 +50,8 @@ class Gateway final : public RouterRole {
   void Collect(MetricSink& sink) const override {
     CollectBasics(sink, calls_.size());
     tally_.Collect(sink);
+    sink.Gauge("tariff_gateway_sluggish_matchers", "Its matchers in regions where most cells lag.",
+               static_cast<double>(std::ranges::count_if(peers(), &Peer::sluggish)));
   }
 
  private:

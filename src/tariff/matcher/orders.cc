@@ -177,7 +177,7 @@ void Orders::SendTo(Time now, Order& order, const Trader::Trade& trade, Duration
 void Orders::Rescue(Time now, Peer& host) {
   while (Order* order = open_.Find(host.watchdog.oldest())) {
     const Duration allowed = std::max(rhythm_.patience, (order->due - order->matched_at) / 3);
-    if (order->answered || now - order->matched_at < allowed) return;
+    if (order->answered || order->message.work().sluggish() || now - order->matched_at < allowed) return;
     const uint64_t id = order->id;
     const uint64_t ticket = order->attempts.On(host.link)->ticket;
     if (BetterElsewhere(*order)) {

@@ -65,9 +65,10 @@ class Orders {
   bool PlaceInHaste(Time now, Order& order, Duration time_left);
   std::optional<Trader::Trade> Soonest(Time now, const Order& order, Duration time_left);
   void SendTo(Time now, Order& order, const Trader::Trade& trade, Duration time_left);
-  // For an order whose host has failed it. A cell's hosts often share their trouble.
+  // For an order whose host has failed it. A cell's hosts often share their trouble, and a sluggish way
+  // back leaves no time to find out.
   bool BetterElsewhere(const Order& order) const {
-    return order.may_bounce && (crowded_ || order.attempts.size() > 1);
+    return order.may_bounce && (crowded_ || order.attempts.size() > 1 || order.message.work().sluggish());
   }
   void Rescue(Time now, Peer& host);
   void Refuse(Time now, Order& order, v1::Refusal::Reason reason);

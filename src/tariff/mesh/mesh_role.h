@@ -27,8 +27,7 @@ struct Peer {
   Version version{};
   Version offered{};
   Time heard_at;
-  Time answered_at;  // kept by gateways
-  Time beat_at;      // when it was last sent a beat
+  Time beat_at;  // when it was last sent a beat
   LinkClock clock;
   // Of its replies.
   Lateness lateness;
@@ -38,6 +37,9 @@ struct Peer {
   Pulser pulser;
   Watchdog watchdog;
   bool watched = false;  // listed for a matcher's next check of those two
+  // Kept by gateways, of matchers.
+  Time answered_at;
+  bool sluggish = false;
 
   Duration round_trip() const { return clock.round_trip().get(); }
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }

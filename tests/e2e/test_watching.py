@@ -140,7 +140,7 @@ def test_the_live_page_follows_the_fleet(fleet, browser):
         browser.get(f"http://{coordinator.http}/")
         wait_for(lambda: count("#flows .ribbon") >= 3 and count("#depths rect") == 25, "the pictures")
         assert (count("#spend-chart .series"), count("#regions tr")) == (3, 12)
-        assert not text("answers").startswith("0")
+        wait_for(lambda: not text("answers").startswith("0"), "the gateways to report")
 
         fleet.tariff("drain", "west", "--wait", "-m", markup)
         wait_for(lambda: "Drained: west" in text("notices") and count("#flows .abroad"), "the drain")

@@ -40,8 +40,7 @@ TEST(EtcdStore, SwapsOnlyFromTheNewestVersionAndKeepsOperatorsChanges) {
 
   const auto marks = [&](uint64_t at_most, int limit) {
     std::string all;
-    const auto history = client.History(at_most, limit);
-    for (const SnapshotPtr& snapshot : history.value()) all += MarkOf(snapshot);
+    for (const SnapshotPtr& snapshot : client.History(at_most, limit)) all += MarkOf(snapshot);
     return all;
   };
   EXPECT_EQ(marks(10, 5), "ca");
@@ -79,7 +78,7 @@ TEST(EtcdStore, ReadsGoThroughTheLogAndChangeNothing) {
   const etcd::StatusResponse before = status();
   for (int turn = 0; turn < kTurns; ++turn) {
     EXPECT_EQ(MarkOf(client.Newest()), "kept");
-    EXPECT_TRUE(Eventually([&] { return client.History(1, 1).ok(); }));
+    EXPECT_EQ(client.History(1, 1).size(), 1);
   }
   const etcd::StatusResponse after = status();
   EXPECT_GE(after.raft_index(), before.raft_index() + 2 * kTurns);

@@ -85,7 +85,7 @@ TEST(Guard, SurvivesRestartsOfAllWithEarlierGenerationsOnSomeDisks) {
     EXPECT_EQ(MarkOf(Client(members.access()).Newest()), mark);
     ASSERT_TRUE(Eventually([&] { return members.AllVoting(); }));
   }
-  EXPECT_EQ(Client(members.access()).History(9, 9).value().size(), 3);
+  EXPECT_EQ(Client(members.access()).History(9, 9).size(), 3);
 }
 
 TEST(Guard, ASurvivorStopsToCompareLogsWhenAMajorityRestarts) {

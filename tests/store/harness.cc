@@ -65,9 +65,13 @@ absl::Status Client::Swap(uint64_t expected, const SnapshotPtr& next) {
   return Await<absl::Status>([&](auto done) { store_->Swap(Version{expected}, next, done); });
 }
 
-absl::StatusOr<std::vector<SnapshotPtr>> Client::History(uint64_t at_most, int limit) {
-  return Await<absl::StatusOr<std::vector<SnapshotPtr>>>(
-      [&](auto done) { store_->History(Version{at_most}, limit, done); });
+std::vector<SnapshotPtr> Client::History(uint64_t at_most, int limit) {
+  absl::StatusOr<std::vector<SnapshotPtr>> history;
+  EXPECT_TRUE(Eventually([&] {
+    history = Await<decltype(history)>([&](auto done) { store_->History(Version{at_most}, limit, done); });
+    return history.ok();
+  })) << history.status();
+  return history.value_or(std::vector<SnapshotPtr>());
 }
 
 SnapshotPtr Client::Newest() {

@@ -31,11 +31,11 @@ class Client {
 
   absl::StatusOr<SnapshotPtr> Read();
   absl::Status Swap(uint64_t expected, const SnapshotPtr& next);
-  absl::StatusOr<std::vector<SnapshotPtr>> History(uint64_t at_most, int limit);
   Store& store() { return *store_; }
 
   // These retry until the store is available.
   SnapshotPtr Newest();
+  std::vector<SnapshotPtr> History(uint64_t at_most, int limit);
   void Append(const std::string& mark, bool by_operator = true);
 
  private:

@@ -32,7 +32,7 @@ TEST(Restore, VersionsRiseAboveAllThatFollowedTheBackup) {
     StartEmpty(members);
     const Version restored = Restore(members.access(), file, {}).value();
     EXPECT_GT(restored, lost);
-    const auto history = Client(members.access()).History(Number(restored), 9).value();
+    const auto history = Client(members.access()).History(Number(restored), 9);
     ASSERT_EQ(history.size(), 2);
     EXPECT_THAT(MarkOf(history[0]), HasSubstr("restored from version 1"));
     EXPECT_EQ(MarkOf(history[1]), "saved");
@@ -106,8 +106,8 @@ TEST(Upkeep, BoundsTheHistory) {
   members.Create();
   Client client(members.access());
   for (int i = 0; i < kHistoryLength + 10; ++i) client.Append("change");
-  EXPECT_TRUE(Eventually([&] { return client.History(10, 99).value().empty(); }));
-  EXPECT_EQ(client.History(999, 999).value().size(), kHistoryLength);
+  EXPECT_TRUE(Eventually([&] { return client.History(10, 99).empty(); }));
+  EXPECT_EQ(client.History(999, 999).size(), kHistoryLength);
 }
 
 TEST(FullDisk, TheMemberSaysSoAndRejoinsOnceThereIsRoom) {

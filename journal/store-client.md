@@ -131,3 +131,16 @@ not touch fresh pages to clear them, but must clear pages that it uses again.
 | `GOMEMLIMIT=32MiB` | 17.0 | 31.4 | 32.0 | 560 |
 
 Each grows by 15 MB or more. A limit so near to what is in use makes the collector run without end, and a larger fleet's versions would not fit under it.
+
+### What bounds it
+
+Half an hour is too short to show a bound, so we drove each suspected cause alone, on three members and in one run each. The heap's target is Go's `next_gc`. Resident memory includes mapped files here.
+
+| the member that ends as leader, MB | heap's target | resident |
+| --- | --- | --- |
+| at the start | 26 | 27 to 30 |
+| after 5, 25 and 150 rejoins of another member | 27, 29, 30 | 43, 45, 46 |
+| after 7,000, 20,000 and 37,000 versions of 2 KB | 45, 47, 46 | 62, 64, 68 |
+
+So the queues are all resident after five broken links, and the heap stops growing once the log has its 5,000 entries. We did not find where the last row's further 6 MB went; the database is mapped.
+One thing has no bound: the leader gains 20 lines of metrics for each identity, and never drops them. That fits the 3 MB that the last 145 rejoins added.

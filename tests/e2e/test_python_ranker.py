@@ -98,7 +98,7 @@ def pair(example, example_fleet):
 
 
 def served(responses):
-    assert all(response.HasField("answer") for response in responses), responses
+    assert not [str(response) for response in responses if not response.HasField("answer")]
     return {(response.answer.host, response.answer.depth) for response in responses}
 
 

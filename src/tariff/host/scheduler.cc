@@ -281,8 +281,21 @@ void Scheduler::Dispatch(Time now) {
       // Later work may pass a job that waits for its own batches, but not one that waits for the meter.
       if (ready != kNever && (ready > now || optional || waiting >= lanes_.count())) break;
     }
-    if (waiting > 0) return lanes_.Preempt(now, waiting, now + Rhythm::For(deadline_).pulse * 3 / 8);
+    if (waiting > 0) return lanes_.Preempt(now, waiting, BaselinesWaitUntil(now));
   }
+}
+
+// A batch that is nearly done is let finish, unless a baseline could then be late.
+Time Scheduler::BaselinesWaitUntil(Time now) const {
+  Time until = now + Rhythm::For(deadline_).pulse * 3 / 8;
+  Compute needed;
+  for (const auto& job : jobs_) {
+    if (job->has_baseline()) continue;
+    needed += job->BaselineLeft();
+    until = std::min(until, job->due() - 2 * FromMillis(needed.amount) / lanes_.count());
+    if (until <= now) break;
+  }
+  return until;
 }
 
 // Lines up what Dispatch would start next, until an answer cannot wait any longer to share a wake-up.

@@ -82,6 +82,7 @@ class Scheduler {
   bool FinalsMayWait(Time now) const;
   void Retire(Time now);
   void Dispatch(Time now);
+  Time BaselinesWaitUntil(Time now) const;
   void PlanAhead(Time now);
   void Remove(Time now, const Job& job);
   // No answer waits past this.

@@ -64,6 +64,16 @@ TEST_F(Demand, CurvesOfTwoCellsAddUpToWhatTheirRequestsWouldBuy) {
   }
 }
 
+TEST_F(Demand, ACallersMarginLeavesTheSegmentAloneAndATripFromAbroadDoesNot) {
+  const auto segment_after = [&](int passed_ms) {
+    wire::Work work = requests_[0];
+    work.set_entry_time_left_us(FromMillis(180 - passed_ms).count());
+    return SegmentOf(catalog(), work, FromMillis(180));
+  };
+  EXPECT_EQ(segment_after(18), segment_after(5));
+  EXPECT_NE(segment_after(25), segment_after(5));
+}
+
 TEST_F(Demand, AJumpIsToldFromNoise) {
   DemandRecorder recorder;
   const auto add = [&](int count) {

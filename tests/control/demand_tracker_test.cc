@@ -30,7 +30,7 @@ class Tracker : public testing::Test {
   void Report(int index, int seat, int requests) {
     const wire::Policy::Cell& cell = fleet_.snapshot().policy().cells(index);
     DemandRecorder recorder;
-    work_.set_segment(1 + index);
+    work_.set_segment((age_ << 14) + 1 + index);
     for (int request = 0; request < requests; ++request) recorder.Add(fleet_.snapshot().catalog(), work_);
     wire::CellReport report;
     report.set_cell(cell.name());
@@ -45,6 +45,7 @@ class Tracker : public testing::Test {
 
   PaperFleet fleet_;
   wire::Work work_;
+  uint32_t age_ = 0;
   Time now_;
   ReportBook reports_;
   DemandTracker tracker_;
@@ -55,6 +56,19 @@ TEST_F(Tracker, LostReportsChangeNeitherTheRateNorTheMix) {
   const std::vector<Bid> bids = tracker_.Bids(fleet_.snapshot());
   ASSERT_EQ(bids.size(), 2);
   for (const Bid& bid : bids) EXPECT_NEAR(bid.rate, 1000, 10);
+}
+
+TEST_F(Tracker, RequestsThatComeLaterForAMomentAreNoMoreRequests) {
+  for (int step = 0; step < 4; ++step) {
+    now_ += PaperFleet::kStep;
+    age_ = 0;
+    Report(0, 0, 500);
+    Report(1, 0, 450);
+    age_ = step % 2;
+    Report(1, 1, 50);
+    tracker_.Update(now_, fleet_.snapshot(), reports_);
+    EXPECT_NEAR(tracker_.Rates()[0], 2000, 10);
+  }
 }
 
 TEST_F(Tracker, AStandbyThatHasTakenOverIsNotCountedBesideItsOwner) {

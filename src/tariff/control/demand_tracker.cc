@@ -6,14 +6,13 @@
 namespace tariff {
 namespace {
 
-constexpr double kCurveSeconds = 2;
+// A few requests are far dearer than the rest, so a shorter memory would move plans by chance.
+constexpr double kCurveSeconds = 6;
 // If the mean level of the latest requests differs from the curves' by this many half-octaves, and by more
-// than chance, values have changed and the curves fade much faster.
+// than chance, values have changed and the curves fade much faster for a while.
 constexpr double kLevelShift = 0.5;
 constexpr double kLatestSeconds = 0.5;
 constexpr double kStaleSeconds = 0.25;
-constexpr double kRateSeconds = 2.5;
-constexpr double kReportSeconds = 0.5;
 constexpr double kPeakSeconds = 20;
 // Rarer segments follow their neighbours' shares.
 constexpr double kRarest = 2e-4;
@@ -62,6 +61,7 @@ void DemandTracker::Follow(const Snapshot& snapshot) {
     for (const auto& region : regions) regions_.push_back(region.name());
     served_.resize(regions_.size());
     levels_.resize(regions_.size());
+    filters_.resize(regions_.size());
   }
   for (Served& served : served_) served.curves.Follow(snapshot.catalog());
 }
@@ -92,7 +92,8 @@ void DemandTracker::Fade(double seconds) {
     return std::abs(levels.latest.value - levels.kept.value) > std::max(kLevelShift, chance);
   });
   // All regions fade alike, since one source's requests are served in several.
-  const double fade = std::exp(-seconds / (stale ? kStaleSeconds : kCurveSeconds));
+  curve_seconds_ = stale ? kStaleSeconds : std::min(curve_seconds_ + std::min(seconds, 1.0), kCurveSeconds);
+  const double fade = std::exp(-seconds / curve_seconds_);
   for (Served& served : served_) {
     served.curves.Fade(static_cast<float>(fade));
     served.requests *= fade;
@@ -107,38 +108,36 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
   Follow(snapshot);
   const double seconds = Seconds(now - std::exchange(updated_at_, now));
   Fade(seconds);
-  std::map<uint32_t, Reading> counted;
+  std::map<uint32_t, double> counted;  // by source
+  std::vector<RateFilter::Reading> readings(regions_.size());
   for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
     for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports)) {
       const double period = PeriodOf(*report);
       served_[snapshot.RegionOf(index)].requests += RateOf(*report) * std::min(seconds, kCurveSeconds);
       for (const auto& [source, count] : report->demand().requests()) {
         if (DemandKey::EntryOf(source) >= std::ssize(regions_)) continue;
-        counted[source].rate += count / period;
-        counted[source].variance += count / (period * period);
+        counted[source] += count / period;
+        readings[DemandKey::EntryOf(source)].Add(count, period);
       }
     }
   }
+  // Requests that only come later than usual change their source, so jumps are sought in a region's sum.
+  const std::vector<double> means = Rates();
+  std::vector<double> weights(means.size());
+  for (size_t region = 0; region < means.size(); ++region) {
+    weights[region] = filters_[region].Weigh(readings[region], means[region], seconds);
+  }
   for (const auto& [source, rate] : counted) rates_.try_emplace(source);
-  for (auto& [source, rate] : rates_) Smooth(counted[source], seconds, rate);
-  std::erase_if(rates_, [](const auto& item) { return item.second.mean < 0.01; });
+  for (auto& [source, rate] : rates_) rate = std::lerp(rate, counted[source], weights[DemandKey::EntryOf(source)]);
+  std::erase_if(rates_, [](const auto& item) { return item.second < 0.01; });
   double total = 0;
-  for (const auto& [source, rate] : rates_) total += rate.mean;
+  for (const auto& [source, rate] : rates_) total += rate;
   peak_rate_ = std::max(total, peak_rate_ * std::exp(-seconds / kPeakSeconds));
-}
-
-// Averages away Poisson noise, and starts afresh on a change that noise cannot explain.
-void DemandTracker::Smooth(const Reading& counted, double seconds, Rate& rate) {
-  const double variance = std::max(counted.variance, rate.mean / kReportSeconds) +
-                          rate.mean / std::max(rate.seconds, kReportSeconds / 2);
-  if (std::abs(counted.rate - rate.mean) > 3.3 * std::sqrt(variance)) rate.seconds = 0;
-  rate.seconds = std::min(rate.seconds + seconds, kRateSeconds);
-  rate.mean += (counted.rate - rate.mean) * (seconds < rate.seconds ? seconds / rate.seconds : 1);
 }
 
 std::vector<double> DemandTracker::Rates() const {
   std::vector<double> rates(regions_.size());
-  for (const auto& [source, rate] : rates_) rates[DemandKey::EntryOf(source)] += rate.mean;
+  for (const auto& [source, rate] : rates_) rates[DemandKey::EntryOf(source)] += rate;
   return rates;
 }
 
@@ -171,7 +170,7 @@ std::vector<Bid> DemandTracker::Bids(const Snapshot& snapshot) const {
     counts[row.key.source()] += row.count;
     bids.push_back(MeanOf(row));
   }
-  for (Bid& bid : bids) bid.rate *= rates_.at(bid.key.source()).mean / counts[bid.key.source()];
+  for (Bid& bid : bids) bid.rate *= rates_.at(bid.key.source()) / counts[bid.key.source()];
   std::ranges::sort(bids, {}, [](const Bid& bid) { return bid.key.bits; });
   return bids;
 }

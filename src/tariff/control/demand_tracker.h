@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/control/rate_filter.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/supply_and_demand.h"
 
@@ -44,24 +45,17 @@ class DemandTracker {
     Mean latest;
     Mean kept;
   };
-  struct Reading {
-    double rate = 0;
-    double variance = 0;
-  };
-  struct Rate {
-    double mean = 0;
-    // How many seconds of counts the mean stands on.
-    double seconds = 0;
-  };
 
   void Follow(const Snapshot& snapshot);
   void Fade(double seconds);
-  static void Smooth(const Reading& counted, double seconds, Rate& rate);
 
   std::vector<std::string> regions_;
   std::vector<Served> served_;
   std::vector<Levels> levels_;
-  std::map<uint32_t, Rate> rates_;  // by source
+  std::vector<RateFilter> filters_;
+  std::map<uint32_t, double> rates_;  // by source
+  // The time in which the curves fade.
+  double curve_seconds_ = 0;
   double peak_rate_ = 0;
   Time updated_at_ = kLongAgo;
 };

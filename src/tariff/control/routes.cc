@@ -26,7 +26,7 @@ constexpr double kSmallestShare = 0.005;
 constexpr double kImbalance = 0.03;
 constexpr double kRegret = 0.008;
 // About how long the estimates of demand have averaged.
-constexpr double kEvidenceSeconds = 3;
+constexpr double kEvidenceSeconds = 5;
 
 // Returns false if there is nothing to share.
 bool Normalise(Shares& shares) {

@@ -11,6 +11,10 @@ namespace {
 
 constexpr size_t kMaxKeys = 4096;
 constexpr float kVanished = 0.02F;
+// The shares of the deadline at which a request counts as older. The first is early enough that a lost
+// region's users, who cannot go as far, are not taken for local ones. It is late enough that the margin which
+// a caller keeps after a stall does not move all of its requests to other segments.
+constexpr std::array kAges = {1.0F / 9, 1.0F / 4, 9.0F / 16};
 // A jump in demand is at least this share, and this far beyond Poisson noise.
 constexpr double kJump = 0.2;
 constexpr double kDeviations = 4;
@@ -57,8 +61,7 @@ uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration dead
 
   const float passed =
       1 - static_cast<float>(work.entry_time_left_us()) / static_cast<float>(deadline.count());
-  // Narrow at first, so that a lost region's users, who cannot go as far, are not taken for local ones.
-  const auto age = static_cast<uint32_t>(std::sqrt(std::clamp(16 * passed, 0.0F, 9.0F)));
+  const auto age = static_cast<uint32_t>(std::ranges::count_if(kAges, [&](float at) { return passed >= at; }));
   return (age << 14) | ((Level(work.value() * chord) & 0xFF) << 6) | knee;
 }
 

@@ -13,8 +13,8 @@
 namespace tariff {
 
 // Names requests so alike that their mean can stand for each, whatever the prices. They share the depth at
-// the knee of their worth against cost, their worth per cost to within half an octave, and whether 1, 4 or 9
-// sixteenths of the deadline had passed when they arrived. `work` follows `catalog`'s layout.
+// the knee of their worth against cost, their worth per cost to within half an octave, and about how much
+// of the deadline had passed when they arrived. `work` follows `catalog`'s layout.
 uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration deadline);
 
 // About how far single requests' levels stray from their mean.

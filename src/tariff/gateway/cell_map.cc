@@ -148,12 +148,17 @@ void CellMap::Refresh(Time now, const std::vector<Peer*>& peers) {
   }
 }
 
-Turnout CellMap::TurnoutOf(const Region& region) {
+Turnout CellMap::TurnoutOf(const Region& region) const {
   Turnout sum;
   for (const Cell& cell : region.cells) {
     if (cell.active == nullptr) continue;
-    sum.rate += cell.active->beat.cell().turnout();
     sum.capacity += cell.active->beat.cell().capacity();
+    // The region's own gateways may have chosen the other matcher.
+    for (const Peer* matcher : cell.matchers) {
+      if (matcher == cell.active ||
+          (Takes(matcher, false) && !Overdue(refreshed_at_, matcher->heard_at, rhythm_)))
+        sum.rate += matcher->beat.cell().turnout();
+    }
   }
   return sum;
 }

@@ -107,7 +107,7 @@ class CellMap {
   Duration Delay(const Peer& matcher) const { return DelayOfLag(LagMs(matcher), rhythm_); }
   // Which of a cell's matchers takes its work, if either.
   Peer* Active(const std::array<Peer*, 2>& matchers, bool desperate) const;
-  static Turnout TurnoutOf(const Region& region);
+  Turnout TurnoutOf(const Region& region) const;
   // Returns the regions that serve.
   RegionSet Weigh(Time now, bool desperate);
   void Weigh(Time now, Region& region, bool desperate);

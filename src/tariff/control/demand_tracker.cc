@@ -128,7 +128,8 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
     weights[region] = filters_[region].Weigh(readings[region], means[region], seconds);
   }
   for (const auto& [source, rate] : counted) rates_.try_emplace(source);
-  for (auto& [source, rate] : rates_) rate = std::lerp(rate, counted[source], weights[DemandKey::EntryOf(source)]);
+  for (auto& [source, rate] : rates_)
+    rate = std::lerp(rate, counted[source], weights[DemandKey::EntryOf(source)]);
   std::erase_if(rates_, [](const auto& item) { return item.second < 0.01; });
   double total = 0;
   for (const auto& [source, rate] : rates_) total += rate;

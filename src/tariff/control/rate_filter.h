@@ -5,8 +5,8 @@ namespace tariff {
 // Decides how far a mean rate follows each reading. It averages chance away, and starts afresh at a jump.
 //
 // Readings err by more than chance. A stall bunches requests, and when gateways change matchers, reports of
-// different moments count them twice or not at all. Such errors are brief, so a jump must last to be believed,
-// and the smaller it is, the longer.
+// different moments count them twice or not at all. Such errors are brief, so a jump must last to be
+// believed, and the smaller it is, the longer.
 class RateFilter {
  public:
   // A sum of counts, in requests a second.

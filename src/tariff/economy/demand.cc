@@ -61,7 +61,8 @@ uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration dead
 
   const float passed =
       1 - static_cast<float>(work.entry_time_left_us()) / static_cast<float>(deadline.count());
-  const auto age = static_cast<uint32_t>(std::ranges::count_if(kAges, [&](float at) { return passed >= at; }));
+  const auto age =
+      static_cast<uint32_t>(std::ranges::count_if(kAges, [&](float at) { return passed >= at; }));
   return (age << 14) | ((Level(work.value() * chord) & 0xFF) << 6) | knee;
 }
 

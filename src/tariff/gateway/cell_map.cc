@@ -41,10 +41,8 @@ Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) cons
                      !matcher.sluggish && matcher.watchdog.Flaky(refreshed_at_));
   };
   if (unsound(*owner) != unsound(*standby)) return unsound(*standby) < unsound(*owner) ? standby : owner;
-  // A budget change reaches the two matchers' beats at different times.
-  const bool reaches_more = standby->beat.version() == owner->beat.version() &&
-                            standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity();
-  const bool outdone = reaches_more || owner->round_trip() > standby->round_trip() + kFurther ||
+  const bool outdone = standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ||
+                       owner->round_trip() > standby->round_trip() + kFurther ||
                        (!owner->sluggish && Promptness(*standby) > kPrompter * Promptness(*owner));
   return outdone ? standby : owner;
 }

@@ -25,7 +25,7 @@ Because a segment does not depend on the plan, it also serves as the key of the 
 shares can be blended with the next one's.
 
 How many requests arrive is kept apart from what they are like. The rate comes from each matcher's latest report and
-restarts on a change that chance cannot explain. The mix fades over two seconds.
+restarts on a change that neither chance nor [a stall](herding.md#what-stalls-did-to-the-planner) explains. The mix fades over six seconds.
 
 ## The solver
 

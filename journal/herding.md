@@ -99,9 +99,60 @@ round of old prices left 1.5 times the error that it found. Shares of optimum, s
 On three new seeds, `steady` on old prices went from 0.987 to 0.993, which is its share on fresh ones. Six scenarios on fresh prices moved by -0.0003 to +0.006.
 With 4,000 gateways on old prices, two new seeds then overshot by 3.0 and 2.4%.
 
-## What is left on real processes
+## What stalls did to the planner
 
-In three sets of real runs on a busy machine, the users' return stayed under 5%, but the cheap phase [did not](../docs/results.md#herding-on-old-prices).
-In three more runs on fresh plans, the planner's figure for a steady region jumped by 10 to 25% again and again, and 17 to 27 plans came in 23 s. A stall bunches
-requests, so one report has too few and the next too many, and the planner allows only for Poisson noise. The old code was as unsteady in three alternate runs.
-A jump of under a fifth could be made to last two reports before it counts, now that recalls cover the wait. That was not built.
+With 100 real gateways on old prices, the cheap phase missed the target in four sets of three runs: 5.7, 5.0 and 16.8% on a busy machine, and 6.0% on a quiet one.
+The planner's figure for a steady region jumped by 10 to 25% again and again. We blamed requests that a stall had bunched. That was the smaller part.
+
+The simulator did not show it: 2.4% at the same size, and 2.6% with every node stalling 20 times a second. Its callers never stall. A temporary patch that
+stalled them too gave 5.4%, and the matchers' reports of a real run then showed the same chain:
+
+1. After a late timer, a caller keeps a wider margin. With timers 2 ms late, the margin passed a sixteenth of the deadline, where a request's first age began.
+2. So a region's requests wandered between two ages. Each age had its own rate, which started afresh at each move, and the two no longer added up.
+3. That brought about 20 plans in 24 s. Each changes which requests travel. The load on the cheap region stays, but its count of requests wandered
+   between 750 and 900 a second.
+
+| part of the cheap region's deviation in a window of 2 s, in one run | |
+| --- | --- |
+| Poisson arrivals and the gateways' picks | 2.5% |
+| with plans 5 s old, and rare stalls | 2.6% |
+| with callers that stall as well | 4.7% |
+
+So neither the picks nor the delay added anything, and the rest was the planner. The options, simulated with all nodes and callers stalling four times a second for up
+to 30 ms. Overshoot is the mean over all sets of three among eight seeds, and these are the seeds that we tuned on.
+
+| | overshoot while cheap | plans in those 24 s |
+| --- | --- | --- |
+| before | 5.4% | 22 |
+| jumps sought in a region's sum, a mix that fades over 6 s for 2, and a first age at a seventh | 3.2% | 12 |
+| and a jump must add or take 0.15 s of requests to be believed | 2.7% | 1 |
+| 0.06 s | 2.8% | 4 |
+| the same with the first age still at a sixteenth | 4.1% | 7 |
+| 0.08 s, and the first age at a ninth (chosen, 293d4ab) | 3.0% | 4 |
+
+- **Longer doubt** leaves a region idle for longer when its users go. The least that a region spent in `herding` fell from 0.97 to 0.95.
+- **A seventh** would have taken a lost region's users for local ones, [which once cost 0.024](unseen-scenarios.md).
+- **No averaging for half a second after a jump** was kept. Without it, readings from the middle of a ramp left the returning region 2.9% over, for 1.5%.
+- **The steadier estimates** let routes move for an error of 3.5%, for 4.5%.
+
+On real processes, alternating on three new seeds at a load average of 40 to 75, the overshoot went from 4.6% to 2.7%, and the plans in that phase from about 20 to none. Three more
+new seeds gave 3.2%. Both sets were of nearly the final code. [The results](../docs/results.md#herding-on-old-prices) have the final one.
+
+In the simulator, on fifteen scenarios with three new seeds each, the mean share of optimum moved by -0.0002 to +0.0012, and the worst 3 s by -0.007 to +0.004.
+Of 156 new random-fault seeds, 4 broke a promise before and 3 after, with the same mean share.
+
+Three other faults turned up:
+
+| fault | before | after |
+| --- | --- | --- |
+| A region's gateways had moved to a cell's standby, and those abroad read only the owner's turnout, so recalls lapsed (98cac3a). | 328 imports a second | under 60 |
+| Crews were formed only when some input next moved, up to 2 s late (0ffef65). Share of optimum of a short run on a tight budget, 40 seeds. | 0.932 | 0.956 |
+| A host let an optional batch finish though the baseline behind it had no slack (19b7da8). Refusals in 100 runs with a 60 ms deadline and a 50 ms way. | 10 | 5 |
+
+Those 100 runs are of `ShortDeadline.RoomFarAwayIsUsed` on other seeds. Before and after, they also refuse about 40 requests that were in flight at the kill, so
+that test's "none" holds on only two seeds in three.
+
+## What is left
+
+When gateways change matchers, reports of different moments can count a region twice for 0.2 s. A jump that large is believed at once, and brings a wrong plan and its
+correction. Counting each request at its gateway would end that, and was not built.

@@ -226,7 +226,7 @@ void HostRole::SetAllowance(Time now, double allowance, double for_baselines) {
       ledger_->OnVersion(std::max(lanes.lapse(), applied_at_), before, kept);
     if (missed) lanes.SetAllowance(now, 0, 0);
   }
-  applied_at_ = now;
+  if (before != version() || for_baselines != lanes.for_baselines()) applied_at_ = now;
   if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
   lanes.SetAllowance(now, allowance, for_baselines);
 }

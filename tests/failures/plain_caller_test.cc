@@ -1,5 +1,7 @@
 // Callers without the client library, which have one gateway and never ask again.
-#include "failures/trial.h"
+#include <array>
+
+#include "failures/ward.h"
 #include "lab/sim/idle_role.h"
 #include "lab/traffic.h"
 
@@ -15,7 +17,8 @@ class PlainCaller : public ::testing::Test {
     std::vector<v1::RankResponse> responses;
   };
 
-  PlainCaller() {
+  explicit PlainCaller(std::string_view fleet = kThreeRegions, sim::Options options = {})
+      : trial_(Script(6s, fleet), std::move(options)) {
     const Layout& layout = trial_.run().fleet().layout();
     machine_ = trial_.run().fleet().AddBeside(
         layout.users[kEast], {.noisy = false, .boot = [this](sim::Machine&) { return process_; }});
@@ -35,7 +38,7 @@ class PlainCaller : public ::testing::Test {
     }
   }
 
-  Trial trial_{Script(6s, kThreeRegions)};
+  Trial trial_;
   NodeId gateway_ = trial_.Find(Kind::kGateway);
   std::shared_ptr<Process> process_ = std::make_shared<Process>();
   sim::MachineId machine_ = 0;
@@ -67,6 +70,30 @@ TEST_F(PlainCaller, IsRefusedInTimeWhenAllCellsGoAndAtOnceWhenTheyStayAway) {
   ASSERT_EQ(process_->responses.size(), 2);
   for (const v1::RankResponse& response : process_->responses)
     EXPECT_EQ(response.refusal().reason(), v1::Refusal::NO_HOST);
+}
+
+struct SixPatients {
+  std::array<std::unique_ptr<Patient>, 6> patients;
+};
+
+class OnlyCellsCallers : public SixPatients, public PlainCaller {
+ protected:
+  OnlyCellsCallers() : PlainCaller(kOneRegion, Ward(patients)) {}
+};
+
+// As when the rankers' one process collects its garbage.
+TEST_F(OnlyCellsCallers, LoseNothingWhenEveryRankerStandsStillForThreePatiences) {
+  for (const auto& patient : patients) patient->ailment = Ailment::kHangs;
+  AskEachMillisecond(1020ms);
+  trial_.run().RunUntil(1090ms);
+  for (int number = 0; number < std::ssize(patients); ++number)
+    trial_.engine().Call(trial_.Find(Kind::kHost, number),
+                         [this, number](Time now) { patients[number]->Heal(now); });
+  trial_.run().Finish();
+  EXPECT_THAT(process_->responses,
+              ::testing::AllOf(::testing::SizeIs(20),
+                               ::testing::Each(::testing::Property(&v1::RankResponse::has_answer, true))));
+  EXPECT_EQ(trial_.Unanswered(), 0);
 }
 
 }  // namespace

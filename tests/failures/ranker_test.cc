@@ -1,80 +1,10 @@
 // A ranker that fails or hangs.
 #include <array>
-#include <span>
 
-#include "failures/trial.h"
+#include "failures/ward.h"
 
 namespace tariff::lab {
 namespace {
-
-enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs, kOneRequestHangs };
-
-// Stands between a host and its ranker and lanes.
-class Patient final : public Ranker, public Lanes {
- public:
-  Patient(Ranker& ranker, Lanes& lanes) : ranker_(ranker), lanes_(lanes) {}
-
-  std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
-  absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
-                                                 const Catalog& catalog) override {
-    if (ailment != Ailment::kRefuses) return ranker_.Begin(request, catalog);
-    ++failures;
-    return absl::InternalError("broken");
-  }
-
-  int count() const override { return lanes_.count(); }
-  bool interruptible() const override { return !remote; }
-  void Interrupt(Time now, int lane) override { lanes_.Interrupt(now, lane); }
-  void Run(Time now, int lane, Batch batch) override {
-    if (ailment == Ailment::kOneRequestHangs && !poison_ && batch.scorer == fennel::kLarge)
-      poison_ = batch.ranking;
-    if (ailment == Ailment::kFails ||
-        (ailment == Ailment::kLargeModelFails && batch.scorer == fennel::kLarge)) {
-      machine->After(50us, [this, lane](Time then) { Fail(then, lane); });
-    } else if (ailment == Ailment::kHangs || batch.ranking == poison_) {
-      hung_.push_back(lane);
-    } else {
-      lanes_.Run(now, lane, std::move(batch));
-    }
-  }
-
-  void Heal(Time now) {
-    ailment = Ailment::kNone;
-    for (const int lane : std::exchange(hung_, {})) Fail(now, lane);
-  }
-
-  size_t hung() const { return hung_.size(); }
-
-  bool remote = false;
-  Ailment ailment = Ailment::kNone;
-  int failures = 0;
-  Host* host = nullptr;
-  sim::Machine* machine = nullptr;
-
- private:
-  void Fail(Time now, int lane) {
-    ++failures;
-    host->OnBatchDone(now, lane, {.started = now, .failed = true});
-  }
-
-  Ranker& ranker_;
-  Lanes& lanes_;
-  std::vector<int> hung_;
-  std::shared_ptr<Ranking> poison_;
-};
-
-// Makes a patient of each host.
-sim::Options Ward(std::span<std::unique_ptr<Patient>> patients) {
-  sim::Options options;
-  options.parts.host = [patients](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
-                                  Ledger* ledger) {
-    Patient& patient = *(patients[config.number] = std::make_unique<Patient>(ranker, lanes));
-    std::unique_ptr<Host> host = MakeHost(std::move(config), network, patient, patient, ledger);
-    patient.host = host.get();
-    return host;
-  };
-  return options;
-}
 
 TEST(RemoteRanker, ARequestThatHangsAScorerHoldsOneLane) {
   std::array<std::unique_ptr<Patient>, 1> patients;

@@ -291,9 +291,7 @@ void CallerRole::OnRefusal(Time now, Request& request, Attempts::Attempt& attemp
   attempt.bounced = attempt.may_bounce && refusal.gateway_cut_off();
   request.again_at = now + rhythm_.patience;
   if (request.attempts.AnyHopeful()) return;
-  const bool may_pass =
-      (refusal.reason() == v1::Refusal::NO_TIME || refusal.reason() == v1::Refusal::NO_HOST) &&
-      !request.attempts.spent();
+  const bool may_pass = MayPass(refusal.reason()) && !request.attempts.spent();
   if (may_pass || attempt.bounced) return Dispatch(now, request);
   const bool its_own = refusal.reason() == v1::Refusal::TOO_MANY_REQUESTS ||
                        (refusal.gateway_cut_off() && request.attempts.size() == 1);

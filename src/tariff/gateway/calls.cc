@@ -46,7 +46,8 @@ void Calls::Route(Time now, Call& call) {
 void Calls::Resume(Time now) {
   if (stranded_.empty() || cells(now).serving() == 0) return;
   for (const uint64_t id : std::exchange(stranded_, {})) {
-    if (Call* call = open_.Find(id)) Route(now, *call);
+    Call* call = open_.Find(id);
+    if (call != nullptr && call->attempts.AllEnded()) Route(now, *call);
   }
 }
 
@@ -54,9 +55,9 @@ void Calls::Retry(Time now, Call& call) {
   const CellMap::Target other =
       call.attempts.spent() ? CellMap::Target{} : cells(now).Alternative(call.attempts, call.due - now);
   const bool bounce = !other.roomy && call.attempts.latest().bounced && MayBounceToCaller(now, call);
-  if (other.matcher == nullptr || bounce) {
-    call.attempts.AllEnded() || bounce ? Conclude(now, call) : streams_.Warn(now, call.caller, true);
-    return;
+  if (bounce) return Conclude(now, call);
+  if (other.matcher == nullptr) {
+    return call.attempts.AllEnded() ? OnLastRefusal(now, call) : streams_.Warn(now, call.caller, true);
   }
   tally_.OnRetry();
   Attempt(now, call, other);
@@ -161,7 +162,14 @@ void Calls::OnRefusal(Time now, Call& call, Attempts::Attempt& attempt, const v1
   if (refusal.reason() != v1::Refusal::REASON_UNSPECIFIED) call.refusal = refusal;
   attempt.bounced = attempt.may_bounce && attempt.ended && refusal.reason() == v1::Refusal::OVER_HARD_LIMIT;
   if (news && !call.baseline && !call.attempts.AnyHopeful()) return Retry(now, call);
-  if (call.attempts.AllEnded()) Conclude(now, call);
+  if (call.attempts.AllEnded()) OnLastRefusal(now, call);
+}
+
+// A plain caller does not ask again, so its call waits for news from a cell.
+void Calls::OnLastRefusal(Time now, Call& call) {
+  const bool waits = !call.self_reliant && !call.baseline && MayPass(call.refusal.reason()) &&
+                     !call.attempts.spent() && call.due - now > rhythm_.patience;
+  waits ? stranded_.push_back(call.id) : Conclude(now, call);
 }
 
 void Calls::Conclude(Time now, Call& call) {

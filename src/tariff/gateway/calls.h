@@ -90,6 +90,7 @@ class Calls {
   void Attempt(Time now, Call& call, const CellMap::Target& target);
   void SendTo(Time now, Call& call, const CellMap::Target& target);
   void OnRefusal(Time now, Call& call, Attempts::Attempt& attempt, const v1::Refusal& refusal);
+  void OnLastRefusal(Time now, Call& call);
   Call* FindBare(uint64_t id) const {
     Call* call = open_.Find(id);
     return call != nullptr && !call->baseline ? call : nullptr;

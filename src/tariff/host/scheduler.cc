@@ -75,7 +75,8 @@ bool Scheduler::RefuseIfLate(Time now, const Job& job, Time by, Compute needed, 
 }
 
 void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce) {
-  if (hung_) return listener_.OnRefusal(now, *job, v1::Refusal::RANKER_FAILED);
+  // The ranker may only have stalled, so the request is worth sending again.
+  if (hung_) return listener_.OnRefusal(now, *job, v1::Refusal::NO_TIME);
   if (jobs_.size() >= kMaxJobs) return listener_.OnRefusal(now, *job, v1::Refusal::TOO_MANY_REQUESTS);
   // It must fit behind the baselines due before it, and leave those due after it their time.
   const auto place = std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due);
@@ -186,7 +187,7 @@ void Scheduler::Expire(Time now) {
       if (!job->done()) job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
       listener_.OnAnswer(now, *job, !job->answered(), false);
     } else if (hung_) {
-      listener_.OnRefusal(now, *job, v1::Refusal::RANKER_FAILED);
+      listener_.OnRefusal(now, *job, v1::Refusal::NO_TIME);
     } else {
       RefuseIfLate(now, *job, now, job->BaselineLeft() + lanes_.Committed(now));
     }

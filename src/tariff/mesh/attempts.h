@@ -11,6 +11,11 @@ namespace tariff {
 // time is better off risking a late reply.
 constexpr Duration HopMargin(Duration time_left) { return std::min(FromMillis(0.4), time_left / 50); }
 
+// Whether the same way may work a moment later.
+constexpr bool MayPass(v1::Refusal::Reason reason) {
+  return reason == v1::Refusal::NO_TIME || reason == v1::Refusal::NO_HOST;
+}
+
 // Where one request has been sent. An attempt that was given up on may still answer.
 class Attempts {
  public:

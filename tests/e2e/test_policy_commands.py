@@ -16,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import ROOT, TARIFF
+from harness import ROOT, TARIFF, wait_for
 from operating import ROOMY_FLAGS, ROOMY_FLEET, ask, await_deepest, await_status, edited_policy, region_of
 
 
@@ -86,7 +86,12 @@ def test_a_command_that_changes_nothing_says_so_and_hides_no_change_from_rollbac
 
 def test_the_demos_settings_reach_the_store(fleet):
     shell = ["sh", "-c", '. "$0" && tariff store status', fleet.folder / "fleet" / "env"]
-    assert "leading" in subprocess.run(shell, capture_output=True, text=True, env={}).stdout
+
+    def status():
+        return subprocess.run(shell, capture_output=True, text=True, env={}, check=True).stdout
+
+    # A guard learns that its etcd leads a moment after it learns of the quorum.
+    wait_for(lambda: "leading" in status(), "a leader")
 
 
 def test_a_command_that_waits_for_a_paused_store_points_to_it(fleet):

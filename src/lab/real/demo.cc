@@ -171,14 +171,12 @@ void Redraw(const std::string& text, const winsize& size, std::ostream& out) {
       << std::flush;
 }
 
-absl::Status Show(Fleet& fleet, const std::vector<std::unique_ptr<Load>>& loads, Interrupts& interrupts,
-                  std::ostream& out) {
+absl::Status Show(Fleet& fleet, const std::string& welcome, const std::vector<std::unique_ptr<Load>>& loads,
+                  Interrupts& interrupts, std::ostream& out) {
   absl::StatusOr<OperatorCall> call = OperatorAccess(fleet.launch());
   if (!call.ok()) return call.status();
   call->timeout = kRefresh;
-  const absl::StatusOr<std::string> welcome = Welcome(fleet);
-  if (!welcome.ok()) return welcome.status();
-  out << *welcome << std::flush;
+  out << welcome << std::flush;
   for (int turn = 1; interrupts.SleepUntil(Now() + kRefresh).ok(); ++turn) {
     LAB_TRY(TendNodes(fleet));
     for (const std::unique_ptr<Load>& load : loads) load->TakeRows();
@@ -188,7 +186,7 @@ absl::Status Show(Fleet& fleet, const std::vector<std::unique_ptr<Load>>& loads,
     const absl::StatusOr<wire::FleetStatus> status = Operator(*call).Status();
     const std::string text = "\n" + (status.ok() ? FormatStatus(*status) : status.status().ToString() + "\n");
     if (terminal) {
-      Redraw(*welcome + text, size, out);
+      Redraw(welcome + text, size, out);
     } else {
       out << text << std::flush;
     }
@@ -242,8 +240,11 @@ absl::Status RunDemo(const Scenario& scenario, const DemoOptions& options, std::
   const auto loads = ConnectLoads(fleet.launch(), Now() + kStartLimit, interrupts);
   if (!loads.ok()) return loads.status();
   for (const std::unique_ptr<Load>& load : *loads) load->Begin(Now());
+  const absl::StatusOr<std::string> welcome = Welcome(fleet);
+  if (!welcome.ok()) return welcome.status();
+  // Scripts wait for this file, so it comes after the others.
   if (!options.describe.empty()) LAB_TRY(Describe(fleet, options.describe));
-  return Show(fleet, *loads, interrupts, out);
+  return Show(fleet, *welcome, *loads, interrupts, out);
 }
 
 absl::Status LoadDemo(const Scenario& scenario, const DemoOptions& options,

@@ -68,7 +68,7 @@ Runs of one setting differ threefold. Without standing delay the fleet refused t
 showed nothing clear.
 
 Our guess is that a node which is behind sees delay stand on its busy links and not on its idle ones, and so moves cells to their standbys, which costs it more. Counting only the delay by which a link
-exceeds the node's other links would avoid that. It is not built. We kept standing delay, since a slow link harms a fleet that is sized rightly, and a starved fleet refuses either way.
+exceeds the node's other links would avoid that. We kept standing delay. Counting the moves later showed that it was [a small part of the cause](sluggish-regions.md).
 
 ## A wrong turn
 

@@ -119,7 +119,7 @@ stalled them too gave 5.4%, and the matchers' reports of a real run then showed 
 | with callers that stall as well | 4.7% |
 
 So neither the picks nor the delay added anything, and the rest was the planner. The options, simulated with all nodes and callers stalling four times a second for up
-to 30 ms. Overshoot is the mean over all sets of three among eight seeds, and these are the seeds that we tuned on.
+to 30 ms. Overshoot is the mean over all sets of three among eight seeds, and these are the seeds that we tuned on. From the third row on, averaging pauses after a jump, and from the fourth, recalls count both matchers.
 
 | | overshoot while cheap | plans in those 24 s |
 | --- | --- | --- |

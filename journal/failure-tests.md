@@ -344,3 +344,24 @@ virtual machines of 4 cores, and two of them again on another seed. No response 
 | --- | --- |
 | 435 | A region was killed again 1.2 s after its store member had restarted with an empty disk. The store then stored nothing for 9 s, so the restarted region stood idle through a surge. The other seed refused none. That stall has since been reproduced and [mended](store-guard.md#removing-first-where-a-seat-can-be-spared). |
 | 570 | Under a tight cap, hosts were cut off in one region and slowed in another, on a machine where a request cost a host 230 µs. The same programs refused none on one faster machine, twice, nor in the simulator. |
+
+## A fifth thousand seeds
+
+Of the new seeds 52000 to 53007, 38 fail at 946c002 and 42 at 6cdb483. Seven were mended, and 52419, 52479 and 52853 newly fail. Both commits refuse about 260,000 of 44 million requests, most of them in
+overload. We did not trace these seeds:
+
+52064 52097 52111 52119 52123 52135 52181 52202 52216 52240 52255 52289 52307 52325 52365 52385 52389 52419 52423 52428 52453 52479 52493 52505 52506 52540 52545 52627 52629 52710 52737 52749 52801 52852 52853 52885 52903 52909
+
+## Real runs on machines that were not quiet
+
+We began the public scenarios at 946c002, four at once, while the hypervisor took a third of the machine's time. All twelve runs that we read broke the checker, with thousands refused and up to 13,000 late, and we
+stopped. One flagged lost changes, because its reading back timed out. Side by side at a half stolen, both commits gave `steady` a share of 0.6 to 0.7.
+
+On another machine we ran eight scenarios, six at once, by turns with 6cdb483. One set of each commit was lost as the machine stalled: the older one's collapsed, and the newer one's did not finish. In the other two, nothing was late,
+and the referee agreed with our checker.
+
+| refused without overload | 6cdb483 | 946c002 |
+| --- | --- | --- |
+| `region_loss` | 225, 684 | 399, 173 |
+| `herding` | 0, 0 | 24, 3 |
+| the five others | 0 | 0 |

@@ -37,3 +37,9 @@ Debian's gRPC, Protocol Buffers and Abseil are not instrumented. Building them w
 CI, so the sanitizers are told to ignore container annotations and accesses inside those libraries. A race that
 lies wholly within one of them would go unseen. Stages run one after another, because tests of real processes
 fail when a build takes their cores.
+
+## A failure that left no name
+
+CI once failed in the end-to-end tests, and only the end of its log was kept. `.ci/run` now repeats a failed stage's cause there. About a hundred reruns, many on busy cores, found three faults that could have done it.
+The demo wrote its description a few milliseconds before its settings. A test read the live page before the gateways had reported. And a [ranker that stalled](sluggish-regions.md#rankers-that-stall) cost answers.
+We do not know which it was.

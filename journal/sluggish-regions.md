@@ -53,7 +53,17 @@ The longer wait has a price when a peer then really fails. We simulated matchers
 
 With no further fault (`Sluggish.RequestsRunOnce*`), a request ran 1.01 times against 1.48, and the share was 0.98 against 0.76.
 
-RESULTS
+## What it gave
+
+6cdb483 against the change, on that real fleet, in thousands refused of 192,000. The first three columns are pairs run side by side on a busy machine, whose cores were slower than above.
+The last is of alternate runs on another machine, where a third run of the newer code did not finish.
+
+| cores | 6 | 5 | 4 | 3 |
+| --- | --- | --- | --- | --- |
+| before | 20, 45, 49 | 73, 77, 83 | 73, 111, 116 | 91, 102, 112 |
+| after | 8, 12, 28 | 45, 51, 63 | 72, 98, 107 | 68, 80 |
+
+The gain is largest where the shortage is small. Far short of its cores, a fleet still refuses a third of its requests or more.
 
 ## Shedding depth
 

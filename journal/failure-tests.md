@@ -365,3 +365,5 @@ and the referee agreed with our checker.
 | `region_loss` | 225, 684 | 399, 173 |
 | `herding` | 0, 0 | 24, 3 |
 | the five others | 0 | 0 |
+
+Two at once on a quiet machine, those two scenarios then refused nothing on three new seeds each.

@@ -36,7 +36,7 @@ void ScenarioFlags::AddTo(CLI::App& command) {
 }
 
 absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
-  absl::StatusOr<lab::Scenario> read = lab::ReadScenario(file);
+  absl::StatusOr<lab::Scenario> read = lab::ReadRunnableScenario(file);
   if (!read.ok()) return read;
   lab::Scenario& scenario = *read;
   scenario.seed = seed.value_or(scenario.seed);

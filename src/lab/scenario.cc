@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fmt/format.h"
+
 namespace tariff::lab {
 namespace {
 
@@ -40,6 +42,25 @@ int64_t Scenario::Lanes(std::optional<int> region) const {
     for (int c = 0; c < class_count(); ++c) lanes += int64_t{regions[r].hosts[c]} * classes[c].lanes;
   }
   return lanes;
+}
+
+absl::StatusOr<Scenario> ReadRunnableScenario(const std::filesystem::path& path) {
+  absl::StatusOr<Scenario> scenario = ReadScenario(path);
+  if (!scenario.ok()) return scenario;
+  const auto refuse = [&](std::string_view key) {
+    return absl::UnimplementedError(fmt::format("{}: the lab cannot run with `{}`", path.string(), key));
+  };
+  if (scenario->payload_bytes != 0) return refuse("payload_bytes");
+
+  if (scenario->value_model != Scenario::ValueModel::kExact) return refuse("value_model");
+  if (scenario->estimate_noise != 0) return refuse("estimate_noise");
+  if (scenario->outcomes) return refuse("outcomes");
+
+  for (const HardwareClass& hardware : scenario->classes) {
+    if (hardware.call_us != 0) return refuse("call_us");
+    if (hardware.batch_items != 0) return refuse("batch_items");
+  }
+  return scenario;
 }
 
 }  // namespace tariff::lab

@@ -20,6 +20,8 @@ struct HardwareClass {
   std::string name;
   int lanes = 1;
   fennel::ByScorer speed = fennel::kAllOnes;
+  double call_us = 0;   // what each call of a scorer takes on top of its items
+  int batch_items = 0;  // the most items in a call that requests share; 0 if they cannot
 };
 
 struct Surface {
@@ -86,8 +88,17 @@ struct Event {
   bool MakesIsland() const;
 };
 
+// What callers report of their answers' quality, in place of the ranker.
+struct Outcomes {
+  double share = 0;
+  Duration delay{};
+  double noise = 0;  // a standard deviation
+};
+
 // A fleet, its traffic and what befalls it. Classes, surfaces and regions stand in the file's order.
 struct Scenario {
+  enum class ValueModel { kExact, kNone };
+
   uint64_t seed = 0;
   Duration duration{};
   Duration warmup = std::chrono::seconds(10);
@@ -100,6 +111,10 @@ struct Scenario {
   double cost_jitter = fennel::kDefaultCostJitter;
   uint64_t users = 10'000'000;
   double zipf = 1;
+  int payload_bytes = 0;
+  ValueModel value_model = ValueModel::kExact;
+  double estimate_noise = 0;  // the sigma of a log-normal error in each scorer's gain
+  std::optional<Outcomes> outcomes;
   // Each node's clock is ahead by up to this much, and (simulated only) runs fast or slow by up to this
   // share.
   Duration clock_skew{};
@@ -122,6 +137,8 @@ struct Scenario {
 // An error starts with SOURCE:LINE.
 absl::StatusOr<Scenario> ParseScenario(std::string_view text, std::string_view source = "scenario");
 absl::StatusOr<Scenario> ReadScenario(const std::filesystem::path& path);
+// The same, but refuses a key that a run would ignore.
+absl::StatusOr<Scenario> ReadRunnableScenario(const std::filesystem::path& path);
 // A file that parses back to the same scenario.
 std::string FormatScenario(const Scenario& scenario);
 

@@ -26,6 +26,7 @@ constexpr Range kSeconds{0, 1e7};
 constexpr Range kSigma{0, 20};
 constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
 constexpr int kMaxRegions = 64;
+constexpr int kMaxPayloadBytes = 256 << 10;  // the public API's limit
 constexpr size_t kMaxNameBytes = 40;
 
 Duration ToDuration(double seconds) { return Duration(std::llround(seconds * 1e6)); }
@@ -151,7 +152,7 @@ std::vector<std::string> ReadDisabled(const toml::node& node) {
   return names;
 }
 
-std::vector<HardwareClass> ReadClasses(const toml::node* node) {
+std::vector<HardwareClass> ReadClasses(const toml::node* node, Duration deadline) {
   if (node == nullptr) {
     return {{"gen1", 1, {0.7, 0.55, 0.4, 0.35}}, {"gen2", 1, {1, 1, 1, 1}}, {"gen3", 1, {0.9, 1.8, 3, 3.5}}};
   }
@@ -162,10 +163,27 @@ std::vector<HardwareClass> ReadClasses(const toml::node* node) {
     for (size_t s = 0; s < kScorerNames.size(); ++s)
       hardware.speed[s] = speed.Number(kScorerNames[s], kPositive);
     speed.RejectTheRest();
+    hardware.call_us = table.Number("call_us", kAtLeastZero, 0);
+    hardware.batch_items = static_cast<int>(table.Integer("batch_items", 0, 100'000'000, 0));
+    const double item_us = fennel::kItemCostUs[fennel::kLight] / hardware.speed[fennel::kLight];
+    const double full_ms = (hardware.call_us + hardware.batch_items * item_us) / 1e3;
+    if (full_ms > 1e3 * Seconds(deadline) / 2) {
+      Fail(table.node(), fmt::format("a full call of baselines takes {:g} ms on {}: over half the deadline",
+                                     full_ms, name));
+    }
     table.RejectTheRest();
     classes.push_back(hardware);
   }
   return classes;
+}
+
+Outcomes ReadOutcomes(const toml::node& node) {
+  Table table(node, "outcomes");
+  const Outcomes outcomes{.share = table.Number("share", {0, 1}),
+                          .delay = ToDuration(table.Number("delay_s", kSeconds)),
+                          .noise = table.Number("noise", kAtLeastZero)};
+  table.RejectTheRest();
+  return outcomes;
 }
 
 std::array<int, 2> ReadByteRange(Table& table, std::string_view key) {
@@ -337,7 +355,12 @@ Scenario ReadTop(const toml::table& root) {
   scenario.zipf = table.Number("zipf", {0, 50}, scenario.zipf);
   scenario.clock_skew = ToDuration(table.Number("clock_skew_s", kSeconds, 0));
   scenario.clock_drift = table.Number("clock_drift", {0, 0.5}, 0);
-  scenario.classes = ReadClasses(table.Find("classes"));
+  scenario.payload_bytes = static_cast<int>(table.Integer("payload_bytes", 0, kMaxPayloadBytes, 0));
+  scenario.value_model =
+      static_cast<Scenario::ValueModel>(table.ChoiceIfAny("value_model", kValueModelWords).value_or(0));
+  scenario.estimate_noise = table.Number("estimate_noise", kSigma, 0);
+  if (const toml::node* outcomes = table.Find("outcomes")) scenario.outcomes = ReadOutcomes(*outcomes);
+  scenario.classes = ReadClasses(table.Find("classes"), scenario.deadline);
   scenario.surfaces = ReadSurfaces(table.Find("surfaces"));
   ReadRegions(table.Need("regions"), scenario);
   if (const toml::node* events = table.Find("events")) {

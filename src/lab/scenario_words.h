@@ -13,5 +13,6 @@ inline constexpr std::array<std::string_view, 3> kDiskWords = {"kept", "empty", 
 inline constexpr std::array<std::string_view, 3> kFromWords = {"everyone", "control", "other_regions"};
 inline constexpr std::array<std::string_view, 3> kDirectionWords = {"both", "in", "out"};
 inline constexpr std::array<std::string_view, 2> kOfWords = {"gain", "cost"};
+inline constexpr std::array<std::string_view, 2> kValueModelWords = {"exact", "none"};
 
 }  // namespace tariff::lab

@@ -94,11 +94,22 @@ std::string FormatScenario(const Scenario& scenario) {
   if (scenario.cell_hosts != Scenario{}.cell_hosts) lines.Add("cell_hosts = {}", scenario.cell_hosts);
   if (scenario.clock_skew != Duration::zero()) lines.Time("clock_skew_s", scenario.clock_skew);
   if (scenario.clock_drift != 0) lines.Add("clock_drift = {}", scenario.clock_drift);
+  if (scenario.payload_bytes != 0) lines.Add("payload_bytes = {}", scenario.payload_bytes);
+  if (scenario.value_model != Scenario::ValueModel::kExact) {
+    lines.Word("value_model", kValueModelWords, scenario.value_model);
+  }
+  if (scenario.estimate_noise != 0) lines.Add("estimate_noise = {}", scenario.estimate_noise);
+  if (const auto& outcomes = scenario.outcomes) {
+    lines.Add("outcomes = {{ share = {}, delay_s = {}, noise = {} }}", outcomes->share,
+              Seconds(outcomes->delay), outcomes->noise);
+  }
   for (const HardwareClass& hardware : scenario.classes) {
     lines.Add("\n[classes.{}]\nlanes = {}", hardware.name, hardware.lanes);
     const auto& speed = hardware.speed;
     lines.Add("speed = {{ light = {}, medium = {}, large = {}, rerank = {} }}", speed[0], speed[1], speed[2],
               speed[3]);
+    if (hardware.call_us != 0) lines.Add("call_us = {}", hardware.call_us);
+    if (hardware.batch_items != 0) lines.Add("batch_items = {}", hardware.batch_items);
   }
   for (const Surface& surface : scenario.surfaces) {
     lines.Add("\n[surfaces.{}]\nshare = {}", surface.name, surface.share);

@@ -10,7 +10,9 @@ namespace tariff::lab {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::FieldsAre;
 using ::testing::HasSubstr;
+using ::testing::Optional;
 
 std::string ErrorOf(const std::string& text) {
   return std::string(ParseScenario(text, "s.toml").status().message());
@@ -51,6 +53,23 @@ TEST(Scenario, ErrorsNameTheLineAndTheCause) {
   EXPECT_THAT(ErrorOf(absl::StrReplaceAll(SmallText(), {{"regions.north", "regions.'../x'"}})),
               HasSubstr("a name has"));
   EXPECT_THAT(ErrorOf(""), HasSubstr("needs `seed`"));
+}
+
+TEST(Scenario, KeepsCallsPayloadsAndWhatIsKnownOfValues) {
+  const Scenario gpus = ParseScenario(FormatScenario(PublicScenario("accelerators"))).value();
+  EXPECT_EQ(gpus.payload_bytes, 8000);
+  EXPECT_EQ(gpus.classes[0].batch_items, 0);
+  EXPECT_EQ(gpus.classes[1].call_us, 2000);
+  EXPECT_EQ(gpus.classes[1].batch_items, 16384);
+  const Scenario cold = ParseScenario(FormatScenario(PublicScenario("cold_start"))).value();
+  EXPECT_EQ(cold.value_model, Scenario::ValueModel::kNone);
+  EXPECT_THAT(cold.outcomes, Optional(FieldsAre(0.2, 2s, 1)));
+  EXPECT_EQ(ParseScenario(FormatScenario(PublicScenario("noisy_model")))->estimate_noise, 0.5);
+
+  EXPECT_THAT(ErrorOf(SmallText("outcomes = { share = 0.5 }")), HasSubstr("outcomes needs `delay_s`"));
+  EXPECT_THAT(ErrorOf(SmallText("value_model = 'good'")), HasSubstr("one of: exact, none"));
+  EXPECT_THAT(ErrorOf(absl::StrReplaceAll(FormatScenario(gpus), {{"16384", "60000"}})),
+              HasSubstr("takes 92 ms on gpu"));
 }
 
 TEST(Scenario, PublicOnesWithRandomFaultsSurviveBeingWritten) {

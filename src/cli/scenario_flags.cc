@@ -33,6 +33,13 @@ void ScenarioFlags::AddTo(CLI::App& command) {
   command.add_option("--hosts", hosts, "Multiply the hosts")->check(factor);
   command.add_option("--duration", duration, "End after this many seconds")
       ->check(number & CLI::Range(1.0, 86'400.0));
+  command
+      .add_option("--squeeze", squeeze,
+                  "CORES,FROM,TO: leave each machine so many cores between those seconds")
+      ->delimiter(',')
+      ->expected(3)
+      ->allow_extra_args(false)
+      ->check(number & CLI::Range(0.0, 86'400.0));
 }
 
 absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
@@ -46,6 +53,16 @@ absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
   lab::ScaleHosts(scenario, hosts);
   if (duration) lab::SetDuration(scenario, FromSeconds(*duration));
   if (gateways) scenario.min_entry_routers = (*gateways - 1) / scenario.region_count() + 1;
+  if (!squeeze.empty()) {
+    if (squeeze[0] == 0 || squeeze[1] >= squeeze[2] || FromSeconds(squeeze[1]) >= scenario.duration) {
+      return absl::InvalidArgumentError("--squeeze needs CORES above 0, and FROM before both TO and the end");
+    }
+    lab::Event& event = scenario.events.emplace_back();
+    event.kind = lab::Event::Kind::kSqueeze;
+    event.cores = squeeze[0];
+    event.at = FromSeconds(squeeze[1]);
+    event.end = FromSeconds(squeeze[2]);
+  }
   if (random_faults) lab::AddRandomFaults(scenario, *random_faults);
   // Scaling can leave what no file may say.
   return lab::ParseScenario(lab::FormatScenario(scenario), "the adjusted scenario");

@@ -3,6 +3,7 @@
 #include <CLI/App.hpp>
 #include <filesystem>
 #include <optional>
+#include <vector>
 
 #include "lab/scenario.h"
 
@@ -19,6 +20,7 @@ struct ScenarioFlags {
   double budget = 1;
   double hosts = 1;
   std::optional<double> duration;
+  std::vector<double> squeeze;  // cores, from and to, or empty
 
   void AddTo(CLI::App& command);
   // The file's scenario with the changes, if that is still a valid one.

@@ -17,8 +17,10 @@
 #include "lab/rivals/allocators.h"
 #include "lab/sim/outcome.h"
 #include "lab/sim/parallel.h"
+#include "lab/sim/processor_time.h"
 #include "lab/sim/progress.h"
 #include "lab/sim/simulation.h"
+#include "lab/squeeze.h"
 
 namespace tariff::cli {
 namespace {
@@ -57,14 +59,18 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
   lab::sim::Simulation run(scenario, flags.options, sinks);
   const auto began = std::chrono::steady_clock::now();
   const std::clock_t cpu_before = std::clock();
+  lab::sim::ProcessorTime processor_time(run.fleet());
+  lab::SqueezeReport squeeze(scenario);
   while (run.now() < scenario.duration) {
     const Duration step = std::min(kWindow, scenario.duration - run.now());
     run.RunUntil(run.now() + step);
+    squeeze.Sample(run.now(), processor_time.OfRequestPath());
     if (audit) audit->Settle(run.now() - 2 * kWindow);
     progress.Add(step);
   }
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
   const double cpu = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
+  const Json costs = processor_time.ToJson(run.series().Sum({}, scenario.duration).offered, flags.metrics);
   run.Finish();
   absl::Status written = writer ? writer->Close() : absl::OkStatus();
   if (!flags.series.empty()) {
@@ -85,6 +91,8 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
   result["outcome"] =
       ToJson(lab::sim::Outcome(scenario, run.series().Sum(scenario.warmup, scenario.duration)));
   if (flags.seeds.empty()) {
+    if (!costs.empty()) result["cpu_us"] = costs;
+    if (const auto line = squeeze.Describe(run.series())) result["squeeze"] = *line;
     result["wall_seconds_per_second"] = took.count() / Seconds(scenario.duration);
     result["cpu_seconds_per_second"] = cpu / Seconds(scenario.duration);
   }
@@ -143,6 +151,8 @@ absl::Status Run(Flags flags) {
     return absl::InvalidArgumentError("--stalls takes a number");
   const absl::StatusOr<Scenario> scenario = flags.scenario.Read();
   if (!scenario.ok()) return scenario.status();
+  if (flags.options.machines == lab::sim::Machines::kFree && lab::FirstSqueeze(*scenario) != nullptr)
+    return absl::InvalidArgumentError("a squeeze takes cores away, and `--machines free` has none");
   absl::StatusOr<lab::Parts> parts = lab::MakeParts(flags.allocator);
   if (!parts.ok()) return parts.status();
   flags.options.parts = *std::move(parts);
@@ -173,6 +183,17 @@ void AddSimulate(CLI::App& lab) {
                   "Stalls of up to 20 ms, for each process and second")
       ->check(CLI::Range(0.0, 50.0))
       ->capture_default_str();
+  flags->options.machines = lab::sim::Machines::kSeparate;
+  const std::map<std::string, lab::sim::Machines> machines = {{"separate", lab::sim::Machines::kSeparate},
+                                                              {"one", lab::sim::Machines::kOne},
+                                                              {"free", lab::sim::Machines::kFree}};
+  command
+      .add_option_function<std::string>(
+          "--machines",
+          [flags, machines](const std::string& word) { flags->options.machines = machines.at(word); },
+          "A machine for each cell (the default), one for all as in `lab run`, or processors that cost "
+          "nothing")
+      ->check(CLI::IsMember(machines));
   command.add_option("--threads", flags->threads, "They change the speed and never the result")
       ->check(CLI::Range(1, 1024));
   command.add_flag("--no-scoring", flags->no_scoring,

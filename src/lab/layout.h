@@ -31,6 +31,8 @@ struct Node {
   double clock_drift = 0;
   // Where it listens. NAME:1 until whoever runs the fleet replaces it.
   std::string address;
+  // Which machine a process runs on. Likewise theirs to set.
+  int machine = 0;
 
   bool IsProcess() const { return kind <= Kind::kHost; }
   bool IsRouter() const { return kind == Kind::kMatcher || kind == Kind::kGateway; }

@@ -10,6 +10,7 @@
 
 #include "absl/status/statusor.h"
 #include "fennel/world.h"
+#include "lab/stalls.h"
 #include "tariff/economy/units.h"
 
 namespace tariff::lab {
@@ -51,8 +52,20 @@ struct Region {
 
 // docs/scenarios.md describes each kind. Regions, classes, surfaces and scorers are indices.
 struct Event {
-  enum class Kind { kKill, kPause, kIsolate, kSlow, kBudget, kPolicy, kFloor, kValueScale, kEstimatorBias };
-  enum class Role { kHost, kRouter, kControl, kStore, kAll };
+  enum class Kind {
+    kKill,
+    kPause,
+    kIsolate,
+    kSlow,
+    kBudget,
+    kPolicy,
+    kFloor,
+    kValueScale,
+    kEstimatorBias,
+    kStall,
+    kSqueeze
+  };
+  enum class Role { kHost, kRouter, kControl, kStore, kAll, kMachine };
   enum class Disk { kKept, kEmpty, kOld };
   enum class From { kEveryone, kControl, kOtherRegions };
   // Which of a victim's packets vanish.
@@ -80,8 +93,13 @@ struct Event {
   std::optional<int> surface;
   Of of = Of::kGain;
   int scorer = 0;
+  StallPattern stalls;
+  double cores = 1;  // that a squeeze leaves each machine
 
   bool IsFault() const { return kind <= Kind::kSlow; }
+  // Its victims stay up, but get less processor time.
+  bool IsPressure() const { return kind == Kind::kStall || kind == Kind::kSqueeze; }
+  bool HasVictims() const { return IsFault() || IsPressure(); }
   bool IsChange() const { return kind >= Kind::kBudget && kind <= Kind::kFloor; }
   bool ActiveAt(Duration time) const { return at <= time && time < end; }
   // Whether the selected regions and their users are left to themselves.

@@ -270,10 +270,24 @@ void ReadRegions(const toml::node& node, Scenario& scenario) {
 }
 
 void ReadSelection(Table& table, const Scenario& scenario, Event& event) {
-  event.role = static_cast<Event::Role>(table.ChoiceIfAny("role", kRoleWords).value_or(0));
-  event.hardware = table.ChoiceIfAny("class", Names(scenario.classes));
+  // Only stalls and squeezes strike machines, and a squeeze strikes nothing else.
+  const auto roles = std::span(kRoleWords).first(kRoleWords.size() - (event.IsPressure() ? 0 : 1));
+  event.role = event.kind == Event::Kind::kSqueeze
+                   ? Event::Role::kMachine
+                   : static_cast<Event::Role>(table.ChoiceIfAny("role", roles).value_or(0));
+  if (event.role != Event::Role::kMachine)
+    event.hardware = table.ChoiceIfAny("class", Names(scenario.classes));
   event.fraction = table.Number("fraction", kShare, 1);
   if (table.Find("pick") != nullptr) event.pick = table.Integer("pick", 0, kLargest, 0);
+}
+
+StallPattern ReadStalls(Table& table) {
+  constexpr double kLongestMs = 60'000;
+  const toml::array& lengths = AsPair(table.Need("length_ms"), "length_ms");
+  const double shortest = AsNumber(lengths[0], "length_ms", {1, kLongestMs});
+  return {.shortest = ToDuration(shortest / 1e3),
+          .longest = ToDuration(AsNumber(lengths[1], "length_ms", {shortest, kLongestMs}) / 1e3),
+          .share = table.Number("share", {1e-6, 0.99})};
 }
 
 void ReadParticulars(Table& table, const Scenario& scenario, Event& event) {
@@ -311,6 +325,12 @@ void ReadParticulars(Table& table, const Scenario& scenario, Event& event) {
       event.scorer = table.Choice("scorer", kScorerNames);
       event.factor = table.Number("factor", {-1e12, 1e12});
       return;
+    case Event::Kind::kStall:
+      event.stalls = ReadStalls(table);
+      return;
+    case Event::Kind::kSqueeze:
+      event.cores = table.Number("cores", {0.001, 1e5});
+      return;
   }
 }
 
@@ -326,7 +346,7 @@ Event ReadEvent(const toml::node& node, const Scenario& scenario) {
   if (event.kind != Event::Kind::kPolicy && event.kind != Event::Kind::kEstimatorBias) {
     event.region = table.ChoiceIfAny("region", Names(scenario.regions));
   }
-  if (event.IsFault()) ReadSelection(table, scenario, event);
+  if (event.HasVictims()) ReadSelection(table, scenario, event);
   ReadParticulars(table, scenario, event);
   table.RejectTheRest();
   return event;

@@ -6,9 +6,11 @@
 
 namespace tariff::lab {
 
-inline constexpr std::array<std::string_view, 9> kKindWords = {
-    "kill", "pause", "isolate", "slow", "budget", "policy", "floor", "value_scale", "estimator_bias"};
-inline constexpr std::array<std::string_view, 5> kRoleWords = {"host", "router", "control", "store", "all"};
+inline constexpr std::array<std::string_view, 11> kKindWords = {
+    "kill",  "pause",       "isolate",        "slow",  "budget", "policy",
+    "floor", "value_scale", "estimator_bias", "stall", "squeeze"};
+inline constexpr std::array<std::string_view, 6> kRoleWords = {"host",  "router", "control",
+                                                               "store", "all",    "machine"};
 inline constexpr std::array<std::string_view, 3> kDiskWords = {"kept", "empty", "old"};
 inline constexpr std::array<std::string_view, 3> kFromWords = {"everyone", "control", "other_regions"};
 inline constexpr std::array<std::string_view, 3> kDirectionWords = {"both", "in", "out"};

@@ -57,7 +57,7 @@ void AddEvent(const Scenario& scenario, const Event& event, Lines& lines) {
   lines.Add("\n[[events]]");
   lines.Time("at_s", event.at);
   lines.Word("do", kKindWords, event.kind);
-  if (event.IsFault()) lines.Word("role", kRoleWords, event.role);
+  if (event.HasVictims() && event.kind != kSqueeze) lines.Word("role", kRoleWords, event.role);
   if (event.region) lines.Word("region", scenario.regions[*event.region].name);
   if (event.hardware) lines.Word("class", scenario.classes[*event.hardware].name);
   if (event.surface) lines.Word("surface", scenario.surfaces[*event.surface].name);
@@ -68,6 +68,11 @@ void AddEvent(const Scenario& scenario, const Event& event, Lines& lines) {
   if (event.direction != Event::Direction::kBoth) lines.Word("direction", kDirectionWords, event.direction);
   if (event.loss != 1) lines.Add("loss = {}", event.loss);
   if (event.kind == kBudget || event.kind == kFloor) lines.Add("value = {}", event.value);
+  if (event.kind == kSqueeze) lines.Add("cores = {}", event.cores);
+  if (event.kind == kStall) {
+    lines.Add("length_ms = [{}, {}]\nshare = {}", Millis(event.stalls.shortest), Millis(event.stalls.longest),
+              event.stalls.share);
+  }
   if (event.kind == kPolicy) lines.Disabled(event.disabled);
   if (event.kind == kEstimatorBias) {
     lines.Word("of", kOfWords, event.of);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -22,6 +23,7 @@ bool HasRole(const Node& node, Event::Role role) {
     case Event::Role::kStore:
       return node.kind == Node::Kind::kStore;
     case Event::Role::kAll:
+    case Event::Role::kMachine:
       break;
   }
   return node.IsProcess();
@@ -38,6 +40,18 @@ bool IsBeyond(const Node& node, const Event& event, int region) {
   if (event.from == Event::From::kControl) return node.IsControlOrStore();
   if (event.from == Event::From::kEveryone) return true;
   return node.region != region || node.kind == Node::Kind::kOperators;
+}
+
+size_t Count(const Event& event, const std::vector<int>& group) {
+  return static_cast<size_t>(std::ceil(event.fraction * static_cast<double>(group.size())));
+}
+
+void KeepFraction(const Event& event, std::vector<int>& group) {
+  if (event.pick) {
+    std::ranges::sort(group, {},
+                      [seed = Random::Mix(*event.pick)](int id) { return Random::Mix(seed + id); });
+  }
+  group.resize(Count(event, group));
 }
 
 }  // namespace
@@ -63,7 +77,7 @@ std::vector<Action> Faults::Apply(const Moment& moment, const Leads& leads) {
     std::erase(active_, moment.event);
   } else {
     active_.push_back(moment.event);
-    if (event.IsFault()) victims_[moment.event] = Select(event, leads);
+    if (event.HasVictims()) victims_[moment.event] = Select(event, leads);
   }
   std::vector<Action> actions;
   for (const NodeId node : victims_[moment.event]) Strike(event, moment.undo, node, actions);
@@ -76,6 +90,7 @@ std::vector<Action> Faults::Apply(const Moment& moment, const Leads& leads) {
 }
 
 std::vector<NodeId> Faults::Select(const Event& event, const Leads& leads) const {
+  if (event.role == Event::Role::kMachine) return SelectMachines(event);
   std::map<std::tuple<Node::Kind, int, int>, std::vector<NodeId>> groups;
   for (NodeId id = 0; id < layout_.size(); ++id) {
     const Node& node = layout_.nodes[id];
@@ -83,17 +98,31 @@ std::vector<NodeId> Faults::Select(const Event& event, const Leads& leads) const
   }
   std::vector<NodeId> victims;
   for (auto& [key, group] : groups) {
-    const auto count = static_cast<size_t>(std::ceil(event.fraction * static_cast<double>(group.size())));
-    if (event.pick) {
-      std::ranges::sort(group, {},
-                        [seed = Random::Mix(*event.pick)](NodeId id) { return Random::Mix(seed + id); });
-    } else if (count < group.size()) {
+    if (!event.pick && Count(event, group) < group.size()) {
       std::ranges::stable_partition(group, [&](NodeId id) { return Acts(id, leads); });
     }
-    group.resize(count);
+    KeepFraction(event, group);
     victims.insert(victims.end(), group.begin(), group.end());
   }
   std::ranges::sort(victims);
+  return victims;
+}
+
+std::vector<NodeId> Faults::SelectMachines(const Event& event) const {
+  std::map<int, std::set<int>> regions;
+  for (const Node& node : layout_.nodes) {
+    if (IsCandidate(node, event)) regions[node.region].insert(node.machine);
+  }
+  std::set<int> machines;
+  for (const auto& [region, all] : regions) {
+    std::vector<int> group(all.begin(), all.end());
+    KeepFraction(event, group);
+    machines.insert(group.begin(), group.end());
+  }
+  std::vector<NodeId> victims;
+  for (NodeId id = 0; id < layout_.size(); ++id) {
+    if (layout_.nodes[id].IsProcess() && machines.contains(layout_.nodes[id].machine)) victims.push_back(id);
+  }
   return victims;
 }
 
@@ -113,6 +142,10 @@ void Faults::Strike(const Event& event, bool undo, NodeId node, std::vector<Acti
   const int edge = undo ? 0 : 1;  // the count just after the first fault starts, or the last one ends
   if (event.kind == Event::Kind::kSlow) {
     actions.push_back({Action::Kind::kSetSpeed, node});
+  } else if (event.kind == Event::Kind::kStall) {
+    if (!undo) actions.push_back({Action::Kind::kStall, node});
+  } else if (event.kind == Event::Kind::kSqueeze) {
+    actions.push_back({Action::Kind::kSetCores, node});
   } else if (event.kind == Event::Kind::kIsolate) {
     if (event.from == Event::From::kEveryone && event.loss == 1) counts.isolations += step;
   } else if (event.kind == Event::Kind::kPause) {
@@ -159,6 +192,23 @@ double Faults::Speed(NodeId node) const {
       speed *= event.factor;
   }
   return speed;
+}
+
+Stalls Faults::StallsOf(int event, NodeId node, Duration zero) const {
+  const Event& stall = scenario_.events[event];
+  const uint64_t seed =
+      Random::Mix(Random::Mix(Random::Mix(scenario_.seed) + event) + layout_.nodes[node].machine);
+  return {stall.stalls, seed, zero + stall.at, zero + std::min(stall.end, scenario_.duration)};
+}
+
+std::optional<double> Faults::Cores(NodeId node) const {
+  std::optional<double> cores;
+  for (const int e : active_) {
+    const Event& event = scenario_.events[e];
+    if (event.kind == Event::Kind::kSqueeze && std::ranges::binary_search(victims_[e], node))
+      cores = std::min(event.cores, cores.value_or(event.cores));
+  }
+  return cores;
 }
 
 double Faults::Bias(Event::Of of, int scorer) const {

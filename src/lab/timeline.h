@@ -25,6 +25,8 @@ struct Action {
     kPause,
     kResume,
     kSetSpeed,  // to Faults::Speed(node); also for a host that is down
+    kStall,     // as Faults::StallsOf says, until the event ends
+    kSetCores,  // of its machine, to Faults::Cores(node)
     kRewire,    // Faults::cuts() has changed; no node
     kSetBias,   // Faults::Bias() has changed; no node
     kChange,    // an operator submits the moment's event; no node
@@ -60,6 +62,10 @@ class Faults {
   bool IsPaused(NodeId node) const { return nodes_[node].pauses > 0; }
   // What a host's speeds are multiplied by.
   double Speed(NodeId node) const;
+  // When a victim of a stall event stands still, in times that count from `zero`.
+  Stalls StallsOf(int event, NodeId node, Duration zero = {}) const;
+  // The cores that squeezes leave a node's machine, if there are any.
+  std::optional<double> Cores(NodeId node) const;
   // What the value model multiplies a scorer's gain or cost by.
   double Bias(Event::Of of, int scorer) const;
   const std::vector<Cut>& cuts() const { return cuts_; }
@@ -75,6 +81,7 @@ class Faults {
   };
 
   std::vector<NodeId> Select(const Event& event, const Leads& leads) const;
+  std::vector<NodeId> SelectMachines(const Event& event) const;
   bool Acts(NodeId node, const Leads& leads) const;
   void Strike(const Event& event, bool undo, NodeId node, std::vector<Action>& actions);
   void Rewire();

@@ -192,6 +192,9 @@ absl::Status Fleet::Do(const Action& action, const Faults& faults) {
       return Spawn(action.node, false);
     case Action::Kind::kSetSpeed:
       return Tell(action.node, faults);
+    case Action::Kind::kStall:
+    case Action::Kind::kSetCores:
+      return absl::UnimplementedError("only the simulator plays stalls and squeezes");
     default:
       process.Signal(action.kind == Action::Kind::kPause ? SIGSTOP : SIGCONT);
   }

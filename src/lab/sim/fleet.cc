@@ -7,20 +7,6 @@
 namespace tariff::lab::sim {
 namespace {
 
-// A cell is a rack, and the other machines fill further ones. A window lasts as long as its busiest rack, so
-// callers and coordinators, which do far more than gateways, take more room.
-constexpr int kRackSize = 16;
-constexpr int kLargeMachine = 8;
-// A fleet of more lanes than this spans buildings.
-constexpr int64_t kLanesPerBuilding = 2000;
-constexpr Duration kBetweenBuildings{500};
-
-Noise NoiseFor(const Scenario& scenario, Noise noise) {
-  if (scenario.Lanes(std::nullopt) > kLanesPerBuilding)
-    noise.between_racks = std::max(noise.between_racks, kBetweenBuildings);
-  return noise;
-}
-
 // A role that keeps what it refers to alive, and goes first.
 template <class... Needs>
 std::shared_ptr<Role> Owning(std::unique_ptr<Role> role, std::unique_ptr<Needs>... needs) {
@@ -38,27 +24,31 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
     : scenario_(scenario),
       options_(std::move(options)),
       layout_(scenario),
+      room_(scenario, layout_, options_.machines),
       faults_(scenario, layout_),
       first_policy_(FirstPolicy(scenario, layout_)),
       ranker_(options_.score ? fennel::Ranker::Mode::kScore : fennel::Ranker::Mode::kSkipScoring),
-      engine_(scenario.seed, NoiseFor(scenario, options_.noise), options_.threads) {
+      engine_(scenario.seed, room_.Adjust(options_.noise), options_.threads) {
   if (options_.edit_policy) options_.edit_policy(first_policy_);
   for (int region = 0; region < scenario.region_count(); ++region) {
     coordinators_.push_back(layout_.Addresses(layout_.Find(Node::Kind::kCoordinator, region)));
     for (int other = 0; other < region; ++other) {
-      engine_.paths().SetRoundTrip(region, other, scenario.RoundTrip(region, other));
+      engine_.paths().SetRoundTrip(region, other, room_.BetweenSites(scenario.RoundTrip(region, other)));
     }
   }
   for (const NodeId gateway : layout_.Find(Node::Kind::kGateway)) models_.try_emplace(gateway);
-  for (NodeId node = 0; node < layout_.size(); ++node) AddBeside(node, SpecOf(layout_.nodes[node]));
+  for (NodeId node = 0; node < layout_.size(); ++node) {
+    MachineSpec spec = SpecOf(layout_.nodes[node]);
+    room_.Equip(layout_.nodes[node], spec);
+    AddBeside(node, std::move(spec));
+  }
   store_ = std::make_unique<StoreCluster>(engine_, layout_.Find(Node::Kind::kStore));
 }
 
 MachineId Fleet::AddBeside(NodeId node, MachineSpec spec) {
   const Node& place = layout_.nodes[node];
   spec.site = place.region;
-  spec.rack = place.cell >= 0 ? place.cell : static_cast<int>(layout_.cells.size()) + racked_ / kRackSize;
-  if (place.cell < 0) racked_ += place.kind == Node::Kind::kGateway ? 1 : kLargeMachine;
+  spec.rack = room_.RackFor(place, spec);
   const MachineId machine = engine_.Add(std::move(spec));
   rows_.resize(engine_.size());
   places_.resize(engine_.size(), -1);
@@ -155,11 +145,11 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
 
 std::vector<Action> Fleet::Apply(const Moment& moment) {
   std::vector<Action> actions = faults_.Apply(moment, [this](NodeId node) { return Leads(node); });
-  for (const Action& action : actions) Carry(action);
+  for (const Action& action : actions) Carry(moment, action);
   return actions;
 }
 
-void Fleet::Carry(const Action& action) {
+void Fleet::Carry(const Moment& moment, const Action& action) {
   switch (action.kind) {
     case Action::Kind::kKill:
       return engine_.Kill(action.node);
@@ -178,6 +168,10 @@ void Fleet::Carry(const Action& action) {
         host->SetSpeedFactor(faults_.Speed(action.node));
       }
       return;
+    case Action::Kind::kStall:
+      return engine_.machine(action.node).Add(faults_.StallsOf(moment.event, action.node, start_));
+    case Action::Kind::kSetCores:
+      return room_.Limit(layout_.nodes[action.node].machine, faults_.Cores(action.node));
     case Action::Kind::kRewire:
       if (faults_.cuts().empty()) return engine_.paths().SetLoss(nullptr);
       return engine_.paths().SetLoss(
@@ -211,6 +205,14 @@ void Fleet::StartAt(Instant start) {
 
 void Fleet::MoveRowsTo(const std::vector<RunSink*>& sinks) {
   for (RowBuffer& rows : rows_) rows.MoveTo(sinks);
+}
+
+std::vector<const Machine*> Fleet::MachinesOf(Node::Kind kind) const {
+  std::vector<const Machine*> machines;
+  for (MachineId id = 0; id < std::ssize(places_); ++id) {
+    if (places_[id] >= 0 && layout_.nodes[places_[id]].kind == kind) machines.push_back(&engine_.machine(id));
+  }
+  return machines;
 }
 
 Metrics Fleet::Scrape(std::optional<Node::Kind> kind) const {

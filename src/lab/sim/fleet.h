@@ -10,6 +10,7 @@
 #include "lab/layout.h"
 #include "lab/parts.h"
 #include "lab/sim/engine.h"
+#include "lab/sim/machine_room.h"
 #include "lab/sim/metrics.h"
 #include "lab/sim/row_buffer.h"
 #include "lab/sim/store.h"
@@ -19,6 +20,7 @@ namespace tariff::lab::sim {
 
 struct FleetOptions {
   Noise noise{};
+  Machines machines = Machines::kFree;
   int threads = 1;
   Parts parts{};
   // Changes version 1 before it is stored.
@@ -39,6 +41,8 @@ class Fleet {
 
   // A machine that stands where `node` does, and shares its cuts.
   MachineId AddBeside(NodeId node, MachineSpec spec);
+  // For a machine that is added, if the fleet's processors are not free.
+  Cpu* OwnCore() { return room_.OwnCore(); }
   // Carries out a moment's actions on processes and the network, and returns them all.
   std::vector<Action> Apply(const Moment& moment);
   // Rows count their times from here.
@@ -58,6 +62,8 @@ class Fleet {
   bool Leads(NodeId node) const;
   // Of one kind of node, or of all.
   Metrics Scrape(std::optional<Node::Kind> kind = std::nullopt) const;
+  // The machines of one kind of node, or those beside the users.
+  std::vector<const Machine*> MachinesOf(Node::Kind kind) const;
 
  private:
   MachineSpec SpecOf(const Node& node);
@@ -65,12 +71,13 @@ class Fleet {
   std::shared_ptr<Role> BootMatcher(NodeId id, Machine& machine);
   std::shared_ptr<Role> BootGateway(NodeId id, Machine& machine);
   std::shared_ptr<Role> BootHost(NodeId id, Machine& machine);
-  void Carry(const Action& action);
+  void Carry(const Moment& moment, const Action& action);
   fennel::Bias Bias() const;
 
   const Scenario& scenario_;
   FleetOptions options_;
   Layout layout_;
+  MachineRoom room_;
   Faults faults_;
   wire::Policy first_policy_;
   std::vector<std::vector<std::string>> coordinators_;  // by region
@@ -78,7 +85,6 @@ class Fleet {
   std::map<NodeId, fennel::ValueModel> models_;
   std::deque<RowBuffer> rows_;  // by machine
   std::vector<NodeId> places_;  // by machine; -1 for none
-  int racked_ = 0;
   Instant start_{0};
   Engine engine_;
   std::unique_ptr<StoreCluster> store_;

@@ -15,7 +15,8 @@ Duration Scale(Duration duration, double factor) {
 }  // namespace
 
 Machine::Machine(Port port, MachineSpec spec, const Noise& noise)
-    : port_(port), tcp_(port_, noise.jitter), noise_(noise), spec_(std::move(spec)) {
+    : Process(spec.weight), port_(port), tcp_(port_, noise.jitter), noise_(noise), spec_(std::move(spec)) {
+  if (spec_.cpu != nullptr) spec_.cpu->Join(port_);
   if (!spec_.noisy) return;
   clock_base_ += FromSeconds(kLongestUptimeSeconds * random().Uniform());
   drift_ = spec_.drift + noise_.drift * (2 * random().Uniform() - 1);
@@ -54,6 +55,10 @@ void Machine::Start(Instant now) {
   if (!spec_.boot) return;
   role_ = spec_.boot(*this);
   role_->Start(ToLocal(now));
+  if (spec_.cpu != nullptr) {
+    loop_ = std::make_unique<EventLoop>(
+        *role_, port_, tcp_, waiting_, [this] { return ToLocal(port_.now()); }, spec_.costs, chores_);
+  }
   Arm();
 }
 
@@ -64,6 +69,7 @@ void Machine::Kill(Instant now) {
   ++life_;
   pauses_ = 0;
   tcp_.CloseAll();
+  loop_ = nullptr;
   role_ = nullptr;
   waiting_.clear();
   behind_ = false;
@@ -91,14 +97,31 @@ void Machine::Handle(Delivery&& delivery, const Credential& sender) {
     return;
   }
   const Packet& packet = *delivery.packet;
+  if (packet.kind == Packet::Kind::kDispatch) return spec_.cpu->Dispatch(now());
   if (packet.kind == Packet::Kind::kTask) {
     if (!alive_ || (packet.link != LinkId{} && packet.link != LinkId{life_})) return;
   } else if (!tcp_.Accept(delivery.from, packet, role_ != nullptr)) {
     return;
   }
-  if (Frozen() || behind_) return waiting_.push_back({std::move(delivery.packet), &sender});
-  Deliver({std::move(delivery.packet), &sender});
+  Input input{std::move(delivery.packet), &sender};
+  if (Frozen() || behind_) return waiting_.push_back(std::move(input));
+  if (loop_) {
+    waiting_.push_back(std::move(input));
+    // Input that waits already has seen to the next turn.
+    if (waiting_.size() == 1) Proceed();
+    return;
+  }
+  Deliver(std::move(input));
   Arm();
+}
+
+Cpu::Process::Burst Machine::Run(Instant now, double slowness) {
+  // A process runs this far ahead of the others at most, and sees no input meanwhile.
+  constexpr Duration kBurst{250};
+  port_.Advance(now);
+  runnable_ = loop_ && !Frozen() && loop_->Run(now + kBurst, slowness);
+  Arm();
+  return {port_.now(), runnable_};
 }
 
 void Machine::Deliver(Input input) {
@@ -109,15 +132,25 @@ void Machine::Deliver(Input input) {
 bool Machine::Frozen() {
   if (paused()) return true;
   while (now() >= stall_until_) PlanStall();
-  if (now() < stall_from_) return false;
+  Instant until = now() < stall_from_ ? now() : stall_until_;
+  for (Stalls& stalls : stalls_) {
+    while (now() >= stalls.until()) stalls.Next();
+    if (now() >= stalls.from()) until = std::max(until, stalls.until());
+  }
+  if (until == now()) return false;
   behind_ = true;
-  if (alarm_at_ != stall_until_) SetAlarm(stall_until_);
+  if (alarm_at_ != until) SetAlarm(until);
   return true;
 }
 
 void Machine::Proceed() {
   const Time local = ToLocal(now());
   behind_ = false;
+  if (loop_) {
+    if (runnable_) return;
+    runnable_ = loop_->NextTurn() <= now() || (loop_->busy_until() <= now() && role_->NextWake() <= local);
+    return runnable_ ? spec_.cpu->Wake(*this, now()) : Arm();
+  }
   for (Input& input : std::exchange(waiting_, {})) Deliver(std::move(input));
   if (role_ != nullptr && role_->NextWake() <= local) role_->OnWake(local);
   Arm();
@@ -131,11 +164,11 @@ void Machine::PlanStall() {
 }
 
 void Machine::Arm() {
-  if (role_ == nullptr || behind_) return;
+  if (role_ == nullptr || behind_ || runnable_) return;
   const Time wake = role_->NextWake();
-  if (wake == kNever) return;
+  Instant due = wake == kNever ? kEndOfTime : wake <= ToLocal(now()) ? now() : ToTrue(wake);
+  if (loop_) due = std::clamp(due, loop_->busy_until(), loop_->NextTurn());
   // An alarm that has become too early stays: Proceed sets the next one.
-  const Instant due = wake <= ToLocal(now()) ? now() : ToTrue(wake);
   if (due >= alarm_for_) return;
   SetAlarm(due + Duration(2) + Scale(noise_.alarm_lateness, 0.5 + 0.5 * random().Uniform()));
   alarm_for_ = due;

@@ -5,7 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "lab/sim/tcp.h"
+#include "lab/sim/cpu.h"
+#include "lab/sim/event_loop.h"
+#include "lab/stalls.h"
 
 namespace tariff::lab::sim {
 
@@ -34,12 +36,16 @@ struct MachineSpec {
   // False for those that measure: they never stall, and their clocks tell the true time.
   bool noisy = true;
   double drift = 0;  // of its clock, on top of the noise's
+  // The cores that its process shares. Without any, all its work takes no time, and nothing is batched.
+  Cpu* cpu = nullptr;
+  double weight = 1;  // its claim on them
+  ByChore costs = kRouterCosts;
   // Makes the process, at each start. If empty, the machine only runs tasks.
   std::function<std::shared_ptr<Role>(Machine&)> boot{};
 };
 
 // One node: a clock, a network stack and a process that can be killed or paused.
-class Machine {
+class Machine final : private Cpu::Process {
  public:
   using Task = std::function<void(Time now)>;
 
@@ -68,6 +74,8 @@ class Machine {
   uint32_t life() const { return life_; }
   // Null while it is dead.
   Role* role() const { return role_.get(); }
+  // What its processes have done so far, if it has cores.
+  const ByChore& chores() const { return chores_; }
 
   // For the engine.
 
@@ -77,15 +85,13 @@ class Machine {
   // Pauses nest.
   void Pause();
   void Resume(Instant now);
+  // Unlike a pause, these are no business of the store's model.
+  void Add(const Stalls& stalls) { stalls_.push_back(stalls); }
   // Runs `task` in the process as soon as it can run.
   void Call(Instant now, Task task);
 
  private:
-  struct Input {
-    PacketPtr packet;
-    const Credential* sender;
-  };
-
+  Burst Run(Instant now, double slowness) override;
   void Deliver(Input input);
   bool Frozen();
   void Proceed();
@@ -103,8 +109,12 @@ class Machine {
   Instant alarm_for_ = kEndOfTime;  // what the role asked for
   Instant stall_from_ = kEndOfTime;
   Instant stall_until_ = kEndOfTime;
-  bool behind_ = false;  // it has stood still, and not yet read `waiting_`
+  std::vector<Stalls> stalls_;
+  bool behind_ = false;    // it has stood still, and not yet read `waiting_`
+  bool runnable_ = false;  // it has a core, or waits for one
   std::vector<Input> waiting_;
+  std::unique_ptr<EventLoop> loop_;  // while it has cores and a role
+  ByChore chores_{};
   Time clock_base_{};
   double drift_ = 0;
   Noise noise_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <vector>
 
 #include "lab/sim/scheduler.h"
 #include "tariff/mesh/role.h"
@@ -22,6 +23,8 @@ struct Packet {
     kClose,
     // Not on a link: the process runs `task`.
     kTask,
+    // Not for the process: its machine's cores are handed out.
+    kDispatch,
   };
 
   Kind kind = Kind::kTask;
@@ -29,6 +32,7 @@ struct Packet {
   wire::Message message;
   SnapshotPtr state;
   std::function<void(Time)> task;
+  std::vector<PacketPtr> rest;  // of the same write
 };
 
 inline PacketPtr MakePacket(Packet::Kind kind, LinkId link = {}) {

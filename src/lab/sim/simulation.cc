@@ -49,7 +49,9 @@ Simulation::Simulation(Scenario scenario, const Options& options, std::vector<Ru
   fleet_.StartAt(engine.now() + kSettle);
   engine.RunUntil(fleet_.start());
 
-  for (auto& [machine, users] : users_) engine.Call(machine, [&each = users](Time) { each.Begin(); });
+  for (auto& [machine, users] : users_) {
+    engine.Call(machine, [&each = users, start = fleet_.start()](Time) { each.Begin(start); });
+  }
   for (const Moment& moment : Timeline(scenario_)) {
     engine.At(fleet_.start() + moment.at, [this, moment] { OnMoment(moment); });
   }
@@ -74,11 +76,12 @@ void Simulation::AddUsers(int region, const Options& options) {
   for (int shard = 0; shard < shards; ++shard) {
     CallerConfig config;
     for (const auto& of_region : gateways) config.gateways.push_back(Share(of_region, shard, shards));
-    const MachineId id = fleet_.AddBeside(layout.users[region],
-                                          {.noisy = false, .boot = [this, config](Machine& machine) mutable {
-                                             config.seed = machine.random().Next();
-                                             return fleet_.parts().caller(config, machine.network());
-                                           }});
+    const MachineId id = fleet_.AddBeside(
+        layout.users[region],
+        {.noisy = false, .cpu = fleet_.OwnCore(), .boot = [this, config](Machine& machine) mutable {
+           config.seed = machine.random().Next();
+           return fleet_.parts().caller(config, machine.network());
+         }});
     Users::Source source = options.traffic ? options.traffic(region, shard, shards)
                                            : [traffic = Traffic(scenario_, region, shard, shards)]() mutable {
                                                return traffic.Next();

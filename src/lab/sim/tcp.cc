@@ -38,8 +38,9 @@ void Tcp::Send(LinkId link, wire::Message&& message) {
   const auto found = ends_.find(link);
   if (found == ends_.end() || !found->second.open) return;
   PacketPtr packet = MakePacket(Kind::kMessage);
+  turns_.CountSent(message);
   packet->message = std::move(message);
-  Queue(link, found->second, std::move(packet));
+  Put(link, found->second, std::move(packet));
 }
 
 void Tcp::SendState(LinkId link, const SnapshotPtr& snapshot) {
@@ -47,13 +48,14 @@ void Tcp::SendState(LinkId link, const SnapshotPtr& snapshot) {
   if (found == ends_.end() || !found->second.open) return;
   PacketPtr packet = MakePacket(Kind::kState);
   packet->state = snapshot;
-  Queue(link, found->second, std::move(packet));
+  Put(link, found->second, std::move(packet));
 }
 
 void Tcp::Close(LinkId link) {
   const auto found = ends_.find(link);
   if (found == ends_.end() || found->second.closed) return;
   End& end = found->second;
+  if (end.unwritten) Queue(link, end, std::move(end.unwritten));
   const bool was_open = std::exchange(end.open, false);
   end.closed = true;
   Queue(link, end, MakePacket(Kind::kClose));
@@ -62,7 +64,11 @@ void Tcp::Close(LinkId link) {
 
 void Tcp::CloseAll() {
   std::vector<LinkId> links;
-  for (const auto& [link, end] : ends_) links.push_back(link);
+  for (auto& [link, end] : ends_) {
+    links.push_back(link);
+    end.unwritten = nullptr;
+  }
+  turns_ = {};
   std::ranges::sort(links);
   for (const LinkId link : links) Close(link);
 }
@@ -94,11 +100,11 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
   End& end = found->second;
   switch (packet.kind) {
     case Kind::kSynAck:
-      return Queue(link, end, MakePacket(Kind::kClientHello));
+      return Put(link, end, MakePacket(Kind::kClientHello));
     case Kind::kClientHello:
-      return Queue(link, end, MakePacket(Kind::kServerHello));
+      return Put(link, end, MakePacket(Kind::kServerHello));
     case Kind::kServerHello:
-      Queue(link, end, MakePacket(Kind::kFinished));
+      Put(link, end, MakePacket(Kind::kFinished));
       [[fallthrough]];
     case Kind::kFinished:
       end.open = end.known = true;
@@ -110,6 +116,35 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
     default:
       if (ends_.extract(found).mapped().known) role.OnClose(now, link);
   }
+}
+
+bool Tcp::IsFirstRead(LinkId link, uint32_t look) {
+  const auto found = ends_.find(link);
+  return found != ends_.end() && std::exchange(found->second.read_in_look, look) != look;
+}
+
+void Tcp::Put(LinkId link, End& end, PacketPtr packet) {
+  if (!corked_ && !end.unwritten) return Queue(link, end, std::move(packet));
+  packet->link = OtherEnd(link);
+  if (end.unwritten) return end.unwritten->rest.push_back(std::move(packet));
+  end.unwritten = std::move(packet);
+  to_write_.push_back(link);
+}
+
+size_t Tcp::NextWrite() {
+  for (; written_ < to_write_.size(); ++written_) {
+    const auto found = ends_.find(to_write_[written_]);
+    if (found != ends_.end() && found->second.unwritten) return 1 + found->second.unwritten->rest.size();
+  }
+  to_write_.clear();
+  written_ = 0;
+  return 0;
+}
+
+void Tcp::Write() {
+  const LinkId link = to_write_[written_++];
+  End& end = ends_.at(link);
+  Queue(link, end, std::move(end.unwritten));
 }
 
 void Tcp::Queue(LinkId link, End& end, PacketPtr packet) {
@@ -137,8 +172,11 @@ bool Tcp::MayTransmit(End& end) {
 void Tcp::Transmit(End& end, PacketPtr packet) {
   Random& random = port_.random();
   const Duration one_way = port_.paths().OneWay(port_.id(), end.peer);
-  Duration delay = one_way + FromSeconds(Seconds(jitter_) * random.Uniform()) +
-                   port_.paths().Delay(port_.id(), end.peer, port_.now(), *packet);
+  Duration extra = port_.paths().Delay(port_.id(), end.peer, port_.now(), *packet);
+  for (const PacketPtr& next : packet->rest) {
+    extra = std::max(extra, port_.paths().Delay(port_.id(), end.peer, port_.now(), *next));
+  }
+  Duration delay = one_way + FromSeconds(Seconds(jitter_) * random.Uniform()) + extra;
   if (const double loss = port_.paths().Loss(port_.id(), end.peer); loss > 0 && random.Uniform() < loss) {
     // On a busy link the next packet's acknowledgement shows the loss, long before the timeout.
     Duration timeout = Timeout(end, *packet);

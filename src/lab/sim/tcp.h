@@ -8,6 +8,7 @@
 #include "lab/sim/packet.h"
 #include "lab/sim/paths.h"
 #include "tariff/economy/random.h"
+#include "tariff/net/turns.h"
 
 namespace tariff::lab::sim {
 
@@ -48,6 +49,15 @@ class Tcp final : public Network {
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
 
+  // While it is corked, what is sent waits for Write.
+  void Cork(bool corked) { corked_ = corked; }
+  // The packets that wait on the link that is written next, or 0 if there is none.
+  size_t NextWrite();
+  void Write();
+  // Whether nothing has been read from `link` in this look for input yet.
+  bool IsFirstRead(LinkId link, uint32_t look);
+  Turns& turns() { return turns_; }
+
   // The kernel's part, on arrival. True if the packet now waits for the process.
   bool Accept(MachineId from, const Packet& packet, bool listening);
   // The process's part.
@@ -68,8 +78,11 @@ class Tcp final : public Network {
     Instant sent_at{};
     Instant arrives_at{};
     std::vector<PacketPtr> held;
+    PacketPtr unwritten;
+    uint32_t read_in_look = 0;
   };
 
+  void Put(LinkId link, End& end, PacketPtr packet);
   void Queue(LinkId link, End& end, PacketPtr packet);
   bool MayTransmit(End& end);
   void Transmit(End& end, PacketPtr packet);
@@ -81,6 +94,10 @@ class Tcp final : public Network {
   Duration jitter_;
   absl::flat_hash_map<LinkId, End> ends_;
   uint32_t dialled_ = 0;
+  bool corked_ = false;
+  std::vector<LinkId> to_write_;
+  size_t written_ = 0;
+  Turns turns_;
 };
 
 }  // namespace tariff::lab::sim

@@ -9,9 +9,10 @@ Users::Users(const Scenario& scenario, Machine& machine, Source source, RunSink&
       sink_(sink),
       observer_(std::move(observer)) {}
 
-void Users::Begin() {
-  start_ = machine_.now();
-  AwaitNext();
+void Users::Begin(Instant start) {
+  start_ = start;
+  next_ = source_();
+  SendDue();
 }
 
 void Users::End() {
@@ -20,20 +21,19 @@ void Users::End() {
   }
 }
 
-void Users::AwaitNext() {
-  const std::optional<Request> next = source_();
-  if (!next) return;
-  next_ = *next;
-  machine_.After(start_ + next_.due - machine_.now(), [this](Time now) { Send(now); });
+// As in a real run, a request's time counts from when it was due, though it waits for the loop's next turn.
+void Users::SendDue() {
+  for (; next_ && start_ + next_->due <= machine_.now(); next_ = source_()) Send(*next_);
+  if (next_) machine_.After(start_ + next_->due - machine_.now(), [this](Time) { SendDue(); });
 }
 
-void Users::Send(Time now) {
+void Users::Send(const Request& request) {
   const uint64_t number = first_open_ + open_.size();
-  open_.emplace_back(next_);
+  open_.emplace_back(request);
   static_cast<Caller*>(machine_.role())
-      ->Rank(now, ToRankRequest(scenario_, next_), now + scenario_.deadline,
+      ->Rank(machine_.ToLocal(machine_.now()), ToRankRequest(scenario_, request),
+             machine_.ToLocal(start_ + request.due) + scenario_.deadline,
              [this, number](Time, v1::RankResponse&& response) { Receive(number, response); });
-  AwaitNext();
 }
 
 void Users::Receive(uint64_t number, const v1::RankResponse& response) {

@@ -23,13 +23,13 @@ class Users {
   Users(const Scenario& scenario, Machine& machine, Source source, RunSink& sink, Observer observer);
 
   // In the machine's process, whose role is a Caller, at the scenario's start.
-  void Begin();
+  void Begin(Instant start);
   // Records the requests that never got a response.
   void End();
 
  private:
-  void AwaitNext();
-  void Send(Time now);
+  void SendDue();
+  void Send(const Request& request);
   void Receive(uint64_t number, const v1::RankResponse& response);
 
   const Scenario& scenario_;
@@ -38,7 +38,7 @@ class Users {
   RunSink& sink_;
   Observer observer_;
   Instant start_{};
-  Request next_;
+  std::optional<Request> next_;
   std::deque<std::optional<Request>> open_;
   uint64_t first_open_ = 0;
 };

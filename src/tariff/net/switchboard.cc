@@ -23,9 +23,7 @@ LinkId Switchboard::Dial(const std::string& address) {
 }
 
 void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
-  loop_.turns().CountMessage();
-  if (message.has_work()) loop_.turns().CountRequest(Duration(message.work().time_left_us()));
-  if (message.call().has_time_left_us()) loop_.turns().CountRequest(Duration(message.call().time_left_us()));
+  loop_.turns().CountSent(message);
   if (const auto found = links_.find(link); found != links_.end()) found->second->Send(message);
 }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tariff/economy/units.h"
+#include "tariff/wire/link.pb.h"
 
 namespace tariff {
 
@@ -24,6 +25,11 @@ class Turns {
   static constexpr Duration kReserve = std::chrono::milliseconds(25);
 
   void CountMessage() { ++messages_; }
+  void CountSent(const wire::Message& message) {
+    CountMessage();
+    if (message.has_work()) CountRequest(Duration(message.work().time_left_us()));
+    if (message.call().has_time_left_us()) CountRequest(Duration(message.call().time_left_us()));
+  }
   // A request was sent on with this much time left.
   void CountRequest(Duration time_left) { least_left_ = std::min(least_left_, time_left); }
 

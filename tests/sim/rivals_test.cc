@@ -51,13 +51,14 @@ Scenario Public(const std::string& name, Duration duration) {
 
 TEST(Rivals, KnowingValueBeatsIgnoringItAndEachTierAdds) {
   std::map<std::string, double> share;
-  for (const char* name : {"tariff", "no-matching", "dcaf", "fixed", "brownout"}) {
+  for (const char* name : {"tariff", "simple", "no-matching", "dcaf", "fixed", "brownout"}) {
     const Trial trial(SmallFleet(20s), name);
     EXPECT_THAT(trial.verdict.broken, ::testing::IsEmpty()) << name;
     share[name] = trial.Figure("share_of_optimum");
   }
   EXPECT_GT(share["tariff"], share["no-matching"] + 0.02);
   EXPECT_GT(share["tariff"], share["dcaf"] + 0.05);
+  EXPECT_GT(share["simple"], share["dcaf"] + 0.03);
   EXPECT_GT(share["dcaf"], 0.8);
   for (const char* blind : {"fixed", "brownout"}) EXPECT_NEAR(share[blind], 0.55, 0.1) << blind;
 }

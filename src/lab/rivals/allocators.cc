@@ -66,6 +66,9 @@ template <rivals::DcafCosts kCosts>
 Parts Dcaf(const Settings& s) {
   return WithMarket([s](uint64_t seed) { return rivals::MakeDcaf(seed, s[0], s[1], kCosts); }, AtHome());
 }
+Parts Simple(const Settings& s) {
+  return WithMarket([s](uint64_t /*seed*/) { return rivals::MakeSimple({s[0], s[1], s[2]}); }, AtHome());
+}
 template <auto kMakeRouter>
 Parts Stale(const Settings& /*s*/) {
   return WithMarket(rivals::MakeStaleMarket, WithRouter(kMakeRouter));
@@ -92,6 +95,7 @@ struct Allocator {
 std::vector<Allocator> Allocators() {
   return {
       {kOwnAllocator, "", {}, [](const Settings&) { return Parts{}; }},
+      {"simple", "[:BACKLOG[:GAIN[:SLOPE]]]", {0.35, 8, 1}, Simple},
       {"fixed", "[:UTILISATION]", {1.2}, Fixed},
       {"brownout", "[:LATENCY]", {0.9}, Brownout},
       {"dcaf", "[:UTILISATION[:LATENCY]]", {1.0, 0.9}, Dcaf<rivals::DcafCosts::kOwn>},
@@ -108,7 +112,7 @@ std::vector<Allocator> Allocators() {
 }  // namespace
 
 absl::StatusOr<Parts> MakeParts(std::string_view spec) {
-  constexpr double kHighestSetting = 2;
+  constexpr double kHighestSetting = 20;
   const std::vector<std::string> words = absl::StrSplit(std::string(spec), ':');
   for (Allocator& allocator : Allocators()) {
     if (allocator.name != words.front() || words.size() > allocator.defaults.size() + 1) continue;

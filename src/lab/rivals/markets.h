@@ -24,6 +24,18 @@ enum class DcafCosts { kMean, kOwn };
 // to hold mean latency plus the failure rate at `latency`.
 std::unique_ptr<Market> MakeDcaf(uint64_t seed, double utilisation, double latency, DcafCosts costs);
 
+// Backlogs are in deadlines.
+struct SimpleSettings {
+  double backlog = 0;  // the target
+  double gain = 0;     // how fast a class's price follows its mean backlog, each second
+  double slope = 0;    // how steeply a host's price rises with its own
+};
+
+// One price for each class, moved by exp(gain x time x (mean backlog - target)). Each class offers its least
+// busy host, priced up by exp(slope x (backlog - target)), and the depth with the most surplus that fits
+// wins.
+std::unique_ptr<Market> MakeSimple(const SimpleSettings& settings);
+
 // A base for changes to Tariff's own market.
 class OverPriced : public Market {
  public:

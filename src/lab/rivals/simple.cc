@@ -1,0 +1,94 @@
+#include <algorithm>
+#include <cmath>
+
+#include "lab/rivals/markets.h"
+#include "lab/rivals/two_choices.h"
+
+namespace tariff::lab::rivals {
+namespace {
+
+// So that a price which has been pushed to an end for long can come back within seconds.
+constexpr float kPriceRange = 1e3F;
+
+class Simple final : public Market {
+ public:
+  explicit Simple(const SimpleSettings& settings) : settings_(settings) {}
+
+  void Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools) override {
+    snapshot_ = snapshot;
+    factors_.resize(pools.size(), 1);
+  }
+
+  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
+                              Duration time_left) override {
+    const float elapsed = moved_at_ == kLongAgo ? 0 : static_cast<float>(Seconds(now - moved_at_));
+    moved_at_ = now;
+    std::optional<Match> best;
+    Worth most;
+    for (int pool = 0; pool < std::ssize(pools); ++pool) {
+      const int least_busy = MovePrice(now, elapsed, pool, pools[pool], work, time_left);
+      if (least_busy < 0) continue;
+      const HostView& host = pools[pool].hosts[least_busy];
+      const DepthCosts costs = CostsOf(snapshot_->catalog(), work, pools[pool], host.speed);
+      if (scale_ == Price{}) Seed(work, costs);
+      const Price price =
+          PriceOf(pool) * std::exp(static_cast<float>(settings_.slope) * Excess(host.BacklogMs(now)));
+      const Compute room{(Millis(time_left) - host.BacklogMs(now)) * host.rate};
+      const int depth = BestDepth(GainsOf(work), work.value(), costs, host.depths, price, room);
+      const Worth surplus = Worth{work.value() * work.gain(depth)} - price * costs[depth];
+      if (best && surplus <= most) continue;
+      most = surplus;
+      best = Match{pool, least_busy, depth, costs[depth], costs[kBaseline], PriceOf(pool), true};
+    }
+    return best;
+  }
+
+  Price PriceOf(int pool) const override { return scale_ * factors_[pool]; }
+
+ private:
+  float Excess(float backlog_ms) const {
+    return backlog_ms / Millis(snapshot_->deadline()) - static_cast<float>(settings_.backlog);
+  }
+
+  void Seed(const wire::Work& work, const DepthCosts& costs) {
+    for (int depth = 1; depth < work.gain_size(); ++depth)
+      scale_ = std::max(scale_, Worth{work.value() * work.gain(depth)} / costs[depth]);
+  }
+
+  // Returns the least busy host that has time for the baseline, or -1.
+  int MovePrice(Time now, float elapsed, int index, const PoolView& pool, const wire::Work& work,
+                Duration time_left) {
+    const Compute baseline = CostsOf(snapshot_->catalog(), work, pool)[kBaseline];
+    int least_busy = -1;
+    float backlogs = 0;
+    float usable = 0;
+    for (int h = 0; h < std::ssize(pool.hosts); ++h) {
+      const HostView& host = pool.hosts[h];
+      if (!host.usable) continue;
+      backlogs += host.BacklogMs(now);
+      ++usable;
+      if (least_busy >= 0 && host.free_at >= pool.hosts[least_busy].free_at) continue;
+      if (host.FitsBaseline(now, baseline, time_left)) least_busy = h;
+    }
+    if (usable > 0) {
+      const float push = static_cast<float>(settings_.gain) * elapsed * Excess(backlogs / usable);
+      factors_[index] = std::clamp(factors_[index] * std::exp(push), 1 / kPriceRange, kPriceRange);
+    }
+    return least_busy;
+  }
+
+  SimpleSettings settings_;
+  SnapshotPtr snapshot_;
+  Time moved_at_ = kLongAgo;
+  // The first request with any worth gives the unit of all prices.
+  Price scale_;
+  std::vector<float> factors_;  // by pool
+};
+
+}  // namespace
+
+std::unique_ptr<Market> MakeSimple(const SimpleSettings& settings) {
+  return std::make_unique<Simple>(settings);
+}
+
+}  // namespace tariff::lab::rivals

@@ -87,3 +87,10 @@ health; it was not built.
 
 A raise also waited for the planner in a region that the last plan showed as stranded, and for classes that it had closed. One that
 leaves nothing to divide now reaches every pool at once.
+
+## Why they were deleted
+
+All of the above served one rule of the checker: that a refusal is wrong until the cut is due. The promise is a ceiling on spend, and says
+nothing of the kind. To keep that rule, a fleet spent up to three times an acknowledged budget for 2 s, on purpose. A cut now binds as it
+arrives. Cut times, receipts, the second allowance for baselines and the planner's step that ended a reprieve all went, about 450 lines.
+ca59129 is the last commit that has them.

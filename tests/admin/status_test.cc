@@ -107,20 +107,14 @@ TEST_F(StatusTest, AChangeIsInForceThoughANewerPlanIsNot) {
   EXPECT_THAT(FormatStatus(status), HasSubstr("in force in every region"));
 }
 
-TEST_F(StatusTest, ACutIsNotInForceUntilHostsHaveTheEndOfItsReprieve) {
+TEST_F(StatusTest, ACutIsInForceOnceEveryHostHasIt) {
   wire::Policy policy = state_.policy();
   policy.mutable_regions(kEast)->set_budget(0.1);
   state_.set_version(kChange - 1);
   state_ = WithPolicy(state_, policy);
-  EXPECT_EQ(Lacking(), "east (baselines have a reprieve)");
-  state_.set_version(kChange + 1);
-  EndReprieves(state_, kChange);
-  EXPECT_EQ(Lacking(), "east");
-  for (auto& [seat, report] : cells_) {
-    report.set_version(kChange + 1);
-    for (wire::CellReport::Pool& pool : *report.mutable_pools()) pool.set_oldest_version(kChange + 1);
-  }
   EXPECT_TRUE(Make().in_force());
+  EastPool(1).set_oldest_version(kChange - 1);
+  EXPECT_EQ(Lacking(), "east");
 }
 
 TEST_F(StatusTest, NamesAHostThatIsBehind) {

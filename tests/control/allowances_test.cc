@@ -144,7 +144,6 @@ class Chaos {
     }
     wire::State next = newest();
     next.set_version(next.version() + 1);
-    EndReprieves(next, Below(2 * next.version()));
     ReleaseHolds(next.policy(), reports, *next.mutable_plan());
     std::vector<wire::Plan::Cell> wanted(next.plan().cells().begin(), next.plan().cells().end());
     for (int cell = 0; cell < std::ssize(wanted); ++cell) {
@@ -230,21 +229,43 @@ TEST(Allowances, HoldsStayBoundedWhileNothingIsConfirmed) {
   EXPECT_NEAR(Ceilings(state.policy(), state.plan()).fleet, 0.9 * 44, kRounding);
 }
 
-TEST(Allowances, AStreamOfCutsKeepsHoldsBoundedAndExtendsNoReprieve) {
+TEST(Allowances, AStreamOfCutsKeepsHoldsBounded) {
   wire::State state = FirstState(SmallPolicy());
   wire::Policy policy = state.policy();
   const auto budget_at = [](uint64_t version) { return 0.91 - 0.01 * static_cast<double>(version); };
   while (state.version() < 80) {
     policy.set_fleet_budget(budget_at(state.version() + 1));
     state = WithPolicy(state, policy);
-    EndReprieves(state, state.version() - std::min<uint64_t>(state.version(), 6));
-    ASSERT_LE(state.plan().holds_size(), 8 * 16);
-    for (const wire::Plan::Hold& hold : state.plan().holds()) {
-      if (!hold.reprieved()) continue;
-      ASSERT_NEAR(hold.granted().allowance(), budget_at(hold.cut() - 1), kRounding);
-    }
+    ASSERT_LE(state.plan().holds_size(), 4 * 16);
   }
   EXPECT_NEAR(Ceilings(policy, state.plan()).fleet, 0.9 * 44, kRounding);
+}
+
+// Fields 9 and 10 of a hold once let baselines keep it for a while after a cut.
+TEST(Allowances, AStoredHoldWithFieldsOfAnEarlierReleaseCountsUntilItIsConfirmed) {
+  wire::Policy policy = SmallPolicy();
+  const wire::State first = FirstState(policy);
+  policy.set_fleet_budget(0.3);
+  wire::State cut = WithPolicy(first, policy);
+  ReportBook reports;
+  for (wire::Plan::Hold& hold : *cut.mutable_plan()->mutable_holds())
+    ASSERT_TRUE(hold.MergeFromString("\x48\x01\x50\x02"));
+  for (const wire::Policy::Cell& cell : policy.cells()) {
+    wire::CellReport report;
+    report.set_cell(cell.name());
+    for (const wire::Policy::Pool& hosts : cell.pools()) {
+      wire::CellReport::Pool& pool = *report.add_pools();
+      pool.set_hardware(hosts.hardware());
+      pool.set_acknowledged_version(cut.version());
+    }
+    reports.Add(Time{}, report);
+  }
+  const SnapshotPtr stored = Snapshot::Parse(cut.SerializeAsString()).value();
+  EXPECT_NEAR(stored->SliceFor(0)->Allowance({0, 0}, 0), 0.3, kRounding);
+  wire::Plan plan = stored->plan();
+  EXPECT_NEAR(Ceilings(policy, plan).fleet, 0.9 * 44, kRounding);
+  ReleaseHolds(policy, reports, plan);
+  EXPECT_NEAR(Ceilings(policy, plan).fleet, 0.3 * 44, kRounding);
 }
 
 TEST(Allowances, AnOperatorsRaiseAppliesInTheSameVersionButNotInALostRegion) {

@@ -92,7 +92,7 @@ class PaperFleet {
       for (const uint32_t seat : {0, 1}) Report(cell, seat, recorders[cell]);
     }
     demand_.Update(now_, *snapshot_, reports_);
-    if (auto next = planner_.Replan(now_, *snapshot_, reports_, demand_, {}, false)) {
+    if (auto next = planner_.Replan(now_, *snapshot_, reports_, demand_, false)) {
       snapshot_ = Snapshot::Make(*next).value();
       ++plans_;
     }

@@ -136,28 +136,6 @@ TEST_F(LoneCoordinator, WritesAChangeAgainAsSoonAsAPlanHasBeatenIt) {
   EXPECT_EQ(sent_[0].admin_response().changed().version(), 6);
 }
 
-TEST_F(LoneCoordinator, DatesACutFromItsLastReadUntilAnOperatorReturnsTheReceipt) {
-  constexpr LinkId kOperator{2};
-  constexpr LinkId kClient{3};
-  coordinator_->Start(now_);
-  FinishRead(At(4));
-  ConnectMatcher();
-  now_ += FromMillis(400);
-  AskForCut(Credential::Kind::kOperator, kOperator);
-  writes_.at(0).done(now_, absl::OkStatus());
-  ASSERT_EQ(sent_.size(), 2);
-  EXPECT_EQ(sent_[0].cut_times().not_before_us().at(5), 0);
-
-  wire::Message receipt;
-  *receipt.mutable_cut_times() = sent_[1].admin_response().receipt();
-  coordinator_->OnOpen(now_, kClient, {Credential::Kind::kClient, "someone"});
-  coordinator_->OnMessage(now_, kClient, wire::Message(receipt));
-  EXPECT_EQ(sent_.size(), 2);
-  coordinator_->OnMessage(now_ + FromMillis(300), kOperator, std::move(receipt));
-  ASSERT_EQ(sent_.size(), 3);
-  EXPECT_NEAR(sent_[2].cut_times().not_before_us().at(5), 400'000, 1'000);
-}
-
 TEST_F(LoneCoordinator, RefusesAChangeFromAnyoneButAnOperator) {
   coordinator_->Start(now_);
   FinishRead(At(4));

@@ -37,12 +37,12 @@ TEST(DeepCut, GoesToTheClassAndRegionThatAnswerTheMostWithOrWithoutThePlanner) {
     SCOPED_TRACE(fault);
     Trial trial(Script(11s, kUnlike, CutTo(0.08, fault)));
     trial.FinishAndCheck();
-    EXPECT_EQ(trial.Unanswered(0s, 6s), 0);
+    EXPECT_EQ(trial.Unanswered(0s, 3800ms), 0);
     EXPECT_GT(trial.Figure("goodput"), 0.97);
   }
 }
 
-// The baselines would take 0.8 of an even cut. They outgrow it during the reprieve, so the planner would have
+// The baselines would take 0.8 of an even cut. They outgrow it a second later, so the planner would have
 // to move lane time to the quicker class just when none can be spared.
 TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
   constexpr std::string_view kFleet = R"(
@@ -74,21 +74,21 @@ TEST(DeepCut, ARaiseBringsRestingHostsBackWithoutThePlanner) {
   }
 }
 
-// A batch that ran across the reprieve's end would be paid for at the old pace, and unknown to the successor.
-TEST(DeepCut, AHostThatRestartsJustAfterItsReprieveKeepsToItsAllowance) {
+// A batch that ran across the cut's arrival would be paid for at the old pace, and unknown to the successor.
+TEST(DeepCut, AHostThatRestartsJustAfterItKeepsToItsAllowance) {
   for (int step = 0; step < 30; ++step) {
     const std::string kill =
-        absl::StrFormat(R"(, { at_s = %f, for_s = 0.24, do = "kill" })", 6.05 + 0.008 * step);
+        absl::StrFormat(R"(, { at_s = %f, for_s = 0.24, do = "kill" })", 4.05 + 0.008 * step);
     Scenario scenario =
-        Script(7500ms, "regions.east = { hosts = { gen1 = 1 }, rate = 180 }", CutTo(0.01, kill));
+        Script(5500ms, "regions.east = { hosts = { gen1 = 1 }, rate = 180 }", CutTo(0.01, kill));
     scenario.seed = step;
     Trial trial(std::move(scenario));
     trial.FinishAndCheck({"goodput"});
   }
 }
 
-// With a fraction of 1 the checker lets the cut wait for the fault's end, and so calls each refusal early.
-// The run is the very same as with 0.99, where to wait would be to overspend. So the cut binds on time.
+// With a fraction of 1 the checker lets the cut wait for the fault's end. The run is the very same as with
+// 0.99, where to wait would be to overspend.
 TEST(DeepCut, BindsOnTimeThoughTheStoreOrAllCoordinatorsFailOrAllRoutersLoseThem) {
   for (const char* fault : {R"(do = "kill", role = "control")", R"(do = "kill", role = "store")",
                             R"(do = "isolate", role = "router", from = "control")"}) {
@@ -100,9 +100,9 @@ TEST(DeepCut, BindsOnTimeThoughTheStoreOrAllCoordinatorsFailOrAllRoutersLoseThem
     };
     Trial all(script(1));
     Trial nearly(script(0.99));
-    all.FinishAndCheck({"refused_without_cause"});
+    all.FinishAndCheck();
     nearly.FinishAndCheck();
-    EXPECT_EQ(all.Unanswered(0s, 6s), 0);
+    EXPECT_EQ(all.Unanswered(0s, 3800ms), 0);
     EXPECT_GT(all.Figure("goodput"), 0.97);
     for (Duration from = 0s; from < 13s; from += 250ms) {
       EXPECT_EQ(all.Unanswered(from, from + 250ms), nearly.Unanswered(from, from + 250ms));

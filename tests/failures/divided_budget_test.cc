@@ -124,7 +124,7 @@ TEST(DividedBudget, ACellThatWasWhollySilentServesAgainWithoutThePlanner) {
 
 // The cut leaves room for 60% of the baselines. A fraction of 0.99 takes all of a kind here, and yet does not
 // put off the time at which the checker holds the fleet to the cut.
-TEST(DividedBudget, ACutStopsDepthAtOnceAndBaselinesOnlyWhenItIsDue) {
+TEST(DividedBudget, ACutStopsDepthAndBindsBaselinesAtOnce) {
   for (
       const std::string fault :
       {"", R"(, { at_s = 4.2, for_s = 4, fraction = 0.99, do = "kill", role = "control" })",
@@ -133,9 +133,9 @@ TEST(DividedBudget, ACutStopsDepthAtOnceAndBaselinesOnlyWhenItIsDue) {
     Trial trial(Script(10s, "regions.east = { hosts = { gen2 = 6 }, rate = 900 }",
                        R"({ at_s = 4, do = "budget", value = 0.27 })" + fault));
     trial.FinishAndCheck();
-    EXPECT_EQ(trial.Unanswered(0s, 6s), 0);
+    EXPECT_EQ(trial.Unanswered(0s, 3800ms), 0);
     EXPECT_EQ(trial.Lift(5s, 6s), 0);
-    EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 1.05 * 0.27 * 6);
+    EXPECT_LT(Seconds(trial.Sum(4250ms, 5250ms).spend), 1.05 * 0.27 * 6);
   }
 }
 

@@ -243,18 +243,6 @@ TEST_F(OperatorCallTest, PassesOverTheDeadTheSilentAndImpostors) {
               HasSubstr("UNAVAILABLE: no coordinator answers (" + dead));
 }
 
-TEST_F(OperatorCallTest, SendsAReceiptBackBeforeItHangsUp) {
-  server_.on_message = [&](LinkId from, const wire::Message& message) {
-    if (!message.has_work()) return;
-    wire::Message reply;
-    (*reply.mutable_admin_response()->mutable_receipt()->mutable_not_before_us())[7] = 42;
-    server_.board.Send(from, std::move(reply));
-  };
-  EXPECT_TRUE(Call({Listen("coordinator", {Kind::kOperator})}, FromSeconds(50)).ok());
-  ASSERT_TRUE(RunUntil([&] { return server_.messages.size() == 2; }));
-  EXPECT_EQ(server_.messages[1].cut_times().not_before_us().at(7), 42);
-}
-
 TEST_F(OperatorCallTest, SaysWhenTheRequestMayHaveBeenCarriedOut) {
   server_.on_message = [&](LinkId from, const wire::Message&) { server_.board.Close(from); };
   EXPECT_TRUE(

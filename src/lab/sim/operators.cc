@@ -34,11 +34,6 @@ void Operators::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const wire::AdminResponse& response = message.admin_response();
   if (response.code() != static_cast<int>(absl::StatusCode::kUnavailable)) {
     if (const auto question = questions_.extract(response.tag())) {
-      if (response.has_receipt()) {
-        wire::Message receipt;
-        *receipt.mutable_cut_times() = response.receipt();
-        network_.Send(link, std::move(receipt));
-      }
       question.mapped().done(now, response);
     }
   }

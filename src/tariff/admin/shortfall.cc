@@ -149,12 +149,7 @@ std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy
   };
   std::vector<Shortfall> shortfalls = compare(policy, /*granted=*/false);
   if (!shortfalls.empty()) return shortfalls;
-  // What a cut takes, baselines keep during its reprieve. So only hosts that go can leave a gap.
-  wire::Policy uncut = policy;
-  uncut.set_host_budget(current.policy().host_budget());
-  uncut.set_fleet_budget(1);
-  for (wire::Policy::Region& region : *uncut.mutable_regions()) region.set_budget(1);
-  shortfalls = compare(uncut, /*granted=*/true);
+  shortfalls = compare(policy, /*granted=*/true);
   for (Shortfall& shortfall : shortfalls) shortfall.brief = true;
   return shortfalls;
 }

@@ -102,28 +102,13 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   return cap == Status::FLEET_BUDGET && fleet_spent ? cap : Status::DEMAND;
 }
 
-// Hosts that have applied a cut still spare their baselines until they have the version that ends its
-// reprieve.
-uint64_t InForce(const wire::Plan& plan, const std::string& region, uint64_t applied) {
-  uint64_t in_force = applied;
-  for (const wire::Plan::Hold& hold : plan.holds()) {
-    if (hold.cut() > 0 && hold.region() == region && (hold.reprieved() || applied < hold.until())) {
-      in_force = std::min(in_force, hold.cut() - 1);
-    }
-  }
-  return in_force;
-}
-
 Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurvey& seen) {
   const wire::Policy& policy = snapshot.policy();
   Status::Region region;
   region.set_name(policy.regions(index).name());
-  region.set_version_in_force(InForce(snapshot.plan(), region.name(), seen.in_force));
+  region.set_version_in_force(seen.in_force);
   region.set_in_force(region.version_in_force() >=
                       std::max<uint64_t>(snapshot.state().change().version(), 1));
-  region.set_reprieved(std::ranges::any_of(snapshot.plan().holds(), [&](const wire::Plan::Hold& hold) {
-    return hold.reprieved() && hold.region() == region.name();
-  }));
   region.set_stranded(snapshot.plan().regions(index).stranded());
   region.set_price(snapshot.plan().regions(index).price());
   AddClasses(snapshot, index, seen, region);

@@ -276,8 +276,7 @@ std::string DescribeLacking(const Status& status, Version version) {
   std::vector<std::string> regions;
   for (const auto& region : status.regions()) {
     if (region.version_in_force() >= Number(version)) continue;
-    std::string cause = Laggards(status, region.name());
-    if (cause.empty() && region.reprieved()) cause = "baselines have a reprieve";
+    const std::string cause = Laggards(status, region.name());
     regions.push_back(cause.empty() ? region.name() : absl::StrCat(region.name(), " (", cause, ")"));
   }
   return absl::StrJoin(regions, ", ");

@@ -19,7 +19,7 @@ std::string FormatShortfall(const Shortfall& shortfall);
 // With its explanation, if it has one.
 std::string FormatAnswer(const v1::Answer& answer);
 
-// The regions where `version` is not yet in force, with their laggards or reprieves. Empty if there are none.
+// The regions where `version` is not yet in force, with their laggards. Empty if there are none.
 std::string DescribeLacking(const wire::FleetStatus& status, Version version);
 
 }  // namespace tariff

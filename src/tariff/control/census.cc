@@ -108,8 +108,7 @@ class Enumerator {
   wire::Plan even_;
   bool fleet_short_ = policy_.fleet_budget() < policy_.host_budget();
   // By region: what is taken from its hosts now could not be given back.
-  std::vector<bool> frozen_ = std::vector<bool>(
-      policy_.regions_size(), std::ranges::any_of(plan_.holds(), &wire::Plan::Hold::reprieved));
+  std::vector<bool> frozen_ = std::vector<bool>(policy_.regions_size());
   Census census_;
   std::map<std::pair<int, int>, int> sellers_;
   std::map<int, int> shared_lots_;  // by seller

@@ -220,9 +220,6 @@ void MeshCoordinator::OnReadRequest(Time now, LinkId link, uint64_t id) {
 
 void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& caller,
                                       wire::Message&& message) {
-  if (message.has_cut_times() && caller.kind == Credential::Kind::kOperator) {
-    return NoteCutTimes(now, message.cut_times());
-  }
   if (!message.has_admin_request()) return Drop(now, link);
   const wire::AdminRequest& request = message.admin_request();
   const auto fail = [&](const absl::Status& why) { desk_.Respond(link, request.tag(), FailedResponse(why)); };
@@ -244,13 +241,6 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 void MeshCoordinator::OnVersion(Time now) {
   store_.Know(snapshot());
   election_.OnVersion(now, *snapshot());
-  // This stands until the operator's receipt tells better, or for good if that is lost.
-  wire::CutTimes times;
-  for (const wire::Plan::Hold& hold : snapshot()->plan().holds()) {
-    if (!hold.reprieved()) continue;
-    (*times.mutable_not_before_us())[hold.cut()] = Stamp(store_.UnstoredAt(Version{hold.cut()}));
-  }
-  NoteCutTimes(now, times);
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   desk_.OnVersion(now);
@@ -333,7 +323,7 @@ void MeshCoordinator::Govern(Time now) {
   if (!IsPlanner() || now < warm_at_ || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
   const bool due = now - published_at_ >= period;
-  if (auto next = planner_.Replan(now, *snapshot(), reports_, demand_, reprieves(), due)) {
+  if (auto next = planner_.Replan(now, *snapshot(), reports_, demand_, due)) {
     Publish(now, *std::move(next), hearing);
   }
 }

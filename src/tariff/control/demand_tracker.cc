@@ -13,7 +13,6 @@ constexpr double kCurveSeconds = 6;
 constexpr double kLevelShift = 0.5;
 constexpr double kLatestSeconds = 0.5;
 constexpr double kStaleSeconds = 0.25;
-constexpr double kPeakSeconds = 20;
 // Rarer segments follow their neighbours' shares.
 constexpr double kRarest = 2e-4;
 
@@ -131,9 +130,6 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
   for (auto& [source, rate] : rates_)
     rate = std::lerp(rate, counted[source], weights[DemandKey::EntryOf(source)]);
   std::erase_if(rates_, [](const auto& item) { return item.second < 0.01; });
-  double total = 0;
-  for (const auto& [source, rate] : rates_) total += rate;
-  peak_rate_ = std::max(total, peak_rate_ * std::exp(-seconds / kPeakSeconds));
 }
 
 std::vector<double> DemandTracker::Rates() const {

@@ -22,8 +22,6 @@ class DemandTracker {
 
   // Requests a second, by the region where they enter.
   std::vector<double> Rates() const;
-  // The most that their sum has been lately. Requests go uncounted while reports are missing.
-  double PeakRate() const { return peak_rate_; }
   // Their mean `DemandKey::level`.
   std::vector<double> MeanLevels() const;
   // In order of key.
@@ -56,7 +54,6 @@ class DemandTracker {
   std::map<uint32_t, double> rates_;  // by source
   // The time in which the curves fade.
   double curve_seconds_ = 0;
-  double peak_rate_ = 0;
   Time updated_at_ = kLongAgo;
 };
 

@@ -139,13 +139,7 @@ void OperatorDesk::ReadAndAttempt(Time now) {
 
 void OperatorDesk::Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result) {
   wire::AdminResponse response;
-  if (result.ok()) {
-    *response.mutable_changed() = *result;
-    const auto& holds = link_.known()->plan().holds();
-    if (std::ranges::find(holds, result->version(), &wire::Plan::Hold::cut) != holds.end()) {
-      (*response.mutable_receipt()->mutable_not_before_us())[result->version()] = Stamp(now);
-    }
-  }
+  if (result.ok()) *response.mutable_changed() = *result;
   Respond(changes_.front().caller, changes_.front().tag,
           result.ok() ? std::move(response) : FailedResponse(result.status()));
   changes_.pop_front();

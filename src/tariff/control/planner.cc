@@ -21,8 +21,6 @@ constexpr Duration kStepGap = 600ms;
 constexpr Duration kLongestGap = 2000ms;
 // The first counts of demand are of part of a report's period, and from part of the fleet.
 constexpr Duration kFirstCounts = 1000ms;
-// An operator's receipt for a cut arrives within this time, if it does at all.
-constexpr Duration kReceiptWait = 600ms;
 // Each version goes to every node. So each recent plan past the first few raises what the next must be worth,
 // unless it answers a change of hosts or policy.
 constexpr double kRecentSeconds = 4;
@@ -45,14 +43,6 @@ std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) 
   // Crews wait for this.
   inputs.push_back(census.supply.loads_settled ? 1 : 0);
   return inputs;
-}
-
-// A wrong yes refuses baselines, so it judges by the recent peak, and says no when it sees no load.
-bool BaselinesFit(const Supply& supply, std::span<const Bid> bids, double peak_rate) {
-  double rate = 0;
-  for (const Bid& bid : bids) rate += bid.rate;
-  const double load = std::ranges::max(supply.loads);
-  return peak_rate == 0 || (load > 0 && load * peak_rate < kFittingLoad * rate);
 }
 
 // Returns whether any moved far.
@@ -138,35 +128,20 @@ double Planner::RecentPlans(Time now) const {
   return recent_plans_ * std::exp(-Seconds(now - planned_at_) / kRecentSeconds);
 }
 
-// After an outage of the store, a new cut seems long due until the operator's receipt arrives. Hosts end
-// their reprieves themselves, so it is safe to wait for that.
-uint64_t Planner::DueCut(Time now, const Snapshot& snapshot, const Reprieves& reprieves) {
-  const uint64_t cut = reprieves.LastDue(now, snapshot.plan());
-  if (now >= noted_at_ + kReceiptWait) {
-    receipted_ = std::exchange(noted_, snapshot.version());
-    noted_at_ = now;
-  }
-  return Version{cut} <= receipted_ ? cut : 0;
-}
-
 bool Planner::HasMoved(const std::vector<double>& inputs) const {
   return !std::ranges::equal(
       inputs, inputs_, [](double a, double b) { return std::abs(a - b) <= kInputMoved * std::max(a, b); });
 }
 
 std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
-                                           const DemandTracker& demand, const Reprieves& reprieves,
-                                           bool due) {
+                                           const DemandTracker& demand, bool due) {
   wire::Plan plan = snapshot.plan();
   const int released = ReleaseHolds(snapshot.policy(), reports, plan);
   const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
   const bool news = freed || reports.news_at() > counted_at_;
-  const uint64_t due_cut = DueCut(now, snapshot, reprieves);
-  if (!due && !was_changed && due_cut == 0 && now - solved_at_ < (news ? kNewsGap : kShortestGap))
-    return std::nullopt;
-  const bool reprieved = std::ranges::any_of(plan.holds(), &wire::Plan::Hold::reprieved);
-  const bool urgent = due || was_changed || freed || reprieved;
+  if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
+  const bool urgent = due || was_changed || freed;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
   Census census = TakeCensus(now, snapshot, plan, reports, busy);
@@ -187,10 +162,6 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
   bool changed = released > 0 && !census.awaiting;
-  if (const bool fit = reprieved && BaselinesFit(supply, bids, demand.PeakRate()); fit || due_cut > 0) {
-    EndReprieves(next, fit ? next.version() : due_cut);
-    changed = true;
-  }
   const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;

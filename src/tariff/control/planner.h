@@ -6,7 +6,6 @@
 #include "tariff/control/census.h"
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/solver.h"
-#include "tariff/policy/reprieves.h"
 
 namespace tariff {
 
@@ -20,23 +19,17 @@ class Planner {
   // The version after `snapshot`, if the plan should change or one is `due`. Called a few times a second;
   // it solves only when its inputs have moved.
   std::optional<wire::State> Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
-                                    const DemandTracker& demand, const Reprieves& reprieves, bool due);
+                                    const DemandTracker& demand, bool due);
 
   uint64_t solves() const { return solves_; }
 
  private:
   bool HasMoved(const std::vector<double>& inputs) const;
-  // The last cut whose reprieve is to be ended, or 0.
-  uint64_t DueCut(Time now, const Snapshot& snapshot, const Reprieves& reprieves);
   double RecentPlans(Time now) const;
 
   // As of the last solve.
   std::vector<double> inputs_;
   Version version_{};
-  // Cuts up to `receipted_` have had time for their receipts, and those up to `noted_` are next.
-  Version receipted_{};
-  Version noted_{};
-  Time noted_at_ = kLongAgo;
   int released_ = 0;
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;

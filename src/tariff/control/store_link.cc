@@ -1,6 +1,5 @@
 #include "tariff/control/store_link.h"
 
-#include <tuple>
 #include <utility>
 
 namespace tariff {
@@ -40,15 +39,14 @@ void StoreLink::StartRead(Time now) {
   // Nodes vouch for their versions on the strength of a read that they asked for, and of a coordinator's
   // first.
   const auto ask = waiting_.empty() && EverReached() ? &Store::Probe : &Store::Read;
-  (store_.*ask)([this, now, known = known_ ? known_->version() : Version{},
-                 readers = std::exchange(waiting_, {})](Time at, const absl::StatusOr<SnapshotPtr>& read) {
+  (store_.*ask)([this, known = known_ ? known_->version() : Version{}, readers = std::exchange(waiting_, {})](
+                    Time at, const absl::StatusOr<SnapshotPtr>& read) {
     --reading_;
     if (read.ok()) {
       reached_at_ = at;
       const Version stored = *read ? (*read)->version() : Version{};
       behind_ = stored < known || !*read ? std::optional(stored) : std::nullopt;
       if (*read) on_version_(at, *read);
-      if (!behind_ && now > found_at_) std::tie(found_, found_at_) = std::pair(stored, now);
     }
     for (const Reader& reader : readers) reader(at, read);
     Tick(at);

@@ -28,8 +28,6 @@ class StoreLink {
   // What the last read found, if it started after a version was known and still found less: the
   // store has lost versions, or has never had any.
   std::optional<Version> Behind() const { return behind_; }
-  // When the last read began that found no version as new as `version`, or kLongAgo.
-  Time UnstoredAt(Version version) const { return version > found_ ? found_at_ : kLongAgo; }
   // The newest version that the coordinator has from any source, or null.
   const SnapshotPtr& known() const { return known_; }
   void Know(SnapshotPtr newest) { known_ = std::move(newest); }
@@ -43,8 +41,6 @@ class StoreLink {
   int reading_ = 0;
   Time read_at_ = kLongAgo;
   Time reached_at_ = kLongAgo;
-  Version found_{};
-  Time found_at_ = kLongAgo;
   SnapshotPtr known_;
   std::optional<Version> behind_;
 };

@@ -107,7 +107,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
   }
   void Apply(Time now);
-  void SetAllowance(Time now, double allowance, double for_baselines);
+  void SetAllowance(Time now, double allowance);
   void OnWork(Time now, Peer& peer, wire::Work& work);
   void AnswerCopy(Time now, const Job::Origin& origin, const wire::Reply& latest);
   void AskForLease(Time now);
@@ -130,7 +130,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Standing standing_;
   Version applied_{};
   Time applied_at_;
-  Time reprieve_ends_ = kNever;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -159,7 +158,6 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_lease()) return OnLease(now, message.lease());
   if (message.has_beat()) standing_.OnBeat(now, peer);
   if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
-  if (message.has_cut_times() && current_) return Apply(now);
   if (current_ || !snapshot()) return;
   const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
   if (!read && !Standing::BothVouch(peers(), version())) return;
@@ -177,17 +175,13 @@ void HostRole::Apply(Time now) {
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
   const std::optional<int> hardware = state.FindClass(config_.hardware);
-  reprieve_ends_ = reprieves().NextDue(now);
   double allowance = 0;
-  double for_baselines = 0;
   seated_ = seat && hardware;
   if (seat && hardware) {
     // Lanes beyond the policy's bring no budget with them.
     const double stated_lanes = state.policy().classes(*hardware).lanes();
     const double part = std::min(1.0, stated_lanes / self().lanes());
     allowance = state.Allowance(*seat, config_.number) * part;
-    for_baselines =
-        state.BaselineAllowance(*seat, config_.number, reprieves().LastDue(now, state.plan())) * part;
     std::vector<float> stated(catalog.scorer_count());
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
       stated[scorer] = 1 / state.Speed(*hardware, scorer);
@@ -200,9 +194,8 @@ void HostRole::Apply(Time now) {
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
-  const bool falls = for_baselines < scheduler_.lanes().for_baselines();
-  scheduler_.lanes().StopAt(for_baselines > allowance ? reprieve_ends_ : kNever);
-  SetAllowance(now, allowance, for_baselines);
+  const bool falls = allowance < scheduler_.lanes().allowance();
+  SetAllowance(now, allowance);
   if (falls) scheduler_.HandBackLateBaselines(now);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
@@ -210,7 +203,7 @@ void HostRole::Apply(Time now) {
   if (serving_ == was_serving) SendBeats(now);
 }
 
-void HostRole::SetAllowance(Time now, double allowance, double for_baselines) {
+void HostRole::SetAllowance(Time now, double allowance) {
   MeteredLanes& lanes = scheduler_.lanes();
   const Version before = std::exchange(applied_, version());
   if (!warm_) {
@@ -222,13 +215,13 @@ void HostRole::SetAllowance(Time now, double allowance, double for_baselines) {
     // A version that it missed may have excluded it.
     const bool missed = Number(version()) > Number(before) + 1 && snapshot()->DividesBudgets();
     // Others may have spent the difference since the lease ended, so the meter dates the fall from then.
-    if (const double kept = missed ? 0 : for_baselines; ledger_ != nullptr && kept < lanes.for_baselines())
+    if (const double kept = missed ? 0 : allowance; ledger_ != nullptr && kept < lanes.allowance())
       ledger_->OnVersion(std::max(lanes.lapse(), applied_at_), before, kept);
-    if (missed) lanes.SetAllowance(now, 0, 0);
+    if (missed) lanes.SetAllowance(now, 0);
   }
-  if (before != version() || for_baselines != lanes.for_baselines()) applied_at_ = now;
-  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), for_baselines);
-  lanes.SetAllowance(now, allowance, for_baselines);
+  if (before != version() || allowance != lanes.allowance()) applied_at_ = now;
+  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), allowance);
+  lanes.SetAllowance(now, allowance);
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
@@ -237,7 +230,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Duration waited = peer.clock.Observe(now, work.sent_us());
   // Its matcher has been waiting for as long as the work lay unread.
   peer.pulser.Owe(now - waited);
-  if (!current_ || scheduler_.lanes().for_baselines() <= 0 || !Has(depths_, kBaseline)) {
+  if (!current_ || scheduler_.lanes().allowance() <= 0 || !Has(depths_, kBaseline)) {
     return Refuse(now, origin, v1::Refusal::NO_TIME);
   }
   const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - waited;
@@ -368,11 +361,10 @@ Time HostRole::NextPulse() const {
 Time HostRole::NextTick() const {
   if (scheduler_.lanes().wishes()) return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                   notice_given_ ? kNever : drained_at_, reprieve_ends_, NextPulse()});
+                   notice_given_ ? kNever : drained_at_, NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
-  if (now >= reprieve_ends_) Apply(now);
   // An answer that is ready does for a pulse.
   if (now >= std::min(scheduler_.NextWake(), NextPulse())) scheduler_.Advance(now);
   if (scheduler_.lanes().wishes()) AskForLease(now);

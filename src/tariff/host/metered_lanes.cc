@@ -47,18 +47,16 @@ void MeteredLanes::Open(Time opens_at) {
   for (State& state : states_) state.window = WindowMeter(opens_at);
 }
 
-void MeteredLanes::SetAllowance(Time now, double allowance, double for_baselines) {
+void MeteredLanes::SetAllowance(Time now, double allowance) {
   if (allowance < allowance_) Preempt(now, count(), kLongAgo);
-  allowance_ = allowance;
-  if (std::exchange(for_baselines_, for_baselines) != for_baselines) changed_at_ = now;
+  if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
   for (int lane = 0; lane < count(); ++lane) {
     State& state = states_[lane];
     // Not even a baseline may run on past what a window can now hold.
-    if (state.running && state.running->most > Times(kWindow, kWindowLimit * for_baselines))
-      Interrupt(now, lane);
+    if (state.running && state.running->most > Times(kWindow, kWindowLimit * allowance)) Interrupt(now, lane);
     // What still runs after the lapse is the end of a batch that a pause held up.
-    if (!state.running || Lapsed(now) || for_baselines > state.window.allowance())
-      state.window.SetAllowance(now, for_baselines, now, lapse_);
+    if (!state.running || Lapsed(now) || allowance > state.window.allowance())
+      state.window.SetAllowance(now, allowance, now, lapse_);
     state.pacer.SetAllowance(now, allowance);
   }
 }
@@ -70,7 +68,7 @@ void MeteredLanes::SetDeadline(Duration deadline) {
 Time MeteredLanes::SettledAt(Time now) const {
   Time settled_at = kLongAgo;
   for (const State& state : states_) {
-    const bool deferred = state.running && for_baselines_ < state.window.allowance();
+    const bool deferred = state.running && allowance_ < state.window.allowance();
     settled_at = std::max(settled_at, deferred ? std::max(now, OverdueAt(*state.running)) + kLongestLead
                                                : state.window.settled_at());
   }
@@ -80,9 +78,8 @@ Time MeteredLanes::SettledAt(Time now) const {
 std::pair<Duration, Time> MeteredLanes::Permit(Time now, State& state, const Batch& batch, bool optional) {
   Time ready = state.window.WhenFits(now, Limit(optional), LeastRun(batch));
   if (optional) ready = std::max(ready, state.pacer.WhenReady(now, batch.limit));
-  if (now >= stop_at_ - batch.expected_item_time) ready = std::max({ready, stop_at_, now + Duration(1)});
   if (ready > now) return {Duration::zero(), ready};
-  const Duration wanted = std::min(Wanted(now, state.pacer, batch, optional), UntilStop(now));
+  const Duration wanted = Wanted(now, state.pacer, batch, optional);
   const Duration run = state.window.Longest(now, Limit(optional), wanted);
   const Duration leased = state.window.PaidBy(now, lapse_);
   if (leased >= LeastRun(batch)) return {std::min(run, leased), now};
@@ -128,7 +125,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   State& state = states_[lane];
   if (!state.running) return std::nullopt;
   state.window.Record(result.started, result.took);
-  state.window.SetAllowance(now, for_baselines_, changed_at_, lapse_);
+  state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
   state.pacer.Record(result.started, result.took);
   --running_;
   return std::exchange(state.running, std::nullopt);
@@ -145,7 +142,7 @@ bool MeteredLanes::Draft(Time now) {
   draft_.ends = run != nullptr ? std::max(now, run->started + run->expected) : now;
   draft_.pacer.Record(draft_.from, draft_.ends - draft_.from);
   // The meter does not know of a fall until the running batch ends.
-  if (for_baselines_ < states_[0].window.allowance()) return false;
+  if (allowance_ < states_[0].window.allowance()) return false;
   return run == nullptr || run->interrupted || run->expected < run->most;
 }
 
@@ -159,7 +156,7 @@ bool MeteredLanes::Extend(const std::shared_ptr<Job>& job, PlannedBatch&& planne
   // No window holds more of the plan than if all of it ran to its limits without a break.
   WindowMeter& window = states_[0].window;
   const Duration permit = std::min(window.Longest(draft_.from, Limit(optional), draft_.most + wanted),
-                                   std::min(window.PaidBy(start, lapse_), UntilStop(start))) -
+                                   window.PaidBy(start, lapse_)) -
                           draft_.most;
   if (permit < std::min(wanted, std::max(batch.limit, LeastRun(batch)))) return false;
   const Duration expected = std::min(batch.limit, permit);
@@ -268,7 +265,7 @@ float MeteredLanes::Overdrawn(Time now) const {
 }
 
 Duration MeteredLanes::Blocked(Time now, Duration length) {
-  length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * for_baselines_));
+  length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * allowance_));
   Time ready = now + kWindow;
   for (State& state : states_) {
     ready = std::min(ready, state.running ? now : state.window.WhenFits(now, kWindowLimit, length));

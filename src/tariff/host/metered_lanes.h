@@ -29,9 +29,7 @@ class MeteredLanes {
   // Nothing accrues before `opens_at`, by when the process's predecessor has paid for its work.
   void Open(Time opens_at);
   // A share of each lane's time. A lane that is running takes up a fall when its batch ends.
-  void SetAllowance(Time now, double allowance, double for_baselines);
-  // The allowance for baselines may fall then, so no batch runs past it, however late the host wakes.
-  void StopAt(Time at) { stop_at_ = at; }
+  void SetAllowance(Time now, double allowance);
   // The allowance will not be lent out before `lapse`. Only work that is paid for by then may run.
   void Lease(Time lapse) { lapse_ = std::max(lapse_, lapse); }
   // Whether work waits for a longer lease. TakeWish says how long, and forgets it.
@@ -42,7 +40,6 @@ class MeteredLanes {
   Time lapse() const { return lapse_; }
   void SetDeadline(Duration deadline);
   double allowance() const { return allowance_; }
-  double for_baselines() const { return for_baselines_; }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   // From then on, no lane accrues more than the allowance.
@@ -119,19 +116,15 @@ class MeteredLanes {
   // The lane time that the batch may have on this lane now, or when to ask again.
   std::pair<Duration, Time> Permit(Time now, State& state, const Batch& batch, bool optional);
   void Interrupt(Time now, int lane);
-  Duration UntilStop(Time from) const { return stop_at_ == kNever ? Duration::max() : stop_at_ - from; }
 
   Lanes& lanes_;
   PlannedLane* planned_;
   std::vector<State> states_;
   Plan draft_;
-  // The pacers', and the windows'.
   double allowance_ = 0;
-  double for_baselines_ = 0;
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
-  Time stop_at_ = kNever;
   int running_ = 0;
   Time usable_from_ = kNever;
 };

@@ -28,7 +28,7 @@ bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
 
 void HostView::Charge(Time now, Compute cost, Compute baseline_cost) {
   free_at = std::max(free_at, now) + FromMillis(cost.amount / rate);
-  baselines_done_at = std::max(baselines_done_at, now) + FromMillis(baseline_cost.amount / (rate + reprieve));
+  baselines_done_at = std::max(baselines_done_at, now) + FromMillis(baseline_cost.amount / rate);
 }
 
 }  // namespace tariff

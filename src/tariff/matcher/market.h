@@ -21,8 +21,6 @@ struct HostView {
   Time tight_until = kLongAgo;
   // Lane time that it may spend in each unit of time: its allowance times its lanes.
   float rate = 0;
-  // What its baselines may spend beyond that, just after an operator's cut.
-  float reprieve = 0;
   float lanes = 1;
   // Its speed against the rest of its pool.
   float speed = 1;

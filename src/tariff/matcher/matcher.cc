@@ -69,7 +69,7 @@ class Matcher final : public RouterRole {
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
     return std::min({orders_.NextWake(), roster_.NextWake(), NextUplinkTick(), herald_.NextLook(),
-                     surveyed_at_ + kSurveyPeriod, reprieve_ends_});
+                     surveyed_at_ + kSurveyPeriod});
   }
   void OnTick(Time now) override;
 
@@ -77,9 +77,6 @@ class Matcher final : public RouterRole {
   void OnPartnerBeat(Time now, const Peer& partner);
   void Trust(Time now);
   void TrustWitnesses(Time now);
-  // Returns the links of the hosts that no longer belong.
-  std::vector<LinkId> AdoptRates(Time now);
-  void FollowReprieves(Time now);
   void Announce(Time now);
   void SendReport(Time now);
   void SendNews(Time now);
@@ -95,8 +92,6 @@ class Matcher final : public RouterRole {
   Herald herald_;
   std::optional<int> cell_;
   SnapshotPtr slice_;
-  uint64_t last_due_ = 0;
-  Time reprieve_ends_ = kNever;
 
   // Its version is as new as any that it passed on before it was restarted.
   bool vouches_ = false;
@@ -126,7 +121,8 @@ void Matcher::OnVersion(Time now) {
   slice_ = cell_ ? state.SliceFor(*cell_) : nullptr;
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
-  const std::vector<LinkId> gone = AdoptRates(now);
+  const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
+  trader_.Adopt(now, snapshot(), roster_.views());
   witnesses_.Adopt(state);
   herald_.Adopt(state, config_.cell);
   // Dropping a host may move its work to another, which must have this version first.
@@ -140,23 +136,6 @@ void Matcher::OnVersion(Time now) {
   if (herald_.silent_hosts() == 0) return;
   // Their next beats would hold up the lending.
   for (Peer* coordinator : coordinators()) SendBeat(now, *coordinator, true);
-}
-
-std::vector<LinkId> Matcher::AdoptRates(Time now) {
-  last_due_ = reprieves().LastDue(now, snapshot()->plan());
-  reprieve_ends_ = reprieves().NextDue(now);
-  std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_, last_due_);
-  trader_.Adopt(now, snapshot(), roster_.views());
-  return gone;
-}
-
-// A host that a cut closes takes work until its reprieve ends, which needs no new version.
-void Matcher::FollowReprieves(Time now) {
-  reprieve_ends_ = reprieves().NextDue(now);
-  if (!snapshot() || reprieves().LastDue(now, snapshot()->plan()) == last_due_) return;
-  AdoptRates(now);
-  Announce(now);
-  SendBeats(now);
 }
 
 void Matcher::OnRead(Time now) {
@@ -241,7 +220,6 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
       Send(peer, std::move(message));
     return;
   }
-  if (message.has_cut_times()) return FollowReprieves(now);
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::COORDINATOR)) {
     witnesses_.OnBeatFrom(peer);
@@ -278,7 +256,6 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
 
 void Matcher::OnTick(Time now) {
   OnUplinkTick(now);
-  if (now >= reprieve_ends_) FollowReprieves(now);
   roster_.OnWake(now);
   orders_.OnWake(now);
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);

@@ -24,8 +24,7 @@ float Median(std::vector<float>& figures) {
 
 }  // namespace
 
-std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell,
-                                  uint64_t last_due) {
+std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell) {
   const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_ = cell;
@@ -34,13 +33,11 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   std::vector<PoolView> old_views = std::exchange(views_, {});
   places_.clear();
   usable_ = expected_ = 0;
-  const CellRates rates(*snapshot, cell, last_due);
   for (int index = 0; cell && index < snapshot->policy().cells(*cell).pools_size(); ++index) {
     const std::string& hardware = snapshot->policy().cells(*cell).pools(index).hardware();
     const auto old = std::ranges::find(old_views, hardware, &PoolView::hardware);
     const bool known = old != old_views.end();
-    AdoptPool(now, rates, index, known ? &old_pools[old - old_views.begin()] : nullptr,
-              known ? &*old : nullptr);
+    AdoptPool(now, index, known ? &old_pools[old - old_views.begin()] : nullptr, known ? &*old : nullptr);
     for (Member& member : pools_.back().hosts) {
       if (!same_layout) member.pace.clear();
     }
@@ -55,7 +52,7 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   return gone;
 }
 
-void Roster::AdoptPool(Time now, const CellRates& rates, int index, Pool* old, PoolView* old_view) {
+void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
   const int cell = cell_.value_or(0);
   const wire::Policy::Cell& stated_cell = snapshot_->policy().cells(cell);
   const wire::Policy::Pool& stated = stated_cell.pools(index);
@@ -84,8 +81,7 @@ void Roster::AdoptPool(Time now, const CellRates& rates, int index, Pool* old, P
     }
     host.usable = false;
     host.lanes = lanes;
-    host.rate = lanes * static_cast<float>(rates.Of(index, number));
-    host.reprieve = lanes * static_cast<float>(rates.ForBaselines(index, number)) - host.rate;
+    host.rate = lanes * static_cast<float>(snapshot_->Allowance({cell, index}, number));
     member.permitted =
         host.rate > 0 && !snapshot_->IsCellDrained(cell) &&
         !(any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));

@@ -11,7 +11,6 @@
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/speeds.h"
 #include "tariff/mesh/mesh_role.h"
-#include "tariff/policy/cell_rates.h"
 
 namespace tariff {
 
@@ -19,9 +18,8 @@ namespace tariff {
 class Roster {
  public:
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
-  // hosts that no longer belong. Cuts up to version `last_due` have no reprieve any more.
-  std::vector<LinkId> Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell,
-                            uint64_t last_due);
+  // hosts that no longer belong.
+  std::vector<LinkId> Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell);
 
   // False if the policy has no such host here, or another process already holds its name.
   bool Join(Time now, Peer& peer);
@@ -97,7 +95,7 @@ class Roster {
 
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
-  void AdoptPool(Time now, const CellRates& rates, int index, Pool* old, PoolView* old_view);
+  void AdoptPool(Time now, int index, Pool* old, PoolView* old_view);
   void Refresh(Time now, Place place);
   void Survey(Pool& pool, PoolView& view) const;
   void Describe(Time now, Duration period, int index, wire::CellReport::Pool& report);

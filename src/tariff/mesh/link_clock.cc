@@ -66,11 +66,6 @@ std::optional<int64_t> LinkClock::Echo(Time now) const {
   return last_sent_us_ + (now - *observed_at_).count();
 }
 
-int64_t LinkClock::EarliestReading(Time time) const {
-  const auto apart_us = static_cast<double>(std::chrono::abs(time - observed_at_.value_or(time)).count());
-  return Stamp(time) - static_cast<int64_t>(std::ceil(least_offset_us_ + kDrift * apart_us));
-}
-
 void LinkClock::OnEcho(Time now, int64_t echo_us) {
   round_trip_.Add(Duration(Stamp(now) - std::clamp(echo_us, -kStampLimit, kStampLimit)));
 }

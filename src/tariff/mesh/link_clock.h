@@ -80,8 +80,6 @@ class LinkClock {
   Duration Observe(Time now, int64_t sent_us);
   // The last stamp plus the time since it arrived, from which its sender can tell the round trip.
   std::optional<int64_t> Echo(Time now) const;
-  // The least that the other end's clock can read at `time`. Only after Observe.
-  int64_t EarliestReading(Time time) const;
   void OnEcho(Time now, int64_t echo_us);
   const RoundTrip& round_trip() const { return round_trip_; }
   // What Observe last returned, and how much of that stays.

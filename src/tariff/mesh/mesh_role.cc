@@ -110,7 +110,6 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
         self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
     if (peer.beat.urgent() || due) SendBeat(now, peer);
   }
-  if (message.has_cut_times() && !peer.Is(wire::Hello::HOST)) NoteCutTimes(now, message.cut_times());
   OnPeerMessage(now, peer, std::move(message));
 }
 
@@ -134,7 +133,6 @@ void MeshRole::Admit(Time now, Link& link) {
   std::erase(greeting_, peer.link);
   peers_.push_back(&peer);
   if (peer.Is(wire::Hello::COORDINATOR)) coordinators_.push_back(&peer);
-  TellCutTimes(now, peer);
   Offer(peer);
   SendBeat(now, peer);
 }
@@ -164,23 +162,6 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
 
 void MeshRole::OfferVersion() {
   for (Peer* peer : peers_) Offer(*peer);
-}
-
-void MeshRole::NoteCutTimes(Time now, const wire::CutTimes& times) {
-  bool news = false;
-  for (const auto& [cut, stamp] : times.not_before_us()) {
-    news = reprieves_.Note(now, cut, Time(Duration(stamp))) || news;
-  }
-  if (!news) return;
-  for (const Peer* peer : peers_) TellCutTimes(now, *peer);
-}
-
-void MeshRole::TellCutTimes(Time now, const Peer& peer) {
-  if (self_.kind() == wire::Hello::HOST || reprieves_.NextDue(now) == kNever) return;
-  wire::Message message;
-  auto& stamps = *message.mutable_cut_times()->mutable_not_before_us();
-  for (const auto& [cut, at] : reprieves_.known()) stamps[cut] = peer.clock.EarliestReading(at);
-  Send(peer, std::move(message));
 }
 
 void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {

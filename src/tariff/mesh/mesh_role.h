@@ -9,7 +9,6 @@
 #include "tariff/mesh/link_clock.h"
 #include "tariff/mesh/role.h"
 #include "tariff/mesh/silence.h"
-#include "tariff/policy/reprieves.h"
 
 namespace tariff {
 
@@ -109,9 +108,6 @@ class MeshRole : public virtual Role {
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
   // Does nothing unless `snapshot` is newer.
   void Adopt(Time now, SnapshotPtr snapshot);
-  // Takes in what is new of this, and passes that on at once, so that it precedes the cuts on every link.
-  void NoteCutTimes(Time now, const wire::CutTimes& times);
-  const Reprieves& reprieves() const { return reprieves_; }
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   const std::vector<Peer*>& coordinators() const { return coordinators_; }
@@ -132,7 +128,6 @@ class MeshRole : public virtual Role {
   // Once both ends have said hello.
   void Admit(Time now, Link& link);
   void Offer(Peer& peer);
-  void TellCutTimes(Time now, const Peer& peer);
   void Forget(Time now, LinkId link);
   void Sweep(Time now);
 
@@ -147,7 +142,6 @@ class MeshRole : public virtual Role {
   std::vector<Peer*> coordinators_;
   std::vector<LinkId> greeting_;  // open, and not yet up
   Time sweep_at_ = kNever;
-  Reprieves reprieves_;
 };
 
 }  // namespace tariff

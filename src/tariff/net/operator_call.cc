@@ -46,17 +46,10 @@ class Race {
       const absl::Status status = deframer.Feed(bytes, [&](uint8_t type, std::string_view body) {
         wire::Message reply;
         if (type == kMessageFrame && reply.ParseFromString(std::string(body))) race.reply_ = std::move(reply);
-        if (race.reply_ && race.reply_->admin_response().has_receipt()) SendReceipt(*race.reply_);
         OnEnd(now, "malformed reply");
         return false;
       });
       if (!status.ok()) OnEnd(now, std::string(status.message()));
-    }
-
-    void SendReceipt(const wire::Message& reply) const {
-      wire::Message receipt;
-      *receipt.mutable_cut_times() = reply.admin_response().receipt();
-      AppendFrame(stream->Output(), kMessageFrame, receipt);
     }
 
     void OnEnd(Time /*now*/, std::string_view why) override {

@@ -164,7 +164,7 @@ void HoldWhatEnded(const wire::State& before, wire::State& after) {
         heir->home->matchers_size() < old.home->matchers_size() ||
         heir->In(after.plan()).allowance() < granted.allowance() ||
         Drops(old, granted, heir->In(after.plan()))) {
-      AddHold(old, granted, after, /*reprieved=*/heir != places.end());
+      AddHold(old, granted, after);
     }
     if (heir != places.end()) continue;
     for (Hold& hold : *after.mutable_plan()->mutable_holds()) {
@@ -327,20 +327,6 @@ void PassOnRaises(const wire::State& before, wire::State& after) {
   Raise(wanted, after);
 }
 
-void EndReprieves(wire::State& state, uint64_t last_cut) {
-  auto& holds = *state.mutable_plan()->mutable_holds();
-  const auto ending = std::stable_partition(holds.begin(), holds.end(), [&](const Hold& hold) {
-    return !hold.reprieved() || hold.cut() > last_cut;
-  });
-  std::vector<Hold> ended(ending, holds.end());
-  holds.erase(ending, holds.end());
-  for (Hold& hold : ended) {
-    hold.clear_reprieved();
-    hold.set_until(state.version());
-    allowances::AddHold(std::move(hold), state);
-  }
-}
-
 void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   for (const Place& place : Places(state.policy())) Lower(place, wanted[place.cell].pools(place.pool), state);
   ReadmitHosts(wanted, state);
@@ -351,7 +337,6 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   wire::State state = backup;
   state.set_version(Number(version));
   state.mutable_plan()->clear_planner();
-  EndReprieves(state, state.version());
   const std::vector<Place> places = Places(backup.policy());
   Pool whole;
   whole.set_allowance(backup.policy().host_budget());

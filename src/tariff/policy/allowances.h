@@ -46,9 +46,6 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy);
 // so that an overload need not wait for the planner. `after` is WithPolicy(before), and yet to be stored.
 void PassOnRaises(const wire::State& before, wire::State& after);
 
-// From `state` on, which is yet to be stored, baselines keep to the cuts up to this version too.
-void EndReprieves(wire::State& state, uint64_t last_cut);
-
 // Moves the allowances of `state`, which is yet to be stored, towards those of `wanted`: down at once, and
 // up as far as the rule lets them. Returning hosts come before raises.
 void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state);

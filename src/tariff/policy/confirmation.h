@@ -24,7 +24,6 @@ inline const wire::CellReport::Pool* PoolIn(const wire::CellReport& report, cons
 }
 
 inline Confirmation ConfirmationOf(const wire::Plan::Hold& hold, const wire::CellReport& report) {
-  if (hold.reprieved()) return Confirmation::kNone;
   const wire::CellReport::Pool* pool = hold.left() ? nullptr : PoolIn(report, hold.hosts().hardware());
   if (pool != nullptr && pool->acknowledged_version() >= hold.until()) return Confirmation::kByHosts;
   const uint64_t settled = std::max(report.fed_version(), pool != nullptr ? pool->settled_version() : 0);

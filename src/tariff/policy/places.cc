@@ -14,8 +14,7 @@ constexpr int kMaxHoldsOfAPool = 4;
 bool SameHosts(const Hold& a, const Hold& b) {
   return a.cell() == b.cell() && a.region() == b.region() && a.hosts().hardware() == b.hosts().hardware() &&
          a.hosts().first() == b.hosts().first() && a.hosts().count() == b.hosts().count() &&
-         a.lanes() == b.lanes() && a.matchers() == b.matchers() && a.left() == b.left() &&
-         a.reprieved() == b.reprieved();
+         a.lanes() == b.lanes() && a.matchers() == b.matchers() && a.left() == b.left();
 }
 
 void KeepExcludedInBoth(const Pool& other, Pool& pool) {
@@ -51,7 +50,7 @@ std::vector<Place> Places(const wire::Policy& policy) {
   return places;
 }
 
-void AddHold(const Place& place, const Pool& granted, wire::State& state, bool reprieved) {
+void AddHold(const Place& place, const Pool& granted, wire::State& state) {
   if (granted.allowance() == 0) return;
   Hold hold;
   hold.set_until(state.version());
@@ -61,12 +60,6 @@ void AddHold(const Place& place, const Pool& granted, wire::State& state, bool r
   *hold.mutable_hosts() = *place.hosts;
   hold.set_lanes(place.lanes);
   *hold.mutable_granted() = granted;
-  hold.set_reprieved(reprieved);
-  hold.set_cut(reprieved ? state.version() : 0);
-  AddHold(std::move(hold), state);
-}
-
-void AddHold(Hold hold, wire::State& state) {
   Hold* latest = nullptr;
   int count = 0;
   for (Hold& earlier : *state.mutable_plan()->mutable_holds()) {
@@ -78,14 +71,6 @@ void AddHold(Hold hold, wire::State& state) {
     *state.mutable_plan()->add_holds() = std::move(hold);
     return;
   }
-  // Merged, it would extend an earlier cut's reprieve.
-  if (hold.reprieved()) {
-    hold.clear_reprieved();
-    hold.clear_cut();
-    return AddHold(std::move(hold), state);
-  }
-  const Pool& granted = hold.granted();
-  if (latest->cut() == 0) latest->set_cut(hold.cut());
   latest->set_until(state.version());
   latest->mutable_granted()->set_allowance(std::max(latest->granted().allowance(), granted.allowance()));
   KeepExcludedInBoth(granted, *latest->mutable_granted());

@@ -45,10 +45,9 @@ inline uint64_t End(const wire::Policy::Pool& hosts) { return uint64_t{hosts.fir
 
 std::vector<Place> Places(const wire::Policy& policy);
 
-// Counts `granted` against the budgets until the place's cell confirms the state's version.
-void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state, bool reprieved = false);
-// A pool has only so many holds with a reprieve, and so many without. Further ones are merged, with none.
-void AddHold(wire::Plan::Hold hold, wire::State& state);
+// Counts `granted` against the budgets until the place's cell confirms the state's version. A pool has only
+// so many holds, and further ones are merged.
+void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state);
 // Takes what `lower` takes away, with a hold, and gives nothing.
 void Lower(const Place& place, const wire::Plan::Pool& lower, wire::State& state);
 
@@ -58,8 +57,8 @@ void KeepFirst(size_t kept, const std::vector<uint32_t>& hosts, wire::Plan::Pool
 // hold.
 void CutToFit(const wire::Policy& policy, wire::Plan& plan);
 // Makes the cut from `uncut` to `plan` again where baselines would take most of what is left, so that it
-// answers the most requests. The planner could do that only after the reprieve, when lane time that moves is
-// missed. No host gets more than in `uncut`.
+// answers the most requests. The planner could do that only by moving lane time, which is idle meanwhile.
+// No host gets more than in `uncut`.
 void FavourBaselines(const wire::Policy& policy, const wire::Plan& uncut, wire::Plan& plan);
 // The pools of `state`, with each cell's lanes raised as its even share is from one plan to the other.
 std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, const wire::Plan& even,

@@ -114,11 +114,6 @@ Snapshot::Snapshot(wire::State state)
       speeds_.push_back(speed == hardware.speed().end() ? 1 : static_cast<float>(speed->second));
     }
   }
-  for (int index = 0; index < plan().holds_size(); ++index) {
-    const wire::Plan::Hold& hold = plan().holds(index);
-    if (const std::optional<int> cell = hold.reprieved() ? FindCell(hold.cell()) : std::nullopt)
-      reprieved_[*cell].push_back(index);
-  }
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
@@ -192,25 +187,6 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
   return std::ranges::count(pool.excluded(), number) > 0 ? 0 : pool.allowance();
 }
 
-double Snapshot::BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due) const {
-  double allowance = Allowance(seat, number);
-  const auto reprieved = reprieved_.find(seat.cell);
-  if (reprieved == reprieved_.end()) return allowance;
-  const wire::Policy::Cell& cell = policy().cells(seat.cell);
-  const wire::Policy::Pool& hosts = cell.pools(seat.pool);
-  for (const int index : reprieved->second) {
-    const wire::Plan::Hold& hold = plan().holds(index);
-    if (hold.cut() > last_due && hold.region() == cell.region() &&
-        hold.hosts().hardware() == hosts.hardware() && hold.hosts().first() == hosts.first() &&
-        hold.hosts().count() == hosts.count() &&
-        hold.lanes() == policy().classes(FindClass(hosts.hardware()).value_or(0)).lanes() &&
-        std::ranges::count(hold.granted().excluded(), number) == 0) {
-      allowance = std::max(allowance, hold.granted().allowance());
-    }
-  }
-  return allowance;
-}
-
 bool Snapshot::DividesBudgets() const {
   return policy().fleet_budget() < policy().host_budget() ||
          std::ranges::any_of(policy().regions(),
@@ -242,9 +218,6 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
     *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
-  for (const wire::Plan::Hold& hold : plan().holds()) {
-    if (hold.reprieved() && hold.cell() == part.cells(0).name()) *slice.mutable_plan()->add_holds() = hold;
-  }
   return SnapshotPtr(new Snapshot(std::move(slice)));
 }
 

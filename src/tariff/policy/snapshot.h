@@ -68,8 +68,6 @@ class Snapshot {
   Price Floor(std::string_view region, std::string_view hardware) const;
   // The share of its lane time that a host may spend.
   double Allowance(Seat seat, uint32_t number) const;
-  // The same for its baselines, which is more while a cut after version `last_due` has a reprieve.
-  double BaselineAllowance(Seat seat, uint32_t number, uint64_t last_due) const;
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
   // Whether the policy drains this name itself.
@@ -92,8 +90,6 @@ class Snapshot {
   std::vector<int> cell_regions_;
   std::vector<std::vector<int>> region_cells_;
   std::vector<float> speeds_;
-  // By cell: the indices of its holds that have a reprieve. A cut leaves one for each pool of the fleet.
-  absl::flat_hash_map<int, std::vector<int>> reprieved_;
 };
 
 }  // namespace tariff

@@ -43,12 +43,10 @@ function listed(title, names) {
 function drawNotices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
   const stranded = status.regions.filter((it) => it.stranded > 0).map((it) => `${lanes(it.stranded)} in ${it.name}`);
-  const reprieved = status.regions.filter((it) => it.reprieved).map((it) => it.name);
   const unknown = status.regions.filter((it) => it.unknown_hosts > 0);
   const warnings =
     listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
     listed("Lanes stranded with silent hosts", stranded) +
-    listed("Baselines have a reprieve from the cut in", reprieved) +
     listed(status.shadow ? "Shadow mode serves" : "Pinned to", status.pinned_depth ? [status.pinned_depth] : []) +
     listed("Drained", status.drained) +
     listed("Disabled", status.disabled) +

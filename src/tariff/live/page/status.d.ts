@@ -30,7 +30,6 @@ export interface Region extends Pool {
   price: number;
   limit: string;
   stranded: number;
-  reprieved: boolean;
   unknown_hosts: number;
   classes: HardwareClass[];
   traffic?: Traffic;

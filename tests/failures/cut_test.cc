@@ -12,65 +12,68 @@ namespace {
 // The baselines take 0.45 of its lanes.
 constexpr std::string_view kBusy = "regions.east = { hosts = { gen2 = 6 }, rate = 900 }";
 
-TEST(Reprieve, ALaterChangeNeitherEndsNorExtendsIt) {
+// The share of those lanes that was spent in the second from then.
+double SpendFrom(const Trial& trial, Duration from) { return Seconds(trial.Sum(from, from + 1s).spend) / 6; }
+
+TEST(Cut, BindsAsItArrivesWhateverChangeFollows) {
   for (const std::string later :
        {R"("budget", value = 0.15)", R"("budget", value = 0.1)", R"("policy", disabled = ["large"])"}) {
     SCOPED_TRACE(later);
-    Trial trial(Script(9s, kBusy,
+    Trial trial(Script(7s, kBusy,
                        R"({ at_s = 3.3, do = "budget", value = 0.15 }, { at_s = 3.9, do = )" + later + " }"));
     trial.FinishAndCheck();
-    EXPECT_EQ(trial.Unanswered(0s, 5s), 0);
-    EXPECT_GT(trial.Unanswered(5s, 5600ms), 0);
+    EXPECT_EQ(trial.Unanswered(0s, 3100ms), 0);
+    for (Duration from = 3500ms; from < 6s; from += 250ms) EXPECT_LT(SpendFrom(trial, from), 1.05 * 0.15);
   }
 }
 
-TEST(Reprieve, AHostThatGetsTheCutLateKeepsToItInTime) {
+TEST(Cut, AHostThatGetsItLateKeepsToItInTime) {
   for (const std::string late : {"0.4", "0.5", "0.7"}) {
     SCOPED_TRACE(late);
-    Trial trial(Script(8s, kBusy, R"({ at_s = 3.99, do = "pause", fraction = 0.5, for_s = )" + late + R"( },
+    Trial trial(Script(7s, kBusy, R"({ at_s = 3.99, do = "pause", fraction = 0.5, for_s = )" + late + R"( },
                           { at_s = 4, do = "budget", value = 0.15 },
                           { at_s = 4.3, do = "kill", role = "control" })"));
     trial.run().Finish();
-    EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 1.05 * 0.15 * 6);
+    EXPECT_LT(SpendFrom(trial, 5s), 1.05 * 0.15);
   }
 }
 
-TEST(Reprieve, ACutThatMatchersGetLateIsKeptInTimeWithoutThePlanner) {
+TEST(Cut, OneThatMatchersGetLateIsKeptInTimeWithoutThePlanner) {
   for (const std::string fault : {R"("isolate", from = "control")", R"("pause")"}) {
-    for (const std::string late : {"0.2", "0.3", "0.6", "1", "1.3"}) {
+    for (const std::string late : {"0.2", "0.3", "0.6"}) {
       SCOPED_TRACE(fault + late);
       std::string events = R"({ at_s = 3.99, role = "router", do = )" + fault;
       events += ", for_s = " + late + R"( }, { at_s = 4, do = "budget", value = 0.15 },
-                                            { at_s = 5.68, do = "kill", role = "control" })";
-      Trial trial(Script(8s, kBusy, events));
+                                            { at_s = 4.95, do = "kill", role = "control" })";
+      Trial trial(Script(7s, kBusy, events));
       trial.run().Finish();
-      EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 1.05 * 0.15 * 6);
+      EXPECT_LT(SpendFrom(trial, 5s), 1.05 * 0.15);
     }
   }
 }
 
-// A fraction below 1 keeps the checker from letting the cut's two seconds wait.
+// A fraction below 1 keeps the checker from letting the cut's second wait.
 constexpr std::string_view kThreeBusy = R"(
   regions.east = { hosts = { gen2 = 3 }, rate = 450, rtt_ms = { west = 60, north = 60 } }
   regions.west = { hosts = { gen2 = 3 }, rate = 450, rtt_ms = { north = 20 } }
   regions.north = { hosts = { gen2 = 3 }, rate = 450 }
 )";
 
-TEST(Reprieve, ARegionThatIsCutOffAcrossACutKeepsToItInTimeWithoutThePlanner) {
+TEST(Cut, ARegionThatIsCutOffAcrossACutKeepsToItInTimeWithoutThePlanner) {
   // The operator is in the east.
   for (const char* region : {"west", "north"}) {
     SCOPED_TRACE(region);
     Trial trial(Script(8s, kThreeBusy,
                        absl::StrFormat(R"(
-        { at_s = 3.99, do = "isolate", role = "all", region = "%s", fraction = 0.99, for_s = 0.9, from = "other_regions" },
+        { at_s = 3.99, do = "isolate", role = "all", region = "%s", fraction = 0.99, for_s = 0.45, from = "other_regions" },
         { at_s = 4, do = "budget", value = 0.15 },
-        { at_s = 5.6, do = "kill", role = "control", fraction = 0.99 })",
+        { at_s = 4.9, do = "kill", role = "control", fraction = 0.99 })",
                                        region)));
     trial.FinishAndCheck();
   }
 }
 
-TEST(Reprieve, AnOutageThatEndsAtACutDoesNotShortenIt) {
+TEST(Cut, OneAtTheEndOfAnOutageBindsInTime) {
   for (const char* outage :
        {R"("isolate", role = "router", from = "control")", R"("pause", role = "control")",
         R"("pause", role = "store")", R"("kill", role = "control")"}) {
@@ -85,16 +88,15 @@ TEST(Reprieve, AnOutageThatEndsAtACutDoesNotShortenIt) {
   }
 }
 
-TEST(Reprieve, ACutThatIsSlowToStoreIsTimedFromItsAcknowledgement) {
+TEST(Cut, OneThatIsSlowToStoreBindsOnlyOnceItIsStored) {
   Trial trial(Script(10s, kBusy, R"({ at_s = 3.99, do = "pause", role = "store", fraction = 0.3 },
                                     { at_s = 4, do = "budget", value = 0.15 })"));
   trial.FinishAndCheck();
   // The store needs at least 0.6 s for a new leader.
-  EXPECT_EQ(trial.Unanswered(0s, 6550ms), 0);
+  EXPECT_EQ(trial.Unanswered(0s, 4400ms), 0);
 }
 
-// The coordinators' last read that lacked the cut is seconds old, and the receipt has far to go.
-TEST(Reprieve, ACutStoredAfterAnOutageIsNotEndedBeforeItsReceipt) {
+TEST(Cut, OneStoredAfterAnOutageBindsInFarRegionsInTime) {
   constexpr std::string_view kFarApart = R"(
     regions.east = { hosts = { gen2 = 4 }, rate = 200, rtt_ms = { west = 94, north = 82 } }
     regions.west = { hosts = { gen2 = 4 }, rate = 200, rtt_ms = { north = 90 } }
@@ -108,7 +110,7 @@ TEST(Reprieve, ACutStoredAfterAnOutageIsNotEndedBeforeItsReceipt) {
   }
 }
 
-TEST(Reprieve, NeverOutlastsTheCutsTwoSecondsWhoeverHearsLate) {
+TEST(Cut, BindsWithinItsSecondWhoeverHearsLate) {
   constexpr std::array kRoles = {"host", "router", "control", "store", "all"};
   constexpr std::array kRegions = {"east", "west", "north"};
   constexpr std::array kFaults = {R"("pause")", R"("kill")", R"("isolate", from = "everyone")",
@@ -123,10 +125,10 @@ TEST(Reprieve, NeverOutlastsTheCutsTwoSecondsWhoeverHearsLate) {
       const char* kind = pick(kFaults);
       absl::StrAppendFormat(
           &events, R"({ at_s = 3.99, role = "%s", region = "%s", fraction = 0.99, for_s = %.2f, do = %s },)",
-          role, region, 0.2 + 0.9 * random.Uniform(), kind);
+          role, region, 0.1 + 0.35 * random.Uniform(), kind);
     }
     events += R"({ at_s = 4, do = "budget", value = 0.15 },
-                 { at_s = 5.65, do = "kill", role = "control", fraction = 0.99, for_s = 2 })";
+                 { at_s = 4.95, do = "kill", role = "control", fraction = 0.99, for_s = 2 })";
     SCOPED_TRACE(events);
     Trial trial(Script(9s, kThreeBusy, events));
     // The faults may take most hosts away. Only the ceiling is in question.
@@ -134,15 +136,13 @@ TEST(Reprieve, NeverOutlastsTheCutsTwoSecondsWhoeverHearsLate) {
   }
 }
 
-TEST(Reprieve, StatusShowsACutInForceOnlyOnceItIsOver) {
+TEST(Cut, StatusShowsItInForceWithinASecond) {
   Trial trial(Script(9s, kBusy, R"({ at_s = 3, do = "budget", value = 0.15 })"));
-  trial.run().RunUntil(4200ms);
-  EXPECT_FALSE(trial.Status().in_force());
-  trial.run().RunUntil(5500ms);
+  trial.run().RunUntil(3900ms);
   EXPECT_TRUE(trial.Status().in_force());
 }
 
-TEST(Reprieve, ARaiseEndsAnOverloadWithoutThePlanner) {
+TEST(Cut, ARaiseEndsAnOverloadWithoutThePlanner) {
   Trial trial(Script(7s, "fleet_budget = 0.15\n" + std::string(kBusy),
                      R"({ at_s = 4, do = "budget", value = 0.9 })"));
   trial.FinishAndCheck();

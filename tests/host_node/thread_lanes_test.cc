@@ -1,7 +1,9 @@
 #include "tariff/node/host/thread_lanes.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <future>
 #include <latch>
 #include <thread>
@@ -40,8 +42,7 @@ absl::Status Burn(int begin, int end) {
 
 class ThreadLanesTest : public testing::Test {
  protected:
-  explicit ThreadLanesTest(int count = 2)
-      : lanes_(std::make_unique<ThreadLanes>(loop_, count, Duration(500), nullptr)) {
+  ThreadLanesTest() : lanes_(std::make_unique<ThreadLanes>(loop_, 2, Duration(500), nullptr)) {
     lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const BatchResult& result) {
       results_.push_back(result);
       if (results_.size() == awaited_) loop_.Stop();
@@ -134,76 +135,53 @@ TEST_F(ThreadLanesTest, WaitingForAnAcceleratorIsLaneTime) {
                 std::this_thread::sleep_for(milliseconds(100));
                 return absl::OkStatus();
               }));
-  // Not all of it, since a busy machine may stall the loop meanwhile.
-  EXPECT_GE(Await().took, milliseconds(5));
+  EXPECT_GE(Await().took, milliseconds(100));
 }
 
-TEST_F(ThreadLanesTest, TimeInWhichTheProcessStoodStillIsNotLaneTime) {
-  std::latch resumed(1);
-  lanes_->Run(Now(), 0, MakeBatch(1, milliseconds(5), [&](int, int) {
-                resumed.wait();
+TEST_F(ThreadLanesTest, AnOverrunIsChargedThoughTheLoopIsHeldUp) {
+  lanes_->Run(Now(), 0, MakeBatch(1, milliseconds(1), [](int, int) {
+                std::this_thread::sleep_for(milliseconds(300));
                 return absl::OkStatus();
               }));
   std::this_thread::sleep_for(milliseconds(400));
-  resumed.count_down();
-  EXPECT_LE(Await().took, milliseconds(5));
+  // Not all of it, since a busy machine may look paused for a while.
+  EXPECT_GE(Await().took, milliseconds(50));
 }
 
-class PlannedThreadTest : public ThreadLanesTest {
- protected:
-  PlannedThreadTest() : ThreadLanesTest(1) {}
+TEST_F(ThreadLanesTest, ALaneTakesItsNextBatchWithoutTheLoopsThread) {
+  const std::thread::id loop_thread = std::this_thread::get_id();
+  int left = 200;
+  int visits = 0;
+  Timer stop(loop_, [&](Time /*now*/) { loop_.Stop(); });
+  const Batch batch = MakeBatch(1, kWindow, Burn);
+  lanes_->ReportTo([&](Time now, int lane, const BatchResult& /*result*/) {
+    visits += std::this_thread::get_id() != loop_thread ? 1 : 0;
+    // The loop sleeps without a timer, and must be woken for this one.
+    --left > 0 ? lanes_->Run(now, lane, batch) : stop.Set(now + milliseconds(1));
+  });
+  lanes_->Run(Now(), 0, batch);
+  loop_.Run();
+  EXPECT_GT(visits, 100);
+}
 
-  // Starts a batch of 1000 items, which waits inside its first until `release_`.
-  void StartHeld() {
-    lanes_->Run(Now(), 0, MakeBatch(1000, std::chrono::hours(1), [this](int begin, int) {
-                  if (begin == 0) entered_.count_down();
-                  release_.wait();
-                  return absl::OkStatus();
-                }));
-    entered_.wait();
+// In milliseconds, what a child process is charged for work in which it is paused for 400.
+int ChargeOfAPause(Duration limit) {
+  const pid_t child = fork();
+  if (child == 0) {
+    PauseClock pauses;
+    const LaneStopwatch watch(pauses);
+    raise(SIGSTOP);
+    _exit(static_cast<int>(std::min(Millis(watch.Read(limit)), 255.F)));
   }
-  static PlannedBatch Planned(int items, Duration rest = {}, absl::Status status = {}) {
-    return {
-        MakeBatch(items, std::chrono::hours(1), [status = std::move(status)](int, int) { return status; }),
-        nullptr, false, rest};
-  }
-
-  std::latch entered_{1};
-  std::latch release_{1};
-  std::vector<BatchResult> passed_;
-};
-
-TEST_F(PlannedThreadTest, GoesOnFromAShortenedBatchAndWakesTheLoopOnlyForTheLast) {
-  StartHeld();
-  EXPECT_EQ(lanes_->Shorten(Now()), 1);
-  lanes_->Plan(Now(), std::vector{Planned(2), Planned(3, milliseconds(5))}, kNever);
-  release_.count_down();
-  const BatchResult last = Await();
-  EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
-  ASSERT_EQ(passed_.size(), 2U);
-  EXPECT_EQ(passed_[0].scored, 1);
-  EXPECT_EQ(passed_[1].scored, 2);
-  EXPECT_EQ(last.scored, 3);
-  EXPECT_GE(last.started, passed_[1].started + passed_[1].took + milliseconds(5));
+  int status = 0;
+  waitpid(child, &status, WUNTRACED);
+  std::this_thread::sleep_for(milliseconds(400));
+  kill(child, SIGCONT);
+  waitpid(child, &status, 0);
+  return WEXITSTATUS(status);
 }
 
-TEST_F(PlannedThreadTest, StopsAtABatchThatFails) {
-  lanes_->Plan(Now(), std::vector{Planned(2), Planned(3, {}, absl::InternalError("no model")), Planned(4)},
-               kNever);
-  EXPECT_TRUE(Await().failed);
-  EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
-  EXPECT_EQ(passed_.size(), 1U);
-}
-
-TEST_F(PlannedThreadTest, ARecalledBatchNeverRuns) {
-  StartHeld();
-  lanes_->Plan(Now(), std::vector{Planned(2)}, kNever);
-  EXPECT_NE(lanes_->Recall(Now(), passed_), std::nullopt);
-  release_.count_down();
-  EXPECT_EQ(Await().scored, 1000);
-  EXPECT_EQ(lanes_->Recall(Now(), passed_), std::nullopt);
-  EXPECT_TRUE(passed_.empty());
-}
+TEST(LaneStopwatch, WorkThatMeetsAPauseIsChargedItsLimit) { EXPECT_EQ(ChargeOfAPause(milliseconds(30)), 30); }
 
 }  // namespace
 }  // namespace tariff

@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
+#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -58,6 +59,10 @@ class Mailbox {
     return std::exchange(tasks_, {});
   }
 
+  // Held by whichever thread takes a turn. `running` is under it.
+  std::mutex turn;
+  bool running = false;
+
  private:
   std::mutex mutex_;
   int doorbell_;
@@ -79,10 +84,13 @@ Loop::~Loop() {
   mailbox_->Close();
   deferred_.clear();
   doorbell_.reset();
+  alarm_.reset();
 }
 
 void Loop::Run() {
   prctl(PR_SET_TIMERSLACK, 1000UL);
+  const std::lock_guard turn(mailbox_->turn);
+  mailbox_->running = true;
   RunDeferred();
   while (!stopped_) {
     if (slow_.empty()) Nap();
@@ -98,7 +106,30 @@ void Loop::Run() {
     RunDeferred();
     DeliverSlow();
   }
-  stopped_ = false;
+  stopped_ = mailbox_->running = false;
+}
+
+void Loop::FallAsleep(Time until) {
+  gone_.clear();
+  asleep_until_ = until;
+  mailbox_->turn.unlock();
+}
+
+void Loop::Awaken() {
+  const int error = errno;
+  mailbox_->turn.lock();
+  asleep_until_.reset();
+  errno = error;
+}
+
+void Loop::Visit(Task task) {
+  std::exchange(task, nullptr)();
+  RunDeferred();
+  const Time next = NextWake();
+  if (next >= asleep_until_) return;
+  asleep_until_ = next;
+  const itimerspec when{.it_value = ToTimespec(std::max(next, now_).time_since_epoch())};
+  timerfd_settime(alarm_->number(), TFD_TIMER_ABSTIME, &when, nullptr);
 }
 
 // Sleeps until its next turn. While the loop naps it is not waiting on epoll, so senders need not wake it.
@@ -111,7 +142,9 @@ void Loop::Nap() {
   const Time until = std::min(turns_.next_at(), NextWake());
   if (until <= now) return;
   const timespec wait = ToTimespec(until - now);
+  FallAsleep(until);
   nanosleep(&wait, nullptr);
+  Awaken();
 }
 
 // Waits for input until `until`, and returns a time such that all input from before it has been delivered.
@@ -119,8 +152,10 @@ Time Loop::DeliverInput(Time until) {
   const bool new_round = slow_.empty();
   const Time start = Now();
   const timespec wait = ToTimespec(until > start ? until - start : Duration::zero());
+  FallAsleep(until);
   const int count =
       epoll_pwait2(epoll_.get(), events_.data(), kMaxEvents, until == kNever ? nullptr : &wait, nullptr);
+  Awaken();
   if (count < 0 && errno == EINTR) return kLongAgo;
   if (Checked(count, "epoll_pwait2") == 0) return std::max(start, until);
 
@@ -131,7 +166,8 @@ Time Loop::DeliverInput(Time until) {
   for (size_t delivered = 1; !undelivered_.empty(); ++delivered) {
     const epoll_event event = undelivered_.front();
     undelivered_ = undelivered_.subspan(1);
-    if (const auto* watch = static_cast<Watch*>(event.data.ptr)) {
+    const auto* watch = static_cast<Watch*>(event.data.ptr);
+    if (watch != nullptr && std::ranges::count(gone_, watch) == 0) {
       if (!watch->slow_) {
         watch->Deliver(event.events);
       } else if (new_round) {
@@ -214,6 +250,22 @@ std::function<void(Loop::Task)> Loop::Poster() const {
   return [mailbox = mailbox_](Task task) { mailbox->Put(std::move(task)); };
 }
 
+std::function<void(Loop::Task)> Loop::Visitor() {
+  if (!alarm_) {
+    const int alarm = Checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create");
+    alarm_ = std::make_unique<Watch>(*this, Descriptor(alarm), [alarm](uint32_t /*events*/) {
+      eventfd_t expiries = 0;
+      eventfd_read(alarm, &expiries);
+    });
+  }
+  return [this, mailbox = mailbox_](Task task) {
+    // Whoever waited for the lock could starve behind a busy loop.
+    std::unique_lock turn(mailbox->turn, std::try_to_lock);
+    if (turn && mailbox->running) return Visit(std::move(task));
+    mailbox->Put(std::move(task));
+  };
+}
+
 void Loop::Drive(Role& role) { roles_.push_back(&role); }
 void Loop::Release(Role& role) { std::erase(roles_, &role); }
 
@@ -224,6 +276,7 @@ Watch::Watch(Loop& loop, Descriptor descriptor, std::function<void(uint32_t)> on
 }
 
 Watch::~Watch() {
+  if (loop_.asleep_until_) loop_.gone_.push_back(this);
   for (epoll_event& event : loop_.undelivered_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }

@@ -41,6 +41,9 @@ class Loop {
   void Post(Task task);
   // Posts like Post, and may be kept by a thread that outlives the loop.
   std::function<void(Task)> Poster() const;
+  // The same, but while the loop's thread sleeps the caller runs the task itself, as a turn of the loop, and
+  // writes what it sent. That wakes no thread. Turns never overlap.
+  std::function<void(Task)> Visitor();
 
   // Wakes `role` whenever its NextWake() has come, until Release(). It does not call Start().
   void Drive(Role& role);
@@ -66,6 +69,10 @@ class Loop {
   friend class Timer;
   using Timers = std::multimap<Time, Timer*>;
 
+  void Visit(Task task);
+  // Visitors may come between these two.
+  void FallAsleep(Time until);
+  void Awaken();
   void Nap();
   Time DeliverInput(Time until);
   void DeliverSlow();
@@ -82,6 +89,11 @@ class Loop {
   std::deque<epoll_event> slow_;
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Watch> doorbell_;
+  // Wakes the loop for a timer that a visitor set.
+  std::unique_ptr<Watch> alarm_;
+  std::optional<Time> asleep_until_;
+  // Watches that visitors have destroyed, which epoll may have just named.
+  std::vector<const Watch*> gone_;
   std::vector<Role*> roles_;
   Timers timers_;
   std::vector<Task> deferred_;

@@ -32,7 +32,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   return process;
 }
 
-void HostProcess::Run(Ranker& ranker, ClockedLanes& lanes) {
+void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
   const std::unique_ptr<Host> host = MakeHost(config_, node_->network(), ranker, lanes, ledger());
   lanes.ReportTo(std::bind_front(&Host::OnBatchDone, host.get()));
   std::string said;

@@ -4,8 +4,8 @@
 #include <memory>
 
 #include "tariff/host/host.h"
-#include "tariff/node/host/clocked_lanes.h"
 #include "tariff/node/host/ledger_writer.h"
+#include "tariff/node/host/real_lanes.h"
 #include "tariff/node/host/run_host.h"
 #include "tariff/node/node.h"
 
@@ -22,7 +22,7 @@ class HostProcess {
   Ledger* ledger() { return ledger_.get(); }
 
   // Runs a host on these lanes until it is told to stop, and has drained.
-  void Run(Ranker& ranker, ClockedLanes& lanes);
+  void Run(Ranker& ranker, RealLanes& lanes);
 
  private:
   HostProcess() = default;

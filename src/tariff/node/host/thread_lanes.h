@@ -3,16 +3,16 @@
 #include <memory>
 #include <vector>
 
-#include "tariff/node/host/clocked_lanes.h"
+#include "tariff/net/loop.h"
+#include "tariff/node/host/lane_stopwatch.h"
+#include "tariff/node/host/real_lanes.h"
 
 namespace tariff {
 
-// The processor time that the calling thread has used.
-std::chrono::nanoseconds ThreadCpuTime();
-
 // A thread for each lane. It scores a batch in chunks, sized from the pace so far, and looks at the limit and
-// for an interrupt between them.
-class ThreadLanes final : public ClockedLanes, public PlannedLane {
+// for an interrupt between them. It reports to the host itself, as a visitor of the loop, and so takes up its
+// next batch without waking a thread or waiting for one.
+class ThreadLanes final : public RealLanes {
  public:
   // A chunk aims to take `chunk`, and has one item at least.
   ThreadLanes(Loop& loop, int count, Duration chunk, const std::shared_ptr<Ranker>& ranker);
@@ -22,19 +22,11 @@ class ThreadLanes final : public ClockedLanes, public PlannedLane {
   bool interruptible() const override { return true; }
   void Run(Time now, int lane, Batch batch) override;
   void Interrupt(Time now, int lane) override;
-  PlannedLane* planned() override { return count() == 1 ? this : nullptr; }
-
-  void Plan(Time now, std::span<const PlannedBatch> plan, Time recall_at) override;
-  std::optional<Time> Recall(Time now, std::vector<BatchResult>& passed) override;
-  int Shorten(Time now) override;
 
  private:
   class Worker;
-  struct Outcome;
 
-  BatchResult ResultOf(Time now, const Outcome& outcome);
-  void Deliver(Time now, int lane, const Outcome& outcome);
-
+  Loop& loop_;
   std::vector<std::shared_ptr<Worker>> workers_;
 };
 

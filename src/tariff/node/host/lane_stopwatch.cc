@@ -1,0 +1,42 @@
+#include "tariff/node/host/lane_stopwatch.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <ctime>
+
+#include "tariff/net/loop.h"
+
+namespace tariff {
+namespace {
+
+// How often the calling thread has waited for anything but a processor.
+int64_t TimesBlocked() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nvcsw;
+}
+
+}  // namespace
+
+std::chrono::nanoseconds ThreadCpuTime() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+LaneStopwatch::LaneStopwatch(PauseClock& pauses)
+    : pauses_(pauses),
+      paused_(pauses.Read()),
+      started_(Now()),
+      cpu_(ThreadCpuTime()),
+      blocked_(TimesBlocked()) {}
+
+Duration LaneStopwatch::Read(Duration limit) const {
+  const Duration cpu = std::chrono::ceil<Duration>(ThreadCpuTime() - cpu_);
+  const Duration wall = Now() - started_;
+  if (TimesBlocked() == blocked_) return std::min(wall, cpu);
+  return std::min(wall, std::max({cpu, limit, wall - (pauses_.Read() - paused_)}));
+}
+
+}  // namespace tariff

@@ -124,3 +124,10 @@ groups:
         annotations:
           summary: "The fleet has been pinned to one depth for an hour."
           runbook: docs/runbook.md#tariffpinned
+      - alert: TariffCertificateExpiring
+        expr: min by (of) (tariff_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A {{ $labels.of }} certificate, or its authority's, ends in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#tariffcertificateexpiring

@@ -92,3 +92,14 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="TariffNoPlanner"}', value: 1}
+
+  - name: a certificate's end is announced two weeks ahead
+    interval: 1m
+    input_series:
+      - {series: 'tariff_certificate_expiry_timestamp_seconds{of="host"}', values: 1200000x20}
+      - {series: 'tariff_certificate_expiry_timestamp_seconds{of="router"}', values: 1300000x20}
+    promql_expr_test:
+      - expr: count by (of) (ALERTS{alertname="TariffCertificateExpiring", alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{of="host"}', value: 1}

@@ -1,7 +1,5 @@
 #include "cli/operating.h"
 
-#include <openssl/ssl.h>
-
 #include <CLI/CLI.hpp>
 #include <iostream>
 #include <memory>
@@ -42,7 +40,7 @@ absl::StatusOr<Operator> Connect(const FleetFlags& flags) {
       Tls::Load(flags.certs, flags.name.empty() ? "operator" : "operator-" + flags.name);
   if (!tls.ok()) return absl::InvalidArgumentError(tls.status().message());
   // Coordinators would only hang up.
-  const std::optional<Credential> own = CredentialOf(SSL_CTX_get0_certificate((*tls)->context()));
+  const std::optional<Credential> own = (*tls)->own();
   if (!own || own->kind != Credential::Kind::kOperator) {
     return absl::PermissionDeniedError("the certificate is not an operator's");
   }

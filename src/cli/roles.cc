@@ -61,6 +61,11 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
   command.add_option("--max-in-flight", role.max_in_flight, "Requests past this many are refused")
       ->check(CLI::Range(1, 10'000'000))
       ->capture_default_str();
+  command
+      .add_option("--memory-mb", flags->memory_mb,
+                  "The most memory that callers' connections and calls can take")
+      ->check(CLI::Range(16, 1'000'000))
+      ->capture_default_str();
   command.add_option("--model", flags->model, "The value model; with none, callers send the estimates")
       ->check(CLI::IsMember({"none", "fennel"}))
       ->capture_default_str();

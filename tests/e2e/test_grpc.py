@@ -135,8 +135,13 @@ def test_a_malformed_request_is_told_why_and_harms_no_other(api, fields, code, w
 def test_calls_that_are_not_the_api(api):
     assert failure(api.rank, b"\x1a\x01\xff").code() == Code.INVALID_ARGUMENT
     assert failure(api.channel.unary_unary("/tariff.v1.Ranking/Other"), b"").code() == Code.UNIMPLEMENTED
-    compressed = failure(api.rank, api.request(payload=bytes(1000)), compression=grpc.Compression.Gzip)
-    assert compressed.code() == Code.UNIMPLEMENTED
+
+
+@pytest.mark.parametrize("compression", [grpc.Compression.Gzip, grpc.Compression.Deflate])
+def test_a_caller_may_compress(api, compression):
+    assert api.rank(api.request(payload=bytes(9000)), timeout=30, compression=compression).HasField("answer")
+    error = failure(api.rank, api.request(payload=bytes(50_000_000)), compression=compression)
+    assert error.code() == Code.RESOURCE_EXHAUSTED
 
 
 def test_cancelled_calls_leave_nothing_open(api, fleet):

@@ -14,7 +14,9 @@ class FedStream final : public Stream {
   ~FedStream() override { handler_ = nullptr; }
   void Start(Handler& handler) override { handler_ = &handler; }
   std::string& Output() override { return output_; }
+  void Write(std::string_view /*bytes*/) override {}
   size_t Unsent() const override { return 0; }
+  bool Blocked() const override { return false; }
   void Finish() override {}
   const std::string& address() const override { return address_; }
   bool secure() const override { return false; }
@@ -69,20 +71,18 @@ void Fuzz(uint8_t choice, std::string_view bytes) {
   Echo echo(board);
   board.Attach(echo);
   Stream::Handler* handler = nullptr;
-  const auto connection = std::make_shared<GrpcConnection>(
-      std::make_unique<FedStream>(handler),
-      [&](std::string_view method, const Credential& peer) { return ServePublicMethod(board, method, peer); },
-      nullptr);
+  GrpcFront front(board, 4);
+  front.Accept(std::make_unique<FedStream>(handler));
   handler->OnReady(Now(), {});
   handler->OnBytes(Now(), Opening(kMethods[choice % 4]));
-  if (connection->idle()) std::abort();
+  if (front.buffered() == 0) std::abort();
   const size_t piece = 1 + choice / 4 * 8;
   for (size_t at = 0; at < bytes.size() && handler != nullptr; at += piece) {
     handler->OnBytes(Now(), bytes.substr(at, piece));
     if (handler != nullptr) handler->OnFlush(Now());
   }
   if (handler != nullptr) handler->OnEnd(Now(), "");
-  if (board.size() != 0) std::abort();
+  if (board.size() != 0 || front.buffered() != 0) std::abort();
   board.Detach();
 }
 

@@ -1,8 +1,12 @@
 #include "tariff/net/frames.h"
 
+#include <zlib.h>
+
 #include <random>
 
 #include "net/harness.h"
+#include "tariff/net/byte_queue.h"
+#include "tariff/net/grpc_encoding.h"
 #include "tariff/net/grpc_headers.h"
 
 namespace tariff {
@@ -36,6 +40,45 @@ TEST(Frames, AnOversizedOneIsRefusedByItsHeader) {
   const auto none = [](uint8_t, std::string_view) { return false; };
   EXPECT_TRUE(deframer.Feed(std::string("\0\0\0\0", 4), none).ok());
   EXPECT_EQ(deframer.Feed("\x65", none).message(), "a message of 101 bytes is over the limit of 100");
+}
+
+TEST(ByteQueue, GivesBackWhatWasPutInHoweverItIsTaken) {
+  std::mt19937 random(1);
+  ByteQueue queue;
+  std::string expected;
+  for (int step = 0; step < 3000; ++step) {
+    std::string bytes(random() % (random() % 4 == 0 ? 40'000 : 50), static_cast<char>(step));
+    if (random() % 2 == 0) {
+      expected += bytes;
+      random() % 2 == 0 ? queue.Append(bytes) : queue.Adopt(std::move(bytes));
+    } else {
+      bytes.resize(queue.Take(bytes));
+      ASSERT_TRUE(expected.starts_with(bytes)) << step;
+      expected.erase(0, bytes.size());
+    }
+    ASSERT_EQ(queue.size(), expected.size());
+    std::array<iovec, 1> first{};
+    ASSERT_EQ(queue.Peek(first), expected.empty() ? 0 : 1);
+    ASSERT_TRUE(
+        expected.starts_with(std::string_view(static_cast<char*>(first[0].iov_base), first[0].iov_len)));
+  }
+}
+
+TEST(GrpcEncoding, DecompressesUpToTheLimitAndNamesEachFault) {
+  const std::string plain(5000, 'x');
+  std::string packed(100, 0);
+  uLongf size = packed.size();
+  compress(reinterpret_cast<Bytef*>(packed.data()), &size, reinterpret_cast<const Bytef*>(plain.data()),
+           plain.size());
+  packed.resize(size);
+  const GrpcEncoding deflate = ParseGrpcEncoding("deflate");
+  EXPECT_EQ(Decompress(deflate, packed, 5000).value(), plain);
+  EXPECT_TRUE(absl::IsResourceExhausted(Decompress(deflate, packed, 4999).status()));
+  for (const std::string& bad : {packed.substr(0, size - 1), packed + "x", std::string()}) {
+    EXPECT_TRUE(absl::IsInternal(Decompress(deflate, bad, 5000).status()));
+  }
+  EXPECT_TRUE(absl::IsInternal(Decompress(ParseGrpcEncoding(""), packed, 5000).status()));
+  EXPECT_TRUE(absl::IsUnimplemented(Decompress(ParseGrpcEncoding("snappy"), packed, 5000).status()));
 }
 
 TEST(GrpcHeaders, Timeouts) {

@@ -1,3 +1,6 @@
+#include <random>
+
+#include "net/calls.h"
 #include "net/harness.h"
 #include "tariff/net/grpc_channel.h"
 #include "tariff/net/grpc_connection.h"
@@ -9,28 +12,6 @@ namespace {
 
 using absl::StatusCode;
 using testing::IsEmpty;
-
-v1::RankRequest Request(uint64_t id, size_t payload = 0) {
-  v1::RankRequest request;
-  request.set_request_id(id);
-  request.set_payload(std::string(payload, 'x'));
-  return request;
-}
-
-wire::Message Answer(const v1::RankRequest& request, bool provisional = false) {
-  wire::Message message;
-  message.mutable_response()->set_request_id(request.request_id());
-  message.mutable_response()->set_provisional(provisional);
-  message.mutable_response()->mutable_answer()->set_payload(request.payload());
-  return message;
-}
-
-struct ClientCall : GrpcCall {
-  void OnMessage(Time /*now*/, std::string_view /*message*/) override { ++responses; }
-  void OnEnd(Time /*now*/, const absl::Status& ended) override { status = ended; }
-  int responses = 0;
-  std::optional<absl::Status> status;
-};
 
 class GrpcTest : public NetTest {
  protected:
@@ -167,6 +148,49 @@ TEST_F(GrpcTest, AHalfClosedStreamEndsWithItsLastFinalResponse) {
   ASSERT_TRUE(RunUntil([&] { return call->status.has_value(); }));
   EXPECT_EQ(call->status, absl::OkStatus());
   EXPECT_EQ(call->responses, 3);
+}
+
+TEST_F(GrpcTest, AnOversizedRequestEndsItsStreamOnlyOnceTheOthersAreAnswered) {
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto call = Start(*connection, kRankStreamMethod);
+  for (const size_t payload : {size_t{0}, 2 * kMaxGrpcRequestBytes, size_t{0}})
+    call->Write(Request(1, payload));
+  const auto later = Start(*connection, kRankMethod);
+  later->Write(Request(2, 3 * kMaxGrpcRequestBytes));
+  ASSERT_TRUE(RunUntil([&] { return later->status && !gateway_.messages.empty(); }));
+  EXPECT_FALSE(call->status);
+  gateway_.board.Send(gateway_.opened[0], Answer(Request(1)));
+  ASSERT_TRUE(RunUntil([&] { return call->status.has_value(); }));
+  EXPECT_EQ(call->responses, 1);
+  EXPECT_EQ(call->status->code(), StatusCode::kResourceExhausted);
+  EXPECT_EQ(gateway_.messages.size(), 1);
+}
+
+TEST_F(GrpcTest, CancelsAtAnyMomentAndRateHarmNoOtherCallAndLeaveNothing) {
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto kept = Start(*connection, kRankStreamMethod);
+  std::mt19937 random(1);
+  gateway_.on_message = [&](LinkId link, const wire::Message& message) {
+    if (message.call().request_id() == 1) gateway_.board.Send(link, Answer(message.call()));
+  };
+  std::vector<std::shared_ptr<ClientCall>> calls;
+  for (int round = 1; round <= 60; ++round) {
+    for (const auto& call : std::exchange(calls, {})) call->Cancel();
+    for (int count = 0; count < 100; ++count) {
+      ClientCall& call =
+          *calls.emplace_back(Start(*connection, random() % 2 == 0 ? kRankMethod : kRankStreamMethod));
+      if (random() % 4 > 0) call.Write(Request(random() % 2, random() % 50 == 0 ? 200'000 : 0));
+      if (random() % 2 > 0) call.Finish();
+      if (random() % 4 == 0) call.Cancel();
+    }
+    kept->Write(Request(1));
+    ASSERT_TRUE(RunUntil([&] { return kept->responses == round || kept->status; }));
+  }
+  EXPECT_TRUE(connection->Usable() && !kept->status);
+  for (const auto& call : calls) call->Cancel();
+  kept->Cancel();
+  EXPECT_TRUE(
+      RunUntil([&] { return gateway_.board.size() + front_->buffered() + front_->in_flight() == 0; }));
 }
 
 TEST_F(GrpcTest, ALinkDoesNotOpenToAServerThatOnlyAccepts) {

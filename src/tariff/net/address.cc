@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <asio/ip/udp.hpp>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 
@@ -27,6 +28,15 @@ std::string FormatAddress(const HostPort& address) {
   return absl::StrCat(bracketed ? "[" : "", address.host, bracketed ? "]:" : ":", address.port);
 }
 
+std::optional<std::string> SocketPath(std::string_view address) {
+  for (const std::string_view scheme : {"unix://", "unix:"}) {
+    if (address.starts_with(scheme) && !ParseAddress(address).ok()) {
+      return std::string(address.substr(scheme.size()));
+    }
+  }
+  return std::nullopt;
+}
+
 bool IsIpAddress(const std::string& text) {
   std::error_code error;
   asio::ip::make_address(text, error);
@@ -46,9 +56,10 @@ absl::Status CheckSource(const std::string& source) {
 
 bool IsLoopback(std::string_view address) {
   const absl::StatusOr<HostPort> parsed = ParseAddress(address);
-  if (!parsed.ok()) return false;
-  return parsed->host == "localhost" ||
-         (IsIpAddress(parsed->host) && asio::ip::make_address(parsed->host).is_loopback());
+  if (!parsed.ok()) return SocketPath(address).has_value();
+  if (IsIpAddress(parsed->host)) return asio::ip::make_address(parsed->host).is_loopback();
+  const std::string name = absl::AsciiStrToLower(parsed->host);
+  return name == "localhost" || name == "localhost.";
 }
 
 }  // namespace tariff

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,10 +17,13 @@ struct HostPort {
 absl::StatusOr<HostPort> ParseAddress(std::string_view address);
 std::string FormatAddress(const HostPort& address);
 
+// The PATH of unix:PATH or unix://PATH, as gRPC writes a Unix socket. Only diallers take those.
+std::optional<std::string> SocketPath(std::string_view address);
+
 bool IsIpAddress(const std::string& text);
 // Whether connections can be made from this IP address. Empty leaves the choice to the system.
 absl::Status CheckSource(const std::string& source);
-// Whether the host of HOST:PORT is `localhost` or a loopback address.
+// Whether the host of HOST:PORT is `localhost` or a loopback address, or the address is a Unix socket.
 bool IsLoopback(std::string_view address);
 
 }  // namespace tariff

@@ -52,7 +52,7 @@ std::vector<Subject> Subjects(const CertificateOptions& options) {
 
 absl::Status Check(const CertificateOptions& options) {
   const std::regex name("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}");
-  const std::regex host(R"((\*\.)?[A-Za-z0-9][A-Za-z0-9.-]{0,250})");
+  const std::regex host(R"((\*\.)?[A-Za-z0-9_][A-Za-z0-9._-]{0,250})");
   for (const std::string& one : options.operators) {
     if (one.size() < 64 && std::regex_match(one, name)) continue;
     return absl::InvalidArgumentError(

@@ -2,6 +2,7 @@
 
 #include <asio/ip/tcp.hpp>
 #include <functional>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "tariff/net/address.h"
@@ -10,13 +11,15 @@
 namespace tariff {
 
 using Endpoint = asio::ip::tcp::endpoint;
+using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
 
-// Blocks if the host is a name. It prefers IPv4, so that both ends of a name with two families choose alike.
-absl::StatusOr<Endpoint> Resolve(std::string_view address);
+// All that HOST:PORT stands for, at least one, and IPv4 first. It blocks if the host is a name.
+Endpoints Resolve(std::string_view address);
 
-// Looks names up on another thread. `done` runs later on the loop, unless `wanted` has expired.
+// `done` runs later on the loop, unless `wanted` has expired. Each name is looked up on a thread of its own,
+// so a name server that is silent about one holds up no other.
 void ResolveLater(Loop& loop, const std::string& address, const std::weak_ptr<void>& wanted,
-                  std::function<void(const absl::StatusOr<Endpoint>&)> done);
+                  std::function<void(const Endpoints&)> done);
 
 void SetSocketOption(int socket, int level, int option, int value);
 // The text of errno.

@@ -60,6 +60,7 @@ absl::Status Deframer::Feed(std::string_view bytes, OnFrame on_frame) {
     } else if (bytes.empty()) {
       return absl::OkStatus();
     } else {
+      partial_.reserve(size);
       const std::string_view piece = bytes.substr(0, size - partial_.size());
       partial_.append(piece);
       bytes.remove_prefix(piece.size());

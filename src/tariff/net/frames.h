@@ -26,8 +26,10 @@ class Deframer {
   // ResourceExhausted as soon as a header states too large a body. After that, or after `on_frame` says to
   // stop, it must not be fed again.
   absl::Status Feed(std::string_view bytes, OnFrame on_frame);
-  // The bytes that it holds of an unfinished frame.
-  size_t held() const { return partial_.size(); }
+  // The memory that it holds for an unfinished frame.
+  size_t held() const { return partial_.empty() ? 0 : partial_.capacity(); }
+  // Frees that. It must not be fed again.
+  void Abandon() { std::string().swap(partial_); }
 
  private:
   size_t max_body_;

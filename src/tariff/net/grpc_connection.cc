@@ -2,11 +2,11 @@
 
 #include <nghttp2/nghttp2.h>
 
+#include <algorithm>
 #include <array>
 
 #include "absl/container/inlined_vector.h"
 #include "absl/strings/str_cat.h"
-#include "tariff/net/grpc_headers.h"
 #include "tariff/net/log.h"
 
 namespace tariff {
@@ -15,7 +15,10 @@ namespace {
 // Input is consumed as it arrives, so windows need only keep a long path full.
 constexpr int32_t kStreamWindow = 8 << 20;
 constexpr int32_t kConnectionWindow = 32 << 20;
+constexpr uint32_t kMaxHeaderBytes = 64 << 10;
 constexpr uint8_t kUncompressed = 0;
+// What an open call, or a frame that waits in libnghttp2, takes besides its messages.
+constexpr size_t kCallBytes = 1024;
 
 using Fields = absl::InlinedVector<nghttp2_nv, 8>;
 
@@ -31,7 +34,10 @@ nghttp2_nv Fixed(std::string_view name, std::string_view value) {
   return Field(name, value, NGHTTP2_NV_FLAG_NO_COPY_NAME | NGHTTP2_NV_FLAG_NO_COPY_VALUE);
 }
 
-Fields ResponseFields() { return {Fixed(":status", "200"), Fixed("content-type", "application/grpc")}; }
+Fields ResponseFields() {
+  return {Fixed(":status", "200"), Fixed("content-type", "application/grpc"),
+          Fixed("grpc-accept-encoding", kGrpcEncodings)};
+}
 
 // Gives `submit` the fields with the status added.
 void WithStatus(Fields fields, const absl::Status& status, absl::FunctionRef<void(const Fields&)> submit) {
@@ -58,26 +64,12 @@ struct GrpcConnection::Callbacks {
   static int OnHeader(nghttp2_session* /*session*/, const nghttp2_frame* /*frame*/, const uint8_t* name_bytes,
                       size_t name_size, const uint8_t* value_bytes, size_t value_size, uint8_t /*flags*/,
                       void* user) {
-    Headers& headers = Of(user).headers_;
-    const std::string_view name = Text(name_bytes, name_size);
-    const std::string_view value = Text(value_bytes, value_size);
-    if (name == ":path") headers.path = value;
-    if (name == ":method") headers.is_post = value == "POST";
-    if (name == ":status") headers.http_status = value;
-    if (name == "content-type") headers.is_grpc = value.starts_with("application/grpc");
-    if (name == "grpc-timeout") headers.timeout = value;
-    if (name == "grpc-status") headers.grpc_status = value;
-    if (name == "grpc-message") headers.grpc_message = value;
+    Of(user).headers_.Note(Text(name_bytes, name_size), Text(value_bytes, value_size));
     return 0;
   }
 
   static int OnBeginHeaders(nghttp2_session* /*session*/, const nghttp2_frame* /*frame*/, void* user) {
-    Headers& headers = Of(user).headers_;
-    for (std::string* field : {&headers.path, &headers.timeout, &headers.http_status, &headers.grpc_status,
-                               &headers.grpc_message}) {
-      field->clear();
-    }
-    headers.is_post = headers.is_grpc = false;
+    Of(user).headers_ = {};
     return 0;
   }
 
@@ -90,10 +82,12 @@ struct GrpcConnection::Callbacks {
       self.Accept(head.stream_id);
     GrpcCall* call = self.Find(head.stream_id);
     if (call == nullptr || call->cancelled_) return 0;
-    if (!self.router_ && head.type == NGHTTP2_HEADERS) self.OnResponseHeaders(*call);
+    if (!self.serves_ && head.type == NGHTTP2_HEADERS) self.OnResponseHeaders(*call);
     if ((head.flags & NGHTTP2_FLAG_END_STREAM) == 0) return 0;
-    if (call->deframer_.held() > 0) self.Fail(*call, absl::InternalError("the last message is cut short"));
-    if (!self.router_) {
+    if (!call->deaf_ && call->deframer_.held() > 0) {
+      self.Fail(*call, absl::InternalError("the last message is cut short"));
+    }
+    if (!self.serves_) {
       call->Finish();
     } else if (!call->finished_) {
       call->OnHalfClose(self.now_);
@@ -110,7 +104,7 @@ struct GrpcConnection::Callbacks {
   // A server that has finished tells a client that has not to stop sending.
   static int OnSent(nghttp2_session* session, const nghttp2_frame* frame, void* user) {
     const nghttp2_frame_hd& head = frame->hd;
-    if (Of(user).router_ && head.type == NGHTTP2_HEADERS && (head.flags & NGHTTP2_FLAG_END_STREAM) != 0 &&
+    if (Of(user).serves_ && head.type == NGHTTP2_HEADERS && (head.flags & NGHTTP2_FLAG_END_STREAM) != 0 &&
         nghttp2_session_get_stream_remote_close(session, head.stream_id) == 0) {
       nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, head.stream_id, NGHTTP2_NO_ERROR);
     }
@@ -127,15 +121,14 @@ struct GrpcConnection::Callbacks {
     GrpcConnection& self = Of(user);
     GrpcCall* call = self.Find(id);
     if (call == nullptr) return NGHTTP2_ERR_TEMPORAL_CALLBACK_FAILURE;
-    const size_t size = call->output_.copy(reinterpret_cast<char*>(into), most, call->taken_);
-    call->taken_ += size;
-    if (call->taken_ > call->output_.size() / 2) call->output_.erase(0, std::exchange(call->taken_, 0));
+    if (call->cancelled_) return NGHTTP2_ERR_DEFERRED;
+    const size_t size = call->output_.Take({reinterpret_cast<char*>(into), most});
     self.Account(*call);
     if (!call->output_.empty() || !call->finished_) {
       return size > 0 ? static_cast<ssize_t>(size) : ssize_t{NGHTTP2_ERR_DEFERRED};
     }
     *flags |= NGHTTP2_DATA_FLAG_EOF;
-    if (self.router_) {
+    if (self.serves_) {
       *flags |= NGHTTP2_DATA_FLAG_NO_END_STREAM;
       WithStatus({}, *call->status_, [&](const Fields& fields) {
         nghttp2_submit_trailer(session, id, fields.data(), fields.size());
@@ -158,8 +151,10 @@ struct GrpcConnection::Callbacks {
     nghttp2_option* option = nullptr;
     nghttp2_option_new(&option);
     nghttp2_option_set_no_closed_streams(option, 1);
+    // Callers that hedge cancel often. What their calls can hold is bounded, so the rate needs no limit.
+    nghttp2_option_set_stream_reset_rate_limit(option, INT64_MAX, 0);
     nghttp2_session* session = nullptr;
-    const auto make = connection.router_ ? nghttp2_session_server_new2 : nghttp2_session_client_new2;
+    const auto make = connection.serves_ ? nghttp2_session_server_new2 : nghttp2_session_client_new2;
     make(&session, callbacks, &connection, option);
     nghttp2_option_del(option);
     nghttp2_session_callbacks_del(callbacks);
@@ -169,31 +164,30 @@ struct GrpcConnection::Callbacks {
 
 void GrpcCall::Write(const google::protobuf::MessageLite& message) {
   if (connection_ == nullptr || finished_) return;
-  AppendFrame(output_, kUncompressed, message);
+  std::string frame;
+  AppendFrame(frame, kUncompressed, message);
+  output_.Adopt(std::move(frame));
   connection_->Account(*this);
   connection_->Push(*this);
 }
 
 void GrpcCall::Finish(absl::Status status) {
   if (connection_ == nullptr || std::exchange(finished_, true)) return;
-  if (connection_->router_) status_ = std::move(status);
+  if (connection_->serves_) status_ = std::move(status);
   connection_->Push(*this);
 }
 
 void GrpcCall::Cancel() {
-  if (connection_ == nullptr || std::exchange(cancelled_, true)) return;
-  finished_ = true;
-  nghttp2_submit_rst_stream(connection_->session_, NGHTTP2_FLAG_NONE, id_, NGHTTP2_CANCEL);
-  connection_->FlushSoon();
+  if (connection_ != nullptr) connection_->Reset(*this, NGHTTP2_CANCEL);
 }
 
-GrpcConnection::GrpcConnection(std::unique_ptr<Stream> stream, Router router,
-                               std::function<void(GrpcConnection*)> on_end)
-    : stream_(std::move(stream)), router_(std::move(router)), on_end_(std::move(on_end)) {
+GrpcConnection::GrpcConnection(std::unique_ptr<Stream> stream, Server server)
+    : stream_(std::move(stream)), server_(std::move(server)) {
   session_ = Callbacks::NewSession(*this);
-  const std::array<nghttp2_settings_entry, 4> settings = {{
+  const std::array<nghttp2_settings_entry, 5> settings = {{
       {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxCallsPerConnection},
       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow},
+      {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, kMaxHeaderBytes},
       {NGHTTP2_SETTINGS_ENABLE_PUSH, 0},
       {NGHTTP2_SETTINGS_NO_RFC7540_PRIORITIES, 1},
   }};
@@ -210,7 +204,7 @@ GrpcConnection::~GrpcConnection() {
 std::shared_ptr<GrpcConnection> GrpcConnection::Dial(Loop& loop, const std::string& address,
                                                      StreamOptions options) {
   options.protocol = "h2";
-  return std::make_shared<GrpcConnection>(Stream::Dial(loop, address, options), nullptr, nullptr);
+  return std::make_shared<GrpcConnection>(Stream::Dial(loop, address, options), Server{});
 }
 
 bool GrpcConnection::Usable() const {
@@ -218,11 +212,13 @@ bool GrpcConnection::Usable() const {
 }
 
 void GrpcConnection::Call(std::string_view method, Time deadline, const GrpcCallPtr& call) {
+  const std::string authority = SocketPath(stream_->address()) ? "localhost" : stream_->address();
   Fields fields = {Fixed(":method", "POST"),
                    Fixed(":scheme", stream_->secure() ? "https" : "http"),
                    Field(":path", method),
-                   Field(":authority", stream_->address()),
+                   Field(":authority", authority),
                    Fixed("content-type", "application/grpc"),
+                   Fixed("grpc-accept-encoding", kGrpcEncodings),
                    Fixed("te", "trailers")};
   const std::string timeout = deadline == kNever ? "" : FormatGrpcTimeout(deadline - Now());
   if (!timeout.empty()) fields.push_back(Field("grpc-timeout", timeout, NGHTTP2_NV_FLAG_NO_INDEX));
@@ -253,6 +249,7 @@ void GrpcConnection::OnBytes(Time now, std::string_view bytes) {
       nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
   if (read < 0) return OnEnd(now, absl::StrCat("HTTP/2: ", nghttp2_strerror(static_cast<int>(read))));
   FlushSoon();
+  Report();
 }
 
 void GrpcConnection::OnFlush(Time now) {
@@ -260,23 +257,45 @@ void GrpcConnection::OnFlush(Time now) {
   now_ = now;
   const uint8_t* bytes = nullptr;
   ssize_t size = 0;
-  while ((size = nghttp2_session_mem_send(session_, &bytes)) > 0) stream_->Output().append(Text(bytes, size));
+  // Behind a full socket messages stay with their calls, where each is charged for its own.
+  while (!stream_->Blocked() && (size = nghttp2_session_mem_send(session_, &bytes)) > 0) {
+    stream_->Write(Text(bytes, size));
+  }
   if (size < 0) return OnEnd(now, absl::StrCat("HTTP/2: ", nghttp2_strerror(static_cast<int>(size))));
-  if (held_ > kMaxGrpcHeldBytes) return OnEnd(now, "too many unread or unfinished messages");
+  if (!serves_ && held_ > kMaxGrpcHeldBytes) return OnEnd(now, "too many unsent or unfinished messages");
   if (nghttp2_session_want_read(session_) == 0 && nghttp2_session_want_write(session_) == 0)
     stream_->Finish();
+  Report();
+}
+
+void GrpcConnection::Shed(Time now) {
+  if (!stream_) return;
+  std::vector<GrpcCall*> calls;
+  for (const auto& [id, call] : calls_) {
+    if (!call->cancelled_) calls.push_back(call.get());
+  }
+  if (stream_->Blocked() || calls.empty()) return OnEnd(now, "it does not read, and memory is short");
+  std::ranges::sort(calls, std::greater(), &GrpcCall::held_);
+  const size_t goal = held_ / 2;
+  WarnRarely(
+      absl::StrCat("gRPC from ", stream_->address(), ": memory is short, so its largest calls are ended"));
+  // gRPC reads this error as RESOURCE_EXHAUSTED.
+  for (auto call = calls.begin(); call != calls.end() && held_ > goal; ++call)
+    Reset(**call, NGHTTP2_ENHANCE_YOUR_CALM);
+  Report();
 }
 
 void GrpcConnection::OnEnd(Time now, std::string_view why) {
   const auto self = shared_from_this();
-  const std::string text = absl::StrCat(router_ ? "gRPC from " : "gRPC to ", stream_->address(), ": ",
+  const std::string text = absl::StrCat(serves_ ? "gRPC from " : "gRPC to ", stream_->address(), ": ",
                                         why.empty() ? "connection closed" : std::string(why));
   if (!why.empty()) WarnRarely(text);
   stream_.reset();
   const auto calls = std::exchange(calls_, {});
   for (const auto& [id, call] : calls) call->connection_ = nullptr;
   for (const auto& [id, call] : calls) call->OnEnd(now, absl::UnavailableError(text));
-  if (on_end_) on_end_(this);
+  Report();
+  if (server_.on_end) server_.on_end(this);
 }
 
 void GrpcConnection::Accept(int32_t id) {
@@ -286,12 +305,14 @@ void GrpcConnection::Accept(int32_t id) {
     return;
   }
   const std::optional<Duration> timeout = ParseGrpcTimeout(headers_.timeout);
-  GrpcCallPtr routed = router_(headers_.path, peer_);
+  GrpcCallPtr routed = server_.router(headers_.path, peer_);
   const bool known = routed != nullptr;
   GrpcCall& call = *(calls_[id] = known ? std::move(routed) : std::make_shared<Rejected>());
   call.connection_ = this;
   call.id_ = id;
   call.deframer_ = Deframer(kMaxGrpcRequestBytes);
+  call.encoding_ = ParseGrpcEncoding(headers_.encoding);
+  Account(call);
   if (timeout) call.deadline_ = now_ + *timeout;
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
   if (!timeout && !headers_.timeout.empty())
@@ -300,6 +321,7 @@ void GrpcConnection::Accept(int32_t id) {
 }
 
 void GrpcConnection::OnResponseHeaders(GrpcCall& call) const {
+  if (!headers_.encoding.empty()) call.encoding_ = ParseGrpcEncoding(headers_.encoding);
   if (!headers_.grpc_status.empty()) {
     call.status_ = ParseGrpcStatus(headers_.grpc_status, headers_.grpc_message);
   } else if (!headers_.http_status.empty() && (headers_.http_status != "200" || !headers_.is_grpc)) {
@@ -309,13 +331,15 @@ void GrpcConnection::OnResponseHeaders(GrpcCall& call) const {
 }
 
 void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
-  const auto listening = [&] { return router_ ? !call.finished_ : !call.cancelled_; };
+  const auto listening = [&] { return !call.deaf_ && !(serves_ && call.finished_); };
   if (!listening()) return;
   const absl::Status status = call.deframer_.Feed(bytes, [&](uint8_t type, std::string_view message) {
     if (type == kUncompressed) {
       call.OnMessage(now_, message);
     } else {
-      Fail(call, absl::UnimplementedError("compressed messages are not supported"));
+      const absl::StatusOr<std::string> plain =
+          Decompress(call.encoding_, message, serves_ ? kMaxGrpcRequestBytes : kMaxGrpcResponseBytes);
+      plain.ok() ? call.OnMessage(now_, *plain) : Fail(call, plain.status());
     }
     return listening();
   });
@@ -335,7 +359,7 @@ void GrpcConnection::OnCallClosed(int32_t id, uint32_t error) {
 }
 
 void GrpcConnection::OnSettings() {
-  if (router_ || std::exchange(heard_, true)) return;
+  if (serves_ || std::exchange(heard_, true)) return;
   for (const auto& [id, call] : decltype(calls_)(calls_)) call->OnStart(now_);
 }
 
@@ -354,15 +378,36 @@ void GrpcConnection::Push(GrpcCall& call) {
 }
 
 void GrpcConnection::Fail(GrpcCall& call, const absl::Status& status) {
-  if (router_) return call.Finish(status);
+  call.deaf_ = true;
+  if (serves_) return call.OnUnreadable(status);
   call.status_ = status;
   call.Cancel();
 }
 
+void GrpcConnection::Reset(GrpcCall& call, uint32_t error) {
+  if (std::exchange(call.cancelled_, true)) return;
+  call.finished_ = call.deaf_ = true;
+  call.output_ = {};
+  // A client's call may be cancelled from inside its deframer.
+  if (error != NGHTTP2_CANCEL) call.deframer_.Abandon();
+  Account(call);
+  nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, call.id_, error);
+  FlushSoon();
+}
+
 void GrpcConnection::Account(GrpcCall& call) {
   held_ -= call.held_;
-  call.held_ = call.output_.size() - call.taken_ + call.deframer_.held();
+  call.held_ = call.output_.size() + call.deframer_.held() + (call.cancelled_ ? 0 : kCallBytes);
   held_ += call.held_;
+}
+
+void GrpcConnection::Report() {
+  if (!server_.on_held) return;
+  const bool stuck = stream_ && stream_->Blocked();
+  const size_t queued =
+      stuck ? stream_->Unsent() + nghttp2_session_get_outbound_queue_size(session_) * kCallBytes : 0;
+  const size_t held = stream_ ? held_ + queued : 0;
+  if (held != reported_) server_.on_held(static_cast<ptrdiff_t>(held - std::exchange(reported_, held)));
 }
 
 void GrpcConnection::FlushSoon() {

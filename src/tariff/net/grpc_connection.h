@@ -7,7 +7,10 @@
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
+#include "tariff/net/byte_queue.h"
 #include "tariff/net/frames.h"
+#include "tariff/net/grpc_encoding.h"
+#include "tariff/net/grpc_headers.h"
 #include "tariff/net/stream.h"
 
 struct nghttp2_session;
@@ -17,7 +20,7 @@ namespace tariff {
 inline constexpr size_t kMaxGrpcRequestBytes = 1 << 20;
 inline constexpr size_t kMaxGrpcResponseBytes = 16 << 20;
 inline constexpr uint32_t kMaxCallsPerConnection = 10'000;
-// A connection's unfinished and unread messages together.
+// A client's unfinished and unsent messages together, on one connection.
 inline constexpr size_t kMaxGrpcHeldBytes = 64 << 20;
 
 class GrpcConnection;
@@ -38,6 +41,8 @@ class GrpcCall {
   virtual void OnMessage(Time now, std::string_view message) = 0;
   // At a server: the client will send no more.
   virtual void OnHalfClose(Time /*now*/) {}
+  // At a server: the client has sent what cannot be read, and nothing after it will be.
+  virtual void OnUnreadable(const absl::Status& status) { Finish(status); }
   // The last callback. At a client, `status` is the call's.
   virtual void OnEnd(Time /*now*/, const absl::Status& /*status*/) {}
 
@@ -51,8 +56,8 @@ class GrpcCall {
   int32_t id_ = 0;
   Time deadline_ = kNever;
   Deframer deframer_{0};
-  std::string output_;
-  size_t taken_ = 0;
+  GrpcEncoding encoding_ = GrpcEncoding::kIdentity;
+  ByteQueue output_;
   // Its part of the connection's held bytes.
   size_t held_ = 0;
   // What a server is to send, or what a client has been told.
@@ -60,6 +65,8 @@ class GrpcCall {
   bool responding_ = false;
   bool finished_ = false;
   bool cancelled_ = false;
+  // Its input is thrown away.
+  bool deaf_ = false;
 };
 
 using GrpcCallPtr = std::shared_ptr<GrpcCall>;
@@ -70,8 +77,16 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   // Makes the server's side of a call to /PACKAGE.SERVICE/METHOD; null if there is no such method.
   using Router = std::function<GrpcCallPtr(std::string_view method, const Credential& peer)>;
 
-  // A server if there is a `router`, and a client otherwise.
-  GrpcConnection(std::unique_ptr<Stream> stream, Router router, std::function<void(GrpcConnection*)> on_end);
+  // What a server needs. The two callbacks may shed or drop any connection.
+  struct Server {
+    Router router{};
+    // held() has changed by this much.
+    std::function<void(ptrdiff_t change)> on_held{};
+    std::function<void(GrpcConnection*)> on_end{};
+  };
+
+  // A server if there is a router, and a client otherwise.
+  GrpcConnection(std::unique_ptr<Stream> stream, Server server);
   ~GrpcConnection() override;
 
   static std::shared_ptr<GrpcConnection> Dial(Loop& loop, const std::string& address, StreamOptions options);
@@ -83,20 +98,15 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   // A server tells the client to make new calls elsewhere. Those already on their way are still served.
   void GoAway();
 
+  // The memory in its calls and their unfinished and unread messages.
+  size_t held() const { return reported_; }
+  // A server frees at least half of that, by ending the calls that hold the most with RESOURCE_EXHAUSTED. If
+  // the client does not read its socket, the connection ends.
+  void Shed(Time now);
+
  private:
   friend class GrpcCall;
   struct Callbacks;
-
-  // What the header block being read has said so far.
-  struct Headers {
-    std::string path;
-    std::string timeout;
-    std::string http_status;
-    std::string grpc_status;
-    std::string grpc_message;
-    bool is_post = false;
-    bool is_grpc = false;
-  };
 
   void OnReady(Time now, const Credential& peer) override;
   void OnBytes(Time now, std::string_view bytes) override;
@@ -111,19 +121,24 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   // Tells libnghttp2 that the call has something to send.
   void Push(GrpcCall& call);
   void Fail(GrpcCall& call, const absl::Status& status);
+  void Reset(GrpcCall& call, uint32_t error);
   void Account(GrpcCall& call);
+  void Report();
   void FlushSoon();
   GrpcCall* Find(int32_t id) const;
 
   std::unique_ptr<Stream> stream_;
-  const Router router_;
-  const std::function<void(GrpcConnection*)> on_end_;
+  const Server server_;
+  const bool serves_ = server_.router != nullptr;
   nghttp2_session* session_ = nullptr;
   Credential peer_;
   absl::flat_hash_map<int32_t, GrpcCallPtr> calls_;
-  Headers headers_;
+  // Of the block that is being read.
+  GrpcHeaders headers_;
   Time now_ = Now();
+  // The sum of its calls'.
   size_t held_ = 0;
+  size_t reported_ = 0;
   bool ready_ = false;
   bool heard_ = false;
 };

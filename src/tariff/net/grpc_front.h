@@ -5,31 +5,49 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/net/grpc_connection.h"
+#include "tariff/net/grpc_services.h"
 #include "tariff/net/listener.h"
+#include "tariff/net/request_memory.h"
 #include "tariff/net/switchboard.h"
 
 namespace tariff {
 
-// The server's side of a call to ranking, health or reflection; null if there is no such method.
-GrpcCallPtr ServePublicMethod(Switchboard& board, std::string_view method, const Credential& peer);
+inline constexpr size_t kDefaultCallerMemoryMb = 1024;
 
-// Serves the public API for the role on a switchboard.
+// Serves the public API for the role on a switchboard, within one cap on the memory that callers take:
+//
+//   a half     for connections; those past it are closed at once
+//   a quarter  for requests in flight; see RequestMemory
+//   a quarter  for calls, and their unfinished and unread messages; past it, whoever holds the most loses
+//   half
 class GrpcFront {
  public:
   // With `tls`, callers need a client's or an operator's credential. Without, `address` must be loopback.
   static absl::StatusOr<std::unique_ptr<GrpcFront>> Open(Switchboard& board, const std::string& address,
-                                                         TlsPtr tls);
+                                                         TlsPtr tls,
+                                                         size_t memory_mb = kDefaultCallerMemoryMb);
+  // One that does not listen.
+  GrpcFront(Switchboard& board, size_t memory_mb);
 
+  void Accept(std::unique_ptr<Stream> stream);
   // Stops listening, and tells clients to make new calls elsewhere.
   void Drain();
+  void Collect(MetricSink& sink) const;
   const std::string& address() const { return address_; }
   size_t connections() const { return connections_.size(); }
+  size_t buffered() const { return buffered_; }
+  size_t in_flight() const { return requests_.held(); }
 
  private:
-  explicit GrpcFront(Switchboard& board) : board_(board) {}
-  void Accept(std::unique_ptr<Stream> stream);
+  void OnHeld(ptrdiff_t change);
 
   Switchboard& board_;
+  const size_t max_buffered_;
+  size_t buffered_ = 0;
+  bool shedding_ = false;
+  size_t sheddings_ = 0;
+  RequestMemory requests_;
+  StandardServices services_;
   std::string address_;
   absl::flat_hash_map<GrpcConnection*, std::shared_ptr<GrpcConnection>> connections_;
   std::unique_ptr<Listener> listener_;

@@ -22,6 +22,17 @@ std::optional<int64_t> ParseDigits(std::string_view text, int base = 10) {
 
 }  // namespace
 
+void GrpcHeaders::Note(std::string_view name, std::string_view value) {
+  if (name == ":path") path = value;
+  if (name == ":method") is_post = value == "POST";
+  if (name == ":status") http_status = value;
+  if (name == "content-type") is_grpc = value.starts_with("application/grpc");
+  if (name == "grpc-timeout") timeout = value;
+  if (name == "grpc-encoding") encoding = value;
+  if (name == "grpc-status") grpc_status = value;
+  if (name == "grpc-message") grpc_message = value;
+}
+
 std::optional<Duration> ParseGrpcTimeout(std::string_view text) {
   if (text.empty()) return std::nullopt;
   const std::optional<int64_t> value = ParseDigits(text.substr(0, text.size() - 1));

@@ -11,6 +11,20 @@ namespace tariff {
 
 // The values of gRPC's own HTTP/2 headers.
 
+// What a header block has said.
+struct GrpcHeaders {
+  void Note(std::string_view name, std::string_view value);
+
+  std::string path;
+  std::string timeout;
+  std::string encoding;
+  std::string http_status;
+  std::string grpc_status;
+  std::string grpc_message;
+  bool is_post = false;
+  bool is_grpc = false;
+};
+
 std::optional<Duration> ParseGrpcTimeout(std::string_view text);
 std::string FormatGrpcTimeout(Duration timeout);
 

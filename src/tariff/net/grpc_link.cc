@@ -28,10 +28,18 @@ v1::RankResponse ErrorFor(std::string_view unparsable) {
   return response;
 }
 
+v1::RankResponse TooMany(const v1::RankRequest& request) {
+  v1::RankResponse response;
+  response.set_request_id(request.request_id());
+  response.set_tag(request.tag());
+  response.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
+  return response;
+}
+
 class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_this<ServedCall> {
  public:
-  ServedCall(Switchboard& board, const Credential& peer)
-      : board_(board), caller_{Credential::Kind::kClient, peer.name} {}
+  ServedCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
+      : board_(board), caller_{Credential::Kind::kClient, peer.name}, account_(std::move(account)) {}
 
   void Close() override {
     open_ = false;
@@ -61,6 +69,7 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
   }
 
   bool open() const { return open_; }
+  RequestMemory::Account& account() { return account_; }
 
  private:
   void OnEnd(Time now, const absl::Status& /*status*/) override {
@@ -71,6 +80,7 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
 
   Switchboard& board_;
   const Credential caller_;
+  RequestMemory::Account account_;
   LinkId id_{};
   bool open_ = false;
 };
@@ -94,6 +104,10 @@ class UnaryCall final : public ServedCall {
     if (!Parse(bytes, message)) return Finish(absl::InvalidArgumentError(kUnparsable));
     if (now >= deadline()) return Finish(absl::DeadlineExceededError("the call's timeout has passed"));
     v1::RankRequest& request = *message.mutable_call();
+    if (!account().Take(bytes.size())) {
+      Write(TooMany(request));
+      return Finish();
+    }
     request.clear_provisional();
     request.clear_ping();
     request.clear_sent_us();
@@ -113,14 +127,14 @@ class StreamCall final : public ServedCall {
   void Send(const wire::Message& message) override {
     if (!message.has_response()) return;
     received_ = message.response().received();
-    if (unparsed_ == 0) {
+    if (unseen_ == 0) {
       Write(message.response());
     } else {
       v1::RankResponse response = message.response();
-      response.set_received(received_ + unparsed_);
+      response.set_received(received_ + unseen_);
       Write(response);
     }
-    if (IsFinal(message.response())) --unanswered_;
+    if (IsFinal(message.response())) Settle(message.response());
     FinishIfDone();
   }
 
@@ -129,29 +143,55 @@ class StreamCall final : public ServedCall {
 
   void OnMessage(Time now, std::string_view bytes) override {
     wire::Message message;
-    if (!Parse(bytes, message)) {
-      v1::RankResponse response = ErrorFor(bytes);
-      response.set_received(received_ + ++unparsed_);
-      return Write(response);
+    if (!Parse(bytes, message)) return Answer(ErrorFor(bytes));
+    if (const v1::RankRequest& request = message.call(); !request.ping()) {
+      if (!account().Take(bytes.size())) return Answer(TooMany(request));
+      Owed& owed = unanswered_[{request.tag(), request.request_id()}];
+      ++owed.requests;
+      owed.bytes += bytes.size();
     }
-    if (!message.call().ping()) ++unanswered_;
     Forward(now, std::move(message));
   }
 
-  void OnHalfClose(Time /*now*/) override {
-    half_closed_ = true;
+  // For a request that the role does not see.
+  void Answer(v1::RankResponse response) {
+    response.set_received(received_ + ++unseen_);
+    Write(response);
+  }
+
+  void Settle(const v1::RankResponse& response) {
+    const auto found = unanswered_.find(std::pair(response.tag(), response.request_id()));
+    if (found == unanswered_.end()) return;
+    Owed& owed = found->second;
+    const size_t bytes = owed.bytes / owed.requests;
+    account().Return(bytes);
+    owed.bytes -= bytes;
+    if (--owed.requests == 0) unanswered_.erase(found);
+  }
+
+  void OnHalfClose(Time /*now*/) override { EndOnceAnswered(absl::OkStatus()); }
+  void OnUnreadable(const absl::Status& status) override { EndOnceAnswered(status); }
+
+  void EndOnceAnswered(const absl::Status& status) {
+    if (!ending_) ending_ = status;
     FinishIfDone();
   }
 
   void FinishIfDone() {
-    if (half_closed_ && unanswered_ <= 0) Finish();
+    if (ending_ && unanswered_.empty()) Finish(*ending_);
   }
+
+  struct Owed {
+    size_t requests = 0;
+    size_t bytes = 0;
+  };
 
   // Requests that the role has counted, and those that it never saw.
   uint64_t received_ = 0;
-  uint64_t unparsed_ = 0;
-  int64_t unanswered_ = 0;
-  bool half_closed_ = false;
+  uint64_t unseen_ = 0;
+  // By tag and id, which a caller need not make unique.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Owed> unanswered_;
+  std::optional<absl::Status> ending_;
 };
 
 class DialledCall final : public GrpcCall, public Link {
@@ -192,12 +232,12 @@ class DialledCall final : public GrpcCall, public Link {
 
 }  // namespace
 
-GrpcCallPtr ServeRank(Switchboard& board, const Credential& peer) {
-  return std::make_shared<UnaryCall>(board, peer);
+GrpcCallPtr ServeRank(Switchboard& board, const Credential& peer, RequestMemory::Account account) {
+  return std::make_shared<UnaryCall>(board, peer, std::move(account));
 }
 
-GrpcCallPtr ServeRankStream(Switchboard& board, const Credential& peer) {
-  return std::make_shared<StreamCall>(board, peer);
+GrpcCallPtr ServeRankStream(Switchboard& board, const Credential& peer, RequestMemory::Account account) {
+  return std::make_shared<StreamCall>(board, peer, std::move(account));
 }
 
 Switchboard::Dialler RankStreamDialler(StreamOptions options) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tariff/net/request_memory.h"
 #include "tariff/net/stream.h"
 #include "tariff/net/switchboard.h"
 
@@ -12,9 +13,11 @@ inline constexpr std::string_view kRankStreamMethod = "/tariff.v1.Ranking/RankSt
 
 class GrpcCall;
 
-// A gateway's side of one call.
-std::shared_ptr<GrpcCall> ServeRank(Switchboard& board, const Credential& peer);
-std::shared_ptr<GrpcCall> ServeRankStream(Switchboard& board, const Credential& peer);
+// A gateway's side of one call. Its requests in flight are charged to `account`.
+std::shared_ptr<GrpcCall> ServeRank(Switchboard& board, const Credential& peer,
+                                    RequestMemory::Account account);
+std::shared_ptr<GrpcCall> ServeRankStream(Switchboard& board, const Credential& peer,
+                                          RequestMemory::Account account);
 
 // Makes each link a RankStream call on a connection of its own. It opens only once the server has spoken,
 // because the kernel also accepts connections for a process that is frozen.

@@ -21,10 +21,19 @@ using grpc::reflection::v1::ServerReflectionResponse;
 
 constexpr Duration kWatchPeriod = std::chrono::milliseconds(50);
 
-class Health final : public GrpcCall {
+}  // namespace
+
+class StandardServices::Health final : public GrpcCall {
  public:
-  Health(Loop& loop, std::function<bool()> serving, bool watch)
-      : serving_(std::move(serving)), watch_(watch), timer_(loop, [this](Time now) { Report(now); }) {}
+  Health(StandardServices& services, bool watch) : services_(services), watch_(watch) {}
+  ~Health() override { services_.watchers_.erase(this); }
+
+  void Tell(bool serving) {
+    const auto status = serving ? HealthCheckResponse::SERVING : HealthCheckResponse::NOT_SERVING;
+    if (status == response_.status()) return;
+    response_.set_status(status);
+    Write(response_);
+  }
 
  private:
   void OnMessage(Time now, std::string_view bytes) override {
@@ -43,20 +52,21 @@ class Health final : public GrpcCall {
   }
 
   void Report(Time now) {
-    const auto status = serving_() ? HealthCheckResponse::SERVING : HealthCheckResponse::NOT_SERVING;
-    if (status != response_.status()) {
-      response_.set_status(status);
-      Write(response_);
+    if (watch_) {
+      services_.watchers_.insert(this);
+      services_.Poll(now);
     }
-    watch_ ? timer_.Set(now + kWatchPeriod) : Finish();
+    Tell(services_.serving_());
+    if (!watch_) Finish();
   }
 
-  const std::function<bool()> serving_;
+  StandardServices& services_;
   const bool watch_;
   bool asked_ = false;
-  Timer timer_;
   HealthCheckResponse response_;
 };
+
+namespace {
 
 // None of them imports another file. The messages between nodes are not public, and are not shown.
 std::array<const FileDescriptor*, 4> PublicFiles() {
@@ -106,10 +116,20 @@ class Reflection final : public GrpcCall {
 
 }  // namespace
 
-GrpcCallPtr ServeStandardMethod(std::string_view method, Loop& loop, std::function<bool()> serving) {
+StandardServices::StandardServices(Loop& loop, std::function<bool()> serving)
+    : serving_(std::move(serving)), poll_(loop, [this](Time now) { Poll(now); }) {}
+
+void StandardServices::Poll(Time now) {
+  if (const bool serving = serving_(); std::exchange(told_, serving) != serving) {
+    for (Health* watcher : watchers_) watcher->Tell(told_);
+  }
+  if (!watchers_.empty()) poll_.Set(now + kWatchPeriod);
+}
+
+GrpcCallPtr StandardServices::Serve(std::string_view method) {
   const bool watch = method == "/grpc.health.v1.Health/Watch";
   if (watch || method == "/grpc.health.v1.Health/Check") {
-    return std::make_shared<Health>(loop, std::move(serving), watch);
+    return std::make_shared<Health>(*this, watch);
   }
   if (method == "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo" ||
       method == "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo") {

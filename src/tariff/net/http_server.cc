@@ -81,6 +81,7 @@ HttpServer::HttpServer(Loop& loop) : loop_(loop) {}
 HttpServer::~HttpServer() = default;
 
 absl::Status HttpServer::Listen(const std::string& address, StreamOptions options) {
+  options.protocol = "http/1.1";
   const auto accept = [this](std::unique_ptr<Stream> stream) {
     const auto exchange = std::make_shared<Exchange>(*this, std::move(stream));
     exchanges_.emplace(exchange.get(), exchange);

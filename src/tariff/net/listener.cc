@@ -21,52 +21,76 @@ bool HasHungUp(int socket) {
   return poll(&question, 1, 0) > 0;
 }
 
+// Fills in the port, if it was 0.
+absl::StatusOr<Descriptor> Bind(Endpoint& endpoint) {
+  Descriptor port(socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (port) {
+    SetSocketOption(port.get(), SOL_SOCKET, SO_REUSEADDR, 1);
+    // So that [::] takes both families, whatever the system's default.
+    if (endpoint.address().is_v6()) SetSocketOption(port.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    auto size = static_cast<socklen_t>(endpoint.size());
+    if (bind(port.get(), endpoint.data(), size) == 0 && listen(port.get(), SOMAXCONN) == 0 &&
+        getsockname(port.get(), endpoint.data(), &size) == 0) {
+      return port;
+    }
+  }
+  const bool elsewhere = errno == EADDRNOTAVAIL || errno == EAFNOSUPPORT;
+  return absl::Status(elsewhere ? absl::StatusCode::kNotFound : absl::StatusCode::kUnavailable, LastError());
+}
+
 }  // namespace
 
-Listener::Listener(Loop& loop, Descriptor socket, StreamOptions options, Accept accept, ListenLimits limits)
+Listener::Listener(Loop& loop, StreamOptions options, Accept accept, ListenLimits limits)
     : loop_(loop),
       options_(std::move(options)),
       accept_(std::move(accept)),
       limits_(limits),
-      socket_(loop, std::move(socket), [this](uint32_t /*events*/) { AcceptSome(); }),
-      resume_(loop, [this](Time) { socket_.Await(EPOLLIN); }) {
-  // So that it accepts no faster than handshakes advance.
-  socket_.SetSlow(options_.tls != nullptr);
-}
+      resume_(loop, [this](Time) {
+        for (const auto& port : ports_) port->Await(EPOLLIN);
+      }) {}
 
 absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(Loop& loop, const std::string& address,
                                                          StreamOptions options, Accept accept,
                                                          ListenLimits limits) {
-  const auto failure = [&](const std::string& why) {
+  const auto failure = [&](absl::string_view why) {
     return absl::InvalidArgumentError(absl::StrCat("cannot listen on ", address, ": ", why));
   };
-  absl::StatusOr<Endpoint> endpoint = Resolve(address);
-  if (!endpoint.ok()) return failure(std::string(endpoint.status().message()));
-  if (!options.tls && !endpoint->address().is_loopback())
-    return failure("beyond loopback, it requires mutual TLS");
-  const int number = socket(endpoint->protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-  if (number < 0) return failure(LastError());
-  std::unique_ptr<Listener> listener(
-      new Listener(loop, Descriptor(number), std::move(options), std::move(accept), limits));
-  SetSocketOption(number, SOL_SOCKET, SO_REUSEADDR, 1);
-  auto size = static_cast<socklen_t>(endpoint->size());
-  if (bind(number, endpoint->data(), size) != 0 || listen(number, SOMAXCONN) != 0 ||
-      getsockname(number, endpoint->data(), &size) != 0) {
-    return failure(LastError());
+  const Endpoints endpoints = Resolve(address);
+  if (!endpoints.ok()) return failure(endpoints.status().message());
+  std::unique_ptr<Listener> listener(new Listener(loop, std::move(options), std::move(accept), limits));
+  const bool secure = listener->options_.tls != nullptr;
+  uint16_t number = endpoints->front().port();
+  absl::Status first_failure;
+  for (Endpoint endpoint : *endpoints) {
+    if (!secure && !endpoint.address().is_loopback())
+      return failure("beyond loopback, it requires mutual TLS");
+    endpoint.port(number);
+    absl::StatusOr<Descriptor> port = Bind(endpoint);
+    first_failure.Update(port.status());
+    if (absl::IsNotFound(port.status())) continue;
+    if (!port.ok()) return failure(port.status().message());
+    number = endpoint.port();
+    auto& ports = listener->ports_;
+    if (ports.empty()) listener->address_ = FormatAddress({endpoint.address().to_string(), number});
+    const auto on_ready = [self = listener.get(), index = ports.size()](uint32_t /*events*/) {
+      self->AcceptSome(*self->ports_[index]);
+    };
+    // So that it accepts no faster than handshakes advance.
+    ports.emplace_back(std::make_unique<Watch>(loop, *std::move(port), on_ready))->SetSlow(secure);
   }
-  listener->address_ = FormatAddress({endpoint->address().to_string(), endpoint->port()});
+  if (listener->ports_.empty()) return failure(first_failure.message());
   return listener;
 }
 
-void Listener::AcceptSome() {
+void Listener::AcceptSome(Watch& port) {
   for (int tries = 0, accepted = 0; tries < kTriesPerTurn && accepted < kAcceptsPerTurn; ++tries) {
     Endpoint peer;
     auto size = static_cast<socklen_t>(peer.capacity());
-    Descriptor socket(accept4(socket_.number(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    Descriptor socket(accept4(port.number(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return;
     if (!socket) {
       WarnRarely(absl::StrCat("cannot accept on ", address_, ": ", LastError()));
-      socket_.Await(0);
+      port.Await(0);
       return resume_.Set(Now() + kPauseOnError);
     }
     // After a pause the queue is full of attempts that were given up, and the live ones are behind them.

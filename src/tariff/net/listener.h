@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "tariff/net/stream.h"
@@ -20,22 +21,23 @@ class Listener {
  public:
   using Accept = std::function<void(std::unique_ptr<Stream>)>;
 
-  // `address` is HOST:PORT, where port 0 asks for any free one. `accept` must not drop the listener.
+  // `address` is HOST:PORT, where port 0 asks for any free one. A name stands for all of its addresses that
+  // this machine has. `accept` must not drop the listener.
   static absl::StatusOr<std::unique_ptr<Listener>> Open(Loop& loop, const std::string& address,
                                                         StreamOptions options, Accept accept,
                                                         ListenLimits limits = {});
   const std::string& address() const { return address_; }
 
  private:
-  Listener(Loop& loop, Descriptor socket, StreamOptions options, Accept accept, ListenLimits limits);
-  void AcceptSome();
+  Listener(Loop& loop, StreamOptions options, Accept accept, ListenLimits limits);
+  void AcceptSome(Watch& port);
 
   Loop& loop_;
   const StreamOptions options_;
   const Accept accept_;
   const ListenLimits limits_;
   std::string address_;
-  Watch socket_;
+  std::vector<std::unique_ptr<Watch>> ports_;
   Timer resume_;
   const Stream::Ticket open_ = std::make_shared<bool>();
   const Stream::Ticket unverified_ = std::make_shared<bool>();

@@ -6,7 +6,7 @@
 #include <array>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/net/endpoint.h"
+#include "tariff/net/connector.h"
 #include "tariff/net/tls_session.h"
 
 namespace tariff {
@@ -17,13 +17,10 @@ constexpr std::string_view kReno = "reno";
 constexpr size_t kReadBytes = 64 << 10;
 // From one stream, before the others have their turn.
 constexpr int kMaxReads = 16;
-constexpr size_t kTlsRecordBytes = 16 << 10;
-constexpr size_t kKeptBufferBytes = 256 << 10;
-
-void Empty(std::string& buffer) {
-  buffer.clear();
-  if (buffer.capacity() > kKeptBufferBytes) buffer.shrink_to_fit();
-}
+constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
+// This much is sent at once, while it is still in the processor's cache.
+constexpr size_t kSendEarlyBytes = 128 << 10;
+constexpr size_t kKeptBufferBytes = 4 << 10;
 
 class TcpStream final : public Stream {
  public:
@@ -38,24 +35,47 @@ class TcpStream final : public Stream {
         unverified_(std::move(unverified)) {}
 
   ~TcpStream() override {
-    if (socket_ && ready_ && Seal().ok()) Write();
+    if (!socket_ || !ready_) return;
+    Seal();
+    blocked_ = false;
+    Send();
   }
 
   void Start(Handler& handler) override {
     handler_ = &handler;
     timeout_.Set(Now() + kHandshakeTimeout);
     if (accepted_) return Attend(std::move(accepted_));
-    ResolveLater(loop_, address_, alive_, [this](const absl::StatusOr<Endpoint>& target) {
-      target.ok() ? Connect(*target) : End(std::string(target.status().message()));
-    });
+    connector_.emplace(loop_, address_, Connector::Options{options_.bind, !secure()},
+                       [this](absl::StatusOr<Descriptor> socket) {
+                         connector_.reset();
+                         socket.ok() ? Attend(*std::move(socket))
+                                     : End(std::string(socket.status().message()));
+                       });
   }
 
   std::string& Output() override {
     FlushSoon();
-    return tls_ ? plaintext_ : wire_;
+    return plaintext_;
   }
 
-  size_t Unsent() const override { return plaintext_.size() + wire_.size() - written_; }
+  void Write(std::string_view bytes) override {
+    FlushSoon();
+    if (plaintext_.size() + bytes.size() >= kRecordBytes) {
+      // Only what does not fill a record is copied.
+      const size_t lacking = (kRecordBytes - plaintext_.size() % kRecordBytes) % kRecordBytes;
+      plaintext_.append(bytes.substr(0, lacking));
+      bytes.remove_prefix(std::min(lacking, bytes.size()));
+      Seal();
+      const size_t whole = bytes.size() - bytes.size() % kRecordBytes;
+      Seal(bytes.substr(0, whole));
+      bytes.remove_prefix(whole);
+      if (wire_.size() >= kSendEarlyBytes) Send();
+    }
+    plaintext_.append(bytes);
+  }
+
+  size_t Unsent() const override { return plaintext_.size() + wire_.size(); }
+  bool Blocked() const override { return blocked_; }
 
   void Finish() override {
     finishing_ = true;
@@ -72,26 +92,13 @@ class TcpStream final : public Stream {
     socket_->SetSlow(secure());
   }
 
-  void Connect(const Endpoint& target) {
-    if (!secure() && !target.address().is_loopback()) return End("beyond loopback, mutual TLS is required");
-    const int number = socket(target.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-    if (number < 0) return End(LastError());
-    Attend(Descriptor(number));
-    if (!options_.bind.empty()) {
-      if (!IsIpAddress(options_.bind)) return End(options_.bind + " is not an IP address to bind to");
-      // Leaves the port to connect(), so that outbound connections do not use up listeners' ports.
-      SetSocketOption(number, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
-      const Endpoint source(asio::ip::make_address(options_.bind), 0);
-      if (bind(number, source.data(), source.size()) != 0) {
-        return End(absl::StrCat("cannot bind to ", options_.bind, ": ", LastError()));
-      }
-    }
-    if (connect(number, target.data(), target.size()) != 0 && errno != EINPROGRESS) End(LastError());
-  }
-
   void OnEvents(uint32_t events) {
     if (!connected_) return OnConnected();
-    if ((events & EPOLLOUT) != 0) FlushSoon();
+    if ((events & EPOLLOUT) != 0) {
+      blocked_ = false;
+      Send();
+      FlushSoon();
+    }
     if (events == EPOLLOUT) return;
     const std::weak_ptr alive = alive_;
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
@@ -107,10 +114,6 @@ class TcpStream final : public Stream {
 
   void OnConnected() {
     const int number = socket_->number();
-    int error = 0;
-    socklen_t size = sizeof error;
-    getsockopt(number, SOL_SOCKET, SO_ERROR, &error, &size);
-    if (error != 0) return End(std::generic_category().message(error));
     connected_ = true;
     socket_->Await(EPOLLIN);
     SetSocketOption(number, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -121,8 +124,8 @@ class TcpStream final : public Stream {
     SetSocketOption(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-    const auto end = dialled_ ? TlsSession::End::kDialler : TlsSession::End::kListener;
-    if (secure()) tls_.emplace(*options_.tls, end, options_.protocol, wire_);
+    if (secure())
+      tls_.emplace(options_.tls, TlsSession::Options{dialled_ ? address_ : "", options_.protocol}, wire_);
     Greet(loop_.Tick());
   }
 
@@ -131,7 +134,7 @@ class TcpStream final : public Stream {
     if (!tls_) return handler_->OnBytes(now, bytes);
     tls_->Feed(bytes);
     if (!ready_) Greet(now);
-    std::array<char, kTlsRecordBytes> buffer;
+    std::array<char, kRecordBytes> buffer;
     while (!alive.expired() && ready_) {
       const absl::StatusOr<std::string_view> plaintext = tls_->Decrypt(buffer);
       if (!plaintext.ok()) return End(std::string(plaintext.status().message()));
@@ -144,7 +147,7 @@ class TcpStream final : public Stream {
     std::optional<Credential> peer = Credential{};
     if (tls_) {
       const absl::StatusOr<bool> done = tls_->Handshake();
-      Write();  // also the alert that tells the peer why it failed
+      Send();  // also the alert that tells the peer why it failed
       if (!done.ok()) return End(std::string(done.status().message()));
       if (!*done) return;
       peer = tls_->Peer();
@@ -172,34 +175,46 @@ class TcpStream final : public Stream {
     if (ready_) handler_->OnFlush(loop_.Tick());
     if (alive.expired()) return;
     flush_due_ = false;
-    if (const absl::Status sealed = Seal(); !sealed.ok()) return End(std::string(sealed.message()));
-    if (!Write()) return End(LastError());
+    Seal();
+    if (plaintext_.capacity() > kKeptBufferBytes) plaintext_.shrink_to_fit();
+    Send();
+    if (!failure_.empty()) return End(std::string(failure_));
     if (Unsent() > kMaxUnsentBytes) return End("the peer has stopped reading");
     if (finishing_ && Unsent() == 0) End("");
   }
 
-  absl::Status Seal() {
-    if (!tls_ || plaintext_.empty()) return absl::OkStatus();
-    absl::Status status = tls_->Encrypt(plaintext_);
-    Empty(plaintext_);
-    return status;
+  void Seal() {
+    Seal(plaintext_);
+    plaintext_.clear();
   }
 
-  // Gives the socket as much as it takes. False, with errno, if it is broken.
-  bool Write() {
-    if (wire_.empty()) return true;
-    const ssize_t sent = send(socket_->number(), &wire_[written_], wire_.size() - written_, MSG_NOSIGNAL);
-    if (sent < 0 && errno != EAGAIN) return false;
-    written_ += std::max<ssize_t>(sent, 0);
-    if (written_ > wire_.size() / 2) wire_.erase(0, std::exchange(written_, 0));
-    if (wire_.empty()) Empty(wire_);
-    socket_->Await(wire_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
-    return true;
+  void Seal(std::string_view plaintext) {
+    if (!tls_ || plaintext.empty()) return wire_.Append(plaintext);
+    if (const absl::Status status = tls_->Encrypt(plaintext); !status.ok())
+      failure_ = std::string(status.message());
+  }
+
+  // Gives the socket as much as it takes.
+  void Send() {
+    while (!wire_.empty() && !blocked_ && failure_.empty()) {
+      std::array<iovec, 64> pieces;
+      const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = wire_.Peek(pieces)};
+      const ssize_t sent = sendmsg(socket_->number(), &message, MSG_NOSIGNAL);
+      if (sent >= 0) {
+        wire_.Drop(sent);
+      } else if (errno == EAGAIN) {
+        blocked_ = true;
+      } else {
+        failure_ = LastError();
+      }
+    }
+    socket_->Await(blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
   }
 
   void End(const std::string& why) {
     alive_.reset();
     timeout_.Cancel();
+    connector_.reset();
     socket_.reset();
     handler_->OnEnd(loop_.Tick(), why);
   }
@@ -212,13 +227,16 @@ class TcpStream final : public Stream {
   const Ticket open_;
   Ticket unverified_;
   Handler* handler_ = nullptr;
+  std::optional<Connector> connector_;
   std::optional<Watch> socket_;
   std::string plaintext_;
-  std::string wire_;
-  size_t written_ = 0;
+  ByteQueue wire_;
+  // Why sending failed. The handler hears of it at the next flush.
+  std::string failure_;
   std::optional<TlsSession> tls_;
   bool connected_ = false;
   bool ready_ = false;
+  bool blocked_ = false;
   bool flush_due_ = false;
   bool finishing_ = false;
   Timer timeout_{loop_, [this](Time) { End("no handshake within 5 s"); }};

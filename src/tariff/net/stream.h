@@ -21,7 +21,7 @@ struct StreamOptions {
   std::vector<Credential::Kind> peers{};
   // The source IP address of outbound connections; the system chooses if empty.
   std::string bind{};
-  // The TLS application protocol that a dialler offers.
+  // The TLS application protocol that this end speaks, if it has a name.
   std::string protocol{};
 };
 
@@ -44,6 +44,7 @@ class Stream {
   // Whoever hands these out can count their holders.
   using Ticket = std::shared_ptr<void>;
 
+  // `address` is HOST:PORT or unix:PATH.
   static std::unique_ptr<Stream> Dial(Loop& loop, const std::string& address, const StreamOptions& options);
   // Takes a socket that was accepted. It holds one ticket for life, and one until the peer is verified.
   static std::unique_ptr<Stream> Adopt(Loop& loop, Descriptor socket, const std::string& address,
@@ -54,8 +55,12 @@ class Stream {
   virtual void Start(Handler& handler) = 0;
   // What is appended to it is written at the end of the turn. Only after OnReady.
   virtual std::string& Output() = 0;
+  // The same for what may be large: it is sealed where it lies, and may be sent at once.
+  virtual void Write(std::string_view bytes) = 0;
   // Bytes that the socket has yet to take.
   virtual size_t Unsent() const = 0;
+  // Whether the socket is full. OnFlush is called again when it has room.
+  virtual bool Blocked() const = 0;
   // Ends the stream, with OnEnd, once everything is written.
   virtual void Finish() = 0;
   // The other end, for logs.

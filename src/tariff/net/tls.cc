@@ -1,16 +1,26 @@
 #include "tariff/net/tls.h"
 
 #include <openssl/err.h>
-#include <openssl/ssl.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <system_error>
 
 #include "absl/strings/str_cat.h"
+#include "absl/time/clock.h"
+#include "tariff/net/log.h"
+#include "tariff/net/tls_session.h"
 
 namespace tariff {
 namespace {
+
+constexpr Duration kLookPeriod = std::chrono::seconds(1);
+constexpr Duration kWarningPeriod = std::chrono::hours(1);
+constexpr absl::Duration kNotice = absl::Hours(14 * 24);
+// Sessions that a listener can resume, and for how long after their last use.
+constexpr int kMaxSessions = 4096;
+constexpr int kSessionSeconds = 24 * 3600;
 
 // In the order of Credential::Kind.
 constexpr std::array<std::string_view, 5> kKindNames = {"client", "host", "router", "coordinator",
@@ -22,30 +32,42 @@ std::string SubjectField(const X509* certificate, int field) {
   return text.data();
 }
 
-// Stock gRPC clients insist that a server names HTTP/2 when they offer it.
-int SelectProtocol(SSL* /*ssl*/, const unsigned char** chosen, unsigned char* chosen_size,
-                   const unsigned char* offered, unsigned offered_size, void* /*unused*/) {
-  static constexpr std::array<unsigned char, 3> kHttp2 = {2, 'h', '2'};
-  // Browsers offer HTTP/1.1 as well, and the pages that they come for speak only that.
-  static constexpr std::array<unsigned char, 9> kHttp1 = {8, 'h', 't', 't', 'p', '/', '1', '.', '1'};
-  unsigned char* match = nullptr;
-  const auto offers = [&](const auto& protocol) {
-    return SSL_select_next_proto(&match, chosen_size, protocol.data(), protocol.size(), offered,
-                                 offered_size) == OPENSSL_NPN_NEGOTIATED;
-  };
-  if (!offers(kHttp1) && !offers(kHttp2)) return SSL_TLSEXT_ERR_NOACK;
-  *chosen = match;
-  return SSL_TLSEXT_ERR_OK;
-}
-
-// Why the context's own certificate would be refused by peers that trust the same authority, or null.
-const char* CheckOwnCertificate(SSL_CTX* context) {
+// Checks the context's own chain as a peer with the same authority would, and returns when it ends.
+absl::StatusOr<int64_t> CheckOwnChain(SSL_CTX* context) {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
+  STACK_OF(X509)* intermediates = nullptr;
+  SSL_CTX_get0_chain_certs(context, &intermediates);
   X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
-                      nullptr);
-  if (X509_verify_cert(check.get()) == 1) return nullptr;
-  return X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get()));
+                      intermediates);
+  if (X509_verify_cert(check.get()) != 1) {
+    return absl::InvalidArgumentError(X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  int64_t first_end = INT64_MAX;
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(check.get());
+  for (int link = 0; link < sk_X509_num(chain); ++link) {
+    tm end{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, link)), &end);
+    first_end = std::min<int64_t>(first_end, timegm(&end));
+  }
+  return first_end;
+}
+
+void Configure(SSL_CTX* context) {
+  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Peers already have the authority's certificate, and decoding one is most of a handshake's cost.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  // For the same reason a ticket only names a session that the listener keeps, and holds no certificate.
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context, 1);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_BOTH);
+  SSL_CTX_sess_set_cache_size(context, kMaxSessions);
+  SSL_CTX_set_timeout(context, kSessionSeconds);
+  static constexpr std::array<unsigned char, 6> kPurpose = {'t', 'a', 'r', 'i', 'f', 'f'};
+  SSL_CTX_set_session_id_context(context, kPurpose.data(), kPurpose.size());
+  TlsSession::SetCallbacks(context);
 }
 
 }  // namespace
@@ -60,33 +82,99 @@ std::string TakeTlsError() {
   return reason != nullptr ? reason : "unknown TLS error";
 }
 
-absl::StatusOr<TlsPtr> Tls::Load(const std::filesystem::path& folder, std::string_view name) {
-  const std::string authority = folder / "ca.crt";
-  const std::string certificate = folder / (std::string(name) + ".crt");
-  const std::string key = folder / (std::string(name) + ".key");
-  const auto unusable = [](const std::string& file, const std::string& why) {
-    return absl::InvalidArgumentError(absl::StrCat(file, ": ", why, " (`tariff certs` makes credentials)"));
-  };
-  const std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* context = owner.get();
-  if (SSL_CTX_load_verify_file(context, authority.c_str()) != 1) return unusable(authority, TakeTlsError());
-  if (SSL_CTX_use_certificate_chain_file(context, certificate.c_str()) != 1) {
-    return unusable(certificate, TakeTlsError());
-  }
-  if (SSL_CTX_use_PrivateKey_file(context, key.c_str(), SSL_FILETYPE_PEM) != 1) {
-    return unusable(key, TakeTlsError());
-  }
-  if (const char* why = CheckOwnCertificate(context)) return unusable(certificate, why);
+Tls::Tls(const std::filesystem::path& folder, std::string_view name, std::string_view authority)
+    : name_(name),
+      authority_file_(folder / (std::string(authority) + ".crt")),
+      certificate_file_(folder / (name_ + ".crt")),
+      key_file_(folder / (name_ + ".key")) {}
 
-  SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
-  SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  // Peers already have the authority's certificate, and decoding one is most of a handshake's cost.
-  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
-  SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_alpn_select_cb(context, SelectProtocol, nullptr);
-  return std::make_shared<const Tls>(owner);
+absl::StatusOr<TlsPtr> Tls::Load(const std::filesystem::path& folder, std::string_view name,
+                                 std::string_view authority) {
+  TlsPtr tls(new Tls(folder, name, authority));
+  const absl::Status status = tls->Read();
+  if (status.ok()) return tls;
+  return absl::InvalidArgumentError(absl::StrCat(status.message(), " (`tariff certs` makes credentials)"));
+}
+
+absl::Status Tls::Read() {
+  const auto unusable = [](const std::string& file, absl::string_view why) {
+    return absl::InvalidArgumentError(absl::StrCat(file, ": ", why));
+  };
+  std::string fingerprint = Fingerprint();
+  Context context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  // A key with a passphrase must fail, not ask the terminal.
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
+  if (SSL_CTX_load_verify_file(context.get(), authority_file_.c_str()) != 1) {
+    return unusable(authority_file_, TakeTlsError());
+  }
+  // The authority may itself be an intermediate one.
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
+  if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file_.c_str()) != 1) {
+    return unusable(certificate_file_, TakeTlsError());
+  }
+  if (SSL_CTX_use_PrivateKey_file(context.get(), key_file_.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context.get()) != 1) {
+    return unusable(key_file_, TakeTlsError());
+  }
+  const absl::StatusOr<int64_t> end = CheckOwnChain(context.get());
+  if (!end.ok()) return unusable(certificate_file_, end.status().message());
+  Configure(context.get());
+  context_ = std::move(context);
+  fingerprint_ = std::move(fingerprint);
+  expires_at_ = *end;
+  tickets_.clear();
+  return absl::OkStatus();
+}
+
+std::string Tls::Fingerprint() const {
+  std::string fingerprint;
+  for (const std::string* path : {&authority_file_, &certificate_file_, &key_file_}) {
+    struct stat file {};
+    stat(path->c_str(), &file);
+    absl::StrAppend(&fingerprint, file.st_ino, " ", file.st_size, " ", file.st_ctim.tv_sec, " ",
+                    file.st_ctim.tv_nsec, " ");
+  }
+  return fingerprint;
+}
+
+void Tls::Refresh(Time now) {
+  const std::lock_guard lock(mutex_);
+  if (now < looked_at_ + kLookPeriod) return;
+  looked_at_ = now;
+  if (Fingerprint() != fingerprint_) {
+    const absl::Status status = Read();
+    status.ok() ? Inform("took up the renewed " + certificate_file_)
+                : WarnRarely(absl::StrCat("keeping the credentials in use: ", status.message()));
+  }
+  WarnOfEnd(now);
+}
+
+void Tls::WarnOfEnd(Time now) {
+  const absl::Time end = absl::FromUnixSeconds(expires_at_);
+  if (end > absl::Now() + kNotice || now < warned_at_ + kWarningPeriod) return;
+  warned_at_ = now;
+  WarnRarely(absl::StrCat(certificate_file_, ": the certificate or its authority's expires at ",
+                          absl::FormatTime("%F %T UTC", end, absl::UTCTimeZone()),
+                          "; renewed files are taken up without a restart"));
+}
+
+Tls::Context Tls::context() const {
+  const std::lock_guard lock(mutex_);
+  return context_;
+}
+
+std::optional<Credential> Tls::own() const { return CredentialOf(SSL_CTX_get0_certificate(context().get())); }
+
+void Tls::KeepTicket(const std::string& address, const SSL_CTX* issued_under, Ticket ticket) {
+  const std::lock_guard lock(mutex_);
+  if (issued_under == context_.get()) tickets_[address] = std::move(ticket);
+}
+
+Tls::Ticket Tls::TicketFor(const std::string& address) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = tickets_.find(address);
+  // A copy, because OpenSSL marks the one that it uses as spent, and attempts overlap.
+  return found == tickets_.end() ? nullptr : Ticket(SSL_SESSION_dup(found->second.get()), SSL_SESSION_free);
 }
 
 std::optional<Credential> CredentialOf(const X509* certificate) {

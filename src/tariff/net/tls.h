@@ -1,13 +1,16 @@
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/ssl.h>
 
+#include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/status/statusor.h"
 #include "tariff/mesh/role.h"
 
@@ -19,21 +22,53 @@ std::string_view KindName(Credential::Kind kind);
 // Why OpenSSL's last call on this thread failed.
 std::string TakeTlsError();
 
-// One credential, and the authority that its peers' must come from. TLS 1.3, with both ends verified.
+// One credential, and the authority that its peers' must come from. TLS 1.3, with both ends verified. It
+// follows its files: connections made after they are renewed use the new ones. Any thread may use it.
 class Tls {
  public:
-  // Reads ca.crt, NAME.crt and NAME.key, and checks that they fit together and are in date.
-  static absl::StatusOr<std::shared_ptr<const Tls>> Load(const std::filesystem::path& folder,
-                                                         std::string_view name);
+  using Context = std::shared_ptr<SSL_CTX>;
+  using Ticket = std::shared_ptr<SSL_SESSION>;
 
-  explicit Tls(std::shared_ptr<SSL_CTX> context) : context_(std::move(context)) {}
-  SSL_CTX* context() const { return context_.get(); }
+  // Reads AUTHORITY.crt, NAME.crt and NAME.key, and checks that they fit together and are in date. NAME.crt
+  // may go on with the intermediate authorities.
+  static absl::StatusOr<std::shared_ptr<Tls>> Load(const std::filesystem::path& folder, std::string_view name,
+                                                   std::string_view authority = "ca");
+
+  // Takes up renewed files, and warns if the end is near. It looks at most once a second. Files that do not
+  // fit together, as in the middle of a renewal, change nothing.
+  void Refresh(Time now);
+  Context context() const;
+  std::optional<Credential> own() const;
+  // When the first certificate of its chain ends, in Unix seconds.
+  int64_t expires_at() const { return expires_at_; }
+  const std::string& name() const { return name_; }
+
+  // The latest ticket from each address that was dialled, with which the next handshake needs no
+  // certificates.
+  void KeepTicket(const std::string& address, const SSL_CTX* issued_under, Ticket ticket);
+  Ticket TicketFor(const std::string& address) const;
 
  private:
-  std::shared_ptr<SSL_CTX> context_;
+  Tls(const std::filesystem::path& folder, std::string_view name, std::string_view authority);
+  absl::Status Read();
+  // Changes whenever one of the files does.
+  std::string Fingerprint() const;
+  void WarnOfEnd(Time now);
+
+  const std::string name_;
+  const std::string authority_file_;
+  const std::string certificate_file_;
+  const std::string key_file_;
+  std::atomic<int64_t> expires_at_ = 0;
+  mutable std::mutex mutex_;
+  Context context_;
+  std::string fingerprint_;
+  Time looked_at_ = kLongAgo;
+  Time warned_at_ = kLongAgo;
+  absl::flat_hash_map<std::string, Ticket> tickets_;
 };
 
-using TlsPtr = std::shared_ptr<const Tls>;
+using TlsPtr = std::shared_ptr<Tls>;
 
 // The subject's OU is the kind, and its CN the name.
 std::optional<Credential> CredentialOf(const X509* certificate);

@@ -3,11 +3,25 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <vector>
-
 #include "absl/strings/str_cat.h"
+#include "tariff/net/address.h"
+#include "tariff/net/loop.h"
 
 namespace tariff {
+namespace {
+
+SSL* NewConnection(Tls& tls) {
+  tls.Refresh(Now());
+  return SSL_new(tls.context().get());
+}
+
+// A list of one, as ALPN writes it.
+std::basic_string<unsigned char> ProtocolList(std::string_view protocol) {
+  return static_cast<unsigned char>(protocol.size()) +
+         std::basic_string<unsigned char>(protocol.begin(), protocol.end());
+}
+
+}  // namespace
 
 // OpenSSL's memory BIO would copy every byte once more each way.
 const BIO_METHOD* TlsSession::Method() {
@@ -22,7 +36,7 @@ const BIO_METHOD* TlsSession::Method() {
       return *count > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(made, [](BIO* bio, const char* from, size_t size, size_t* count) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->wire_.append(from, size);
+      static_cast<TlsSession*>(BIO_get_data(bio))->wire_.Append({from, size});
       *count = size;
       return 1;
     });
@@ -34,31 +48,67 @@ const BIO_METHOD* TlsSession::Method() {
   return method;
 }
 
-TlsSession::TlsSession(const Tls& tls, End end, std::string_view protocol, std::string& wire)
-    : ssl_(SSL_new(tls.context())), wire_(wire) {
+void TlsSession::SetCallbacks(SSL_CTX* context) {
+  const auto select = [](SSL* ssl, const unsigned char** chosen, unsigned char* chosen_size,
+                         const unsigned char* offered, unsigned offered_size, void* /*unused*/) {
+    const std::string& protocol = static_cast<TlsSession*>(SSL_get_app_data(ssl))->options_.protocol;
+    if (protocol.empty()) return SSL_TLSEXT_ERR_NOACK;
+    const auto own = ProtocolList(protocol);
+    // The match points into the first list, which must outlive this call.
+    const int outcome = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size, offered,
+                                              offered_size, own.data(), own.size());
+    return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+  };
+  SSL_CTX_set_alpn_select_cb(context, select, nullptr);
+  SSL_CTX_sess_set_new_cb(context, [](SSL* ssl, SSL_SESSION* session) {
+    const TlsSession& self = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
+    if (!self.options_.dialled.empty()) {
+      self.tls_->KeepTicket(self.options_.dialled, SSL_get_SSL_CTX(ssl),
+                            {SSL_SESSION_dup(session), SSL_SESSION_free});
+    }
+    return 0;
+  });
+}
+
+TlsSession::TlsSession(TlsPtr tls, Options options, ByteQueue& wire)
+    : tls_(std::move(tls)), options_(std::move(options)), ssl_(NewConnection(*tls_)), wire_(wire) {
   BIO* bio = BIO_new(Method());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_, bio, bio);
-  if (end == End::kListener) {
+  SSL_set_app_data(ssl_, this);
+  if (options_.dialled.empty()) {
     SSL_set_accept_state(ssl_);
     return;
   }
   SSL_set_connect_state(ssl_);
-  if (protocol.empty()) return;
-  std::vector<unsigned char> offer(protocol.begin(), protocol.end());
-  offer.insert(offer.begin(), static_cast<unsigned char>(protocol.size()));
+  if (const Tls::Ticket ticket = tls_->TicketFor(options_.dialled)) SSL_set_session(ssl_, ticket.get());
+  // A proxy that passes TLS through routes by this name.
+  if (const auto target = ParseAddress(options_.dialled); target.ok() && !IsIpAddress(target->host)) {
+    SSL_set_tlsext_host_name(ssl_, target->host.c_str());
+  }
+  if (options_.protocol.empty()) return;
+  const auto offer = ProtocolList(options_.protocol);
   SSL_set_alpn_protos(ssl_, offer.data(), offer.size());
 }
 
-TlsSession::~TlsSession() { SSL_free(ssl_); }
+TlsSession::~TlsSession() {
+  // OpenSSL forgets a session that ends without a goodbye, and those are the ones that are dialled again.
+  if (!failed_) SSL_set_shutdown(ssl_, SSL_SENT_SHUTDOWN | SSL_RECEIVED_SHUTDOWN);
+  SSL_free(ssl_);
+}
 
 absl::StatusOr<bool> TlsSession::Handshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_);
-  if (result == 1) return true;
-  if (absl::Status failure = Failure(result); !failure.ok()) return failure;
-  return false;
+  if (result != 1) {
+    if (absl::Status failure = Failure(result); !failure.ok()) return failure;
+    return false;
+  }
+  // A resumed handshake checks no dates, so tickets would keep a certificate alive for ever.
+  failed_ = resumed() && X509_cmp_current_time(X509_get0_notAfter(SSL_get0_peer_certificate(ssl_))) < 0;
+  if (!failed_) return true;
+  return absl::UnavailableError("bad certificate: certificate has expired");
 }
 
 std::optional<Credential> TlsSession::Peer() const { return CredentialOf(SSL_get0_peer_certificate(ssl_)); }
@@ -67,15 +117,26 @@ absl::StatusOr<std::string_view> TlsSession::Decrypt(std::span<char> buffer) {
   if (input_.empty() && SSL_pending(ssl_) == 0) return std::string_view();
   size_t size = 0;
   const int result = SSL_read_ex(ssl_, buffer.data(), buffer.size(), &size);
-  if (result == 1) return std::string_view(buffer.data(), size);
+  if (result == 1) {
+    CountRecords(1);
+    return std::string_view(buffer.data(), size);
+  }
   if (absl::Status failure = Failure(result); !failure.ok()) return failure;
   return std::string_view();
 }
 
 absl::Status TlsSession::Encrypt(std::string_view plaintext) {
+  CountRecords(1 + plaintext.size() / kRecordBytes);
   size_t written = 0;
   const int result = SSL_write_ex(ssl_, plaintext.data(), plaintext.size(), &written);
   return result == 1 ? absl::OkStatus() : absl::UnavailableError("TLS: " + TakeTlsError());
+}
+
+void TlsSession::CountRecords(size_t records) {
+  records_ += records;
+  // The request leaves with the next record.
+  if (records_ >= options_.records_per_key && SSL_key_update(ssl_, SSL_KEY_UPDATE_REQUESTED) == 1)
+    records_ = 0;
 }
 
 absl::Status TlsSession::Failure(int result) {

@@ -8,17 +8,28 @@
 #include <string_view>
 
 #include "absl/status/statusor.h"
+#include "tariff/net/byte_queue.h"
 #include "tariff/net/tls.h"
 
 namespace tariff {
 
-// One end of a TLS connection, without the socket: records come from a view and go to a string.
+// One end of a TLS connection, without the socket: records come from a view and go to a queue.
 class TlsSession {
  public:
-  enum class End { kDialler, kListener };
+  // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key.
+  static constexpr uint64_t kRecordsPerKey = 1 << 23;
+  static constexpr size_t kRecordBytes = 16 << 10;
 
-  // Appends records to `wire`, which outlives the session. `protocol` may be empty.
-  TlsSession(const Tls& tls, End end, std::string_view protocol, std::string& wire);
+  struct Options {
+    // The HOST:PORT that was dialled; empty at a listener.
+    std::string dialled{};
+    // The application protocol that this end speaks, if it has a name.
+    std::string protocol{};
+    uint64_t records_per_key = kRecordsPerKey;
+  };
+
+  // Appends records to `wire`, which outlives the session.
+  TlsSession(TlsPtr tls, Options options, ByteQueue& wire);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
@@ -32,14 +43,24 @@ class TlsSession {
   absl::StatusOr<std::string_view> Decrypt(std::span<char> buffer);
   absl::Status Encrypt(std::string_view plaintext);
 
+  bool resumed() const { return SSL_session_reused(ssl_) == 1; }
+  // Every context needs this once.
+  static void SetCallbacks(SSL_CTX* context);
+
  private:
   static const BIO_METHOD* Method();
   // Why a call did not succeed; OK if it only needs more input.
   absl::Status Failure(int result);
+  // Has both ends change their keys before either has sealed too many records.
+  void CountRecords(size_t records);
 
-  SSL* ssl_;
+  const TlsPtr tls_;
+  const Options options_;
+  SSL* const ssl_;
   std::string_view input_;
-  std::string& wire_;
+  ByteQueue& wire_;
+  uint64_t records_ = 0;
+  bool failed_ = false;
 };
 
 }  // namespace tariff

@@ -4,7 +4,6 @@
 #include <sys/resource.h>
 
 #include <csignal>
-#include <iostream>
 
 #include "tariff/net/frame_link.h"
 #include "tariff/net/log.h"
@@ -19,6 +18,8 @@ using Kind = Credential::Kind;
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kWatchPeriod = 20ms;
+// A handshake looks at the files too, so this only keeps the log and the metrics current.
+constexpr Duration kRefreshPeriod = 5000ms;
 constexpr Duration kMaxDrain = 10'000ms;
 
 void RaiseFileLimit() {
@@ -41,6 +42,7 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
       seed_(SeedOrRandom(options.seed)),
       network_(loop_, FrameDialler({.tls = tls_, .peers = DialledBy(kind), .bind = options.bind})),
       http_(loop_) {
+  Follow(tls_);
   if (options.batch_us) loop_.Batch(Duration(*options.batch_us));
   http_.Get("/metrics", [this](Time) {
     Scrape scrape;
@@ -48,6 +50,13 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
     CollectProcess(sink);
     sink.Gauge("tariff_connections", "Links and calls that are open or being dialled.",
                static_cast<double>(network_.size()));
+    sink.Counter("tariff_log_lines_lost_total", "Lines that the log's reader or disk did not take.",
+                 static_cast<double>(LostLogLines()));
+    for (const TlsPtr& credential : credentials_) {
+      sink.Gauge("tariff_certificate_expiry_timestamp_seconds",
+                 "When a certificate, or its authority's, ends.",
+                 static_cast<double>(credential->expires_at()), {{"of", credential->name()}});
+    }
     if (network_.attached()) network_.role().Collect(sink);
     if (collect) collect(sink);
     return HttpServer::Page{Scrape::kContentType, scrape.Text()};
@@ -57,8 +66,8 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
 absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kind kind) {
   SetUpLog(options.log_level);
   RaiseFileLimit();
-  // A closed pipe for the log must not end the node.
-  std::signal(SIGPIPE, SIG_IGN);
+  // A closed pipe, a rotated log or a file at its size limit must not end the node.
+  for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   if (absl::Status status = CheckSource(options.bind); !status.ok()) return status;
   absl::StatusOr<TlsPtr> tls = Tls::Load(options.certs, KindName(kind));
   if (!tls.ok()) return tls.status();
@@ -84,7 +93,7 @@ absl::Status Node::Listen(const std::string& address, std::vector<Kind> peers) {
 void Node::Run(Role& role) {
   Timer await_serving(loop_, [&](Time now) {
     if (!role.Serving()) return await_serving.Set(now + kWatchPeriod);
-    std::cout << "ready" << std::endl;
+    Print("ready");
   });
   Time give_up_at = kNever;
   Timer await_drained(loop_, [&](Time now) {
@@ -101,6 +110,11 @@ void Node::Run(Role& role) {
     if (on_drain) on_drain();
     await_drained.Set(now);
   };
+  Timer refresh(loop_, [&](Time now) {
+    for (const TlsPtr& credential : credentials_) credential->Refresh(now);
+    refresh.Set(now + kRefreshPeriod);
+  });
+  refresh.Set(Now());
   const SignalWatch terminate(loop_, SIGTERM, drain);
   const SignalWatch interrupt(loop_, SIGINT, drain);
   network_.Attach(role);

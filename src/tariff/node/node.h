@@ -39,6 +39,9 @@ class Node {
   const TlsPtr& tls() const { return tls_; }
   uint64_t seed() const { return seed_; }
 
+  // Announces when this credential ends, as it does for its own.
+  void Follow(TlsPtr credential) { credentials_.push_back(std::move(credential)); }
+
   // Accepts links from these kinds of peer.
   absl::Status Listen(const std::string& address, std::vector<Credential::Kind> peers);
 
@@ -56,6 +59,7 @@ class Node {
 
   Loop loop_;
   TlsPtr tls_;
+  std::vector<TlsPtr> credentials_;
   uint64_t seed_;
   Switchboard network_;
   HttpServer http_;

@@ -17,6 +17,9 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   if (!listening.ok()) return listening;
   const auto store = MakeEtcdStore(options.store, node.loop().Poster());
   if (!store.ok()) return store.status();
+  if (auto credential = Tls::Load(options.store.certs, "store-client", "store-ca"); credential.ok()) {
+    node.Follow(*std::move(credential));
+  }
   node.collect = [&](MetricSink& sink) { (*store)->Collect(sink); };
   // So that all coordinators can be given the same list.
   std::erase(options.role.peers, options.listen);

@@ -1,34 +1,63 @@
 #include "tariff/node/daemons/decision_log.h"
 
-#include <spdlog/sinks/rotating_file_sink.h>
+#include <fcntl.h>
+#include <sys/stat.h>
 
 #include <nlohmann/json.hpp>
 
+#include "tariff/disk/descriptor.h"
 #include "tariff/net/log.h"
 
 namespace tariff {
 namespace {
 
-constexpr size_t kMaxQueuedLines = 4096;
+namespace fs = std::filesystem;
+
 constexpr int kFormat = 1;
+
+class RotatingFile {
+ public:
+  RotatingFile(fs::path path, size_t max_bytes) : path_(std::move(path)), max_bytes_(max_bytes) {}
+
+  absl::Status Open() {
+    file_ = Descriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+    return file_ ? absl::OkStatus() : Failure();
+  }
+
+  absl::Status Append(std::string_view line) {
+    struct stat file {};
+    if (file_ && fstat(file_.get(), &file) == 0 && file.st_size + line.size() > max_bytes_) {
+      const fs::path older = fs::path(path_).replace_extension(".1" + path_.extension().string());
+      if (rename(path_.c_str(), older.c_str()) != 0 && errno != ENOENT) return Failure();
+      file_ = Descriptor();
+    }
+    if (!file_ && !Open().ok()) return Failure();
+    return WriteLine(file_.get(), line) ? absl::OkStatus() : Failure();
+  }
+
+ private:
+  absl::Status Failure() const {
+    return absl::InvalidArgumentError("cannot write " + path_.string() + ": " +
+                                      std::generic_category().message(errno));
+  }
+
+  const fs::path path_;
+  const size_t max_bytes_;
+  Descriptor file_;
+};
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<DecisionLog>> DecisionLog::Open(const std::filesystem::path& file,
-                                                               size_t max_bytes) {
-  auto log = std::make_shared<DecisionLog>();
-  try {
-    log->writer_ = std::make_shared<spdlog::details::thread_pool>(kMaxQueuedLines, 1);
-    log->lines_ = std::make_shared<spdlog::async_logger>(
-        "decisions", std::make_shared<spdlog::sinks::rotating_file_sink_st>(file, max_bytes / 2, 1),
-        log->writer_, spdlog::async_overflow_policy::overrun_oldest);
-  } catch (const spdlog::spdlog_ex& error) {
-    return absl::InvalidArgumentError(error.what());
-  }
-  log->lines_->set_pattern("%v");
-  log->lines_->flush_on(spdlog::level::info);
-  log->lines_->set_error_handler(WarnRarely);
-  return log;
+absl::StatusOr<std::shared_ptr<DecisionLog>> DecisionLog::Open(const fs::path& file, size_t max_bytes) {
+  std::error_code reported_below;
+  fs::create_directories(file.parent_path(), reported_below);
+  const auto rotating = std::make_shared<RotatingFile>(file, max_bytes / 2);
+  if (absl::Status status = rotating->Open(); !status.ok()) return status;
+  return std::make_shared<DecisionLog>([rotating](std::string_view line) {
+    const absl::Status status = rotating->Append(line);
+    if (!status.ok()) WarnRarely(std::string(status.message()));
+    return status.ok();
+  });
 }
 
 void DecisionLog::Write(const Decision& decision) {
@@ -54,7 +83,7 @@ void DecisionLog::Write(const Decision& decision) {
   for (int depth = 0; depth < std::min(decision.work.gain_size(), decision.catalog.depth_count()); ++depth) {
     line["estimated_gain"][decision.catalog.depths()[depth].name] = decision.work.gain(depth);
   }
-  lines_->info(line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  lines_.Write(line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
 }
 
 }  // namespace tariff

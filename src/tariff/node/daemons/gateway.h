@@ -3,6 +3,7 @@
 #include <string>
 
 #include "tariff/gateway/gateway.h"
+#include "tariff/net/grpc_front.h"
 #include "tariff/node/node.h"
 
 namespace tariff {
@@ -13,6 +14,8 @@ struct GatewayOptions {
   std::string listen = "127.0.0.1:7400";
   // Requires mutual TLS of callers on loopback too. Elsewhere it is always required.
   bool tls = false;
+  // The most memory that callers can take.
+  size_t memory_mb = kDefaultCallerMemoryMb;
   std::function<decltype(MakeGateway)> make = MakeGateway;
 };
 

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <utility>
+
+namespace tariff {
+
+// Shares a fixed amount of memory among connections' requests in flight, by dynamic thresholds (Choudhury and
+// Hahne): a connection may hold four times what is still free. So one alone can use most of it, and however
+// many flood it, a newcomer finds room.
+class RequestMemory {
+ public:
+  struct Pool {
+    size_t free = 0;
+    size_t refusals = 0;
+  };
+  struct Share {
+    std::shared_ptr<Pool> pool;
+    size_t held = 0;
+  };
+
+  // One call's part of its connection's share. What it still holds is returned when it is dropped.
+  class Account {
+   public:
+    explicit Account(std::shared_ptr<Share> share) : share_(std::move(share)) {}
+    Account(Account&& other) noexcept : share_(other.share_), held_(std::exchange(other.held_, 0)) {}
+    ~Account() { Move(-held_); }
+
+    // For one request whose message has this size. False if it must be refused.
+    bool Take(size_t message_bytes) {
+      const size_t bytes = message_bytes + kRequestBytes;
+      Pool& pool = *share_->pool;
+      const bool fits = bytes <= pool.free && share_->held + bytes <= kTimesFree * (pool.free - bytes);
+      fits ? Move(bytes) : static_cast<void>(++pool.refusals);
+      return fits;
+    }
+    void Return(size_t message_bytes) { Move(-(message_bytes + kRequestBytes)); }
+
+   private:
+    // Unsigned, so a negated amount wraps round to a return.
+    void Move(size_t bytes) {
+      held_ += bytes;
+      share_->held += bytes;
+      share_->pool->free -= bytes;
+    }
+
+    const std::shared_ptr<Share> share_;
+    size_t held_ = 0;
+  };
+
+  explicit RequestMemory(size_t bytes) : bytes_(bytes), pool_(std::make_shared<Pool>(Pool{bytes})) {}
+
+  std::shared_ptr<Share> NewShare() const { return std::make_shared<Share>(Share{pool_}); }
+  size_t held() const { return bytes_ - pool_->free; }
+  size_t refusals() const { return pool_->refusals; }
+
+ private:
+  static constexpr size_t kTimesFree = 4;
+  // What a gateway keeps of a request besides its message.
+  static constexpr size_t kRequestBytes = 2048;
+
+  const size_t bytes_;
+  const std::shared_ptr<Pool> pool_;
+};
+
+}  // namespace tariff

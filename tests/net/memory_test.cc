@@ -1,0 +1,116 @@
+#include <list>
+
+#include "absl/strings/str_cat.h"
+#include "net/calls.h"
+#include "net/harness.h"
+#include "tariff/net/grpc_front.h"
+#include "tariff/net/grpc_link.h"
+
+namespace tariff {
+namespace {
+
+using std::string_literals::operator""s;
+
+constexpr size_t kCapMb = 32;
+constexpr size_t kQuarter = (kCapMb << 20) / 4;
+
+std::string Frame(char type, char flags, int stream, const std::string& body) {
+  const auto byte = [](size_t number, int place) { return static_cast<char>(number >> (8 * place)); };
+  const size_t size = body.size();
+  return std::string{byte(size, 2),   byte(size, 1),  byte(size, 0), type, flags, 0, 0,
+                     byte(stream, 1), byte(stream, 0)} +
+         body;
+}
+
+const std::string kPreface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + Frame(4, 0, 0, "");
+
+// Opens a RankStream. In HPACK: POST, http, the authority, the path and the content type.
+std::string Opening(int stream) {
+  return Frame(1, 4, stream,
+               "\x83\x86\x01\x01x\x04"s + static_cast<char>(kRankStreamMethod.size()) +
+                   std::string(kRankStreamMethod) + "\x0f\x10\x10" + "application/grpc");
+}
+
+std::string Sending(int stream, const v1::RankRequest& request) {
+  std::string message;
+  AppendFrame(message, 0, request);
+  return Frame(0, 0, stream, message);
+}
+
+class MemoryTest : public NetTest {
+ protected:
+  MemoryTest() {
+    // Request 1 is answered, request 2 gets a large answer, and others wait.
+    gateway_.on_message = [this](LinkId link, const wire::Message& message) {
+      most_buffered_ = std::max(most_buffered_, front_->buffered());
+      const uint64_t id = message.call().request_id();
+      if (id == 1) gateway_.board.Send(link, Answer(message.call()));
+      if (id == 2) gateway_.board.Send(link, Answer(Request(2, 100'000)));
+    };
+  }
+
+  bool IsAnswered(size_t payload) {
+    const int before = bystander_->responses;
+    bystander_->Write(Request(1, payload));
+    return RunUntil([&] { return bystander_->responses > before || bystander_->status; }) &&
+           !bystander_->status && bystander_->last.has_answer();
+  }
+
+  End gateway_{loop_, nullptr};
+  const std::unique_ptr<GrpcFront> front_ =
+      GrpcFront::Open(gateway_.board, "127.0.0.1:0", nullptr, kCapMb).value();
+  const std::shared_ptr<GrpcConnection> connection_ = GrpcConnection::Dial(loop_, front_->address(), {});
+  const std::shared_ptr<ClientCall> bystander_ = Start(*connection_, kRankStreamMethod);
+  size_t most_buffered_ = 0;
+};
+
+TEST_F(MemoryTest, UnfinishedUploadsOnManyConnectionsShareOneCap) {
+  std::string uploads = kPreface;
+  for (int stream = 1; stream < 40; stream += 2)
+    uploads += Opening(stream) + Frame(0, 0, stream, "\0\0\x0f\0\0part"s);
+  std::list<RawPeer> hogs;
+  for (int count = 1; count <= 30; ++count) {
+    const RawPeer& hog = hogs.emplace_back(loop_, front_->address(), StreamOptions{}, uploads);
+    ASSERT_TRUE(RunUntil([&] { return hog.heard.size() > 100; }));
+    ASSERT_TRUE(IsAnswered(100'000));
+  }
+  EXPECT_LE(most_buffered_, kQuarter);
+  hogs.clear();
+  EXPECT_TRUE(RunUntil([&] { return front_->buffered() < 2000; }));
+}
+
+TEST_F(MemoryTest, AStreamThatNeverReadsIsEndedAloneOnItsConnection) {
+  // It opens no window beyond the first 64 KiB.
+  std::string requests = kPreface + Opening(1) + Opening(3);
+  for (int count = 0; count < 150; ++count) requests += Sending(1, Request(2));
+  const RawPeer deaf(loop_, front_->address(), {}, requests);
+  ASSERT_TRUE(RunUntil([&] { return deaf.heard.find(Frame(3, 0, 1, "\0\0\0\x0b"s)) != std::string::npos; }));
+  deaf.stream->Output() += Sending(3, Request(77));
+  EXPECT_TRUE(RunUntil([&] { return gateway_.messages.back().call().request_id() == 77; }));
+  EXPECT_FALSE(deaf.ended);
+  EXPECT_LT(front_->buffered(), 10'000);
+  EXPECT_TRUE(IsAnswered(0));
+}
+
+TEST_F(MemoryTest, RequestsInFlightLeaveRoomForAnotherCaller) {
+  std::vector<std::shared_ptr<GrpcConnection>> floods;
+  for (int count = 0; count < 2; ++count) {
+    const auto flood =
+        Start(*floods.emplace_back(GrpcConnection::Dial(loop_, front_->address(), {})), kRankStreamMethod);
+    for (int request = 0; request < 50; ++request) flood->Write(Request(3, 200'000));
+    flood->Write(Request(1));
+    ASSERT_TRUE(RunUntil([&] { return flood->responses > 0 && flood->last.request_id() == 1; }));
+    EXPECT_GT(flood->responses, 10);
+  }
+  EXPECT_THAT(front_->in_flight(), testing::AllOf(testing::Gt(kQuarter * 3 / 4), testing::Lt(kQuarter)));
+  const auto unary = Start(*floods[0], kRankMethod);
+  unary->Write(Request(1));
+  ASSERT_TRUE(RunUntil([&] { return unary->status.has_value(); }));
+  EXPECT_EQ(unary->last.refusal().reason(), v1::Refusal::TOO_MANY_REQUESTS);
+  EXPECT_TRUE(IsAnswered(200'000));
+  floods.clear();
+  EXPECT_TRUE(RunUntil([&] { return front_->in_flight() == 0; }));
+}
+
+}  // namespace
+}  // namespace tariff

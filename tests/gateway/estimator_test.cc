@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <map>
+
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
 
@@ -20,6 +23,50 @@ TEST(Estimator, WithoutAModelEachRequestKeepsItsOwnValue) {
     EXPECT_EQ(work.value(), value);
     EXPECT_FALSE(estimator.FellBack(work)) << "that would raise TariffValueModelFailing";
   }
+}
+
+class WithoutQualities : public testing::Test {
+ protected:
+  WithoutQualities() {
+    estimator_.Adopt(
+        Snapshot::Make(FirstState(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value()))
+            .value());
+  }
+
+  wire::Work Estimate(const std::map<std::string, float>& quality,
+                      const std::map<std::string, float>& costs = {}) {
+    wire::Work work;
+    if (!quality.empty()) {
+      v1::Estimate& estimate = *work.mutable_request()->mutable_estimate();
+      estimate.mutable_quality()->insert(quality.begin(), quality.end());
+      estimate.mutable_item_cost_us()->insert(costs.begin(), costs.end());
+    }
+    EXPECT_TRUE(estimator_.Estimate(work).ok());
+    return work;
+  }
+
+  std::string Warning(const wire::Work& work) {
+    v1::Answer answer;
+    estimator_.OnAnswer(work, answer);
+    return answer.warning();
+  }
+
+  Estimator estimator_{nullptr};
+};
+
+TEST_F(WithoutQualities, AGuessNeverCompetesWithARealEstimate) {
+  EXPECT_FLOAT_EQ(Estimate({}).gain(1), std::log(2.F));
+  EXPECT_NEAR(Estimate({{"200_none", 0.3}, {"400_none", 0.301}}).gain(1), 0.001, 1e-6);
+  Estimate({{"200_none", 0.3}, {"400_none", 0.303}});
+  EXPECT_NEAR(Estimate({}).gain(1), 0.002, 1e-6);
+}
+
+TEST_F(WithoutQualities, AnUnknownNameDrawsAWarning) {
+  EXPECT_EQ(Warning(Estimate({{"200_none", 1}, {"400_none", 2}}, {{"light", 3}})), "");
+  EXPECT_EQ(Warning(Estimate({{"200_none", 1}, {"400_nome", 2}})),
+            "the estimate names the depth '400_nome', which the policy lacks");
+  EXPECT_EQ(Warning(Estimate({{"200_none", 1}}, {{"lihgt", 3}})),
+            "the estimate names the scorer 'lihgt', which the policy lacks");
 }
 
 }  // namespace

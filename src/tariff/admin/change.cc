@@ -148,6 +148,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       policy.set_pinned_depth(request.pin().depth());
       policy.set_shadow(request.pin().shadow());
       return absl::OkStatus();
+    case Request::kFreeze:
     case Request::EDIT_NOT_SET:
       break;
   }

@@ -269,6 +269,7 @@ std::string FormatAnswer(const v1::Answer& answer) {
                            {"Price", Figure(answer.price())}};
   if (!answer.shadow_depth().empty())
     rows.push_back({"Shadow", "Tariff would have chosen " + answer.shadow_depth()});
+  if (!answer.warning().empty()) rows.push_back({"Warning", answer.warning()});
   return Table("ll", rows) + (answer.has_explanation() ? "\n" + FormatExplanation(answer) : "");
 }
 

@@ -273,6 +273,9 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
     if (first || !response.provisional()) request->held.set_allocated_answer(response.release_answer());
     if (request->attempts.On(request->lead)->ended) return Finish(now, *request);
     requests_.Hasten(*request, request->deadline - HandOver::WithBaseline(request->allowed - gateway.way()));
+  } else if (response.has_reported()) {
+    *request->held.mutable_reported() = response.reported();
+    Finish(now, *request);
   } else if (response.has_error()) {
     request->held.set_error(response.error());
     Finish(now, *request);

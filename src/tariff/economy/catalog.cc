@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cmath>
 #include <numeric>
 
 #include "tariff/economy/random.h"
@@ -77,19 +76,21 @@ void Catalog::LinkParents() {
 }
 
 void Catalog::SetBlindGains(const wire::Policy& policy) {
+  states_quality_ = std::ranges::any_of(policy.depths(), [](const auto& d) { return d.quality() != 0; });
+  for (int index = 1; index < depth_count(); ++index) {
+    depths_[index].blind_gain =
+        static_cast<float>(policy.depths(index).quality() - policy.depths(kBaseline).quality());
+  }
+}
+
+std::vector<Compute> Catalog::StatedCosts() const {
   std::array<Compute, kMaxScorers> item_costs{};
-  std::array<Compute, kMaxDepths> costs{};
   for (int scorer = 0; scorer < scorer_count(); ++scorer) {
     item_costs[scorer] = {scorers_[scorer].item_cost_us * 1e-3F};
   }
+  std::vector<Compute> costs(depths_.size());
   Costs(item_costs, costs);
-  const bool stated = std::ranges::any_of(policy.depths(), [](const auto& d) { return d.quality() != 0; });
-  for (int index = 1; index < depth_count(); ++index) {
-    // Without figures, assume that each doubling of the cost adds the same.
-    depths_[index].blind_gain =
-        stated ? static_cast<float>(policy.depths(index).quality() - policy.depths(kBaseline).quality())
-               : std::log(costs[index] / costs[kBaseline]);
-  }
+  return costs;
 }
 
 std::optional<int> Catalog::FindScorer(std::string_view name) const { return Find(scorers_, name); }

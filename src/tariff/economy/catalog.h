@@ -39,7 +39,7 @@ struct Depth {
   std::vector<Stage> stages;
   // The deepest depth that is complete on the way to this one. The baseline is its own parent.
   int parent = kBaseline;
-  // Quality over the baseline's, for a request about which nothing is known.
+  // The policy's mean quality over the baseline's, or 0 if it states none.
   float blind_gain = 0;
 };
 
@@ -63,11 +63,14 @@ class Catalog {
   // The enabled depths that a ranker with these scorers can serve. No scorers means all.
   DepthSet Servable(const std::vector<std::string>& scorers) const;
   DepthSet Using(int scorer) const { return using_[scorer]; }
+  bool states_quality() const { return states_quality_; }
   // Every depth, each after its parent.
   const std::vector<int>& parents_first() const { return parents_first_; }
 
   // Fills `costs` with each whole depth's cost, given what one item costs in each scorer.
   void Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const;
+  // The same at the policy's figures.
+  std::vector<Compute> StatedCosts() const;
 
  private:
   void LinkParents();
@@ -80,6 +83,7 @@ class Catalog {
   std::vector<float> items_;  // [scorer][depth]
   DepthSet enabled_ = 0;
   uint64_t layout_ = 0;
+  bool states_quality_ = false;
 };
 
 // Whether doing `whole` completes `part` on the way.

@@ -1,1 +1,1 @@
-tariff_library(tariff_gateway tariff_mesh)
+tariff_library(tariff_gateway tariff_mesh tariff_learn)

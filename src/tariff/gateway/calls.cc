@@ -193,10 +193,17 @@ void Calls::Reject(Time now, Call& call, std::string error) {
   Respond(now, call, std::move(message));
 }
 
+void Calls::Confirm(Time now, Call& call, v1::Reported reported) {
+  wire::Message message;
+  *message.mutable_response()->mutable_reported() = std::move(reported);
+  Respond(now, call, std::move(message));
+}
+
 void Calls::Respond(Time now, Call& call, wire::Message&& message) {
   v1::RankResponse& response = *message.mutable_response();
   const bool last = !response.provisional();
-  if (last) tally_.OnResponse(response, now - call.arrived, deadline_);
+  if (last && response.has_answer()) estimator_.OnAnswer(call.message.work(), *response.mutable_answer());
+  if (last && !response.has_reported()) tally_.OnResponse(response, now - call.arrived, deadline_);
   streams_.Respond(now, call.caller, !call.baseline, std::move(message));
   if (!last) return;
   for (const Attempts::Attempt& attempt : call.attempts) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "tariff/gateway/cell_map.h"
+#include "tariff/gateway/estimator.h"
 #include "tariff/gateway/streams.h"
 #include "tariff/gateway/tally.h"
 #include "tariff/mesh/hedges.h"
@@ -39,12 +40,13 @@ class Calls {
  public:
   // The references outlive it.
   Calls(MeshRole& mesh, CellMap& cells, RegionRouter& router, Streams& streams, Tally& tally,
-        std::string region)
+        Estimator& estimator, std::string region)
       : mesh_(mesh),
         cells_(cells),
         router_(router),
         streams_(streams),
         tally_(tally),
+        estimator_(estimator),
         region_(std::move(region)) {}
 
   void SetDeadline(Duration deadline);
@@ -59,6 +61,8 @@ class Calls {
   // Ends the call with what it holds.
   void Conclude(Time now, Call& call);
   void Reject(Time now, Call& call, std::string error);
+  // Ends a call that was a report of outcomes.
+  void Confirm(Time now, Call& call, v1::Reported reported);
 
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
   // The matcher's watchdog has changed.
@@ -106,6 +110,7 @@ class Calls {
   RegionRouter& router_;
   Streams& streams_;
   Tally& tally_;
+  Estimator& estimator_;
   std::string region_;
   OpenRequests<Call> open_;
   std::vector<uint64_t> stranded_;

@@ -48,18 +48,33 @@ absl::Status Check(const v1::RankRequest& request) {
   return absl::OkStatus();
 }
 
+// The first by name, of those that the catalog lacks.
+std::string UnknownName(const Catalog& catalog, const v1::Estimate& estimate) {
+  std::vector<std::string> names;
+  for (const auto& [name, quality] : estimate.quality()) {
+    if (!catalog.FindDepth(name)) names.push_back("the depth " + Quote(name));
+  }
+  for (const auto& [name, cost] : estimate.item_cost_us()) {
+    if (!catalog.FindScorer(name)) names.push_back("the scorer " + Quote(name));
+  }
+  return std::ranges::min(names);
+}
+
 }  // namespace
 
 void Estimator::Adopt(const SnapshotPtr& snapshot) {
+  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) supplied_ = {};
   snapshot_ = snapshot;
+  guess_ = GuessGains(snapshot->catalog());
   quality_.resize(snapshot->catalog().depth_count());
   item_cost_us_.resize(snapshot->catalog().scorer_count());
   if (model_ != nullptr) model_->Adopt(snapshot->catalog());
 }
 
-// Names that the policy lacks are passed over, so that a caller's model can be rolled out before the policy.
-absl::Status Estimator::ReadCallers(const v1::Estimate& estimate) {
+// A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
+absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& work) {
   const Catalog& catalog = snapshot_->catalog();
+  size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const auto found = estimate.quality().find(catalog.depths()[depth].name);
     if (found == estimate.quality().end()) continue;
@@ -68,6 +83,7 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate) {
                        " is out of range: ", found->second);
     }
     quality_[depth] = found->second;
+    ++known;
   }
   if (std::isnan(quality_[kBaseline])) {
     return Malformed("the estimate lacks the quality of the baseline depth ",
@@ -81,6 +97,12 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate) {
                        " is out of range: ", found->second);
     }
     item_cost_us_[scorer] = found->second;
+    ++known;
+  }
+  if (known < estimate.quality().size() + estimate.item_cost_us().size()) {
+    ++unknown_names_;
+    work.mutable_study()->set_warning(
+        absl::StrCat("the estimate names ", UnknownName(catalog, estimate), ", which the policy lacks"));
   }
   return absl::OkStatus();
 }
@@ -122,7 +144,7 @@ absl::Status Estimator::Estimate(wire::Work& work) {
   std::ranges::transform(catalog.scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
   absl::Status estimated;
   if (request.has_estimate()) {
-    estimated = ReadCallers(request.estimate());
+    estimated = ReadCallers(request.estimate(), work);
   } else if (model_ != nullptr) {
     estimated = model_->Estimate(request, quality_, item_cost_us_);
   }
@@ -134,12 +156,42 @@ absl::Status Estimator::Estimate(wire::Work& work) {
   mean_value_ += (value - mean_value_) / valued_;
   work.set_value(value);
   if (!estimated.ok() || !Write(work, request.has_estimate())) {
-    MakeBlind(catalog, work);
+    FillBlind(work);
     // With no model at all, the caller's value is the only guide there will be.
     if (FellBack(work)) work.set_value(mean_value_);
+  } else if (!catalog.states_quality()) {
+    supplied_.Add(work.gain(), 1);
   }
   work.mutable_request()->clear_estimate();
   return absl::OkStatus();
+}
+
+void Estimator::FillBlind(wire::Work& work) const {
+  MakeBlind(snapshot_->catalog(), work);
+  if (snapshot_->catalog().states_quality()) return;
+  const std::vector<float> mean = supplied_.Mean();
+  std::ranges::copy(mean.empty() ? guess_ : mean, work.mutable_gain()->begin());
+}
+
+void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
+  if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
+}
+
+v1::Reported Estimator::Report(const v1::Outcomes& report) {
+  v1::Reported reported;
+  reported.set_rejected(report.outcomes_size());
+  reported.set_why("this fleet gives no receipts");
+  return reported;
+}
+
+void Estimator::Tick(Time now, MeshRole& /*mesh*/) {
+  supplied_.Fade(now - std::min(now, std::exchange(ticked_at_, now)));
+}
+
+void Estimator::Collect(MetricSink& sink) const {
+  sink.Counter("tariff_gateway_unknown_names_total",
+               "Estimates that name a depth or scorer that the policy lacks.",
+               static_cast<double>(unknown_names_));
 }
 
 }  // namespace tariff

@@ -26,11 +26,11 @@ class Gateway final : public RouterRole {
   Gateway(GatewayConfig config, Network& network, ValueModel* model)
       : RouterRole(network, HelloOf(config), config.seed),
         config_(std::move(config)),
-        estimator_(model),
+        estimator_(model, config_.seed + 3),
         router_(config_.make_router(config_.seed + 1)),
         cells_(config_.seed + 2),
         streams_(network),
-        calls_(*this, cells_, *router_, streams_, tally_, config_.region) {}
+        calls_(*this, cells_, *router_, streams_, tally_, estimator_, config_.region) {}
 
   void Start(Time now) override {
     std::vector<std::string> addresses = config_.coordinators;
@@ -50,6 +50,7 @@ class Gateway final : public RouterRole {
   void Collect(MetricSink& sink) const override {
     CollectBasics(sink, calls_.size());
     tally_.Collect(sink);
+    estimator_.Collect(sink);
     sink.Gauge("tariff_gateway_sluggish_matchers", "Its matchers in regions where most cells lag.",
                static_cast<double>(std::ranges::count_if(peers(), &Peer::sluggish)));
   }
@@ -145,6 +146,8 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
   Call& call = calls_.Open(now, now + std::min(given, deadline_) - waited - margin,
                            {link, request->request_id(), request->tag(), request->provisional()});
+  if (request->has_report() && snapshot())
+    return calls_.Confirm(now, call, estimator_.Report(request->report()));
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.refusal.set_reason(v1::Refusal::TOO_MANY_REQUESTS);
@@ -172,6 +175,7 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
 }
 
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (message.has_learning()) return estimator_.OnLearning(now, peer, message.learning());
   if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
     return OnUplinkMessage(now, peer, message);
   }
@@ -199,6 +203,7 @@ void Gateway::OnTick(Time now) {
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
   Announce(now);
+  estimator_.Tick(now, *this);
   if (snapshot() && now >= reported_at_ + kReportPeriod) SendReport(now);
 }
 

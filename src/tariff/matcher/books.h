@@ -25,7 +25,7 @@ class Books {
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
   void OnRetry() { ++retries_; }
-  void OnRefusal() { ++refusals_; }
+  void OnRefusal(const Order& /*order*/, v1::Refusal::Reason /*reason*/) { ++refusals_; }
   // Folds in what was observed during `period`.
   void Update(Duration period) { gains_.Update(catalog(), period); }
 

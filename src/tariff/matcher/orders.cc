@@ -220,7 +220,7 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
 void Orders::Refuse(Time now, Order& order, v1::Refusal::Reason reason) {
   const bool provisional = !order.attempts.AllEnded() && now < order.due;
   if (provisional && order.replied) return;
-  if (!order.replied) books_.OnRefusal();
+  if (!order.replied) books_.OnRefusal(order, reason);
   wire::Message message;
   message.mutable_reply()->set_provisional(provisional);
   v1::Refusal& refusal = *message.mutable_reply()->mutable_refusal();

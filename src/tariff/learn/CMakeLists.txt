@@ -1,0 +1,1 @@
+tariff_library(tariff_learn tariff_mesh)

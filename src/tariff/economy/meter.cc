@@ -47,6 +47,13 @@ void WindowMeter::SetAllowance(Time now, double allowance, Time asked_at, Time l
       steps_.insert(later,
                     {from, std::min(std::prev(later)->allowance, allowance), std::min(from, asked_at)});
     }
+    // The end of a run that the fall overtook is paid for at the new pace too, or a successor would not know.
+    if (allowance > 0 && !runs_.empty() && runs_.back().end > asked_at) {
+      const Time since = std::max(asked_at, runs_.back().start);
+      const double owed =
+          std::min(Micros(runs_.back().end - since) / (kWindowLimit * allowance), Micros(kWindow));
+      paid_at_ = std::max(paid_at_, std::min(since + RoundDown(owed), now + kLongestLead));
+    }
   } else if (allowance > before) {
     const Time from = std::max(now, opens_at_);
     if (const Time slow_from = std::max(from, settled_at()); paid_at_ > slow_from) {

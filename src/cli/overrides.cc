@@ -13,6 +13,7 @@ using Request = wire::ChangeRequest;
 
 // Every command's flags. One command runs, and it reads only its own.
 struct Flags {
+  bool in_lanes = false;
   std::string region;
   std::string hardware;
   std::string depth;
@@ -43,7 +44,8 @@ void AddBudget(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   CLI::App& budget =
       AddChange(app, "budget", "Set the fleet's budget, or one region's", [flags](Request& request) {
         request.mutable_budget()->set_region(flags->region);
-        request.mutable_budget()->set_share(flags->number);
+        flags->in_lanes ? request.mutable_budget()->set_lanes(flags->number)
+                        : request.mutable_budget()->set_share(flags->number);
       });
   budget.add_option("share", flags->number, "Of the lane time of all its hosts: above 0 and at most 1")
       ->required()
@@ -51,6 +53,8 @@ void AddBudget(CLI::App& app, const std::shared_ptr<Flags>& flags) {
         if (double share = 0; absl::SimpleAtod(text, &share)) return "";
         return "'" + text + "' is not a number above 0 and at most 1; for a half, give 0.5";
       });
+  budget.add_flag("--lanes", flags->in_lanes,
+                  "The number is not a share, but how many lanes may be kept busy");
   AddName(budget, "--region", flags->region, "Set this region's budget");
   budget.footer("Example: tariff budget 0.6 --region east --wait");
 }

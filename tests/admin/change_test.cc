@@ -7,6 +7,7 @@
 
 #include "policy/sample_policy.h"
 #include "tariff/admin/diff.h"
+#include "tariff/policy/named.h"
 
 namespace tariff {
 namespace {
@@ -147,6 +148,75 @@ TEST_F(ChangeTest, AFileLiftsACutOnlyIfItsSenderHasSeenIt) {
   tighter.set_fleet_budget(0.5);
   EXPECT_TRUE(Submit(Apply(tighter)).ok());
   EXPECT_TRUE(Submit(Apply(SamplePolicy(), /*exact=*/true)).ok());
+}
+
+constexpr int kEast = 1;
+wire::Policy::Cell& EastCell(wire::Policy& file) { return *Named(*file.mutable_cells(), "east-0"); }
+
+TEST_F(ChangeTest, NoEditOfTheHostsLiftsACut) {
+  const std::vector<void (*)(wire::Policy&)> edits = {
+      [](wire::Policy& file) { EastCell(file).mutable_pools(0)->set_first(1000); },
+      [](wire::Policy& file) { EastCell(file).mutable_pools(0)->set_count(500); },
+      [](wire::Policy& file) {
+        for (auto& hardware : *file.mutable_classes()) hardware.set_lanes(hardware.lanes() + 3);
+      },
+      [](wire::Policy& file) {
+        wire::Policy::Cell& cell = *file.add_cells() = wire::Policy::Cell(EastCell(file));
+        cell.set_name("more");
+        for (std::string& address : *cell.mutable_matchers()) address.insert(0, "1");
+        for (auto& pool : *cell.mutable_pools()) pool.set_first(2000);
+      }};
+  ASSERT_TRUE(Submit("budget { share: 0.3 }").ok());
+  wire::Policy file = policy();
+  const LaneTotals cut = Budgets(file);
+  for (const auto edit : edits) {
+    edit(file);
+    wire::ChangeRequest request = Apply(file);
+    request.set_if_version(version());
+    ASSERT_EQ(Submit(request).status(), absl::OkStatus());
+    EXPECT_DOUBLE_EQ(Budgets(policy()).fleet, cut.fleet);
+    EXPECT_DOUBLE_EQ(Budgets(policy()).regions[kEast], cut.regions[kEast]);
+  }
+  const wire::ChangeResult again = Submit(Apply(file)).value();
+  EXPECT_THAT(again.differences(), IsEmpty());
+  EXPECT_THAT(again.kept(), ::testing::Contains(HasSubstr("the budget of east at ")));
+  ASSERT_TRUE(Submit("budget { share: 0.3 }").ok());
+  EXPECT_DOUBLE_EQ(Budgets(policy()).fleet, 0.3 * AllLanes(file).fleet);
+}
+
+TEST_F(ChangeTest, ABudgetThatHoldsNoHostBackGrowsWithTheHosts) {
+  wire::Policy file = policy();
+  EastCell(file).mutable_pools(0)->set_first(1000);
+  EastCell(file).mutable_pools(0)->set_count(500);
+  ASSERT_TRUE(Submit(Apply(file)).ok());
+  EXPECT_DOUBLE_EQ(Budgets(policy()).fleet, AllLanes(file).fleet);
+}
+
+TEST_F(ChangeTest, ABudgetInLanesReplacesTheShareAndOutlastsAFileThatLacksIt) {
+  EXPECT_EQ(Summary("budget { lanes: 2.5 }"), "+ fleet_budget_lanes = 2.5");
+  ASSERT_TRUE(Submit("budget { region: 'east' lanes: 1.5 }").ok());
+  ASSERT_TRUE(Submit(Apply(SamplePolicy())).ok());
+  EXPECT_EQ(Budgets(policy()).fleet, 2.5);
+  EXPECT_EQ(Budgets(policy()).regions[kEast], 1.5);
+  for (const char* bad : {"budget { lanes: 0 }", "budget { lanes: nan }", "budget { lanes: inf }"})
+    EXPECT_EQ(Submit(bad).status().code(), StatusCode::kInvalidArgument);
+}
+
+TEST_F(ChangeTest, EveryOtherWayToLiftACutMustBeAskedFor) {
+  ASSERT_TRUE(Submit("budget { lanes: 2.5 }").ok());
+  const auto refusal = [&](void (*edit)(wire::Policy&)) {
+    wire::Policy file = policy();
+    edit(file);
+    return Submit(Apply(file)).status().ToString();
+  };
+  EXPECT_THAT(refusal([](wire::Policy& file) { file.set_fleet_budget_lanes(3); }),
+              HasSubstr("raise fleet_budget_lanes from 2.5 to 3"));
+  EXPECT_THAT(refusal([](wire::Policy& file) { file.set_host_budget(1); }), HasSubstr("raise host_budget"));
+  EXPECT_THAT(refusal([](wire::Policy& file) {
+                EastCell(file).set_region("west");
+                for (auto& pool : *EastCell(file).mutable_pools()) pool.set_first(1000);
+              }),
+              HasSubstr("out of the budget of east"));
 }
 
 TEST_F(ChangeTest, TheFilesOwnOverridesWin) {

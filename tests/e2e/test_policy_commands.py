@@ -152,6 +152,13 @@ def test_an_old_file_or_version_does_not_lift_a_budget_cut(fleet):
     fleet.tariff("policy", "diff", fleet.policy, "--check")
 
 
+def test_a_budget_in_lanes_outlasts_a_file_that_lacks_it(fleet):
+    fleet.tariff("budget", "--lanes", 1.5)
+    assert "the budget of the fleet at 1.5 lanes" in fleet.tariff("policy", "apply", fleet.policy).stdout
+    assert ask(fleet, "status")["budget"] == 1.5
+    assert "fleet_budget_lanes = 1.5" in fleet.tariff("policy", "show").stdout
+
+
 def test_one_of_many_concurrent_changes_wins_if_version(fleet):
     coordinators = fleet.addresses("coordinator")
 

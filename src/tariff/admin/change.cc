@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
@@ -90,17 +91,6 @@ bool HasOpenHost(const Policy& policy) {
   return false;
 }
 
-absl::Status SetBudget(const Request::Budget& budget, Policy& policy) {
-  if (budget.region().empty()) {
-    policy.set_fleet_budget(budget.share());
-    return absl::OkStatus();
-  }
-  Policy::Region* region = Named(*policy.mutable_regions(), budget.region());
-  if (region == nullptr) return Unknown("region", budget.region());
-  region->set_budget(budget.share());
-  return absl::OkStatus();
-}
-
 absl::Status SetDisabled(const Names& names, Policy& policy) {
   for (auto& scorer : *policy.mutable_scorers()) scorer.set_disabled(false);
   for (const std::string& name : names) {
@@ -131,10 +121,13 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kApply:
       policy = request.apply().policy();
       if (absl::Status valid = ValidatePolicy(policy); !valid.ok()) return valid;
-      if (!request.apply().exact()) KeepOverrides(old, policy, kept);
+      if (request.apply().exact()) return absl::OkStatus();
+      KeepOverrides(old, policy, kept);
+      for (std::string& cut : KeepCuts(old, policy)) kept.Add(std::move(cut));
       return absl::OkStatus();
     case Request::kBudget:
-      return SetBudget(request.budget(), policy);
+      return SetBudget(request.budget(), policy) ? absl::OkStatus()
+                                                 : Unknown("region", request.budget().region());
     case Request::kDisabled:
       return SetDisabled(request.disabled().names(), policy);
     case Request::kFloor:
@@ -181,22 +174,11 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
 // A file states every budget, if only by default, so an old one would lift a cut that its author never saw.
 absl::Status CheckBudgets(const Request& request, const wire::State& current) {
   if (!request.has_apply() || request.apply().exact() || request.has_if_version()) return absl::OkStatus();
-  const Policy& old = current.policy();
-  const Policy& next = request.apply().policy();
-  const auto raised = [&](const std::string& path, double from, double to) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("this would raise ", path, " from ", from, " to ", to,
-                     ", which may undo a cut made on purpose; to go ahead, add --if-version ",
-                     current.change().version()));
-  };
-  if (next.fleet_budget() > old.fleet_budget())
-    return raised("fleet_budget", old.fleet_budget(), next.fleet_budget());
-  for (const Policy::Region& region : next.regions()) {
-    const Policy::Region* was = Named(old.regions(), region.name());
-    if (was != nullptr && region.budget() > was->budget())
-      return raised("regions." + region.name() + ".budget", was->budget(), region.budget());
-  }
-  return absl::OkStatus();
+  const std::optional<std::string> raise = FindRaise(current.policy(), request.apply().policy());
+  if (!raise) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "this would ", *raise, ", which may undo a cut made on purpose; to go ahead, add --if-version ",
+      current.change().version()));
 }
 
 void Remember(uint64_t id, wire::Change& change) {

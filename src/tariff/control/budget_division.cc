@@ -90,9 +90,9 @@ double Enough(const Snapshot& snapshot, const Seller& seller, const ByScorer& ba
   for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
     need += baselines[scorer] / snapshot.Speed(seller.hardware, scorer);
   }
-  const wire::Policy& policy = snapshot.policy();
-  return std::min({kLeastHeadroom * need / lanes, policy.regions(seller.region).budget(),
-                   policy.fleet_budget(), policy.host_budget()});
+  const LaneTotals& shares = snapshot.budget_shares();
+  return std::min({kLeastHeadroom * need / lanes, shares.regions[seller.region], shares.fleet,
+                   snapshot.policy().host_budget()});
 }
 
 // Dark lots keep enough for their region's baselines. Those may go uncounted while it is dark, so they also

@@ -106,7 +106,7 @@ class Enumerator {
   const ReportBook& reports_;
   bool reclaim_;
   wire::Plan even_;
-  bool fleet_short_ = policy_.fleet_budget() < policy_.host_budget();
+  bool fleet_short_ = snapshot_.budget_shares().fleet < policy_.host_budget();
   // By region: what is taken from its hosts now could not be given back.
   std::vector<bool> frozen_ = std::vector<bool>(policy_.regions_size());
   Census census_;

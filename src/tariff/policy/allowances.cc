@@ -256,13 +256,33 @@ void Raise(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
 
 }  // namespace
 
+LaneTotals AllLanes(const wire::Policy& policy) {
+  return Sum(policy, [](const Place& place) { return place.AllLanes(); });
+}
+
 LaneTotals Budgets(const wire::Policy& policy) {
-  LaneTotals totals = Sum(policy, [](const Place& place) { return place.AllLanes(); });
-  for (int region = 0; region < policy.regions_size(); ++region) {
-    totals.regions[region] *= policy.regions(region).budget();
+  LaneTotals totals = AllLanes(policy);
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    const wire::Policy::Region& region = policy.regions(index);
+    totals.regions[index] *= region.budget();
+    if (region.has_budget_lanes())
+      totals.regions[index] = std::min(totals.regions[index], region.budget_lanes());
   }
   totals.fleet *= policy.fleet_budget();
+  if (policy.has_fleet_budget_lanes()) totals.fleet = std::min(totals.fleet, policy.fleet_budget_lanes());
   return totals;
+}
+
+LaneTotals BudgetShares(const wire::Policy& policy) {
+  LaneTotals shares = AllLanes(policy);
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    const wire::Policy::Region& region = policy.regions(index);
+    shares.regions[index] = std::min(
+        region.budget(), region.has_budget_lanes() ? region.budget_lanes() / shares.regions[index] : 1);
+  }
+  shares.fleet = std::min(policy.fleet_budget(),
+                          policy.has_fleet_budget_lanes() ? policy.fleet_budget_lanes() / shares.fleet : 1);
+  return shares;
 }
 
 LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan) {

@@ -29,7 +29,11 @@ struct LaneTotals {
   double fleet = 0;
 };
 
+// Those of all the policy's hosts.
+LaneTotals AllLanes(const wire::Policy& policy);
+// The tighter of each budget's share and its lanes, in lanes and as a share.
 LaneTotals Budgets(const wire::Policy& policy);
+LaneTotals BudgetShares(const wire::Policy& policy);
 // The sum of the plan's allowances.
 LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan);
 // The same, with each host at the highest of its allowance and its holds.

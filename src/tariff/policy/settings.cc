@@ -41,6 +41,7 @@ void ListTopLevel(const Policy& policy, std::vector<Setting>& out) {
   add("deadline_ms", FormatNumber(policy.deadline_ms()));
   add("host_budget", FormatNumber(policy.host_budget()));
   add("fleet_budget", FormatNumber(policy.fleet_budget()));
+  if (policy.has_fleet_budget_lanes()) add("fleet_budget_lanes", FormatNumber(policy.fleet_budget_lanes()));
   if (policy.has_max_abroad_share()) add("max_abroad_share", FormatNumber(policy.max_abroad_share()));
   add("sample_share", FormatNumber(policy.sample_share()));
   std::vector<std::string> disabled;
@@ -86,6 +87,8 @@ void ListFleet(const Policy& policy, std::vector<Setting>& out) {
   for (const auto& region : policy.regions()) {
     const std::string table = "regions." + FormatKey(region.name());
     out.push_back({table, "budget", FormatNumber(region.budget())});
+    if (region.has_budget_lanes())
+      out.push_back({table, "budget_lanes", FormatNumber(region.budget_lanes())});
     out.push_back({table, "gateways", absl::StrCat(region.gateways())});
     if (!region.rtt_ms().empty()) out.push_back({table, "rtt_ms", NumberTable(region.rtt_ms())});
   }

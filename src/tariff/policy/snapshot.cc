@@ -100,6 +100,7 @@ Snapshot::Snapshot(wire::State state)
     : state_(std::move(state)),
       catalog_(state_.policy()),
       bytes_(SerializeInOrder(state_)),
+      budget_shares_(BudgetShares(policy())),
       pinned_depth_(catalog_.FindDepth(policy().pinned_depth())),
       drained_(policy().drained().begin(), policy().drained().end()),
       region_cells_(policy().regions_size()) {
@@ -188,9 +189,7 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
 }
 
 bool Snapshot::DividesBudgets() const {
-  return policy().fleet_budget() < policy().host_budget() ||
-         std::ranges::any_of(policy().regions(),
-                             [&](const auto& region) { return region.budget() < policy().host_budget(); });
+  return std::min(budget_shares_.fleet, std::ranges::min(budget_shares_.regions)) < policy().host_budget();
 }
 
 bool Snapshot::IsDrained(std::string_view name) const { return drained_.contains(View(name)); }
@@ -207,11 +206,15 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   wire::Policy& part = *slice.mutable_policy();
   part.set_deadline_ms(policy().deadline_ms());
   part.set_host_budget(policy().host_budget());
-  part.set_fleet_budget(policy().fleet_budget());
+  part.set_fleet_budget(budget_shares_.fleet);
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   *part.mutable_classes() = policy().classes();
-  *part.mutable_regions() = policy().regions();
+  for (int index = 0; index < policy().regions_size(); ++index) {
+    wire::Policy::Region& region = *part.add_regions() = policy().regions(index);
+    region.set_budget(budget_shares_.regions[index]);
+    region.clear_budget_lanes();
+  }
   *part.mutable_price_floors() = policy().price_floors();
   *part.add_cells() = policy().cells(cell);
   for (const auto& region : plan().regions()) {

@@ -10,6 +10,7 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
 #include "tariff/economy/catalog.h"
+#include "tariff/policy/allowances.h"
 #include "tariff/wire/state.pb.h"
 
 namespace tariff {
@@ -68,6 +69,7 @@ class Snapshot {
   Price Floor(std::string_view region, std::string_view hardware) const;
   // The share of its lane time that a host may spend.
   double Allowance(Seat seat, uint32_t number) const;
+  const LaneTotals& budget_shares() const { return budget_shares_; }
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
   // Whether the policy drains this name itself.
@@ -84,6 +86,7 @@ class Snapshot {
   wire::State state_;
   Catalog catalog_;
   std::string bytes_;
+  LaneTotals budget_shares_;
   std::optional<int> pinned_depth_;
   absl::flat_hash_map<std::string, int> cells_;
   absl::flat_hash_set<std::string> drained_;

@@ -1,6 +1,7 @@
 #include "tariff/policy/validate.h"
 
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "absl/container/flat_hash_set.h"
@@ -119,6 +120,11 @@ class Checker {
     if (!(value > 0 && value <= 1)) Fail(path, "must be above 0 and at most 1, not ", FormatNumber(value));
   }
 
+  void Lanes(Path path, double value) {
+    if (!(value > 0 && std::isfinite(value)))
+      Fail(path, "must be a number of lanes above 0, not ", FormatNumber(value));
+  }
+
   void Name(Path path, const std::string& name) {
     if (!IsName(name))
       Fail(path, "a name is 1 to ", kMaxNameLength,
@@ -157,6 +163,7 @@ class Checker {
     Within({"deadline_ms"}, policy_.deadline_ms(), 1, kMaxMillis);
     Share({"host_budget"}, policy_.host_budget());
     Share({"fleet_budget"}, policy_.fleet_budget());
+    if (policy_.has_fleet_budget_lanes()) Lanes({"fleet_budget_lanes"}, policy_.fleet_budget_lanes());
     Within({"max_abroad_share"}, policy_.max_abroad_share(), 0, 1);
     Within({"sample_share"}, policy_.sample_share(), 0, 1);
     for (const auto& [surface, weight] : policy_.surface_weights()) {
@@ -235,6 +242,7 @@ class Checker {
   void Regions() {
     for (const auto& region : policy_.regions()) {
       Share({"regions", region.name(), "budget"}, region.budget());
+      if (region.has_budget_lanes()) Lanes({"regions", region.name(), "budget_lanes"}, region.budget_lanes());
       Within({"regions", region.name(), "gateways"}, region.gateways(), 0, kMaxFactor);
       for (const auto& [other, trip] : region.rtt_ms()) {
         const Path path = {"regions", region.name(), "rtt_ms", other};

@@ -149,9 +149,10 @@ void ReadClass(const Value& entry, Policy::HardwareClass& hardware) {
 }
 
 void ReadRegion(const Value& entry, double host_budget, Policy::Region& region) {
-  entry.AllowOnly({"budget", "gateways", "rtt_ms"});
+  entry.AllowOnly({"budget", "budget_lanes", "gateways", "rtt_ms"});
   region.set_name(entry.key());
   region.set_budget(entry["budget"].Number(host_budget));
+  if (const Value lanes = entry["budget_lanes"]) region.set_budget_lanes(lanes.Number());
   region.set_gateways(entry["gateways"].Count(kDefaultGateways));
   ReadNumbers(entry["rtt_ms"], *region.mutable_rtt_ms());
 }
@@ -194,13 +195,15 @@ Policy ReadPolicy(const Value& file) {
   if (file["format"].Count() != kPolicyFileFormat) {
     file["format"].Fail(absl::StrCat("this release reads only format ", kPolicyFileFormat));
   }
-  file.AllowOnly({"format", "deadline_ms", "host_budget", "fleet_budget", "max_abroad_share", "sample_share",
-                  "disabled", "drained", "retired", "pinned_depth", "shadow", "surface_weights",
-                  "price_floors", "scorers", "depths", "classes", "regions", "cells"});
+  file.AllowOnly({"format", "deadline_ms", "host_budget", "fleet_budget", "fleet_budget_lanes",
+                  "max_abroad_share", "sample_share", "disabled", "drained", "retired", "pinned_depth",
+                  "shadow", "surface_weights", "price_floors", "scorers", "depths", "classes", "regions",
+                  "cells"});
   Policy policy;
   policy.set_deadline_ms(file["deadline_ms"].Number(kDefaultDeadlineMs));
   policy.set_host_budget(file["host_budget"].Number(kDefaultHostBudget));
   policy.set_fleet_budget(file["fleet_budget"].Number(1));
+  if (const Value lanes = file["fleet_budget_lanes"]) policy.set_fleet_budget_lanes(lanes.Number());
   if (const Value share = file["max_abroad_share"]) policy.set_max_abroad_share(share.Number());
   policy.set_sample_share(file["sample_share"].Number(kDefaultSampleShare));
   ReadNumbers(file["surface_weights"], *policy.mutable_surface_weights());

@@ -45,6 +45,19 @@ If every disk that held a version is lost, the store is behind the fleet. The fi
 back (0dab035). That is wrong when some node has seen a later one, whose number is then used again. The client now just
 shows what is stored, and the coordinator refills the store far above any version that can have been lost.
 
+That refill trusted whatever state the coordinator held, and coordinators took newer states from routers. So one gateway that
+listed two fleets' coordinators carried the higher version across, and a fleet's stored policy was replaced with no entry in its history.
+
+| option | outcome |
+| --- | --- |
+| Name the fleet in the policy | Rejected on paper. The likeliest second fleet is a copy of the first one's files. |
+| Sign versions, so that routers may still carry them to coordinators | Rejected on paper. It needs a key that every coordinator shares and every node knows, to save only the case in which all disks and all coordinators are lost at once. |
+| A random identity in the state, and no states from routers to coordinators | Chosen. None of the 191 failure tests needed that path. |
+
+Two stores can be at the same version, so compare-and-swap alone does not keep a coordinator out of the wrong one: it writes only
+after a read has shown its own identity. A store from before identities gets one in a version of its own before any node learns
+from it. Treating 0 as "any fleet" would have left the hole open for the length of an upgrade.
+
 A restore has no such witness, and a fixed jump would repeat if one backup were restored twice. So it takes the clock in
 milliseconds, which the store's writes cannot outrun.
 

@@ -10,6 +10,8 @@ namespace tariff {
 namespace {
 
 constexpr LinkId kLink{1};
+constexpr uint64_t kFleet = 7;
+constexpr uint64_t kOtherFleet = 8;
 
 // One coordinator, whose network and store do only what the test says.
 class LoneCoordinator : public testing::Test, public Network, public Store {
@@ -31,7 +33,7 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
     if (!message.has_hello() && !message.has_beat()) sent_.push_back(std::move(message));
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& snapshot) override { offered_ = snapshot->version(); }
-  void Close(LinkId /*link*/) override {}
+  void Close(LinkId link) override { closed_.push_back(link); }
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override { reads_.push_back(std::move(done)); }
   void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) override {
     ++probes_;
@@ -43,8 +45,9 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   void History(Version, int, Callback<absl::StatusOr<std::vector<SnapshotPtr>>>) override {}
   void Watch(Callback<SnapshotPtr> on_version) override { watcher_ = std::move(on_version); }
 
-  SnapshotPtr At(uint64_t version) const {
+  SnapshotPtr At(uint64_t version, uint64_t fleet = kFleet) const {
     wire::State state = FirstState(policy_);
+    state.set_fleet(fleet);
     state.set_version(version);
     return Snapshot::Make(state).value();
   }
@@ -55,12 +58,31 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
     done(now_, stored);
   }
   void Tick() { coordinator_->OnWake(now_ = coordinator_->NextWake()); }
-  void ConnectMatcher() {
-    coordinator_->OnOpen(now_, kLink, {Credential::Kind::kRouter, "router"});
+  void ConnectMatcher(uint64_t version = 0, uint64_t fleet = 0) {
+    Connect(Credential::Kind::kRouter, wire::Hello::MATCHER, version, fleet);
+  }
+  void ConnectColleague(const SnapshotPtr& state) {
+    Connect(Credential::Kind::kCoordinator, wire::Hello::COORDINATOR, state->state().version(),
+            state->state().fleet());
+    coordinator_->OnState(now_, kLink, state);
+  }
+  void Connect(Credential::Kind credential, wire::Hello::Kind kind, uint64_t version, uint64_t fleet) {
+    coordinator_->OnOpen(now_, kLink, {credential, "peer"});
     wire::Message message;
     message.mutable_hello()->set_protocol(kProtocol);
-    message.mutable_hello()->set_kind(wire::Hello::MATCHER);
+    message.mutable_hello()->set_kind(kind);
+    message.mutable_hello()->set_version(version);
+    message.mutable_hello()->set_fleet(fleet);
     coordinator_->OnMessage(now_, kLink, std::move(message));
+  }
+  // Runs the coordinator beside a store that holds this.
+  void RunWith(const SnapshotPtr& stored, Duration span) {
+    for (const Time end = now_ + span; now_ < end; Tick()) {
+      while (!reads_.empty()) FinishRead(stored);
+    }
+  }
+  void AwaitServing() {
+    while (!coordinator_->Serving()) Tick();
   }
   void AskForCut(Credential::Kind kind, LinkId link = kLink) {
     coordinator_->OnOpen(now_, link, {kind, "someone"});
@@ -73,6 +95,7 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
   Time now_;
   std::unique_ptr<Coordinator> coordinator_;
   std::vector<wire::Message> sent_;
+  std::vector<LinkId> closed_;
   Version offered_{};
   std::deque<Callback<absl::StatusOr<SnapshotPtr>>> reads_;
   int probes_ = 0;
@@ -145,15 +168,95 @@ TEST_F(LoneCoordinator, RefusesAChangeFromAnyoneButAnOperator) {
   EXPECT_EQ(sent_[0].admin_response().code(), static_cast<int>(absl::StatusCode::kPermissionDenied));
 }
 
-TEST_F(LoneCoordinator, FillsAWipedStoreFromTheFleetAndNotFromItsFirstPolicy) {
+TEST_F(LoneCoordinator, FillsAWipedStoreFromAColleagueAndSaysSoInTheHistory) {
   coordinator_->Start(now_);
-  ConnectMatcher();
-  coordinator_->OnState(now_, kLink, At(40));
+  ConnectColleague(At(40));
   FinishRead(nullptr);
   Tick();
   ASSERT_EQ(writes_.size(), 1);
+  const wire::State& refill = writes_[0].next->state();
   EXPECT_EQ(writes_[0].expected, Version{});
-  EXPECT_GT(writes_[0].next->version(), Version{40});
+  EXPECT_GT(refill.version(), 40);
+  EXPECT_EQ(refill.fleet(), kFleet);
+  EXPECT_EQ(refill.change().version(), refill.version());
+  EXPECT_EQ(refill.change().summary(), "refilled from the coordinator's version 40; the store had none");
+}
+
+TEST_F(LoneCoordinator, BuildsOnNoStateFromARouter) {
+  coordinator_->Start(now_);
+  FinishRead(At(4));
+  ConnectMatcher();
+  coordinator_->OnState(now_, kLink, At(40));
+  EXPECT_EQ(closed_, std::vector{kLink});
+  RunWith(At(4), FromSeconds(3));
+  ASSERT_EQ(writes_.size(), 1);
+  EXPECT_EQ(writes_[0].next->version(), Version{5});
+}
+
+TEST_F(LoneCoordinator, HearsNoRouterThatIsAheadOfTheStore) {
+  coordinator_->Start(now_);
+  FinishRead(At(4));
+  ConnectMatcher(40, kFleet);
+  wire::Message message;
+  message.mutable_cell_report();
+  coordinator_->OnMessage(now_, kLink, std::move(message));
+  EXPECT_EQ(closed_, std::vector{kLink});
+}
+
+TEST_F(LoneCoordinator, RefusesAPeerOfAnotherFleetBeforeOfferingItAnything) {
+  coordinator_->Start(now_);
+  FinishRead(At(4));
+  ConnectMatcher(2, kOtherFleet);
+  EXPECT_EQ(closed_, std::vector{kLink});
+  EXPECT_EQ(offered_, Version{});
+}
+
+TEST_F(LoneCoordinator, TakesItsFleetFromTheStoreThoughAColleagueSpokeFirst) {
+  coordinator_->Start(now_);
+  ConnectColleague(At(40, kOtherFleet));
+  FinishRead(At(4));
+  EXPECT_EQ(closed_, std::vector{kLink});
+  RunWith(At(4), FromSeconds(3));
+  ASSERT_EQ(writes_.size(), 1);
+  EXPECT_EQ(writes_[0].next->state().fleet(), kFleet);
+}
+
+TEST_F(LoneCoordinator, WritesNothingToTheStoreOfAnotherFleet) {
+  coordinator_->Start(now_);
+  ConnectColleague(At(40, kOtherFleet));
+  AwaitServing();
+  uint64_t link = 10;
+  for (const uint64_t fleet : {kFleet, uint64_t{0}}) {
+    for (const uint64_t version : {4, 40, 400}) {
+      AskForCut(Credential::Kind::kOperator, LinkId{++link});
+      RunWith(At(version, fleet), FromSeconds(3));
+    }
+  }
+  EXPECT_TRUE(writes_.empty());
+}
+
+TEST_F(LoneCoordinator, GivesAStoreAnIdentityBeforePassingOnAnyOfItsVersions) {
+  coordinator_->Start(now_);
+  ConnectMatcher();
+  watcher_(now_, At(4, 0));
+  FinishRead(At(4, 0));
+  EXPECT_EQ(offered_, Version{});
+  ASSERT_EQ(writes_.size(), 1);
+  EXPECT_EQ(writes_[0].expected, Version{4});
+  EXPECT_EQ(writes_[0].next->bytes(), At(5, CoordinatorConfig().new_fleet)->bytes());
+
+  writes_[0].done(now_, absl::AbortedError("a colleague came first"));
+  watcher_(now_, At(5));
+  EXPECT_EQ(offered_, Version{5});
+}
+
+TEST_F(LoneCoordinator, KeepsItsIdentityWhenABackupWithoutOneIsRestored) {
+  coordinator_->Start(now_);
+  FinishRead(At(4));
+  while (reads_.empty()) Tick();
+  FinishRead(At(1000, 0));
+  ASSERT_FALSE(writes_.empty());
+  EXPECT_EQ(writes_.back().next->bytes(), At(1001)->bytes());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/election.h"
@@ -32,6 +33,8 @@ constexpr Duration kStall = 700ms;
 constexpr Duration kLongestYield = 2000ms;
 // After a start, a stall or a cut, the time for links to come up and for every matcher to report.
 constexpr Duration kWarmUp = 1500ms;
+// At a start, the store has this long to say which fleet this is, before a colleague may.
+constexpr Duration kStoreFirst = 500ms;
 // More versions than can be written while some node is out of touch.
 constexpr uint64_t kLostVersions = 1 << 20;
 constexpr int kMaxShared = 4096;
@@ -59,11 +62,12 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   MeshCoordinator(CoordinatorConfig config, Network& network, Store& store)
       : MeshRole(network, HelloOf(config), config.seed),
         config_(std::move(config)),
-        store_(store, [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
+        store_(store, config_.new_fleet,
+               [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
         desk_(network, store, store_) {}
 
   void Start(Time now) override {
-    ticked_at_ = tick_at_ = now;
+    started_at_ = ticked_at_ = tick_at_ = now;
     Restart(now);
     KeepLinks(now, config_.peers);
     store_.Start(now);
@@ -92,6 +96,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
 
   bool OnPeerUp(Time /*now*/, Peer& peer) override { return !peer.Is(wire::Hello::HOST); }
   void OnPeerDown(Time now, Peer& peer) override;
+  void OnPeerState(Time now, SnapshotPtr state) override {
+    if (!offered_ || offered_->version() < state->version()) offered_ = std::move(state);
+    TakeOffer(now);
+  }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
   void OnCallerGone(Time /*now*/, LinkId link) override { desk_.OnCallerGone(link); }
@@ -111,6 +119,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Restart(Time now) {
     election_.Restart(now);
     warm_at_ = now + kWarmUp;
+  }
+  void TakeOffer(Time now) {
+    if (snapshot() || store_.EverReached() || now - started_at_ >= kStoreFirst)
+      Adopt(now, std::exchange(offered_, nullptr));
   }
   void Share(Time now);
   void Refill(Time now, Version stored);
@@ -133,6 +145,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // What routers have reported since the last share. The curves are by region.
   wire::Control unshared_;
   std::map<std::string, DemandCurves> unshared_curves_;
+  // A colleague's state, until it may be adopted.
+  SnapshotPtr offered_;
+  Time started_at_;
   Time warm_at_;
   Time tick_at_ = kNever;
   Time ticked_at_;
@@ -160,6 +175,11 @@ void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
 
 void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
+  // What it confirms would be taken for the versions that will have those numbers.
+  if (Version{peer.hello.version()} > version() && store_.Reachable(now)) {
+    return Refuse(now, peer.link,
+                  absl::StrCat("it has version ", peer.hello.version(), ", which the store lacks"));
+  }
   if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request().id());
   if (message.has_cell_report()) return OnCellReport(now, *message.mutable_cell_report());
   if (message.has_gateway_report()) {
@@ -255,6 +275,7 @@ void MeshCoordinator::OnTick(Time now) {
   // News of hosts may have come too soon after the last plan.
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry ? kHurry : kTick);
   store_.Tick(now);
+  TakeOffer(now);
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
@@ -293,19 +314,21 @@ void MeshCoordinator::Share(Time now) {
   unshared_.Clear();
 }
 
-// The store is new, or has lost versions that the fleet has.
+// The store is new, or has lost versions that it once gave to the coordinators.
 void MeshCoordinator::Refill(Time now, Version stored) {
   wire::State state;
+  std::string summary = "the first policy";
   if (snapshot()) {
     state = RestoredState(snapshot()->state(), Version{Number(version()) + kLostVersions});
+    summary = absl::StrCat("refilled from the coordinator's version ", Number(version()), "; the store had ",
+                           stored == Version{} ? "none" : absl::StrCat(Number(stored)));
   } else if (const std::optional<wire::Policy>& policy = config_.first_policy) {
     state = FirstState(*policy);
-    state.mutable_change()->set_version(state.version());
-    state.mutable_change()->set_author(config_.name);
-    state.mutable_change()->set_summary("the first policy");
+    state.set_fleet(config_.new_fleet);
   } else {
     return;
   }
+  EnterInHistory(state, config_.name, summary);
   state.mutable_plan()->set_planner(config_.name);
   writing_ = true;
   store_.Swap(now, stored, std::move(state), [this](Time /*at*/, const absl::Status&) { writing_ = false; });

@@ -18,6 +18,8 @@ struct CoordinatorConfig {
   std::vector<std::string> peers;
   // Valid. Becomes version 1 if the store is empty.
   std::optional<wire::Policy> first_policy;
+  // Becomes the fleet's identity if the store has none. Not 0, and random wherever two fleets could meet.
+  uint64_t new_fleet = 1;
   uint64_t seed = 0;
 };
 

@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "absl/strings/str_cat.h"
+#include "tariff/mesh/mesh_role.h"
+
 namespace tariff {
 namespace {
 
@@ -17,7 +20,9 @@ constexpr size_t kMaxWaiting = 1 << 16;
 }  // namespace
 
 void StoreLink::Start(Time now) {
-  store_.Watch(on_version_);
+  store_.Watch([this](Time at, const SnapshotPtr& stored) {
+    if (stored->state().fleet() != 0) on_version_(at, stored);
+  });
   StartRead(now);
 }
 
@@ -40,8 +45,9 @@ void StoreLink::StartRead(Time now) {
   // first.
   const auto ask = waiting_.empty() && EverReached() ? &Store::Probe : &Store::Read;
   (store_.*ask)([this, known = known_ ? known_->version() : Version{}, readers = std::exchange(waiting_, {})](
-                    Time at, const absl::StatusOr<SnapshotPtr>& read) {
+                    Time at, absl::StatusOr<SnapshotPtr> read) {
     --reading_;
+    if (absl::Status usable = read.ok() ? Vet(*read) : absl::OkStatus(); !usable.ok()) read = usable;
     if (read.ok()) {
       reached_at_ = at;
       const Version stored = *read ? (*read)->version() : Version{};
@@ -53,13 +59,50 @@ void StoreLink::StartRead(Time now) {
   });
 }
 
+absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
+  const uint64_t fleet = stored ? stored->state().fleet() : 0;
+  const uint64_t own = known_ ? known_->state().fleet() : 0;
+  if (!stored || (fleet != 0 && (own == 0 || fleet == own))) {
+    stored_fleet_ = fleet;
+    return absl::OkStatus();
+  }
+  stored_fleet_.reset();
+  behind_.reset();
+  // An identity that came only from a colleague may be another fleet's.
+  if (fleet == 0 && (own == 0 || EverReached())) {
+    Name(*stored, own == 0 ? new_fleet_ : own);
+    return absl::UnavailableError("it is being given an identity");
+  }
+  return absl::FailedPreconditionError(
+      absl::StrCat("it belongs to ", fleet == 0 ? "another fleet" : FleetName(fleet),
+                   ", and the coordinator to ", FleetName(own), "; check --store and --peers"));
+}
+
+// No node learns a version without an identity, so none can carry one from fleet to fleet.
+void StoreLink::Name(const Snapshot& stored, uint64_t fleet) {
+  if (std::exchange(naming_, true)) return;
+  wire::State next = stored.state();
+  next.set_version(next.version() + 1);
+  next.set_fleet(fleet);
+  store_.Swap(stored.version(), *Snapshot::Make(std::move(next)),
+              [this](Time at, const absl::Status& status) {
+                naming_ = false;
+                if (status.ok()) StartRead(at);
+              });
+}
+
 void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callback<absl::Status> done) {
+  // Two fleets' stores may well be at the same version.
+  if (stored_fleet_ != next.fleet() && (stored_fleet_ != 0 || expected != Version{})) {
+    return done(now, absl::AbortedError("the store is not known to be this fleet's"));
+  }
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next));
   if (!made.ok()) return done(now, made.status());
   behind_.reset();
   store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {
     if (status.ok()) {
       reached_at_ = at;
+      stored_fleet_ = next->state().fleet();
       on_version_(at, next);
     }
     done(at, std::move(status));

@@ -8,17 +8,19 @@
 namespace tariff {
 
 // A coordinator's use of the store. It batches reads, learns from them whether the store can be reached, and
-// hands over each version that it sees stored before any callback runs.
+// hands over each version that it sees stored before any callback runs. It neither reads from nor writes to
+// the store of another fleet, and gives an identity to a store that has none.
 class StoreLink {
  public:
   using Reader = Store::Callback<absl::StatusOr<SnapshotPtr>>;
 
-  StoreLink(Store& store, Store::Callback<SnapshotPtr> on_version)
-      : store_(store), on_version_(std::move(on_version)) {}
+  StoreLink(Store& store, uint64_t new_fleet, Store::Callback<SnapshotPtr> on_version)
+      : store_(store), new_fleet_(new_fleet), on_version_(std::move(on_version)) {}
 
   void Start(Time now);
   // `done` gets a linearizable read that starts after this call.
   void Read(Time now, Reader done);
+  // Aborted unless a read has shown that the store is this fleet's, or empty.
   void Swap(Time now, Version expected, wire::State next, Store::Callback<absl::Status> done);
   // Starts the reads that are waiting, and a probe if one is due.
   void Tick(Time now);
@@ -34,8 +36,15 @@ class StoreLink {
 
  private:
   void StartRead(Time now);
+  // Fails unless the fleet may build on what a read found.
+  absl::Status Vet(const SnapshotPtr& stored);
+  void Name(const Snapshot& stored, uint64_t fleet);
 
   Store& store_;
+  uint64_t new_fleet_;
+  // Of the version that the last read found: 0 if there was none, and absent if it could not be used.
+  std::optional<uint64_t> stored_fleet_;
+  bool naming_ = false;
   Store::Callback<SnapshotPtr> on_version_;
   std::vector<Reader> waiting_;
   int reading_ = 0;

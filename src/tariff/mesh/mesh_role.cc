@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
+
 namespace tariff {
 namespace {
 
@@ -24,7 +26,14 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   }
 }
 
+// Hosts do not speak for the store, and routers' word must not reach it through a coordinator.
+bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
+  return to == wire::Hello::COORDINATOR ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
+}
+
 }  // namespace
+
+std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(fleet, absl::kZeroPad16)); }
 
 MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
     : network_(network), self_(std::move(self)), dialer_(network, seed) {
@@ -61,6 +70,18 @@ void MeshRole::OnClose(Time now, LinkId link) { Forget(now, link); }
 void MeshRole::Drop(Time now, LinkId link) {
   network_.Close(link);
   Forget(now, link);
+}
+
+void MeshRole::Refuse(Time now, LinkId link, const std::string& why) {
+  network_.Refuse(link, why);
+  Forget(now, link);
+}
+
+bool MeshRole::RefuseStranger(Time now, LinkId link, uint64_t fleet) {
+  if (fleet == 0 || self_.fleet() == 0 || fleet == self_.fleet()) return false;
+  Refuse(now, link,
+         absl::StrCat("it is in ", FleetName(fleet), ", and this node in ", FleetName(self_.fleet())));
+  return true;
 }
 
 void MeshRole::Forget(Time now, LinkId link) {
@@ -124,6 +145,7 @@ void MeshRole::OnHello(Time now, Link& link, wire::Hello&& hello) {
 
 void MeshRole::Admit(Time now, Link& link) {
   Peer& peer = link.peer;
+  if (RefuseStranger(now, peer.link, peer.hello.fleet())) return;
   if (peer.hello.protocol() != kProtocol || !MayActAs(peer.credential.kind, peer.hello.kind()) ||
       !OnPeerUp(now, peer)) {
     return Drop(now, peer.link);
@@ -139,18 +161,27 @@ void MeshRole::Admit(Time now, Link& link) {
 
 void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   Peer* peer = FindPeer(link);
-  // Hosts and callers may not speak for the store, and only a host can live on a slice.
-  if (peer == nullptr || peer->Is(wire::Hello::HOST) ||
+  // Only a host can live on a slice.
+  if (peer == nullptr || !PassesVersions(peer->hello.kind(), self_.kind()) ||
       snapshot->state().slice() != (self_.kind() == wire::Hello::HOST)) {
     return Drop(now, link);
   }
+  if (RefuseStranger(now, link, snapshot->state().fleet())) return;
   peer->heard_at = now;
   peer->offered = std::max(peer->offered, snapshot->version());
-  Adopt(now, std::move(snapshot));
+  peer->hello.set_fleet(snapshot->state().fleet());
+  OnPeerState(now, std::move(snapshot));
 }
 
 void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
   if (!snapshot || snapshot->version() <= version()) return;
+  if (snapshot_ && snapshot->state().fleet() != self_.fleet()) return;
+  if (!snapshot_) {
+    self_.set_fleet(snapshot->state().fleet());
+    for (size_t place = 0; place < peers_.size();) {
+      if (!RefuseStranger(now, peers_[place]->link, peers_[place]->hello.fleet())) ++place;
+    }
+  }
   snapshot_ = std::move(snapshot);
   OnVersion(now);
   OfferVersion();
@@ -173,11 +204,11 @@ void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {
 }
 
 SnapshotPtr MeshRole::StateFor(const Peer& peer) const {
-  return peer.Is(wire::Hello::HOST) || self_.kind() == wire::Hello::HOST ? nullptr : snapshot_;
+  return peer.Is(wire::Hello::HOST) ? nullptr : snapshot_;
 }
 
 void MeshRole::Offer(Peer& peer) {
-  if (peer.offered >= version()) return;
+  if (peer.offered >= version() || !PassesVersions(self_.kind(), peer.hello.kind())) return;
   const SnapshotPtr state = StateFor(peer);
   if (!state) return;
   network_.SendState(peer.link, state);

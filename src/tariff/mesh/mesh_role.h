@@ -14,6 +14,9 @@ namespace tariff {
 
 inline constexpr uint32_t kProtocol = 1;
 
+// A fleet's identity, as messages show it.
+std::string FleetName(uint64_t fleet);
+
 // A node at the other end of a link, once it has said hello.
 struct Peer {
   LinkId link{};
@@ -45,7 +48,8 @@ struct Peer {
 };
 
 // What every node does with its links: hello, beats, closing silent links, dialling again, and passing
-// versions from the newer end to the older before anything else. The node's own version only rises.
+// versions from the newer end to the older before anything else. The node's own version only rises. Its first
+// version makes it part of a fleet for good, and it keeps no link to a node of another.
 class MeshRole : public virtual Role {
  public:
   void OnOpen(Time now, LinkId link, const Credential& peer) final;
@@ -93,6 +97,8 @@ class MeshRole : public virtual Role {
   virtual void OnCallerGone(Time now, LinkId link);
   // snapshot() has risen. Peers are sent it right after.
   virtual void OnVersion(Time now) = 0;
+  // A peer of this fleet has sent a state. Coordinators are sent none by routers.
+  virtual void OnPeerState(Time now, SnapshotPtr snapshot) { Adopt(now, std::move(snapshot)); }
   // What to send a peer that is behind, or null. By default, the whole state to all but hosts.
   virtual SnapshotPtr StateFor(const Peer& peer) const;
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
@@ -106,10 +112,11 @@ class MeshRole : public virtual Role {
   void OfferVersion();
   // The metrics that every role has.
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
-  // Does nothing unless `snapshot` is newer.
+  // Does nothing unless `snapshot` is newer, and of this fleet.
   void Adopt(Time now, SnapshotPtr snapshot);
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
+  void Refuse(Time now, LinkId link, const std::string& why);
   const std::vector<Peer*>& coordinators() const { return coordinators_; }
   Network& network() { return network_; }
   const wire::Hello& self() const { return self_; }
@@ -127,6 +134,8 @@ class MeshRole : public virtual Role {
   void Greet(Time now, Link& link);
   // Once both ends have said hello.
   void Admit(Time now, Link& link);
+  // Closes the link if `fleet` is known, and is not this node's.
+  bool RefuseStranger(Time now, LinkId link, uint64_t fleet);
   void Offer(Peer& peer);
   void Forget(Time now, LinkId link);
   void Sweep(Time now);

@@ -37,6 +37,8 @@ class Network {
   virtual void SendState(LinkId link, const SnapshotPtr& snapshot) = 0;
   // Nothing more is heard of the link, not even OnClose.
   virtual void Close(LinkId link) = 0;
+  // The same, for a cause that an operator must hear of.
+  virtual void Refuse(LinkId link, const std::string& /*why*/) { Close(link); }
 };
 
 // Receives a role's figures when they are scraped.

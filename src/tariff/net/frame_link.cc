@@ -31,6 +31,11 @@ class FrameLink final : public Link, Stream::Handler {
     stream_.reset();
   }
 
+  void Refuse(const std::string& why) override {
+    Warn(absl::StrCat("refused ", std::exchange(greeted_, ""), ": ", why));
+    Close();
+  }
+
  private:
   void OnReady(Time now, const Credential& peer) override {
     open_ = true;

@@ -40,6 +40,10 @@ void Switchboard::Close(LinkId link) {
   if (Link* removed = Remove(link)) removed->Close();
 }
 
+void Switchboard::Refuse(LinkId link, const std::string& why) {
+  if (Link* removed = Remove(link)) removed->Refuse(why);
+}
+
 Link* Switchboard::Remove(LinkId id) {
   auto node = links_.extract(id);
   if (!node) return nullptr;

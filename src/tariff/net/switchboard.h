@@ -18,6 +18,7 @@ class Link {
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   // The role closed it. It tells the role nothing more.
   virtual void Close() = 0;
+  virtual void Refuse(const std::string& /*why*/) { Close(); }
 };
 
 // A role's Network on a loop: it names links, and connects them to the role whatever carries them.
@@ -37,6 +38,7 @@ class Switchboard final : public Network {
   void SendCopy(LinkId link, const wire::Message& message) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
+  void Refuse(LinkId link, const std::string& why) override;
 
   // The rest is for transports.
 

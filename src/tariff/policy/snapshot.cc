@@ -72,6 +72,16 @@ std::string SerializeInOrder(const google::protobuf::Message& message) {
   return bytes;
 }
 
+void EnterInHistory(wire::State& state, const std::string& author, const std::string& summary) {
+  wire::Change& change = *state.mutable_change();
+  change.set_version(state.version());
+  change.set_author(author);
+  change.set_summary(summary);
+  change.clear_previous_version();
+  change.clear_unix_ms();
+  change.clear_reason();
+}
+
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number) {
   return absl::StrCat(View(region), "/", View(hardware), "/", number);
 }
@@ -202,6 +212,7 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   wire::State slice;
   slice.set_format(kStateFormat);
   slice.set_version(state_.version());
+  slice.set_fleet(state_.fleet());
   slice.set_slice(true);
   wire::Policy& part = *slice.mutable_policy();
   part.set_deadline_ms(policy().deadline_ms());

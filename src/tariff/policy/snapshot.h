@@ -23,6 +23,9 @@ using SnapshotPtr = std::shared_ptr<const Snapshot>;
 // Writes maps in key order, so that equal messages have equal bytes.
 std::string SerializeInOrder(const google::protobuf::Message& message);
 
+// Makes a version that no operator asked for an entry of the history.
+void EnterInHistory(wire::State& state, const std::string& author, const std::string& summary);
+
 // REGION/CLASS/NUMBER.
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number);
 

@@ -1,6 +1,7 @@
 #include "tariff/node/daemons/coordinator.h"
 
 #include "tariff/live/live_page.h"
+#include "tariff/node/seed.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/store/etcd_store.h"
 
@@ -24,6 +25,7 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   // So that all coordinators can be given the same list.
   std::erase(options.role.peers, options.listen);
   options.role.seed = node.seed();
+  options.role.new_fleet = SeedOrRandom(0);
   const std::unique_ptr<Coordinator> coordinator =
       options.make(std::move(options.role), node.network(), **store);
   const LivePage page(node.loop(), node.http(), [&](Time now) { return coordinator->Status(now); });

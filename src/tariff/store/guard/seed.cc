@@ -64,13 +64,10 @@ absl::Status Supersede(Rpc& rpc, const std::string& url, const Snapshot& last, c
   const Version version{
       1 + std::max({Number(last.version()), Number(*source.above), static_cast<uint64_t>(unix_ms)})};
   wire::State state = RestoredState(last.state(), version);
-  wire::Change& change = *state.mutable_change();
-  change.set_version(Number(version));
-  change.clear_previous_version();
-  change.set_author("store");
-  change.set_unix_ms(unix_ms);
-  change.set_summary(absl::StrCat(source.copy ? "recovered" : "restored", " from version ",
-                                  Number(last.version()), "; later changes may be lost"));
+  EnterInHistory(state, "store",
+                 absl::StrCat(source.copy ? "recovered" : "restored", " from version ",
+                              Number(last.version()), "; later changes may be lost"));
+  state.mutable_change()->set_unix_ms(unix_ms);
   const absl::StatusOr<SnapshotPtr> next = Snapshot::Make(std::move(state));
   if (!next.ok()) return next.status();
   const auto response = rpc.Await(url, kTxn, WriteVersion(last.version(), **next, 0));

@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <numeric>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
@@ -72,6 +73,25 @@ class LedgerFileTest : public testing::Test {
   LedgerReader reader_{folder_};
   Transcript read_;
 };
+
+TEST(ReleasedLedger, OpensWhole) {
+  struct Totals : Transcript {
+    void OnGrant(const Grant& grant) override {
+      Transcript::OnGrant(grant);
+      (grant.optional ? optional : baseline) += grant.duration;
+    }
+    Duration baseline{};
+    Duration optional{};
+  } read;
+  ASSERT_TRUE(LedgerReader(TARIFF_SOURCE_DIR "/tests/released/0.1.0/ledger").ReadNew(read).ok());
+  EXPECT_EQ(read.ids.size(), 95);
+  EXPECT_EQ(std::reduce(read.ids.begin(), read.ids.end()), 200'336);
+  EXPECT_EQ(read.baseline + read.optional, Duration(389'456));
+  EXPECT_GT(read.optional, Duration(0));
+  EXPECT_EQ(read.cuts, 9);
+  EXPECT_THAT(read.text, HasSubstr(" 13 0.75\n"));
+  EXPECT_THAT(read.text, testing::EndsWith(" 17 0.126\n"));
+}
 
 TEST_F(LedgerFileTest, OutlivesSigkillAndGoesOnAfterARestart) {
   const auto write_and_die = [&] {

@@ -1,0 +1,46 @@
+#!/bin/bash
+# Records what a release keeps on disk, for the tests that every later one must open it.
+# Run it once, with that release's `tariff` on the PATH, on a folder that holds only policy.toml.
+set -euo pipefail
+
+out=$(realpath "$1") work=$(mktemp -d) ip=127.177.159.129
+export TARIFF_CERTS=$work/certs TARIFF_COORDINATORS=$ip:7420 TARIFF_GATEWAYS=$ip:7400 TARIFF_MEMBERS=$ip:7430
+cd "$work"
+trap 'kill -9 $(jobs -p) 2>/dev/null; rm -r "$work"' EXIT
+
+role() { tariff "$@" --certs certs & }
+
+tariff certs certs --hosts $ip --operators ann >/dev/null
+tariff store run --listen $ip:7430 --data store --new &
+role coordinator --name c0 --region local --listen $ip:7420 --store $ip:7430 --policy "$out/policy.toml"
+coordinator=$!
+for seat in 0 1; do role matcher --cell local-0 --seat $seat --listen $ip:741$seat --coordinators $ip:7420; done
+role gateway --region local --listen $ip:7400 --coordinators $ip:7420
+for number in 0 1; do
+  role host --region local --class standard --number $number --matchers $ip:7410,$ip:7411 --ranker fennel \
+    --ledger ledger$number
+done
+sleep 5
+
+tariff unpin --as ann -m "prices decide again"
+tariff budget 0.3 --region local
+for round in 1 2 3 4; do
+  seq 40 | xargs -P 40 -I N tariff rank --id "${round}0N" --value N --features 200,90,3 >/dev/null 2>&1 || true
+done
+tariff price set 0.01 --region local
+tariff drain far
+tariff budget 0.75 --region local
+sleep 3
+# The store is left in the middle of this cut.
+tariff budget 0.1 --as ann -m "power cap, zone été"
+kill -STOP $coordinator
+tariff store backup "$out/backup.db"
+cp -r store kept
+kill -CONT $coordinator
+
+tariff policy history --json >"$out/history.json"
+for version in $(grep -oP '"version":"?\K[0-9]+' "$out/history.json"); do
+  tariff policy show "$version" >"$out/version-$version.toml"
+done
+tar -C kept --sparse --owner=0 --group=0 -cJf "$out/member.tar.xz" .
+cp -r ledger0 "$out/ledger"

@@ -2,19 +2,24 @@
 
 namespace fennel {
 
-void EmulatedHost::OnMessage(tariff::Time now, tariff::LinkId link, tariff::wire::Message&& message) {
-  host_->OnMessage(now, link, std::move(message));
-  FinishBatches(now);
+using tariff::Time;
+
+// A process that wakes later than this was paused, and so were its lanes.
+constexpr tariff::Duration kLeastPause = std::chrono::milliseconds(5);
+
+tariff::Host& EmulatedHost::At(Time now) {
+  const Time awake_until = std::min(now - kLeastPause, NextWake()) + kLeastPause;
+  for (Time ends = lanes_.NextFinish(); ends <= now; ends = lanes_.NextFinish()) {
+    latest_ = ends <= awake_until ? std::max(latest_, ends) : now;
+    if (const auto finished = lanes_.TakeFinished(now))
+      host_->OnCallDone(latest_, finished->lane, finished->result);
+  }
+  latest_ = now;
+  return *host_;
 }
 
-void EmulatedHost::OnWake(tariff::Time now) {
-  FinishBatches(now);
-  if (host_->NextWake() <= now) host_->OnWake(now);
-}
-
-void EmulatedHost::FinishBatches(tariff::Time now) {
-  while (const auto finished = lanes_.TakeFinished(now))
-    host_->OnBatchDone(now, finished->lane, finished->result);
+void EmulatedHost::OnWake(Time now) {
+  if (At(now).NextWake() <= now) host_->OnWake(now);
 }
 
 }  // namespace fennel

@@ -9,6 +9,8 @@
 namespace fennel {
 
 // A host and its emulated lanes as one role with one timer, which the daemon and the simulator both drive.
+// A real lane picks its next call by itself. So the role sleeps while there is nothing to send, and then
+// tells the host of each call's end, with the time that it had.
 class EmulatedHost final : public tariff::Role {
  public:
   using HostMaker = std::function<std::unique_ptr<tariff::Host>(tariff::Lanes&)>;
@@ -23,30 +25,34 @@ class EmulatedHost final : public tariff::Role {
   EmulatedHost(const Hardware& hardware, const HostMaker& make_host)
       : lanes_(hardware), host_(make_host(lanes_)) {}
 
-  // Multiplies every speed, from the next batch on. The host is not told.
+  // Multiplies every speed, from the next call on. The host is not told.
   void SetSpeedFactor(double factor) { lanes_.SetSpeedFactor(factor); }
 
   void Start(tariff::Time now) override { host_->Start(now); }
   void OnOpen(tariff::Time now, tariff::LinkId link, const tariff::Credential& peer) override {
-    host_->OnOpen(now, link, peer);
+    At(now).OnOpen(now, link, peer);
   }
-  void OnClose(tariff::Time now, tariff::LinkId link) override { host_->OnClose(now, link); }
-  void OnMessage(tariff::Time now, tariff::LinkId link, tariff::wire::Message&& message) override;
+  void OnClose(tariff::Time now, tariff::LinkId link) override { At(now).OnClose(now, link); }
+  void OnMessage(tariff::Time now, tariff::LinkId link, tariff::wire::Message&& message) override {
+    At(now).OnMessage(now, link, std::move(message));
+  }
   void OnState(tariff::Time now, tariff::LinkId link, tariff::SnapshotPtr snapshot) override {
-    host_->OnState(now, link, std::move(snapshot));
+    At(now).OnState(now, link, std::move(snapshot));
   }
-  tariff::Time NextWake() const override { return std::min(lanes_.NextFinish(), host_->NextWake()); }
+  tariff::Time NextWake() const override { return std::min(lanes_.QuietUntil(), host_->NextWake()); }
   void OnWake(tariff::Time now) override;
   bool Serving() const override { return host_->Serving(); }
-  void Drain(tariff::Time now) override { host_->Drain(now); }
+  void Drain(tariff::Time now) override { At(now).Drain(now); }
   bool Drained() const override { return host_->Drained(); }
   void Collect(tariff::MetricSink& sink) const override { host_->Collect(sink); }
 
  private:
-  void FinishBatches(tariff::Time now);
+  // The host, once it has heard of every call that has ended.
+  tariff::Host& At(tariff::Time now);
 
   EmulatedLanes lanes_;
   std::unique_ptr<tariff::Host> host_;
+  tariff::Time latest_ = tariff::kLongAgo;
 };
 
 }  // namespace fennel

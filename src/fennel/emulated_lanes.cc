@@ -6,106 +6,77 @@
 #include "fennel/ranker.h"
 
 namespace fennel {
+namespace {
 
 using tariff::Duration;
 using tariff::Time;
 
-// A host that comes back this much too late was paused, and so was its lane.
-constexpr Duration kLeastPause = std::chrono::milliseconds(50);
+// Rounded up, so that however a stage is split, its grants add up to its cost at least.
+Duration RoundUp(double us) { return Duration(static_cast<int64_t>(std::ceil(us))); }
 
-void EmulatedLanes::LaneRun::StopAfter(double items) {
-  result.scored = static_cast<int>(std::min<double>(std::max(items, 1.0), result.scored));
-  // Rounded up, so that however a stage is split, its grants add up to its cost at least.
-  result.took = Duration(static_cast<int64_t>(std::ceil(result.scored * item_us)));
-  ends = result.started + result.took;
-}
+}  // namespace
 
-EmulatedLanes::LaneRun EmulatedLanes::Schedule(Time start, const tariff::Batch& batch) const {
-  const auto& ranking = static_cast<const Ranking&>(*batch.ranking);
-  const std::optional<ScorerId> scorer = ranking.Identify(batch.scorer);
-  if (!scorer) return {.ends = start, .result = {.started = start, .failed = true}};
-  LaneRun run;
-  run.item_us = ranking.ItemUs(*scorer, hardware_.cost_jitter) / (hardware_.speed[*scorer] * speed_factor_);
-  run.result = {.scored = batch.end - batch.begin, .started = start};
-  // After one item a real lane, too, knows how long the rest take.
-  run.StopAfter(static_cast<double>(batch.limit.count()) / run.item_us);
-  run.whole = run.result.scored == batch.end - batch.begin;
-  return run;
-}
-
-EmulatedLanes::LaneRun EmulatedLanes::Score(const tariff::Batch& batch, LaneRun run) {
-  if (run.result.failed ||
-      batch.ranking->Score(batch.stage, batch.begin, batch.begin + run.result.scored).ok())
-    return run;
-  return {.ends = run.result.started, .result = {.started = run.result.started, .failed = true}};
-}
-
-void EmulatedLanes::Run(Time now, int lane, tariff::Batch batch) {
-  runs_[lane] = Score(batch, Schedule(now, batch));
+void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
+  LaneRun& run = runs_[lane] = {.ends = std::max(now, call.start)};
+  int items = 0;
+  for (const tariff::Batch& batch : call.batches) items += batch.size();
+  const bool too_full = batch_items() > 0 ? items > batch_items() : call.batches.size() > 1;
+  for (const tariff::Batch& batch : call.batches) {
+    tariff::BatchResult& result = run.result.emplace_back(tariff::BatchResult{.started = run.ends});
+    const auto& ranking = static_cast<const Ranking&>(*batch.ranking);
+    const std::optional<ScorerId> scorer = ranking.Identify(call.scorer);
+    result.failed = !scorer || too_full;
+    if (!scorer || too_full) continue;
+    run.item_us = ranking.ItemUs(*scorer, hardware_.cost_jitter) / (hardware_.speed[*scorer] * speed_factor_);
+    // After one item a real lane, too, knows how long the rest take.
+    const double fitting = interruptible() ? tariff::Micros(call.limit) / run.item_us : items;
+    const int scored = static_cast<int>(std::clamp<double>(fitting, 1, batch.size()));
+    result.failed = !batch.ranking->Score(batch.stage, batch.begin, batch.begin + scored).ok();
+    if (result.failed) continue;
+    result.scored = scored;
+    result.took = RoundUp(scored * (run.item_us + hardware_.call_us / speed_factor_ / items));
+    run.ends += result.took;
+    // The host will have to think again.
+    if (scored < batch.size()) run.quiet = Duration::zero();
+  }
 }
 
 void EmulatedLanes::Interrupt(Time now, int lane) {
   LaneRun& run = runs_[lane];
-  if (run.ends == tariff::kNever || run.ends <= now) return;
-  run.StopAfter(std::ceil(static_cast<double>((now - run.result.started).count()) / run.item_us));
-}
-
-void EmulatedLanes::Plan(Time now, std::span<const tariff::PlannedBatch> plan, Time recall_at) {
-  const LaneRun& running = runs_[0];
-  const bool busy = running.ends != tariff::kNever;
-  if (busy && (running.ends <= now || !running.whole)) return;
-  Time free_at = busy ? running.ends : now;
-  for (const tariff::PlannedBatch& planned : plan) {
-    plan_.push_back({planned, Schedule(free_at + planned.rest, planned.batch)});
-    free_at = plan_.back().run.ends;
-    if (!plan_.back().run.whole) break;
+  if (run.ends == tariff::kNever || run.ends <= now || !interruptible()) return;
+  tariff::BatchResult& result = run.result.front();
+  if (now < result.started) {
+    result = {.started = now};
+  } else {
+    const double begun = std::ceil(tariff::Micros(now - result.started) / run.item_us);
+    result.scored = static_cast<int>(std::clamp<double>(begun, 1, result.scored));
+    result.took = RoundUp(result.scored * run.item_us);
   }
-  recall_at_ = std::min(recall_at, free_at);
+  run.ends = result.started + result.took;
+  run.quiet.reset();
 }
 
-void EmulatedLanes::FollowPlan(Time now) {
-  LaneRun& run = runs_[0];
-  if (!plan_.empty() && now > recall_at_ + kLeastPause) plan_.resize(run.ends == tariff::kNever ? 1 : 0);
-  auto next = plan_.begin();
-  for (; next != plan_.end(); ++next) {
-    if (run.ends != tariff::kNever) {
-      if (run.ends > now) break;
-      passed_.push_back(std::exchange(run, {}).result);
-    }
-    if (next->run.result.started > now) break;
-    const tariff::PlannedBatch& planned = next->planned;
-    if (planned.opens) planned.batch.ranking->Open(*planned.depth, planned.batch.stage);
-    run = Score(planned.batch, next->run);
-    if (run.result.failed) return plan_.clear();
+void EmulatedLanes::ExpectQuiet(int lane, Duration after) {
+  LaneRun& run = runs_[lane];
+  const bool failed = !run.result.empty() && run.result.front().failed;
+  if (!failed) run.quiet = std::min(run.quiet.value_or(after), after);
+}
+
+Time EmulatedLanes::NextFinish() const { return std::ranges::min_element(runs_, {}, &LaneRun::ends)->ends; }
+
+Time EmulatedLanes::QuietUntil() const {
+  Time until = tariff::kNever;
+  for (const LaneRun& run : runs_) {
+    if (run.ends != tariff::kNever) until = std::min(until, run.ends + run.quiet.value_or(Duration::zero()));
   }
-  plan_.erase(plan_.begin(), next);
-}
-
-std::optional<Time> EmulatedLanes::Recall(Time now, std::vector<tariff::BatchResult>& passed) {
-  FollowPlan(now);
-  plan_.clear();
-  passed.insert(passed.end(), passed_.begin(), passed_.end());
-  passed_.clear();
-  return runs_[0].ends == tariff::kNever ? std::nullopt : std::optional(runs_[0].result.started);
-}
-
-int EmulatedLanes::Shorten(Time now) {
-  Interrupt(now, 0);
-  runs_[0].whole = !runs_[0].result.failed;
-  return std::max(runs_[0].result.scored, 1);
-}
-
-Time EmulatedLanes::NextFinish() const {
-  return plan_.empty() ? std::ranges::min_element(runs_, {}, &LaneRun::ends)->ends : plan_.back().run.ends;
+  return until;
 }
 
 std::optional<EmulatedLanes::Finished> EmulatedLanes::TakeFinished(Time now) {
-  if (NextFinish() > now) return std::nullopt;
-  FollowPlan(now);
   const auto first = std::ranges::min_element(runs_, {}, &LaneRun::ends);
   if (first->ends > now) return std::nullopt;
   first->ends = tariff::kNever;
-  return Finished{static_cast<int>(first - runs_.begin()), first->result};
+  return Finished{static_cast<int>(first - runs_.begin()), std::move(first->result)};
 }
 
 }  // namespace fennel

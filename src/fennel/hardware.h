@@ -12,6 +12,9 @@ struct Hardware {
   int lanes = 1;
   ByScorer speed = kAllOnes;
   double cost_jitter = kDefaultCostJitter;
+  // What a call of a scorer takes beyond its items, and the most items in one if requests may share it.
+  double call_us = 0;
+  int batch_items = 0;
 };
 
 }  // namespace fennel

@@ -55,11 +55,6 @@ absl::StatusOr<Scenario> ReadRunnableScenario(const std::filesystem::path& path)
   if (scenario->value_model != Scenario::ValueModel::kExact) return refuse("value_model");
   if (scenario->estimate_noise != 0) return refuse("estimate_noise");
   if (scenario->outcomes) return refuse("outcomes");
-
-  for (const HardwareClass& hardware : scenario->classes) {
-    if (hardware.call_us != 0) return refuse("call_us");
-    if (hardware.batch_items != 0) return refuse("batch_items");
-  }
   return scenario;
 }
 

@@ -41,9 +41,9 @@ class DeafLanes final : public Lanes {
   explicit DeafLanes(Lanes& lanes) : lanes_(lanes) {}
   int count() const override { return lanes_.count(); }
   bool interruptible() const override { return true; }
-  void Run(Time now, int lane, Batch batch) override {
-    batch.limit = 10 * kWindow;
-    lanes_.Run(now, lane, std::move(batch));
+  void Run(Time now, int lane, Call call) override {
+    call.limit = 10 * kWindow;
+    lanes_.Run(now, lane, std::move(call));
   }
   void Interrupt(Time /*now*/, int /*lane*/) override {}
 

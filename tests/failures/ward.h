@@ -24,16 +24,17 @@ class Patient final : public Ranker, public Lanes {
   int count() const override { return lanes_.count(); }
   bool interruptible() const override { return !remote; }
   void Interrupt(Time now, int lane) override { lanes_.Interrupt(now, lane); }
-  void Run(Time now, int lane, Batch batch) override {
-    if (ailment == Ailment::kOneRequestHangs && !poison_ && batch.scorer == fennel::kLarge)
+  void Run(Time now, int lane, Call call) override {
+    const Batch& batch = call.batches.front();
+    if (ailment == Ailment::kOneRequestHangs && !poison_ && call.scorer == fennel::kLarge)
       poison_ = batch.ranking;
     if (ailment == Ailment::kFails ||
-        (ailment == Ailment::kLargeModelFails && batch.scorer == fennel::kLarge)) {
+        (ailment == Ailment::kLargeModelFails && call.scorer == fennel::kLarge)) {
       machine->After(50us, [this, lane](Time then) { Fail(then, lane); });
     } else if (ailment == Ailment::kHangs || batch.ranking == poison_) {
       hung_.push_back(lane);
     } else {
-      lanes_.Run(now, lane, std::move(batch));
+      lanes_.Run(now, lane, std::move(call));
     }
   }
 
@@ -53,7 +54,7 @@ class Patient final : public Ranker, public Lanes {
  private:
   void Fail(Time now, int lane) {
     ++failures;
-    host->OnBatchDone(now, lane, {.started = now, .failed = true});
+    host->OnCallDone(now, lane, {{.started = now, .failed = true}});
   }
 
   Ranker& ranker_;

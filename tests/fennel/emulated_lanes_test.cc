@@ -15,20 +15,22 @@ using tariff::Time;
 constexpr Time kStart{Duration(1'000'000)};
 
 // The baseline's stage of a fresh ranking.
-tariff::Batch Light(Duration limit, uint64_t id = 1) {
+tariff::Call Light(Duration limit, uint64_t id = 1) {
   const std::shared_ptr<tariff::Ranking> ranking = *Ranker().Begin(Request(id, {}), OwnCatalog());
   ranking->Open(OwnCatalog().depths()[0], 0);
-  return {.ranking = ranking, .end = 200, .limit = limit};
+  return {.batches = {{.ranking = ranking, .end = 200}}, .limit = limit};
 }
 
-tariff::BatchResult Finish(EmulatedLanes& lanes) { return lanes.TakeFinished(lanes.NextFinish())->result; }
+tariff::BatchResult Finish(EmulatedLanes& lanes) {
+  return lanes.TakeFinished(lanes.NextFinish())->result.front();
+}
 
 TEST(EmulatedLanes, HoldsTheLaneForTheModelledTimeHoweverLateItIsAsked) {
   EmulatedLanes lanes({.speed = {0.5, 1, 1, 1}, .cost_jitter = 0});
   EXPECT_EQ(lanes.NextFinish(), tariff::kNever);
   lanes.Run(kStart, 0, Light(tariff::kWindow));
   EXPECT_FALSE(lanes.TakeFinished(kStart + Duration(5999)));
-  const tariff::BatchResult result = lanes.TakeFinished(kStart + tariff::kWindow)->result;
+  const tariff::BatchResult result = lanes.TakeFinished(kStart + tariff::kWindow)->result.front();
   EXPECT_EQ(result.scored, 200);
   EXPECT_EQ(result.started, kStart);
   EXPECT_EQ(result.took, Duration(6000));
@@ -51,6 +53,33 @@ TEST(EmulatedLanes, StopsAtAnItemsEnd) {
   EXPECT_EQ(Finish(lanes).scored, 7);
 }
 
+TEST(EmulatedLanes, ALaneThatStillRestsStopsWithNothingSpent) {
+  EmulatedLanes lanes({});
+  tariff::Call call = Light(tariff::kWindow);
+  call.start = kStart + Duration(500);
+  lanes.Run(kStart, 0, call);
+  lanes.Interrupt(kStart + Duration(100), 0);
+  EXPECT_EQ(lanes.NextFinish(), kStart + Duration(100));
+  EXPECT_EQ(Finish(lanes).took, Duration(0));
+}
+
+TEST(EmulatedLanes, RequestsShareACallsFixedPartByTheirItemsAndCannotStopIt) {
+  EmulatedLanes lanes({.cost_jitter = 0, .call_us = 1000, .batch_items = 250});
+  tariff::Call call = Light({});
+  call.batches.push_back(Light({}, 2).batches.front());
+  call.batches.back().end = 50;
+  lanes.Run(kStart, 0, call);
+  lanes.Interrupt(kStart + Duration(100), 0);
+  const tariff::CallResult result = lanes.TakeFinished(lanes.NextFinish())->result;
+  EXPECT_EQ(result[0].took, Duration(3000 + 800));
+  EXPECT_EQ(result[1].started, kStart + result[0].took);
+  EXPECT_EQ(result[1].took, Duration(750 + 200));
+
+  call.batches.back().end = 51;
+  lanes.Run(kStart, 0, call);
+  EXPECT_TRUE(Finish(lanes).failed);
+}
+
 TEST(EmulatedLanes, LanesFinishInOrderOfTime) {
   EmulatedLanes lanes({.lanes = 2, .cost_jitter = 0});
   lanes.Run(kStart, 0, Light(tariff::kWindow));
@@ -62,28 +91,29 @@ TEST(EmulatedLanes, LanesFinishInOrderOfTime) {
 
 TEST(EmulatedLanes, AFailedBatchComesBackAtOnce) {
   EmulatedLanes lanes({});
-  tariff::Batch batch = Light(tariff::kWindow);
-  batch.end = 5000;
-  lanes.Run(kStart, 0, batch);
-  EXPECT_TRUE(lanes.TakeFinished(kStart)->result.failed);
+  tariff::Call call = Light(tariff::kWindow);
+  call.batches.front().end = 5000;
+  lanes.Run(kStart, 0, call);
+  EXPECT_TRUE(lanes.TakeFinished(kStart)->result.front().failed);
 }
 
 TEST(EmulatedLanes, HoweverAStageIsCutUpItsRunsCoverItsCostAndGiveTheRightAnswer) {
   tariff::Random random(5);
   for (uint64_t id = 0; id < 300; ++id) {
     EmulatedLanes lanes({.speed = {0.7, 1, 1, 1}});
-    tariff::Batch batch = Light({}, id);
+    tariff::Call call = Light({}, id);
+    tariff::Batch& batch = call.batches.front();
     Duration spent{};
     int runs = 0;
     for (Time now = kStart; batch.begin < batch.end; ++runs) {
-      batch.limit = Duration(random.Next() % 2000);
-      lanes.Run(now, 0, batch);
+      call.limit = Duration(random.Next() % 2000);
+      lanes.Run(now, 0, call);
       const Time interrupted = std::min(now + Duration(random.Next() % 2000), lanes.NextFinish());
       lanes.Interrupt(interrupted, 0);
       now = lanes.NextFinish();
       ASSERT_GE(now, interrupted);
       const tariff::BatchResult result = Finish(lanes);
-      ASSERT_TRUE(result.took <= batch.limit || result.scored == 1);
+      ASSERT_TRUE(result.took <= call.limit || result.scored == 1);
       spent += result.took;
       batch.begin += result.scored;
     }

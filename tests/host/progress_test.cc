@@ -10,7 +10,7 @@
 namespace tariff {
 namespace {
 
-constexpr std::array<Compute, 3> kItemCosts{{{1}, {10}, {100}}};
+constexpr Progress::Costs kCosts{.item = {{{1}, {10}, {100}}}, .call = {{{1}, {2}, {3}}}};
 
 void Do(Progress& progress, const Depth& depth) {
   while (const auto claim = progress.Next(depth)) {
@@ -26,12 +26,12 @@ TEST(Progress, AFirstStageGrowsUntilTheNextOneOpens) {
   Progress progress;
   Do(progress, baseline);
   progress.Commit();
-  EXPECT_EQ(progress.Remaining(wide, kItemCosts), Compute{600});
-  EXPECT_EQ(progress.Remaining(deep, kItemCosts), Compute{1200});
+  EXPECT_EQ(progress.Remaining(wide, kCosts), Compute{601});
+  EXPECT_EQ(progress.Remaining(deep, kCosts), Compute{1203});
   Do(progress, deep);
   EXPECT_TRUE(progress.Completes(deep));
   EXPECT_TRUE(progress.Completes(baseline));
-  EXPECT_EQ(progress.Remaining(wide, kItemCosts), std::nullopt);
+  EXPECT_EQ(progress.Remaining(wide, kCosts), std::nullopt);
 }
 
 TEST(Progress, LanesThatStopEarlyLeaveEveryItemScoredExactlyOnce) {

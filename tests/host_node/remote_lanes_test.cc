@@ -36,7 +36,8 @@ class ScriptedServer {
   std::unique_ptr<Listener> listener_ =
       *Listener::Open(loop_, "127.0.0.1:0", {}, [this](std::unique_ptr<Stream> stream) {
         const auto route = [this](auto&&...) { return std::make_shared<Served>(script_); };
-        connections_.push_back(std::make_shared<GrpcConnection>(std::move(stream), route, nullptr));
+        connections_.push_back(
+            std::make_shared<GrpcConnection>(std::move(stream), GrpcConnection::Server{route}));
       });
   std::jthread thread_{[this] { loop_.Run(); }};
 };

@@ -21,6 +21,8 @@ struct StockOptions {
   int patience_ms = 500;
   std::vector<double> speed{kAllOnes.begin(), kAllOnes.end()};
   double cost_jitter = kDefaultCostJitter;
+  double call_us = 0;
+  int batch_items = 0;
   std::filesystem::path world;
   bool real_cpu = false;
   HostMaker make_emulated;
@@ -55,10 +57,13 @@ ScoringTime RunBurning(tariff::HostProcess& process, const StockOptions& options
 absl::Status RunFennel(const StockOptions& options) {
   // CLI11's ranges let NaN through.
   const auto is_nan = [](double number) { return std::isnan(number); };
-  if (is_nan(options.cost_jitter) || std::ranges::any_of(options.speed, is_nan)) {
-    return absl::InvalidArgumentError("--speed and --cost-jitter take numbers");
+  if (is_nan(options.cost_jitter) || is_nan(options.call_us) || std::ranges::any_of(options.speed, is_nan)) {
+    return absl::InvalidArgumentError("--speed, --cost-jitter and --call-us take numbers");
   }
-  Hardware hardware{.lanes = options.host.lanes, .cost_jitter = options.cost_jitter};
+  Hardware hardware{.lanes = options.host.lanes,
+                    .cost_jitter = options.cost_jitter,
+                    .call_us = options.call_us,
+                    .batch_items = options.batch_items};
   std::ranges::copy(options.speed, hardware.speed.begin());
   absl::StatusOr<tariff::HostProcess> process = tariff::HostProcess::Make(options.host);
   if (!process.ok()) return process.status();
@@ -91,6 +96,12 @@ std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emu
   command.add_option("--cost-jitter", options->cost_jitter, "How far chance moves a scorer's time")
       ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str()
+      ->group(group);
+  command.add_option("--call-us", options->call_us, "What each call of a scorer takes beyond its items")
+      ->check(CLI::Range(0.0, 1e6))
+      ->group(group);
+  command.add_option("--batch-items", options->batch_items, "The most items in a call that requests share")
+      ->check(CLI::NonNegativeNumber)
       ->group(group);
   command.add_option("--world", options->world, "A file with a speed_factor, read again on SIGHUP")
       ->group(group);

@@ -35,6 +35,8 @@ void AddHost(const Launch& launch, NodeId id, Words& words) {
   words.Add("--lanes", hardware.lanes);
   words.Add("--speed", fmt::join(hardware.speed, ","));
   words.Add("--cost-jitter", launch.scenario.cost_jitter);
+  words.Add("--call-us", hardware.call_us);
+  words.Add("--batch-items", hardware.batch_items);
   words.Add("--world", launch.World(id));
   if (launch.options.real_cpu) words.Add("--real-cpu");
   if (!launch.options.ledgers) return;

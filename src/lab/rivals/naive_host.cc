@@ -22,7 +22,8 @@ class NaiveHost final : public Host, public NaiveRole {
   void Start(Time now) override { KeepLinks(now, matchers_); }
   bool Serving() const override { return snapshot() && price_.amount > 0; }
 
-  void OnBatchDone(Time now, int lane, const BatchResult& result) override {
+  void OnCallDone(Time now, int lane, const CallResult& results) override {
+    const BatchResult& result = results.front();
     Job& job = *running_[lane];
     if (ledger_ != nullptr)
       ledger_->OnGrant({job.work.request().request_id(), result.started, result.took, job.optional});
@@ -105,7 +106,8 @@ class NaiveHost final : public Host, public NaiveRole {
       const Depth& depth = job.state->catalog().depths()[job.optional ? job.depth : kBaseline];
       if (job.stage >= 0 && job.scored < depth.stages[job.stage].items) {
         const Stage& stage = depth.stages[job.stage];
-        lanes_.Run(now, lane, {job.ranking, job.stage, stage.scorer, job.scored, stage.items, kForever});
+        lanes_.Run(now, lane,
+                   {stage.scorer, {{job.ranking, job.stage, job.scored, stage.items}}, now, kForever});
         return true;
       }
       if (job.stage + 1 < std::ssize(depth.stages)) {

@@ -136,7 +136,9 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   auto ledger = std::make_unique<HostLedger>(
       rows_[id], HostOf(node), [this, &machine](Time time) { return machine.ToTrue(time) - start_; });
   auto host = std::make_unique<fennel::EmulatedHost>(
-      fennel::Hardware{hardware.lanes, hardware.speed, scenario_.cost_jitter}, [&](Lanes& lanes) {
+      fennel::Hardware{hardware.lanes, hardware.speed, scenario_.cost_jitter, hardware.call_us,
+                       hardware.batch_items},
+      [&](Lanes& lanes) {
         return parts().host(config, machine.network(), ranker ? *ranker : ranker_, lanes, ledger.get());
       });
   host->SetSpeedFactor(faults_.Speed(id));

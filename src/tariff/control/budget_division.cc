@@ -26,16 +26,26 @@ constexpr double kShortLoad = 1.1;
 constexpr double kFewestBaselines = 2.5;
 constexpr double kDeepestYield = 10;
 
-using ByScorer = std::array<double, kMaxScorers>;
+// Of one scorer: lanes of speed 1 for its items, and calls a millisecond.
+struct Need {
+  double lanes = 0;
+  double calls = 0;
+};
+using ByScorer = std::array<Need, kMaxScorers>;
 
-void AddBaselines(const Snapshot& snapshot, const Bid& bid, ByScorer& lanes) {
+void AddBaselines(const Snapshot& snapshot, const Bid& bid, ByScorer& needs) {
   for (const Stage& stage : snapshot.catalog().depths()[kBaseline].stages) {
-    lanes[stage.scorer] += bid.rate * stage.items * bid.item_cost_us[stage.scorer] * 1e-6;
+    needs[stage.scorer].calls += bid.rate * 1e-3;
+    needs[stage.scorer].lanes += bid.rate * stage.items * bid.item_cost_us[stage.scorer] * 1e-6;
   }
 }
 
 double LanesOn(const Seller& seller, const ByScorer& work) {
-  return std::inner_product(work.begin(), work.end(), seller.pace.begin(), 0.0);
+  double lanes = 0;
+  for (size_t scorer = 0; scorer < work.size(); ++scorer) {
+    lanes += work[scorer].lanes * seller.pace[scorer] + work[scorer].calls * seller.call[scorer].amount;
+  }
+  return lanes;
 }
 
 // A minimum, when baselines take `load` of the budget.
@@ -88,7 +98,8 @@ std::vector<double> Loads(const Supply& supply, std::span<const ByScorer> baseli
 double Enough(const Snapshot& snapshot, const Seller& seller, const ByScorer& baselines, double lanes) {
   double need = 0;
   for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
-    need += baselines[scorer] / snapshot.Speed(seller.hardware, scorer);
+    need += baselines[scorer].lanes / snapshot.Speed(seller.hardware, scorer) +
+            baselines[scorer].calls * seller.call[scorer].amount;
   }
   const LaneTotals& shares = snapshot.budget_shares();
   return std::min({kLeastHeadroom * need / lanes, shares.regions[seller.region], shares.fleet,

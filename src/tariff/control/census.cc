@@ -233,6 +233,11 @@ void Enumerator::AddToSeller(const Sighting& sighting, const Lot& lot) {
       if (measured > 1e-9F && measured < 1e9F) pace = measured;
     }
     seller.pace[scorer] = std::lerp(seller.pace[scorer], pace, static_cast<float>(part));
+    if (sighting.fullest != nullptr && scorer < sighting.fullest->call_ms_size()) {
+      const Compute call{sighting.fullest->call_ms(scorer)};
+      if (call >= Compute{} && call < Compute{1e4F})
+        seller.call[scorer] += (call - seller.call[scorer]) * static_cast<float>(part);
+    }
   }
 }
 

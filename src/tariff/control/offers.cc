@@ -37,7 +37,7 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
       for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
         item_costs[scorer] = {bid.item_cost_us[scorer] * seller.pace[scorer] * 1e-3F};
       }
-      catalog.Costs(item_costs, costs);
+      catalog.Costs(item_costs, seller.call, costs);
       Offer offer{index, round_trip_ms / deadline_ms, costs[kBaseline].amount};
       AddSteps(catalog, bid, costs, kUsable * left_ms * snapshot.policy().classes(seller.hardware).lanes(),
                offer);

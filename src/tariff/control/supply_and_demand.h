@@ -27,6 +27,8 @@ struct Seller {
   double floor = 0;
   // By scorer: lane time for each unit of estimated cost.
   std::array<float, kMaxScorers> pace{};
+  // By scorer: what a request pays for a call, beyond its items.
+  std::array<Compute, kMaxScorers> call{};
 };
 
 // Hosts of one seller that get the same allowance, on average over those that work and those that rest.

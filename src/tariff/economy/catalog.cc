@@ -58,8 +58,21 @@ Catalog::Catalog(const wire::Policy& policy) {
     }
     if (enabled) enabled_ |= DepthSet{1} << index;
   }
+  CountCalls();
   LinkParents();
   SetBlindGains(policy);
+}
+
+void Catalog::CountCalls() {
+  calls_.resize(items_.size());
+  const std::vector<Stage>& baseline = depths_[kBaseline].stages;
+  for (size_t depth = 0; depth < depths_.size(); ++depth) {
+    const std::vector<Stage>& stages = depths_[depth].stages;
+    const auto own = std::ranges::mismatch(stages, baseline);
+    for (const Stage& stage : stages) ++calls_[stage.scorer * depths_.size() + depth];
+    for (const Stage& stage : std::span(own.in2, baseline.end()))
+      ++calls_[stage.scorer * depths_.size() + depth];
+  }
 }
 
 void Catalog::LinkParents() {
@@ -111,6 +124,17 @@ void Catalog::Costs(std::span<const Compute> item_costs, std::span<Compute> cost
     const Compute item_cost = item_costs[scorer];
     const float* items = &items_[scorer * count];
     for (size_t depth = 0; depth < count; ++depth) costs[depth] += item_cost * items[depth];
+  }
+}
+
+void Catalog::Costs(std::span<const Compute> item_costs, std::span<const Compute> call_costs,
+                    std::span<Compute> costs) const {
+  Costs(item_costs, costs);
+  const size_t count = depths_.size();
+  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
+    const Compute call_cost = call_costs[scorer];
+    if (call_cost == Compute{}) continue;
+    for (size_t depth = 0; depth < count; ++depth) costs[depth] += call_cost * calls_[scorer * count + depth];
   }
 }
 

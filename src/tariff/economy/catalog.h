@@ -69,10 +69,14 @@ class Catalog {
 
   // Fills `costs` with each whole depth's cost, given what one item costs in each scorer.
   void Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const;
+  // Likewise, with what a call of each scorer costs. Each stage is a call, and the baseline has its own.
+  void Costs(std::span<const Compute> item_costs, std::span<const Compute> call_costs,
+             std::span<Compute> costs) const;
   // The same at the policy's figures.
   std::vector<Compute> StatedCosts() const;
 
  private:
+  void CountCalls();
   void LinkParents();
   void SetBlindGains(const wire::Policy& policy);
 
@@ -80,7 +84,9 @@ class Catalog {
   std::vector<Depth> depths_;
   std::vector<DepthSet> using_;
   std::vector<int> parents_first_;
-  std::vector<float> items_;  // [scorer][depth]
+  // [scorer][depth]
+  std::vector<float> items_;
+  std::vector<float> calls_;
   DepthSet enabled_ = 0;
   uint64_t layout_ = 0;
   bool states_quality_ = false;

@@ -53,9 +53,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     KeepLinks(now, config_.matchers);
   }
 
-  void OnBatchDone(Time now, int lane, const BatchResult& result) override {
-    scheduler_.OnBatchDone(now, lane, result);
-    Announce(now);
+  void OnCallDone(Time now, int lane, const CallResult& result) override {
+    scheduler_.OnCallDone(now, lane, result);
   }
 
   bool Serving() const override { return serving_; }
@@ -83,7 +82,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_vouches(current_);
     standing_.Testify(peer, beat);
-    scheduler_.CatchUp(now);
     scheduler_.pace().Doubt(now);
     Describe(now, *beat.mutable_host());
   }
@@ -170,7 +168,6 @@ void HostRole::OnVersion(Time now) {
 }
 
 void HostRole::Apply(Time now) {
-  scheduler_.CatchUp(now);
   const Snapshot& state = *snapshot();
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
@@ -225,7 +222,6 @@ void HostRole::SetAllowance(Time now, double allowance) {
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
-  scheduler_.CatchUp(now);
   const Job::Origin origin{peer.link, work.id(), work.request().request_id()};
   const Duration waited = peer.clock.Observe(now, work.sent_us());
   // Its matcher has been waiting for as long as the work lay unread.
@@ -291,7 +287,6 @@ void HostRole::AskForLease(Time now) {
 
 void HostRole::OnLease(Time now, const wire::Lease& lease) {
   if (!current_) return;
-  scheduler_.CatchUp(now);
   const Time asked_at(Duration(std::clamp(lease.asked_us(), Stamp(started_), Stamp(now))));
   scheduler_.lanes().Lease(asked_at +
                            std::clamp(Duration(lease.length_us()), {}, LongestLease(snapshot()->deadline())));
@@ -342,6 +337,8 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
   load.mutable_pace()->Reserve(static_cast<int>(stated_pace_.size()));
   for (size_t scorer = 0; scorer < stated_pace_.size(); ++scorer) {
     load.add_pace(scheduler_.pace().Of(static_cast<int>(scorer)));
+    if (!scheduler_.lanes().interruptible())
+      load.add_call_ms(scheduler_.pace().ShareOfFixed(static_cast<int>(scorer)).amount);
   }
 }
 
@@ -398,6 +395,7 @@ void HostRole::Collect(MetricSink& sink) const {
   sink.Counter("tariff_host_cuts_total", "Times that a request's planned depth was lowered.",
                count(totals.cuts));
   sink.Counter("tariff_host_ranker_failures_total", "Batches that failed.", count(totals.ranker_failures));
+  sink.Counter("tariff_host_calls_total", "Calls of a scorer.", count(totals.calls));
 }
 
 }  // namespace

@@ -23,7 +23,9 @@ struct HostConfig {
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.
 class Host : public virtual Role {
  public:
-  virtual void OnBatchDone(Time now, int lane, const BatchResult& result) = 0;
+  // Sends nothing, so a lane's own thread may call it under the lock that guards the host. It may bring
+  // NextWake forward.
+  virtual void OnCallDone(Time now, int lane, const CallResult& result) = 0;
   // What keeps it from serving as the policy expects, in words for the log. Empty if nothing does.
   virtual std::string Trouble() const { return ""; }
 };

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 
-#include "absl/functional/function_ref.h"
 #include "tariff/economy/hull.h"
 #include "tariff/host/lanes.h"
 #include "tariff/host/pace.h"
@@ -21,6 +20,19 @@ class Job {
     uint64_t id = 0;
     uint64_t request_id = 0;
   };
+  // What a lane could take now: items of one stage on the way to the baseline, or after it to the target.
+  struct Ready {
+    int scorer = 0;
+    int items = 0;
+    Compute item_cost;
+    // Of the whole stage, and how many stages follow.
+    int stage_items = 0;
+    int later_stages = 0;
+    // None of the request's items has come back from this scorer.
+    bool untried = false;
+
+    Compute cost() const { return item_cost * static_cast<float>(items); }
+  };
 
   // `work` conforms to the snapshot's catalog. `allowed` are the depths that this host may serve.
   Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking, const wire::Work& work,
@@ -28,43 +40,40 @@ class Job {
 
   const Origin& origin() const { return origin_; }
   Time due() const { return due_; }
+  void Arrive(Time now) { arrived_ = now; }
+  Time arrived() const { return arrived_; }
   bool fixed() const { return fixed_; }
   const Catalog& catalog() const { return snapshot_->catalog(); }
 
   bool has_baseline() const { return has_baseline_; }
-  // The part of the baseline that no lane has taken.
-  Compute BaselineLeft() const;
+  bool on_a_lane() const { return progress_.OnALane(); }
+  // What no lane has taken: of the baseline, and of all the way to the target.
+  Compute BaselineLeft() const { return baseline_left_; }
+  Compute Left() const { return left_; }
   // The steps beyond the best depth so far, among depths that cost at most `room`.
   const Hull& StepsWithin(Compute room);
-  // Aims for the first `steps` of them. Returns whether that gives up worth that was planned before.
-  bool Aim(int steps, v1::Explanation::Stop stop, Price price);
+  // Aims for the first `steps` of them, which leaves `spare` lane time before it is due. Returns whether that
+  // gives up worth that was planned before.
+  bool Aim(int steps, v1::Explanation::Stop stop, Price price, Compute spare);
+  Compute spare() const { return spare_; }
   // The price that its last step cleared; without steps, the one that they failed to.
   Price cleared() const { return cleared_; }
-  // Of its target, over the baseline.
-  Worth worth() const { return worth_[target_]; }
   // A job that has not been aimed yet may still go deeper.
   bool done() const { return has_baseline_ && aimed_ && target_ == best_; }
   // Gives up the optional work that is left.
   void Stop(v1::Explanation::Stop stop);
 
-  // The next batch towards the baseline, or after it towards the target, cut to share it among `lanes`.
-  // Unless they are `interruptible`, each scorer's first batch runs alone, so that a request that hangs it
-  // holds one lane.
-  std::optional<Batch> Peek(Time now, int lanes, bool interruptible) const;
-  // Hands a lane what Peek returned, perhaps with fewer items.
-  void Take(const Batch& batch);
-  // Offers the batches that would follow on one lane, up to the baseline or from there up to the target, and
-  // says of each whether an answer comes of it. False as soon as `take` is.
-  bool Foresee(bool optional, absl::FunctionRef<bool(PlannedBatch&&, bool answers)> take) const;
-  // Whether an answer comes of the batches that are on lanes.
-  bool AboutToAnswer() const;
-  // Notes that a lane has begun what Foresee offered.
-  void Begin(const PlannedBatch& planned);
-  // Cuts a batch that is on a lane to its first `items`.
-  void Shorten(Batch& batch, int items);
-  // Notes what a lane did. Returns its lane time for each unit of estimated cost, if this is the request's
-  // first batch of that scorer.
-  std::optional<float> Return(const Batch& batch, const BatchResult& result);
+  // Nothing if it is done, or lanes must first finish what they hold.
+  const std::optional<Ready>& ready() const { return ready_; }
+  // Hands a lane the first `items` that are ready.
+  Batch Take(int items);
+  // Notes what a lane did, and learns this request's cost from `items_took`, unless that is 0. Returns
+  // whether it was the first to come back from this scorer.
+  bool Return(const Batch& batch, int scorer, const BatchResult& result, Compute items_took);
+  // Of this many items, before the host's pace counts.
+  Compute Estimate(int scorer, int items) const {
+    return estimated_item_costs_[scorer] * static_cast<float>(items);
+  }
 
   int best() const { return best_; }
   // Fills in the ranking at the baseline or at the best depth so far, and the explanation if the request
@@ -77,10 +86,12 @@ class Job {
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth);
   void Recost();
-  Batch BatchOf(const Depth& depth, const Progress::Claim& claim) const;
+  // After any change of progress or aim.
+  void Refresh();
   void Explain(int reached_depth, v1::Explanation& explanation) const;
 
   Origin origin_;
+  Time arrived_;
   Time due_;
   SnapshotPtr snapshot_;
   std::shared_ptr<Ranking> ranking_;
@@ -93,10 +104,14 @@ class Job {
   int best_ = kBaseline;
   int target_ = kBaseline;
   Price cleared_;
+  Compute spare_;
+  Compute baseline_left_;
+  Compute left_;
+  std::optional<Ready> ready_;
   v1::Explanation::Stop stop_ = v1::Explanation::DEEPEST;
 
   std::array<Compute, kMaxScorers> estimated_item_costs_{};
-  std::array<Compute, kMaxScorers> item_costs_{};
+  Progress::Costs unit_costs_;
   std::array<Compute, kMaxScorers> measured_{};
   absl::InlinedVector<Worth, 32> worth_;
 

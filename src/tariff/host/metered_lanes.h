@@ -13,22 +13,47 @@ namespace tariff {
 // prices and estimates say. Each lane has an equal part of it, and the parts' limits add up to the host's.
 class MeteredLanes {
  public:
-  struct Running {
+  // A call that the host would like to make. Its length is `fixed` plus `items`, and it can be cut to one
+  // `item`.
+  struct Wish {
+    Duration fixed{};
+    Duration items{};
+    Duration item{};
+    bool optional = false;
+  };
+  // Leave for a call from `start`, with items that are expected to take `items`. Without a lane, `start` is
+  // when to ask again: kNever if that depends on a call ending.
+  struct Permit {
+    int lane = -1;
+    Time start = kNever;
+    Duration items{};
+    Duration limit{};
+
+    explicit operator bool() const { return lane >= 0; }
+  };
+  struct Part {
     std::shared_ptr<Job> job;
     Batch batch;
     bool optional = false;
-    bool interrupted = false;
-    Time started;
+  };
+  struct Running {
+    absl::InlinedVector<Part, 1> parts;
+    int scorer = 0;
+    Time start;
     Duration expected{};
-    // The most lane time that it will take, but for one item's overrun.
-    Duration most{};
+    // The most lane time that it will take, but for one `item`'s overrun.
+    Duration limit{};
+    Duration item{};
+    bool interrupted = false;
+
+    bool optional() const { return parts.front().optional; }
   };
 
-  explicit MeteredLanes(Lanes& lanes) : lanes_(lanes), planned_(lanes.planned()), states_(lanes.count()) {}
+  explicit MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count()) {}
 
   // Nothing accrues before `opens_at`, by when the process's predecessor has paid for its work.
   void Open(Time opens_at);
-  // A share of each lane's time. A lane that is running takes up a fall when its batch ends.
+  // A share of each lane's time. A lane that is running takes up a fall when its call ends.
   void SetAllowance(Time now, double allowance);
   // The allowance will not be lent out before `lapse`. Only work that is paid for by then may run.
   void Lease(Time lapse) { lapse_ = std::max(lapse_, lapse); }
@@ -45,52 +70,42 @@ class MeteredLanes {
   // From then on, no lane accrues more than the allowance.
   Time SettledAt(Time now) const;
   int count() const { return static_cast<int>(states_.size()); }
+  bool interruptible() const { return lanes_.interruptible(); }
+  int batch_items() const { return lanes_.batch_items(); }
   bool AnyIdle() const { return running_ < count(); }
 
-  // Starts the job's next batch on an idle lane. Otherwise returns when to try again: kNever if that
-  // depends on a batch ending. A baseline's batch stops after `longest_baseline`.
-  Time TryRun(Time now, const std::shared_ptr<Job>& job, Duration longest_baseline);
+  Permit Ask(Time now, const Wish& wish);
+  // `running` keeps to what Ask has just permitted.
+  void Run(Time now, int lane, Running running);
+  void ExpectQuiet(int lane, Duration after) { lanes_.ExpectQuiet(lane, after); }
   // Null if the lane was idle.
-  std::optional<Running> Finish(Time now, int lane, const BatchResult& result);
+  std::optional<Running> Finish(Time now, int lane, const CallResult& result);
 
-  // Whether the lane follows a plan. The calls down to Begin are only for one that does.
-  bool plans() const { return planned_ != nullptr; }
-  // Null if it is idle.
-  const Running* running() const { return states_[0].running ? &*states_[0].running : nullptr; }
-  // Starts an empty plan behind the running batch. False if that batch is not expected to get to its end.
-  bool Draft(Time now);
-  // Adds a batch, if the meters allow it however long those before it take. False if none can follow it.
-  bool Extend(const std::shared_ptr<Job>& job, PlannedBatch&& planned, bool optional,
-              Duration longest_baseline);
-  // When the lane is expected to run out of work.
-  Time PlanEnds() const { return draft_.ends; }
-  // Gives the plan to the lane. False if it is empty.
-  bool Submit(Time now, Time recall_at);
-  // Takes the plan back, as PlannedLane::Recall. Each batch that it names goes through Begin, and Finish.
-  std::optional<Time> Recall(Time now, std::vector<BatchResult>& passed) {
-    return planned_->Recall(now, passed);
-  }
-  // Makes the plan's next batch the running one, unless there is one. Returns the optional work that began.
-  Compute Begin(Time started);
-
-  // Makes sure that this many lanes are giving up optional work, or will be free by `soon` anyway.
-  void Preempt(Time now, int wanted, Time soon);
+  // Makes sure that this many lanes are giving up optional work, or will be free by `soon` anyway. What they
+  // do next gives nothing to send for `quiet`.
+  void Preempt(Time now, int wanted, Time soon, Duration quiet = {});
   void Interrupt(Time now, const Job& job);
 
-  // Lane time that running batches still need.
-  Compute Committed(Time now, bool baselines_only = false) const;
+  // Lane time that running calls still need, and the part of it that a baseline cannot push aside.
+  Compute Committed(Time now, bool unyielding_only = false) const;
+  // How long until a lane could begin a baseline, as far as its running call goes.
+  Duration Occupied(Time now) const;
   // What baselines could spend in the coming `span`: under the hard limit, or by the clock alone. The first
   // stops counting lanes once it has found more than `enough`.
   Compute ForBaselines(Time now, Duration span, Compute enough);
   Compute ByClock(Time now, Duration span) const;
-  // The pacers' balance, and what it lacks of being full.
+  // The share of the time that calls hold a lane in which they get on. It is under 1 where lanes wait for a
+  // processor.
+  float Duty(Time now) const;
+  // The pacers' balance, what it lacks of being full, and when an idle lane's will be.
   Compute Balance(Time now) const;
   Compute Deficit(Time now) const;
+  Time RestedAt(Time now) const;
   float Overdrawn(Time now) const;
   // How long until the hard limit lets a baseline of this length start, and run a little over.
   Duration Blocked(Time now, Duration length);
 
-  // When every lane will be so far past its batch's limit that the ranker must have hung.
+  // When every lane will be so far past its call's limit that the ranker must have hung.
   Time HungAt(Duration patience) const;
   // Lanes that are not hung.
   int Working(Time now) const;
@@ -100,33 +115,31 @@ class MeteredLanes {
     WindowMeter window;
     Pacer pacer;
     std::optional<Running> running;
+
+    // Its meters know nothing of a running call, so they are asked about the time before it.
+    Time Metered(Time now) const { return running ? std::min(now, running->start) : now; }
   };
 
-  // The lane's plan, and where the lane is expected to stand at its end.
-  struct Plan {
-    std::vector<PlannedBatch> batches;
-    std::vector<Running> runs;
-    size_t begun = 0;
-    Pacer pacer;
-    Time from;
-    Time ends;
-    Duration most{};
-  };
-
-  // The lane time that the batch may have on this lane now, or when to ask again.
-  std::pair<Duration, Time> Permit(Time now, State& state, const Batch& batch, bool optional);
+  Permit Ask(Time now, int lane, const Wish& wish);
   void Interrupt(Time now, int lane);
+  Time OverdueAt(const Running& running) const;
+  // Notes that a call held its lane for `held`, and got on for `took` of it.
+  void NoteDuty(Time now, Duration held, Duration took);
 
   Lanes& lanes_;
-  PlannedLane* planned_;
   std::vector<State> states_;
-  Plan draft_;
   double allowance_ = 0;
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
   int running_ = 0;
+  // The lane that last came free. It may still be awake.
+  int latest_ = 0;
   Time usable_from_ = kNever;
+  // Fading sums, as of `duty_at_`.
+  float took_ms_ = 0;
+  float stalled_ms_ = 0;
+  Time duty_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -22,18 +22,19 @@ int Progress::Untaken(int items) const {
   return untaken;
 }
 
-std::optional<Compute> Progress::Remaining(const Depth& depth, std::span<const Compute> item_costs) const {
+std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& costs) const {
   size_t stage = Shared(depth);
   Compute cost;
+  const auto add = [&](int scorer, int items) {
+    if (items > 0) cost += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
+  };
   if (Continues(depth, stage)) {
     const Stage& open = depth.stages[stage++];
-    cost = item_costs[open.scorer] * static_cast<float>(Untaken(open.items));
+    add(open.scorer, Untaken(open.items));
   } else if (committed_) {
     return Completes(depth) ? std::optional(Compute{}) : std::nullopt;
   }
-  for (; stage < depth.stages.size(); ++stage) {
-    cost += item_costs[depth.stages[stage].scorer] * static_cast<float>(depth.stages[stage].items);
-  }
+  for (; stage < depth.stages.size(); ++stage) add(depth.stages[stage].scorer, depth.stages[stage].items);
   return cost;
 }
 
@@ -82,11 +83,6 @@ void Progress::Return(Items items, int scored) {
   } else {
     returned_.push_back(items);
   }
-}
-
-void Progress::Shorten(Items items, int kept) {
-  Return(items, kept);
-  running_.push_back({items.begin, items.begin + kept});
 }
 
 }  // namespace tariff

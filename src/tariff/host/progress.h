@@ -1,7 +1,7 @@
 #pragma once
 
+#include <array>
 #include <optional>
-#include <span>
 
 #include "absl/container/inlined_vector.h"
 #include "tariff/economy/catalog.h"
@@ -23,9 +23,15 @@ class Progress {
     // The ranking must open the stage first.
     bool opens = false;
   };
+  // By scorer.
+  struct Costs {
+    std::array<Compute, kMaxScorers> item{};
+    std::array<Compute, kMaxScorers> call{};
+  };
 
-  // The cost of the items of `depth` that no lane has taken yet. Nothing if the ranking has gone another way.
-  std::optional<Compute> Remaining(const Depth& depth, std::span<const Compute> item_costs) const;
+  // The cost of the items of `depth` that no lane has taken yet, with a call for each stage of them. Nothing
+  // if the ranking has gone another way.
+  std::optional<Compute> Remaining(const Depth& depth, const Costs& costs) const;
   bool Completes(const Depth& depth) const;
   bool OnALane() const { return !running_.empty(); }
 
@@ -35,10 +41,6 @@ class Progress {
   void Take(const Depth& depth, const Claim& claim);
   // The lane scored the first `scored` of the items that it took.
   void Return(Items items, int scored);
-  // The lane keeps only the first `kept` of the items that it took.
-  void Shorten(Items items, int kept);
-  // As if the lanes had scored all that they hold.
-  void Settle() { running_.clear(); }
 
   // From here on the ranking keeps to its path. Until then, any depth may start again where it differs.
   void Commit() { committed_ = true; }

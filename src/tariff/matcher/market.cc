@@ -17,7 +17,7 @@ void PoolView::Costs(const Catalog& catalog, const wire::Work& work, std::span<C
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
     item_costs[scorer] = {work.item_cost_us(scorer) * 1e-3F * pace[scorer]};
   }
-  catalog.Costs(item_costs, costs);
+  catalog.Costs(item_costs, call, costs);
 }
 
 bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {

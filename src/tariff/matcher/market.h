@@ -44,6 +44,8 @@ struct PoolView {
   std::vector<HostView> hosts;
   // By scorer: lane time for each unit of estimated cost, on a host of speed 1.
   std::array<float, kMaxScorers> pace{};
+  // By scorer: what a request pays for a call, beyond its items.
+  std::array<Compute, kMaxScorers> call{};
   // Where the price starts: what the hosts last heard from either matcher, or else the plan's.
   Price published;
   Price floor;

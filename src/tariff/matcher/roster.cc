@@ -156,6 +156,8 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   if (load.pace_size() == snapshot_->catalog().scorer_count() &&
       std::ranges::all_of(load.pace(), [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
     member.pace.assign(load.pace().begin(), load.pace().end());
+    for (int scorer = 0; scorer < std::min(load.call_ms_size(), load.pace_size()); ++scorer)
+      member.call_ms[scorer] = Sane(load.call_ms(scorer), 1e4F);
     host.speed = views_[pool].pace[baseline_scorer()] / member.pace[baseline_scorer()];
   }
   Refresh(now, found->second);
@@ -241,6 +243,7 @@ void Roster::Survey(Pool& pool, PoolView& view) const {
     view.pace[scorer] =
         base_pace * median([&](const Member& member) { return member.pace[scorer] / member.pace[base]; },
                            1 / snapshot_->Speed(pool.hardware, scorer) / stated_base);
+    view.call[scorer] = {median([&](const Member& member) { return member.call_ms[scorer]; }, 0)};
   }
   const wire::Plan::Region& plan = snapshot_->plan().regions(snapshot_->RegionOf(cell_.value_or(0)));
   view.published = {median([](const Member& member) { return member.cell_price.amount; },
@@ -304,7 +307,8 @@ void Roster::Describe(const Market& market, wire::CellLoad& load) const {
     float baseline_us = 0;
     for (const Stage& stage : snapshot_->catalog().depths()[kBaseline].stages) {
       const float item_us = snapshot_->catalog().scorers()[stage.scorer].item_cost_us;
-      baseline_us += static_cast<float>(stage.items) * item_us * view.pace[stage.scorer];
+      baseline_us += static_cast<float>(stage.items) * item_us * view.pace[stage.scorer] +
+                     view.call[stage.scorer].amount * 1e3F;
     }
     baselines_a_ms += lanes * 1e3F / baseline_us;
     capacity += lanes * snapshot_->MeanSpeed(pools_[index].hardware);
@@ -364,6 +368,7 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   report.set_backlog_ms(working > 0 ? backlog_ms / working : 0);
   for (int scorer = 0; scorer < snapshot_->catalog().scorer_count(); ++scorer) {
     report.add_pace(view.pace[scorer] / speeds.mean);
+    report.add_call_ms(view.call[scorer].amount);
   }
   report.set_oldest_version(Number(oldest_live));
 }

@@ -82,6 +82,7 @@ class Roster {
     std::optional<uint64_t> spent_us;
     Price cell_price;
     absl::InlinedVector<float, 4> pace;
+    std::array<float, kMaxScorers> call_ms{};
     absl::InlinedVector<Unread, 4> unread;
   };
   struct Pool {

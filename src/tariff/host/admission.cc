@@ -1,0 +1,100 @@
+// Which baselines a host takes on, and which it hands back.
+#include <algorithm>
+#include <cmath>
+
+#include "tariff/host/scheduler.h"
+#include "tariff/mesh/silence.h"
+
+namespace tariff {
+namespace {
+
+constexpr float kBaselineMemorySeconds = 0.3F;
+// The baselines ahead of one may run this far over. One that is begun and not finished wastes its lane time.
+constexpr float kQueueOverrun = 0.4F;
+constexpr Compute kMostQueueOverrun{4};
+constexpr size_t kMaxJobs = 4096;
+
+}  // namespace
+
+void Scheduler::NoteBaseline(Time now, Compute cost) {
+  const auto idle = static_cast<float>(Seconds(now - baseline_at_));
+  baseline_load_ = baseline_load_ * std::exp(-idle / kBaselineMemorySeconds) +
+                   cost.amount * 1e-3F / kBaselineMemorySeconds;
+  baseline_at_ = now;
+  typical_baseline_ += (cost - typical_baseline_) * 0.1F;
+}
+
+std::optional<Ledger::Refusal> Scheduler::Shortfall(Time now, const Job& job, Time by, Compute needed,
+                                                    Compute& room) {
+  if (needed + kMostQueueOverrun <= room) return std::nullopt;
+  const Duration span = std::max(by - now, Duration::zero());
+  const Compute overrun = std::min((needed - job.BaselineLeft()) * kQueueOverrun, kMostQueueOverrun);
+  const Compute by_meter =
+      std::max(lanes_.ForBaselines(now, span, (needed + overrun) * 2) - overrun, Compute{});
+  const Compute by_clock = lanes_.ByClock(now, span);
+  const float duty = lanes_.Duty(now);
+  room = std::min(by_meter, by_clock * duty);
+  if (needed <= room && by > now) return std::nullopt;
+  // It is the limit that refuses, unless this baseline would be late even alone on a lane without one.
+  const bool limited = job.BaselineLeft() < lanes_.ByClock(now, job.due() - now) * duty;
+  const auto reason = limited ? v1::Refusal::OVER_HARD_LIMIT : v1::Refusal::NO_TIME;
+  if (limited && needed > by_meter) return Ledger::Refusal{0, reason, span, needed, by_meter};
+  return Ledger::Refusal{0, reason, span, needed / duty, by_clock};
+}
+
+void Scheduler::Refuse(Time now, JobPtr job, Ledger::Refusal why) {
+  why.request_id = job->origin().request_id;
+  if (ledger_ != nullptr) ledger_->OnRefusal(now, why);
+  Leave(now, {std::move(job), why.reason});
+}
+
+std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
+  // It must fit behind the baselines due before it, and leave those due after it their time.
+  Compute needed = lanes_.Committed(now, true) + job.BaselineLeft();
+  auto other = jobs_.begin();
+  for (; other->get() != &job; ++other) needed += (*other)->BaselineLeft();
+  Compute room;
+  const Duration prompt = Rhythm::For(deadline_).patience + FromMillis(needed.amount);
+  const Time by = may_bounce ? std::min(job.due(), now + prompt) : job.due();
+  std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room);
+  for (++other; other != jobs_.end() && !why; ++other) {
+    if ((*other)->has_baseline()) continue;
+    needed += (*other)->BaselineLeft();
+    why = Shortfall(now, job, (*other)->due(), needed, room);
+  }
+  return why;
+}
+
+void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce) {
+  // The ranker may only have stalled, so the request is worth sending again.
+  if (hung_) return listener_.OnRefusal(now, *job, v1::Refusal::NO_TIME);
+  if (jobs_.size() >= kMaxJobs) return listener_.OnRefusal(now, *job, v1::Refusal::TOO_MANY_REQUESTS);
+  job->Arrive(now);
+  jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);
+  if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
+    Refuse(now, std::move(job), *why);
+  } else {
+    NoteBaseline(now, job->BaselineLeft());
+    unsolved_ = true;
+    Decide(now);
+  }
+  if (send_at_ <= now) Send(now);
+}
+
+void Scheduler::HandBackLateBaselines(Time now) {
+  Compute ahead = lanes_.Committed(now, true);
+  Compute room;
+  for (size_t index = 0; index < jobs_.size();) {
+    const Job& job = *jobs_[index];
+    const Compute left = job.BaselineLeft();
+    if (const auto why =
+            left > Compute{} ? Shortfall(now, job, job.due(), ahead + left, room) : std::nullopt) {
+      Refuse(now, jobs_[index], *why);
+    } else {
+      ahead += left;
+      ++index;
+    }
+  }
+}
+
+}  // namespace tariff

@@ -1,0 +1,153 @@
+#include "tariff/host/dispatch.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "tariff/mesh/silence.h"
+
+namespace tariff {
+namespace {
+
+// A stage is shared among lanes, but not more finely than this plus some times a call's fixed part, nor than
+// a part of the time that it has left.
+constexpr Compute kLeastShare{3};
+constexpr float kSharesOfFixed = 8;
+constexpr float kShareOfTime = 0.17F;
+// Work is ordered by its deadline plus this many times its length.
+constexpr float kShortFirst = 1;
+// Work goes ahead of other work only if that has this many times its length to spare.
+constexpr float kPassingRoom = 1.5F;
+// In deadlines: baselines wait for a call that cannot be interrupted, so none is longer.
+constexpr float kLongestCall = 0.25F;
+// Work that takes this much longer than expected is still over when an emulated lane wakes.
+constexpr float kOverrun = 1.1F;
+
+int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
+  const Compute fixed = work.pace.Fixed(ready.scorer);
+  const Compute least = kLeastShare + fixed * kSharesOfFixed;
+  float items = std::max(static_cast<float>(ready.stage_items) / static_cast<float>(work.lanes.count()),
+                         std::max(least, Compute{Millis(job.due() - now) * kShareOfTime}) / ready.item_cost);
+  if (!work.lanes.interruptible()) {
+    // The other shares wait for the first, so it is short.
+    if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)
+      items = least / ready.item_cost;
+    // Baselines wait for the call.
+    const Compute longest{Millis(work.deadline) * kLongestCall};
+    items =
+        std::min(items, static_cast<float>(ready.items) / std::ceil(ready.cost() / std::max(longest, least)));
+  }
+  return static_cast<int>(std::clamp(std::ceil(items), 1.F, static_cast<float>(ready.items)));
+}
+
+// Until when the host will have nothing to send for a job whose call `ends` then.
+Time QuietUntil(Time ends, const Workload& work, const Job& job) {
+  const Time latest = job.has_baseline() ? job.due() - 2 * Rhythm::For(work.deadline).pulse
+                                         : BaselineMayWaitUntil(job, work.deadline);
+  return std::max(ends, std::min(ends + FromMillis(job.Left().amount * kOverrun), latest));
+}
+
+// Returns `now` if it has started a call, and otherwise when to try again.
+Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
+  const Job::Ready ready = job->ready().value_or(Job::Ready{});
+  const bool optional = job->has_baseline();
+  int items = ItemsToTake(now, work, *job, ready);
+  const MeteredLanes::Wish wish{FromMillis(work.pace.Fixed(ready.scorer).amount),
+                                FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1),
+                                FromMillis(ready.item_cost.amount) + Duration(1), optional};
+  MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
+  if (!permit) return permit.start;
+  if (!optional) {
+    // A slow baseline shows what it costs while there is still time to serve it elsewhere.
+    const Duration patience = Rhythm::For(work.deadline).patience;
+    permit.items = std::min(permit.items, patience);
+    if (work.lanes.interruptible()) permit.limit = std::min(permit.limit, patience);
+  }
+  if (!work.lanes.interruptible() && permit.items < wish.items) {
+    items = std::max(1, static_cast<int>(Compute{Millis(permit.items)} / ready.item_cost));
+  }
+  const Duration expected = wish.fixed + permit.items;
+  MeteredLanes::Running running{
+      {{job, job->Take(items), optional}}, ready.scorer, permit.start, expected, permit.limit, wish.item};
+  const Time ends = permit.start + expected;
+  work.lanes.Run(now, permit.lane, std::move(running));
+  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, work, *job) - ends);
+  return now;
+}
+
+// A request that hangs a scorer holds one lane, unless lanes can be interrupted.
+bool MayRun(const Workload& work, const Job& job) {
+  const std::optional<Job::Ready>& ready = job.ready();
+  return ready && !(ready->untried && job.on_a_lane() && !work.lanes.interruptible());
+}
+
+// A call that is nearly done is let finish, unless a baseline could then be late.
+Time BaselinesWaitUntil(Time now, const Workload& work) {
+  Time until = now + Rhythm::For(work.deadline).pulse * 3 / 8;
+  Compute needed;
+  for (const auto& job : work.jobs) {
+    if (job->has_baseline()) continue;
+    needed += job->BaselineLeft();
+    until = std::min(until, job->due() - 2 * FromMillis(needed.amount) / work.lanes.count());
+    if (until <= now) break;
+  }
+  return until;
+}
+
+const std::shared_ptr<Job>* NextOptional(const Workload& work) {
+  const std::shared_ptr<Job>* next = nullptr;
+  Time least = kNever;
+  Compute spare{std::numeric_limits<float>::infinity()};
+  for (const auto& job : work.jobs) {
+    if (job->due() >= least) break;
+    if (!job->has_baseline() || !MayRun(work, *job)) continue;
+    const Time rank = job->due() + FromMillis(job->Left().amount * kShortFirst);
+    if (rank < least && job->Left() * kPassingRoom <= spare) {
+      least = rank;
+      next = &job;
+    }
+    spare = std::min(spare, job->spare());
+  }
+  return next;
+}
+
+}  // namespace
+
+Time BaselineMayWaitUntil(const Job& job, Duration deadline) {
+  // With less time it came from afar or is a retry, and someone may be about to give up on it.
+  const bool young = job.due() - job.arrived() >= deadline * 3 / 5;
+  return job.arrived() + (young ? Rhythm::For(deadline).pulse : Duration::zero());
+}
+
+Time StartCalls(Time now, const Workload& work) {
+  MeteredLanes& lanes = work.lanes;
+  int waiting = 0;
+  Time quiet_until = kNever;
+  Time ready = now;
+  for (auto job = work.jobs.begin(); job != work.jobs.end() && waiting < lanes.count(); ++job) {
+    if ((*job)->has_baseline()) continue;
+    // Later work may pass a job that waits for its own calls, but not one that waits for the meter.
+    while (ready == now && lanes.AnyIdle() && MayRun(work, **job)) ready = TryRun(now, work, *job);
+    if (MayRun(work, **job) && ready != kNever) {
+      ++waiting;
+      quiet_until = std::min(quiet_until, QuietUntil(now, work, **job));
+    }
+    if (ready == kNever) ready = now;
+    if (ready > now) break;
+  }
+  if (waiting > 0) {
+    lanes.Preempt(now, waiting, BaselinesWaitUntil(now, work), quiet_until - now);
+    return ready > now ? ready : kNever;
+  }
+  while (lanes.AnyIdle() && ready == now) {
+    const std::shared_ptr<Job>* job = NextOptional(work);
+    if (job == nullptr) break;
+    ready = TryRun(now, work, *job);
+    // No window can hold one of its items.
+    if (ready == kNever && lanes.Committed(now) == Compute{}) (*job)->Stop(v1::Explanation::DEADLINE);
+    if ((*job)->done()) ready = now;
+  }
+  return ready > now ? ready : kNever;
+}
+
+}  // namespace tariff

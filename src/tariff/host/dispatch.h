@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "tariff/host/metered_lanes.h"
+
+namespace tariff {
+
+// The requests on a host, as the knapsack last aimed them, and what they can run on.
+struct Workload {
+  MeteredLanes& lanes;
+  const Pace& pace;
+  std::span<const std::shared_ptr<Job>> jobs;  // by deadline
+  Duration deadline{};
+};
+
+// Both start calls on the idle lanes, and return when to try again if no call ends before.
+
+// One request a call. Baselines go first, by deadline, and interrupt optional work. Then short work goes
+// before long work, as far as that leaves the long work its time.
+Time StartCalls(Time now, const Workload& work);
+
+// Many requests a call. The scorer with the most work ready goes first, unless another's could then be late.
+// Lane time that the pacer could keep for later is not spent on a thin call that has time to fill.
+Time StartSharedCalls(Time now, const Workload& work);
+
+// Until then a request's baseline need not be sent: its final answer may be ready by then, or another answer
+// whose write it can share.
+Time BaselineMayWaitUntil(const Job& job, Duration deadline);
+
+}  // namespace tariff

@@ -1,0 +1,132 @@
+#include <algorithm>
+#include <array>
+
+#include "tariff/host/dispatch.h"
+
+namespace tariff {
+namespace {
+
+// In deadlines: a baseline is done this soon after it came, and no call is longer, since baselines wait for
+// it.
+constexpr float kBaselineWithin = 0.25F;
+constexpr float kLongestShared = 0.17F;
+// A call is thin while its items take less than this many times its fixed part.
+constexpr float kThin = 16;
+// Each later stage of a request is left time for this many calls' fixed parts, beside its own items.
+constexpr float kCallsAStage = 3;
+constexpr float kCallOverrun = 1.1F;
+// A shorter wait is not worth a wake-up.
+constexpr Duration kLeastWait{50};
+
+// Work that is ready for one scorer.
+struct Queue {
+  int scorer = 0;
+  Compute fixed;
+  Compute cost;
+  int items = 0;
+  Time end_by = kNever;
+
+  Duration length() const { return FromMillis((fixed + cost).amount * kCallOverrun); }
+  // A call of all of it that starts later makes some of it late.
+  Time start_by() const { return items == 0 ? kNever : end_by - length(); }
+};
+
+// By scorer: all the work, and its baselines alone.
+struct Queues {
+  std::array<Queue, kMaxScorers> all;
+  std::array<Queue, kMaxScorers> baselines;
+};
+
+// When the call that has the job's ready items should end.
+Time EndBy(const Workload& work, const Job& job, const Job::Ready& ready) {
+  const Compute own = job.has_baseline() ? job.Left() : job.BaselineLeft();
+  const Compute calls = work.pace.Fixed(ready.scorer) * kCallsAStage * static_cast<float>(ready.later_stages);
+  const Duration later = FromMillis((own - ready.cost() + calls).amount);
+  if (job.has_baseline()) return job.due() - later;
+  const Duration within = FromMillis(Millis(work.deadline) * kBaselineWithin);
+  return job.arrived() + std::min(within, (job.due() - job.arrived()) / 2) - later;
+}
+
+Queues Survey(const Workload& work) {
+  Queues queues;
+  const Compute longest{Millis(work.deadline) * kLongestShared};
+  for (const auto& job : work.jobs) {
+    const std::optional<Job::Ready>& ready = job->ready();
+    if (!ready) continue;
+    const Time end_by = EndBy(work, *job, *ready);
+    const auto add_to = [&](Queue& queue) {
+      queue = {ready->scorer, work.pace.Fixed(ready->scorer), std::min(queue.cost + ready->cost(), longest),
+               queue.items + ready->items, std::min(queue.end_by, end_by)};
+    };
+    add_to(queues.all[ready->scorer]);
+    if (!job->has_baseline()) add_to(queues.baselines[ready->scorer]);
+  }
+  return queues;
+}
+
+// Fills a call, baselines first and then by deadline, for as long as that makes none of its requests late.
+MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
+                           const MeteredLanes::Permit& permit, bool with_optional) {
+  MeteredLanes::Running call{{}, queue.scorer, now, FromMillis(queue.fixed.amount), permit.limit};
+  Duration room = permit.items;
+  int places = work.lanes.batch_items();
+  for (const bool optional : {false, true}) {
+    for (const auto& job : work.jobs) {
+      const std::optional<Job::Ready> ready = job->ready();
+      if (!ready || ready->scorer != queue.scorer || job->has_baseline() != optional) continue;
+      if (optional && !with_optional) break;
+      const float fitting =
+          std::min(Compute{Millis(room)} / ready->item_cost + 0.5F, static_cast<float>(places));
+      const int items = static_cast<int>(std::clamp(fitting, 1.F, static_cast<float>(ready->items)));
+      // Half a stage gains its request nothing, unless no call could hold all of it.
+      if (fitting < static_cast<float>(ready->items) && !call.parts.empty()) continue;
+      // One that is behind already is helped by a short call only as far as its deadline goes.
+      const Duration to_end = std::max(EndBy(work, *job, *ready) - now, (job->due() - now) / 3);
+      call.parts.push_back({job, job->Take(items), optional});
+      const Duration expected = call.parts.back().batch.expected;
+      call.expected += expected;
+      call.item = std::max(call.item, expected / items);
+      places -= items;
+      room = std::min(room - expected, FromMillis(Millis(to_end) / kCallOverrun) - call.expected);
+    }
+  }
+  return call;
+}
+
+// Returns `now` if it has started a call, and otherwise when to try again.
+Time TryRun(Time now, const Workload& work, const Queue& queue, bool with_optional) {
+  const Duration items = FromMillis(queue.cost.amount) + Duration(queue.items);
+  const MeteredLanes::Permit permit =
+      work.lanes.Ask(now, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional});
+  if (!permit) return permit.start;
+  work.lanes.Run(now, permit.lane, Fill(now, work, queue, permit, with_optional));
+  return now;
+}
+
+}  // namespace
+
+Time StartSharedCalls(Time now, const Workload& work) {
+  Time ready = now;
+  while (ready == now && work.lanes.AnyIdle()) {
+    const Queues queues = Survey(work);
+    const Queue& fullest = *std::ranges::max_element(queues.all, {}, &Queue::cost);
+    const Queue& urgent = *std::ranges::min_element(queues.all, {}, &Queue::start_by);
+    const Queue& baselines = *std::ranges::min_element(queues.baselines, {}, &Queue::start_by);
+    if (fullest.items == 0) break;
+    const bool thin = fullest.cost < fullest.fixed * kThin && fullest.items < work.lanes.batch_items();
+    const Time wait_until = std::min(work.lanes.RestedAt(now), urgent.start_by());
+    if (thin && wait_until > now + kLeastWait) return wait_until;
+
+    const Queue* next = urgent.start_by() < now + fullest.length() ? &urgent : &fullest;
+    if (baselines.start_by() < now + next->length()) next = &queues.all[baselines.scorer];
+    ready = TryRun(now, work, *next, true);
+    // Baselines that can wait no longer need not wait for the pacer.
+    if (ready > now && baselines.items > 0) {
+      ready = std::min(
+          ready, now < baselines.start_by() ? baselines.start_by() : TryRun(now, work, baselines, false));
+    }
+  }
+  return ready > now ? ready : kNever;
+}
+
+}  // namespace tariff

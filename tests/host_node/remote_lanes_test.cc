@@ -1,9 +1,10 @@
 #include "tariff/node/host/remote_lanes.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <thread>
 
+#include "host_node/parse.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/net/listener.h"
 #include "tariff/node/host/remote_ranker.h"
@@ -12,6 +13,7 @@ namespace tariff {
 namespace {
 
 using std::chrono::milliseconds;
+using testing::ElementsAre;
 
 // A ranker on a thread of its own.
 class ScriptedServer {
@@ -42,45 +44,124 @@ class ScriptedServer {
   std::jthread thread_{[this] { loop_.Run(); }};
 };
 
-// The charge for a call that was expected to take 1 ms and takes 100, while the host stands still.
-Duration ChargeOfAStalledCall(uint32_t took_us) {
-  Loop loop;
-  const ScriptedServer server([&](GrpcCall& call, std::string_view /*message*/) {
-    loop.Post([] { std::this_thread::sleep_for(milliseconds(150)); });
-    std::this_thread::sleep_for(milliseconds(100));
-    v1::ScoreResponse response;
-    response.set_took_us(took_us);
-    call.Write(response);
-    call.Finish();
-  });
-  wire::Policy policy;
-  policy.add_scorers()->set_name("a");
-  policy.add_depths()->add_stages()->set_scorer("a");
-  const Catalog catalog(policy);
-  const auto ranking = std::make_shared<RemoteRanking>(v1::RankRequest(), catalog, 1);
-  ranking->Open(catalog.depths()[0], 0);
-  RemoteLanes lanes(loop, 1, server.address(), std::chrono::seconds(60));
-  Duration took{};
-  lanes.ReportTo([&](Time /*now*/, int /*lane*/, const BatchResult& result) {
-    EXPECT_FALSE(result.failed);
-    took = result.took;
-    loop.Stop();
-  });
-  lanes.Run(Now(), 0, {.ranking = ranking, .end = 1, .limit = milliseconds(1)});
-  loop.Run();
-  return took;
-}
+class RemoteLanesTest : public testing::Test {
+ protected:
+  void Connect(ScriptedServer::Script script, Duration patience = std::chrono::seconds(60)) {
+    server_.emplace(std::move(script));
+    lanes_.emplace(loop_, 1, server_->address(), ranker_, patience);
+    lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const CallResult& result) {
+      result_ = result;
+      loop_.Stop();
+    });
+  }
 
-TEST(RemoteLanes, WorkDoneWhileTheHostStoodStillIsCharged) {
+  // Makes one call, for an item of each of these requests.
+  CallResult Score(const std::vector<uint64_t>& request_ids) {
+    Call call{.limit = milliseconds(1)};
+    for (const uint64_t id : request_ids) {
+      v1::RankRequest request;
+      request.set_request_id(id);
+      rankings_.push_back(std::make_shared<RemoteRanking>(request, catalog_, ranker_));
+      rankings_.back()->Open(catalog_.depths()[0], 0);
+      call.batches.push_back({.ranking = rankings_.back(), .end = 1});
+    }
+    lanes_->Run(Now(), 0, call);
+    loop_.Run();
+    return result_;
+  }
+
+  std::vector<uint64_t> Answer(size_t ranking) {
+    return rankings_[ranking]->Conclude(catalog_.depths()[0]).items;
+  }
+
+  // The charge for a call that was expected to take 1 ms and takes 100, while the host stands still.
+  Duration ChargeOfAStalledCall(uint32_t took_us) {
+    Connect([this, took_us](GrpcCall& call, std::string_view /*message*/) {
+      loop_.Post([] { std::this_thread::sleep_for(milliseconds(150)); });
+      std::this_thread::sleep_for(milliseconds(100));
+      v1::ScoreResponse response;
+      response.set_took_us(took_us);
+      call.Write(response);
+      call.Finish();
+    });
+    EXPECT_FALSE(Score({1})[0].failed);
+    return result_[0].took;
+  }
+
+  const Catalog catalog_{
+      Parse<wire::Policy>(R"(scorers { name: "a" } depths { stages { scorer: "a" items: 1 } })")};
+  v1::DescribeResponse ranker_ = Parse<v1::DescribeResponse>("answer_items: 1");
+  Loop loop_;
+  std::optional<ScriptedServer> server_;
+  std::optional<RemoteLanes> lanes_;
+  std::vector<std::shared_ptr<RemoteRanking>> rankings_;
+  CallResult result_;
+};
+
+TEST_F(RemoteLanesTest, WorkDoneWhileTheHostStoodStillIsCharged) {
   EXPECT_GE(ChargeOfAStalledCall(0), milliseconds(100));
 }
 
-TEST(RemoteLanes, ARankerThatTimesItselfIsChargedThat) {
+TEST_F(RemoteLanesTest, ARankerThatTimesItselfIsChargedThat) {
   EXPECT_EQ(ChargeOfAStalledCall(100'000), milliseconds(100));
 }
 
-TEST(RemoteLanes, NoCallIsChargedMoreThanItLasted) {
+TEST_F(RemoteLanesTest, NoCallIsChargedMoreThanItLasted) {
   EXPECT_LT(ChargeOfAStalledCall(4'000'000'000), std::chrono::seconds(60));
+}
+
+// What the stream's ranker does for these requests. Any other gets its own id as its item.
+enum : uint64_t { kRejected = 1, kHangs, kEndsTheStream, kLeftOut, kAnsweredTwice, kSound };
+
+void Respond(GrpcCall& stream, std::string_view message) {
+  v1::ScoreCall call;
+  ASSERT_TRUE(call.ParseFromString(std::string(message)));
+  v1::ScoreCallResponse all;
+  for (const v1::ScoreRequest& request : call.requests()) {
+    const uint64_t id = request.request().request_id();
+    if (id == kHangs) return;
+    if (id == kEndsTheStream) return stream.Finish(absl::InvalidArgumentError("bad"));
+    if (id == kLeftOut) continue;
+    v1::ScoreResponse& response = *all.add_responses();
+    response.add_ids(id);
+    response.add_scores(1);
+    if (id == kRejected) response.set_error_code(static_cast<int>(absl::StatusCode::kInvalidArgument));
+    if (id == kAnsweredTwice) stream.Write(all);
+  }
+  stream.Write(all);
+}
+
+class StreamTest : public RemoteLanesTest {
+ protected:
+  StreamTest() { ranker_.set_streams(true); }
+};
+
+TEST_F(StreamTest, RequestsShareACallAndFailAlone) {
+  Connect(Respond);
+  const CallResult result = Score({kSound, kRejected, kSound + 1});
+  EXPECT_THAT(Answer(0), ElementsAre(kSound));
+  EXPECT_THAT(Answer(1), ElementsAre());
+  EXPECT_THAT(Answer(2), ElementsAre(kSound + 1));
+  EXPECT_FALSE(result[0].failed);
+  EXPECT_NE(result[1].malformed, "");
+}
+
+TEST_F(StreamTest, ALaneCarriesOnAfterEachKindOfFailureAndCallsNoRequestMalformed) {
+  Connect(Respond, milliseconds(500));
+  for (const uint64_t fault : {kHangs, kEndsTheStream, kLeftOut}) {
+    for (const BatchResult& result : Score({kSound, fault})) {
+      EXPECT_TRUE(result.failed) << fault;
+      EXPECT_EQ(result.malformed, "") << fault;
+    }
+    EXPECT_FALSE(Score({kSound})[0].failed) << fault;
+  }
+}
+
+TEST_F(StreamTest, AResponseToAnIdleLaneIsDropped) {
+  Connect(Respond);
+  Score({kAnsweredTwice});
+  Score({kSound});
+  EXPECT_THAT(Answer(1), ElementsAre(kSound));
 }
 
 }  // namespace

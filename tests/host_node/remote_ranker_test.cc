@@ -1,24 +1,24 @@
 #include "tariff/node/host/remote_ranker.h"
 
 #include <gmock/gmock.h>
-#include <google/protobuf/text_format.h>
+
+#include "host_node/parse.h"
 
 namespace tariff {
 namespace {
 
 using testing::ElementsAre;
 
-template <class Message>
-Message Parse(const std::string& text) {
-  Message message;
-  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message));
-  return message;
-}
-
 class RemoteRankingTest : public testing::Test {
  protected:
   absl::Status Take(int stage, int begin, int end, const std::string& response) {
     return ranking_.Take(stage, begin, end, Parse<v1::ScoreResponse>(response));
+  }
+
+  v1::ScoreRequest Ask(int stage, int begin, int end) const {
+    v1::ScoreRequest call;
+    ranking_.Ask(stage, begin, end, call);
+    return call;
   }
 
   Catalog catalog_{Parse<wire::Policy>(R"(
@@ -27,12 +27,13 @@ class RemoteRankingTest : public testing::Test {
       depths { name: "deep" stages { scorer: "a" items: 5 } stages { scorer: "b" items: 3 } })")};
   const Depth& two_ = catalog_.depths()[0];
   const Depth& deep_ = catalog_.depths()[1];
-  RemoteRanking ranking_{Parse<v1::RankRequest>("request_id: 4 payload: 'query' tag: 9"), catalog_, 2};
+  v1::DescribeResponse ranker_ = Parse<v1::DescribeResponse>("answer_items: 2");
+  RemoteRanking ranking_{Parse<v1::RankRequest>("request_id: 4 payload: 'query' tag: 9"), catalog_, ranker_};
 };
 
 TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder) {
   ranking_.Open(two_, 0);
-  const v1::ScoreRequest first = ranking_.Ask(0, 2, 5);
+  const v1::ScoreRequest first = Ask(0, 2, 5);
   EXPECT_EQ(first.request().payload(), "query");
   EXPECT_EQ(first.positions().first(), 2U);
   EXPECT_EQ(first.positions().count(), 3U);
@@ -42,7 +43,7 @@ TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder
   EXPECT_FALSE(ranking_.Conclude(two_).quality);
 
   ranking_.Open(deep_, 1);
-  const v1::ScoreRequest second = ranking_.Ask(1, 0, 3);
+  const v1::ScoreRequest second = Ask(1, 0, 3);
   EXPECT_EQ(second.scorer(), "b");
   EXPECT_THAT(second.items().ids(), ElementsAre(13, 11, 12));
   ASSERT_TRUE(
@@ -52,13 +53,18 @@ TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder
   EXPECT_THAT(ranked.items, ElementsAre(12, 11));
   EXPECT_EQ(ranked.payload, "zy");
   EXPECT_EQ(ranked.quality, 3);
+  EXPECT_EQ(ranked.score, 2.5);
+
+  ranker_.add_rank_weights(3);
+  ranker_.add_rank_weights(1);
+  EXPECT_EQ(ranking_.Conclude(deep_).quality, 3.5);
 }
 
 TEST_F(RemoteRankingTest, AShortRetrievalListGivesAShortAnswer) {
   ranking_.Open(deep_, 0);
   ASSERT_TRUE(Take(0, 0, 5, "ids: 7 scores: 1").ok());
   ranking_.Open(deep_, 1);
-  EXPECT_TRUE(ranking_.Ask(1, 1, 3).items().ids().empty());
+  EXPECT_TRUE(Ask(1, 1, 3).items().ids().empty());
   ASSERT_TRUE(Take(1, 0, 1, "ids: 7 scores: 2").ok());
   EXPECT_THAT(ranking_.Conclude(deep_).items, ElementsAre(7));
 }

@@ -26,12 +26,27 @@ class ScriptedRanking final : public Ranking {
   ScoreFunction score_;
 };
 
-Batch MakeBatch(int items, Duration limit, ScoreFunction score) {
-  return {.ranking = std::make_shared<ScriptedRanking>(std::move(score)),
-          .end = items,
-          .limit = limit,
-          .expected_item_time = milliseconds(1)};
+Call MakeCall(int items, Duration limit, ScoreFunction score) {
+  const Batch batch{.ranking = std::make_shared<ScriptedRanking>(std::move(score)),
+                    .end = items,
+                    .expected = milliseconds(items)};
+  return {.batches = {batch}, .start = kLongAgo, .limit = limit};
 }
+
+struct SharingRanker final : Ranker {
+  explicit SharingRanker(int most) : batch_items(most) {}
+
+  std::vector<std::string> Scorers() const override { return {}; }
+  absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& /*request*/,
+                                                 const Catalog& /*catalog*/) override {
+    return absl::UnimplementedError("tests make their own");
+  }
+  int BatchItems() const override { return batch_items; }
+  void ScoreTogether(std::span<Slice> slices) override { score(slices); }
+
+  int batch_items;
+  std::function<void(std::span<Slice>)> score;
+};
 
 absl::Status Burn(int begin, int end) {
   const auto until = ThreadCpuTime() + milliseconds(end - begin);
@@ -42,9 +57,9 @@ absl::Status Burn(int begin, int end) {
 
 class ThreadLanesTest : public testing::Test {
  protected:
-  ThreadLanesTest() : lanes_(std::make_unique<ThreadLanes>(loop_, 2, Duration(500), nullptr)) {
-    lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const BatchResult& result) {
-      results_.push_back(result);
+  explicit ThreadLanesTest(int batch_items = 0) : ranker_(std::make_shared<SharingRanker>(batch_items)) {
+    lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const CallResult& result) {
+      results_.insert(results_.end(), result.begin(), result.end());
       if (results_.size() == awaited_) loop_.Stop();
     });
   }
@@ -56,7 +71,8 @@ class ThreadLanesTest : public testing::Test {
   }
 
   Loop loop_;
-  std::unique_ptr<ThreadLanes> lanes_;
+  std::shared_ptr<SharingRanker> ranker_;
+  std::unique_ptr<ThreadLanes> lanes_ = std::make_unique<ThreadLanes>(loop_, 2, Duration(500), ranker_);
   std::vector<BatchResult> results_;
   size_t awaited_ = 0;
 };
@@ -64,7 +80,7 @@ class ThreadLanesTest : public testing::Test {
 TEST_F(ThreadLanesTest, ScoresEachItemOnceInChunksThatGrow) {
   int next = 0;
   int calls = 0;
-  lanes_->Run(Now(), 0, MakeBatch(100'000, std::chrono::hours(1), [&](int begin, int end) {
+  lanes_->Run(Now(), 0, MakeCall(100'000, std::chrono::hours(1), [&](int begin, int end) {
                 EXPECT_EQ(std::exchange(next, end), begin);
                 ++calls;
                 return absl::OkStatus();
@@ -75,9 +91,9 @@ TEST_F(ThreadLanesTest, ScoresEachItemOnceInChunksThatGrow) {
 }
 
 TEST_F(ThreadLanesTest, KeepsToTheLimitThoughTheEstimateIsTenTimesTooLow) {
-  Batch batch = MakeBatch(1000, milliseconds(20), Burn);
-  batch.expected_item_time = Duration(100);
-  lanes_->Run(Now(), 0, batch);
+  Call call = MakeCall(1000, milliseconds(20), Burn);
+  call.batches[0].expected = milliseconds(100);
+  lanes_->Run(Now(), 0, call);
   const BatchResult result = Await();
   EXPECT_GE(result.scored, 1);
   EXPECT_LE(result.scored, 20);
@@ -85,20 +101,23 @@ TEST_F(ThreadLanesTest, KeepsToTheLimitThoughTheEstimateIsTenTimesTooLow) {
 }
 
 TEST_F(ThreadLanesTest, StopsAfterTheChunkItIsOnWhenInterrupted) {
+  std::latch entered(1);
   std::latch interrupted(1);
-  lanes_->Run(Now(), 0, MakeBatch(1000, std::chrono::hours(1), [&](int, int) {
+  lanes_->Run(Now(), 0, MakeCall(1000, std::chrono::hours(1), [&](int, int) {
+                entered.count_down();
                 interrupted.wait();
                 return absl::OkStatus();
               }));
+  entered.wait();
   lanes_->Interrupt(Now(), 0);
   interrupted.count_down();
   EXPECT_EQ(Await().scored, 1);
 }
 
 TEST_F(ThreadLanesTest, ErrorsAndExceptionsFailTheBatch) {
-  lanes_->Run(Now(), 0, MakeBatch(5, kWindow, [](int, int) { return absl::InternalError("no model"); }));
+  lanes_->Run(Now(), 0, MakeCall(5, kWindow, [](int, int) { return absl::InternalError("no model"); }));
   lanes_->Run(Now(), 1,
-              MakeBatch(5, kWindow, [](int, int) -> absl::Status { throw std::runtime_error("oops"); }));
+              MakeCall(5, kWindow, [](int, int) -> absl::Status { throw std::runtime_error("oops"); }));
   Await(2);
   for (const BatchResult& result : results_) {
     EXPECT_TRUE(result.failed);
@@ -108,20 +127,20 @@ TEST_F(ThreadLanesTest, ErrorsAndExceptionsFailTheBatch) {
 }
 
 TEST_F(ThreadLanesTest, InvalidArgumentBlamesTheRequest) {
-  lanes_->Run(Now(), 0, MakeBatch(5, kWindow, [](int, int) { return absl::InvalidArgumentError("bad"); }));
+  lanes_->Run(Now(), 0, MakeCall(5, kWindow, [](int, int) { return absl::InvalidArgumentError("bad"); }));
   EXPECT_EQ(Await().malformed, "the ranker rejects the request: bad");
 }
 
 TEST_F(ThreadLanesTest, AHungRankerHoldsUpNeitherOtherLanesNorTheExit) {
   std::promise<void> release;
   const auto entered = std::make_shared<std::latch>(1);
-  lanes_->Run(Now(), 0, MakeBatch(5, kWindow, [entered, released = release.get_future().share()](int, int) {
+  lanes_->Run(Now(), 0, MakeCall(5, kWindow, [entered, released = release.get_future().share()](int, int) {
                 entered->count_down();
                 released.wait();
                 return absl::OkStatus();
               }));
   entered->wait();
-  lanes_->Run(Now(), 1, MakeBatch(2, std::chrono::hours(1), Burn));
+  lanes_->Run(Now(), 1, MakeCall(2, std::chrono::hours(1), Burn));
   EXPECT_EQ(Await().scored, 2);
   lanes_.reset();
   release.set_value();
@@ -131,7 +150,7 @@ TEST_F(ThreadLanesTest, AHungRankerHoldsUpNeitherOtherLanesNorTheExit) {
 }
 
 TEST_F(ThreadLanesTest, WaitingForAnAcceleratorIsLaneTime) {
-  lanes_->Run(Now(), 0, MakeBatch(1, kWindow, [](int, int) {
+  lanes_->Run(Now(), 0, MakeCall(1, kWindow, [](int, int) {
                 std::this_thread::sleep_for(milliseconds(100));
                 return absl::OkStatus();
               }));
@@ -139,7 +158,7 @@ TEST_F(ThreadLanesTest, WaitingForAnAcceleratorIsLaneTime) {
 }
 
 TEST_F(ThreadLanesTest, AnOverrunIsChargedThoughTheLoopIsHeldUp) {
-  lanes_->Run(Now(), 0, MakeBatch(1, milliseconds(1), [](int, int) {
+  lanes_->Run(Now(), 0, MakeCall(1, milliseconds(1), [](int, int) {
                 std::this_thread::sleep_for(milliseconds(300));
                 return absl::OkStatus();
               }));
@@ -148,20 +167,75 @@ TEST_F(ThreadLanesTest, AnOverrunIsChargedThoughTheLoopIsHeldUp) {
   EXPECT_GE(Await().took, milliseconds(50));
 }
 
-TEST_F(ThreadLanesTest, ALaneTakesItsNextBatchWithoutTheLoopsThread) {
+TEST_F(ThreadLanesTest, ALaneTakesItsNextCallWithoutTheLoopsThread) {
   const std::thread::id loop_thread = std::this_thread::get_id();
   int left = 200;
   int visits = 0;
   Timer stop(loop_, [&](Time /*now*/) { loop_.Stop(); });
-  const Batch batch = MakeBatch(1, kWindow, Burn);
-  lanes_->ReportTo([&](Time now, int lane, const BatchResult& /*result*/) {
+  const Call call = MakeCall(1, kWindow, Burn);
+  lanes_->ReportTo([&](Time now, int lane, const CallResult& /*result*/) {
     visits += std::this_thread::get_id() != loop_thread ? 1 : 0;
     // The loop sleeps without a timer, and must be woken for this one.
-    --left > 0 ? lanes_->Run(now, lane, batch) : stop.Set(now + milliseconds(1));
+    --left > 0 ? lanes_->Run(now, lane, call) : stop.Set(now + milliseconds(1));
   });
-  lanes_->Run(Now(), 0, batch);
+  lanes_->Run(Now(), 0, call);
   loop_.Run();
   EXPECT_GT(visits, 100);
+}
+
+TEST_F(ThreadLanesTest, RestsUntilTheCallsStartUnlessItIsInterrupted) {
+  Call call = MakeCall(1, kWindow, Burn);
+  call.start = Now() + milliseconds(20);
+  lanes_->Run(Now(), 0, call);
+  EXPECT_GE(Await().started, call.start);
+  call.start += std::chrono::hours(1);
+  lanes_->Run(Now(), 0, call);
+  lanes_->Interrupt(Now(), 0);
+  EXPECT_EQ(Await(2).scored, 0);
+  EXPECT_EQ(results_[1].took, Duration::zero());
+}
+
+class SharedCallTest : public ThreadLanesTest {
+ protected:
+  SharedCallTest() : ThreadLanesTest(100) {}
+
+  // Of 10, 30 and 60 items.
+  void RunThree() {
+    Call call = MakeCall(10, kWindow, Burn);
+    for (const int items : {30, 60}) call.batches.push_back(MakeCall(items, kWindow, Burn).batches[0]);
+    lanes_->Run(Now(), 0, call);
+    Await(3);
+  }
+};
+
+TEST_F(SharedCallTest, EachRequestPaysForItsOwnItemsAndItsPartOfTheRest) {
+  EXPECT_FALSE(lanes_->interruptible());
+  ranker_->score = [](std::span<Slice> slices) {
+    slices[0].took = milliseconds(5);
+    slices[1].status = absl::InvalidArgumentError("bad");
+    std::this_thread::sleep_for(milliseconds(15));
+  };
+  RunThree();
+  const Duration rest = results_[0].took + results_[1].took + results_[2].took - milliseconds(5);
+  EXPECT_GE(rest, milliseconds(10));
+  EXPECT_EQ(results_[0].took, milliseconds(5) + rest / 10);
+  EXPECT_EQ(results_[1].started, results_[0].started + results_[0].took);
+  EXPECT_EQ(results_[2].started, results_[0].started + milliseconds(5) + rest * 4 / 10);
+  EXPECT_EQ(results_[0].scored, 10);
+  EXPECT_EQ(results_[1].malformed, "the ranker rejects the request: bad");
+  EXPECT_EQ(results_[2].scored, 60);
+}
+
+TEST_F(SharedCallTest, ARankersWrongTimesDoNotChangeWhatTheCallIsCharged) {
+  ranker_->score = [](std::span<Slice> slices) {
+    slices[0].took = slices[1].took = std::chrono::hours(1);
+    slices[2].took = -std::chrono::hours(1);
+  };
+  const Time before = Now();
+  RunThree();
+  EXPECT_LE(results_[2].started + results_[2].took, Now());
+  for (const BatchResult& result : results_) EXPECT_GE(result.started, before);
+  EXPECT_EQ(results_[2].took, Duration::zero());
 }
 
 // In milliseconds, what a child process is charged for work in which it is paused for 400.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -17,14 +18,16 @@ struct Ranked {
   std::string payload;
   // In the value model's unit. Where it is reported, matchers learn the model's errors from it.
   std::optional<float> quality;
+  // The mean of the last stage's scores over `items`. It lets one scorer judge the depths of others.
+  std::optional<float> score;
 };
 
 // One request's ranking in progress. Its stages run in order. The host may change the depth that it aims
 // for between calls, but only to one that agrees with the stages that were opened, except that the last
 // of them may have more or fewer items. The baseline's stages run first, and every depth continues them.
 //
-// All calls but Score, of a ranker and all its rankings, come one at a time, though not all from one thread.
-// The host does nothing else meanwhile, so they must be quick.
+// The calls that do not score, of a ranker and all its rankings, come one at a time, and Open may be on a
+// lane's thread. The host does nothing else meanwhile, so they must be quick.
 class Ranking {
  public:
   virtual ~Ranking() = default;
@@ -40,6 +43,18 @@ class Ranking {
   virtual Ranked Conclude(const Depth& depth) = 0;
 };
 
+// One request's part of a call: items [begin, end) of its ranking's open stage.
+struct Slice {
+  Ranking* ranking = nullptr;
+  int stage = 0;
+  int begin = 0;
+  int end = 0;
+  // For the ranker to set. An error fails only this slice.
+  absl::Status status{};
+  // Its own items' time, if the ranker can tell. The rest of the call's time is divided by items.
+  std::optional<Duration> took{};
+};
+
 class Ranker {
  public:
   virtual ~Ranker() = default;
@@ -51,6 +66,16 @@ class Ranker {
   // `request` does not.
   virtual absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                          const Catalog& catalog) = 0;
+
+  // For a ranker whose every call costs time, such as one on an accelerator. The host then learns that cost,
+  // makes few and long calls of ScoreTogether, and cannot interrupt them.
+  virtual bool CallsAreCostly() const { return BatchItems() > 0; }
+  // The most items in a call that requests share. With 0, each call holds one slice.
+  virtual int BatchItems() const { return 0; }
+  // Scores slices that all have the same scorer. Lanes call it, perhaps several at once.
+  virtual void ScoreTogether(std::span<Slice> slices) {
+    for (Slice& slice : slices) slice.status = slice.ranking->Score(slice.stage, slice.begin, slice.end);
+  }
 };
 
 }  // namespace tariff

@@ -39,15 +39,19 @@ GrpcChannel::~GrpcChannel() = default;
 
 void GrpcChannel::Call(std::string_view method, const google::protobuf::MessageLite& request, Time deadline,
                        Done done) {
+  const auto call = std::make_shared<Unary>(*this, deadline, std::move(done));
+  Open(method, call, deadline);
+  call->Write(request);
+  call->Finish();
+}
+
+void GrpcChannel::Open(std::string_view method, const std::shared_ptr<GrpcCall>& call, Time deadline) {
   // A connection that was told to go away is kept for the calls that it still carries.
   if (connections_.empty() || !connections_.back()->Usable()) {
     std::erase_if(connections_, [](const auto& connection) { return connection->idle(); });
     connections_.push_back(GrpcConnection::Dial(loop_, address_, options_));
   }
-  const auto call = std::make_shared<Unary>(*this, deadline, std::move(done));
   connections_.back()->Call(method, deadline, call);
-  call->Write(request);
-  call->Finish();
 }
 
 }  // namespace tariff

@@ -12,9 +12,10 @@
 
 namespace tariff {
 
+class GrpcCall;
 class GrpcConnection;
 
-// Unary gRPC calls to one server. It connects when it is first used, and again after a failure.
+// gRPC calls to one server. It connects when it is first used, and again after a failure.
 class GrpcChannel {
  public:
   // Gets the serialized response. Runs once, later, on the loop, unless the channel is dropped first.
@@ -25,6 +26,8 @@ class GrpcChannel {
 
   // `method` is /PACKAGE.SERVICE/METHOD.
   void Call(std::string_view method, const google::protobuf::MessageLite& request, Time deadline, Done done);
+  // Starts a call of any kind.
+  void Open(std::string_view method, const std::shared_ptr<GrpcCall>& call, Time deadline = kNever);
 
  private:
   class Unary;

@@ -34,7 +34,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
 
 void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
   const std::unique_ptr<Host> host = MakeHost(config_, node_->network(), ranker, lanes, ledger());
-  lanes.ReportTo(std::bind_front(&Host::OnBatchDone, host.get()));
+  lanes.ReportTo(std::bind_front(&Host::OnCallDone, host.get()));
   std::string said;
   Timer log_trouble(node_->loop(), [&](Time now) {
     log_trouble.Set(now + kTroublePeriod);

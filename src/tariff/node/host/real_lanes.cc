@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "absl/strings/escaping.h"
 
 namespace tariff {
@@ -11,15 +13,56 @@ constexpr Duration kLogEvery = std::chrono::seconds(10);
 
 }  // namespace
 
-void RealLanes::Finished(Time now, int lane, BatchResult result, const absl::Status& status) {
-  result.failed = !status.ok();
+CallOutcome::CallOutcome(const Call& call) {
+  for (const Batch& batch : call.batches)
+    slices.push_back({batch.ranking.get(), batch.stage, batch.begin, batch.end});
+}
+
+void CallOutcome::Fail(const absl::Status& status) {
+  // Nobody can tell which of several requests it means, and the others are not malformed.
+  const bool unclear = slices.size() > 1 && absl::IsInvalidArgument(status);
+  for (Slice& slice : slices) slice.status = unclear ? absl::InternalError(status.ToString()) : status;
+}
+
+void RealLanes::Finished(Time now, int lane, const CallOutcome& outcome) {
+  const auto own = [&](const Slice& slice) {
+    return std::clamp(slice.took.value_or(Duration()), {}, outcome.took);
+  };
+  const auto items = [](const Slice& slice) { return std::max(slice.end - slice.begin, 1); };
+  Duration all_own{};
+  int64_t all_items = 0;
+  for (const Slice& slice : outcome.slices) {
+    all_own += own(slice);
+    all_items += items(slice);
+  }
+  // Ends are worked out from sums, so that rounding loses nothing.
+  const Duration rest = std::max(outcome.took - all_own, Duration::zero());
+  const double scale = all_own > outcome.took ? Seconds(outcome.took) / Seconds(all_own) : 1;
+  Duration own_so_far{};
+  int64_t items_so_far = 0;
+  Time start = outcome.started;
+  CallResult result;
+  for (const Slice& slice : outcome.slices) {
+    own_so_far += own(slice);
+    items_so_far += items(slice);
+    const Time end =
+        outcome.started + std::chrono::round<Duration>(own_so_far * scale) + rest * items_so_far / all_items;
+    result.push_back({.scored = slice.end - slice.begin, .started = start, .took = end - start});
+    if (!slice.status.ok()) Blame(now, slice.status, result.back());
+    start = end;
+  }
+  done_(now, lane, result);
+}
+
+void RealLanes::Blame(Time now, const absl::Status& status, BatchResult& result) {
+  result.scored = 0;
+  result.failed = true;
   if (absl::IsInvalidArgument(status)) {
     result.malformed = "the ranker rejects the request: " + std::string(status.message());
-  } else if (result.failed && now - logged_at_ >= kLogEvery) {
+  } else if (now - logged_at_ >= kLogEvery) {
     logged_at_ = now;
     spdlog::warn("the ranker failed: {}", absl::CHexEscape(status.ToString().substr(0, 500)));
   }
-  done_(now, lane, result);
 }
 
 }  // namespace tariff

@@ -6,10 +6,21 @@
 
 namespace tariff {
 
+// What came of a call. Each slice ends where its scoring did, and `took` is the lane time of them all.
+struct CallOutcome {
+  explicit CallOutcome(const Call& call);
+
+  void Fail(const absl::Status& status);
+
+  absl::InlinedVector<Slice, 1> slices;
+  Time started;
+  Duration took{};
+};
+
 // Lanes whose work happens off the loop, and whose cost is known only by measuring it.
 class RealLanes : public Lanes {
  public:
-  using Done = std::function<void(Time now, int lane, const BatchResult& result)>;
+  using Done = std::function<void(Time now, int lane, const CallResult& result)>;
 
   int count() const final { return count_; }
   // Before the first Run.
@@ -18,10 +29,12 @@ class RealLanes : public Lanes {
  protected:
   explicit RealLanes(int count) : count_(count) {}
 
-  // `status` is the ranker's, and decides whether the batch failed.
-  void Finished(Time now, int lane, BatchResult result, const absl::Status& status);
+  // Divides the call's time among its requests, and reports it.
+  void Finished(Time now, int lane, const CallOutcome& outcome);
 
  private:
+  void Blame(Time now, const absl::Status& status, BatchResult& result);
+
   int count_;
   Done done_;
   Time logged_at_ = kLongAgo;

@@ -1,34 +1,129 @@
 #include "tariff/node/host/remote_lanes.h"
 
+#include "absl/strings/str_format.h"
+#include "tariff/net/grpc_connection.h"
 #include "tariff/node/host/remote_ranker.h"
 
 namespace tariff {
 namespace {
 
-absl::Status Take(const Batch& batch, const absl::StatusOr<std::string>& bytes, BatchResult& result) {
-  if (!bytes.ok()) return bytes.status();
-  v1::ScoreResponse response;
-  if (!response.ParseFromString(*bytes)) return absl::InternalError("the response is not a ScoreResponse");
-  if (response.took_us() > 0) result.took = std::min(result.took, Duration(response.took_us()));
-  return static_cast<RemoteRanking&>(*batch.ranking)
-      .Take(batch.stage, batch.begin, batch.end, std::move(response));
+RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
+
+// Hands each response to its ranking.
+void Take(v1::ScoreCallResponse& response, CallOutcome& outcome) {
+  if (response.took_us() > 0) outcome.took = std::min(outcome.took, Duration(response.took_us()));
+  if (response.responses_size() != std::ssize(outcome.slices)) {
+    return outcome.Fail(absl::InternalError(absl::StrFormat(
+        "a call of %d requests got %d responses", outcome.slices.size(), response.responses_size())));
+  }
+  auto scored = response.mutable_responses()->begin();
+  for (Slice& slice : outcome.slices) {
+    slice.took = Duration(scored->took_us());
+    slice.status = RankingOf(slice).Take(slice.stage, slice.begin, slice.end, std::move(*scored++));
+  }
 }
 
 }  // namespace
 
-void RemoteLanes::Run(Time now, int lane, Batch batch) {
-  const v1::ScoreRequest call =
-      static_cast<RemoteRanking&>(*batch.ranking).Ask(batch.stage, batch.begin, batch.end);
-  const Time deadline = now + std::min(batch.limit, kWindow) + patience_;
-  channel_.Call("/tariff.v1.Ranker/Score", call, deadline,
-                [this, lane, deadline, started = now, sent = std::move(batch)](
-                    Time ended, const absl::StatusOr<std::string>& bytes) {
-                  // The ranker works on while the host stands still, but has been told when to give up.
-                  BatchResult result{.started = started, .took = std::min(ended, deadline) - started};
-                  const absl::Status status = Take(sent, bytes, result);
-                  result.scored = status.ok() ? sent.end - sent.begin : 0;
-                  Finished(ended, lane, result, status);
-                });
+class RemoteLanes::Lane {
+ public:
+  Lane(RemoteLanes& owner, Loop& loop, int number)
+      : owner_(owner), number_(number), timeout_(loop, [this](Time now) {
+          std::exchange(stream_, nullptr)->Drop();
+          End(now, absl::DeadlineExceededError("no response in time"));
+        }) {}
+
+  void Run(Time now, Call call) {
+    CallOutcome& outcome = outcome_.emplace(call_ = std::move(call));
+    outcome.started = now;
+    deadline_ = now + std::min(call_.limit, kWindow) + owner_.patience_;
+    v1::ScoreCall& asked = owner_.asked_;
+    asked.Clear();
+    for (const Slice& slice : outcome.slices) {
+      RankingOf(slice).Ask(slice.stage, slice.begin, slice.end, *asked.add_requests());
+    }
+    if (!owner_.streams_) {
+      return owner_.channel_.Call("/tariff.v1.Ranker/Score", asked.requests(0), deadline_,
+                                  [this](Time ended, const absl::StatusOr<std::string>& bytes) {
+                                    bytes.ok() ? OnResponse(ended, *bytes) : End(ended, bytes.status());
+                                  });
+    }
+    if (!stream_)
+      owner_.channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
+    stream_->Write(asked);
+    timeout_.Set(deadline_);
+  }
+
+ private:
+  // It falls silent when it is dropped, so that a late response is never taken for the next call's.
+  class Pipe final : public GrpcCall {
+   public:
+    explicit Pipe(Lane& lane) : lane_(&lane) {}
+
+    void Drop() {
+      lane_ = nullptr;
+      Cancel();
+    }
+
+   private:
+    void OnMessage(Time now, std::string_view message) override {
+      if (lane_ == nullptr) return;
+      lane_->outcome_ ? lane_->OnResponse(now, message) : std::exchange(lane_->stream_, nullptr)->Drop();
+    }
+
+    void OnEnd(Time now, const absl::Status& status) override {
+      if (lane_ == nullptr) return;
+      lane_->stream_.reset();
+      if (lane_->outcome_)
+        lane_->End(now, status.ok() ? absl::InternalError("the ranker ended its stream") : status);
+    }
+
+    Lane* lane_;
+  };
+
+  void OnResponse(Time now, std::string_view bytes) {
+    v1::ScoreCallResponse response;
+    google::protobuf::MessageLite* expected = &response;
+    if (!owner_.streams_) expected = response.add_responses();
+    if (!expected->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+      return End(now, absl::InternalError("the response is not a " + expected->GetTypeName()));
+    }
+    if (!owner_.streams_) response.set_took_us(response.responses(0).took_us());
+    End(now, absl::OkStatus(), &response);
+  }
+
+  void End(Time now, const absl::Status& status, v1::ScoreCallResponse* response = nullptr) {
+    timeout_.Cancel();
+    CallOutcome outcome = *std::exchange(outcome_, std::nullopt);
+    // The ranker works on while the host stands still, so that time counts too.
+    outcome.took = std::min(now, deadline_) - outcome.started;
+    response != nullptr ? Take(*response, outcome) : outcome.Fail(status);
+    call_ = {};
+    owner_.Finished(now, number_, outcome);
+  }
+
+  RemoteLanes& owner_;
+  const int number_;
+  Timer timeout_;
+  std::shared_ptr<Pipe> stream_;
+  // These are of the call that is under way.
+  Call call_;
+  std::optional<CallOutcome> outcome_;
+  Time deadline_;
+};
+
+RemoteLanes::RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,
+                         Duration patience)
+    : RealLanes(count),
+      streams_(ranker.streams()),
+      batch_items_(static_cast<int>(ranker.batch_items())),
+      patience_(patience),
+      channel_(loop, std::move(address)) {
+  for (int lane = 0; lane < count; ++lane) lanes_.push_back(std::make_unique<Lane>(*this, loop, lane));
 }
+
+RemoteLanes::~RemoteLanes() = default;
+
+void RemoteLanes::Run(Time now, int lane, Call call) { lanes_[lane]->Run(now, std::move(call)); }
 
 }  // namespace tariff

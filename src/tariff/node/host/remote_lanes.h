@@ -1,26 +1,39 @@
 #pragma once
 
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "tariff/net/grpc_channel.h"
 #include "tariff/node/host/real_lanes.h"
+#include "tariff/v1/ranker.pb.h"
 
 namespace tariff {
 
-// Each batch is one gRPC call, made from the loop. The batches' rankings must come from a RemoteRanker.
+// Lanes that call a gRPC ranker from the loop: on a stream each if it has them, and otherwise by unary calls.
+// The rankings must come from a RemoteRanker.
 class RemoteLanes final : public RealLanes {
  public:
-  // A call fails once it has outrun its batch's limit by `patience`.
-  RemoteLanes(Loop& loop, int count, std::string address, Duration patience)
-      : RealLanes(count), channel_(loop, std::move(address)), patience_(patience) {}
+  // A call fails once it has outrun its limit by `patience`.
+  RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,
+              Duration patience);
+  ~RemoteLanes() override;
 
   bool interruptible() const override { return false; }
-  void Run(Time now, int lane, Batch batch) override;
+  int batch_items() const override { return batch_items_; }
+  void Run(Time now, int lane, Call call) override;
   void Interrupt(Time /*now*/, int /*lane*/) override {}
 
  private:
+  class Lane;
+
+  const bool streams_;
+  const int batch_items_;
+  const Duration patience_;
+  // Reused, so that its buffers are.
+  v1::ScoreCall asked_;
+  std::vector<std::unique_ptr<Lane>> lanes_;
   GrpcChannel channel_;
-  Duration patience_;
 };
 
 }  // namespace tariff

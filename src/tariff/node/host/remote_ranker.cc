@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <thread>
+#include <utility>
 
 #include "absl/strings/str_format.h"
 #include "tariff/host/most_items.h"
@@ -27,10 +29,25 @@ absl::StatusOr<std::string> AskOnce(const std::string& address) {
   return answer;
 }
 
+std::string Flaw(const v1::DescribeResponse& ranker) {
+  if (ranker.scorers().empty() || ranker.answer_items() == 0)
+    return " must describe its scorers and its answer_items";
+  if (ranker.batch_items() > 0 && !ranker.streams()) return " has batch_items, which need streams";
+  if (ranker.batch_items() > std::numeric_limits<int>::max()) return " has too many batch_items";
+  const auto& weights = ranker.rank_weights();
+  const auto positive = [](float weight) { return std::isfinite(weight) && weight > 0; };
+  if (!weights.empty() && (std::cmp_not_equal(weights.size(), ranker.answer_items()) ||
+                           !std::ranges::all_of(weights, positive))) {
+    return " must have no rank_weights, or a positive one for each of its answer_items";
+  }
+  return "";
+}
+
 }  // namespace
 
-RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& catalog, int answer_items)
-    : catalog_(catalog), answer_items_(answer_items) {
+RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& catalog,
+                             const v1::DescribeResponse& ranker)
+    : catalog_(catalog), ranker_(ranker) {
   request_.set_request_id(request.request_id());
   request_.set_user_id(request.user_id());
   request_.set_surface(request.surface());
@@ -44,8 +61,8 @@ void RemoteRanking::Open(const Depth& depth, int stage) {
   opened.scorer = depth.stages[stage].scorer;
   if (stage > 0) {
     const size_t most = MostItems(catalog_, depth, stage);
-    for (const Scored* item : Best(stages_.back(), depth.stages[stage - 1].items, most)) {
-      opened.input.push_back(item->id);
+    for (const Item& item : Best(stages_.back(), depth.stages[stage - 1].items, most)) {
+      opened.input.push_back(item.response().ids(item.index()));
     }
   }
   stages_.push_back(std::move(opened));
@@ -57,35 +74,44 @@ absl::Status RemoteRanking::Score(int /*stage*/, int /*begin*/, int /*end*/) {
 
 Ranked RemoteRanking::Conclude(const Depth& depth) {
   Ranked ranked;
-  const auto best = Best(stages_[depth.stages.size() - 1], depth.stages.back().items, answer_items_);
-  for (const Scored* item : best) {
-    ranked.items.push_back(item->id);
-    ranked.payload += item->payload;
+  const auto best = Best(stages_[depth.stages.size() - 1], depth.stages.back().items, ranker_.answer_items());
+  if (best.empty()) return ranked;
+  float scores = 0;
+  float qualities = 0;
+  float weights = 0;
+  bool judged = true;
+  for (const Item& item : best) {
+    const v1::ScoreResponse& response = item.response();
+    const float weight =
+        ranker_.rank_weights().empty() ? 1 : ranker_.rank_weights(static_cast<int>(ranked.items.size()));
+    ranked.items.push_back(response.ids(item.index()));
+    if (!response.payloads().empty()) ranked.payload += response.payloads(item.index());
+    judged = judged && !response.qualities().empty();
+    qualities += judged ? weight * response.qualities(item.index()) : 0;
+    weights += weight;
+    scores += item.score;
   }
-  if (!best.empty() &&
-      std::ranges::all_of(best, [](const Scored* item) { return item->quality.has_value(); })) {
-    ranked.quality = 0.0F;
-    for (const Scored* item : best) *ranked.quality += *item->quality / static_cast<float>(best.size());
-  }
+  if (judged) ranked.quality = qualities / weights;
+  ranked.score = scores / static_cast<float>(best.size());
   return ranked;
 }
 
-v1::ScoreRequest RemoteRanking::Ask(int stage, int begin, int end) const {
-  v1::ScoreRequest call;
+void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) const {
   *call.mutable_request() = request_;
   call.set_scorer(catalog_.scorers()[stages_[stage].scorer].name);
   if (stage == 0) {
     call.mutable_positions()->set_first(begin);
     call.mutable_positions()->set_count(end - begin);
-    return call;
+    return;
   }
   const std::vector<uint64_t>& input = stages_[stage].input;
   auto& ids = *call.mutable_items()->mutable_ids();
   for (size_t slot = begin; slot < std::min<size_t>(end, input.size()); ++slot) ids.Add(input[slot]);
-  return call;
 }
 
 absl::Status RemoteRanking::Take(int stage, int begin, int end, v1::ScoreResponse&& response) {
+  if (response.error_code() != 0)
+    return {static_cast<absl::StatusCode>(response.error_code()), response.error()};
   const int count = response.ids_size();
   const auto none_or_all = [&](int size) { return size == 0 || size == count; };
   if (count > end - begin || response.scores_size() != count || !none_or_all(response.payloads_size()) ||
@@ -97,33 +123,34 @@ absl::Status RemoteRanking::Take(int stage, int begin, int end, v1::ScoreRespons
   if (std::ranges::any_of(response.scores(), [](float score) { return std::isnan(score); })) {
     return absl::InternalError("a score is NaN");
   }
-  for (int index = 0; index < count; ++index) {
-    Scored& item = stages_[stage].scored.emplace_back();
-    item.slot = begin + index;
-    item.score = response.scores(index);
-    item.id = response.ids(index);
-    if (!response.payloads().empty()) item.payload = std::move(*response.mutable_payloads(index));
-    if (!response.qualities().empty()) item.quality = response.qualities(index);
-  }
+  stages_[stage].parts.push_back({begin, std::move(response)});
   return absl::OkStatus();
 }
 
-std::vector<const RemoteRanking::Scored*> RemoteRanking::Best(const StageState& stage, int slots,
-                                                              size_t count) {
-  std::vector<const Scored*> best;
-  for (const Scored& item : stage.scored) {
-    if (item.slot < slots) best.push_back(&item);
+std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, int slots, size_t count) {
+  std::vector<Item> best;
+  size_t scored = 0;
+  for (const Part& part : stage.parts) scored += part.response.scores_size();
+  best.reserve(scored);
+  for (const Part& part : stage.parts) {
+    const int items = std::min(part.response.scores_size(), slots - part.begin);
+    for (int index = 0; index < items; ++index)
+      best.push_back({part.response.scores(index), part.begin + index, &part});
   }
-  count = std::min(count, best.size());
-  std::ranges::partial_sort(best, best.begin() + static_cast<std::ptrdiff_t>(count), {},
-                            [](const Scored* item) { return std::pair(-item->score, item->slot); });
-  best.resize(count);
+  const auto better = [](const Item& a, const Item& b) {
+    return a.score > b.score || (a.score == b.score && a.slot < b.slot);
+  };
+  const auto cut = best.begin() + static_cast<std::ptrdiff_t>(std::min(count, best.size()));
+  std::ranges::nth_element(best, cut, better);
+  best.erase(cut, best.end());
+  std::ranges::sort(best, better);
   return best;
 }
 
 absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address) {
-  if (!ParseAddress(address).ok() || !IsLoopback(address)) {
-    return absl::InvalidArgumentError("a ranker's address must be HOST:PORT on loopback, not " + address);
+  if (!IsLoopback(address)) {
+    return absl::InvalidArgumentError("a ranker's address must be HOST:PORT on loopback or unix:PATH, not " +
+                                      address);
   }
   absl::StatusOr<std::string> answer = AskOnce(address);
   for (int tries = 0; absl::IsUnavailable(answer.status()) || absl::IsDeadlineExceeded(answer.status());
@@ -137,10 +164,9 @@ absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address) 
   if (!answer.ok())
     return absl::FailedPreconditionError(subject + " failed Describe: " + answer.status().ToString());
   v1::DescribeResponse description;
-  if (!description.ParseFromString(*answer) || description.scorers().empty() ||
-      description.answer_items() == 0) {
-    return absl::FailedPreconditionError(subject + " must describe its scorers and its answer_items");
-  }
+  if (!description.ParseFromString(*answer)) description.Clear();
+  if (const std::string flaw = Flaw(description); !flaw.empty())
+    return absl::FailedPreconditionError(subject + flaw);
   return RemoteRanker(std::move(description));
 }
 
@@ -150,7 +176,7 @@ std::vector<std::string> RemoteRanker::Scorers() const {
 
 absl::StatusOr<std::unique_ptr<Ranking>> RemoteRanker::Begin(const v1::RankRequest& request,
                                                              const Catalog& catalog) {
-  return std::make_unique<RemoteRanking>(request, catalog, description_.answer_items());
+  return std::make_unique<RemoteRanking>(request, catalog, description_);
 }
 
 }  // namespace tariff

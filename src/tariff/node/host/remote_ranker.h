@@ -11,38 +11,44 @@ namespace tariff {
 // them.
 class RemoteRanking final : public Ranking {
  public:
-  RemoteRanking(const v1::RankRequest& request, const Catalog& catalog, int answer_items);
+  RemoteRanking(const v1::RankRequest& request, const Catalog& catalog, const v1::DescribeResponse& ranker);
 
   void Open(const Depth& depth, int stage) override;
   // Fails: RemoteLanes use the two calls below instead.
   absl::Status Score(int stage, int begin, int end) override;
   Ranked Conclude(const Depth& depth) override;
 
-  // The call that scores items [begin, end) of the open stage.
-  v1::ScoreRequest Ask(int stage, int begin, int end) const;
+  // Fills in the request for items [begin, end) of the open stage.
+  void Ask(int stage, int begin, int end, v1::ScoreRequest& call) const;
   // Checks that call's response and keeps it.
   absl::Status Take(int stage, int begin, int end, v1::ScoreResponse&& response);
 
  private:
-  struct Scored {
-    int slot = 0;  // its place in the stage
-    float score = 0;
-    uint64_t id = 0;
-    std::string payload;
-    std::optional<float> quality;
+  // A response, and the place in its stage of its first item.
+  struct Part {
+    int begin = 0;
+    v1::ScoreResponse response;
   };
   struct StageState {
     int scorer = 0;
     std::vector<uint64_t> input;  // best first; empty in the first stage
-    std::vector<Scored> scored;
+    std::vector<Part> parts;
+  };
+  struct Item {
+    float score = 0;
+    int slot = 0;
+    const Part* part = nullptr;
+
+    const v1::ScoreResponse& response() const { return part->response; }
+    int index() const { return slot - part->begin; }
   };
 
   // Of those in the first `slots` slots, best first.
-  static std::vector<const Scored*> Best(const StageState& stage, int slots, size_t count);
+  static std::vector<Item> Best(const StageState& stage, int slots, size_t count);
 
   v1::RankRequest request_;
   const Catalog& catalog_;
-  int answer_items_;
+  const v1::DescribeResponse& ranker_;
   std::vector<StageState> stages_;
 };
 
@@ -53,6 +59,7 @@ class RemoteRanker final : public Ranker {
 
   explicit RemoteRanker(v1::DescribeResponse description) : description_(std::move(description)) {}
 
+  const v1::DescribeResponse& description() const { return description_; }
   std::vector<std::string> Scorers() const override;
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override;

@@ -20,7 +20,7 @@ absl::Status RunRemoteHost(const HostOptions& options, const std::string& addres
   if (!process.ok()) return process.status();
   absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address);
   if (!ranker.ok()) return ranker.status();
-  RemoteLanes lanes(process->node().loop(), options.lanes, address, patience);
+  RemoteLanes lanes(process->node().loop(), options.lanes, address, ranker->description(), patience);
   process->Run(*ranker, lanes);
   return absl::OkStatus();
 }

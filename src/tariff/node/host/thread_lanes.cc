@@ -12,23 +12,16 @@ namespace {
 
 constexpr auto kExitWait = std::chrono::milliseconds(500);
 
-absl::Status ScoreCatching(Ranking& ranking, int stage, int begin, int end) {
-  try {
-    return ranking.Score(stage, begin, end);
-  } catch (const std::exception& exception) {
-    return absl::InternalError(exception.what());
-  }
-}
-
-// How many more items to score in one call; 0 if the next would pass the limit.
-int NextChunk(const Batch& batch, int scored, Duration used, Duration chunk) {
+// How many more items to score in one chunk; 0 if the next would pass the limit.
+int NextChunk(const Call& call, int scored, Duration used, Duration chunk) {
+  const Batch& batch = call.batches.front();
   const double item_us =
-      std::max(scored == 0 ? Micros(batch.expected_item_time) : Micros(used) / scored, 0.01);
-  const double fit = Micros(batch.limit - used) / item_us;
+      std::max(scored == 0 ? Micros(batch.expected) / batch.size() : Micros(used) / scored, 0.01);
+  const double fit = Micros(call.limit - used) / item_us;
   if (scored > 0 && fit < 1) return 0;
   // A part of what fits, and at most a few times what has been timed, so that a wrong pace shows in time.
   const double items = std::min({Micros(chunk) / item_us, fit / 4, scored == 0 ? 16.0 : 8.0 * scored});
-  return std::min(std::max(static_cast<int>(std::max(items, 0.0)), 1), batch.end - batch.begin - scored);
+  return std::min(std::max(static_cast<int>(std::max(items, 0.0)), 1), batch.size() - scored);
 }
 
 }  // namespace
@@ -42,6 +35,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
         visit_(owner.loop_.Visitor()),
         lane_(lane),
         chunk_(chunk),
+        costly_(owner.costly_),
         ranker_(std::move(ranker)),
         pauses_(std::move(pauses)) {}
 
@@ -49,16 +43,22 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
     thread_ = std::thread([self = shared_from_this()] { self->Serve(); });
   }
 
-  void Give(Batch batch) {
+  void Give(Call call) {
     {
       const std::lock_guard lock(mutex_);
       interrupted_ = false;
-      batch_ = std::move(batch);
+      call_ = std::move(call);
     }
     changed_.notify_one();
   }
 
-  void Interrupt() { interrupted_ = true; }
+  void Interrupt() {
+    {
+      const std::lock_guard lock(mutex_);
+      interrupted_ = true;
+    }
+    changed_.notify_one();
+  }
 
   void Close(std::chrono::steady_clock::time_point deadline) {
     std::unique_lock lock(mutex_);
@@ -75,59 +75,79 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
 
  private:
   // Nothing once it is closed.
-  std::optional<Batch> Await() {
+  std::optional<Call> Await() {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return closed_ || batch_; });
-    if (!closed_) return std::exchange(batch_, std::nullopt);
+    changed_.wait(lock, [&] { return closed_ || call_; });
+    if (call_ && call_->start > Now()) {
+      changed_.wait_until(lock, call_->start, [&] { return closed_ || interrupted_; });
+    }
+    if (!closed_) return std::exchange(call_, std::nullopt);
     exited_ = true;
     changed_.notify_all();
     return std::nullopt;
   }
 
   void Serve() {
-    while (std::optional<Batch> batch = Await()) {
-      BatchResult result;
-      const absl::Status status = Score(*batch, result);
+    while (std::optional<Call> call = Await()) {
+      CallOutcome outcome = Score(*call);
       if (closed_) continue;
-      // The batch goes along, so that its ranking is destroyed in a turn of the loop.
-      visit_([self = shared_from_this(), done = *std::move(batch), result, status] {
-        if (!self->closed_) self->owner_.Finished(self->owner_.loop_.Tick(), self->lane_, result, status);
+      // The call goes along, so that no ranking is destroyed beside a turn of the loop.
+      visit_([self = shared_from_this(), done = *std::move(call), told = std::move(outcome)]() mutable {
+        done.batches.clear();
+        if (!self->closed_) self->owner_.Finished(self->owner_.loop_.Tick(), self->lane_, told);
       });
     }
   }
 
-  absl::Status Score(const Batch& batch, BatchResult& result) {
-    const LaneStopwatch watch(*pauses_);
-    result.started = watch.started();
-    absl::Status status;
-    while (const int items = NextChunk(batch, result.scored, Now() - result.started, chunk_)) {
-      const int begin = batch.begin + result.scored;
-      status = ScoreCatching(*batch.ranking, batch.stage, begin, begin + items);
-      if (!status.ok()) break;
-      result.scored += items;
-      if (interrupted_) break;
+  CallOutcome Score(const Call& call) {
+    CallOutcome outcome(call);
+    if (interrupted_) {
+      outcome.slices.front().end = outcome.slices.front().begin;
+      outcome.started = Now();
+      return outcome;
     }
-    result.took = watch.Read(batch.limit);
-    return status;
+    const LaneStopwatch watch(*pauses_);
+    outcome.started = watch.started();
+    try {
+      costly_ ? ranker_->ScoreTogether(outcome.slices)
+              : ScoreInChunks(call, outcome.started, outcome.slices.front());
+    } catch (const std::exception& exception) {
+      outcome.Fail(absl::InternalError(exception.what()));
+    }
+    outcome.took = watch.Read(call.limit);
+    return outcome;
+  }
+
+  void ScoreInChunks(const Call& call, Time started, Slice& slice) const {
+    slice.end = slice.begin;
+    while (const int items = NextChunk(call, slice.end - slice.begin, Now() - started, chunk_)) {
+      slice.status = slice.ranking->Score(slice.stage, slice.end, slice.end + items);
+      slice.end += items;
+      if (!slice.status.ok() || interrupted_) return;
+    }
   }
 
   ThreadLanes& owner_;  // not touched once closed
   const std::function<void(Loop::Task)> visit_;
   const int lane_;
   const Duration chunk_;
+  const bool costly_;
   const std::shared_ptr<Ranker> ranker_;
   const std::shared_ptr<PauseClock> pauses_;
   std::thread thread_;
   std::atomic<bool> interrupted_ = false;
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<Batch> batch_;
+  std::optional<Call> call_;
   std::atomic<bool> closed_ = false;  // written only while the loop does not run
   bool exited_ = false;
 };
 
 ThreadLanes::ThreadLanes(Loop& loop, int count, Duration chunk, const std::shared_ptr<Ranker>& ranker)
-    : RealLanes(count), loop_(loop) {
+    : RealLanes(count),
+      loop_(loop),
+      batch_items_(std::max(ranker->BatchItems(), 0)),
+      costly_(batch_items_ > 0 || ranker->CallsAreCostly()) {
   const auto pauses = std::make_shared<PauseClock>();
   for (int lane = 0; lane < count; ++lane) {
     workers_.push_back(std::make_shared<Worker>(*this, lane, chunk, ranker, pauses));
@@ -141,7 +161,7 @@ ThreadLanes::~ThreadLanes() {
   for (const auto& worker : workers_) worker->Close(deadline);
 }
 
-void ThreadLanes::Run(Time /*now*/, int lane, Batch batch) { workers_[lane]->Give(std::move(batch)); }
+void ThreadLanes::Run(Time /*now*/, int lane, Call call) { workers_[lane]->Give(std::move(call)); }
 
 void ThreadLanes::Interrupt(Time /*now*/, int lane) { workers_[lane]->Interrupt(); }
 

@@ -9,9 +9,9 @@
 
 namespace tariff {
 
-// A thread for each lane. It scores a batch in chunks, sized from the pace so far, and looks at the limit and
-// for an interrupt between them. It reports to the host itself, as a visitor of the loop, and so takes up its
-// next batch without waking a thread or waiting for one.
+// A thread for each lane. Unless calls are costly it scores in chunks, sized from the pace so far, and looks
+// at the limit and for an interrupt between them. It reports to the host itself, as a visitor of the loop,
+// and so takes up its next call without waking a thread or waiting for one.
 class ThreadLanes final : public RealLanes {
  public:
   // A chunk aims to take `chunk`, and has one item at least.
@@ -19,14 +19,17 @@ class ThreadLanes final : public RealLanes {
   // Waits only briefly. A thread that is stuck in the ranker is left behind, and keeps the ranker alive.
   ~ThreadLanes() override;
 
-  bool interruptible() const override { return true; }
-  void Run(Time now, int lane, Batch batch) override;
+  bool interruptible() const override { return !costly_; }
+  int batch_items() const override { return batch_items_; }
+  void Run(Time now, int lane, Call call) override;
   void Interrupt(Time now, int lane) override;
 
  private:
   class Worker;
 
   Loop& loop_;
+  const int batch_items_;
+  const bool costly_;
   std::vector<std::shared_ptr<Worker>> workers_;
 };
 

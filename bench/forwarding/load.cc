@@ -23,6 +23,7 @@ struct Flags {
   double seconds = 5;
   int connections = 4;
   double deadline_ms = 180;
+  size_t payload_bytes = 0;
 };
 
 class Load {
@@ -33,7 +34,8 @@ class Load {
         clients_.push_back(LoopClient::Make(loop_, {{{flags_.target}}, flags_.certs, "", 0}).value());
         continue;
       }
-      const StreamOptions options{Tls::Load(flags_.certs, "client").value(), {Credential::Kind::kRouter}};
+      const StreamOptions options{flags_.certs.empty() ? nullptr : Tls::Load(flags_.certs, "client").value(),
+                                  {Credential::Kind::kRouter}};
       channels_.push_back(std::make_unique<GrpcChannel>(loop_, flags_.target, options));
     }
   }
@@ -78,6 +80,7 @@ class Load {
     request.set_surface("feed");
     request.set_value(std::lognormal_distribution()(random_));
     fennel::WriteFeatures({static_cast<int>(random_() % 256), static_cast<int>(random_() % 256), 1}, request);
+    request.set_payload(payload_);
     sent_ += due >= count_from_ ? 1 : 0;
     const auto done = [this, due](Time now, v1::RankResponse&& response) {
       if (due >= count_from_ && response.has_answer()) latencies_.push_back(now - due);
@@ -94,6 +97,7 @@ class Load {
   }
 
   const Flags flags_;
+  const std::string payload_ = std::string(flags_.payload_bytes, 'x');
   Loop loop_;
   std::vector<std::unique_ptr<LoopClient>> clients_;
   std::vector<std::unique_ptr<GrpcChannel>> channels_;
@@ -111,15 +115,16 @@ class Load {
 
 int main(int argc, char** argv) {
   tariff::Flags flags;
-  CLI::App app("Sends open-loop ranking requests over mutual TLS.");
+  CLI::App app("Sends open-loop ranking requests.");
   app.add_option("--target", flags.target, "HOST:PORT")->required();
-  app.add_option("--certs", flags.certs, "Folder of credentials")->required();
+  app.add_option("--certs", flags.certs, "Folder of credentials; without it, calls are plaintext");
   app.add_option("--mode", flags.mode, "Plain calls, or the client library")
       ->check(CLI::IsMember({"unary", "stream"}));
   app.add_option("--rate", flags.rate, "Requests a second")->check(CLI::Range(1, 500'000));
   app.add_option("--seconds", flags.seconds, "After a second to warm up")->check(CLI::Range(1, 3600));
   app.add_option("--connections", flags.connections)->check(CLI::Range(1, 10'000));
   app.add_option("--deadline-ms", flags.deadline_ms)->check(CLI::PositiveNumber);
+  app.add_option("--payload-bytes", flags.payload_bytes);
   CLI11_PARSE(app, argc, argv);
   tariff::Load(flags).Run();
 }

@@ -25,7 +25,7 @@ HAPROXY_THREAD_RATE = 5000
 
 SCENARIO = """seed = 1
 duration_s = 3600
-classes.plain.lanes = 1
+classes.plain.lanes = {lanes}
 classes.plain.speed = {{ light = {speed}, medium = {speed}, large = {speed}, rerank = {speed} }}
 regions.east = {{ hosts = {{ plain = {hosts} }}, rate = 100 }}
 """
@@ -99,7 +99,7 @@ def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack
     if flags.idle:
         fleet.tariff("pin", "200_none")
     load = [TOOLS / "rank-load", "--certs", fleet.certs, "--seconds", flags.seconds,
-            "--connections", flags.callers]
+            "--connections", flags.callers, "--payload-bytes", flags.payload_bytes]
     to_proxy = [*load, "--target", f"{fleet.ip}:12000"]
     to_gateway = [*load, "--target", fleet.addresses("gateway")[0]]
     # HAProxy connects on demand, and under full load its handshakes would swamp it.
@@ -125,6 +125,8 @@ def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--hosts", type=int, default=100)
+    parser.add_argument("--lanes", type=int, default=1, help="of each host")
+    parser.add_argument("--payload-bytes", type=int, default=0)
     parser.add_argument("--rate", type=int, default=5000, help="requests a second")
     parser.add_argument("--callers", type=int, default=4, help="connections")
     parser.add_argument("--seconds", type=int, default=8)
@@ -134,7 +136,7 @@ def main() -> None:
     flags = parser.parse_args()
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        scenario = SCENARIO.format(hosts=flags.hosts, speed=100 if flags.idle else 1)
+        scenario = SCENARIO.format(hosts=flags.hosts, lanes=flags.lanes, speed=100 if flags.idle else 1)
         fleet = Fleet(folder, scenario, ["--cell-hosts", flags.hosts])
         stack.callback(fleet.close)
         compare(fleet, flags, stack)

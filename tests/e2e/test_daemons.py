@@ -50,7 +50,8 @@ def handshake(fleet, node, protocols):
     context.load_cert_chain(fleet.certs / "client.crt", fleet.certs / "client.key")
     context.set_alpn_protocols(protocols)
     host, port = node.address.split(":")
-    with context.wrap_socket(socket.create_connection((host, int(port))), server_hostname="localhost") as link:
+    plain = socket.create_connection((host, int(port)))
+    with context.wrap_socket(plain, server_hostname="localhost") as link:
         return link.selected_alpn_protocol(), link.getpeercert()
 
 
@@ -60,8 +61,8 @@ def expiry(node, labels):
 
 
 def issue(folder, name, days):
-    subprocess.run(["openssl", "req", "-x509", "-key", f"{name}.key", "-out", f"{name}.crt", "-days", str(days),
-                    "-subj", f"/OU={name}/CN={days}", "-CA", "ca.crt", "-CAkey", "ca.key",
+    subprocess.run(["openssl", "req", "-x509", "-key", f"{name}.key", "-out", f"{name}.crt",
+                    "-days", str(days), "-subj", f"/OU={name}/CN={days}", "-CA", "ca.crt", "-CAkey", "ca.key",
                     "-addext", "subjectAltName=DNS:localhost", "-addext", "basicConstraints=CA:FALSE"],
                    cwd=folder, check=True, capture_output=True)
 

@@ -1,5 +1,6 @@
 #include <sys/eventfd.h>
 
+#include <deque>
 #include <list>
 #include <thread>
 
@@ -21,7 +22,8 @@ class LoopTest : public NetTest {
         handle();
         std::this_thread::sleep_for(2ms);
       };
-      descriptors_.emplace_back(loop_, Descriptor(number), on_ready).SetSlow(slow);
+      descriptors_.emplace_back(loop_, Descriptor(number), on_ready)
+          .SetRank(slow ? Rank::kSlow : Rank::kPrompt);
     }
   }
 
@@ -126,8 +128,8 @@ TEST_F(LoopTest, SlowDescriptorsYieldToInputAndTimersAndAllGetTheirTurn) {
   Flood(1, false, [&] { steps_at_input = steps; });
   ASSERT_TRUE(RunUntil([&] { return steps == 30; }));
   EXPECT_EQ(steps_at_input, 0);
-  // However long the machine stalls, a turn gives them 20 ms at most.
-  EXPECT_THAT(steps_at_timer, testing::AllOf(testing::Ge(1), testing::Le(10)));
+  // However long the machine stalls, a turn gives them 10 ms at most.
+  EXPECT_THAT(steps_at_timer, testing::AllOf(testing::Ge(1), testing::Le(5)));
 }
 
 TEST_F(LoopTest, ASlowDescriptorThatIsAlwaysReadyGetsOneTurnARound) {
@@ -135,7 +137,7 @@ TEST_F(LoopTest, ASlowDescriptorThatIsAlwaysReadyGetsOneTurnARound) {
   std::vector<int> steps_at_accept;
   Watch listener(loop_, Descriptor(eventfd(1, EFD_CLOEXEC)),
                  [&](uint32_t) { steps_at_accept.push_back(steps); });
-  listener.SetSlow(true);
+  listener.SetRank(Rank::kSlow);
   Flood(15, true, [&] { ++steps; });
   ASSERT_TRUE(RunUntil([&] { return steps_at_accept.size() >= 2; }));
   EXPECT_EQ(steps_at_accept[1], 15);
@@ -146,6 +148,95 @@ TEST_F(LoopTest, ASlowDescriptorMayBeDestroyedWhileItWaits) {
   Timer timer(loop_, [&](Time) { descriptors_.clear(); });
   timer.Set(kLongAgo);
   EXPECT_TRUE(RunUntil([&] { return descriptors_.empty(); }));
+}
+
+// Counts bytes, and spends a microsecond of processor time on every eight.
+struct SlowReader : Stream::Handler {
+  explicit SlowReader(std::unique_ptr<Stream> accepted) : stream(std::move(accepted)) {
+    stream->Start(*this);
+  }
+  void OnReady(Time /*now*/, const Credential& /*peer*/) override { ready = true; }
+  void OnBytes(Time /*now*/, std::string_view bytes) override {
+    for (const clock_t until = clock() + bytes.size() / 8; clock() < until;) continue;
+    read += bytes.size();
+    if (on_input) on_input();
+  }
+  void OnEnd(Time /*now*/, std::string_view /*why*/) override { on_input(); }
+
+  std::unique_ptr<Stream> stream;
+  std::function<void()> on_input;
+  size_t read = 0;
+  bool ready = false;
+};
+
+class FloodTest : public LoopTest {
+ protected:
+  void Connect(size_t count, bool caller) {
+    const auto listener = Listener::Open(loop_, "127.0.0.1:0", {.caller = caller}, [&](auto stream) {
+                            readers_.emplace_back(std::move(stream));
+                          }).value();
+    for (size_t made = 1; made <= count; ++made) {
+      const RawPeer& sender = senders_.emplace_back(loop_, listener->address(), StreamOptions{});
+      ASSERT_TRUE(RunUntil([&] { return sender.ready && readers_.size() == made && readers_.back().ready; }));
+    }
+  }
+
+  size_t Read() const {
+    size_t bytes = 0;
+    for (const SlowReader& reader : readers_) bytes += reader.read;
+    return bytes;
+  }
+
+  std::deque<RawPeer> senders_;
+  std::deque<SlowReader> readers_;
+};
+
+TEST_F(FloodTest, EndlessInputFromPeersStarvesNoTimerOrWrite) {
+  Connect(4, false);
+  for (RawPeer& sender : senders_) sender.stream->Write(std::string(4 << 20, 'x'));
+  std::vector<size_t> read_at_beat = {0};
+  Timer beat(loop_, [&](Time now) {
+    read_at_beat.push_back(Read());
+    readers_[0].stream->Output() += 'b';
+    beat.Set(now);
+  });
+  beat.Set(Now());
+  ASSERT_TRUE(RunUntil([&] { return senders_[0].heard.size() >= 8; }));
+  // Two looks, or three if the second was cut short, each with one read from every peer.
+  for (size_t next = 1; next < read_at_beat.size(); ++next) {
+    EXPECT_LE(read_at_beat[next] - read_at_beat[next - 1], 3 * 4 * 17'000);
+  }
+  EXPECT_LE(read_at_beat.size(), 12);
+  for (const SlowReader& reader : readers_) EXPECT_GT(reader.read, Read() / 8);
+}
+
+TEST_F(FloodTest, ALightCallerGoesAheadOfHeavyOnes) {
+  Connect(21, true);
+  for (int heavy = 0; heavy < 20; ++heavy) senders_[heavy].stream->Write(std::string(1 << 20, 'x'));
+  ASSERT_TRUE(RunUntil([&] { return std::ranges::count(readers_, 0, &SlowReader::read) == 1; }));
+  const size_t before = Read();
+  size_t meanwhile = 0;
+  readers_[20].on_input = [&] { meanwhile = Read() - before; };
+  senders_[20].stream->Write("x");
+  ASSERT_TRUE(RunUntil([&] { return meanwhile > 0; }));
+  EXPECT_LT(meanwhile, 5 * 17'000);
+}
+
+TEST_F(FloodTest, ACallerGoesAheadOfThoseWhoLeave) {
+  Connect(101, true);
+  int left = 0;
+  std::optional<int> left_before_input;
+  for (SlowReader& reader : readers_) {
+    reader.on_input = [&] {
+      ++left;
+      std::this_thread::sleep_for(1ms);
+    };
+  }
+  readers_[100].on_input = [&] { left_before_input = left; };
+  for (int leaver = 0; leaver < 100; ++leaver) senders_[leaver].stream.reset();
+  senders_[100].stream->Write("x");
+  ASSERT_TRUE(RunUntil([&] { return left == 100 && left_before_input; }));
+  EXPECT_LT(left_before_input, 50);
 }
 
 TEST_F(LoopTest, ASignalBecomesATask) {

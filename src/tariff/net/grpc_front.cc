@@ -25,7 +25,8 @@ absl::StatusOr<std::unique_ptr<GrpcFront>> GrpcFront::Open(Switchboard& board, c
       board.loop(), address,
       {.tls = std::move(tls),
        .peers = {Credential::Kind::kClient, Credential::Kind::kOperator},
-       .protocol = "h2"},
+       .protocol = "h2",
+       .caller = true},
       [self = front.get()](std::unique_ptr<Stream> stream) { self->Accept(std::move(stream)); },
       {.connections = (memory_mb << 20) / 2 / kConnectionBytes});
   if (!listener.ok()) return listener.status();

@@ -76,7 +76,7 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(Loop& loop, const std::
       self->AcceptSome(*self->ports_[index]);
     };
     // So that it accepts no faster than handshakes advance.
-    ports.emplace_back(std::make_unique<Watch>(loop, *std::move(port), on_ready))->SetSlow(secure);
+    ports.emplace_back(std::make_unique<Watch>(loop, *std::move(port), on_ready))->SetRank(Rank::kSlow);
   }
   if (listener->ports_.empty()) return failure(first_failure.message());
   return listener;

@@ -14,18 +14,28 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxEvents = 1024;
-constexpr size_t kEventsPerFlush = 64;
+// The prompt descriptors share this much time in each look, beyond a read each. Output waits no longer.
+constexpr Duration kLookTime = std::chrono::milliseconds(4);
 // A look for input that is older than this may have been followed by a stall.
 constexpr Duration kFresh = std::chrono::microseconds(500);
 // So that endless input cannot keep a timer waiting.
 constexpr int kMaxLooks = 8;
+constexpr Duration kMostLookingAgain = 2 * kLookTime;
 // Input has this long before a due request is ended, because after a stall its answer may be among it.
 constexpr Duration kInputFirst = std::chrono::milliseconds(1);
 // Not so for one that has been due this long. Its answer would be late too, and another stall may follow.
 constexpr Duration kLongOverdue = std::chrono::milliseconds(5);
-constexpr Duration kMostSlowWork = std::chrono::milliseconds(20);
+// The least and the most that a later rank gets in a turn. The first is also its descriptors' quantum.
+constexpr Duration kLeastService = std::chrono::milliseconds(1);
+constexpr Duration kMostService = std::chrono::milliseconds(10);
 
 timespec ToTimespec(Duration wait) { return {wait.count() / 1'000'000, wait.count() % 1'000'000 * 1000}; }
+
+Duration ProcessorTime() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + Duration(used.tv_nsec / 1000);
+}
 
 int Checked(int result, const char* call) {
   if (result < 0) throw std::system_error(errno, std::generic_category(), call);
@@ -78,6 +88,11 @@ Loop::Loop() : epoll_(Checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")), e
       KeepDeadlines();
     }
   });
+  for (Queue& queue : std::span(queues_).subspan(1)) {
+    queue.epoll =
+        std::make_unique<Watch>(*this, Descriptor(Checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+                                [&queue](uint32_t /*events*/) { queue.ready = true; });
+  }
 }
 
 Loop::~Loop() {
@@ -85,6 +100,7 @@ Loop::~Loop() {
   deferred_.clear();
   doorbell_.reset();
   alarm_.reset();
+  for (Queue& queue : queues_) queue.epoll.reset();
 }
 
 void Loop::Run() {
@@ -93,20 +109,30 @@ void Loop::Run() {
   mailbox_->running = true;
   RunDeferred();
   while (!stopped_) {
-    if (slow_.empty()) Nap();
-    Time looked_at = DeliverInput(slow_.empty() ? NextWake() : kLongAgo);
-    for (int looks = 1; looks < kMaxLooks && Tick() - looked_at > kFresh && NextWake() <= now_; ++looks) {
-      if (looks > 1) {
-        Expire();
-        RunDeferred();
-      }
-      looked_at = DeliverInput(kLongAgo);
-    }
+    if (!std::exchange(hurried_, false)) Nap();
+    LookAgain(DeliverInput(NextWake()));
     WakeDue();
     RunDeferred();
-    DeliverSlow();
+    for (const Rank rank : {Rank::kLight, Rank::kHeavy, Rank::kSlow}) Serve(rank);
   }
   stopped_ = mailbox_->running = false;
+}
+
+// A role must not take a stall of its own for its peers' silence, so it is woken only after a fresh look. The
+// limit is on processor time, which a flood uses up and a stall does not.
+void Loop::LookAgain(Time looked_at) {
+  std::optional<Duration> limit;
+  for (int looks = 1; Tick() - looked_at > kFresh && NextWake() <= now_ && looks < kMaxLooks; ++looks) {
+    if (!limit) {
+      limit = ProcessorTime() + kMostLookingAgain;
+    } else if (ProcessorTime() < *limit) {
+      Expire();
+      RunDeferred();
+    } else {
+      return;
+    }
+    looked_at = DeliverInput(kLongAgo);
+  }
 }
 
 void Loop::FallAsleep(Time until) {
@@ -149,7 +175,6 @@ void Loop::Nap() {
 
 // Waits for input until `until`, and returns a time such that all input from before it has been delivered.
 Time Loop::DeliverInput(Time until) {
-  const bool new_round = slow_.empty();
   const Time start = Now();
   const timespec wait = ToTimespec(until > start ? until - start : Duration::zero());
   FallAsleep(until);
@@ -161,41 +186,46 @@ Time Loop::DeliverInput(Time until) {
 
   busy_since_ = Now();
   expire_at_ = busy_since_ + kInputFirst;
+  flush_at_ = busy_since_ + kLookTime;
+  quantum_ = kLookTime / count;
+  hurried_ = count == kMaxEvents;
   undelivered_ = std::span(events_).first(count);
   if (busy_since_ - kLongOverdue > now_) ExpireAt(busy_since_ - kLongOverdue);
-  for (size_t delivered = 1; !undelivered_.empty(); ++delivered) {
+  while (!undelivered_.empty()) {
     const epoll_event event = undelivered_.front();
     undelivered_ = undelivered_.subspan(1);
     const auto* watch = static_cast<Watch*>(event.data.ptr);
-    if (watch != nullptr && std::ranges::count(gone_, watch) == 0) {
-      if (!watch->slow_) {
-        watch->Deliver(event.events);
-      } else if (new_round) {
-        slow_.push_back(event);
-      }
-    }
+    if (watch != nullptr && std::ranges::count(gone_, watch) == 0) watch->Deliver(event.events);
     KeepDeadlines();
-    if (delivered % kEventsPerFlush == 0) RunDeferred();
   }
-  return count == kMaxEvents ? kLongAgo : start;
+  return hurried_ ? kLongAgo : start;
 }
 
-// Takes about as long as the rest of the turn did, so that a busy node still gets its links.
-void Loop::DeliverSlow() {
-  if (slow_.empty()) return;
+void Loop::Serve(Rank rank) {
+  if (!std::exchange(queues_[static_cast<size_t>(rank)].ready, false)) return;
   const Time start = Now();
-  const Time until = start + std::clamp(start - busy_since_, kFresh, kMostSlowWork);
-  do {
-    const epoll_event event = slow_.front();
-    slow_.pop_front();
+  const Time until = start + std::clamp(start - busy_since_, kLeastService, kMostService);
+  quantum_ = kLeastService;
+  for (epoll_event event{}; epoll_wait(EpollOf(rank), &event, 1, 0) == 1;) {
     static_cast<const Watch*>(event.data.ptr)->Deliver(event.events);
     KeepDeadlines();
-  } while (!slow_.empty() && Now() < until);
+    if (Now() < until) continue;
+    Hurry();
+    break;
+  }
   RunDeferred();
 }
 
+int Loop::EpollOf(Rank rank) {
+  return rank == Rank::kPrompt ? epoll_.get() : queues_[static_cast<size_t>(rank)].epoll->number();
+}
+
 void Loop::KeepDeadlines() {
-  if (Now() >= expire_at_) Expire();
+  const Time now = Now();
+  if (now >= expire_at_) Expire();
+  if (now < flush_at_) return;
+  RunDeferred();
+  flush_at_ = Now() + kLookTime;
 }
 
 void Loop::Expire() {
@@ -280,9 +310,14 @@ Watch::~Watch() {
   for (epoll_event& event : loop_.undelivered_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }
-  std::erase_if(loop_.slow_, [this](const epoll_event& event) { return event.data.ptr == this; });
   // Closing is not enough while a child that was just forked still shares the descriptor.
-  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, number(), nullptr);
+  epoll_ctl(loop_.EpollOf(rank_), EPOLL_CTL_DEL, number(), nullptr);
+}
+
+void Watch::SetRank(Rank rank) {
+  epoll_event event{awaited_, {this}};
+  if (rank == rank_ || epoll_ctl(loop_.EpollOf(rank), EPOLL_CTL_ADD, number(), &event) != 0) return;
+  epoll_ctl(loop_.EpollOf(std::exchange(rank_, rank)), EPOLL_CTL_DEL, number(), nullptr);
 }
 
 void Watch::Deliver(uint32_t events) const {
@@ -293,7 +328,7 @@ void Watch::Deliver(uint32_t events) const {
 void Watch::Await(uint32_t events) {
   if (std::exchange(awaited_, events) == events) return;
   epoll_event event{events, {this}};
-  epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, number(), &event);
+  epoll_ctl(loop_.EpollOf(rank_), EPOLL_CTL_MOD, number(), &event);
 }
 
 void Timer::Set(Time at) {

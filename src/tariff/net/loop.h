@@ -2,7 +2,7 @@
 
 #include <sys/epoll.h>
 
-#include <deque>
+#include <array>
 #include <functional>
 #include <map>
 #include <memory>
@@ -23,9 +23,21 @@ class Mailbox;
 class Timer;
 class Watch;
 
-// One thread's events, on epoll. Each turn delivers the input that is waiting, then wakes roles and timers
-// that are due, writes all that they sent, and then gives some time to slow descriptors. It outlives
-// everything that is made on it.
+// When a descriptor is served. All prompt ones that are ready are served in every turn, before timers. Those
+// of each later rank take turns, for about as long as all before them took, so none can starve another rank.
+enum class Rank {
+  kPrompt,
+  // A caller that takes little time, and one that has just used up its quantum.
+  kLight,
+  kHeavy,
+  // Connections that are being made or torn down.
+  kSlow,
+};
+
+// One thread's events, on epoll. Each turn delivers the prompt input that is waiting, wakes roles and timers
+// that are due, writes all that they sent, and then gives some time to each other rank. However much input
+// there is, a turn takes some tens of milliseconds of processor time at most, plus one read for each prompt
+// descriptor. It outlives everything that is made on it.
 class Loop {
  public:
   using Task = std::function<void()>;
@@ -54,6 +66,10 @@ class Loop {
   // Lets roles end the requests that are due, if the loop has been busy for long. A descriptor's callback
   // calls it between the parts of a long job, outside any role. It may run deferred tasks.
   void KeepDeadlines();
+  // How long a descriptor's callback may go on reading. If it leaves input, it calls Hurry().
+  Duration quantum() const { return quantum_; }
+  // The next turn follows at once, however the loop batches.
+  void Hurry() { hurried_ = true; }
 
   // A busy loop keeps input waiting, for the least of its roles' BatchPeriod() at most. A quiet loop, and
   // every timer, is not delayed. This replaces the roles' period.
@@ -75,7 +91,9 @@ class Loop {
   void Awaken();
   void Nap();
   Time DeliverInput(Time until);
-  void DeliverSlow();
+  void LookAgain(Time looked_at);
+  void Serve(Rank rank);
+  int EpollOf(Rank rank);
   void Expire();
   void ExpireAt(Time now);
   void WakeDue();
@@ -85,8 +103,12 @@ class Loop {
   const Descriptor epoll_;
   std::vector<epoll_event> events_;
   std::span<epoll_event> undelivered_;
-  // The rest of this round of slow descriptors. None is served again until all of these have been.
-  std::deque<epoll_event> slow_;
+  // Each later rank has an epoll inside the first. It names ready descriptors in rotation.
+  struct Queue {
+    std::unique_ptr<Watch> epoll;
+    bool ready = false;
+  };
+  std::array<Queue, static_cast<size_t>(Rank::kSlow) + 1> queues_;
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Watch> doorbell_;
   // Wakes the loop for a timer that a visitor set.
@@ -103,6 +125,9 @@ class Loop {
   Time now_ = Now();
   Time busy_since_ = now_;
   Time expire_at_ = kNever;
+  Time flush_at_ = kNever;
+  Duration quantum_{};
+  bool hurried_ = false;
   bool stopped_ = false;
 };
 
@@ -118,8 +143,9 @@ class Watch {
   int number() const { return descriptor_.get(); }
   // EPOLLIN at first.
   void Await(uint32_t events);
-  // A slow one, such as a socket in a TLS handshake, comes after other input and timers, a few in each turn.
-  void SetSlow(bool slow) { slow_ = slow; }
+  // kPrompt at first.
+  void SetRank(Rank rank);
+  Rank rank() const { return rank_; }
 
  private:
   friend class Loop;
@@ -128,7 +154,7 @@ class Watch {
 
   Loop& loop_;
   const Descriptor descriptor_;
-  bool slow_ = false;
+  Rank rank_ = Rank::kPrompt;
   uint32_t awaited_ = EPOLLIN;
   std::function<void(uint32_t)> on_ready_;
 };

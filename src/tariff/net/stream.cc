@@ -14,10 +14,12 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr std::string_view kReno = "reno";
+constexpr uint32_t kInput = EPOLLIN | EPOLLRDHUP;
 constexpr size_t kReadBytes = 64 << 10;
-// From one stream, before the others have their turn.
-constexpr int kMaxReads = 16;
 constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
+// The least that is sure to complete a record. A flood gets no more before the loop looks at the time.
+constexpr size_t kFirstReadBytes = kRecordBytes + 256;
+constexpr size_t kFirstSliceBytes = 1 << 10;
 // This much is sent at once, while it is still in the processor's cache.
 constexpr size_t kSendEarlyBytes = 128 << 10;
 constexpr size_t kKeptBufferBytes = 4 << 10;
@@ -89,33 +91,64 @@ class TcpStream final : public Stream {
   // A socket is writable as soon as it is connected.
   void Attend(Descriptor socket) {
     socket_.emplace(loop_, std::move(socket), [this](uint32_t events) { OnEvents(events); }).Await(EPOLLOUT);
-    socket_->SetSlow(secure());
+    if (secure()) socket_->SetRank(Rank::kSlow);
   }
 
   void OnEvents(uint32_t events) {
     if (!connected_) return OnConnected();
-    if ((events & EPOLLOUT) != 0) {
-      blocked_ = false;
+    // Thousands of callers may leave at once, and tearing each down takes longer than a request.
+    const bool gone = (events & EPOLLRDHUP) != 0;
+    if (gone && options_.caller && socket_->rank() != Rank::kSlow) return socket_->SetRank(Rank::kSlow);
+    if ((events & EPOLLOUT) != 0 && std::exchange(blocked_, false)) {
       Send();
       FlushSoon();
     }
-    if (events == EPOLLOUT) return;
+    if (events == EPOLLOUT && undelivered_.empty()) return;
     const std::weak_ptr alive = alive_;
+    read_until_ = Now() + loop_.quantum();
+    slice_ = kFirstSliceBytes;
+    const bool resumed = !undelivered_.empty();
+    if (resumed) Deliver(loop_.Tick(), std::exchange(undelivered_, {}), alive);
+    if (!alive.expired() && (!resumed || Now() < read_until_)) Read(alive);
+    if (alive.expired() || !options_.caller || !ready_) return;
+    if (!gone) socket_->SetRank(Now() >= read_until_ ? Rank::kHeavy : Rank::kLight);
+    Await();
+  }
+
+  void Read(const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
-    for (int reads = 0; reads < kMaxReads && !alive.expired(); ++reads) {
-      const ssize_t size = recv(socket_->number(), buffer.data(), buffer.size(), 0);
+    for (size_t most = kFirstReadBytes; !alive.expired(); most = buffer.size()) {
+      const ssize_t size = recv(socket_->number(), buffer.data(), most, 0);
       if (size < 0 && errno == EAGAIN) return;
       if (size <= 0) return End(size == 0 ? "" : LastError());
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
-      if (size < std::ssize(buffer) || alive.expired()) return;
+      if (size < static_cast<ssize_t>(most) || alive.expired()) return;
+      if (Now() >= read_until_) return loop_.Hurry();
       loop_.KeepDeadlines();
     }
   }
 
+  // One record may hold a thousand requests. So a caller's bytes go in growing slices, and once its time is
+  // up the rest wait.
+  void Deliver(Time now, std::string_view bytes, const std::weak_ptr<bool>& alive) {
+    if (!options_.caller) return handler_->OnBytes(now, bytes);
+    while (!bytes.empty() && undelivered_.empty() && (slice_ == kFirstSliceBytes || Now() < read_until_)) {
+      const std::string_view slice = bytes.substr(0, slice_);
+      bytes.remove_prefix(slice.size());
+      slice_ = std::min(2 * slice_, kReadBytes);
+      handler_->OnBytes(now, slice);
+      if (alive.expired()) return;
+    }
+    undelivered_.append(bytes);
+  }
+
+  // Bytes that wait here have their turn through the socket's being writable.
+  void Await() { socket_->Await(blocked_ || !undelivered_.empty() ? kInput | EPOLLOUT : kInput); }
+
   void OnConnected() {
     const int number = socket_->number();
     connected_ = true;
-    socket_->Await(EPOLLIN);
+    Await();
     SetSocketOption(number, IPPROTO_TCP, TCP_NODELAY, 1);
     // BBR paces a link at the rate that it has seen, and all but stops it every ten seconds. On a long link
     // either costs a request a round trip. Reno does neither, and any user may choose it.
@@ -131,7 +164,7 @@ class TcpStream final : public Stream {
 
   void OnInput(std::string_view bytes, const std::weak_ptr<bool>& alive) {
     const Time now = loop_.Tick();
-    if (!tls_) return handler_->OnBytes(now, bytes);
+    if (!tls_) return Deliver(now, bytes, alive);
     tls_->Feed(bytes);
     if (!ready_) Greet(now);
     std::array<char, kRecordBytes> buffer;
@@ -139,7 +172,7 @@ class TcpStream final : public Stream {
       const absl::StatusOr<std::string_view> plaintext = tls_->Decrypt(buffer);
       if (!plaintext.ok()) return End(std::string(plaintext.status().message()));
       if (plaintext->empty()) return;
-      handler_->OnBytes(now, *plaintext);
+      Deliver(now, *plaintext, alive);
     }
   }
 
@@ -158,7 +191,7 @@ class TcpStream final : public Stream {
       }
     }
     ready_ = true;
-    socket_->SetSlow(false);
+    socket_->SetRank(options_.caller ? Rank::kLight : Rank::kPrompt);
     timeout_.Cancel();
     unverified_.reset();
     handler_->OnReady(now, *peer);
@@ -204,11 +237,12 @@ class TcpStream final : public Stream {
         wire_.Drop(sent);
       } else if (errno == EAGAIN) {
         blocked_ = true;
+        loop_.Hurry();
       } else {
         failure_ = LastError();
       }
     }
-    socket_->Await(blocked_ ? EPOLLIN | EPOLLOUT : EPOLLIN);
+    Await();
   }
 
   void End(const std::string& why) {
@@ -229,6 +263,10 @@ class TcpStream final : public Stream {
   Handler* handler_ = nullptr;
   std::optional<Connector> connector_;
   std::optional<Watch> socket_;
+  // Of its current turn to read.
+  Time read_until_;
+  size_t slice_ = 0;
+  std::string undelivered_;
   std::string plaintext_;
   ByteQueue wire_;
   // Why sending failed. The handler hears of it at the next flush.

@@ -23,6 +23,8 @@ struct StreamOptions {
   std::string bind{};
   // The TLS application protocol that this end speaks, if it has a name.
   std::string protocol{};
+  // The other end is one of many callers, whose input can wait for that of peers and for timers.
+  bool caller = false;
 };
 
 // A TCP connection, with mutual TLS or on loopback. Dropping it sends what the socket will take at once,

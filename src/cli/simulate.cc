@@ -3,6 +3,7 @@
 #include <cmath>
 #include <ctime>
 #include <iostream>
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -125,6 +126,7 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
   lab::sim::Progress progress(base.duration * static_cast<int64_t>(count), flags.quiet);
   std::mutex mutex;
   std::set<uint64_t> broken;
+  std::map<std::string, double> totals;
   lab::sim::InParallel(count, flags.threads.value_or(lab::sim::Cores()), [&](size_t index) {
     Flags own = flags;
     own.check = true;
@@ -137,8 +139,12 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
     line.update(result.value_or(Json{{"broken", {std::string(result.status().message())}}}));
     const std::scoped_lock lock(mutex);
     if (!line["broken"].empty()) broken.insert(seed);
+    for (const auto& [figure, value] : line.items()) {
+      if (lab::check::AddsUp(figure)) totals[figure] += value.get<double>();
+    }
     std::cout << line.dump() << std::endl;
   });
+  for (const auto& [figure, total] : totals) std::cerr << fmt::format("total {}: {:.12g}\n", figure, total);
   if (broken.empty()) return absl::OkStatus();
   return absl::InternalError(
       fmt::format("{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N --check.",

@@ -124,6 +124,7 @@ void AddRandomFaults(Scenario& scenario, uint64_t seed) {
   }
   std::ranges::stable_sort(drawn, {}, &Event::at);
   scenario.events.insert(scenario.events.end(), drawn.begin(), drawn.end());
+  scenario.excuse_outages = true;
   scenario.clock_skew = 24h;
   scenario.clock_drift = 2e-4;
 }

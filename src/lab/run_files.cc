@@ -69,8 +69,8 @@ RecordRow MakeRecordRow(const Scenario& scenario, const Request& request, Durati
   if (response.has_refusal()) {
     row.outcome = RecordRow::Outcome::kRefused;
     row.reason = response.refusal().reason();
-    // The record has one word for both.
-    if (row.reason == v1::Refusal::NO_HOST) row.reason = v1::Refusal::NO_TIME;
+    // The record has one word for all the ways in which no host could finish the baseline in time.
+    if (row.reason >= v1::Refusal::NO_HOST) row.reason = v1::Refusal::NO_TIME;
     row.host.region = scenario.FindRegion(response.refusal().region()).value_or(-1);
   } else if (response.has_answer() && ReadAnswer(scenario, response.answer(), row)) {
     row.outcome = RecordRow::Outcome::kAnswered;

@@ -137,6 +137,9 @@ struct Scenario {
   // share.
   Duration clock_skew{};
   double clock_drift = 0;
+  // Faults may together leave users no way to a host, or a change no way to a region. If set, the checker
+  // reports what follows from that, and does not blame the fleet for it.
+  bool excuse_outages = false;
   std::vector<HardwareClass> classes;
   std::vector<Surface> surfaces;
   std::vector<Region> regions;

@@ -375,6 +375,10 @@ Scenario ReadTop(const toml::table& root) {
   scenario.zipf = table.Number("zipf", {0, 50}, scenario.zipf);
   scenario.clock_skew = ToDuration(table.Number("clock_skew_s", kSeconds, 0));
   scenario.clock_drift = table.Number("clock_drift", {0, 0.5}, 0);
+  if (const toml::node* excuse = table.Find("excuse_outages")) {
+    if (!excuse->is_boolean()) Fail(*excuse, "excuse_outages must be true or false");
+    scenario.excuse_outages = excuse->value_or(false);
+  }
   scenario.payload_bytes = static_cast<int>(table.Integer("payload_bytes", 0, kMaxPayloadBytes, 0));
   scenario.value_model =
       static_cast<Scenario::ValueModel>(table.ChoiceIfAny("value_model", kValueModelWords).value_or(0));

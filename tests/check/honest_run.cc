@@ -94,8 +94,11 @@ void HonestRun::Serve() {
       continue;
     }
     const int depth = start - request.due < 30ms && request.value > 1 ? *fennel::FindDepth("400_medium") : 0;
-    const Duration baseline = FromMillis(fleet.TrueCost(host.hardware, 0, request) / 1e3);
-    const Duration work = FromMillis(fleet.TrueCost(host.hardware, depth, request) / 1e3);
+    const auto cost = [&, hardware = host.hardware](int of) {
+      return FromMillis((fleet.TrueCost(hardware, of, request) + fleet.CallCost(hardware, of)) / 1e3);
+    };
+    const Duration baseline = cost(0);
+    const Duration work = cost(depth);
     grants.push_back({host, request.id, start, baseline, false});
     if (depth > 0) grants.push_back({host, request.id, start + baseline, work - baseline, true});
     free = start + FromSeconds(Seconds(work) / kAllowance);

@@ -7,8 +7,10 @@ namespace tariff::lab::check {
 namespace {
 
 using namespace std::chrono_literals;
+using ::testing::AnyOf;
 using ::testing::Contains;
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 using ::testing::Not;
 
@@ -18,6 +20,10 @@ class Doctored : public ::testing::Test {
  protected:
   std::vector<std::string> Broken() const { return run_.Judged().broken; }
   void AddEvents(const std::string& events) { run_.scenario = SmallScenario(events); }
+  void AddRandomEvents(const std::string& events) {
+    AddEvents(events);
+    run_.scenario.excuse_outages = true;
+  }
   void RefuseBetween(Duration from, Duration to, v1::Refusal::Reason reason) {
     for (RecordRow& row : run_.record) {
       if (row.request.due >= from && row.request.due < to) run_.Refuse(row, reason);
@@ -93,13 +99,16 @@ TEST_F(Doctored, ARefusalNeedsAFaultAndAFaultExcusesFew) {
   EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_fault"));
 }
 
-TEST_F(Doctored, PacketLossExcusesRefusalsWhileItLasts) {
+TEST_F(Doctored, PacketLossExcusesAFewRefusalsWhileItLasts) {
   AddEvents(
       "[[events]]\nat_s = 9\ndo = 'isolate'\nrole = 'router'\nfrom = 'everyone'\nloss = 0.3\nfor_s = 2");
-  RefuseBetween(10500ms, 10600ms, v1::Refusal::UNREACHABLE);
+  RefuseBetween(10500ms, 10520ms, v1::Refusal::UNREACHABLE);
   EXPECT_THAT(Broken(), IsEmpty());
+  EXPECT_EQ(run_.Judged().Figure("refused_under_packet_loss"), run_.Judged().Figure("refused"));
   RefuseBetween(12100ms, 12200ms, v1::Refusal::UNREACHABLE);
   EXPECT_THAT(Broken(), ElementsAre("refused_without_cause"));
+  RefuseBetween(9500ms, 10500ms, v1::Refusal::UNREACHABLE);
+  EXPECT_THAT(Broken(), ElementsAre("refused_without_cause", "refused_by_worst_loss"));
 }
 
 TEST_F(Doctored, UsersWithNoRegionInReachMayBeRefused) {
@@ -108,20 +117,30 @@ TEST_F(Doctored, UsersWithNoRegionInReachMayBeRefused) {
   EXPECT_THAT(Broken(), IsEmpty());
 }
 
-TEST_F(Doctored, ABlackoutExcusesRefusalsOnlyUntilASecondAfterIt) {
-  AddEvents("[[events]]\nat_s = 9.2\ndo = 'pause'\nrole = 'router'\nfor_s = 1.5");
+TEST_F(Doctored, ABlackoutIsReportedEvenWhereItIsExcused) {
+  const std::string pause = "[[events]]\nat_s = 9.2\ndo = 'pause'\nrole = 'router'\nfor_s = 1.5";
   RefuseBetween(9200ms, 11600ms, v1::Refusal::UNREACHABLE);
+  AddEvents(pause);
+  EXPECT_THAT(Broken(), Contains("refused_without_cause"));
+  AddRandomEvents(pause);
   EXPECT_THAT(Broken(), IsEmpty());
   RefuseBetween(11700ms, 11800ms, v1::Refusal::UNREACHABLE);
-  EXPECT_THAT(Broken(), ElementsAre("refused_without_cause"));
+  const Verdict verdict = run_.Judged();
+  EXPECT_THAT(verdict.broken, ElementsAre("refused_without_cause"));
+  EXPECT_EQ(verdict.Figure("outage_s"), 2.5);
+  EXPECT_EQ(verdict.Figure("outage_s_with_no_way"), 2.4);
+  EXPECT_EQ(verdict.Figure("refused"),
+            verdict.Figure("refused_with_no_way").value() + verdict.Figure("refused_without_cause").value());
+  EXPECT_EQ(verdict.Figure("refused"), verdict.Figure("refused_as_unreachable"));
+  EXPECT_THAT(verdict.outages, Contains("west from 9.2 to 11.6 s, with_no_way"));
 }
 
 TEST_F(Doctored, OverlappingFaultsCanTakeTheLastRoutersForAMoment) {
   const std::string pause = "[[events]]\ndo = 'pause'\nrole = 'router'\nfor_s = 0.5\n";
   RefuseBetween(9300ms, 9500ms, v1::Refusal::UNREACHABLE);
-  AddEvents(pause + "at_s = 9.3\nfraction = 0.5\n");
+  AddRandomEvents(pause + "at_s = 9.3\nfraction = 0.5\n");
   EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_fault"));
-  AddEvents(pause + "at_s = 9.3\nfraction = 0.9\n" + pause + "at_s = 9\nfraction = 0.1\npick = 1\n");
+  AddRandomEvents(pause + "at_s = 9.3\nfraction = 0.9\n" + pause + "at_s = 9\nfraction = 0.1\npick = 1\n");
   EXPECT_THAT(Broken(), IsEmpty());
 }
 
@@ -130,8 +149,10 @@ TEST_F(Doctored, TwoFaultsThatEachTakeHalfOfTheRoutersLeaveNoWay) {
   const std::string pause = "[[events]]\ndo = 'pause'\nrole = 'router'\nfraction = 0.5\n";
   RefuseBetween(10500ms, 10600ms, v1::Refusal::NO_TIME);
   AddEvents(pause + "at_s = 8\nfor_s = 3\n" + pause + "at_s = 9\nfor_s = 2\n");
+  EXPECT_THAT(Broken(), ElementsAre("refused_without_cause"));
+  run_.scenario.excuse_outages = true;
   EXPECT_THAT(Broken(), IsEmpty());
-  AddEvents(pause + "at_s = 8\nfor_s = 0.9\n" + pause + "at_s = 9\nfor_s = 2\n");
+  AddRandomEvents(pause + "at_s = 8\nfor_s = 0.9\n" + pause + "at_s = 9\nfor_s = 2\n");
   EXPECT_THAT(Broken(), ElementsAre("refused_without_cause"));
 }
 
@@ -154,10 +175,12 @@ TEST_F(Doctored, RestartedHostsMayWaitOnlyIfNobodyCanTellThemTheVersion) {
   const std::string no_store = "[[events]]\nat_s = 8.2\nfor_s = 4\ndo = 'pause'\nrole = 'store'\n";
   RefuseBetween(11s, 11100ms, v1::Refusal::NO_TIME);
   AddEvents(no_store + restart + "'all'");
+  EXPECT_THAT(Broken(), Contains("refused_without_cause"));
+  run_.scenario.excuse_outages = true;
   EXPECT_THAT(Broken(), Not(Contains("refused_without_cause")));
   for (const std::string& events :
        {restart + "'all'", no_store + restart + "'host'", no_store + restart + "'router'"}) {
-    AddEvents(events);
+    AddRandomEvents(events);
     EXPECT_THAT(Broken(), Contains("refused_without_cause")) << events;
   }
 }
@@ -171,6 +194,9 @@ TEST_F(Doctored, OverloadForPartOfASecondExcusesOnlyTheRefusalsAroundIt) {
   EXPECT_THAT(Broken(), Not(Contains("refused_by_worst_fault")));
   EXPECT_EQ(run_.Judged().Figure("overloaded_seconds"), 0);
   EXPECT_GT(run_.Judged().Figure("refused_in_brief_overload"), 0);
+  EXPECT_THAT(Broken(), Not(Contains("refused_in_brief_overload")));
+  RefuseBetween(9100ms, 9700ms, v1::Refusal::OVER_HARD_LIMIT);
+  EXPECT_THAT(Broken(), Contains("refused_in_brief_overload"));
   RefuseBetween(9700ms, 9800ms, v1::Refusal::OVER_HARD_LIMIT);
   EXPECT_THAT(Broken(), Contains("refused_by_worst_fault"));
 }
@@ -230,20 +256,23 @@ TEST_F(Doctored, AnswersFromDeadOrDistantHosts) {
 }
 
 TEST_F(Doctored, AForbiddenDepthOnceThePolicyIsInForce) {
-  run_.AnswerAt(6).model = 2;
-  run_.AnswerAt(6).candidates = 200;
+  run_.AnswerAt(5).model = 2;
+  run_.AnswerAt(5).candidates = 200;
   EXPECT_THAT(Broken(), Not(Contains("answers_at_disabled_depth")));
-  run_.AnswerAt(6.06).model = 2;
+  run_.AnswerAt(5.06).model = 2;
   EXPECT_THAT(Broken(), Contains("answers_at_disabled_depth"));
 }
 
 TEST_F(Doctored, AStaleVersionUnlessTheChangeCouldNotArrive) {
   for (RecordRow& row : run_.record) {
-    if (row.host == kHost && row.request.due < 4200ms) row.version = 1;
+    if (row.host == kHost && row.request.due < 3200ms) row.version = 1;
   }
   EXPECT_THAT(Broken(), ElementsAre("answers_with_stale_version"));
-  AddEvents("[[events]]\nat_s = 3\ndo = 'pause'\nrole = 'control'\nregion = 'east'\nfor_s = 0.5");
+  const std::string fault = "[[events]]\nat_s = 2.5\nrole = 'control'\nregion = 'east'\nfor_s = 0.5\ndo = ";
+  AddEvents(fault + "'pause'");
   EXPECT_THAT(Broken(), IsEmpty());
+  AddEvents(fault + "'isolate'\nfrom = 'everyone'\nloss = 0.01");
+  EXPECT_THAT(Broken(), ElementsAre("answers_with_stale_version"));
 }
 
 TEST_F(Doctored, AnAnswerThatGoesBackAVersion) {
@@ -261,6 +290,77 @@ TEST_F(Doctored, ChangesThatAreMissingLostOrSlow) {
   run_.changes[1].acknowledged += 3s;
   run_.changes.pop_back();
   EXPECT_THAT(Broken(), ElementsAre("unacknowledged_changes", "lost_changes", "slowly_acknowledged_changes"));
+}
+
+TEST_F(Doctored, AChangeMadeBeforeItsTime) {
+  run_.changes[0].submitted -= 3ms;
+  EXPECT_THAT(Broken(), ElementsAre("changes_submitted_early"));
+}
+
+TEST_F(Doctored, ACutCountsFromTheFirstAnswerThatShowsIt) {
+  run_.scenario.events[0] = {.kind = Event::Kind::kBudget, .at = 2s, .value = 0.1};
+  run_.reads.clear();
+  const Verdict at_once = run_.Judged();
+  EXPECT_FALSE(at_once.seconds[1].overloaded);
+  EXPECT_TRUE(at_once.seconds[2].overloaded);
+  EXPECT_EQ(at_once.seconds[2].on_time, at_once.seconds[2].baselines_that_fit);
+  EXPECT_THAT(at_once.broken, Contains("fleet_spend_peak"));
+  run_.Refuse(run_.AnswerAt(1.85), v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), Not(Contains("refused_without_cause")));
+  run_.Refuse(run_.AnswerAt(1.75), v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), Contains("refused_without_cause"));
+  for (RecordRow& row : run_.record) {
+    if (row.request.due < 3s) row.version = 1;
+  }
+  EXPECT_FALSE(run_.Judged().seconds[2].overloaded);
+}
+
+TEST_F(Doctored, AHardLimitThatIsNamedFarBelowIt) {
+  run_.Refuse(run_.AnswerAt(5.5), v1::Refusal::OVER_HARD_LIMIT);
+  EXPECT_THAT(Broken(), Not(Contains("hard_limit_falsely_named")));
+  std::erase_if(run_.grants, [](const GrantRow& row) { return row.optional; });
+  EXPECT_THAT(Broken(), Contains("hard_limit_falsely_named"));
+}
+
+TEST_F(Doctored, WorkThatAnotherHostRanToo) {
+  EXPECT_EQ(run_.Judged().Figure("work_run_twice_10s"), 0);
+  for (GrantRow copy : std::vector(run_.grants)) {
+    if (copy.start < 2s || copy.start >= 7s) continue;
+    copy.host = copy.host == kHost ? HostId{0, 1, 1} : kHost;
+    run_.grants.push_back(copy);
+  }
+  EXPECT_NEAR(run_.Judged().Figure("work_run_twice_10s").value(), 1.0 / 3, 0.01);
+  EXPECT_THAT(run_.Judged().missed, Contains("work_run_twice_10s"));
+}
+
+// Hosts make calls of that size and cost, in a world whose calls take 2 ms and hold `batch_items`.
+Verdict WithCalls(int batch_items, int items_in_a_call, double call_us = 2000) {
+  Scenario scenario = SmallScenario();
+  for (HardwareClass& hardware : scenario.classes) {
+    hardware.call_us = call_us;
+    hardware.batch_items = items_in_a_call;
+  }
+  HonestRun run(scenario);
+  for (HardwareClass& hardware : run.scenario.classes) {
+    hardware.call_us = 2000;
+    hardware.batch_items = batch_items;
+  }
+  return run.Judged();
+}
+
+TEST(Calls, AreChargedToGrantsAndToTheOptimum) {
+  const Verdict whole = WithCalls(0, 0);
+  EXPECT_THAT(whole.broken, Not(Contains(AnyOf(HasSubstr("call"), HasSubstr("grants"))))) << ToJson(whole);
+  EXPECT_LT(whole.seconds[3].best_lift, 0.9 * HonestRun().Judged().seconds[3].best_lift);
+  EXPECT_GT(WithCalls(2000, 0).seconds[3].best_lift, 1.1 * whole.seconds[3].best_lift);
+  EXPECT_THAT(WithCalls(0, 0, 1000).broken, Contains("answers_not_covered_by_grants"));
+  EXPECT_THAT(WithCalls(2000, 2000).broken, Not(Contains("answers_in_overfull_calls")));
+  EXPECT_THAT(WithCalls(2000, 2200).broken, Contains("answers_in_overfull_calls"));
+}
+
+TEST_F(Doctored, WorkThatIsShorterThanACall) {
+  run_.scenario.classes[1].call_us = 4000;
+  EXPECT_THAT(Broken(), Contains("work_shorter_than_a_call"));
 }
 
 TEST_F(Doctored, AStaleRead) {

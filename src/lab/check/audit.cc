@@ -13,7 +13,7 @@ constexpr int kSampledEachSecond = 8192;
 constexpr int kLeastSampledEachSecond = 8;
 constexpr int kSampledAlone = 4'000'000;
 constexpr int kSampledEachMachine = 9000;
-// Requests whose grants are tied to their answers.
+// Requests whose grants are tied to their answers, and whose rankings are computed again.
 constexpr double kTiedAlone = 2'000'000;
 constexpr double kTiedEachMachine = 1000;
 constexpr double kRerankedEachMachine = 4000;
@@ -24,10 +24,11 @@ RequestAudit::Samples SamplesFor(const Fleet& fleet, const AuditOptions& options
   const int machines = options.machines;
   const double expected = fleet.ExpectedRequests();
   const int each_second = (machines == 1 ? kSampledAlone : kSampledEachMachine) / fleet.Periods(kSecond);
+  const double reranked = machines == 1 ? kTiedAlone : kRerankedEachMachine * machines;
   return {
       .per_second = std::max(kLeastSampledEachSecond, std::min(kSampledEachSecond / machines, each_second)),
       .tied = HashSample(machines == 1 ? kTiedAlone : kTiedEachMachine * machines, expected),
-      .reranked = HashSample(options.recompute_rankings ? kRerankedEachMachine * machines : 0, expected)};
+      .reranked = HashSample(options.recompute_rankings ? reranked : 0, expected)};
 }
 
 // Divides a grant among the periods of a series.

@@ -41,6 +41,9 @@ void CheckAcknowledgements(const Evidence& evidence, Findings& findings) {
       return absl::StrFormat("event %d, version %d", change.event(), change.version());
     };
     ++rows[change.event()];
+    if (Duration(change.submitted()) < events[change.event()].at - kClockTolerance) {
+      findings.Offend("changes_submitted_early", describe);
+    }
     if (!change.read_back()) findings.Offend("lost_changes", describe);
     if (Duration(change.acknowledged()) > AcknowledgeBy(evidence.scenario, events[change.event()])) {
       findings.Offend("slowly_acknowledged_changes", describe);
@@ -52,6 +55,7 @@ void CheckAcknowledgements(const Evidence& evidence, Findings& findings) {
                     [&] { return absl::StrFormat("event %d has %d rows", event, rows[event]); });
   }
   findings.AtMost("unacknowledged_changes");
+  findings.AtMost("changes_submitted_early");
   findings.AtMost("lost_changes");
   findings.AtMost("slowly_acknowledged_changes");
 }

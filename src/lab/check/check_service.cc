@@ -1,27 +1,42 @@
 // Every request was sent, and got an answer or an excusable refusal in time.
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
 
 #include "absl/strings/str_format.h"
 #include "lab/check/findings.h"
-#include "lab/check/second_market.h"
 
 namespace tariff::lab::check {
 namespace {
 
-using Refusals = summary::Refusals;
-
 // By chance, a Poisson process leaves a gap of this many expected arrivals once in 10^13 times.
 constexpr double kLongestGap = 30;
 constexpr double kMostDeviations = 5;
-// Shares of a run's requests.
-constexpr double kMostByClientStall = 1e-3;
-constexpr double kMostByOneFault = 1e-4;
-constexpr double kLeastGoodput = 0.9;
 constexpr double kTargetGoodput = 0.97;
 constexpr double kMostOptionalWhileRefusing = 0.02;
+// Of optional work that was already on a lane.
+constexpr double kLeftoverUs = 50'000;
+
+// The series of arrivals hides a gap that is little longer than its step. These rows do not, but they hold
+// every request only in a run that is small enough.
+void CheckExactGaps(const Evidence& evidence, int origin, double sent, Findings& findings) {
+  const summary::Replies& replies = evidence.summary.tied_replies();
+  std::vector<Duration> times{Duration{}, evidence.scenario.duration};
+  for (int row = 0; row < replies.sent_size(); ++row) {
+    if (int64_t{replies.origin(row)} == origin) times.emplace_back(replies.sent(row));
+  }
+  if (static_cast<double>(times.size() - 2) < sent) return;
+  std::ranges::sort(times);
+  for (size_t next = 1; next < times.size(); ++next) {
+    double due = 0;
+    for (Duration at = times[next - 1]; at < times[next]; at += kStep)
+      due += evidence.fleet.Expected(origin, at, std::min(at + kStep, times[next]));
+    if (due <= kLongestGap) continue;
+    findings.Offend("requests", [&] {
+      return At("none from " + evidence.scenario.regions[origin].name, times[next - 1]);
+    });
+  }
+}
 
 // Returns how many requests the origin sent.
 double CheckSchedule(const Evidence& evidence, int origin, Findings& findings) {
@@ -42,6 +57,7 @@ double CheckSchedule(const Evidence& evidence, int origin, Findings& findings) {
     findings.Offend("requests",
                     [&] { return absl::StrFormat("%.0f from %s, not %.0f", sent, name, expected); });
   }
+  CheckExactGaps(evidence, origin, sent, findings);
   return sent;
 }
 
@@ -55,85 +71,6 @@ std::optional<double> LatencyMs(const Summary& summary, double quantile) {
   return std::nullopt;
 }
 
-int SecondOf(const Refusals& refusals) { return static_cast<int>(refusals.tenth() * kTenth / kSecond); }
-
-// Whether overload, or a lack of any live region in reach, explains the refusals.
-bool Unavoidable(const Refusals& refusals, Scores seconds) {
-  const int index = SecondOf(refusals);
-  for (int near = std::max(0, index - 1); near <= index + 1 && near < std::ssize(seconds); ++near) {
-    if (refusals.maker() == Refusals::FLEET && seconds[near].overloaded) return true;
-    if (refusals.maker() != Refusals::OTHER && seconds[near].stranded[refusals.origin()]) return true;
-  }
-  return false;
-}
-
-// A second's capacity is an average, but a request cannot wait out a part in which faults leave too little.
-class BriefOverloads {
- public:
-  explicit BriefOverloads(const Evidence& evidence) : evidence_(evidence) {}
-
-  // Whether one lay within a deadline of the tenth.
-  bool Near(int tenth) {
-    const auto span = static_cast<int>((evidence_.scenario.deadline + kTenth - Duration(1)) / kTenth);
-    for (int near = std::max(0, tenth - span); near <= tenth + span; ++near) {
-      const auto [known, is_new] = known_.try_emplace(near);
-      if (is_new) known->second = At(near * kTenth + kTenth / 2);
-      if (known->second) return true;
-    }
-    return false;
-  }
-
- private:
-  bool At(Duration time) const {
-    const auto strikes = [&](const Event& event) { return event.IsFault() && event.ActiveAt(time); };
-    return std::ranges::any_of(evidence_.scenario.events, strikes) &&
-           SecondMarket::OfMoment(evidence_, time).Overloaded();
-  }
-
-  const Evidence& evidence_;
-  std::map<int, bool> known_;  // by tenth
-};
-
-void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Findings& findings) {
-  double refused = 0;
-  double under_loss = 0;
-  double in_brief_overload = 0;
-  BriefOverloads overloads(evidence);
-  std::map<int, double> by_fault;
-  for (const Refusals& refusals : evidence.summary.refusals()) {
-    const auto count = static_cast<double>(refusals.count());
-    refused += count;
-    if (refusals.cut_off() || Unavoidable(refusals, seconds)) continue;
-    if (refusals.maker() == Refusals::FLEET && overloads.Near(static_cast<int>(refusals.tenth()))) {
-      in_brief_overload += count;
-      continue;
-    }
-    if (refusals.fault() >= 0) {
-      (evidence.scenario.events[refusals.fault()].loss < 1 ? under_loss : by_fault[refusals.fault()]) +=
-          count;
-      continue;
-    }
-    const auto describe = [&] {
-      return absl::StrFormat("%d of %s's users in second %d, by %s", refusals.count(),
-                             evidence.scenario.regions[refusals.origin()].name, SecondOf(refusals),
-                             Refusals::Maker_Name(refusals.maker()));
-    };
-    findings.Offend(refusals.client_stalled() ? "refused_by_client_stall" : "refused_without_cause", describe,
-                    refusals.count());
-  }
-  for (const auto& fault : by_fault) {
-    findings.Peak("refused_by_worst_fault", fault.second, [&] {
-      return At(absl::StrFormat("event %d", fault.first), evidence.scenario.events[fault.first].at);
-    });
-  }
-  findings.Note("refused", refused);
-  findings.AtMost("refused_by_client_stall", kMostByClientStall * requests);
-  findings.AtMost("refused_without_cause");
-  findings.AtMost("refused_by_worst_fault", kMostByOneFault * requests);
-  if (in_brief_overload > 0) findings.Note("refused_in_brief_overload", in_brief_overload);
-  if (under_loss > 0) findings.Note("refused_under_packet_loss", under_loss);
-}
-
 void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) {
   double answered = 0;
   double fit = 0;
@@ -141,7 +78,8 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
     const ScoredSecond& second = seconds[index];
     // A second's capacity is an average, but a request cannot wait out a part in which there is none.
     bool counts = second.overloaded;
-    for (int origin = 0; origin < evidence.fleet.regions() && counts; ++origin) {
+    for (int origin = 0; origin < evidence.fleet.regions() && counts && evidence.scenario.excuse_outages;
+         ++origin) {
       counts = second.stranded[origin] || !evidence.outages.CutOffNear(origin, (index + 1) * kSecond);
     }
     if (!counts) continue;
@@ -155,7 +93,6 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
 
 // While a region refuses in every tenth of a second, the middle of that second should hold only baselines.
 void CheckOptionalWork(const Summary& summary, Findings& findings) {
-  constexpr int kTenths = kSecond / kTenth;
   constexpr int kEdge = 2;
   constexpr int kSteps = kTenth / kStep;
   const auto sum = [](const auto& series, int from, int to) {
@@ -172,7 +109,8 @@ void CheckOptionalWork(const Summary& summary, Findings& findings) {
     }
   }
   const double share = optional / std::max(total, 1.0);
-  findings.Promise("optional_share_while_refusing", share, share <= kMostOptionalWhileRefusing);
+  findings.Promise("optional_share_while_refusing", share,
+                   share <= kMostOptionalWhileRefusing || optional <= kLeftoverUs);
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // Hosts, regions and the fleet spent their budgets: no more, and not much less.
 #include <algorithm>
+#include <numeric>
 
 #include "lab/check/findings.h"
 
@@ -12,31 +13,51 @@ constexpr int kStepsInWindow = kWindow / kStep;
 constexpr double kMostSustained = 1.01;
 constexpr double kMostLaneUse = 1.02;
 constexpr double kLeastSpend = 0.95;
+// Of its limit, a region that refuses for that limit spends at least this.
+constexpr double kNearLimit = 0.7;
 // Spend may be low from a second before a fault starts or ends until this long after.
 constexpr Duration kSettle = 2 * kSecond;
 
-// By the step at which a window starts.
-std::vector<double> WindowSpend(const Evidence& evidence, Scope scope) {
-  std::vector<double> before(evidence.summary.regions(0).spend_size() + 1);
-  for (size_t step = 1; step < before.size(); ++step) {
-    before[step] = before[step - 1];
-    for (int region = 0; region < evidence.fleet.regions(); ++region) {
+// What a region or the fleet spent between any two steps.
+class SpendSeries {
+ public:
+  SpendSeries(const Summary& summary, Scope scope) : before_(summary.regions(0).spend_size() + 1) {
+    for (int region = 0; region < summary.regions_size(); ++region) {
       if (scope.value_or(region) != region) continue;
-      before[step] += static_cast<double>(evidence.summary.regions(region).spend(static_cast<int>(step) - 1));
+      const auto& spend = summary.regions(region).spend();
+      std::transform(spend.begin(), spend.end(), before_.begin() + 1, before_.begin() + 1, std::plus());
     }
+    std::partial_sum(before_.begin(), before_.end(), before_.begin());
   }
-  std::vector<double> windows(before.size() - kStepsInWindow);
-  for (size_t step = 0; step < windows.size(); ++step)
-    windows[step] = before[step + kStepsInWindow] - before[step];
-  return windows;
+
+  double Between(Duration from, Duration to) const { return static_cast<double>(Before(to) - Before(from)); }
+
+ private:
+  uint64_t Before(Duration time) const {
+    return before_[std::clamp<int64_t>(time / kStep, 0, std::ssize(before_) - 1)];
+  }
+
+  std::vector<uint64_t> before_;
+};
+
+double OptionalSpend(const Evidence& evidence, Scope scope, int second) {
+  double spend = 0;
+  for (int region = 0; region < evidence.fleet.regions(); ++region) {
+    if (scope.value_or(region) != region) continue;
+    const auto tenths = evidence.summary.regions(region).optional_spend().begin() + int64_t{second} * kTenths;
+    spend += std::accumulate(tenths, tenths + kTenths, 0.0);
+  }
+  return spend;
 }
 
 void CheckHighSide(const Evidence& evidence, Scores seconds, Scope scope, Findings& findings) {
   if (evidence.scenario.Lanes(scope) == 0) return;
   const std::string name = scope ? evidence.scenario.regions[*scope].name : "the fleet";
-  std::vector<double> shares = WindowSpend(evidence, scope);
+  const SpendSeries spend(evidence.summary, scope);
+  std::vector<double> shares(std::ssize(seconds) * kStepsInWindow - kStepsInWindow + 1);
   for (int step = 0; step < std::ssize(shares); ++step) {
-    shares[step] /= evidence.settings.BudgetsAt(scope, step * kStep).highest;
+    const Duration start = step * kStep;
+    shares[step] = spend.Between(start, start + kWindow) / evidence.settings.BudgetsAt(scope, start).highest;
   }
   const auto peak = std::ranges::max_element(shares);
   findings.Peak(scope ? "region_spend_peak" : "fleet_spend_peak", *peak,
@@ -44,9 +65,15 @@ void CheckHighSide(const Evidence& evidence, Scores seconds, Scope scope, Findin
   for (int first = 0; first + kStretch <= std::ssize(seconds); ++first) {
     if (std::ranges::any_of(seconds.subspan(first, kStretch), &ScoredSecond::overloaded)) continue;
     double mean = 0;
-    for (int second = first; second < first + kStretch; ++second)
+    double optional = 0;
+    for (int second = first; second < first + kStretch; ++second) {
       mean += shares[second * kStepsInWindow] / kStretch;
-    findings.Peak("spend_peak_over_10s", mean, [&] { return At(name, first * kSecond); });
+      optional += OptionalSpend(evidence, scope, second) /
+                  evidence.settings.BudgetsAt(scope, second * kSecond).highest / kStretch;
+    }
+    // No baseline may be refused under the hard limit, so baselines alone may use the slack.
+    findings.Peak("spend_peak_over_10s", std::min(mean, 1 + optional),
+                  [&] { return At(name, first * kSecond); });
   }
 }
 
@@ -108,6 +135,51 @@ void CheckLowSide(const Evidence& evidence, Scores seconds, Findings& findings) 
     findings.Target("host_spend_low", *hosts, *hosts >= kLeastSpend);
 }
 
+// Whether the scope spent near what its live hosts may, in some second around the tenth or in its requests'
+// own time.
+bool NearLimit(const Evidence& evidence, const SpendSeries& spend, Scope scope, int tenth) {
+  const Duration from = tenth * kTenth;
+  const Duration to = from + kTenth + evidence.scenario.deadline;
+  double lanes = 0;
+  for (int pool = 0; pool < evidence.fleet.pools(); ++pool) {
+    if (scope.value_or(evidence.fleet.RegionOf(pool)) != evidence.fleet.RegionOf(pool)) continue;
+    lanes += evidence.outages.reach().At(from).pools[pool].hosts * evidence.fleet.LanesOf(pool);
+  }
+  const double share =
+      evidence.settings.BudgetsAt(scope, from).lowest /
+      static_cast<double>(std::max<int64_t>(1, evidence.scenario.Lanes(scope)) * kWindow.count());
+  if (!scope && share >= evidence.scenario.host_budget) return false;
+  const double near = kNearLimit * lanes * std::min(share, evidence.scenario.host_budget);
+  const auto reaches = [&](Duration start, Duration end) {
+    end = std::min(end, evidence.scenario.duration);
+    return spend.Between(start, end) >= near * static_cast<double>((end - start).count());
+  };
+  for (Duration start = from - kWindow; start <= from; start += kTenth) {
+    if (reaches(start, start + kWindow)) return true;
+  }
+  return reaches(from, to);
+}
+
+// A host that has just started or woken must assume that it is at its limit, so those seconds are left out.
+void CheckHardLimitRefusals(const Evidence& evidence, Findings& findings) {
+  const SpendSeries of_fleet(evidence.summary, std::nullopt);
+  for (int region = 0; region < evidence.fleet.regions(); ++region) {
+    const SpendSeries spend(evidence.summary, region);
+    for (const summary::Refusals& refusals : evidence.summary.refusals()) {
+      const auto tenth = static_cast<int>(refusals.tenth());
+      if (refusals.reason() != v1::Refusal::OVER_HARD_LIMIT || int64_t{refusals.region()} != region ||
+          Disturbed(evidence.scenario, region, tenth / kTenths, false) ||
+          NearLimit(evidence, spend, region, tenth) || NearLimit(evidence, of_fleet, std::nullopt, tenth)) {
+        continue;
+      }
+      findings.Offend(
+          "hard_limit_falsely_named",
+          [&] { return At(evidence.scenario.regions[region].name, tenth * kTenth); }, refusals.count());
+    }
+  }
+  findings.AtMost("hard_limit_falsely_named");
+}
+
 }  // namespace
 
 void CheckSpend(const Evidence& evidence, Scores seconds, Findings& findings) {
@@ -120,6 +192,7 @@ void CheckSpend(const Evidence& evidence, Scores seconds, Findings& findings) {
   findings.AtMost("region_spend_peak", kHardLimit);
   findings.AtMost("fleet_spend_peak", kHardLimit);
   findings.AtMost("spend_peak_over_10s", kMostSustained);
+  CheckHardLimitRefusals(evidence, findings);
   CheckLowSide(evidence, seconds, findings);
 }
 

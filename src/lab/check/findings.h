@@ -8,6 +8,11 @@
 
 namespace tariff::lab::check {
 
+// Of a run's requests.
+inline constexpr double kMostByClientStall = 1e-3;
+// Of the baselines that fit.
+inline constexpr double kLeastGoodput = 0.9;
+
 class Findings {
  public:
   // The arguments outlive it.
@@ -24,6 +29,7 @@ class Findings {
   }
 
   void Note(const std::string& name, std::optional<double> figure);
+  void Outage(std::string description) { verdict_.outages.push_back(std::move(description)); }
   void Promise(const std::string& name, double figure, bool kept);
   void Target(const std::string& name, double figure, bool met);
   // The promise that Audited(name) is at most `most`.
@@ -46,6 +52,7 @@ int FirstScored(const Scenario& scenario);
 
 void CheckQuality(const Evidence& evidence, Scores seconds, Findings& findings);
 void CheckService(const Evidence& evidence, Scores seconds, Findings& findings);
+void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Findings& findings);
 void CheckAnswers(const Evidence& evidence, Findings& findings);
 void CheckHistory(const Evidence& evidence, Findings& findings);
 void CheckSpend(const Evidence& evidence, Scores seconds, Findings& findings);

@@ -26,6 +26,8 @@ Fleet::Fleet(const Scenario& scenario) : scenario_(scenario), first_host_{0} {
       for (const Stage& stage : fennel::Depths()[depth].stages) {
         const double cost = stage.items * fennel::kItemCostUs[stage.scorer] / hardware.speed[stage.scorer];
         (stage.scorer == fennel::kLight ? lines[depth].fixed : lines[depth].per_history) += cost;
+        const double calls = hardware.batch_items > 0 ? 1.0 * stage.items / hardware.batch_items : 1;
+        lines[depth].calls += calls * hardware.call_us;
       }
     }
   }
@@ -48,6 +50,12 @@ int Fleet::PoolOfHost(int index) const {
 std::string Fleet::HostName(int index) const {
   const int pool = PoolOfHost(index);
   return absl::StrCat(PoolName(pool), "/", index - first_host_[pool]);
+}
+
+double Fleet::Elapsed(int hardware, int depth, double history) const {
+  const HardwareClass& it = scenario_.classes[hardware];
+  return (Cost(hardware, depth, history) - CallCost(hardware, depth)) / it.lanes +
+         it.call_us * static_cast<double>(fennel::Depths()[depth].stages.size());
 }
 
 double Fleet::TrueCost(int hardware, int depth, const Request& request) const {

@@ -12,10 +12,15 @@ namespace tariff::lab::check {
 
 inline constexpr Duration kSecond = std::chrono::seconds(1);
 inline constexpr Duration kTenth = std::chrono::milliseconds(100);
+inline constexpr int kTenths = kSecond / kTenth;
 // The step of the series of spend and arrivals.
 inline constexpr Duration kStep = std::chrono::milliseconds(2);
 // A host's hard limit, and the most that a region or the fleet may spend, against the budget.
 inline constexpr double kHardLimit = 1.05;
+// How far the clocks of a run's machines may disagree.
+inline constexpr Duration kClockTolerance = std::chrono::milliseconds(2);
+// Grants are whole microseconds, and a lane may be held a little too long.
+inline double LeastCover(double work_us) { return 0.995 * work_us - 20; }
 // Sustained spend is measured over this many seconds.
 inline constexpr int kStretch = 10;
 
@@ -51,12 +56,17 @@ class Fleet {
   int PoolOfHost(int index) const;
   std::string HostName(int index) const;
 
-  // Lane-microseconds, without jitter.
+  // Lane-microseconds, without jitter and with the fewest calls: full ones, where requests can share them.
   double Cost(int hardware, int depth, double history) const {
     const Line& line = costs_[hardware][depth];
-    return line.fixed + line.per_history * history;
+    return line.fixed + line.per_history * history + line.calls;
   }
-  // Lane-microseconds, with this request's jitter.
+  // The calls' part of that.
+  double CallCost(int hardware, int depth) const { return costs_[hardware][depth].calls; }
+  // Microseconds from start to end. A host's lanes can share a stage's items, but each waits for a whole
+  // call.
+  double Elapsed(int hardware, int depth, double history) const;
+  // Lane-microseconds for the items alone, with this request's jitter.
   double TrueCost(int hardware, int depth, const Request& request) const;
 
   // How many requests a region's users are expected to send in an interval short enough for a linear rate.
@@ -67,6 +77,7 @@ class Fleet {
   struct Line {
     double fixed = 0;
     double per_history = 0;
+    double calls = 0;
   };
 
   const Scenario& scenario_;

@@ -13,6 +13,8 @@ using namespace std::chrono_literals;
 
 // Over so short a window, more lane time than lanes means that grants overlap.
 constexpr Duration kCrowdingWindow = 10ms;
+// Rounding may leave this much between the rows of one call.
+constexpr Duration kGapInACall = 20us;
 // When an allowance falls to nothing, the item that is on a lane still ends.
 constexpr double kLeastAllowance = 0.01;
 // A host may keep this far from its hard limit, and this much a lane from a deadline, in case an item
@@ -78,6 +80,7 @@ void HostAccount::Settle(Duration known) {
   const SpendCurve curve(runs_);
   CheckVersions(known);
   CheckWindows(curve, until);
+  CheckCalls(until);
   std::erase_if(refusals_, [&](const RefusalRow& row) {
     if (row.at < until) CheckRefusal(curve, row);
     return row.at < until;
@@ -137,9 +140,10 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
   for (const Run& run : runs_) {
     check(run.start);
     check(run.end - kWindow);
-    if (!is_due(run.start)) continue;
-    of_lanes.Raise(Share(curve.Between(run.start, run.start + kCrowdingWindow), lanes, kCrowdingWindow),
-                   run.start);
+    for (const Duration start : {run.start, run.end - kCrowdingWindow}) {
+      if (!is_due(start)) continue;
+      of_lanes.Raise(Share(curve.Between(start, start + kCrowdingWindow), lanes, kCrowdingWindow), start);
+    }
   }
   for (const Term& term : terms_) {
     check(term.at);
@@ -148,6 +152,23 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
   Peak(summary_, "host_spend_peak", of_budget.share, [&] { return Where(of_budget.at); });
   Peak(summary_, "host_allowance_peak", of_allowance.share, [&] { return Where(of_allowance.at); });
   Peak(summary_, "lane_use_peak", of_lanes.share, [&] { return Where(of_lanes.at); });
+}
+
+// No call can be interrupted, so no stretch of work is shorter than one.
+void HostAccount::CheckCalls(Duration until) {
+  const double call_us = fleet_.scenario().classes[fleet_.ClassOf(pool_)].call_us;
+  if (call_us == 0) return;
+  std::ranges::sort(runs_, {}, &Run::start);
+  for (auto run = runs_.begin(); run != runs_.end();) {
+    Run stretch = *run;
+    for (; run != runs_.end() && run->start <= stretch.end + kGapInACall; ++run)
+      stretch.end = std::max(stretch.end, run->end);
+    if (stretch.start < settled_ || stretch.start >= until) continue;
+    const Duration in_run = std::clamp(stretch.start, Duration{}, fleet_.scenario().duration - 1us);
+    const double speed = std::max(1.0F, outages_.Around(host_, in_run).highest);
+    if (static_cast<double>((stretch.end - stretch.start).count()) >= LeastCover(call_us / speed)) continue;
+    Offend(summary_, "work_shorter_than_a_call", [&] { return Where(stretch.start); });
+  }
 }
 
 // A host that has just started, or woken, must assume that it spent all that it could. One that was out of

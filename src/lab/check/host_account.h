@@ -40,6 +40,7 @@ class HostAccount {
   double Accrued(Duration from, Duration to, double most) const;
   void CheckVersions(Duration until);
   void CheckWindows(const SpendCurve& curve, Duration until);
+  void CheckCalls(Duration until);
   void CheckRefusal(const SpendCurve& curve, const RefusalRow& row);
   bool KnowsItsSpend(const SpendCurve& curve, Duration time) const;
   void NoteUnspent();

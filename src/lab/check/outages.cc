@@ -10,8 +10,6 @@ namespace {
 
 using FaultList = std::vector<const Event*>;
 
-constexpr int kTenths = kSecond / kTenth;
-
 Duration Middle(int tenth) { return tenth * kTenth + kTenth / 2; }
 
 // A node that only loses some packets, or some peers, can still serve.
@@ -29,6 +27,7 @@ float SpeedAt(const FaultList& faults, Duration time) {
   return static_cast<float>(speed);
 }
 
+// A host is also struck by a fault of all its region's routers.
 std::vector<FaultList> FaultsByNode(const Scenario& scenario, const Layout& layout) {
   std::vector<FaultList> by_node(layout.nodes.size());
   Faults faults(scenario, layout);
@@ -38,6 +37,9 @@ std::vector<FaultList> FaultsByNode(const Scenario& scenario, const Layout& layo
     const Event& event = scenario.events[moment.event];
     if (moment.undo || !event.IsFault()) continue;
     for (const NodeId node : faults.Victims(moment.event)) by_node[node].push_back(&event);
+    if (event.role != Event::Role::kRouter || event.fraction < 1 || event.kind == Event::Kind::kSlow)
+      continue;
+    for (const NodeId host : layout.Find(Node::Kind::kHost, event.region)) by_node[host].push_back(&event);
   }
   return by_node;
 }
@@ -55,7 +57,7 @@ Outages::Outages(const Fleet& fleet) : fleet_(fleet), reach_(fleet), cohort_of_(
   }
 }
 
-void Outages::AddCohort(const FaultList& faults) {
+void Outages::AddCohort(FaultList faults) {
   const int tenths = fleet_.Periods(kTenth);
   std::vector<Speeds> around(tenths, {.lowest = 1, .highest = 0});
   std::vector<Duration> moments(tenths + kTenths);
@@ -72,7 +74,8 @@ void Outages::AddCohort(const FaultList& faults) {
       if (speed > 0) around[near].lowest = std::min(around[near].lowest, speed);
     }
   }
-  cohorts_.push_back({faults, std::move(around)});
+  std::erase_if(faults, [](const Event* fault) { return fault->role == Event::Role::kRouter; });
+  cohorts_.push_back({std::move(faults), std::move(around)});
 }
 
 Outages::Speeds Outages::Around(int host, Duration time) const {

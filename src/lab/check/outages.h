@@ -10,7 +10,8 @@ namespace tariff::lab::check {
 // What a scenario's faults leave of the fleet.
 class Outages {
  public:
-  // Against the host's normal speed. 0 while it is down, paused or cut off from everyone.
+  // Against the host's normal speed. 0 while it is down, paused or cut off from everyone, or its
+  // region's routers are.
   struct Speeds {
     float lowest = 1;  // 0 aside
     float highest = 1;
@@ -45,7 +46,7 @@ class Outages {
     std::vector<Speeds> around;  // by tenth
   };
 
-  void AddCohort(const FaultList& faults);
+  void AddCohort(FaultList faults);
 
   const Fleet& fleet_;
   Reach reach_;

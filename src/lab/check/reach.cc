@@ -16,7 +16,7 @@ bool StrikesRouters(const Event& event) {
 }
 
 // Losing a stated share of the routers must cost no capacity, however few of them a fleet is laid out with.
-// Only beside another fault may it take the last ones.
+// Only beside another fault, and where outages are excused, may it take the last ones.
 Scenario SparingRouters(const Scenario& scenario) {
   Scenario spared = scenario;
   for (size_t index = 0; index < scenario.events.size(); ++index) {
@@ -24,7 +24,7 @@ Scenario SparingRouters(const Scenario& scenario) {
     const bool alone = std::ranges::none_of(scenario.events, [&](const Event& other) {
       return &other != &fault && StrikesRouters(other) && other.at < fault.end && fault.at < other.end;
     });
-    if (!StrikesRouters(fault) || fault.fraction == 1 || !alone) continue;
+    if (!StrikesRouters(fault) || fault.fraction == 1 || (scenario.excuse_outages && !alone)) continue;
     spared.events[index].role = Event::Role::kHost;
     if (fault.role == Event::Role::kRouter)
       spared.events[index].at = spared.events[index].end = scenario.duration;
@@ -126,7 +126,7 @@ class Surveyor {
     const int index = fleet_.Pool(HostOf(layout_.nodes[host]));
     Reach::Pool& pool = stretch.pools[index];
     const double speed = faults_.Speed(host);
-    const double baseline_us = fleet_.Cost(fleet_.ClassOf(index), 0, 1) / (speed * fleet_.LanesOf(index));
+    const double baseline_us = fleet_.Elapsed(fleet_.ClassOf(index), 0, 1) / speed;
     bool reached = false;
     for (size_t seat = 0; seat < trips.size(); ++seat) {
       if (!Linked(cell.matchers[seat], host)) continue;
@@ -166,7 +166,7 @@ Reach::Reach(const Fleet& fleet) {
     if (moment.at >= scenario.duration || !scenario.events[moment.event].IsFault()) continue;
     // Who leads is not known here. It decides only which coordinator or store member of a region is struck.
     for (const Action& action : faults.Apply(moment, [](NodeId) { return false; })) {
-      if (action.kind == Action::Kind::kKill) surveyor.OnKill(action.node);
+      if (action.kind == Action::Kind::kKill && scenario.excuse_outages) surveyor.OnKill(action.node);
     }
     if (stretches_.back().from == moment.at) stretches_.pop_back();
     stretches_.push_back(surveyor.Survey(moment.at));

@@ -8,7 +8,8 @@ namespace tariff::lab::check {
 
 // The hosts that requests can get to, through each stretch of a run in which no fault starts or ends. A way
 // leads from the users through a gateway and a matcher to a host, over nodes that run and links that pass
-// packets in both directions. A restarted host counts from when it could have learned the current version.
+// packets in both directions. Where outages are excused, a restarted host counts only from when it could have
+// learned the current version.
 class Reach {
  public:
   struct Pool {

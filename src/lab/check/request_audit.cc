@@ -10,8 +10,10 @@
 namespace tariff::lab::check {
 namespace {
 
-using Maker = summary::Refusals::Maker;
 using Outcome = RecordRow::Outcome;
+
+// A baseline may be charged this many times its items' time, and a call more than it needs.
+constexpr double kMostBaselineCover = 1.5;
 
 // -1 if the row states none of Fennel's depths.
 int DepthOf(const RecordRow& row) {
@@ -24,12 +26,6 @@ int DepthOf(const RecordRow& row) {
     }
   }
   return -1;
-}
-
-Maker MakerOf(v1::Refusal::Reason reason) {
-  if (reason == v1::Refusal::OVER_HARD_LIMIT || reason == v1::Refusal::NO_TIME)
-    return summary::Refusals::FLEET;
-  return reason == v1::Refusal::UNREACHABLE ? summary::Refusals::CLIENT : summary::Refusals::OTHER;
 }
 
 int SecondOf(const RecordRow& row) { return static_cast<int>(row.request.due / kSecond); }
@@ -63,7 +59,7 @@ bool RequestAudit::WellFormed(const RecordRow& row) const {
   return request.origin >= 0 && request.origin < fleet_.regions() && request.due >= Duration{} &&
          request.due < scenario_.duration && is_level(request.breadth) && is_level(request.ambiguity) &&
          request.value >= 0 && request.value < 1e30 && request.history > 0 && request.history <= 3 &&
-         row.host.region < fleet_.regions() &&
+         row.host.region < fleet_.regions() && static_cast<size_t>(row.reason) < kReasonNames.size() &&
          (row.outcome == Outcome::kLost || (row.received >= request.due && row.client_stall >= Duration{})) &&
          (row.outcome != Outcome::kAnswered || fleet_.Has(row.host));
 }
@@ -77,13 +73,14 @@ void RequestAudit::Add(const RecordRow& row) {
   const int64_t step = request.due / kStep;
   char& arrivals = (*summary_.mutable_regions(request.origin)->mutable_arrivals())[step / 8];
   arrivals = static_cast<char>(arrivals | 1 << (step % 8));
+  ++summary_.mutable_regions(request.origin)->mutable_requests()->at(static_cast<int>(request.due / kTenth));
 
   const bool on_time = AddReply(row);
   if (row.outcome == Outcome::kRefused) AddRefusal(row);
   if (answered) {
     AddAnswer(row, depth);
   } else if (samples_.tied.Has(request.id)) {
-    Tie(row, -1, 0, 0);
+    Tie(row, -1, {});
   }
 
   summary::Second& second = *summary_.mutable_seconds(SecondOf(row));
@@ -114,28 +111,28 @@ bool RequestAudit::AddReply(const RecordRow& row) {
 }
 
 void RequestAudit::AddRefusal(const RecordRow& row) {
-  const Maker maker = MakerOf(row.reason);
-  const bool stalled = row.client_stall > scenario_.deadline / 4;
-  const int fault = FaultBehind(row, maker);
-  const bool cut_off =
-      maker != summary::Refusals::OTHER && outages_.CutOffNear(row.request.origin, row.request.due);
-  const auto tenth = static_cast<int>(row.request.due / kTenth);
-  ++refusals_[{tenth, row.request.origin, maker, fault, cut_off, stalled}];
-  if (maker != summary::Refusals::FLEET) return;
-  const int region = row.host.region >= 0 ? row.host.region : row.request.origin;
-  ++summary_.mutable_regions(region)->mutable_refusals()->at(tenth);
+  const Request& request = row.request;
+  const RefusalKind kind{.tenth = static_cast<int>(request.due / kTenth),
+                         .origin = request.origin,
+                         .reason = row.reason,
+                         .region = row.host.region >= 0 ? row.host.region : request.origin,
+                         .fault = FaultBehind(row),
+                         .cut_off = outages_.CutOffNear(request.origin, request.due),
+                         .client_stalled = row.client_stall > scenario_.deadline / 4,
+                         .spans_seconds = request.due % kSecond + scenario_.deadline >= kSecond};
+  ++refusals_[kind];
+  if (ByFleet(row.reason)) ++summary_.mutable_regions(kind.region)->mutable_refusals()->at(kind.tenth);
 }
 
 // A fault of nodes that carry requests explains refusals for a second; packet loss, for as long as it lasts.
-int RequestAudit::FaultBehind(const RecordRow& row, Maker maker) const {
-  if (maker == summary::Refusals::OTHER) return -1;
+int RequestAudit::FaultBehind(const RecordRow& row) const {
   int found = -1;
   for (int index = 0; index < std::ssize(scenario_.events); ++index) {
     const Event& fault = scenario_.events[index];
     const bool isolates = fault.kind == Event::Kind::kIsolate;
     if (!fault.IsFault() || (isolates && fault.from == Event::From::kControl)) continue;
     if (fault.role == Event::Role::kControl || fault.role == Event::Role::kStore) continue;
-    if (fault.role == Event::Role::kHost && maker == summary::Refusals::CLIENT) continue;
+    if (fault.role == Event::Role::kHost && ByClient(row.reason)) continue;
     const bool lossy = isolates && fault.loss < 1;
     const Duration due = row.request.due;
     if (due < fault.at - scenario_.deadline || due - kSecond >= (lossy ? fault.end : fault.at)) continue;
@@ -159,13 +156,23 @@ void RequestAudit::AddAnswer(const RecordRow& row, int depth) {
                                       fennel::Depths()[depth]);
     if (!std::ranges::equal(right.items, row.items)) Blame("wrong_rankings_in_sample", row);
   }
-  const double work =
-      fleet_.TrueCost(row.host.hardware, depth, request) / (speeds.highest > 0 ? speeds.highest : 1);
-  needed_ += work;
-  if (samples_.tied.Has(request.id)) {
-    Tie(row, host, work, fleet_.TrueCost(row.host.hardware, 0, request) / speeds.lowest);
-  }
+  const Work work = WorkOf(row, depth, speeds);
+  needed_ += work.least + work.least_calls;
+  if (samples_.tied.Has(request.id)) Tie(row, host, work);
   CountAnswer(row, depth);
+}
+
+RequestAudit::Work RequestAudit::WorkOf(const RecordRow& row, int depth, Outages::Speeds speeds) const {
+  const int hardware = row.host.hardware;
+  const double fastest = speeds.highest > 0 ? speeds.highest : 1;
+  const double items = fleet_.TrueCost(hardware, depth, row.request);
+  const double baseline = fleet_.TrueCost(hardware, 0, row.request);
+  const double call_us = scenario_.classes[hardware].call_us;
+  const double calls = call_us > 0 ? 1 + std::ceil(fleet_.CallCost(hardware, 0) / call_us) : 0;
+  return {.least = items / fastest,
+          .least_optional = (items - baseline) / fastest,
+          .least_calls = fleet_.CallCost(hardware, depth) / fastest,
+          .most_baseline = (kMostBaselineCover * baseline + calls * call_us) / speeds.lowest};
 }
 
 // When changes came into force is known only where the operators ran. The latest answer of each kind is
@@ -176,6 +183,7 @@ void RequestAudit::CountAnswer(const RecordRow& row, int depth) {
   const auto count = [&](AnswerCounts& counts, uint64_t key, Duration after) {
     AnswerCount& entry = counts[{row.host.region, key, after.count(), SecondOf(row)}];
     ++entry.count;
+    entry.first_sent = std::min(entry.first_sent, row.request.due);
     entry.last_sent = std::max(entry.last_sent, row.request.due);
   };
   count(versions_, row.version, {});
@@ -183,15 +191,18 @@ void RequestAudit::CountAnswer(const RecordRow& row, int depth) {
     count(depths_, depth, *std::prev(std::ranges::upper_bound(policy_times_, row.received)));
 }
 
-void RequestAudit::Tie(const RecordRow& row, int host, double least_work, double most_baseline_work) {
+void RequestAudit::Tie(const RecordRow& row, int host, const Work& work) {
   summary::Replies& replies = *summary_.mutable_tied_replies();
   replies.add_request_id(row.request.id);
   replies.add_host(host);
   replies.add_sent(row.request.due.count());
   replies.add_latency(host < 0 ? 0 : (row.received - row.request.due).count());
   replies.add_version(row.version);
-  replies.add_least_work(static_cast<uint32_t>(least_work));
-  replies.add_most_baseline_work(static_cast<uint32_t>(std::ceil(most_baseline_work)));
+  replies.add_origin(row.request.origin);
+  replies.add_least_work(static_cast<uint32_t>(std::ceil(work.least)));
+  replies.add_least_optional_work(static_cast<uint32_t>(std::ceil(work.least_optional)));
+  replies.add_least_calls(static_cast<uint32_t>(std::ceil(work.least_calls)));
+  replies.add_most_baseline_work(static_cast<uint32_t>(work.most_baseline));
 }
 
 void RequestAudit::Blame(const std::string& name, const RecordRow& row) {
@@ -212,20 +223,22 @@ void RequestAudit::Finish() {
       answers.set_key(std::get<1>(key));
       answers.set_received_after(std::get<2>(key));
       answers.set_count(entry.count);
+      answers.set_first_sent(entry.first_sent.count());
       answers.set_last_sent(entry.last_sent.count());
     }
   };
   write(versions_, *summary_.mutable_versions());
   write(depths_, *summary_.mutable_depths());
-  for (const auto& [key, count] : refusals_) {
-    const auto& [tenth, origin, maker, fault, cut_off, stalled] = key;
+  for (const auto& [kind, count] : refusals_) {
     summary::Refusals& refusals = *summary_.add_refusals();
-    refusals.set_tenth(tenth);
-    refusals.set_origin(origin);
-    refusals.set_maker(maker);
-    refusals.set_fault(fault);
-    refusals.set_cut_off(cut_off);
-    refusals.set_client_stalled(stalled);
+    refusals.set_tenth(kind.tenth);
+    refusals.set_origin(kind.origin);
+    refusals.set_reason(kind.reason);
+    refusals.set_region(kind.region);
+    refusals.set_fault(kind.fault);
+    refusals.set_cut_off(kind.cut_off);
+    refusals.set_client_stalled(kind.client_stalled);
+    refusals.set_spans_seconds(kind.spans_seconds);
     refusals.set_count(count);
   }
   auto& counts = *summary_.mutable_counts();

@@ -11,6 +11,12 @@
 
 namespace tariff::lab::check {
 
+// The reasons that a fault or overload can explain: the fleet's, and the client library's.
+inline bool ByFleet(int reason) {
+  return reason == v1::Refusal::OVER_HARD_LIMIT || reason == v1::Refusal::NO_TIME;
+}
+inline bool ByClient(int reason) { return reason == v1::Refusal::UNREACHABLE; }
+
 // Checks and counts what clients saw, one request at a time.
 class RequestAudit {
  public:
@@ -31,17 +37,40 @@ class RequestAudit {
   using AnswerKey = std::tuple<int, uint64_t, int64_t, int>;
   struct AnswerCount {
     uint64_t count = 0;
+    Duration first_sent = Duration::max();
     Duration last_sent{};
   };
   using AnswerCounts = absl::flat_hash_map<AnswerKey, AnswerCount>;
 
+  // As in summary::Refusals.
+  struct RefusalKind {
+    int tenth;
+    int origin;
+    v1::Refusal::Reason reason;
+    int region;
+    int fault;
+    bool cut_off;
+    bool client_stalled;
+    bool spans_seconds;
+
+    auto operator<=>(const RefusalKind&) const = default;
+  };
+  // As in summary::Replies.
+  struct Work {
+    double least = 0;
+    double least_optional = 0;
+    double least_calls = 0;
+    double most_baseline = 0;
+  };
+
   bool WellFormed(const RecordRow& row) const;
   bool AddReply(const RecordRow& row);
   void AddRefusal(const RecordRow& row);
-  int FaultBehind(const RecordRow& row, summary::Refusals::Maker maker) const;
+  int FaultBehind(const RecordRow& row) const;
   void AddAnswer(const RecordRow& row, int depth);
+  Work WorkOf(const RecordRow& row, int depth, Outages::Speeds speeds) const;
   void CountAnswer(const RecordRow& row, int depth);
-  void Tie(const RecordRow& row, int host, double least_work, double most_baseline_work);
+  void Tie(const RecordRow& row, int host, const Work& work);
   void Blame(const std::string& name, const RecordRow& row);
 
   const Fleet& fleet_;
@@ -56,8 +85,7 @@ class RequestAudit {
   std::vector<PrioritySample> by_second_;
   AnswerCounts versions_;
   AnswerCounts depths_;
-  // By second, origin, maker and fault, whether that cut the users off, and whether the client stalled.
-  std::map<std::tuple<int, int, summary::Refusals::Maker, int, bool, bool>, uint64_t> refusals_;
+  std::map<RefusalKind, uint64_t> refusals_;
   uint64_t answers_ = 0;
   uint64_t abroad_ = 0;
   uint64_t reranked_ = 0;

@@ -36,11 +36,13 @@ class Scorer {
       score_.on_time += static_cast<double>(second_.on_time(origin));
       score_.lift += second_.delivered_worth(origin) - second_.baseline_worth(origin);
     }
+    score_.changing = evidence_.settings.Changing(index_ * kSecond);
     if (requests == 0) return std::move(score_);
     score_.overloaded = markets_.Overloaded();
     if (score_.overloaded) {
       score_.baselines_that_fit = markets_.BaselinesThatFit(1);
       score_.lift = 0;
+      if (score_.changing) score_.on_time = std::min(score_.on_time, score_.baselines_that_fit);
     } else if (baseline_worth > 0) {
       Compare(baseline_worth, baseline_worth / requests);
     }
@@ -52,6 +54,7 @@ class Scorer {
     SecondMarket::Sampled sampled = markets_.Requests(kUnservedWorth * typical);
     const Optimum optimum = Solve(sampled.market, typical, kPrecision);
     score_.best_lift = score_.best_lift_unstranded = optimum.bound + sampled.worth_error - baseline_worth;
+    if (score_.changing) score_.lift = std::min(score_.lift, score_.best_lift);
     Describe(sampled.market, optimum, typical);
     SplitLoss(sampled, optimum);
 
@@ -71,7 +74,7 @@ class Scorer {
       int last = index_;
       while (last > 0 && evidence_.outages.Silent(region, last)) --last;
       if (last == index_) {
-        usable += evidence_.settings.BudgetsAt(region, index_ * kSecond).highest;
+        usable += evidence_.settings.BudgetsAt(region, index_ * kSecond).lowest;
         continue;
       }
       // The last second in which it was heard may be cut short, so take the one before.
@@ -79,7 +82,7 @@ class Scorer {
         held += evidence_.summary.seconds(std::max(0, last - 1)).granted(fleet_.Pool(region, hardware));
       }
     }
-    const double budget = evidence_.settings.BudgetsAt(std::nullopt, index_ * kSecond).highest;
+    const double budget = evidence_.settings.BudgetsAt(std::nullopt, index_ * kSecond).lowest;
     return std::min(held, usable + held - budget) > 0 ? held : 0;
   }
 

@@ -39,6 +39,8 @@ struct ScoredSecond {
   // By origin: whether its users can reach no live host in time. They are left out of the rest.
   std::vector<bool> stranded;
   double on_time = 0;
+  // Whether a budget is changing. The looser may then be spent, but earns nothing.
+  bool changing = false;
   // If its baselines would not fit with a tenth more traffic, only `baselines_that_fit` follows.
   bool overloaded = false;
   double baselines_that_fit = 0;

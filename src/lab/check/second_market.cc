@@ -34,7 +34,7 @@ Offer Unserved(const Fleet& fleet, double worth) {
 }  // namespace
 
 SecondMarket::SecondMarket(const Evidence& evidence, Duration start)
-    : evidence_(evidence), fleet_(evidence.fleet), start_(start), lane_time_(fleet_.regions()) {
+    : evidence_(evidence), fleet_(evidence.fleet), start_(start), time_left_(fleet_.regions()) {
   for (int region = 0; region < fleet_.regions(); ++region) {
     allowed_.push_back(evidence.settings.Allowed(region, start, start + kSecond));
   }
@@ -71,14 +71,15 @@ void SecondMarket::AddPool(double hosts, double speed, absl::FunctionRef<Duratio
   const auto pool = static_cast<int>(hosts_.size());
   hosts_.push_back(hosts);
   baseline_cost_.push_back(fleet_.Cost(fleet_.ClassOf(pool), 0, 1) / speed);
+  baseline_time_.push_back(fleet_.Elapsed(fleet_.ClassOf(pool), 0, 1) / speed);
   for (int origin = 0; origin < fleet_.regions(); ++origin) {
-    lane_time_[origin].push_back(static_cast<double>(time_left(origin).count() * fleet_.LanesOf(pool)));
+    time_left_[origin].push_back(static_cast<double>(time_left(origin).count()));
   }
 }
 
 bool SecondMarket::Stranded(int origin) const {
   for (int pool = 0; pool < fleet_.pools(); ++pool) {
-    if (baseline_cost_[pool] <= lane_time_[origin][pool]) return false;
+    if (Reaches(origin, pool)) return false;
   }
   return true;
 }
@@ -103,9 +104,9 @@ Market SecondMarket::WithLimits(const std::vector<double>& extra) const {
       in_region.push_back(pool);
       in_fleet.push_back(pool);
     }
-    add(evidence_.settings.BudgetsAt(region, start_).highest, in_region);
+    add(evidence_.settings.BudgetsAt(region, start_).lowest, in_region);
   }
-  add(evidence_.settings.BudgetsAt(std::nullopt, start_).highest, in_fleet);
+  add(evidence_.settings.BudgetsAt(std::nullopt, start_).lowest, in_fleet);
   return market;
 }
 
@@ -115,7 +116,7 @@ double SecondMarket::BaselinesThatFit(double demand) const {
     if (Stranded(origin) || requests_[origin] == 0) continue;
     const auto begin = static_cast<uint32_t>(market.offers.size());
     for (int pool = 0; pool < fleet_.pools(); ++pool) {
-      if (baseline_cost_[pool] > lane_time_[origin][pool]) continue;
+      if (!Reaches(origin, pool)) continue;
       market.offers.push_back({.worth = 1,
                                .cost = static_cast<float>(baseline_cost_[pool]),
                                .pool = static_cast<uint16_t>(pool)});
@@ -126,10 +127,15 @@ double SecondMarket::BaselinesThatFit(double demand) const {
   return Solve(market, 1, kCountingPrecision).bound;
 }
 
-bool SecondMarket::Overloaded() const {
+double SecondMarket::RequestsInReach() const {
   double requests = 0;
   for (int origin = 0; origin < fleet_.regions(); ++origin)
     requests += Stranded(origin) ? 0 : requests_[origin];
+  return requests;
+}
+
+bool SecondMarket::Overloaded() const {
+  const double requests = RequestsInReach();
   const double slack = 0.5 + 10 * kCountingPrecision * requests;
   return requests > 0 && BaselinesThatFit(kOverloadMargin) < kOverloadMargin * requests - slack;
 }
@@ -141,7 +147,9 @@ void SecondMarket::AddBuyer(const summary::Sample& sample, int row, double unser
   const auto begin = static_cast<uint32_t>(market.offers.size());
   for (int hardware = 0; hardware < evidence_.scenario.class_count(); ++hardware) {
     std::array<Offer, fennel::kDepthCount> by_cost;
+    std::array<double, fennel::kDepthCount> elapsed;
     for (int depth = 0; depth < fennel::kDepthCount; ++depth) {
+      elapsed[depth] = fleet_.Elapsed(hardware, depth, sample.history(row));
       by_cost[depth] = {.worth = sample.value(row) * quality[depth],
                         .cost = static_cast<float>(fleet_.Cost(hardware, depth, sample.history(row))),
                         .depth = static_cast<uint16_t>(depth)};
@@ -151,7 +159,7 @@ void SecondMarket::AddBuyer(const summary::Sample& sample, int row, double unser
       const int pool = fleet_.Pool(region, hardware);
       const size_t first = market.offers.size();
       for (Offer offer : by_cost) {
-        if (offer.cost > lane_time_[sample.origin(row)][pool]) break;
+        if (elapsed[offer.depth] > time_left_[sample.origin(row)][pool]) continue;
         offer.pool = static_cast<uint16_t>(pool);
         if (allowed_[region][offer.depth]) Extend(market.offers, first, offer);
       }

@@ -18,6 +18,8 @@ class SecondMarket {
   static SecondMarket OfMoment(const Evidence& evidence, Duration time);
 
   bool Stranded(int origin) const;
+  // Those of the origins that are not stranded.
+  double RequestsInReach() const;
   // How many could get the baseline, if each origin sent `demand` times its requests.
   double BaselinesThatFit(double demand) const;
   // Whether the baselines would not fit with a tenth more traffic.
@@ -40,6 +42,7 @@ class SecondMarket {
   SecondMarket(const Evidence& evidence, Duration start);
 
   void AddPool(double hosts, double speed, absl::FunctionRef<Duration(int origin)> time_left);
+  bool Reaches(int origin, int pool) const { return baseline_time_[pool] <= time_left_[origin][pool]; }
   // `extra` is added to each pool's capacity, and to the limits above it.
   Market WithLimits(const std::vector<double>& extra) const;
   void AddBuyer(const summary::Sample& sample, int row, double unserved_worth, Market& market) const;
@@ -50,7 +53,8 @@ class SecondMarket {
   std::vector<double> requests_;                // by origin
   std::vector<double> hosts_;                   // by pool
   std::vector<double> baseline_cost_;           // likewise
-  std::vector<std::vector<double>> lane_time_;  // by origin and pool: the most that a request can get
+  std::vector<double> baseline_time_;           // likewise
+  std::vector<std::vector<double>> time_left_;  // by origin and pool
   std::vector<Depths> allowed_;                 // by region
 };
 

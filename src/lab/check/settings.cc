@@ -1,11 +1,14 @@
 #include "lab/check/settings.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tariff::lab::check {
 namespace {
 
-constexpr Duration kInForceAfter = 2 * kSecond;
+constexpr Duration kInForceAfter = kSecond;
+// Under packet loss, a change's time runs at the chance that this many packets in a row pass.
+constexpr int kPacketsOnTheWay = 8;
 
 // Whether the fault can keep a change from a region, or from some part of the fleet that can still spend.
 bool HoldsBack(const Event& fault, Settings::Scope scope) {
@@ -30,23 +33,37 @@ bool HoldsBackTogether(const Event& a, const Event& b, Settings::Scope scope) {
   return meet && here && (hits(a, b.role) || hits(b, a.role));
 }
 
-bool HeldBack(const Scenario& scenario, Settings::Scope scope, Duration time) {
+// The pace at which a change's time runs.
+double Pace(const Scenario& scenario, Settings::Scope scope, Duration time) {
+  double pace = 1;
+  const auto hold = [&](double loss) { pace = std::min(pace, std::pow(1 - loss, kPacketsOnTheWay)); };
   std::vector<const Event*> active;
   for (const Event& event : scenario.events) {
     if (!event.ActiveAt(time)) continue;
-    const auto joins = [&](const Event* other) { return HoldsBackTogether(event, *other, scope); };
-    if (HoldsBack(event, scope) || std::ranges::any_of(active, joins)) return true;
-    active.push_back(&event);
+    if (HoldsBack(event, scope)) hold(event.loss);
+    for (const Event* other : active) {
+      if (HoldsBackTogether(event, *other, scope)) hold(std::min(event.loss, other->loss));
+    }
+    if (scenario.excuse_outages) active.push_back(&event);
   }
-  return false;
+  return pace;
 }
 
 Duration InForce(const Scenario& scenario, Settings::Scope scope, Duration acknowledged) {
   Duration time = acknowledged;
   for (Duration left = kInForceAfter; left > Duration{} && time < scenario.duration; time += kTenth) {
-    if (!HeldBack(scenario, scope, time)) left -= kTenth;
+    left -= std::chrono::round<Duration>(kTenth * Pace(scenario, scope, time));
   }
   return time;
+}
+
+Duration FirstSeen(const Summary& summary, Settings::Scope scope, uint64_t version) {
+  Duration first = Duration::max();
+  for (const summary::Answers& answers : summary.versions()) {
+    if (answers.key() < version || (scope && *scope != int64_t{answers.region()})) continue;
+    first = std::min(first, Duration(answers.first_sent()));
+  }
+  return first;
 }
 
 }  // namespace
@@ -57,9 +74,10 @@ Settings::Settings(const Fleet& fleet, const Summary& summary)
   for (int index = 0; index <= fleet.regions(); ++index) {
     const Scope scope = index < fleet.regions() ? Scope(index) : std::nullopt;
     for (const summary::Change& change : summary.changes()) {
+      const Duration in_force = InForce(scenario, scope, Duration(change.acknowledged()));
       changes_[index].push_back({&scenario.events[change.event()], Duration(change.submitted()),
-                                 change.version(),
-                                 InForce(scenario, scope, Duration(change.acknowledged()))});
+                                 change.version(), in_force,
+                                 std::min(in_force, FirstSeen(summary, scope, change.version()))});
     }
     std::ranges::sort(changes_[index], {}, &Change::version);
   }
@@ -68,13 +86,13 @@ Settings::Settings(const Fleet& fleet, const Summary& summary)
 template <class Visit>
 void Settings::EachInPlay(Scope scope, Event::Kind kind, Duration from, Duration to,
                           const Visit& visit) const {
-  const Event* last = nullptr;
+  const Change* last = nullptr;
   Duration since = Duration::min();
   for (const Change& change : ChangesIn(scope)) {
     if (change.event->kind != kind || (kind == Event::Kind::kBudget && change.event->region != scope))
       continue;
     if (to > since && from < change.in_force) visit(last);
-    last = change.event;
+    last = &change;
     since = change.submitted;
   }
   if (to > since) visit(last);
@@ -84,18 +102,28 @@ Settings::Budgets Settings::BudgetsAt(Scope scope, Duration start) const {
   const Scenario& scenario = fleet_.scenario();
   const double first = scope ? scenario.regions[*scope].budget : scenario.fleet_budget;
   Budgets shares{1, 0};
-  EachInPlay(scope, Event::Kind::kBudget, start, start + kWindow, [&](const Event* event) {
-    const double share = event != nullptr ? event->value : first;
-    shares = {std::min(shares.lowest, share), std::max(shares.highest, share)};
+  EachInPlay(scope, Event::Kind::kBudget, start, start + kWindow, [&](const Change* change) {
+    const double share = change != nullptr ? change->event->value : first;
+    shares.highest = std::max(shares.highest, share);
+    if (change == nullptr || change->arrived < start + kWindow)
+      shares.lowest = std::min(shares.lowest, share);
   });
   const auto lane_time = static_cast<double>(scenario.Lanes(scope) * kWindow.count());
   return {shares.lowest * lane_time, shares.highest * lane_time};
 }
 
+bool Settings::Changing(Duration start) const {
+  const auto differ = [](Budgets budgets) { return budgets.lowest < budgets.highest; };
+  for (int region = 0; region < fleet_.regions(); ++region) {
+    if (differ(BudgetsAt(region, start))) return true;
+  }
+  return differ(BudgetsAt(std::nullopt, start));
+}
+
 Depths Settings::Allowed(int region, Duration from, Duration to) const {
   Depths allowed;
-  EachInPlay(region, Event::Kind::kPolicy, from, to, [&](const Event* event) {
-    allowed |= DepthsWithout(event != nullptr ? event->disabled : fleet_.scenario().disabled);
+  EachInPlay(region, Event::Kind::kPolicy, from, to, [&](const Change* change) {
+    allowed |= DepthsWithout(change != nullptr ? change->event->disabled : fleet_.scenario().disabled);
   });
   return allowed;
 }

@@ -17,10 +17,12 @@ class Settings {
     Duration submitted;
     uint64_t version;
     Duration in_force;
+    // When the first request was sent whose answer shows it, or else `in_force`.
+    Duration arrived;
   };
   // Lane-microseconds.
   struct Budgets {
-    double lowest;
+    double lowest;  // of those that have arrived
     double highest;
   };
 
@@ -33,11 +35,13 @@ class Settings {
   }
   // Those that count in the window that starts at `start`.
   Budgets BudgetsAt(Scope scope, Duration start) const;
+  // Whether any scope has two budgets in that window.
+  bool Changing(Duration start) const;
   // The depths that some policy allows which counts between the two times.
   Depths Allowed(int region, Duration from, Duration to) const;
 
  private:
-  // Calls `visit` with each event of this kind and region that counts, and with null if the first setting
+  // Calls `visit` with each change of this kind and region that counts, and with null if the first setting
   // does.
   template <class Visit>
   void EachInPlay(Scope scope, Event::Kind kind, Duration from, Duration to, const Visit& visit) const;

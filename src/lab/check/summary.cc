@@ -11,7 +11,7 @@
 namespace tariff::lab::check {
 namespace {
 
-constexpr uint32_t kFormat = 2;
+constexpr uint32_t kFormat = 3;
 constexpr uint32_t kMostBytes = 1U << 30;
 constexpr int kMostLatencySteps = 100'000;
 // Spend is stored in multiples of this share of the busiest step.
@@ -45,6 +45,7 @@ void EachSeries(Summary& a, const Summary& b, const Visit& visit) {
     visit(*mine.mutable_spend(), its.spend(), std::plus());
     visit(*mine.mutable_optional_spend(), its.optional_spend(), std::plus());
     visit(*mine.mutable_refusals(), its.refusals(), std::plus());
+    visit(*mine.mutable_requests(), its.requests(), std::plus());
   }
 }
 
@@ -68,9 +69,10 @@ bool TiesWellFormed(const Fleet& fleet, const summary::Replies& replies, const s
   const int runs = grants.request_id_size();
   return Within(replies.host(), rows, -1, fleet.hosts()) && replies.sent_size() == rows &&
          replies.latency_size() == rows && replies.version_size() == rows &&
-         replies.least_work_size() == rows && replies.most_baseline_work_size() == rows &&
-         Within(grants.host(), runs, 0, fleet.hosts()) && grants.start_size() == runs &&
-         grants.duration_size() == runs && grants.is_optional_size() == runs;
+         Within(replies.origin(), rows, 0, fleet.regions()) && replies.least_optional_work_size() == rows &&
+         replies.least_calls_size() == rows && replies.least_work_size() == rows &&
+         replies.most_baseline_work_size() == rows && Within(grants.host(), runs, 0, fleet.hosts()) &&
+         grants.start_size() == runs && grants.duration_size() == runs && grants.is_optional_size() == runs;
 }
 
 // Whether every index in it can be used unchecked.
@@ -92,7 +94,8 @@ bool WellFormed(const Fleet& fleet, const Summary& summary) {
          all_of(summary.changes(), [&](const auto& change) { return change.event() < events; }) &&
          all_of(summary.refusals(), [&](const summary::Refusals& r) {
            return r.tenth() * kTenth / kSecond < model.seconds_size() &&
-                  int64_t{r.origin()} < fleet.regions() && r.fault() < events;
+                  int64_t{std::max(r.origin(), r.region())} < fleet.regions() &&
+                  r.reason() < kReasonNames.size() && r.fault() < events;
          });
 }
 
@@ -121,6 +124,7 @@ Summary EmptySummary(const Fleet& fleet, int machines) {
     region.mutable_spend()->Resize(static_cast<int>(seconds * kSecond / kStep), 0);
     region.mutable_optional_spend()->Resize(static_cast<int>(seconds * kSecond / kTenth), 0);
     region.mutable_refusals()->Resize(region.optional_spend_size(), 0);
+    region.mutable_requests()->Resize(region.optional_spend_size(), 0);
     region.set_spend_unit(1);
   }
   return summary;

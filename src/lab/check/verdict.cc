@@ -69,9 +69,16 @@ absl::StatusOr<Verdict> Judge(const Scenario& scenario, const Summary& summary) 
   return verdict;
 }
 
+bool AddsUp(std::string_view figure) {
+  if (figure.starts_with("refused_by_worst")) return false;
+  return figure.starts_with("refused") || figure.starts_with("outage_s") || figure == "requests" ||
+         figure == "late" || figure == "lost";
+}
+
 std::string ToJson(const Verdict& verdict) {
   nlohmann::ordered_json json;
   for (const Verdict::Finding& finding : verdict.findings) json[finding.name] = Rounded(finding.figure);
+  if (!verdict.outages.empty()) json["outages"] = verdict.outages;
   json["missed"] = verdict.missed;
   json["broken"] = verdict.broken;
   for (const Verdict::Finding& finding : verdict.findings) {

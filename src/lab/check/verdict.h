@@ -25,6 +25,8 @@ struct Verdict {
   // The names of the figures that break a promise, and of those that only miss a target.
   std::vector<std::string> broken;
   std::vector<std::string> missed;
+  // Each time that half of a region's users were refused, excused or not.
+  std::vector<std::string> outages;
   std::vector<ScoredSecond> seconds;
 };
 
@@ -33,6 +35,9 @@ absl::StatusOr<Verdict> Judge(const Scenario& scenario, const Summary& summary);
 
 // One line.
 std::string ToJson(const Verdict& verdict);
+
+// Whether the figure counts requests or seconds of outage, and so can be summed over runs.
+bool AddsUp(std::string_view figure);
 
 // Tables that say where worth was lost.
 std::string Explain(const Scenario& scenario, const Summary& summary, const Verdict& verdict);

@@ -295,6 +295,38 @@ TEST_F(StatusTest, SaysWhichLimitBinds) {
   EXPECT_EQ(EastLimit(1), Status::DRAINED);
 }
 
+TEST_F(StatusTest, NeverBlamesDemandWhileRequestsAreRefused) {
+  wire::GatewayReport& report = gateways_.emplace_back();
+  report.set_region("east");
+  report.set_period_us(1'000'000);
+  report.set_refusals(30);
+  for (int reason = 0; reason < 20; ++reason) {
+    report.clear_refusals_by_reason();
+    (*report.mutable_refusals_by_reason())[reason] = 30;
+    EXPECT_NE(EastLimit(2), Status::DEMAND) << reason;
+  }
+  (*report.mutable_refusals_by_reason())[v1::Refusal::RANKER_FAILED] = 40;
+  EXPECT_EQ(EastLimit(2), Status::RANKER_FAILURES);
+  (*report.mutable_refusals_by_reason())[v1::Refusal::OVERLOADED] = 50;
+  EXPECT_EQ(EastLimit(2), Status::PROCESSOR_TIME);
+  EXPECT_THAT(FormatStatus(Make()), testing::ContainsRegex("Refused +50/s: overloaded"));
+  EXPECT_EQ(EastLimit(4.9F), Status::REGION_BUDGET);
+}
+
+TEST_F(StatusTest, NamesWhatElseKeepsDepthDown) {
+  gateways_.emplace_back().set_region("west");
+  (*gateways_[0].mutable_pressure())["east"] = 0.25F;
+  EXPECT_EQ(EastLimit(2), Status::PROCESSOR_TIME);
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("in east are short of processor time: up to 25% of requests"));
+  EXPECT_EQ(EastLimit(4.9F), Status::REGION_BUDGET);
+  (*gateways_[0].mutable_pressure())["east"] = 1.5F;
+  EXPECT_EQ(EastLimit(4.9F), Status::PROCESSOR_TIME);
+  gateway_age_ = 10s;
+  EXPECT_EQ(EastLimit(2), Status::DEMAND);
+  state_.mutable_policy()->mutable_scorers(1)->set_disabled(true);
+  EXPECT_EQ(EastLimit(2), Status::DISABLED_SCORERS);
+}
+
 TEST_F(StatusTest, ASpentFleetBudgetAlsoBindsARegionWithAllowanceLeft) {
   wire::Policy policy = SamplePolicy();
   policy.set_fleet_budget(0.3);

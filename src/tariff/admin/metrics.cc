@@ -48,6 +48,8 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
              region.unknown_hosts(), labels);
   sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
   sink.Gauge("tariff_region_stranded_lanes", "Budget that silent hosts hold.", region.stranded(), labels);
+  sink.Gauge("tariff_region_pressure", "Shortage of Tariff's own processor time; above 1, it refuses.",
+             region.pressure(), labels);
   sink.Gauge("tariff_region_price", "The plan's price.", region.price(), labels);
   sink.Gauge("tariff_region_version", "The version in force.", region.version_in_force(), labels);
   sink.Gauge("tariff_region_change_in_force", "1 if the last operator's change is in force.",

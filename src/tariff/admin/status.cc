@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "absl/strings/ascii.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
@@ -37,6 +38,9 @@ Status::Traffic SumTraffic(std::span<const RegionSurvey> regions, double deadlin
   for (const RegionSurvey& region : regions) {
     traffic.set_answers(traffic.answers() + region.traffic.answers);
     traffic.set_refusals(traffic.refusals() + region.traffic.refusals);
+    for (const auto& [reason, rate] : region.traffic.by_reason)
+      (*traffic.mutable_refusals_by_reason())[absl::AsciiStrToLower(v1::Refusal::Reason_Name(reason))] +=
+          rate;
     traffic.set_errors(traffic.errors() + region.traffic.errors);
     traffic.set_fallbacks(traffic.fallbacks() + region.traffic.fallbacks);
     latency.resize(std::max(latency.size(), region.traffic.latency.size()));
@@ -77,12 +81,35 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
   if (region.has_spend()) region.set_cell_price(price_sum / std::max(all_working, 1U));
 }
 
+// What most refusals name.
+Status::Limit RefusedFor(const RegionSurvey::Traffic& traffic) {
+  if (traffic.by_reason.empty()) return Status::REFUSALS;
+  switch (std::ranges::max_element(traffic.by_reason, {}, [](const auto& entry) {
+            return entry.second;
+          })->first) {
+    case v1::Refusal::OVER_HARD_LIMIT:
+      return Status::HOSTS_HARD_LIMIT;
+    case v1::Refusal::NO_TIME:
+      return Status::DEADLINE;
+    case v1::Refusal::RANKER_FAILED:
+      return Status::RANKER_FAILURES;
+    case v1::Refusal::TOO_MANY_REQUESTS:
+      return Status::REQUESTS_IN_FLIGHT;
+    case v1::Refusal::NO_HOST:
+      return Status::NO_HOSTS;
+    case v1::Refusal::OVERLOADED:
+      return Status::PROCESSOR_TIME;
+    default:
+      return Status::REFUSALS;
+  }
+}
+
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
                            bool fleet_granted, bool fleet_spent) {
   if (!seen.heard) return Status::UNKNOWN;
   if (snapshot.IsDrained(region.name())) return Status::DRAINED;
   if (region.live_hosts() == 0) return Status::NO_HOSTS;
-  if (snapshot.pinned_depth()) return Status::PIN;
+  if (seen.pressure >= 1) return Status::PROCESSOR_TIME;
   double allowed = 0;
   double live_lanes = 0;
   bool floored = false;
@@ -95,11 +122,17 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   Status::Limit cap = fleet_granted ? Status::FLEET_BUDGET : Status::ALLOWANCES;
   if (allowed >= kGranted * region.budget()) cap = Status::REGION_BUDGET;
   if (allowed >= kGranted * snapshot.policy().host_budget() * live_lanes) cap = Status::HOST_BUDGET;
+  const bool refuses = seen.traffic.refusals > 0;
+  if (snapshot.pinned_depth() && !refuses) return Status::PIN;
   if (region.spend() >= kSpent * allowed) return cap;
+  if (refuses) return RefusedFor(seen.traffic);
+  if (seen.pressure > 0) return Status::PROCESSOR_TIME;
   if (floored) return Status::PRICE_FLOOR;
   if (region.spend() >= kNearlySpent * allowed) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
-  return cap == Status::FLEET_BUDGET && fleet_spent ? cap : Status::DEMAND;
+  if (cap == Status::FLEET_BUDGET && fleet_spent) return cap;
+  const bool forbids = std::ranges::any_of(snapshot.policy().scorers(), &wire::Policy::Scorer::disabled);
+  return forbids ? Status::DISABLED_SCORERS : Status::DEMAND;
 }
 
 Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurvey& seen) {
@@ -111,6 +144,7 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
                       std::max<uint64_t>(snapshot.state().change().version(), 1));
   region.set_stranded(snapshot.plan().regions(index).stranded());
   region.set_price(snapshot.plan().regions(index).price());
+  region.set_pressure(seen.pressure);
   AddClasses(snapshot, index, seen, region);
   if (seen.live_gateways > 0 || (seen.heard && seen.silent_gateways == 0))
     *region.mutable_traffic() = SumTraffic({&seen, 1}, policy.deadline_ms());
@@ -181,7 +215,8 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.mutable_regions(index);
     const Status::Limit limit = BindingLimit(snapshot, surveys[index], region, fleet_granted, fleet_spent);
-    region.set_limit(limit == Status::DEMAND && view.change_age < kSettling ? Status::SETTLING : limit);
+    const bool spare = limit == Status::DEMAND || limit == Status::DISABLED_SCORERS;
+    region.set_limit(spare && view.change_age < kSettling ? Status::SETTLING : limit);
   }
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));
   AddAnswers(policy, surveys, status);

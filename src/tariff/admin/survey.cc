@@ -178,6 +178,11 @@ class Surveyor {
     const double rate = PerSecond(report);
     region.traffic.answers += report.answers() * rate;
     region.traffic.refusals += report.refusals() * rate;
+    for (const auto& [number, count] : report.refusals_by_reason()) {
+      const auto reason = static_cast<v1::Refusal::Reason>(
+          v1::Refusal::Reason_IsValid(static_cast<int>(number)) ? number : 0);
+      if (count > 0) region.traffic.by_reason[reason] += count * rate;
+    }
     region.traffic.errors += report.errors() * rate;
     region.traffic.fallbacks += report.fallbacks() * rate;
     std::vector<double>& latency = region.traffic.latency;
@@ -185,6 +190,10 @@ class Surveyor {
     for (int step = 0; step < report.latency_size(); ++step) latency[step] += report.latency(step) * rate;
     for (const auto& [name, count] : report.routed()) {
       if (const std::optional<int> to = snapshot_.FindRegion(name)) region.routed[*to] += count * rate;
+    }
+    for (const auto& [name, pressure] : report.pressure()) {
+      if (const std::optional<int> of = snapshot_.FindRegion(name))
+        regions_[*of].pressure = std::max<double>(regions_[*of].pressure, pressure);
     }
   }
 

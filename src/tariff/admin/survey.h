@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
 #include "tariff/admin/status.h"
+#include "tariff/v1/ranking.pb.h"
 
 namespace tariff {
 
@@ -34,6 +36,7 @@ struct RegionSurvey {
   struct Traffic {
     double answers = 0;
     double refusals = 0;
+    std::map<v1::Refusal::Reason, double> by_reason;
     double errors = 0;
     double fallbacks = 0;
     std::vector<double> latency;
@@ -50,6 +53,8 @@ struct RegionSurvey {
   int silent_gateways = 0;
   Traffic traffic;
   std::vector<double> routed;
+  // The highest that any region's gateways report for this one.
+  double pressure = 0;
 
   // The newest version that every node that may be doing work is known to have applied.
   uint64_t in_force = 0;

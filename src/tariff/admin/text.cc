@@ -1,6 +1,7 @@
 #include "tariff/admin/text.h"
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "absl/strings/ascii.h"
@@ -80,6 +81,13 @@ std::string Laggards(const Status& status, const std::string& region) {
   return FirstFew(std::move(names));
 }
 
+std::string DescribePressure(const Status::Region& region) {
+  const std::string cost =
+      region.pressure() > 1 ? "requests are refused"
+                            : "up to " + Percent(region.pressure(), 1) + " of requests get only the baseline";
+  return absl::StrCat("Tariff's own processes in ", region.name(), " are short of processor time: ", cost);
+}
+
 std::string Heading(const Status& status) {
   const wire::Change& change = status.change();
   const std::string lacking = DescribeLacking(status, Version{change.version()});
@@ -99,7 +107,11 @@ std::string Heading(const Status& status) {
        absl::StrFormat("%.0f answers/s, %.0f refusals/s, p50 %.0f ms and p99 %.0f ms of %.0f",
                        status.traffic().answers(), status.traffic().refusals(), status.traffic().p50_ms(),
                        status.traffic().p99_ms(), status.deadline_ms())}};
+  const auto& reasons = status.traffic().refusals_by_reason();
+  for (const auto& [reason, rate] : std::map<std::string, double>(reasons.begin(), reasons.end()))
+    rows.push_back({"Refused", absl::StrCat(Fixed(rate, rate < 10 ? 1 : 0), "/s: ", Words(reason))});
   for (const auto& region : status.regions()) {
+    if (region.pressure() > 0) rows.push_back({"Pressure", DescribePressure(region)});
     if (region.unknown_hosts() > 0)
       rows.push_back(
           {"Unknown", absl::StrCat("what ", region.unknown_hosts(), " of ", region.hosts(), " hosts in ",

@@ -113,7 +113,7 @@ function drawRegions(status) {
   const rows = status.regions.flatMap((region, index) => {
     const tint = colour(index);
     const name = html("span", `dot ${tint}`, region.name);
-    const limit = region.limit.toLowerCase().replace("_", " ");
+    const limit = region.limit.toLowerCase().replace(/_/g, " ");
     const classes = region.classes.map((pool) => {
       const cells = poolCells(pool, pool.allowance, pool.plan_price, tint);
       const rest = pool.resting_hosts > 0 ? `${whole(pool.resting_hosts)} resting` : "";

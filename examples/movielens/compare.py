@@ -1,0 +1,151 @@
+"""Trains the models, serves them, and prints held-out viewers' NDCG for Tariff and each pinned depth."""
+
+import argparse
+import itertools
+import subprocess
+import sys
+import time
+import urllib.request
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import grpc
+import numpy as np
+from tariff.v1 import ranking_pb2
+
+from model import SCORERS, Model, ndcg
+from train import DEPTHS, Query, Ratings, item_cost_us, mean_ndcg, train
+
+HERE = Path(__file__).resolve().parent
+HOSTS = 2
+# The rest of each lane's time is for Python's gRPC, which the ranker does not report.
+HOST_BUDGET = 0.5
+
+
+def policy(model: Model, queries: list[Query], qualities: bool) -> str:
+    lines = ["format = 1", "deadline_ms = 180", f"host_budget = {HOST_BUDGET}", "[scorers]"]
+    lines += [f"{name} = {{ item_cost_us = {item_cost_us(model, name, queries):.3f} }}" for name in SCORERS]
+    lines += ["[depths]"]
+    for name, quality in mean_ndcg(model, queries).items():
+        stages = ", ".join(f"{{ {scorer} = {items} }}" for scorer, items in zip(SCORERS, DEPTHS[name]))
+        stated = f", quality = {quality:.4f}" if qualities else ""
+        lines += [f"{name} = {{ stages = [{stages}]{stated} }}"]
+    lines += ["[classes.standard]", "lanes = 1", "[regions.local]", "[cells.local-0]", 'region = "local"']
+    lines += ['matchers = ["127.0.0.1:7410", "127.0.0.1:7411"]', f"hosts = {{ standard = {HOSTS} }}"]
+    return "\n".join(lines) + "\n"
+
+
+class Fleet:
+    """Runs until `stack` closes."""
+
+    def __init__(self, stack: ExitStack, folder: Path, ip: str) -> None:
+        self._stack, self._folder, self._ip = stack, folder, ip
+        self._certs = folder / "fleet/certs"
+        self._start("fleet", HERE.parent / "fleet.sh", folder / "policy.toml", folder / "fleet", ip)
+        self._await("fleet.log", "export")
+        for number in range(HOSTS):
+            ranker = f"unix:{folder}/ranker{number}"
+            self._start(f"ranker{number}", sys.executable, HERE / "ranker.py", folder, ranker)
+            self._start(
+                f"host{number}", "tariff-host", "--region", "local", "--class", "standard",
+                "--matchers", f"{ip}:7410,{ip}:7411", "--certs", self._certs, "--ranker", ranker,
+                "--number", number, "--http", f"{ip}:{7440 + number}",
+            )
+        for log in [*(f"host{number}.log" for number in range(HOSTS)), "fleet/gateway.log"]:
+            self._await(log, "ready\n")
+        channel = stack.enter_context(grpc.insecure_channel(f"{ip}:7400"))
+        self.rank = channel.stream_stream(
+            "/tariff.v1.Ranking/RankStream",
+            ranking_pb2.RankRequest.SerializeToString,
+            ranking_pb2.RankResponse.FromString,
+        )
+
+    def _start(self, name: str, *command: object) -> None:
+        words = ["setpriv", "--pdeathsig", "TERM", *map(str, command)]
+        with open(self._folder / f"{name}.log", "w") as log:
+            process = subprocess.Popen(words, stdout=log, stderr=log)
+        self._stack.enter_context(process)
+        self._stack.callback(process.terminate)
+
+    def _await(self, log: str, text: str) -> None:
+        give_up = time.monotonic() + 60
+        while text not in (self._folder / log).read_text():
+            if time.monotonic() > give_up:
+                sys.exit(f"the fleet did not start: see {self._folder / log}")
+            time.sleep(0.1)
+
+    def pin(self, depth: str | None) -> None:
+        access = ["--wait", "--coordinators", f"{self._ip}:7420", "--certs", str(self._certs)]
+        words = ["pin", depth] if depth else ["unpin"]
+        run = subprocess.run(["tariff", *words, *access], capture_output=True, text=True)
+        if run.returncode:
+            sys.exit(run.stderr)
+
+    def spent_s(self) -> float:
+        pages = [urllib.request.urlopen(f"http://{self._ip}:{7440 + n}/metrics") for n in range(HOSTS)]
+        lines = (line for page in pages for line in page)
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(b"tariff_host_spend_"))
+
+
+def play(fleet: Fleet, queries: list[Query], rate: float, warm_up: float, seconds: float) -> str:
+    """Sends the same requests at the same random times on each call. A refusal scores 0."""
+    dues = np.cumsum(np.random.default_rng(0).exponential(1 / rate, round(rate * (warm_up + seconds))))
+    first = round(rate * warm_up)
+    spent_before = 0.0
+
+    def requests() -> Iterator[ranking_pb2.RankRequest]:
+        nonlocal spent_before
+        began = time.monotonic()
+        for tag, (due, query) in enumerate(zip(dues, itertools.cycle(queries))):
+            time.sleep(max(0, began + due - time.monotonic()))
+            if tag == first:
+                spent_before = fleet.spent_s()
+            payload = query.seen.astype("<u2").tobytes()
+            features = [len(query.seen), np.log1p(query.seen).mean()]
+            yield ranking_pb2.RankRequest(tag=tag, value=1, payload=payload, features=features)
+
+    responses = [it for it in fleet.rank(requests()) if it.tag >= first and not it.HasField("pulse")]
+    compute_ms = (fleet.spent_s() - spent_before) * 1e3 / len(responses)
+    hidden = [queries[it.tag % len(queries)].hidden for it in responses]
+    quality = np.mean([ndcg(list(it.answer.items), liked) for it, liked in zip(responses, hidden)])
+    depths = Counter(it.answer.depth or "refused" for it in responses).most_common(3)
+    served = ", ".join(f"{depth} {count / len(responses):.0%}" for depth, count in depths)
+    return f"{quality:7.4f} {compute_ms:10.2f}  {served}"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="run", description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder for the model, the policy and the logs")
+    parser.add_argument("--rates", type=float, nargs="+", default=[200, 400, 800, 1600], help="a second")
+    parser.add_argument("--pins", nargs="*", choices=DEPTHS, default=list(DEPTHS), help="to compare with")
+    parser.add_argument("--warm-up", type=float, default=2, help="seconds before each measurement")
+    parser.add_argument("--seconds", type=float, default=5, help="of each measurement")
+    parser.add_argument("--trees", type=int, default=600, help="in the large model")
+    parser.add_argument("--no-qualities", action="store_true", help="leave them out of the policy")
+    parser.add_argument("--ip", default="127.0.0.1", help="a loopback address for the fleet")
+    options = parser.parse_args()
+    folder = options.folder.resolve()
+    if folder.exists():
+        parser.error(f"{folder} exists already")
+    folder.mkdir()
+
+    ratings, random = Ratings(), np.random.default_rng(1)
+    trainers, calibrators, held_out = np.split(random.permutation(len(ratings.stars)), [400, 535])
+    model = train(ratings, trainers, options.trees, random)
+    model.save(folder)
+    calibration = ratings.queries(calibrators, 3, random)
+    (folder / "policy.toml").write_text(policy(model, calibration, not options.no_qualities))
+    queries = ratings.queries(held_out, 8, random)
+    with ExitStack() as stack:
+        fleet = Fleet(stack, folder, options.ip)
+        print(f"{'rate':>6} {'allocator':14} {'NDCG@10':>7} {'ms/request':>10}  depths served")
+        for rate, pin in itertools.product(options.rates, [None, *options.pins]):
+            fleet.pin(pin)
+            result = play(fleet, queries, rate, options.warm_up, options.seconds)
+            print(f"{rate:6.0f} {f'pin {pin}' if pin else 'Tariff':14} {result}", flush=True)
+
+
+if __name__ == "__main__":
+    main()

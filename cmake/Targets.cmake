@@ -12,6 +12,19 @@ function(tariff_library name)
   target_link_libraries(${name} ${scope} ${ARGN})
 endfunction()
 
+# Adds gRPC's library to `target`, and its classes for the services of proto/`name`.proto.
+function(tariff_grpc_service target name)
+  pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++)
+  find_program(GRPC_CPP_PLUGIN grpc_cpp_plugin REQUIRED)
+  set(protos ${PROJECT_SOURCE_DIR}/proto)
+  add_custom_command(OUTPUT ${name}.grpc.pb.cc ${name}.grpc.pb.h
+    COMMAND protobuf::protoc -I ${protos} --plugin=protoc-gen-grpc=${GRPC_CPP_PLUGIN} --grpc_out . ${name}.proto
+    DEPENDS ${protos}/${name}.proto)
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${name}.grpc.pb.cc)
+  target_include_directories(${target} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+  target_link_libraries(${target} PUBLIC PkgConfig::GRPC)
+endfunction()
+
 # A GoogleTest program of the sources in the current folder.
 function(tariff_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)

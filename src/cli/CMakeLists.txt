@@ -5,6 +5,7 @@ set_source_files_properties(main.cc PROPERTIES COMPILE_DEFINITIONS TARIFF_VERSIO
 target_link_libraries(tariff PRIVATE
   CLI11::CLI11
   fennel_daemon
+  fennel_server
   tariff_daemons
   tariff_check
   tariff_lab

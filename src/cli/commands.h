@@ -14,6 +14,7 @@ void OnRun(CLI::App& command, std::function<absl::Status()> action);
 void AddCerts(CLI::App& app);
 void AddDemo(CLI::App& app, CLI::App& lab);
 void AddLabRun(CLI::App& lab);
+void AddLabRanker(CLI::App& lab);
 void AddStore(CLI::App& app);
 void AddStatus(CLI::App& app);
 void AddRankAndExplain(CLI::App& app);

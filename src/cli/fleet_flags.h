@@ -8,7 +8,13 @@ namespace tariff::cli {
 
 // The flags of every command that starts a scenario's fleet.
 inline void AddFleetFlags(CLI::App& command, lab::FleetOptions& fleet, int& first_port) {
-  command.add_flag("--real-cpu", fleet.real_cpu, "Lanes are threads that burn processor time");
+  CLI::Option* real_cpu =
+      command.add_flag("--real-cpu", fleet.real_cpu, "Lanes are threads that burn processor time");
+  command
+      .add_option("--grpc-ranker", fleet.grpc_ranker,
+                  "Each host calls a ranker in another process, in this way")
+      ->check(CLI::IsMember({"stream", "unary"}))
+      ->excludes(real_cpu);
   command.add_option("--first-port", first_port, "Nodes listen on ports from this one up")
       ->check(CLI::Range(1024, lab::kPortLimit))
       ->capture_default_str();

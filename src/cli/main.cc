@@ -38,6 +38,7 @@ int main(int argc, char** argv) {
   tariff::cli::AddCheck(lab);
   tariff::cli::AddSimulate(lab);
   tariff::cli::AddRival(lab);
+  tariff::cli::AddLabRanker(lab);
 
   // Last, because subcommands inherit a footer.
   app.footer(tariff::kExitCodes);

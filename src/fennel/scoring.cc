@@ -104,18 +104,25 @@ void Candidates::Rescore(ScorerId scorer, std::span<Key> keys) const {
   ScoreAgain(terms_, scorer, kSigma[scorer], keys.data(), static_cast<int>(keys.size()));
 }
 
-double Candidates::Quality(std::span<const Key> answer) const {
+double RankWeight(size_t rank) {
   static const std::array<double, kAnswerItems> weights = [] {
     std::array<double, kAnswerItems> list{};
     double sum = 0;
-    for (int rank = 0; rank < kAnswerItems; ++rank) sum += list[rank] = 1 / std::log2(rank + 2);
-    for (double& weight : list) weight /= sum * 256;
+    for (int place = 0; place < kAnswerItems; ++place) sum += list[place] = 1 / std::log2(place + 2);
+    for (double& weight : list) weight /= sum;
     return list;
   }();
+  return weights[rank];
+}
+
+double Candidates::ItemQuality(Key key) const {
+  return std::max(Relevance(terms_, Hash(terms_, Position(key)), Position(key)), 0) / 256.0;
+}
+
+double Candidates::Quality(std::span<const Key> answer) const {
   double quality = 0;
-  for (size_t rank = 0; rank < std::min(answer.size(), weights.size()); ++rank) {
-    const int position = Position(answer[rank]);
-    quality += weights[rank] * std::max(Relevance(terms_, Hash(terms_, position), position), 0);
+  for (size_t rank = 0; rank < std::min<size_t>(answer.size(), kAnswerItems); ++rank) {
+    quality += RankWeight(rank) * ItemQuality(answer[rank]);
   }
   return quality;
 }

@@ -25,6 +25,7 @@ class Candidates {
   void ScoreRange(ScorerId scorer, int first, std::span<Key> keys) const;
   // Replaces each key's score with this scorer's.
   void Rescore(ScorerId scorer, std::span<Key> keys) const;
+  double ItemQuality(Key key) const;
   // Of an answer with these items, best first.
   double Quality(std::span<const Key> answer) const;
 
@@ -38,6 +39,9 @@ class Candidates {
  private:
   Terms terms_;
 };
+
+// In an answer's quality, for ranks from 0. They add up to 1.
+double RankWeight(size_t rank);
 
 // The `count` greatest keys, greatest first; all of them if there are fewer.
 std::vector<Key> Best(std::span<const Key> keys, int count);

@@ -157,6 +157,12 @@ TEST_F(StreamTest, ALaneCarriesOnAfterEachKindOfFailureAndCallsNoRequestMalforme
   }
 }
 
+TEST_F(StreamTest, ACallThatTheHostWasSlowToSendDoesNotFail) {
+  Connect(Respond, milliseconds(300));
+  loop_.Defer([] { std::this_thread::sleep_for(milliseconds(400)); });
+  EXPECT_FALSE(Score({kSound})[0].failed);
+}
+
 TEST_F(StreamTest, AResponseToAnIdleLaneIsDropped) {
   Connect(Respond);
   Score({kAnsweredTwice});

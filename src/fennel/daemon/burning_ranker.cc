@@ -1,7 +1,7 @@
 #include "fennel/daemon/burning_ranker.h"
 
 #include "tariff/economy/random.h"
-#include "tariff/node/host/thread_lanes.h"
+#include "tariff/node/host/lane_stopwatch.h"
 
 namespace fennel {
 
@@ -18,16 +18,9 @@ class BurningRanker::BurningRanking final : public tariff::Ranking {
   }
 
   absl::Status Score(int stage, int begin, int end) override {
-    const auto cost =
-        std::chrono::nanoseconds(static_cast<int64_t>(1e3 * item_us_ * (end - begin) / owner_.speed_factor_));
-    // Processor time, so that a thread that is kept waiting takes longer, as real work would.
-    const auto until = tariff::ThreadCpuTime() + cost;
+    const auto from = tariff::ThreadCpuTime();
     if (absl::Status status = ranking_->Score(stage, begin, end); !status.ok()) return status;
-    volatile uint64_t heat = 1;
-    while (tariff::ThreadCpuTime() < until) {
-      for (int round = 0; round < 400; ++round) heat = tariff::Random::Mix(heat);
-    }
-    owner_.burnt_ns_ += cost.count();
+    owner_.Burn(from, item_us_ * (end - begin));
     return absl::OkStatus();
   }
 
@@ -38,6 +31,25 @@ class BurningRanker::BurningRanking final : public tariff::Ranking {
   std::unique_ptr<fennel::Ranking> ranking_;
   double item_us_ = 0;  // of the open stage
 };
+
+void BurningRanker::Burn(std::chrono::nanoseconds from, double us) {
+  const auto until = from + std::chrono::nanoseconds(static_cast<int64_t>(1e3 * us / speed_factor_));
+  volatile uint64_t heat = 1;
+  auto now = from;
+  while ((now = tariff::ThreadCpuTime()) < until) {
+    for (int round = 0; round < 400; ++round) heat = tariff::Random::Mix(heat);
+  }
+  burnt_ns_ += (now - from).count();
+}
+
+void BurningRanker::ScoreTogether(std::span<tariff::Slice> slices) {
+  Burn(tariff::ThreadCpuTime(), hardware_.call_us);
+  for (tariff::Slice& slice : slices) {
+    const auto from = tariff::ThreadCpuTime();
+    slice.status = slice.ranking->Score(slice.stage, slice.begin, slice.end);
+    slice.took = std::chrono::floor<tariff::Duration>(tariff::ThreadCpuTime() - from);
+  }
+}
 
 absl::StatusOr<std::unique_ptr<tariff::Ranking>> BurningRanker::Begin(const tariff::v1::RankRequest& request,
                                                                       const tariff::Catalog& catalog) {

@@ -18,11 +18,18 @@ class BurningRanker final : public tariff::Ranker {
   std::chrono::nanoseconds burnt() const { return std::chrono::nanoseconds(burnt_ns_); }
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  bool CallsAreCostly() const override { return hardware_.call_us > 0; }
+  int BatchItems() const override { return hardware_.batch_items; }
+  void ScoreTogether(std::span<tariff::Slice> slices) override;
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
                                                          const tariff::Catalog& catalog) override;
 
  private:
   class BurningRanking;
+
+  // Keeps the thread busy until it has used `us` at speed 1 since `from`. Processor time, so that a thread
+  // that is kept waiting takes longer, as real work would.
+  void Burn(std::chrono::nanoseconds from, double us);
 
   fennel::Ranker ranker_;
   Hardware hardware_;

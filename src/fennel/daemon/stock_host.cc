@@ -1,11 +1,11 @@
 #include "fennel/daemon/stock_host.h"
 
 #include <CLI/CLI.hpp>
-#include <cmath>
 #include <iostream>
 
 #include "fennel/daemon/burning_ranker.h"
 #include "fennel/daemon/conditions.h"
+#include "fennel/daemon/hardware_flags.h"
 #include "fennel/daemon/timed_ranker.h"
 #include "fennel/emulated_host.h"
 #include "tariff/node/host/host_flags.h"
@@ -19,10 +19,7 @@ struct StockOptions {
   tariff::HostOptions host;
   std::string ranker;
   int patience_ms = 500;
-  std::vector<double> speed{kAllOnes.begin(), kAllOnes.end()};
-  double cost_jitter = kDefaultCostJitter;
-  double call_us = 0;
-  int batch_items = 0;
+  Hardware hardware;
   std::filesystem::path world;
   bool real_cpu = false;
   HostMaker make_emulated;
@@ -55,16 +52,8 @@ ScoringTime RunBurning(tariff::HostProcess& process, const StockOptions& options
 }
 
 absl::Status RunFennel(const StockOptions& options) {
-  // CLI11's ranges let NaN through.
-  const auto is_nan = [](double number) { return std::isnan(number); };
-  if (is_nan(options.cost_jitter) || is_nan(options.call_us) || std::ranges::any_of(options.speed, is_nan)) {
-    return absl::InvalidArgumentError("--speed, --cost-jitter and --call-us take numbers");
-  }
-  Hardware hardware{.lanes = options.host.lanes,
-                    .cost_jitter = options.cost_jitter,
-                    .call_us = options.call_us,
-                    .batch_items = options.batch_items};
-  std::ranges::copy(options.speed, hardware.speed.begin());
+  Hardware hardware = options.hardware;
+  hardware.lanes = options.host.lanes;
   absl::StatusOr<tariff::HostProcess> process = tariff::HostProcess::Make(options.host);
   if (!process.ok()) return process.status();
   const ScoringTime scoring = (options.real_cpu ? RunBurning : RunEmulated)(*process, options, hardware);
@@ -79,7 +68,9 @@ std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emu
   const auto options = std::make_shared<StockOptions>();
   options->make_emulated = std::move(make_emulated);
   tariff::AddHostFlags(command, options->host);
-  command.add_option("--ranker", options->ranker, "HOST:PORT of a gRPC ranker on loopback, or `fennel`")
+  command
+      .add_option("--ranker", options->ranker,
+                  "A gRPC ranker at HOST:PORT on loopback or unix:PATH, or `fennel`")
       ->required();
   command
       .add_option("--patience-ms", options->patience_ms,
@@ -88,23 +79,7 @@ std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emu
       ->capture_default_str();
 
   const std::string group = "With --ranker fennel";
-  command.add_option("--speed", options->speed, "Of light, medium, large and rerank, with commas between")
-      ->delimiter(',')
-      ->expected(kScorerCount)
-      ->check(CLI::Range(kLeastSpeed, 1 / kLeastSpeed))
-      ->group(group);
-  command.add_option("--cost-jitter", options->cost_jitter, "How far chance moves a scorer's time")
-      ->check(CLI::Range(0.0, 1.0))
-      ->capture_default_str()
-      ->group(group);
-  command.add_option("--call-us", options->call_us, "What each call of a scorer takes beyond its items")
-      ->check(CLI::Range(0.0, 1e6))
-      ->group(group);
-  command.add_option("--batch-items", options->batch_items, "The most items in a call that requests share")
-      ->check(CLI::NonNegativeNumber)
-      ->group(group);
-  command.add_option("--world", options->world, "A file with a speed_factor, read again on SIGHUP")
-      ->group(group);
+  AddHardwareFlags(command, options->hardware, options->world, group);
   command.add_flag("--real-cpu", options->real_cpu, "Burn processor time on threads instead of waiting")
       ->group(group);
 

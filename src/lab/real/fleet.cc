@@ -44,7 +44,8 @@ absl::Status CopyDisk(const fs::path& from, const fs::path& to) {
 
 }  // namespace
 
-Fleet::Fleet(Launch launch) : launch_(std::move(launch)), processes_(launch_.layout.size()) {
+Fleet::Fleet(Launch launch)
+    : launch_(std::move(launch)), processes_(launch_.layout.size()), rankers_(launch_.layout.size()) {
   for (NodeId id = 0; id < launch_.layout.size(); ++id) {
     if (About(id).IsProcess() && launch_.placement.IsHere(id)) nodes_.push_back(id);
   }
@@ -105,6 +106,12 @@ absl::Status Fleet::Spawn(NodeId node, bool first) {
       Process::Start(launch_.Command(node, first), launch_.placement.sites[node].surroundings, log.get());
   if (!process.ok()) return process.status();
   processes_[node] = *std::move(process);
+  if (!first || About(node).kind != Node::Kind::kHost || launch_.options.grpc_ranker.empty())
+    return absl::OkStatus();
+  process =
+      Process::Start(launch_.RankerCommand(node), launch_.placement.sites[node].surroundings, log.get());
+  if (!process.ok()) return process.status();
+  rankers_[node] = *std::move(process);
   return absl::OkStatus();
 }
 
@@ -130,6 +137,7 @@ absl::Status Fleet::Failure(NodeId node, std::string_view what) const {
 
 absl::Status Fleet::CheckAlive() {
   for (const NodeId node : nodes_) {
+    if (rankers_[node].Poll()) return Failure(node, "lost its ranker");
     const std::optional<int> status = processes_[node].Poll();
     if (!status) continue;
     if (WIFSIGNALED(*status))
@@ -168,7 +176,7 @@ absl::Status Fleet::Tell(NodeId node, const Faults& faults) {
     conditions.bias.cost[s] = faults.Bias(Event::Of::kCost, s);
   }
   LAB_TRY(fennel::WriteConditions(launch_.World(node), conditions));
-  processes_[node].Signal(SIGHUP);
+  (ranker_pid(node) != 0 ? rankers_ : processes_)[node].Signal(SIGHUP);
   return absl::OkStatus();
 }
 

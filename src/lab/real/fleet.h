@@ -31,6 +31,8 @@ class Fleet {
   const std::vector<NodeId>& nodes() const { return nodes_; }
   // 0 while it is down.
   pid_t pid(NodeId node) const { return processes_[node].pid(); }
+  // Of the gRPC ranker beside a host; 0 without one.
+  pid_t ranker_pid(NodeId node) const { return rankers_[node].pid(); }
 
  private:
   explicit Fleet(Launch launch);
@@ -45,6 +47,8 @@ class Fleet {
   Descriptor lock_;
   std::vector<NodeId> nodes_;
   std::vector<Process> processes_;  // by node
+  // By node. They outlive their hosts' faults.
+  std::vector<Process> rankers_;
   std::vector<Process> killed_;
 };
 

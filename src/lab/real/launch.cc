@@ -25,19 +25,30 @@ struct Words {
   }
 };
 
+// Of a host's gRPC ranker. It is short, as a socket's path must be.
+std::string RankerAddress(const Launch& launch, NodeId host) {
+  return "unix:" + (launch.options.folder / "world" / std::to_string(host)).string();
+}
+
+void AddHardware(const Launch& launch, NodeId host, Words& words) {
+  const HardwareClass& hardware = launch.scenario.classes[launch.layout.nodes[host].hardware];
+  words.Add("--speed", fmt::join(hardware.speed, ","));
+  words.Add("--cost-jitter", launch.scenario.cost_jitter);
+  words.Add("--call-us", hardware.call_us);
+  words.Add("--batch-items", hardware.batch_items);
+  words.Add("--world", launch.World(host));
+}
+
 void AddHost(const Launch& launch, NodeId id, Words& words) {
   const Node& node = launch.layout.nodes[id];
   const HardwareClass& hardware = launch.scenario.classes[node.hardware];
   words.Add("--class", hardware.name);
   words.Add("--number", node.number);
   words.Add("--matchers", launch.layout.Addresses(launch.layout.cells[node.cell].matchers));
-  words.Add("--ranker", "fennel");
   words.Add("--lanes", hardware.lanes);
-  words.Add("--speed", fmt::join(hardware.speed, ","));
-  words.Add("--cost-jitter", launch.scenario.cost_jitter);
-  words.Add("--call-us", hardware.call_us);
-  words.Add("--batch-items", hardware.batch_items);
-  words.Add("--world", launch.World(id));
+  const bool remote = !launch.options.grpc_ranker.empty();
+  words.Add("--ranker", remote ? RankerAddress(launch, id) : "fennel");
+  if (!remote) AddHardware(launch, id, words);
   if (launch.options.real_cpu) words.Add("--real-cpu");
   if (!launch.options.ledgers) return;
   words.Add("--ledger", launch.Ledger(id));
@@ -81,6 +92,15 @@ std::filesystem::path Launch::File(std::string_view kind, NodeId node) const {
   std::string name = layout.nodes[node].name;
   std::ranges::replace(name, '/', '.');
   return options.folder / kind / name;
+}
+
+std::vector<std::string> Launch::RankerCommand(NodeId host) const {
+  Words words{{TariffPath(), "lab", "ranker"}};
+  words.Add("--listen", RankerAddress(*this, host));
+  words.Add("--payload-bytes", scenario.payload_bytes);
+  if (options.grpc_ranker == "unary") words.Add("--unary");
+  AddHardware(*this, host, words);
+  return words.all;
 }
 
 std::vector<std::string> Launch::Command(NodeId id, bool first) const {

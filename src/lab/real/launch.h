@@ -17,6 +17,8 @@ struct FleetOptions {
   bool plaintext = false;
   bool ledgers = false;
   bool real_cpu = false;
+  // How hosts call a ranker in another process: `stream` or `unary`. Empty for one of their own.
+  std::string grpc_ranker;
   // A rival to run in Tariff's place, or empty.
   std::string allocator;
   std::string log_level = "info";
@@ -40,6 +42,8 @@ struct Launch {
 
   // The command that an operator would use. Only a store member's first differs from its later ones.
   std::vector<std::string> Command(NodeId id, bool first) const;
+  // That of the gRPC ranker beside a host.
+  std::vector<std::string> RankerCommand(NodeId host) const;
 
   std::filesystem::path File(std::string_view kind, NodeId node) const;
 };

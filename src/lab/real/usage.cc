@@ -58,6 +58,10 @@ void Usage::Sample(Duration at) {
   for (auto& [name, role] : roles_) role = {.cpu = role.cpu};
   for (const auto& [name, clock] : threads_) CountCpu(clock, roles_[name], readings);
   for (const NodeId node : fleet_.nodes()) {
+    if (clockid_t clock{};
+        fleet_.ranker_pid(node) != 0 && clock_getcpuclockid(fleet_.ranker_pid(node), &clock) == 0) {
+      CountCpu(clock, roles_["ranker"], readings);
+    }
     if (fleet_.pid(node) == 0) continue;
     const Node::Kind kind = fleet_.launch().layout.nodes[node].kind;
     Role& role = roles_[std::string(KindName(kind))];

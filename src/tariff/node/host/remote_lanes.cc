@@ -7,6 +7,8 @@
 namespace tariff {
 namespace {
 
+constexpr Duration kStall = std::chrono::milliseconds(5);
+
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
 
 // Hands each response to its ranking.
@@ -28,10 +30,7 @@ void Take(v1::ScoreCallResponse& response, CallOutcome& outcome) {
 class RemoteLanes::Lane {
  public:
   Lane(RemoteLanes& owner, Loop& loop, int number)
-      : owner_(owner), number_(number), timeout_(loop, [this](Time now) {
-          std::exchange(stream_, nullptr)->Drop();
-          End(now, absl::DeadlineExceededError("no response in time"));
-        }) {}
+      : owner_(owner), number_(number), timeout_(loop, [this](Time now) { OnTimeout(now); }) {}
 
   void Run(Time now, Call call) {
     CallOutcome& outcome = outcome_.emplace(call_ = std::move(call));
@@ -51,6 +50,7 @@ class RemoteLanes::Lane {
     if (!stream_)
       owner_.channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
     stream_->Write(asked);
+    excused_ = false;
     timeout_.Set(deadline_);
   }
 
@@ -81,6 +81,14 @@ class RemoteLanes::Lane {
     Lane* lane_;
   };
 
+  void OnTimeout(Time now) {
+    // A host that stood still may not even have sent the call.
+    if (now - deadline_ > kStall && !std::exchange(excused_, true))
+      return timeout_.Set(now + owner_.patience_);
+    std::exchange(stream_, nullptr)->Drop();
+    End(now, absl::DeadlineExceededError("no response in time"));
+  }
+
   void OnResponse(Time now, std::string_view bytes) {
     v1::ScoreCallResponse response;
     google::protobuf::MessageLite* expected = &response;
@@ -110,6 +118,7 @@ class RemoteLanes::Lane {
   Call call_;
   std::optional<CallOutcome> outcome_;
   Time deadline_;
+  bool excused_ = false;
 };
 
 RemoteLanes::RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,

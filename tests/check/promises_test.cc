@@ -111,6 +111,20 @@ TEST_F(Doctored, PacketLossExcusesAFewRefusalsWhileItLasts) {
   EXPECT_THAT(Broken(), ElementsAre("refused_without_cause", "refused_by_worst_loss"));
 }
 
+TEST_F(Doctored, AShortageOfProcessorTimeExcusesRefusalsButNoCollapse) {
+  const std::string event = "[[events]]\nat_s = 9\nfor_s = 3\ndo = ";
+  const std::string stalls = event + "'stall'\nrole = 'router'\nshare = 0.25\nlength_ms = ";
+  RefuseBetween(10500ms, 11s, v1::Refusal::NO_TIME);
+  AddEvents(stalls + "[5, 30]");
+  EXPECT_THAT(Broken(), ElementsAre("refused_without_cause"));
+  for (const std::string& pressure : {stalls + "[5, 65]", event + "'squeeze'\ncores = 0.4"}) {
+    AddEvents(pressure);
+    EXPECT_THAT(Broken(), IsEmpty()) << pressure;
+  }
+  RefuseBetween(9s, 12s, v1::Refusal::NO_TIME);
+  EXPECT_THAT(Broken(), ElementsAre("refused_by_worst_pressure"));
+}
+
 TEST_F(Doctored, UsersWithNoRegionInReachMayBeRefused) {
   AddEvents("[[events]]\nat_s = 9\ndo = 'kill'\nrole = 'router'\nfor_s = 2");
   RefuseBetween(9s, 11s, v1::Refusal::UNREACHABLE);

@@ -18,13 +18,26 @@ using summary::Refusals;
 constexpr double kMostByOneFault = 1e-4;
 // Of the requests that would be lost if each were one packet, sent once.
 constexpr double kMostByPacketLoss = 0.1;
+// However short of processor time, a fleet answers this many a second for each core that one machine has
+// left. That is under half of what it takes at full depth.
+constexpr double kLeastAnswersACore = 1000;
 // A tenth of a second is an outage if this share of a region's users are refused.
 constexpr double kOutageShare = 0.5;
 
-enum Cause { kOverload, kNoWay, kBriefOverload, kFault, kPacketLoss, kClientStall, kNoCause, kCauseCount };
+enum Cause {
+  kOverload,
+  kNoWay,
+  kBriefOverload,
+  kFault,
+  kPacketLoss,
+  kPressure,
+  kClientStall,
+  kNoCause,
+  kCauseCount
+};
 constexpr std::array<const char*, kCauseCount> kCauseNames = {
-    "in_overload",       "with_no_way",     "in_brief_overload", "after_a_fault",
-    "under_packet_loss", "by_client_stall", "without_cause"};
+    "in_overload",       "with_no_way",    "in_brief_overload", "after_a_fault",
+    "under_packet_loss", "under_pressure", "by_client_stall",   "without_cause"};
 using ByCause = std::array<double, kCauseCount>;
 
 // A second's capacity is an average, but a request cannot wait out a part in which faults leave too little.
@@ -87,7 +100,9 @@ class Causes {
     if (refusals.cut_off()) return kNoWay;
     if (by_fleet && brief_overloads_.Near(static_cast<int>(refusals.tenth()))) return kBriefOverload;
     if (refusals.fault() < 0) return otherwise;
-    return scenario_.events[refusals.fault()].loss < 1 ? kPacketLoss : kFault;
+    const Event& fault = scenario_.events[refusals.fault()];
+    if (fault.IsPressure()) return kPressure;
+    return fault.loss < 1 ? kPacketLoss : kFault;
   }
 
  private:
@@ -111,7 +126,7 @@ class Causes {
 struct Tally {
   ByCause refused{};
   std::map<uint32_t, double> by_reason;
-  std::map<int, double> by_fault;  // those of kFault and kPacketLoss
+  std::map<int, double> by_fault;  // those of kFault, kPacketLoss and kPressure
   std::map<std::pair<int, int>, ByCause> by_origin_tenth;
 };
 
@@ -123,7 +138,7 @@ Tally Count(const Evidence& evidence, Causes causes, Findings& findings) {
     tally.refused[cause] += count;
     tally.by_reason[refusals.reason()] += count;
     tally.by_origin_tenth[{refusals.origin(), refusals.tenth()}][cause] += count;
-    if (cause == kFault || cause == kPacketLoss) tally.by_fault[refusals.fault()] += count;
+    if (cause >= kFault && cause <= kPressure) tally.by_fault[refusals.fault()] += count;
     const auto describe = [&] {
       return At(absl::StrFormat("%d of %s's users got %s", refusals.count(),
                                 evidence.scenario.regions[refusals.origin()].name,
@@ -135,30 +150,45 @@ Tally Count(const Evidence& evidence, Causes causes, Findings& findings) {
   return tally;
 }
 
-// Of the users whose region the fault is in, or of all.
-double RequestsDuring(const Evidence& evidence, const Event& fault) {
+// Those of the users whose region the fault is in, or of all, from a deadline before it to a second after.
+// With `served` a second, only those beyond that.
+double RequestsAround(const Evidence& evidence, const Event& fault, double served = 0) {
+  const Scenario& scenario = evidence.scenario;
+  const Duration end = std::min(fault.end, scenario.duration - kSecond) + kSecond;
   double requests = 0;
-  for (int origin = 0; origin < evidence.fleet.regions(); ++origin) {
-    if (fault.region.value_or(origin) != origin) continue;
-    for (Duration at = fault.at; at < std::min(fault.end, evidence.scenario.duration); at += kTenth)
-      requests += evidence.fleet.Expected(origin, at, std::min(at + kTenth, fault.end));
+  for (Duration at = fault.at - scenario.deadline; at < end; at += kTenth) {
+    double rate = 0;
+    for (int origin = 0; origin < scenario.region_count(); ++origin)
+      rate += fault.region.value_or(origin) == origin ? scenario.regions[origin].RateAt(Seconds(at)) : 0;
+    requests += std::max(0.0, rate - served) * Seconds(kTenth);
   }
   return requests;
 }
 
+// What a fault that goes on striking may cost, beyond what any fault may.
+double MostRefused(const Evidence& evidence, const Event& fault) {
+  if (fault.kind == Event::Kind::kSqueeze)
+    return RequestsAround(evidence, fault, kLeastAnswersACore * fault.cores);
+  const double share =
+      fault.kind == Event::Kind::kStall ? fault.stalls.share : kMostByPacketLoss * fault.loss;
+  return share * RequestsAround(evidence, fault);
+}
+
 void CheckFaults(const Evidence& evidence, const Tally& tally, double requests, Findings& findings) {
+  const double by_any = kMostByOneFault * requests;
   for (const auto& [index, refused] : tally.by_fault) {
     const Event& fault = evidence.scenario.events[index];
     const auto describe = [&, event = index] { return At(absl::StrFormat("event %d", event), fault.at); };
-    if (fault.loss < 1) {
-      const double struck = fault.loss * RequestsDuring(evidence, fault);
-      findings.Peak("refused_by_worst_loss", refused / (struck + kMostByOneFault * requests), describe);
+    if (fault.IsPressure() || fault.loss < 1) {
+      findings.Peak(fault.IsPressure() ? "refused_by_worst_pressure" : "refused_by_worst_loss",
+                    refused / (by_any + MostRefused(evidence, fault)), describe);
     } else {
       findings.Peak("refused_by_worst_fault", refused, describe);
     }
   }
-  findings.AtMost("refused_by_worst_fault", kMostByOneFault * requests);
-  findings.AtMost("refused_by_worst_loss", kMostByPacketLoss);
+  findings.AtMost("refused_by_worst_fault", by_any);
+  findings.AtMost("refused_by_worst_loss", 1);
+  findings.AtMost("refused_by_worst_pressure", 1);
 }
 
 // An outage is put down to the cause of most of its refusals.
@@ -201,7 +231,7 @@ void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Fi
   BriefOverloads brief_overloads(evidence);
   const Tally tally = Count(evidence, Causes(evidence.scenario, seconds, brief_overloads), findings);
   findings.Note("refused", std::reduce(tally.refused.begin(), tally.refused.end()));
-  for (const Cause cause : {kOverload, kNoWay, kFault, kPacketLoss}) {
+  for (const Cause cause : {kOverload, kNoWay, kFault, kPacketLoss, kPressure}) {
     if (tally.refused[cause] > 0)
       findings.Note(std::string("refused_") + kCauseNames[cause], tally.refused[cause]);
   }

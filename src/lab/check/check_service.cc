@@ -77,7 +77,7 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
   for (int index = 0; index < std::ssize(seconds); ++index) {
     const ScoredSecond& second = seconds[index];
     // A second's capacity is an average, but a request cannot wait out a part in which there is none.
-    bool counts = second.overloaded;
+    bool counts = second.overloaded && !Starved(evidence.scenario, index);
     for (int origin = 0; origin < evidence.fleet.regions() && counts && evidence.scenario.excuse_outages;
          ++origin) {
       counts = second.stranded[origin] || !evidence.outages.CutOffNear(origin, (index + 1) * kSecond);
@@ -92,7 +92,7 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
 }
 
 // While a region refuses in every tenth of a second, the middle of that second should hold only baselines.
-void CheckOptionalWork(const Summary& summary, Findings& findings) {
+void CheckOptionalWork(const Evidence& evidence, Findings& findings) {
   constexpr int kEdge = 2;
   constexpr int kSteps = kTenth / kStep;
   const auto sum = [](const auto& series, int from, int to) {
@@ -100,10 +100,11 @@ void CheckOptionalWork(const Summary& summary, Findings& findings) {
   };
   double optional = 0;
   double total = 0;
-  for (const summary::Region& region : summary.regions()) {
+  for (const summary::Region& region : evidence.summary.regions()) {
     for (int first = 0; first < region.refusals_size(); first += kTenths) {
       const auto tenths = region.refusals().begin() + first;
-      if (std::count(tenths, tenths + kTenths, 0) > 0) continue;
+      if (std::count(tenths, tenths + kTenths, 0) > 0 || Starved(evidence.scenario, first / kTenths))
+        continue;
       optional += sum(region.optional_spend(), first + kEdge, first + kTenths - kEdge);
       total += sum(region.spend(), (first + kEdge) * kSteps, (first + kTenths - kEdge) * kSteps);
     }
@@ -131,7 +132,7 @@ void CheckService(const Evidence& evidence, Scores seconds, Findings& findings) 
                 findings.Audited("answers_abroad") / std::max(findings.Audited("answers"), 1.0));
   CheckRefusals(evidence, seconds, requests, findings);
   CheckGoodput(evidence, seconds, findings);
-  CheckOptionalWork(evidence.summary, findings);
+  CheckOptionalWork(evidence, findings);
   findings.Note("host_refusals_checked", findings.Audited("host_refusals_checked"));
   findings.AtMost("refusals_under_hard_limit");
   findings.Note("cuts_checked", findings.Audited("cuts_checked"));

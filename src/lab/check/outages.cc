@@ -46,6 +46,18 @@ std::vector<FaultList> FaultsByNode(const Scenario& scenario, const Layout& layo
 
 }  // namespace
 
+bool Starves(const Scenario& scenario, const Event& event) {
+  return event.kind == Event::Kind::kSqueeze ||
+         (event.kind == Event::Kind::kStall && event.stalls.longest > scenario.deadline / 6);
+}
+
+bool Starved(const Scenario& scenario, int second) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    return Starves(scenario, event) && event.at < (second + 1) * kSecond &&
+           (second - 1) * kSecond < event.end;
+  });
+}
+
 Outages::Outages(const Fleet& fleet) : fleet_(fleet), reach_(fleet), cohort_of_(fleet.hosts()) {
   const Layout layout(fleet.scenario());
   const std::vector<FaultList> by_node = FaultsByNode(fleet.scenario(), layout);

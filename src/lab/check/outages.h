@@ -7,6 +7,11 @@
 
 namespace tariff::lab::check {
 
+// Whether the event leaves processes so little time that it can cost answers. Brief stalls must cost none.
+bool Starves(const Scenario& scenario, const Event& event);
+// Whether one such touches the second, or ended in the second before.
+bool Starved(const Scenario& scenario, int second);
+
 // What a scenario's faults leave of the fleet.
 class Outages {
  public:

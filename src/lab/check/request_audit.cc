@@ -124,20 +124,22 @@ void RequestAudit::AddRefusal(const RecordRow& row) {
   if (ByFleet(row.reason)) ++summary_.mutable_regions(kind.region)->mutable_refusals()->at(kind.tenth);
 }
 
-// A fault of nodes that carry requests explains refusals for a second; packet loss, for as long as it lasts.
+// A fault of nodes that carry requests explains refusals for a second. Packet loss and a shortage of
+// processor time do so for as long as they last, too.
 int RequestAudit::FaultBehind(const RecordRow& row) const {
+  const auto rank = [&](const Event& event) {
+    return std::tuple(event.IsPressure(), event.loss < 1, event.at);
+  };
   int found = -1;
   for (int index = 0; index < std::ssize(scenario_.events); ++index) {
     const Event& fault = scenario_.events[index];
-    const bool isolates = fault.kind == Event::Kind::kIsolate;
-    if (!fault.IsFault() || (isolates && fault.from == Event::From::kControl)) continue;
+    if (!fault.IsFault() && !Starves(scenario_, fault)) continue;
+    if (fault.kind == Event::Kind::kIsolate && fault.from == Event::From::kControl) continue;
     if (fault.role == Event::Role::kControl || fault.role == Event::Role::kStore) continue;
     if (fault.role == Event::Role::kHost && ByClient(row.reason)) continue;
-    const bool lossy = isolates && fault.loss < 1;
-    const Duration due = row.request.due;
-    if (due < fault.at - scenario_.deadline || due - kSecond >= (lossy ? fault.end : fault.at)) continue;
-    if (lossy) return index;
-    if (found < 0 || fault.at > scenario_.events[found].at) found = index;
+    const Duration last = fault.IsPressure() || fault.loss < 1 ? fault.end : fault.at;
+    if (row.request.due < fault.at - scenario_.deadline || row.request.due - kSecond >= last) continue;
+    if (found < 0 || rank(fault) > rank(scenario_.events[found])) found = index;
   }
   return found;
 }

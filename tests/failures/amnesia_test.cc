@@ -15,6 +15,8 @@ struct Lie {
   std::string name;
   Kind of;
   Edit edit;
+  // Each coordinator takes itself for a majority.
+  bool alone = false;
 };
 void PrintTo(const Lie& lie, std::ostream* out) { *out << lie.name; }
 
@@ -152,6 +154,7 @@ class Adversary {
     };
     sim::Options options;
     options.parts.coordinator = [=](CoordinatorConfig config, Network& network, Store& store) {
+      if (lie && lie->alone) config.peers.clear();
       return MakeCoordinator(std::move(config), through(Kind::kCoordinator, network), store);
     };
     options.parts.matcher = [=](MatcherConfig config, Network& network) {
@@ -212,15 +215,11 @@ void AlwaysVouch(wire::Message& message) {
   if (message.has_beat()) message.mutable_beat()->set_vouches(true);
 }
 
-void ClaimWitnesses(wire::Message& message) {
-  if (message.has_beat()) message.mutable_beat()->mutable_memo()->set_witnessed(UINT32_MAX);
-}
-
 INSTANTIATE_TEST_SUITE_P(, WeakenedRule,
-                         ::testing::Values(Lie{"RestartedCoordinatorsVouch", Kind::kCoordinator, AlwaysVouch},
+                         ::testing::Values(Lie{"PollsNeedNoMajority", Kind::kCoordinator,
+                                               [](wire::Message&) {}, true},
                                            Lie{"RestartedHostsVouch", Kind::kHost, AlwaysVouch},
-                                           Lie{"RestartedMatchersVouch", Kind::kMatcher, AlwaysVouch},
-                                           Lie{"MatchersNeedNoWitnesses", Kind::kHost, ClaimWitnesses}),
+                                           Lie{"RestartedMatchersVouch", Kind::kMatcher, AlwaysVouch}),
                          ::testing::PrintToStringParamName());
 
 // The owner confirms a cut and restarts. The standby, which has not heard of the cut, vouches for the new
@@ -249,29 +248,6 @@ TEST(ConfirmingInTurn, ReleasesNothing) {
     message.mutable_cell_report()->clear_partner_life();
   };
   EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, hide_lives}).on_lent, 0);
-}
-
-// Allowance is lent without a coordinator, which then meets the silent hosts and a restarted matcher.
-Adversary::Harm MeetALostCoordinator(const std::optional<Lie>& lie) {
-  Adversary adversary(1, 14s, lie);
-  adversary.Wait(2s);
-  adversary.Move(adversary.coordinator(1), true);
-  adversary.Wait(3s);
-  for (const NodeId node : {adversary.cell().hosts[0], adversary.cell().hosts[1], adversary.gateway()})
-    adversary.Move(node, true);
-  adversary.Wait(4s);
-  adversary.Restart(adversary.cell().matchers[0], true, 100ms);
-  adversary.Wait(4s);
-  return adversary.Finish();
-}
-
-TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
-  EXPECT_FALSE(MeetALostCoordinator({}).any());
-  const Edit name_it = [](wire::Message& message) {
-    if (message.beat().has_memo())
-      message.mutable_beat()->mutable_memo()->add_coordinators("east-coordinator-1:1");
-  };
-  EXPECT_GT(MeetALostCoordinator(Lie{"", Kind::kHost, name_it}).on_lent, 0);
 }
 
 }  // namespace

@@ -134,7 +134,9 @@ TEST(DividedBudget, ACutStopsDepthAndBindsBaselinesAtOnce) {
                        R"({ at_s = 4, do = "budget", value = 0.27 })" + fault));
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(0s, 3800ms), 0);
-    EXPECT_EQ(trial.Lift(5s, 6s), 0);
+    EXPECT_TRUE(std::ranges::none_of(trial.records(), [](const RecordRow& row) {
+      return row.request.due >= 5s && row.request.due < 6s && (row.candidates > 200 || row.model > 0);
+    }));
     EXPECT_LT(Seconds(trial.Sum(4250ms, 5250ms).spend), 1.05 * 0.27 * 6);
   }
 }

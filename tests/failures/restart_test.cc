@@ -72,16 +72,17 @@ TEST(Restart, AMatcherThatIsSilentMayHaveFedTheHost) {
   trial.run().Finish();
 }
 
-TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfACoordinatorAndHosts) {
+TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfTheCoordinators) {
   Trial trial(Script(14s, "regions.east = { hosts = { gen2 = 6 }, rate = 150, budget = 0.5 }", R"(
       { at_s = 2, do = "kill", role = "store" },
-      { at_s = 3, do = "pause", role = "all", fraction = 0.5 },
+      { at_s = 3, do = "pause", role = "router", fraction = 0.5 },
+      { at_s = 3, do = "pause", role = "host", fraction = 0.5 },
       { at_s = 4, for_s = 5, do = "kill", role = "router" })"));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(9700ms), 0);
 }
 
-TEST(Restart, UnderATightBudgetLendingWaitsForNoWitness) {
+TEST(Restart, ARegionsBudgetMovesThoughItsCoordinatorsFailWithItsHosts) {
   Trial trial(Script(12s, R"(fleet_budget = 0.2
       regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
       regions.west = { hosts = { gen2 = 10 }, rate = 450 })",

@@ -10,6 +10,7 @@
 #include "tariff/control/election.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
+#include "tariff/control/quorum.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
@@ -64,12 +65,14 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         config_(std::move(config)),
         store_(store, config_.new_fleet,
                [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
-        desk_(network, store, store_) {}
+        quorum_(*this, network, config_.name, config_.peers.size()),
+        desk_(network, store, store_, quorum_) {}
 
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
     Restart(now);
     KeepLinks(now, config_.peers);
+    quorum_.Start(now);
     store_.Start(now);
   }
 
@@ -102,11 +105,18 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
-  void OnCallerGone(Time /*now*/, LinkId link) override { desk_.OnCallerGone(link); }
+  void OnCallerGone(Time /*now*/, LinkId link) override {
+    desk_.OnCallerGone(link);
+    quorum_.OnLinkGone(link);
+  }
   void OnVersion(Time now) override;
-  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
-    beat.set_reaches_control(store_.Reachable(now));
-    beat.set_vouches(store_.EverReached() && !store_.Behind());
+  SnapshotPtr StateFor(const Peer& peer) const override {
+    return peer.Is(wire::Hello::COORDINATOR) ? snapshot() : quorum_.released();
+  }
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
+    beat.set_reaches_control(store_.Reachable(now) ||
+                             (!peer.Is(wire::Hello::COORDINATOR) && quorum_.CanPoll(now)));
+    beat.set_vouches(quorum_.caught_up());
   }
   Time NextTick() const override { return tick_at_; }
   void OnTick(Time now) override;
@@ -136,6 +146,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
 
   CoordinatorConfig config_;
   StoreLink store_;
+  Quorum quorum_;
   OperatorDesk desk_;
   ReportBook reports_;
   Election election_;
@@ -163,6 +174,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
 };
 
 void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
+  quorum_.OnLinkGone(peer.link);
   const auto same = [&](const Peer* other) {
     return other->Is(wire::Hello::COORDINATOR) && other->hello.name() == peer.hello.name();
   };
@@ -191,6 +203,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
 }
 
 void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message) {
+  quorum_.OnColleagueMessage(now, peer, message);
   if (peer.hello.name() == config_.name) return;
   Colleague& colleague = colleagues_[peer.hello.name()];
   colleague.region = peer.hello.region();
@@ -230,12 +243,10 @@ void MeshCoordinator::OnCellReport(Time now, wire::CellReport& report) {
 
 void MeshCoordinator::OnReadRequest(Time now, LinkId link, uint64_t id) {
   store_.Read(now, [this, link, id](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
-    if (!read.ok() || !*read || store_.Behind()) return;
-    wire::Message message;
-    message.mutable_read_reply()->set_id(id);
-    message.mutable_read_reply()->set_version(Number((*read)->version()));
-    network().Send(link, std::move(message));
+    if (read.ok() && *read && !store_.Behind()) quorum_.Answer(link, id, (*read)->version());
   });
+  // The store may be down, and is slow to say so.
+  if (!store_.Behind()) quorum_.Poll(now, link, id);
 }
 
 void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& caller,
@@ -263,6 +274,7 @@ void MeshCoordinator::OnVersion(Time now) {
   election_.OnVersion(now, *snapshot());
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
+  quorum_.OnVersion(now);
   desk_.OnVersion(now);
 }
 
@@ -276,11 +288,14 @@ void MeshCoordinator::OnTick(Time now) {
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry ? kHurry : kTick);
   store_.Tick(now);
   TakeOffer(now);
+  quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
+  quorum_.OnTick(now);
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
   if (const std::optional<Version> stored = store_.Behind()) return Refill(now, *stored);
-  if (snapshot() && reaches_store) Govern(now);
+  // A version that cannot be released would only hold up the nodes that catch up from the store.
+  if (snapshot() && reaches_store && quorum_.CanRelease(now)) Govern(now);
 }
 
 void MeshCoordinator::Share(Time now) {

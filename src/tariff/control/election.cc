@@ -10,8 +10,6 @@ using std::chrono_literals::operator""ms;
 constexpr Duration kPatience = 500ms;
 // Long enough for the one ahead to have won.
 constexpr Duration kTurn = 500ms;
-// A coordinator that hears few others is probably the one that is cut off.
-constexpr Duration kMinorityPatience = 2000ms;
 constexpr Duration kLinkUpTime = 1000ms;
 // A plan that arrives this long after its planner was last heard was written since.
 constexpr Duration kInFlight = 1000ms;
@@ -37,7 +35,6 @@ bool Election::ShouldStand(Time now, const Hearing& hearing) {
   if (planner_.empty()) return true;
   if (hearing.planner) heard_at_ = now;
   Duration patience = kPatience + kTurn * hearing.ahead;
-  if (2 * (hearing.peers + 1) < hearing.all_peers + 1) patience += kMinorityPatience;
   // A planner that writes and cannot be heard is alive beyond a cut. The side that hears more wins.
   const bool beyond_cut = planned_at_ > heard_at_ + kInFlight;
   if (beyond_cut && hearing.peers <= planner_peers_) patience += kSignOfLife * 3 / 2;

@@ -111,6 +111,11 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     return Finish(now, absl::UnavailableError("other writers kept the change from being stored"));
   }
 
+  if (!quorum_.CanRelease(now)) {
+    return Finish(
+        now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
+  }
+
   wire::State next = WithPolicy(current->state(), *policy);
   PassOnRaises(current->state(), next);
   *next.mutable_change() = proposal->change;
@@ -138,10 +143,16 @@ void OperatorDesk::ReadAndAttempt(Time now) {
 }
 
 void OperatorDesk::Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result) {
-  wire::AdminResponse response;
-  if (result.ok()) *response.mutable_changed() = *result;
-  Respond(changes_.front().caller, changes_.front().tag,
-          result.ok() ? std::move(response) : FailedResponse(result.status()));
+  const Change& change = changes_.front();
+  if (result.ok()) {
+    wire::Message message;
+    message.mutable_admin_response()->set_tag(change.tag);
+    *message.mutable_admin_response()->mutable_changed() = *result;
+    if (change.give_up_at != kLongAgo)
+      quorum_.SendAfter(Version{result->version()}, change.caller, std::move(message));
+  } else {
+    Respond(change.caller, change.tag, FailedResponse(result.status()));
+  }
   changes_.pop_front();
   if (!changes_.empty()) Begin(now);
 }

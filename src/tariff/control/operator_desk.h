@@ -5,17 +5,18 @@
 #include <optional>
 #include <string>
 
+#include "tariff/control/quorum.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
 
 // Answers the operators' requests that need the store. Changes are made one at a time, by compare-and-swap,
-// and acknowledged only once stored.
+// and acknowledged only once stored and released.
 class OperatorDesk {
  public:
-  OperatorDesk(Network& network, Store& store, StoreLink& link)
-      : network_(network), store_(store), link_(link) {}
+  OperatorDesk(Network& network, Store& store, StoreLink& link, Quorum& quorum)
+      : network_(network), store_(store), link_(link), quorum_(quorum) {}
 
   void OnRequest(Time now, LinkId caller, const std::string& author, const wire::AdminRequest& request);
   // Its changes are dropped, unless one is being stored. It has given up, or is asking elsewhere.
@@ -48,6 +49,7 @@ class OperatorDesk {
   Network& network_;
   Store& store_;
   StoreLink& link_;
+  Quorum& quorum_;
   std::deque<Change> changes_;
   // Only the latest write is heeded.
   uint64_t writes_ = 0;

@@ -27,9 +27,6 @@ constexpr double kRecentSeconds = 4;
 constexpr double kCalmPlans = 3;
 constexpr double kInputMoved = 0.04;
 constexpr double kPriceMoved = 0.2;
-// The baselines' share of a budget at which it becomes tight, and ceases to be.
-constexpr double kTightLoad = 0.45;
-constexpr double kLooseLoad = 0.35;
 
 std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
@@ -93,18 +90,6 @@ void NoteBaselines(const Snapshot& snapshot, const Supply& supply, std::span<con
     plan.mutable_regions(sources[index].region)
         ->set_baseline_yields(supply.sellers[index].hardware, sources[index].yield);
   }
-}
-
-// Returns whether any budget became tight.
-bool NoteTightness(const Snapshot& snapshot, const Supply& supply, wire::Plan& plan) {
-  bool tightened = false;
-  for (int index = 0; supply.loads_settled && index < plan.regions_size(); ++index) {
-    const bool was = plan.regions(index).tight();
-    const bool tight = snapshot.DividesBudgets() && supply.loads[index] > (was ? kLooseLoad : kTightLoad);
-    plan.mutable_regions(index)->set_tight(tight);
-    tightened = tightened || (tight && !was);
-  }
-  return tightened;
 }
 
 // Returns whether a region was lost or regained, or its budget stranded or freed.
@@ -181,7 +166,6 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   }
   changed =
       SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
-  changed = NoteTightness(snapshot, supply, *next.mutable_plan()) || changed;
   changed = Allot(census, allowances, reluctance, next) || changed;
   if (!changed && !due) return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;

@@ -16,7 +16,6 @@ void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
   report.set_serving(news.serving());
   report.set_life(news.life());
   report.set_partner_life(news.partner_life());
-  report.set_unwitnessed(news.unwitnessed());
   for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
     const wire::CellReport::Pool* counted = PoolIn(news, pool.hardware());
     if (counted == nullptr) continue;
@@ -72,7 +71,7 @@ const wire::CellReport* ReportBook::Find(const std::string& cell, uint32_t seat,
 bool ReportBook::CanConfirm(const std::string& cell, uint32_t matchers, Time since) const {
   for (uint32_t seat = 0; seat < matchers; ++seat) {
     const wire::CellReport* report = Find(cell, seat, since);
-    if (report == nullptr || report->unwitnessed()) return false;
+    if (report == nullptr) return false;
   }
   return Paired(cell, matchers);
 }

@@ -79,9 +79,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
-  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
+  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_vouches(current_);
-    standing_.Testify(peer, beat);
     scheduler_.pace().Doubt(now);
     Describe(now, *beat.mutable_host());
   }

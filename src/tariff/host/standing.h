@@ -16,15 +16,8 @@ class Standing {
     Seat& seat = seats_[SeatOf(matcher)];
     const wire::Beat& beat = matcher.beat;
     if (beat.has_paid_in_us()) seat.paid_at = now + std::clamp(Duration(beat.paid_in_us()), {}, kLongestLead);
-    if (beat.has_memo()) seat.memo = beat.memo();
   }
 
-  // Adds what a restarted matcher needs to know of its predecessor.
-  void Testify(const Peer& matcher, wire::Beat& beat) const {
-    const Seat& seat = seats_[SeatOf(matcher)];
-    beat.set_memo_id(seat.memo.id());
-    if (!matcher.beat.trusted()) *beat.mutable_memo() = seat.memo;
-  }
   // When the work that either sent to the host's predecessors is paid for.
   Time paid_at() const { return std::max(seats_[0].paid_at, seats_[1].paid_at); }
 
@@ -40,7 +33,6 @@ class Standing {
  private:
   struct Seat {
     Time paid_at = kNever;
-    wire::Memo memo;
   };
 
   static size_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }

@@ -3,7 +3,6 @@
 #include "tariff/matcher/herald.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/version_trail.h"
-#include "tariff/matcher/witnesses.h"
 #include "tariff/mesh/router_role.h"
 
 namespace tariff {
@@ -31,8 +30,7 @@ class Matcher final : public RouterRole {
         config_(std::move(config)),
         trader_(config_.make_market()),
         books_(config_, trader_.market()),
-        orders_(*this, roster_, trader_, books_, [this](Time now) { Announce(now); }),
-        witnesses_(config_.cell, config_.coordinators) {}
+        orders_(*this, roster_, trader_, books_, [this](Time now) { Announce(now); }) {}
 
   void Start(Time now) override {
     KeepLinks(now, config_.coordinators);
@@ -76,7 +74,6 @@ class Matcher final : public RouterRole {
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void OnPartnerBeat(Time now, const Peer& partner);
   void Trust(Time now);
-  void TrustWitnesses(Time now);
   void Announce(Time now);
   void SendReport(Time now);
   void SendNews(Time now);
@@ -88,13 +85,14 @@ class Matcher final : public RouterRole {
   Trader trader_;
   Books books_;
   Orders orders_;
-  Witnesses witnesses_;
   Herald herald_;
   std::optional<int> cell_;
   SnapshotPtr slice_;
 
   // Its version is as new as any that it passed on before it was restarted.
   bool vouches_ = false;
+  // The hosts of which that is known anyway, since they were no newer when they vouched for themselves.
+  absl::flat_hash_set<std::string> overtaken_;
   // Its version is as new as any that both of the cell's matchers have confirmed, so it may feed hosts.
   bool trusted_ = false;
   VersionTrail fed_;
@@ -123,7 +121,6 @@ void Matcher::OnVersion(Time now) {
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
   trader_.Adopt(now, snapshot(), roster_.views());
-  witnesses_.Adopt(state);
   herald_.Adopt(state, config_.cell);
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
@@ -132,10 +129,6 @@ void Matcher::OnVersion(Time now) {
   if (cell_ && config_.seat != 0) addresses.push_back(state.policy().cells(*cell_).matchers(0));
   KeepLinks(now, addresses);
   if (trusted_) Trust(now);
-  TrustWitnesses(now);
-  if (herald_.silent_hosts() == 0) return;
-  // Their next beats would hold up the lending.
-  for (Peer* coordinator : coordinators()) SendBeat(now, *coordinator, true);
 }
 
 void Matcher::OnRead(Time now) {
@@ -148,12 +141,6 @@ void Matcher::Trust(Time now) {
   trusted_ = true;
   fed_.Add(now + Attendance::WithDrift(LongestLease(orders_.longest_deadline())), version());
   Announce(now);
-}
-
-void Matcher::TrustWitnesses(Time now) {
-  if (trusted_ || !witnesses_.Vouch(peers())) return;
-  Trust(now);
-  SendBeats(now);
 }
 
 void Matcher::Announce(Time now) {
@@ -186,8 +173,7 @@ void Matcher::Announce(Time now) {
 void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_trusted(trusted_);
   if (peer.Is(wire::Hello::HOST)) {
-    witnesses_.OnBeatTo(peer, beat);
-    beat.set_vouches(vouches_ || witnesses_.KnowsPastOf(peer));
+    beat.set_vouches(vouches_ || overtaken_.contains(peer.hello.name()));
     if (!peer.beat.serving()) beat.set_paid_in_us(roster_.PaidIn(now, peer).count());
     return;
   }
@@ -221,11 +207,8 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     return;
   }
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
-  if (from_host || peer.Is(wire::Hello::COORDINATOR)) {
-    witnesses_.OnBeatFrom(peer);
-    TrustWitnesses(now);
-  }
   if (from_host) {
+    if (peer.beat.vouches() && peer.version <= version()) overtaken_.insert(peer.hello.name());
     orders_.OnBeat(now, peer);
     Announce(now);
   } else if (peer.Is(wire::Hello::GATEWAY)) {
@@ -262,8 +245,6 @@ void Matcher::OnTick(Time now) {
   if (now >= herald_.NextLook()) SendNews(now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     if (snapshot()) {
-      // Without a planner nothing is lent, and a successor may need every witness.
-      if (vouches_ && HasUplink(now)) witnesses_.Review(life_ + Stamp(now), coordinators());
       roster_.Survey();
       trader_.Survey(roster_.views());
       books_.Update(now - surveyed_at_);
@@ -275,12 +256,11 @@ void Matcher::OnTick(Time now) {
 }
 
 Version Matcher::Sign(Time now, wire::CellReport& report) {
-  const Version confirmable = witnesses_.Confirmable();
+  const Version confirmable = version();
   report.set_cell(config_.cell);
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
-  report.set_fed_version(Number(std::min(fed_.At(now), confirmable)));
-  report.set_unwitnessed(confirmable < fed_.At(now));
+  report.set_fed_version(Number(fed_.At(now)));
   report.set_life(life_);
   report.set_partner_life(partner_life_);
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));

@@ -210,9 +210,9 @@ SnapshotPtr MeshRole::StateFor(const Peer& peer) const {
 void MeshRole::Offer(Peer& peer) {
   if (peer.offered >= version() || !PassesVersions(self_.kind(), peer.hello.kind())) return;
   const SnapshotPtr state = StateFor(peer);
-  if (!state) return;
+  if (!state || state->version() <= peer.offered) return;
   network_.SendState(peer.link, state);
-  peer.offered = version();
+  peer.offered = state->version();
 }
 
 void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {

@@ -78,6 +78,9 @@ class MeshRole : public virtual Role {
   Peer* FindPeer(LinkId link);
   // In the order that they came up.
   const std::vector<Peer*>& peers() const { return peers_; }
+  const std::vector<Peer*>& coordinators() const { return coordinators_; }
+  // Sends the version to the peers that lack it, as happens anyway once OnVersion returns.
+  void OfferVersion();
 
  protected:
   // `self` needs no protocol, version or time.
@@ -108,8 +111,6 @@ class MeshRole : public virtual Role {
 
   // Keeps one link to each of these addresses, and to no others that it dialled.
   void KeepLinks(Time now, const std::vector<std::string>& addresses);
-  // Sends the version to the peers that lack it, as happens anyway once OnVersion returns.
-  void OfferVersion();
   // The metrics that every role has.
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
   // Does nothing unless `snapshot` is newer, and of this fleet.
@@ -117,7 +118,6 @@ class MeshRole : public virtual Role {
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);
-  const std::vector<Peer*>& coordinators() const { return coordinators_; }
   Network& network() { return network_; }
   const wire::Hello& self() const { return self_; }
 

@@ -24,10 +24,6 @@ bool RouterRole::ReachesControl(Time now) const {
   return std::ranges::any_of(coordinators(), [&](const Peer* peer) { return Leads(now, *peer); });
 }
 
-bool RouterRole::HasUplink(Time now) const {
-  return std::ranges::any_of(peers(), [&](const Peer* peer) { return Leads(now, *peer); });
-}
-
 Peer* RouterRole::PickUplink(Time now) {
   std::vector<Peer*> choices;
   for (Peer* peer : ReachesControl(now) ? coordinators() : peers()) {

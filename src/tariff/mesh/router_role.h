@@ -23,12 +23,10 @@ class RouterRole : public MeshRole {
   RouterRole(Network& network, wire::Hello self, uint64_t seed);
 
   bool ReachesControl(Time now) const;
-  // Itself, or through a neighbour.
-  bool HasUplink(Time now) const;
   void Report(Time now, const wire::Message& report);
-  // Starts a linearizable read, and retries until OnRead.
+  // Asks the control plane for its version, and retries until OnRead.
   void Read(Time now);
-  // The node's version is now at least what the store held after Read.
+  // The node's version is now at least any that a router had before Read.
   virtual void OnRead(Time /*now*/) {}
 
   // Handles reads, and reports to pass on. Ignores anything else.

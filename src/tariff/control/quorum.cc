@@ -1,0 +1,145 @@
+#include "tariff/control/quorum.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tariff {
+namespace {
+
+constexpr Duration kAskAgain = FromMillis(250);
+// A version that is dropped is only skipped.
+constexpr size_t kMostUnreleased = 16;
+
+}  // namespace
+
+std::map<std::string, const wire::Beat*> Quorum::Words(Time now) const {
+  std::map<std::string, const wire::Beat*> words;
+  for (const Peer* peer : mesh_.coordinators()) {
+    // An echo is never later than its beat's sending, however long that lay in a buffer.
+    if (peer->hello.name() == name_ || !peer->beat.has_echo_us() ||
+        peer->beat.echo_us() < Stamp(now - kWordLasts))
+      continue;
+    const wire::Beat*& word = words[peer->hello.name()];
+    if (word == nullptr || word->echo_us() < peer->beat.echo_us()) word = &peer->beat;
+  }
+  return words;
+}
+
+bool Quorum::CanRelease(Time now) const { return Words(now).size() + 1 >= Half(); }
+
+bool Quorum::CanPoll(Time now) const {
+  const size_t answering =
+      std::ranges::count_if(Words(now), [](const auto& word) { return word.second->vouches(); });
+  return answering + (caught_up() ? 1 : 0) >= Majority();
+}
+
+void Quorum::OnVersion(Time now) {
+  if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
+  unreleased_.push_back(mesh_.snapshot());
+  for (Peer* colleague : mesh_.coordinators()) mesh_.SendBeat(now, *colleague);
+  Release(now);
+}
+
+void Quorum::Release(Time now) {
+  if (unreleased_.empty()) return;
+  std::vector<Version> held = {mesh_.version()};
+  for (const auto& [name, word] : Words(now)) held.push_back(Version{word->version()});
+  std::ranges::sort(held, std::greater());
+  // Nothing is older than the first version, so a new fleet need not wait.
+  const Version by_half = std::max(held.size() >= Half() ? held[Half() - 1] : Version{}, Version{1});
+  if (unreleased_.front()->version() > by_half) return;
+  for (; !unreleased_.empty() && unreleased_.front()->version() <= by_half; unreleased_.pop_front())
+    released_ = unreleased_.front();
+  mesh_.OfferVersion();
+  for (Waiting& waiting : std::exchange(waiting_, {}))
+    SendAfter(waiting.version, waiting.link, std::move(waiting.message));
+}
+
+void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
+  if (released_ && released_->version() >= version) return network_.Send(link, std::move(message));
+  std::erase_if(waiting_, [&](const Waiting& earlier) {
+    return earlier.link == link && earlier.message.has_read_reply() &&
+           earlier.message.read_reply().id() != message.read_reply().id();
+  });
+  const auto same = [&](const Waiting& earlier) {
+    return earlier.link == link && earlier.message.has_read_reply() && earlier.version <= version;
+  };
+  if (std::ranges::none_of(waiting_, same)) waiting_.push_back({version, link, std::move(message)});
+}
+
+void Quorum::Answer(LinkId link, uint64_t id, Version found) {
+  wire::Message message;
+  message.mutable_read_reply()->set_id(id);
+  message.mutable_read_reply()->set_version(Number(found));
+  if (mesh_.FindPeer(link) != nullptr) SendAfter(found, link, std::move(message));
+}
+
+void Quorum::OnLinkGone(LinkId link) {
+  std::erase_if(waiting_, [&](const Waiting& waiting) { return waiting.link == link; });
+  served_.erase(link);
+  next_.erase(link);
+}
+
+void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message) {
+  if (colleague.hello.name() == name_) {
+    lists_itself_ = true;
+  } else if (message.has_beat()) {
+    Release(now);
+  } else if (message.has_read_request() && caught_up()) {
+    wire::Message reply;
+    reply.mutable_read_reply()->set_id(message.read_request().id());
+    reply.mutable_read_reply()->set_version(Number(mesh_.version()));
+    mesh_.Send(colleague, std::move(reply));
+  } else if (message.has_read_reply() && message.read_reply().id() == poll_id_ && !served_.empty()) {
+    answered_.insert(colleague.hello.name());
+    found_ = std::max(found_, Version{message.read_reply().version()});
+    FinishPoll(now);
+  }
+}
+
+void Quorum::Poll(Time now, LinkId link, uint64_t id) {
+  next_[link] = id;
+  if (served_.empty()) StartPoll(now);
+}
+
+void Quorum::StartPoll(Time now) {
+  served_ = std::exchange(next_, {});
+  ++poll_id_;
+  answered_.clear();
+  found_ = {};
+  if (served_.empty()) return;
+  AskColleagues(now);
+  FinishPoll(now);
+}
+
+void Quorum::AskColleagues(Time now) {
+  asked_at_ = now;
+  wire::Message message;
+  message.mutable_read_request()->set_id(poll_id_);
+  for (const Peer* peer : mesh_.coordinators()) {
+    if (!answered_.contains(peer->hello.name())) mesh_.SendCopy(*peer, message);
+  }
+}
+
+void Quorum::FinishPoll(Time now) {
+  if (answered_.size() + (caught_up() ? 1 : 0) < Majority() || mesh_.version() < found_ || !mesh_.snapshot())
+    return;
+  for (const auto& [link, id] : served_) {
+    if (link == LinkId{}) {
+      polled_ = true;
+    } else {
+      Answer(link, id, mesh_.version());
+    }
+  }
+  StartPoll(now);
+}
+
+void Quorum::OnTick(Time now) {
+  if (!served_.empty()) FinishPoll(now);
+  if (!served_.empty() && now >= asked_at_ + kAskAgain) AskColleagues(now);
+  // By then its predecessor's word has lapsed everywhere, though clocks drift.
+  if (!caught_up() && now >= started_at_ + kWordLasts * 11 / 10 && !served_.contains(LinkId{}))
+    Poll(now, LinkId{}, 0);
+}
+
+}  // namespace tariff

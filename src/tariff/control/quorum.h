@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "tariff/mesh/mesh_role.h"
+
+namespace tariff {
+
+// Lets restarted nodes catch up while the store is down. A version is *released* to routers only once half of
+// the coordinators hold it, so a *poll* of over half finds every version that a router or host ever had. Only
+// coordinators that have caught up since their own start answer a poll. docs/protocol.md has the argument.
+class Quorum {
+ public:
+  // A colleague's word that it holds a version counts for this long, since it may restart and forget.
+  static constexpr Duration kWordLasts = std::chrono::seconds(1);
+
+  // `mesh` is the coordinator, and `others` how many more the fleet has.
+  Quorum(MeshRole& mesh, Network& network, std::string name, size_t others)
+      : mesh_(mesh), network_(network), name_(std::move(name)), others_(others) {}
+
+  void Start(Time now) { started_at_ = now; }
+  // The coordinator has a newer version.
+  void OnVersion(Time now);
+  // Any message of another coordinator.
+  void OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message);
+  void OnTick(Time now);
+  void OnLinkGone(LinkId link);
+  // Whether a linearizable read has found the store no older than the coordinator.
+  void SetReadStore(bool read) { read_store_ = read; }
+
+  // The newest version that routers may have, or null.
+  const SnapshotPtr& released() const { return released_; }
+  // Whether it hears enough colleagues to release a version, and to finish a poll.
+  bool CanRelease(Time now) const;
+  bool CanPoll(Time now) const;
+  // Its version is as new as any that was released on the word of its predecessors.
+  bool caught_up() const { return read_store_ || polled_; }
+
+  // Answers a router's read request by a poll that starts after this call.
+  void Poll(Time now, LinkId link, uint64_t id);
+  // Answers it with what the store or a poll has found.
+  void Answer(LinkId link, uint64_t id, Version found);
+  // Sends the message once the version is released, and routers have been sent it.
+  void SendAfter(Version version, LinkId link, wire::Message message);
+
+ private:
+  struct Waiting {
+    Version version{};
+    LinkId link{};
+    wire::Message message;
+  };
+  // The latest question of each link. The coordinator itself asks as link 0.
+  using Askers = std::map<LinkId, uint64_t>;
+
+  size_t size() const { return others_ + 1 - (lists_itself_ ? 1 : 0); }
+  size_t Half() const { return (size() + 1) / 2; }
+  size_t Majority() const { return size() - Half() + 1; }
+  // By name, the latest beat of each colleague whose word still counts.
+  std::map<std::string, const wire::Beat*> Words(Time now) const;
+  void Release(Time now);
+  void StartPoll(Time now);
+  void AskColleagues(Time now);
+  void FinishPoll(Time now);
+
+  MeshRole& mesh_;
+  Network& network_;
+  std::string name_;
+  size_t others_;
+  bool lists_itself_ = false;
+  Time started_at_;
+  bool read_store_ = false;
+  bool polled_ = false;
+
+  SnapshotPtr released_;
+  std::deque<SnapshotPtr> unreleased_;
+  std::vector<Waiting> waiting_;
+
+  // The poll under way is for `served_`, who asked before it started.
+  Askers served_;
+  Askers next_;
+  uint64_t poll_id_ = 0;
+  Time asked_at_;
+  std::set<std::string> answered_;
+  Version found_{};
+};
+
+}  // namespace tariff

@@ -25,6 +25,21 @@ thread took 0.10 of a core: most packets between regions are heartbeats, and a b
 We suspected that the netlink socket overflowed when the thread stalled. The kernel's counters showed no drop with a
 4 MB buffer. A stock system allows a twentieth of that, so the lab now counts gaps in the numbers and says so.
 
+### On busy cores
+
+With 16,000 requests a second between regions on 8 cores, the one thread fell behind. It read 64 numbers and then slept, and on busy cores a short sleep
+lasts milliseconds. It also shared one session's processor time with the load's threads, though releasing a packet does the receiver's TCP work.
+Now there is a process for each core, each with its own session and socket, and each reads all that waits. The fleet was saturated in all of these runs.
+
+| two alternate runs each, of 226,000 requests | one thread | a process for each core |
+| --- | --- | --- |
+| packets lost, with a stock `net.core.rmem_max` (3 to 16% stolen) | 19,411 and 20,244 | 0 (one run was read) |
+| with 4 MB (0.4 to 7% stolen) | 0 | 0 |
+| released over 10 ms late, with 4 MB | 21% and 27%, not counting the time unread | 13% and 17% |
+| requests answered, with 4 MB | 115,000 and 64,000 | 174,000 and 151,000 |
+
+Reading all that waits, on one thread, raised the answers from 60,000 and 70,000 to 90,000 and 104,000 in a fleet a quarter larger. Half of its packets were still over 10 ms late.
+
 ## Telling processes apart
 
 A namespace for each process would cost a veth pair each, and a forwarding hop for every packet. All of Tariff's roles

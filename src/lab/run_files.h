@@ -163,6 +163,7 @@ class RunWriter final : public RunSink {
   void Add(const CutRow& row) override;
   void Add(const ReadRow& row) override;
   absl::Status Close();
+  const Series& series() const { return series_; }
 
  private:
   // The first columns of a host's ledger rows.

@@ -71,6 +71,26 @@ def test_delays_cuts_and_clocks_are_real(tmp_path):
 
 
 @needs_namespaces
+def test_stalls_and_squeezes_are_real_and_wake_no_paused_process(tmp_path):
+    events = """{ at_s = 0.5, do = "pause", fraction = 0.25, for_s = 7 },
+                { at_s = 1, do = "stall", length_ms = [400, 400], share = 0.9, for_s = 2 }"""
+    (tmp_path / "s.toml").write_text(TWO_REGIONS.format(events=events, rtt_ms=10))
+    command = [TARIFF, "lab", "run", tmp_path / "s.toml", "--out", tmp_path, "--squeeze", "1,4,6"]
+    cores_of_hosts, said = [], ""
+    with popen(command, stderr=subprocess.PIPE, text=True) as run:
+        for line in run.stderr:
+            said += line
+            if "squeeze," in line:
+                hosts = [pid for pid in descendants(run.pid) if "tariff-host" in Path(f"/proc/{pid}/comm").read_text()]
+                cores_of_hosts.append({len(os.sched_getaffinity(pid)) for pid in hosts})
+    assert cores_of_hosts == [{1}, {len(os.sched_getaffinity(0))}]
+    assert re.search(r"stopped 4 processes \d+ times.*Squeeze: the fleet used.*Stolen by", said, re.S), said
+    record = read_csv(tmp_path / "record.csv")
+    assert len(answers(record, 1, 2.8)) < len(answers(record, 4, 5.8)) * 0.8
+    assert hosts_that_answered(record, 1, 7) == {1, 2, 3}
+
+
+@needs_namespaces
 @pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
 def test_a_run_leaves_nothing_running(tmp_path, ending):
     paused = '{ at_s = 0.5, do = "pause", role = "all" }'

@@ -2,50 +2,43 @@
 
 #include <array>
 #include <atomic>
-#include <deque>
 #include <memory>
 #include <string>
-#include <thread>
 #include <vector>
 
 #include "absl/status/statusor.h"
 #include "lab/real/process.h"
 
-struct mnl_socket;
-
 namespace tariff::lab {
 
-// Holds each packet that netfilter sends to queue N for the Nth delay. The packets stay in the kernel: the
-// thread hears only their numbers, and releases all that are due in a queue with one verdict.
+// Holds each packet that netfilter sends to one of `Queues(N)` for the Nth delay. The packets stay in the
+// kernel: a worker hears only their numbers, and releases all that are due in a queue with one verdict.
+//
+// Releasing a packet also delivers it, which on busy cores is more work than one process has a right to. So
+// there is a worker for each core, each a process in a session of its own, and each with its own socket
+// buffer.
 class DelayLine {
  public:
+  // The caller must have no other thread.
   static absl::StatusOr<std::unique_ptr<DelayLine>> Start(const std::vector<Duration>& delays);
-  ~DelayLine();
 
+  // As iptables' `--queue-balance` takes them. It keeps each pair of addresses to one.
+  std::string Queues(size_t delay) const;
   // How late the packets so far were released, and how many the kernel dropped for want of buffer space.
   std::string Report() const;
-  pthread_t thread() { return thread_.native_handle(); }
+  const std::vector<Process>& workers() const { return workers_; }
 
- private:
-  struct Queue {
-    Duration delay{};
-    uint32_t newest = 0;
-    std::deque<std::pair<Time, uint32_t>> held;  // when each is due, and its number
+  // In memory that the workers share.
+  struct Tally {
+    std::array<std::atomic<uint64_t>, 4> lateness{};  // under 0.1 ms, 1 ms, 10 ms, and more
+    std::atomic<uint64_t> dropped = 0;
   };
 
+ private:
   DelayLine() = default;
-  absl::Status Bind(uint16_t queue);
-  void Run();
-  void Receive();
-  // Returns when the next packet is due.
-  Time Release(Time now);
 
-  std::shared_ptr<mnl_socket> socket_;
-  std::vector<Queue> queues_;
-  std::array<std::atomic<uint64_t>, 4> lateness_{};  // under 0.1 ms, 1 ms, 10 ms, and more
-  std::atomic<uint64_t> dropped_ = 0;
-  std::atomic<bool> stop_ = false;
-  std::thread thread_;
+  std::shared_ptr<Tally> tally_;
+  std::vector<Process> workers_;
 };
 
 }  // namespace tariff::lab

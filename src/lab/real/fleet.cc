@@ -45,7 +45,11 @@ absl::Status CopyDisk(const fs::path& from, const fs::path& to) {
 }  // namespace
 
 Fleet::Fleet(Launch launch)
-    : launch_(std::move(launch)), processes_(launch_.layout.size()), rankers_(launch_.layout.size()) {
+    : launch_(std::move(launch)),
+      processes_(launch_.layout.size()),
+      rankers_(processes_.size()),
+      paused_(processes_.size()),
+      stalls_(processes_.size()) {
   for (NodeId id = 0; id < launch_.layout.size(); ++id) {
     if (About(id).IsProcess() && launch_.placement.IsHere(id)) nodes_.push_back(id);
   }
@@ -105,6 +109,7 @@ absl::Status Fleet::Spawn(NodeId node, bool first) {
   absl::StatusOr<Process> process =
       Process::Start(launch_.Command(node, first), launch_.placement.sites[node].surroundings, log.get());
   if (!process.ok()) return process.status();
+  const std::scoped_lock lock(mutex_);
   processes_[node] = *std::move(process);
   if (!first || About(node).kind != Node::Kind::kHost || launch_.options.grpc_ranker.empty())
     return absl::OkStatus();
@@ -138,6 +143,7 @@ absl::Status Fleet::Failure(NodeId node, std::string_view what) const {
 absl::Status Fleet::CheckAlive() {
   for (const NodeId node : nodes_) {
     if (rankers_[node].Poll()) return Failure(node, "lost its ranker");
+    const std::scoped_lock lock(mutex_);
     const std::optional<int> status = processes_[node].Poll();
     if (!status) continue;
     if (WIFSIGNALED(*status))
@@ -187,26 +193,35 @@ absl::Status Fleet::Do(const Action& action, const Faults& faults) {
     }
   }
   if (action.node < 0 || !launch_.placement.IsHere(action.node)) return absl::OkStatus();
-  Process& process = processes_[action.node];
-  switch (action.kind) {
-    case Action::Kind::kKill:
-      // It is waited for later, so that the other victims die at the same moment.
-      process.Signal(SIGKILL);
-      killed_.push_back(std::move(process));
-      break;
-    case Action::Kind::kStart:
-      killed_.clear();
-      LAB_TRY(SwapDisk(action.node, action.disk));
-      return Spawn(action.node, false);
-    case Action::Kind::kSetSpeed:
-      return Tell(action.node, faults);
-    case Action::Kind::kStall:
-    case Action::Kind::kSetCores:
-      return absl::UnimplementedError("only the simulator plays stalls and squeezes");
-    default:
-      process.Signal(action.kind == Action::Kind::kPause ? SIGSTOP : SIGCONT);
+  if (action.kind == Action::Kind::kSetSpeed) return Tell(action.node, faults);
+  if (action.kind == Action::Kind::kStart) {
+    killed_.clear();
+    LAB_TRY(SwapDisk(action.node, action.disk));
+    return Spawn(action.node, false);
+  }
+  const std::scoped_lock lock(mutex_);
+  if (action.kind == Action::Kind::kKill) {
+    // It is waited for later, so that the other victims die at the same moment.
+    processes_[action.node].Signal(SIGKILL);
+    killed_.push_back(std::move(processes_[action.node]));
+    paused_[action.node] = false;
+  } else if (action.kind == Action::Kind::kPause || action.kind == Action::Kind::kResume) {
+    paused_[action.node] = action.kind == Action::Kind::kPause;
+    StopOrContinue(action.node);
   }
   return absl::OkStatus();
+}
+
+void Fleet::Stall(const std::vector<NodeId>& nodes, bool stalled) {
+  const std::scoped_lock lock(mutex_);
+  for (const NodeId node : nodes) {
+    stalls_[node] += stalled ? 1 : -1;
+    StopOrContinue(node);
+  }
+}
+
+void Fleet::StopOrContinue(NodeId node) {
+  processes_[node].Signal(paused_[node] || stalls_[node] > 0 ? SIGSTOP : SIGCONT);
 }
 
 Duration Fleet::StopHosts() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <vector>
 
 #include "lab/real/launch.h"
@@ -22,6 +23,8 @@ class Fleet {
   absl::Status SaveDisks();
   // Carries out the part of an action that falls to this machine's processes.
   absl::Status Do(const Action& action, const Faults& faults);
+  // Stops processes, or lets them go on unless they are paused. Stalls nest. For any thread.
+  void Stall(const std::vector<NodeId>& nodes, bool stalled);
   // An error that names the first process that has ended by itself since the last call.
   absl::Status CheckAlive();
   // Ends the hosts cleanly, and returns the processor time that they say went to scoring.
@@ -40,6 +43,7 @@ class Fleet {
   absl::Status Spawn(NodeId node, bool first);
   absl::Status SwapDisk(NodeId node, Event::Disk disk);
   absl::Status Tell(NodeId node, const Faults& faults);
+  void StopOrContinue(NodeId node);
   absl::Status Failure(NodeId node, std::string_view what) const;
   const Node& About(NodeId node) const { return launch_.layout.nodes[node]; }
 
@@ -50,6 +54,10 @@ class Fleet {
   // By node. They outlive their hosts' faults.
   std::vector<Process> rankers_;
   std::vector<Process> killed_;
+  // Held to change `processes_` while the scenario plays, and for these two. They are by node.
+  std::mutex mutex_;
+  std::vector<bool> paused_;
+  std::vector<int> stalls_;
 };
 
 }  // namespace tariff::lab

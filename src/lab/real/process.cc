@@ -110,6 +110,21 @@ absl::StatusOr<Process> Process::Start(const std::vector<std::string>& argv, con
   return SystemError(may_not_skew ? "skew a process's clock, which needs root" : "start " + argv[0]);
 }
 
+absl::StatusOr<Process> Process::Fork(const std::function<void()>& work) {
+  const pid_t parent = getpid();
+  const pid_t pid = fork();
+  if (pid < 0) return SystemError("start a process");
+  if (pid == 0) {
+    if (setsid() >= 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent) work();
+    _exit(EXIT_FAILURE);
+  }
+  Process process;
+  process.pid_ = pid;
+  // Signals go to its group, which is there only once it has a session.
+  while (getsid(pid) != pid && !process.Poll()) sched_yield();
+  return process;
+}
+
 Process::~Process() {
   Signal(SIGKILL);
   Wait();
@@ -127,6 +142,13 @@ std::optional<int> Process::Reap(bool block) {
   while (TEMP_FAILURE_RETRY(waitpid(-pid_, nullptr, 0)) > 0) continue;
   pid_ = 0;
   return status;
+}
+
+std::vector<pid_t> WithChildren(pid_t pid) {
+  std::vector<pid_t> pids = {pid};
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid));
+  for (pid_t child = 0; children >> child;) pids.push_back(child);
+  return pids;
 }
 
 absl::StatusOr<std::string> FindTool(const std::string& name) {

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -34,6 +35,8 @@ class Process {
   // `argv[0]` is a path. Standard output and error go to `output`, and standard input is `input` or empty.
   static absl::StatusOr<Process> Start(const std::vector<std::string>& argv, const Surroundings& surroundings,
                                        int output, int input = -1);
+  // A copy of this process, which must have no other thread, that runs `work`.
+  static absl::StatusOr<Process> Fork(const std::function<void()>& work);
   Process() = default;
   Process(Process&& other) noexcept : pid_(std::exchange(other.pid_, 0)) {}
   Process& operator=(Process&& other) noexcept {
@@ -56,6 +59,9 @@ class Process {
 
   pid_t pid_ = 0;
 };
+
+// A guard's child is its etcd.
+std::vector<pid_t> WithChildren(pid_t pid);
 
 // Looks on the PATH, and where Debian keeps administrators' programs.
 absl::StatusOr<std::string> FindTool(const std::string& name);

@@ -5,11 +5,13 @@
 #include "lab/real/ledgers.h"
 #include "lab/real/load.h"
 #include "lab/real/operators.h"
+#include "lab/real/pressure.h"
 #include "lab/real/recorder.h"
 #include "lab/real/sandbox.h"
 #include "lab/real/try.h"
 #include "lab/real/usage.h"
 #include "lab/scenario_words.h"
+#include "lab/squeeze.h"
 
 namespace tariff::lab {
 namespace {
@@ -71,6 +73,8 @@ class Run {
   std::unique_ptr<Fleet> fleet_;
   std::vector<std::unique_ptr<Load>> loads_;
   std::optional<Operators> operators_;
+  std::optional<Pressure> pressure_;
+  SqueezeReport squeeze_{scenario_};
   Time zero_;
   absl::Status first_death_;
 };
@@ -84,6 +88,7 @@ absl::Status Run::BuildNetwork() {
     sandbox_ = *std::move(sandbox);
   }
   for (NodeId id = 0; id < layout_.size(); ++id) {
+    layout_.nodes[id].machine = placement_.sites[id].machine;
     Surroundings& surroundings = placement_.sites[id].surroundings;
     surroundings.clock_offset = layout_.nodes[id].clock_offset;
     surroundings.one_of_many = !Alone() && layout_.nodes[id].kind == Node::Kind::kHost;
@@ -126,22 +131,25 @@ absl::Status Run::SetUp() {
   absl::StatusOr<OperatorCall> call = OperatorAccess(fleet_->launch());
   if (!call.ok()) return call.status();
   operators_.emplace(fleet_->launch(), *std::move(call), zero_);
+  pressure_.emplace(*fleet_, faults_, zero_);
   for (const std::unique_ptr<Load>& load : loads_) load->Begin(zero_);
   return absl::OkStatus();
 }
 
 absl::Status Run::Carry(const Moment& moment) {
   NoteDeaths();
-  for (const Action& action :
-       faults_.Apply(moment, [this](NodeId node) { return operators_->Leads(node); })) {
+  const std::vector<Action> actions =
+      faults_.Apply(moment, [this](NodeId node) { return operators_->Leads(node); });
+  for (const Action& action : actions) {
     if (action.kind == Action::Kind::kRewire) LAB_TRY(firewall_->Apply(faults_.cuts()));
     if (action.kind == Action::Kind::kChange) operators_->Submit(moment.event);
     LAB_TRY(fleet_->Do(action, faults_));
   }
+  pressure_->Follow(moment, actions);
   const Event& event = scenario_.events[moment.event];
   fmt::print(progress_, "{:7.2f} s  event {}: {}{}{}\n", Seconds(Now() - zero_), moment.event,
              moment.undo ? "undo " : "", kKindWords[static_cast<size_t>(event.kind)],
-             event.IsFault() ? fmt::format(", {} nodes", faults_.Victims(moment.event).size()) : "");
+             event.HasVictims() ? fmt::format(", {} nodes", faults_.Victims(moment.event).size()) : "");
   return absl::OkStatus();
 }
 
@@ -161,6 +169,7 @@ absl::Status Run::PlayTimeline(const Recorder& recorder, Usage& usage) {
     LAB_TRY(interrupts_.SleepUntil(zero_ + tick));
     NoteDeaths();
     usage.Sample(Now() - zero_);
+    squeeze_.Sample(tick, usage.OfRequestPath());
     if (tick == scenario_.duration) return interrupts_.SleepUntil(zero_ + tick + scenario_.deadline + kGrace);
     if (tick > 0s && tick % kReportEvery == 0s)
       fmt::print(progress_, "{:7.2f} s  {}\n", Seconds(tick), recorder.Tally());
@@ -190,12 +199,18 @@ void Run::WriteVictims(RunSink& sink) const {
 absl::Status Run::Play() {
   RunWriter writer(scenario_, options_.out);
   Usage usage(*fleet_, options_.out);
-  if (sandbox_) usage.Watch("delay", sandbox_->delay_line().thread());
+  if (sandbox_) {
+    for (const Process& worker : sandbox_->delay_line().workers()) usage.Watch("delay", worker);
+  }
   for (const std::unique_ptr<Load>& load : loads_) usage.Watch("client", load->thread());
   Recorder recorder(loads_, writer);
   LAB_TRY(PlayTimeline(recorder, usage));
   recorder.Finish();
   fmt::print(progress_, "{:7.2f} s  {}\n", Seconds(scenario_.duration), recorder.Tally());
+  progress_ << pressure_->Finish();
+  if (const auto line = squeeze_.Describe(writer.series()); line && Alone())
+    fmt::print(progress_, "Squeeze: {}\n", *line);
+  fmt::print(progress_, "Stolen by the hypervisor: {}\n", usage.Stolen());
 
   const Duration scoring = fleet_->StopHosts();
   LAB_TRY(Heal());

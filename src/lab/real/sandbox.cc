@@ -111,23 +111,27 @@ absl::Status Sandbox::Wire(const Layout& layout, Placement& placement) {
 // Every packet between regions passes the chain once: on its way in, or if it is for a store member and was
 // sent from here, on its way out. Some kernels offer netfilter's queues only to iptables.
 absl::Status Sandbox::Delay(const Scenario& scenario) {
+  const auto one_way = [&](int a, int b) { return (scenario.RoundTrip(a, b) + Duration(1)) / 2; };
   std::vector<Duration> delays;
-  std::string rules = "*raw\n:DELAY - [0:0]\n-A PREROUTING -j DELAY\n-A OUTPUT ! -o lo -j DELAY\n";
-  for (int r = 0; r < scenario.region_count(); ++r)
-    rules += fmt::format("-A DELAY -s 10.{0}.0.0/16 -d 10.{0}.0.0/16 -j ACCEPT\n", r);
   for (int a = 0; a < scenario.region_count(); ++a) {
-    for (int b = 0; b < scenario.region_count(); ++b) {
-      const Duration delay = (scenario.RoundTrip(a, b) + Duration(1)) / 2;
-      if (delay == Duration::zero()) continue;
-      const auto queue = std::ranges::find(delays, delay) - delays.begin();
-      if (queue == std::ssize(delays)) delays.push_back(delay);
-      rules +=
-          fmt::format("-A DELAY -s 10.{}.0.0/16 -d 10.{}.0.0/16 -j NFQUEUE --queue-num {}\n", a, b, queue);
+    for (int b = 0; b < a; ++b) {
+      if (one_way(a, b) > Duration::zero() && std::ranges::count(delays, one_way(a, b)) == 0)
+        delays.push_back(one_way(a, b));
     }
   }
   absl::StatusOr<std::unique_ptr<DelayLine>> line = DelayLine::Start(delays);
   if (!line.ok()) return line.status();
   delay_line_ = *std::move(line);
+  std::string rules = "*raw\n:DELAY - [0:0]\n-A PREROUTING -j DELAY\n-A OUTPUT ! -o lo -j DELAY\n";
+  for (int r = 0; r < scenario.region_count(); ++r)
+    rules += fmt::format("-A DELAY -s 10.{0}.0.0/16 -d 10.{0}.0.0/16 -j ACCEPT\n", r);
+  for (int a = 0; a < scenario.region_count(); ++a) {
+    for (int b = 0; b < scenario.region_count(); ++b) {
+      if (one_way(a, b) == Duration::zero()) continue;
+      rules += fmt::format("-A DELAY -s 10.{}.0.0/16 -d 10.{}.0.0/16 -j NFQUEUE --queue-balance {}\n", a, b,
+                           delay_line_->Queues(std::ranges::find(delays, one_way(a, b)) - delays.begin()));
+    }
+  }
   return RunTool({"iptables-nft-restore"}, rules + "COMMIT\n").status();
 }
 

@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <numeric>
+#include <sstream>
 
 #include "fmt/format.h"
 #include "lab/real/try.h"
@@ -20,12 +22,20 @@ int64_t PrivateKb(pid_t pid) {
   return (resident - shared) * getpagesize() / 1024;
 }
 
-// A guard's child is its etcd.
-std::vector<pid_t> WithChildren(pid_t pid) {
-  std::vector<pid_t> pids = {pid};
-  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid));
-  for (pid_t child = 0; children >> child;) pids.push_back(child);
-  return pids;
+// Ticks of the cores that this process may use: those that a hypervisor kept for itself, and all.
+std::pair<int64_t, int64_t> ReadTicks(const cpu_set_t& cores) {
+  constexpr int kStealColumn = 7;  // the later ones count ticks again
+  std::pair<int64_t, int64_t> sum;
+  std::ifstream stat("/proc/stat");
+  for (std::string line; std::getline(stat, line) && line.starts_with("cpu");) {
+    std::istringstream columns(line.substr(3));
+    int core = 0;
+    if (line[3] == ' ' || !(columns >> core) || !CPU_ISSET(core, &cores)) continue;
+    int64_t ticks = 0;
+    for (int column = 0; column <= kStealColumn && columns >> ticks; ++column) sum.second += ticks;
+    sum.first += ticks;
+  }
+  return sum;
 }
 
 }  // namespace
@@ -39,11 +49,18 @@ Duration CpuTime(clockid_t clock) {
 Usage::Usage(const Fleet& fleet, const std::filesystem::path& folder)
     : fleet_(fleet),
       folder_(folder),
-      samples_(folder / "usage.csv", "at_us,role,processes,cpu_us,private_kb,largest_kb") {}
+      samples_(folder / "usage.csv", "at_us,role,processes,cpu_us,private_kb,largest_kb") {
+  sched_getaffinity(0, sizeof cores_, &cores_);
+}
 
 void Usage::Watch(std::string role, pthread_t thread) {
   clockid_t clock{};
   if (pthread_getcpuclockid(thread, &clock) == 0) threads_.emplace_back(std::move(role), clock);
+}
+
+void Usage::Watch(std::string role, const Process& helper) {
+  clockid_t clock{};
+  if (clock_getcpuclockid(helper.pid(), &clock) == 0) threads_.emplace_back(std::move(role), clock);
 }
 
 void Usage::CountCpu(clockid_t clock, Role& role, std::map<clockid_t, Duration>& readings) const {
@@ -75,11 +92,34 @@ void Usage::Sample(Duration at) {
     role.private_kb += kb;
     role.largest_kb = std::max(role.largest_kb, kb);
   }
+  const auto [stolen, all] = ReadTicks(cores_);
+  if (readings_ && all > ticks_.second) {
+    const double share =
+        static_cast<double>(stolen - ticks_.first) / static_cast<double>(all - ticks_.second);
+    stolen_.push_back(share);
+  }
+  ticks_ = {stolen, all};
   readings_ = std::move(readings);
   for (const auto& [name, role] : roles_) {
     samples_.Write(fmt::format("{},{},{},{},{},{}\n", at.count(), name, role.processes, role.cpu.count(),
                                role.private_kb, role.largest_kb));
   }
+}
+
+Duration Usage::OfRequestPath() const {
+  Duration used{};
+  for (const Node::Kind kind : {Node::Kind::kGateway, Node::Kind::kMatcher, Node::Kind::kHost}) {
+    if (const auto role = roles_.find(std::string(KindName(kind))); role != roles_.end())
+      used += role->second.cpu;
+  }
+  return used;
+}
+
+std::string Usage::Stolen() const {
+  if (stolen_.empty()) return "not measured";
+  const double mean = std::reduce(stolen_.begin(), stolen_.end()) / static_cast<double>(stolen_.size());
+  return fmt::format("{:.1f}% of {} cores, and {:.1f}% in the worst second", 100 * mean, CPU_COUNT(&cores_),
+                     100 * std::ranges::max(stolen_));
 }
 
 absl::StatusOr<std::string> Usage::Close(uint64_t requests, Duration scoring) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sched.h>
+
 #include <ctime>
 #include <filesystem>
 #include <map>
@@ -18,10 +20,15 @@ class Usage {
  public:
   Usage(const Fleet& fleet, const std::filesystem::path& folder);
 
-  // Counts one of the lab's own threads as a role. It must outlive the last sample.
+  // Counts one of the lab's own threads or processes as a role. It must outlive the last sample.
   void Watch(std::string role, pthread_t thread);
+  void Watch(std::string role, const Process& helper);
   // The first sample sets the origin.
   void Sample(Duration at);
+  // Of gateways, matchers and hosts, up to the latest sample.
+  Duration OfRequestPath() const;
+  // The time that a hypervisor kept from this machine, as text.
+  std::string Stolen() const;
   // `scoring` is taken out of the hosts' time. Returns the costs as a line of text.
   absl::StatusOr<std::string> Close(uint64_t requests, Duration scoring);
 
@@ -41,6 +48,9 @@ class Usage {
   std::vector<std::pair<std::string, clockid_t>> threads_;
   std::map<std::string, Role> roles_;
   std::optional<std::map<clockid_t, Duration>> readings_;
+  cpu_set_t cores_{};
+  std::pair<int64_t, int64_t> ticks_;  // stolen, and all
+  std::vector<double> stolen_;         // a share for each sample
 };
 
 }  // namespace tariff::lab

@@ -63,7 +63,65 @@ at caf3c3a. In the run of 10.5 s, the machine waited for its processors five tim
 We rejected optimistic execution with rollback, because roles would have to be copied. We also rejected simulating one
 cell and multiplying, which cannot show 4,000 gateways herding.
 
-## Agreement with real runs
+## Processor time
+
+At first work cost nothing here, and nothing was batched. Every failover rule was tuned so, and a real fleet that lost a third of
+its cores then served a fifth of its requests. The simulator had to show that before the request path could be rebuilt.
+
+| design | outcome |
+| --- | --- |
+| A delay for each message, or processes that pause at random | What the tests had. A retry costs nobody anything, so load cannot feed itself. |
+| A queue for each process, as if it had its own core | Not built. No one process is saturated in the collapse: a matcher starves because it is one of 250 that are runnable. |
+| Charge the time that the roles really take | Not built. Runs would not repeat, and nine tenths of the real cost is the kernel's and the caches'. |
+| **Turns as in `net/loop`, on shared cores, with a price for each chore** | Chosen. |
+
+A process runs up to 250 µs ahead of the others, so an uncontended turn needs no event of its own, and a write of many messages is one
+event. A second of `steady` takes 0.12 s, against 0.13 before. The turn is a coroutine, which reads like the real loop and can lose its core between any two steps.
+
+Before any fitting, a simulated host woke 1.30 times a request, read 0.55 times and wrote 0.85 times. Real ones had been counted at 1.3, 0.5 and 0.85.
+We then ran seven real fleets of ca59129 on an 8-core AMD EPYC virtual machine (0.1 to 4.3% stolen), and fitted the prices to their 28 costs by
+least squares on the simulator's counts. Reads and writes go together so closely that the fit gave all to reads, so we split their 40 µs by judgement.
+A handshake's price is from `openssl speed`: two operations on P-384 take 1.2 ms.
+
+| µs a request, simulated / real | client | gateways | matchers | hosts |
+| --- | --- | --- | --- | --- |
+| 250 hosts in cells of 25 | 14 / 11 | 32 / 25 | 82 / 89 | 216 / 208 |
+| in cells of 100 | 14 / 11 | 21 / 19 | 46 / 54 | 187 / 192 |
+| in one cell | 14 / 11 | 16 / 17 | 36 / 40 | 182 / 187 |
+| `steady` | 40 / 41 | 88 / 96 | 91 / 104 | 209 / 222 |
+| at a tenth of its traffic | 356 / 407 | 543 / 622 | 479 / 549 | 457 / 552 |
+| `further/short_deadline` | 99 / 97 | 189 / 206 | 169 / 185 | 333 / 326 |
+| `further/lanes` | 43 / 44 | 99 / 98 | 90 / 89 | 323 / 321 |
+
+The collapse needed no fitting to appear. How deep it is depends on what a wake-up costs on a core that is already busy, which the runs above cannot tell.
+
+    tariff lab simulate scenarios/pressure/one_region.toml --machines one --squeeze N,20,30 --no-scoring
+
+| ca59129's request path, served on | cores used before | 4 cores | 3 | 2 | 1 |
+| --- | --- | --- | --- | --- | --- |
+| real, earlier runs on a slower machine | 3.5 to 5.2 | | 18 to 23% | 10 to 13% | 0.1% |
+| real, `lab run --squeeze`, one run each; 4.0, 0.2, 0.0 and 8.0% stolen | 2.4 to 4.0 | 100% | 57% | 50% | 2.4% |
+| simulated, first guesses: every wake-up costs the same | 2.85 | | 16% | 4.5% | 0.2% |
+| fitted, and nothing on a busy core | 3.1 | 100% | 100% | 14% | 0.8% |
+| **fitted, and half**, seeds 1 and 2 | 3.1 | | 54 to 75% | 11 to 14% | 0.6 to 0.8% |
+
+## Separate machines
+
+Between nine idle 2-core virtual machines the median round trip was 1.1 to 2.7 ms. Under `further/short_deadline` the median machine lost 2 to 4% of its time
+to the hypervisor, and the worst 14 to 31%. The default takes the medians.
+
+| `further/short_deadline`, ca59129's request path | share of optimum |
+| --- | --- |
+| real, one machine (1.6% stolen) | 0.966 |
+| simulated, `--machines one` | 0.965 |
+| real, those nine machines, three runs | 0.877 to 0.899 |
+| real, a like fleet on other machines, earlier | 0.92 |
+| simulated, with the round trip and stalls, but hosts beside their matcher | 0.947 |
+| simulated, and every hop crosses the network (**the default**) | 0.932 |
+
+So the default is still three to five points kinder than a cluster with one starved machine. A `stall` event adds such a machine.
+
+## Agreement with real runs, on free processors
 
 The delays, the lateness of alarms and the stalls were set from a rough look at a test machine, and we expected to
 calibrate them. It was not needed. On seed 201, with the machine at a load of about 45:

@@ -1,12 +1,25 @@
 #include "cli/scenario_flags.h"
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cmath>
 
 #include "lab/random_faults.h"
 #include "lab/scaling.h"
 
 namespace tariff::cli {
+
+absl::StatusOr<std::filesystem::path> ScenarioFlags::Pick() const {
+  std::error_code error;
+  std::vector<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(file, error)) {
+    if (entry.path().extension() == ".toml") files.push_back(entry.path());
+  }
+  if (error) return file;
+  if (files.empty()) return absl::NotFoundError(file.string() + " is a folder with no .toml file");
+  std::ranges::sort(files);
+  return files[seed.value_or(0) % files.size()];
+}
 
 void AddCellHostsFlag(CLI::App& command, std::optional<int>& cell_hosts) {
   command.add_option("--cell-hosts", cell_hosts, "The most hosts in a cell")->check(CLI::Range(1, 10'000));
@@ -21,9 +34,12 @@ void ScenarioFlags::AddTo(CLI::App& command) {
       "");
   const CLI::Validator factor = number & CLI::Range(0.001, 1000.0);
   const CLI::Range seeds(int64_t{0}, INT64_MAX);
-  command.add_option("scenario", file, "A scenario file")->required();
+  command.add_option("scenario", file, "A scenario file, or a folder of them from which the seed picks one")
+      ->required();
   command.add_option("--seed", seed, "Replace the scenario's seed")->check(seeds);
   command.add_option("--random-faults", random_faults, "Add faults and changes drawn from this seed")
+      ->check(seeds);
+  command.add_option("--random-pressure", random_pressure, "Add stalls and squeezes drawn from this seed")
       ->check(seeds);
   command.add_option("--gateways", gateways, "At least this many in the fleet")
       ->check(CLI::Range(1, 100'000));
@@ -43,7 +59,9 @@ void ScenarioFlags::AddTo(CLI::App& command) {
 }
 
 absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
-  absl::StatusOr<lab::Scenario> read = lab::ReadRunnableScenario(file);
+  const absl::StatusOr<std::filesystem::path> path = Pick();
+  if (!path.ok()) return path.status();
+  absl::StatusOr<lab::Scenario> read = lab::ReadRunnableScenario(*path);
   if (!read.ok()) return read;
   lab::Scenario& scenario = *read;
   scenario.seed = seed.value_or(scenario.seed);
@@ -64,6 +82,7 @@ absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
     event.end = FromSeconds(squeeze[2]);
   }
   if (random_faults) lab::AddRandomFaults(scenario, *random_faults);
+  if (random_pressure) lab::AddRandomPressure(scenario, *random_pressure);
   // Scaling can leave what no file may say.
   return lab::ParseScenario(lab::FormatScenario(scenario), "the adjusted scenario");
 }

@@ -14,6 +14,7 @@ struct ScenarioFlags {
   std::filesystem::path file;
   std::optional<uint64_t> seed;
   std::optional<uint64_t> random_faults;
+  std::optional<uint64_t> random_pressure;
   std::optional<int> gateways;
   std::optional<int> cell_hosts;
   double traffic = 1;
@@ -23,6 +24,8 @@ struct ScenarioFlags {
   std::vector<double> squeeze;  // cores, from and to, or empty
 
   void AddTo(CLI::App& command);
+  // `file`, or one in that folder.
+  absl::StatusOr<std::filesystem::path> Pick() const;
   // The file's scenario with the changes, if that is still a valid one.
   absl::StatusOr<lab::Scenario> Read() const;
 };

@@ -135,7 +135,7 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
     const absl::StatusOr<Scenario> scenario = own.scenario.Read();
     const absl::StatusOr<Json> result =
         scenario.ok() ? Simulate(*scenario, own, progress) : scenario.status();
-    Json line = {{"seed", seed}};
+    Json line = {{"seed", seed}, {"scenario", own.scenario.Pick().value_or("").stem()}};
     line.update(result.value_or(Json{{"broken", {std::string(result.status().message())}}}));
     const std::scoped_lock lock(mutex);
     if (!line["broken"].empty()) broken.insert(seed);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <initializer_list>
 
+#include "lab/layout.h"
 #include "tariff/economy/random.h"
 
 namespace tariff::lab {
@@ -13,6 +14,8 @@ using namespace std::chrono_literals;
 
 constexpr double kSecondsPerFault = 4;
 constexpr double kSecondsPerChange = 8;
+constexpr double kSecondsPerPressure = 12;
+constexpr Duration kRequestCost = 600us;  // in a small fleet
 constexpr double kShortestFaultS = 0.1;
 constexpr double kLongestFaultS = 12;
 // Of the faults and changes, these begin within moments of the one before.
@@ -32,11 +35,7 @@ class Dice {
     using enum Event::Role;
     Event event;
     event.kind = OneOf({kKill, kKill, kKill, kPause, kPause, kIsolate, kIsolate, kIsolate, kSlow});
-    event.at = When();
-    const double length_s =
-        kShortestFaultS * std::pow(kLongestFaultS / kShortestFaultS, std::sqrt(random_.Uniform()));
-    event.end =
-        std::min(event.at + std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(length_s)), calm_);
+    Schedule(event);
     event.role = event.kind == kSlow
                      ? kHost
                      : OneOf({kHost, kHost, kRouter, kRouter, kControl, kControl, kStore, kStore, kAll});
@@ -48,6 +47,24 @@ class Dice {
     if (event.kind == kKill) event.disk = OneOf({Event::Disk::kKept, Event::Disk::kEmpty, Event::Disk::kOld});
     if (event.kind == kSlow) event.factor = OneOf({0.3, 0.5, 0.8, 1.5});
     if (event.kind == kIsolate) ShapeCut(event);
+    return event;
+  }
+
+  Event Pressure() {
+    using enum Event::Role;
+    Event event;
+    event.kind = OneOf({Event::Kind::kStall, Event::Kind::kSqueeze});
+    Schedule(event);
+    if (Chance(0.7)) event.region = Below(scenario_.region_count());
+    event.fraction = OneOf({0.15, 0.5, 1.0});
+    if (event.fraction < 1) event.pick = random_.Next() >> 32;
+    if (event.kind == Event::Kind::kSqueeze) {
+      event.role = kMachine;
+      event.cores = std::max(0.01, OneOf({0.3, 0.6, 0.9}) * CoresOfACell());
+    } else {
+      event.role = OneOf({kMachine, kMachine, kHost, kRouter});
+      event.stalls = OneOf<StallPattern>({{5ms, 30ms, 0.05}, {5ms, 65ms, 0.25}, {10ms, 40ms, 0.7}});
+    }
     return event;
   }
 
@@ -79,6 +96,21 @@ class Dice {
     const Duration at = pile_up ? last_ + OneOf({0ms, 0ms, 20ms, 200ms, 1000ms})
                                 : FromSeconds(Seconds(latest) * (0.1 + 0.9 * random_.Uniform()));
     return last_ = std::chrono::floor<std::chrono::milliseconds>(std::min(at, latest));
+  }
+
+  void Schedule(Event& fault) {
+    fault.at = When();
+    const double length_s =
+        kShortestFaultS * std::pow(kLongestFaultS / kShortestFaultS, std::sqrt(random_.Uniform()));
+    fault.end =
+        std::min(fault.at + std::chrono::ceil<std::chrono::milliseconds>(FromSeconds(length_s)), calm_);
+  }
+
+  // Roughly what a cell's machine uses.
+  double CoresOfACell() const {
+    double rate = 0;
+    for (const Region& region : scenario_.regions) rate += region.PeakRate();
+    return Seconds(kRequestCost) * rate / static_cast<double>(Layout(scenario_).cells.size());
   }
 
   void ShapeCut(Event& event) {
@@ -127,6 +159,12 @@ void AddRandomFaults(Scenario& scenario, uint64_t seed) {
   scenario.excuse_outages = true;
   scenario.clock_skew = 24h;
   scenario.clock_drift = 2e-4;
+}
+
+void AddRandomPressure(Scenario& scenario, uint64_t seed) {
+  Dice dice(scenario, ~seed);
+  for (int left = dice.Count(kSecondsPerPressure); left > 0; --left)
+    scenario.events.push_back(dice.Pressure());
 }
 
 }  // namespace tariff::lab

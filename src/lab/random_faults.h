@@ -9,5 +9,7 @@ namespace tariff::lab {
 // Appends overlapping faults and concurrent operators' changes, and skews the clocks. Every fault is undone
 // by three quarters of the duration, so that the rest of the run shows the recovery.
 void AddRandomFaults(Scenario& scenario, uint64_t seed);
+// Likewise, machines that stall or run short of cores.
+void AddRandomPressure(Scenario& scenario, uint64_t seed);
 
 }  // namespace tariff::lab

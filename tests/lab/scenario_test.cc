@@ -90,8 +90,9 @@ TEST(RandomFaults, AreValidAndOverBeforeTheEnd) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     Scenario scenario = Small();
     AddRandomFaults(scenario, seed);
+    AddRandomPressure(scenario, seed);
     ASSERT_TRUE(ParseScenario(FormatScenario(scenario)).ok()) << seed;
-    for (const Event& event : scenario.events) EXPECT_LE(event.IsFault() ? event.end : event.at, 30s);
+    for (const Event& event : scenario.events) EXPECT_LE(event.HasVictims() ? event.end : event.at, 30s);
   }
 }
 

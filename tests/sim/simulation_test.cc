@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/random_faults.h"
+#include "lab/sim/processor_time.h"
 #include "sim/small_fleet.h"
 
 namespace tariff::lab::sim {
@@ -28,11 +29,13 @@ class Digest final : public RunSink {
   }
 };
 
-uint64_t DigestOf(uint64_t seed, int threads) {
+uint64_t DigestOf(uint64_t seed, int threads, Machines machines = Machines::kFree) {
   Scenario scenario = SmallFleet(12s);
   scenario.seed = seed;
   AddRandomFaults(scenario, 1);
+  if (machines != Machines::kFree) AddRandomPressure(scenario, 1);
   Options options;
+  options.machines = machines;
   options.threads = threads;
   options.noise.between_racks = 2ms;
   Digest digest;
@@ -45,6 +48,21 @@ TEST(Simulation, ASeedRepeatsWithAnyNumberOfThreads) {
   EXPECT_EQ(DigestOf(1, 1), first);
   EXPECT_EQ(DigestOf(1, 3), first);
   EXPECT_NE(DigestOf(2, 1), first);
+}
+
+TEST(Simulation, AlsoOnMachinesThatStallAndRunShort) {
+  EXPECT_EQ(DigestOf(1, 1, Machines::kSeparate), DigestOf(1, 2, Machines::kSeparate));
+}
+
+// The figures of real processes are in journal/simulator.md.
+TEST(Simulation, ARequestCostsAboutWhatItDoesOnRealProcesses) {
+  Options options;
+  options.machines = Machines::kOne;
+  Simulation run(SmallFleet(4s), options);
+  const ProcessorTime time(run.fleet());
+  run.RunUntil(4s);
+  const Duration each = time.OfRequestPath() / run.series().Sum(0s, 4s).offered;
+  EXPECT_THAT(each, ::testing::AllOf(::testing::Gt(300us), ::testing::Lt(1200us)));
 }
 
 TEST(Simulation, TheSeriesAccountsForEveryRequestAndTheBudget) {

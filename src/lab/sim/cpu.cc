@@ -49,7 +49,7 @@ void Cpu::Run(Core& core, Instant now) {
     queue_.pop_back();
   }
   Process& process = *core.holder;
-  const auto [end, more] = process.Run(now, slowness_);
+  const auto [end, more] = process.Run(now, {slowness_, core.free_at < now});
   core.free_at = end;
   process.virtual_time_ += Seconds(end - now) / process.weight_;
   virtual_time_ += Seconds(end - now) / runnable_weight_;

@@ -8,6 +8,11 @@
 
 namespace tariff::lab::sim {
 
+struct CoreState {
+  double slowness = 1;  // all work takes this many times as long as usual
+  bool was_idle = false;
+};
+
 // Cores that processes share, much as under Linux's fair scheduler: the process that has had the least of its
 // share goes next, and keeps its core until it sleeps or its slice ends. There is one queue for all cores.
 class Cpu {
@@ -20,8 +25,8 @@ class Cpu {
     };
 
     virtual ~Process() = default;
-    // Runs for a moment from `now`, with all work taking `slowness` times as long as usual.
-    virtual Burst Run(Instant now, double slowness) = 0;
+    // Runs for a moment from `now`.
+    virtual Burst Run(Instant now, CoreState core) = 0;
 
    protected:
     explicit Process(double weight) : weight_(weight) {}

@@ -7,7 +7,7 @@ namespace tariff::lab::sim {
 Engine::Engine(uint64_t seed, const Noise& noise, int threads)
     : seeds_(seed),
       noise_(noise),
-      paths_(noise.between_racks),
+      paths_(noise.in_rack, noise.between_racks),
       scheduler_(threads, noise.between_racks, [this](Delivery&& delivery) {
         const Credential& sender = machine(delivery.from).spec().credential;
         Machine& receiver = machine(delivery.to);

@@ -6,6 +6,7 @@ namespace tariff::lab::sim {
 namespace {
 
 constexpr Duration kColdAfter{4000};
+constexpr double kOnBusyCore = 0.5;
 // These are net/loop.cc's.
 constexpr int kEventsPerFlush = 64;
 constexpr int kMaxLooks = 8;
@@ -37,10 +38,10 @@ Instant EventLoop::NextTurn() const {
   return inbox_.empty() ? kEndOfTime : std::max(busy_until_, nap_until_);
 }
 
-bool EventLoop::Run(Instant limit, double slowness) {
-  slowness_ = slowness;
+bool EventLoop::Run(Instant limit, CoreState core) {
+  slowness_ = core.slowness;
   if (const Duration slept = port_.now() - busy_until_; asleep_ && slept > Duration::zero()) {
-    Spend(kWakeUp);
+    Spend(kWakeUp, core.was_idle ? 1 : kOnBusyCore);
     Spend(kColdStart, std::min(1.0, Seconds(slept) / Seconds(kColdAfter)));
   }
   tcp_.Cork(true);

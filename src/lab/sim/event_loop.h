@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "lab/sim/costs.h"
-#include "lab/sim/tcp.h"
+#include "lab/sim/cpu.h"
 
 namespace tariff::lab::sim {
 
@@ -27,7 +27,7 @@ class EventLoop {
   ~EventLoop() { steps_.handle.destroy(); }
 
   // Runs until the port's clock reaches `limit`, or it goes to sleep. True if it would go on.
-  bool Run(Instant limit, double slowness);
+  bool Run(Instant limit, CoreState core);
   // Its clock has come this far.
   Instant busy_until() const { return busy_until_; }
   // When it next wants a core, timers aside.

@@ -41,6 +41,8 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
     MachineSpec spec = SpecOf(layout_.nodes[node]);
     room_.Equip(layout_.nodes[node], spec);
     AddBeside(node, std::move(spec));
+    const std::optional<Stalls> stolen = room_.StolenFrom(layout_.nodes[node], scenario.seed);
+    if (stolen && options_.noise.stalls_per_second > 0) engine_.machine(node).Add(*stolen);
   }
   store_ = std::make_unique<StoreCluster>(engine_, layout_.Find(Node::Kind::kStore));
 }

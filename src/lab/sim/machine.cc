@@ -115,11 +115,11 @@ void Machine::Handle(Delivery&& delivery, const Credential& sender) {
   Arm();
 }
 
-Cpu::Process::Burst Machine::Run(Instant now, double slowness) {
+Cpu::Process::Burst Machine::Run(Instant now, CoreState core) {
   // A process runs this far ahead of the others at most, and sees no input meanwhile.
   constexpr Duration kBurst{250};
   port_.Advance(now);
-  runnable_ = loop_ && !Frozen() && loop_->Run(now + kBurst, slowness);
+  runnable_ = loop_ && !Frozen() && loop_->Run(now + kBurst, core);
   Arm();
   return {port_.now(), runnable_};
 }

@@ -13,7 +13,8 @@ namespace tariff::lab::sim {
 
 // How far simulated machines fall short of perfect ones.
 struct Noise {
-  // One way, and at least kLeastDelay. Threads gain more, the longer it is.
+  // One way, and at least kLeastDelay. Threads gain more, the longer the second is.
+  Duration in_rack = kLeastDelay;
   Duration between_racks = kLeastDelay;
   // Each packet takes its path's delay, and up to this much more.
   Duration jitter{100};
@@ -91,7 +92,7 @@ class Machine final : private Cpu::Process {
   void Call(Instant now, Task task);
 
  private:
-  Burst Run(Instant now, double slowness) override;
+  Burst Run(Instant now, CoreState core) override;
   void Deliver(Input input);
   bool Frozen();
   void Proceed();

@@ -15,7 +15,9 @@ constexpr int64_t kLanesPerBuilding = 2000;
 constexpr Duration kBetweenBuildings{500};
 
 // These are of the machines in docs/scaling.md.
-constexpr Duration kBetweenMachines{500};
+constexpr Duration kBetweenMachines{750};
+constexpr Duration kJitterBetweenMachines{500};
+constexpr StallPattern kStolen{Duration(1000), Duration(8000), 0.03};
 constexpr double kRatePerCore = 1000;
 constexpr double kLeastCores = 2;
 constexpr double kHostWeight = 335 / 1024.0;  // nice 5
@@ -68,7 +70,11 @@ MachineRoom::MachineRoom(const Scenario& scenario, Layout& layout, Machines mach
 }
 
 Noise MachineRoom::Adjust(Noise noise) const {
-  if (machines_ == Machines::kSeparate) noise.between_racks = std::max(noise.between_racks, kBetweenMachines);
+  if (machines_ == Machines::kSeparate) {
+    noise.between_racks = std::max(noise.between_racks, kBetweenMachines);
+    noise.in_rack = kBetweenMachines;
+    noise.jitter = std::max(noise.jitter, kJitterBetweenMachines);
+  }
   if (machines_ == Machines::kFree && lanes_ > kLanesPerBuilding)
     noise.between_racks = std::max(noise.between_racks, kBetweenBuildings);
   return noise;
@@ -86,6 +92,11 @@ void MachineRoom::Equip(const Node& node, MachineSpec& spec) {
   if (node.kind != Node::Kind::kHost) return;
   spec.costs = kHostCosts;
   if (machines_ == Machines::kSeparate) spec.weight = kHostWeight;
+}
+
+std::optional<Stalls> MachineRoom::StolenFrom(const Node& node, uint64_t seed) const {
+  if (machines_ != Machines::kSeparate || !node.IsProcess()) return std::nullopt;
+  return Stalls(kStolen, Random::Mix(Random::Mix(seed) - node.machine), Instant::zero(), kEndOfTime);
 }
 
 Cpu* MachineRoom::OwnCore() { return machines_ == Machines::kFree ? nullptr : &cpus_.emplace_back(1); }

@@ -30,6 +30,8 @@ class MachineRoom {
   // What distance adds to a round trip, for the whole to be `round_trip`.
   Duration BetweenSites(Duration round_trip) const;
   void Equip(const Node& node, MachineSpec& spec);
+  // When a hypervisor keeps the node's machine waiting.
+  std::optional<Stalls> StolenFrom(const Node& node, uint64_t seed) const;
   // Null if processors are free.
   Cpu* OwnCore();
   // For a process that stands where `place` does.

@@ -20,7 +20,7 @@ class Paths {
 
   using DelayRule = std::function<Duration(MachineId from, MachineId to, Instant now, const Packet& packet)>;
 
-  explicit Paths(Duration between_racks) : between_racks_(between_racks) {}
+  Paths(Duration in_rack, Duration between_racks) : in_rack_(in_rack), between_racks_(between_racks) {}
 
   // `address` is empty for a node that listens on nothing.
   void Place(MachineId node, int site, int rack, const std::string& address);
@@ -35,7 +35,7 @@ class Paths {
   Duration OneWay(MachineId from, MachineId to) const {
     const Spot a = spots_[from];
     const Spot b = spots_[to];
-    return (a.rack == b.rack ? kLeastDelay : between_racks_) + one_way_[a.site][b.site];
+    return (a.rack == b.rack ? in_rack_ : between_racks_) + one_way_[a.site][b.site];
   }
   Duration Delay(MachineId from, MachineId to, Instant now, const Packet& packet) const {
     return delay_ ? delay_(from, to, now, packet) : Duration{};
@@ -50,6 +50,7 @@ class Paths {
     int rack = 0;
   };
 
+  Duration in_rack_;
   Duration between_racks_;
   std::vector<Spot> spots_;
   std::array<std::array<Duration, kMaxRegions>, kMaxRegions> one_way_{};

@@ -124,6 +124,7 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
   }
   const uint64_t count = last - first + 1;
   lab::sim::Progress progress(base.duration * static_cast<int64_t>(count), flags.quiet);
+  const bool presses = flags.options.machines != lab::sim::Machines::kFree;
   std::mutex mutex;
   std::set<uint64_t> broken;
   std::map<std::string, double> totals;
@@ -132,6 +133,7 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
     own.check = true;
     const uint64_t seed = first + index;
     own.scenario.seed = own.scenario.random_faults = seed;
+    if (presses) own.scenario.random_pressure = seed;
     const absl::StatusOr<Scenario> scenario = own.scenario.Read();
     const absl::StatusOr<Json> result =
         scenario.ok() ? Simulate(*scenario, own, progress) : scenario.status();
@@ -147,8 +149,8 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
   for (const auto& [figure, total] : totals) std::cerr << fmt::format("total {}: {:.12g}\n", figure, total);
   if (broken.empty()) return absl::OkStatus();
   return absl::InternalError(
-      fmt::format("{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N --check.",
-                  broken.size(), count, fmt::join(broken, " ")));
+      fmt::format("{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N{} --check.",
+                  broken.size(), count, fmt::join(broken, " "), presses ? " --random-pressure N" : ""));
 }
 
 absl::Status Run(Flags flags) {
@@ -182,7 +184,7 @@ void AddSimulate(CLI::App& lab) {
   command
       .add_option("--seeds", flags->seeds,
                   "FIRST..LAST: check a run with random faults for each seed, a line each")
-      ->excludes("--out", "--series", "--seed", "--random-faults", "--explain");
+      ->excludes("--out", "--series", "--seed", "--random-faults", "--random-pressure", "--explain");
   command.add_option("--allocator", flags->allocator, lab::DescribeAllocators())->capture_default_str();
   command
       .add_option("--stalls", flags->options.noise.stalls_per_second,

@@ -62,6 +62,30 @@ Three details carry the safety.
 - **A founding can fail halfway.** Its generation has the highest number but no writes, so until it has elected a leader
   it ranks where its source log ranked.
 
+## Damaged disks
+
+The first guard read a log up to its first bad record, as if that were a torn tail. One flipped bit in the middle made the last holder
+of a write look stale. A stale member then founded the next generation, and the damaged copy was deleted as outdated.
+
+| option | outcome |
+| --- | --- |
+| Wait for an operator at any damage | Rejected on paper. One bad bit on any of five disks would stop the store after a power cut. |
+| Pass over a damaged member if a majority is intact | Not enough alone. An intact log may be an old disk, and here we can know better. It remains the rule where the log's end is lost. |
+| Read on past the damage, and rank the log by its true end | Chosen. Two records whose checksums chain show where the log resumes. An intact log that is as good goes first; if there is none, the guards wait. |
+| Mend the hole from the other members' logs | Not built. Their logs start at other snapshots, and the database beside the log already holds all but the last 0.1 s. |
+
+A crash can also leave a hole, since sectors reach the disk in any order. etcd calls any blank sector a torn write. We do so only if no later record
+says that an entry past the hole was committed. A blank sector in the very last write cannot be told from a crash by any rule.
+
+The same trust was in four more places:
+
+| what was trusted | what it could do | now |
+| --- | --- | --- |
+| the founder's database, which has no checksums | spread a flipped bit to every member, and delete the good copies | each stored version has a checksum, and a founder that fails it gives way for 5 s |
+| a label's generation | let a stale member win | a checksum |
+| a missing label, as the sign of a copy that never voted | delete a voter's copy | such copies are marked as drafts |
+| generations across a restore, which start again at 1 | let a folder that was moved away, and came back, replace the restored store | each store has a lineage |
+
 ## Testing the rules
 
 The decisions are one pure function. A model drives it for 300 seeds with stale reports, slow foundings, and crashes that

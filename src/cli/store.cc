@@ -48,9 +48,9 @@ void AddAbove(CLI::App& command, Flags& flags) {
 absl::Status Run(const Flags& flags) {
   SetUpLog(flags.log_level);
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { terminated = 1; });
-  std::signal(SIGPIPE, SIG_IGN);
+  for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   return store::RunGuard(
-      flags.guard, [] { return terminated != 0; }, [] { std::cout << "ready" << std::endl; });
+      flags.guard, [] { return terminated != 0; }, [] { tariff::Print("ready"); });
 }
 
 void AddRun(CLI::App& family, const FlagsPtr& flags) {
@@ -59,6 +59,8 @@ void AddRun(CLI::App& family, const FlagsPtr& flags) {
   store::GuardOptions& guard = flags->guard;
   run.add_option("--listen", guard.listen, "This member's HOST:PORT; it also takes the next two ports")
       ->required();
+  run.add_option("--bind", guard.bind, "The IP address to listen on, if not the one that HOST stands for")
+      ->type_name("IP");
   run.add_option("--data", guard.data, "The member's folder")->required();
   run.add_flag("--new", guard.may_create,
                "Make an empty store. Give it to every member, on the first start only");
@@ -139,7 +141,8 @@ void AddStore(CLI::App& app) {
     return Print(*flags, "restored as", store::Restore(flags->access, flags->file, Version{flags->above}));
   });
 
-  CLI::App& recover = AddCommand(family, "recover", "Regain a quorum without members that are gone", *flags);
+  CLI::App& recover =
+      AddCommand(family, "recover", "Regain a quorum without members that are gone or damaged", *flags);
   recover.add_flag("--accept-loss", flags->accept_loss, "Go on, though acknowledged changes may be lost");
   AddAbove(recover, *flags);
   OnRun(recover, [flags] {

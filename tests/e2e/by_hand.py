@@ -18,6 +18,7 @@ class ByHand:
         self.store = f"{self.ip}:7430"
         self.coordinator = f"{self.ip}:7420"
         self.certs = certs or folder / "certs"
+        self.wrapper: list = []  # goes before each node's command
         self._nodes: dict[str, subprocess.Popen] = {}
         if not certs:
             self.tariff("certs", self.certs, "--hosts", self.ip)
@@ -43,7 +44,11 @@ class ByHand:
 
     def start(self, name: str, *words: object) -> None:
         with open(self.folder / f"{name}.log", "w") as log:
-            self._nodes[name] = popen([TARIFF, *words, "--certs", self.certs], stdout=log, stderr=log)
+            command = [*self.wrapper, TARIFF, *words, "--certs", self.certs]
+            self._nodes[name] = popen(command, stdout=log, stderr=log)
+
+    def pid(self, name: str) -> int:
+        return self._nodes[name].pid
 
     def start_store(self, *flags: object) -> None:
         place = ["--listen", self.store, "--members", self.store, "--data", self.folder / "store"]

@@ -1,5 +1,3 @@
-#include <sys/wait.h>
-
 #include <csignal>
 #include <fstream>
 #include <set>
@@ -14,10 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::HasSubstr;
-
-bool Says(const Members& members, int member, const std::string& words) {
-  return Eventually([&] { return members.ReportOf(member).note().find(words) != std::string::npos; });
-}
 
 // Members 0 and 1 acknowledge a write. Then 0 is down, 1 is back on an old disk, and 2 has missed the write.
 void LeaveOneHolderDown(Members& members, Members::Disk disk) {
@@ -48,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(, GuardWithDisk, testing::Values(Members::kKept, Member
 TEST_P(GuardWithDisk, WaitsForTheLastHolderOfAWrite) {
   Members members(3);
   LeaveOneHolderDown(members, GetParam());
-  EXPECT_TRUE(Says(members, 1, "waiting for " + members.access().members[0]));
+  EXPECT_TRUE(members.Says(1, "waiting for " + members.access().members[0]));
   EXPECT_FALSE(Client(members.access()).Read().ok());
   members.Start(0);
   EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
@@ -147,14 +141,16 @@ TEST(Guard, SetsAsideACopyWhoseLogCannotBeRead) {
   const auto is_aside = [](const auto& entry) {
     return entry.path().filename().string().starts_with("damaged-");
   };
-  EXPECT_EQ(std::ranges::count_if(std::filesystem::directory_iterator(members.DiskOf(0)), is_aside), 1);
+  EXPECT_TRUE(Eventually([&] {
+    return std::ranges::count_if(std::filesystem::directory_iterator(members.DiskOf(0)), is_aside) == 1;
+  }));
 }
 
 TEST(Guard, EmptyDisksAreNotAFirstStart) {
   Members members(3);
   members.Start(0, {"--new"});
   members.StartAll();
-  for (const int member : {0, 1, 2}) EXPECT_TRUE(Says(members, member, "every disk is empty"));
+  for (const int member : {0, 1, 2}) EXPECT_TRUE(members.Says(member, "every disk is empty"));
 }
 
 TEST(Guard, AForgottenNewFlagDoesNotEmptyTheStore) {
@@ -233,14 +229,11 @@ TEST(Guard, SurvivesKillsAndPausesInTheMiddleOfFounding) {
 TEST(Guard, RefusesAFolderInUse) {
   Members members(2);
   members.Start(0);
-  ASSERT_TRUE(Says(members, 0, "waiting"));
+  ASSERT_TRUE(members.Says(0, "waiting"));
   members.Kill(1);
   std::filesystem::create_directory_symlink(members.DiskOf(0), members.DiskOf(1));
-  testing::internal::CaptureStderr();
   members.Start(1);
-  siginfo_t ended{};
-  waitid(P_PID, members.GuardPid(1), &ended, WEXITED | WNOWAIT);
-  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("another member is running in"));
+  EXPECT_THAT(members.AwaitEnd(1).ToString(), HasSubstr("another member is running in"));
 }
 
 }  // namespace

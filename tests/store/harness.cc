@@ -121,8 +121,8 @@ void Members::Start(int member, const Command& flags) {
     std::vector<Seat> roster;
     roster.reserve(access_.members.size());
     for (const std::string& address : access_.members) roster.push_back({0, address});
-    command =
-        RunMember({.access = access_, .listen = access_.members[member], .data = {}}, DiskOf(member), roster);
+    const auto options = Complete({.access = access_, .listen = access_.members[member], .data = {}});
+    command = RunMember(options.value(), DiskOf(member), roster);
     command.emplace_back("--initial-cluster-state=new");
   } else {
     const char* path = std::getenv("PATH");
@@ -183,6 +183,10 @@ pid_t Members::EtcdPid(int member) const {
 
 Report Members::ReportOf(int member) const {
   return ReadStatus(Only(member))->front().report.value_or(Report());
+}
+
+bool Members::Says(int member, const std::string& words) const {
+  return Eventually([&] { return ReportOf(member).note().find(words) != std::string::npos; });
 }
 
 bool Members::AllVoting() const {

@@ -61,10 +61,13 @@ class Members {
   void SaveDisk(int member);
   void Signal(int member, int signal);
   pid_t GuardPid(int member) const { return processes_[member]->pid(); }
+  absl::Status AwaitEnd(int member) { return processes_[member]->Wait(); }
   // 0 if none is running.
   pid_t EtcdPid(int member) const;
 
   Report ReportOf(int member) const;
+  // Waits for these words in its note.
+  bool Says(int member, const std::string& words) const;
   bool AllVoting() const;
   int Leader() const;
 

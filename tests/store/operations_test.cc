@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include "store/harness.h"
+#include "tariff/disk/files.h"
 #include "tariff/store/schema.h"
 
 namespace tariff::store {
@@ -110,34 +111,70 @@ TEST(Upkeep, BoundsTheHistory) {
   EXPECT_EQ(client.History(999, 999).size(), kHistoryLength);
 }
 
-TEST(FullDisk, TheMemberSaysSoAndRejoinsOnceThereIsRoom) {
-  if (!Child::Start({"unshare", "-rm", "true"}, STDERR_FILENO).value()->Wait().ok()) {
-    GTEST_SKIP() << "this system allows no user namespace";
+class FullDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (!Child::Start({"unshare", "-rm", "true"}, STDERR_FILENO).value()->Wait().ok()) {
+      GTEST_SKIP() << "this system allows no user namespace";
+    }
   }
+
+  void CreateOnSmallDisk(Members& members, int member) {
+    std::filesystem::create_directories(members.DiskOf(member));
+    members.wrapper = {"unshare",
+                       "-rm",
+                       "sh",
+                       "-c",
+                       R"(mount -t tmpfs -o size=300m none "$0" && exec "$@")",
+                       members.DiskOf(member)};
+    members.Start(member, {"--new"});
+    ASSERT_TRUE(Eventually([&] { return members.AllVoting(); }));
+    disk_ = "/proc/" + std::to_string(members.GuardPid(member)) + "/cwd";
+  }
+  void Fill() const {
+    for (std::ofstream out(disk_ / "filler", std::ios::app); out;) out << block_;
+  }
+
+  const std::string block_ = std::string(1 << 16, 'x');
+  std::filesystem::path disk_;
+};
+
+TEST_F(FullDisk, LeavesTheOnlyCopyAndAnEarlierBackupReadable) {
+  Members members(1);
+  CreateOnSmallDisk(members, 0);
+  Client client(members.access());
+  client.Append("saved");
+  ASSERT_TRUE(Backup(members.access(), disk_ / "backup").ok());
+  const std::string backup = ReadFile(disk_ / "backup").value();
+  Fill();
+  EXPECT_THAT(Why(Backup(members.access(), disk_ / "backup")), HasSubstr("No space left"));
+  EXPECT_EQ(ReadFile(disk_ / "backup").value(), backup);
+
+  uint64_t acknowledged = 1;
+  while (client.Swap(acknowledged, MakeVersion(acknowledged + 1, block_)).ok()) ++acknowledged;
+  EXPECT_TRUE(Eventually([&] {
+    Fill();
+    return members.ReportOf(0).note().find("the disk is full") != std::string::npos;
+  }));
+  std::filesystem::remove(disk_ / "filler");
+  EXPECT_GE(client.Newest()->version(), Version{acknowledged});
+  EXPECT_EQ(MarkOf(client.History(1, 1).at(0)), "saved");
+}
+
+TEST_F(FullDisk, TheMemberSaysSoAndRejoinsOnceThereIsRoom) {
   Members members(3);
   members.Start(0, {"--new"});
   members.Start(1, {"--new"});
-  std::filesystem::create_directories(members.DiskOf(2));
-  members.wrapper = {
-      "unshare",        "-rm", "sh", "-c", R"(mount -t tmpfs -o size=300m none "$0" && exec "$@")",
-      members.DiskOf(2)};
-  members.Start(2, {"--new"});
-  ASSERT_TRUE(Eventually([&] { return members.AllVoting(); }));
-
-  const std::string filler = "/proc/" + std::to_string(members.GuardPid(2)) + "/cwd/filler";
-  const std::string block(1 << 16, 'x');
-  const auto fill = [&] {
-    for (std::ofstream out(filler, std::ios::app); out;) out << block;
-  };
+  CreateOnSmallDisk(members, 2);
   Client client(members.access());
   int writes = 0;
   ASSERT_TRUE(Eventually([&] {
-    fill();
-    client.Append(std::to_string(++writes) + block);
+    Fill();
+    client.Append(std::to_string(++writes) + block_);
     return members.ReportOf(2).note().find("the disk is full") != std::string::npos;
   }));
   client.Append("while full");
-  std::filesystem::remove(filler);
+  std::filesystem::remove(disk_ / "filler");
   EXPECT_EQ(MarkOf(Client(members.Only(2)).Newest()), "while full");
 }
 

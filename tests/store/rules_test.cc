@@ -97,6 +97,7 @@ class World {
     if (node.disk) {
       *node.self().mutable_position() = node.disk->Position();
       node.self().set_newest_generation(node.disk->founding.generation());
+      node.self().set_lineage(node.disk->founding.lineage());
     }
     Enter(node, Report::WAITING);
   }
@@ -333,8 +334,10 @@ TEST(Rules, RecoveryWaitsUntilEveryMemberHasTakenTheOrder) {
   view.self.set_address("a");
   view.self.mutable_position()->set_generation(1);
   view.self.add_excused("lost");
+  view.self.set_accepts_loss(true);
   EXPECT_EQ(Decide(view).kind, Action::kWait);
   view.peers[0].add_excused("lost");
+  view.peers[0].set_accepts_loss(true);
   EXPECT_EQ(Decide(view).kind, Action::kFound);
 }
 

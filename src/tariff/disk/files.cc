@@ -73,6 +73,7 @@ absl::Status SyncTree(const fs::path& folder) {
   absl::Status status = Sync(folder);
   std::error_code error;
   for (const auto& entry : fs::recursive_directory_iterator(folder, error)) status.Update(Sync(entry.path()));
+  if (error) status.Update(absl::ErrnoToStatus(error.value(), "cannot flush " + folder.string()));
   status.Update(Sync(FolderOf(folder)));
   return status;
 }

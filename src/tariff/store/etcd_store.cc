@@ -113,8 +113,8 @@ class EtcdStore final : public MeteredStore {
   }
 
   void OnState(const std::string& bytes) {
-    if (newest_ && newest_->bytes() == bytes) return;
-    const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Parse(bytes);
+    if (newest_ && Stores(bytes, *newest_)) return;
+    const absl::StatusOr<SnapshotPtr> snapshot = ParseStored(bytes);
     if (snapshot.ok()) return Learn(*snapshot);
     spdlog::error("the store holds a version that cannot be used: {}", snapshot.status().ToString());
   }
@@ -132,8 +132,7 @@ class EtcdStore final : public MeteredStore {
   Rpc::Done<etcd::RangeResponse> ToState(const Finish<absl::StatusOr<SnapshotPtr>>& finish) {
     return [this, finish, known = newest_](const auto& response) {
       if (!response.ok()) return finish(response.status());
-      if (known && !response->kvs().empty() && response->kvs(0).value() == known->bytes())
-        return finish(known);
+      if (known && !response->kvs().empty() && Stores(response->kvs(0).value(), *known)) return finish(known);
       const absl::StatusOr<SnapshotPtr> stored = StateIn(*response);
       if (stored.ok()) Learn(*stored);
       finish(stored);

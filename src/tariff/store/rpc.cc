@@ -139,6 +139,7 @@ void Rpc::Begin(Transfer& transfer) {
   } else {
     set(CURLOPT_URL, (call.url + call.path).c_str());
     set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2TLS});
+    set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
     set(CURLOPT_CAINFO, (access_.certs / "store-ca.crt").c_str());
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     set(CURLOPT_SSLCERT, (access_.certs / "store-client.crt").c_str());

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <limits>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/store/checksum.h"
 
 namespace tariff::store {
 namespace {
@@ -24,6 +26,28 @@ std::string ReceiptKey(Version version) {
 std::string Receipt(Version version, uint64_t token) { return absl::StrCat(Digits(version), " ", token); }
 // The least key above `key`, since a range leaves out its end.
 std::string After(const std::string& key) { return key + '\0'; }
+
+// A stored version ends with field 31 of `State`: its number and its checksum. A writer of release 0.1.0
+// makes none, and passes on the one that it read, as an unknown field.
+constexpr std::string_view kSealTag = "\xFA\x01\x1C";
+constexpr size_t kSealSize = kSealTag.size() + 28;
+
+std::string SealOf(std::string_view bytes, Version version) {
+  return absl::StrCat(std::string(kSealTag), Digits(version), absl::Hex(Checksum(bytes), absl::kZeroPad8));
+}
+
+absl::StatusOr<wire::State> Unseal(std::string_view bytes) {
+  std::string_view seal = bytes.substr(bytes.size() - std::min(bytes.size(), kSealSize));
+  if (!seal.starts_with(kSealTag) || !std::ranges::all_of(seal.substr(kSealTag.size()), absl::ascii_isxdigit))
+    seal = {};
+  bytes.remove_suffix(seal.size());
+  wire::State state;
+  if (state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    const std::string expected = SealOf(bytes, Version{state.version()});
+    if (seal == expected || !seal.starts_with(expected.substr(0, kSealSize - 8))) return state;
+  }
+  return absl::DataLossError("a stored version is damaged");
+}
 
 etcd::RangeRequest Read(const std::string& key) {
   etcd::RangeRequest request;
@@ -62,9 +86,35 @@ Version VersionIn(const etcd::RangeResponse& response) {
 
 etcd::RangeRequest ReadState() { return Read(kStateKey); }
 
+absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value) {
+  absl::StatusOr<wire::State> state = Unseal(value);
+  return state.ok() ? Snapshot::Make(*std::move(state)) : state.status();
+}
+
+bool Stores(std::string_view value, const Snapshot& snapshot) {
+  return value.size() == snapshot.bytes().size() + kSealSize && value.starts_with(snapshot.bytes());
+}
+
+absl::Status CheckNewest(const etcd::RangeResponse& version, const etcd::RangeResponse& state) {
+  if (version.kvs().empty() && state.kvs().empty()) return absl::OkStatus();
+  const absl::StatusOr<wire::State> newest = Unseal(state.kvs().empty() ? "" : state.kvs(0).value());
+  if (newest.ok() && newest->version() != 0 && Version{newest->version()} == VersionIn(version))
+    return absl::OkStatus();
+  return absl::DataLossError("the newest version is damaged in this member's database");
+}
+
+absl::Status CheckHistory(const etcd::RangeResponse& response) {
+  for (const etcd::KeyValue& entry : response.kvs()) {
+    const absl::StatusOr<wire::State> state = Unseal(entry.value());
+    if (state.ok() && entry.key() == HistoryKey(Version{state->version()})) continue;
+    return absl::DataLossError("the history is damaged in this member's database");
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response) {
   if (response.kvs().empty()) return SnapshotPtr();
-  return Snapshot::Parse(response.kvs(0).value());
+  return ParseStored(response.kvs(0).value());
 }
 
 etcd::RangeRequest ReadHistory(Version at_most, int limit) {
@@ -78,7 +128,7 @@ etcd::RangeRequest ReadHistory(Version at_most, int limit) {
 absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response) {
   std::vector<SnapshotPtr> history;
   for (const etcd::KeyValue& entry : response.kvs()) {
-    absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Parse(entry.value());
+    absl::StatusOr<SnapshotPtr> snapshot = ParseStored(entry.value());
     if (!snapshot.ok()) return snapshot.status();
     history.push_back(*std::move(snapshot));
   }
@@ -111,10 +161,11 @@ etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t t
     compare.set_value(Digits(expected));
   }
   Put(txn, kVersionKey, Digits(next.version()));
-  Put(txn, kStateKey, next.bytes());
+  const std::string sealed = next.bytes() + SealOf(next.bytes(), next.version());
+  Put(txn, kStateKey, sealed);
   Put(txn, ReceiptKey(next.version()), Receipt(next.version(), token));
   if (Version{next.state().change().version()} == next.version()) {
-    Put(txn, HistoryKey(next.version()), next.bytes());
+    Put(txn, HistoryKey(next.version()), sealed);
   }
   *txn.add_failure()->mutable_range() = ReadVersion();
   *txn.add_failure()->mutable_range() = Read(ReceiptKey(next.version()));

@@ -24,6 +24,13 @@ absl::StatusOr<etcd::RangeResponse> RangeIn(const absl::StatusOr<etcd::TxnRespon
 etcd::RangeRequest ReadVersion();
 Version VersionIn(const etcd::RangeResponse& response);
 
+// A version as it is stored, with its checksum.
+absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value);
+bool Stores(std::string_view value, const Snapshot& snapshot);
+// These find damage, given the replies to ReadVersion(), ReadState() and ReadHistory().
+absl::Status CheckNewest(const etcd::RangeResponse& version, const etcd::RangeResponse& state);
+absl::Status CheckHistory(const etcd::RangeResponse& response);
+
 etcd::RangeRequest ReadState();
 // Null before the first version.
 absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response);

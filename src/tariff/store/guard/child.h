@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <string>
 #include <vector>
@@ -15,15 +16,16 @@ namespace tariff::store {
 // A program from PATH that is killed when this object, or the thread that started it, ends.
 class Child {
  public:
-  // For a program that reports its progress on standard error.
+  // How its output is logged. A tool reports its progress there, so that is only for debugging.
   enum Noise { kHeard, kQuiet };
 
-  // It runs in `folder`, writes only to our standard error, and inherits no other descriptor but `lock`.
+  // It runs in `folder`, never waits for our log, and inherits no descriptor but `lock`.
   static absl::StatusOr<std::unique_ptr<Child>> Start(std::vector<std::string> command, int lock,
                                                       const std::filesystem::path& folder = ".",
                                                       Noise noise = kHeard);
 
-  Child(pid_t pid, std::string name) : pid_(pid), name_(std::move(name)) {}
+  Child(pid_t pid, std::string name, std::shared_future<std::string> output)
+      : pid_(pid), name_(std::move(name)), output_(std::move(output)) {}
   Child(const Child&) = delete;
   Child& operator=(const Child&) = delete;
   ~Child();
@@ -31,8 +33,10 @@ class Child {
   // 0 once it has ended.
   pid_t pid() const { return pid_; }
   bool IsRunning() { return !Reap(/*block=*/false); }
-  // Blocks until it ends.
+  // Blocks until it ends. An error quotes the line in which it says why.
   absl::Status Wait();
+  // The last of what it wrote, once it has ended.
+  std::string Output() const;
   // Asks it to end, and waits for at most `grace`.
   void Terminate(Duration grace);
 
@@ -41,6 +45,7 @@ class Child {
 
   pid_t pid_;
   std::string name_;
+  std::shared_future<std::string> output_;
   int status_ = 0;
 };
 

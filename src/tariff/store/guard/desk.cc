@@ -4,25 +4,26 @@
 
 #include <mutex>
 
-#include "tariff/disk/files.h"
 #include "tariff/wire/guard.grpc.pb.h"
 
 namespace tariff::store {
 namespace {
 
 constexpr int kMaxThreads = 32;
+constexpr int kCertificateCheckSeconds = 2;
 
-absl::StatusOr<std::shared_ptr<grpc::ServerCredentials>> Credentials(const std::filesystem::path& certs) {
-  const auto authority = ReadFile(certs / "store-ca.crt");
-  const auto key = ReadFile(certs / "store.key");
-  const auto certificate = ReadFile(certs / "store.crt");
-  for (const auto* file : {&authority, &key, &certificate}) {
-    if (!file->ok()) return file->status();
-  }
-  grpc::SslServerCredentialsOptions tls(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
-  tls.pem_root_certs = *authority;
-  tls.pem_key_cert_pairs.push_back({*key, *certificate});
-  return grpc::SslServerCredentials(tls);
+// They follow their files, as etcd's do.
+std::shared_ptr<grpc::ServerCredentials> Credentials(const std::filesystem::path& certs) {
+  namespace tls = grpc::experimental;
+  // Debian's gRPC has no setting for the least version. TLS 1.3 ignores this list, and an older version
+  // cannot use it with certificates.
+  setenv("GRPC_SSL_CIPHER_SUITES", "PSK", 1);
+  tls::TlsServerCredentialsOptions options(std::make_shared<tls::FileWatcherCertificateProvider>(
+      certs / "store.key", certs / "store.crt", certs / "store-ca.crt", kCertificateCheckSeconds));
+  options.watch_identity_key_cert_pairs();
+  options.watch_root_certs();
+  options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
+  return tls::TlsServerCredentials(options);
 }
 
 class GrpcDesk final : public Desk, public wire::Guard::Service {
@@ -33,10 +34,9 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
 
   absl::Status Listen(const GuardOptions& options) {
     const auto credentials = Credentials(options.access.certs);
-    if (!credentials.ok()) return credentials.status();
     const std::string address = AddressOf(BoundAddress(options), Port::kGuard);
     server_ = grpc::ServerBuilder()
-                  .AddListeningPort(address, *credentials)
+                  .AddListeningPort(address, credentials)
                   .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
                   .SetMaxReceiveMessageSize(kMaxDatabaseBytes)
                   .SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMaxThreads))

@@ -6,12 +6,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/disk/files.h"
+#include "tariff/store/checksum.h"
 #include "tariff/store/guard/rules.h"
-#include "tariff/store/guard/wal.h"
 
 namespace tariff::store {
 namespace {
@@ -25,13 +26,48 @@ constexpr uintmax_t kRoomMb = 160;
 constexpr int kLockTries = 100;
 constexpr auto kLockPause = std::chrono::milliseconds(30);
 
-std::vector<fs::path> CopyFolders() {
+absl::StatusOr<std::vector<fs::path>> CopyFolders() {
   std::vector<fs::path> folders;
   std::error_code error;
-  for (const auto& entry : fs::directory_iterator(".", error)) {
-    if (entry.path().filename().string().starts_with("copy-")) folders.push_back(entry.path().filename());
+  for (fs::directory_iterator entry(".", error); !error && entry != end(entry); entry.increment(error)) {
+    if (entry->path().filename().string().starts_with("copy-")) folders.push_back(entry->path().filename());
   }
+  if (error) return absl::UnavailableError("cannot list the member's folder: " + error.message());
   return folders;
+}
+
+bool IsAbsent(const fs::path& path) { return access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
+
+// A missing label alone proves nothing: the disk may have lost it.
+bool IsDraft(const fs::path& folder) {
+  return IsAbsent(folder / "label") &&
+         (access((folder / "draft").c_str(), F_OK) == 0 || IsAbsent(folder / "etcd"));
+}
+
+absl::StatusOr<Copy> ReadCopy(const fs::path& folder) {
+  const absl::StatusOr<std::string> bytes = ReadFile(folder / "label");
+  if (!bytes.ok() && !absl::IsNotFound(bytes.status())) return bytes.status();
+  wire::DiskLabel label;
+  if (!label.ParseFromString(bytes.value_or("")) || label.founding().generation() == 0 ||
+      (label.has_checksum() && label.checksum() != Checksum(label.founding().SerializeAsString()))) {
+    return Copy{.folder = folder, .damage = Report::END_LOST};
+  }
+  if (label.format() != kLabelFormat) {
+    return absl::DataLossError(fs::absolute(folder / "label").string() + " is of a later format, or damaged");
+  }
+  Copy copy{folder, label.founding()};
+  const LogEnd end = ReadLogEnd(copy.data());
+  copy.position = PositionOf(copy.founding, end.term, end.index);
+  copy.damage = end.damage;
+  return copy;
+}
+
+// By way of the scratch folder, so that half a copy is never taken for a damaged one.
+void Delete(const fs::path& folder) {
+  std::error_code ignored;
+  fs::remove_all(kScratch, ignored);
+  fs::rename(folder, kScratch, ignored);
+  fs::remove_all(kScratch, ignored);
 }
 
 absl::Status MakeFolder(const fs::path& folder) {
@@ -57,44 +93,65 @@ absl::StatusOr<int> EnterFolder(const fs::path& folder) {
   return absl::FailedPreconditionError("another member is running in " + folder.string());
 }
 
-absl::StatusOr<std::optional<Copy>> FindBestCopy() {
-  std::optional<Copy> best;
-  for (const fs::path& folder : CopyFolders()) {
-    const absl::StatusOr<std::string> bytes = ReadFile(folder / "label");
-    if (absl::IsNotFound(bytes.status())) continue;
-    if (!bytes.ok()) return bytes.status();
-    wire::DiskLabel label;
-    if (!label.ParseFromString(*bytes) || label.format() != kLabelFormat) {
-      return absl::DataLossError(fs::absolute(folder / "label").string() +
-                                 " is damaged, or of a later format");
-    }
-    Copy copy{folder, label.founding()};
-    const absl::StatusOr<LogEnd> end = ReadLogEnd(copy.data());
-    if (!end.ok()) {
-      const fs::path aside = "damaged-" + folder.string();
-      spdlog::warn("{}; moving it to {}", end.status().ToString(), aside.string());
-      if (rename(folder.c_str(), aside.c_str()) != 0) {
-        return absl::ErrnoToStatus(errno, "cannot move " + fs::absolute(folder).string());
-      }
-      continue;
-    }
-    copy.position = PositionOf(copy.founding, end->term, end->index);
-    const bool later = best && !Precedes(copy.position, best->position) &&
-                       copy.founding.generation() > best->founding.generation();
-    if (!best || later || Precedes(best->position, copy.position)) best = copy;
+absl::StatusOr<std::vector<Copy>> ReadCopies() {
+  const absl::StatusOr<std::vector<fs::path>> folders = CopyFolders();
+  if (!folders.ok()) return folders.status();
+  std::vector<Copy> copies;
+  for (const fs::path& folder : *folders) {
+    if (IsDraft(folder)) continue;
+    absl::StatusOr<Copy> copy = ReadCopy(folder);
+    if (!copy.ok()) return copy.status();
+    if (copy->damage != Report::INTACT) spdlog::warn("{} is damaged", fs::absolute(folder).string());
+    copies.push_back(*std::move(copy));
   }
-  return best;
+  std::ranges::sort(copies, {}, [](const Copy& copy) {
+    return std::tuple(Rank(copy.position), copy.damage == Report::INTACT, copy.founding.generation());
+  });
+  return copies;
 }
 
-void KeepOnly(const std::optional<Copy>& keep) {
-  std::error_code ignored;
-  for (const fs::path& folder : CopyFolders()) {
-    if (keep && folder == keep->folder) continue;
-    // The label goes first, so that half a copy is never taken for a whole one.
-    fs::remove(folder / "label", ignored);
-    fs::remove_all(folder, ignored);
+void DescribeDisk(const std::vector<Copy>& copies, Report& report) {
+  report.clear_position();
+  report.clear_lineage();
+  report.clear_damage();
+  if (copies.empty()) return;
+  const Copy& best = copies.back();
+  *report.mutable_position() = best.position;
+  *report.mutable_former_members() = best.founding.members();
+  if (best.founding.generation() != 0) report.set_lineage(best.founding.lineage());
+  report.set_damage(best.damage);
+  for (const Copy& copy : copies) {
+    if (copy.damage == Report::END_LOST) report.set_damage(copy.damage);
+    report.set_newest_generation(std::max(report.newest_generation(), copy.founding.generation()));
   }
+}
+
+void DeleteOutdone(std::vector<Copy>& copies) {
+  if (copies.empty() || copies.back().damage != Report::INTACT) return;
+  std::erase_if(copies, [best = copies.back()](const Copy& copy) {
+    const bool outdone = copy.folder != best.folder && copy.damage == Report::INTACT &&
+                         copy.founding.lineage() == best.founding.lineage();
+    if (outdone) Delete(copy.folder);
+    return outdone;
+  });
+}
+
+void DeleteDrafts() {
+  for (const fs::path& folder : CopyFolders().value_or(std::vector<fs::path>())) {
+    if (IsDraft(folder)) Delete(folder);
+  }
+  std::error_code ignored;
   fs::remove_all(kScratch, ignored);
+}
+
+void Discard(const Copy& copy, const Copy& successor) {
+  const bool damaged = copy.damage != Report::INTACT;
+  if (!damaged && copy.founding.lineage() == successor.founding.lineage()) return Delete(copy.folder);
+  const fs::path aside = fs::absolute((damaged ? "damaged-" : "other-") + copy.folder.string());
+  std::error_code error;
+  fs::rename(copy.folder, aside, error);
+  spdlog::warn("keeping a copy that is no longer used as {}{}", aside.string(),
+               error ? ": " + error.message() : "");
 }
 
 absl::Status CheckRoom() {
@@ -107,7 +164,9 @@ absl::Status CheckRoom() {
 
 absl::StatusOr<Copy> MakeCopy(uint64_t name, const wire::Founding& founding) {
   Copy copy{absl::StrCat("copy-", absl::Hex(name)), founding};
-  if (absl::Status made = MakeFolder(copy.folder); !made.ok()) return made;
+  absl::Status made = MakeFolder(copy.folder);
+  if (made.ok()) made = WriteFile(copy.folder / "draft", "");
+  if (!made.ok()) return made;
   return copy;
 }
 
@@ -115,8 +174,11 @@ absl::Status WriteLabel(const Copy& copy) {
   wire::DiskLabel label;
   label.set_format(kLabelFormat);
   *label.mutable_founding() = copy.founding;
-  if (absl::Status synced = SyncTree(copy.folder); !synced.ok()) return synced;
-  return WriteDurably(copy.folder / "label", label.SerializeAsString());
+  label.set_checksum(Checksum(copy.founding.SerializeAsString()));
+  absl::Status status = SyncTree(copy.folder);
+  if (status.ok()) status = WriteDurably(copy.folder / "label", label.SerializeAsString());
+  if (status.ok()) unlink((copy.folder / "draft").c_str());
+  return status;
 }
 
 absl::Status ResetScratch() {

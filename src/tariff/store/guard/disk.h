@@ -1,16 +1,17 @@
 #pragma once
 
 #include <filesystem>
-#include <optional>
+#include <vector>
 
 #include "absl/status/statusor.h"
-#include "tariff/wire/guard.pb.h"
+#include "tariff/store/guard/wal.h"
 
-// A member's folder, which is the guard's working directory:
-//   lock           held by the guard and all its children, so that an etcd cannot outlive a report that it
-//   stopped copy-N/etcd    the data of one etcd identity copy-N/label   written before that identity may vote
-//   damaged-*      a copy whose log cannot be read, left for an operator
-//   scratch        where a seed is made or unpacked
+// A member's folder, which is the guard's working directory. It holds:
+// - `lock`, held by the guard and all its children, so that no etcd outlives a report that it stopped;
+// - `copy-N/etcd`, the data of one etcd identity;
+// - `copy-N/label`, written before that identity may vote, and `copy-N/draft` until then;
+// - `damaged-*` and `other-*`, copies that are damaged or of another lineage, left for an operator;
+// - `scratch`, where a seed is made or unpacked.
 // An earlier copy stays until a later one is current, since it may be the last to hold some write.
 namespace tariff::store {
 
@@ -18,8 +19,10 @@ inline constexpr const char* kScratch = "scratch";
 
 struct Copy {
   std::filesystem::path folder;
+  // Generation 0 if its label is lost.
   wire::Founding founding = {};
   wire::LogPosition position = {};
+  Damage damage = wire::GuardReport::INTACT;
 
   std::filesystem::path data() const { return folder / "etcd"; }
 };
@@ -27,10 +30,16 @@ struct Copy {
 // Makes the folder if need be, enters it, and returns the descriptor that holds its lock.
 absl::StatusOr<int> EnterFolder(const std::filesystem::path& folder);
 
-// The copy with the best log, if any has a label. No etcd may be running.
-absl::StatusOr<std::optional<Copy>> FindBestCopy();
-// Deletes all copies but `keep`, and the scratch folder.
-void KeepOnly(const std::optional<Copy>& keep);
+// Every copy that may have voted, best last. No etcd may be running.
+absl::StatusOr<std::vector<Copy>> ReadCopies();
+// Fills in what a waiting member reports of them.
+void DescribeDisk(const std::vector<Copy>& copies, wire::GuardReport& report);
+// Deletes the scratch folder, and the copies that never voted.
+void DeleteDrafts();
+// Deletes what false starts leave: intact copies beside an intact one of their lineage that is no worse.
+void DeleteOutdone(std::vector<Copy>& copies);
+// For a copy whose acknowledged writes `successor` holds. It is deleted only if that could be checked.
+void Discard(const Copy& copy, const Copy& successor);
 // Fails unless the disk has room for another etcd.
 absl::Status CheckRoom();
 absl::StatusOr<Copy> MakeCopy(uint64_t name, const wire::Founding& founding);

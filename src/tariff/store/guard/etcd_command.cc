@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/store/guard/programs.h"
 
 namespace tariff::store {
 namespace {
@@ -25,8 +26,22 @@ Command Etcd(const std::filesystem::path& data) {
           "--max-request-bytes=3000000"};
 }
 
-Command Restore(const std::filesystem::path& snapshot, const std::filesystem::path& data) {
-  return {"etcdctl", "snapshot", "restore", snapshot.string(), "--data-dir=" + data.string()};
+// etcd 3.6 renamed these.
+std::string Experimental(const GuardOptions& options, const std::string& flag) {
+  return (options.etcd_release >= 6 ? "--" : "--experimental-") + flag;
+}
+
+// Debian 12's etcd has no --tls-min-version. But TLS 1.3 ignores this list, and an older version cannot use a
+// suite that is for another kind of key.
+std::string OnlyTls13(const Tls& credential) {
+  const bool rsa = EVP_PKEY_is_a(SSL_CTX_get0_privatekey(credential.context().get()), "RSA") == 1;
+  return StrCat("--cipher-suites=TLS_ECDHE_", rsa ? "ECDSA" : "RSA", "_WITH_AES_128_GCM_SHA256");
+}
+
+Command Restore(const GuardOptions& options, const std::filesystem::path& snapshot,
+                const std::filesystem::path& data) {
+  return {RestoreTool(options.etcd_release), "snapshot", "restore", snapshot.string(),
+          "--data-dir=" + data.string()};
 }
 
 Command Identity(const GuardOptions& options, const std::vector<Seat>& roster) {
@@ -43,9 +58,11 @@ Command PrivateIdentity() {
   return {"--initial-advertise-peer-urls=unix://peer:0", "--initial-cluster=default=unix://peer:0"};
 }
 
-Command Security(const std::filesystem::path& certs) {
+Command Security(const GuardOptions& options) {
+  const std::filesystem::path& certs = options.access.certs;
   // A member may be behind address translation, so its certificate alone says what it is.
-  Command flags = {"--peer-cert-allowed-cn=store", "--experimental-peer-skip-client-san-verification"};
+  Command flags = {"--peer-cert-allowed-cn=store", Experimental(options, "peer-skip-client-san-verification"),
+                   OnlyTls13(*options.credential)};
   for (const std::string side : {"--", "--peer-"}) {
     flags = Joined(flags,
                    {side + "client-cert-auth", side + "trusted-ca-file=" + (certs / "store-ca.crt").string(),
@@ -77,12 +94,12 @@ Command RunMember(const GuardOptions& options, const std::filesystem::path& data
       // Entries stay in memory and on disk until a snapshot, and each can be large.
       "--snapshot-count=500", "--max-wals=2",
       StrCat("--quota-backend-bytes=", int64_t{options.quota_mb} << 20),
-      "--experimental-watch-progress-notify-interval=500ms",
+      Experimental(options, "watch-progress-notify-interval=500ms"),
       // Frees the watches of clients that vanished.
       "--grpc-keepalive-interval=30s"};
   const Command identity =
       Identity(options, roster.empty() ? std::vector<Seat>{{0, options.listen}} : roster);
-  return Joined(Joined(Etcd(data), identity), Joined(settings, Security(options.access.certs)));
+  return Joined(Joined(Etcd(data), identity), Joined(settings, Security(options)));
 }
 
 Command RestoreMember(const GuardOptions& options, const wire::Founding& founding,
@@ -90,7 +107,7 @@ Command RestoreMember(const GuardOptions& options, const wire::Founding& foundin
   std::vector<Seat> roster;
   for (const std::string& member : founding.members()) roster.push_back({0, member});
   // The token goes into every identity, so members of different generations ignore each other.
-  return Joined(Joined(Restore(snapshot, data), Identity(options, roster)),
+  return Joined(Joined(Restore(options, snapshot, data), Identity(options, roster)),
                 {StrCat("--initial-cluster-token=tariff-", founding.id())});
 }
 
@@ -103,8 +120,8 @@ Command RunPrivate(bool on_a_members_log) {
        StrCat("--force-new-cluster=", on_a_members_log ? "true" : "false")});
 }
 
-Command RestorePrivate(const std::filesystem::path& snapshot) {
-  return Joined(Restore(snapshot, kPrivateData), PrivateIdentity());
+Command RestorePrivate(const GuardOptions& options, const std::filesystem::path& snapshot) {
+  return Joined(Restore(options, snapshot, kPrivateData), PrivateIdentity());
 }
 
 std::string PeerUrl(const GuardOptions& options, const Seat& seat) {

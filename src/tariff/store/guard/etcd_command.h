@@ -8,7 +8,7 @@
 #include "tariff/store/guard/rules.h"
 #include "tariff/wire/etcd.pb.h"
 
-// How etcd and etcdctl are started, and how members appear in etcd's membership.
+// How etcd and its restore tool are started, and how members appear in etcd's membership.
 namespace tariff::store {
 
 using Command = std::vector<std::string>;
@@ -23,7 +23,7 @@ Command RestoreMember(const GuardOptions& options, const wire::Founding& foundin
 inline constexpr const char* kPrivateData = "etcd";
 inline constexpr const char* kPrivateSocket = "client:0";
 Command RunPrivate(bool on_a_members_log);
-Command RestorePrivate(const std::filesystem::path& snapshot);
+Command RestorePrivate(const GuardOptions& options, const std::filesystem::path& snapshot);
 
 // A retired seat's address names its member and leads nowhere.
 std::string PeerUrl(const GuardOptions& options, const Seat& seat);

@@ -9,9 +9,9 @@
 #include "tariff/store/guard/disk.h"
 #include "tariff/store/guard/etcd_command.h"
 #include "tariff/store/guard/lookout.h"
+#include "tariff/store/guard/programs.h"
 #include "tariff/store/guard/seed.h"
 #include "tariff/store/guard/upkeep.h"
-#include "tariff/store/guard/wal.h"
 
 namespace tariff::store {
 namespace {
@@ -23,6 +23,8 @@ constexpr Duration kAfterRefusal = 100ms;
 constexpr Duration kAfterFailure = 1s;
 constexpr Duration kOfferLasts = 60s;
 constexpr Duration kOrderLasts = 60s;
+// A copy that gave no seed counts as damaged for this long, so that one as good gets its turn.
+constexpr Duration kDoubtLasts = 5s;
 // Time for a leader to hand over.
 constexpr Duration kGrace = 2s;
 
@@ -47,6 +49,7 @@ class Guard {
     view_.election_timeout = std::chrono::milliseconds(options.election_ms);
     self_.set_format(kReportFormat);
     self_.set_address(options.listen);
+    self_.set_folder(std::filesystem::current_path());
     self_.set_may_create(options.may_create);
     self_.mutable_members()->Add(options.access.members.begin(), options.access.members.end());
   }
@@ -80,6 +83,11 @@ class Guard {
     if (view_.in_phase > kOfferLasts) EndOffer();
     if (auto order = desk_.TakeOrder()) SetOrder(*std::move(order), now + kOrderLasts);
     if (now > order_ends_) SetOrder({}, kNever);
+    if (now > doubt_ends_) {
+      doubt_ends_ = kNever;
+      if (self_.phase() == Report::WAITING) Stop();
+    }
+    options_.credential->Refresh(now);
     Publish();
   }
 
@@ -99,8 +107,7 @@ class Guard {
     view_.roster.reset();
     if (NeedsRoster(view_)) ReadRoster();
     // Not by asking etcd: it may serve nothing for 7 s after its first snapshot, though it can already vote.
-    view_.caught_up =
-        self_.phase() == Report::JOINING && ReadLogEnd(running_->data()).value_or(LogEnd()).index > 0;
+    view_.caught_up = self_.phase() == Report::JOINING && LogHasEntries(running_->data());
     const Action action = Decide(view_);
     const std::string complaint = self_.quorum() ? "" : lookout_.Complaint();
     Note(complaint.empty() ? action.note : action.note + " (" + complaint + ")");
@@ -166,11 +173,16 @@ class Guard {
     if (absl::Status room = CheckRoom(); !room.ok()) return room;
 
     const wire::Founding founding = NextFounding(view_, Draw());
-    SeedSource source{best_, order_.restore().snapshot(), std::nullopt};
-    if (order_.has_recover() || (order_.has_restore() && !best_)) source.above = Version{order_.above()};
+    SeedSource source{std::nullopt, order_.restore().snapshot(), std::nullopt};
+    if (!copies_.empty()) source.copy = copies_.back();
+    if (order_.has_recover() || (order_.has_restore() && !source.copy))
+      source.above = Version{order_.above()};
     Enter(Report::FOUNDING);
-    absl::StatusOr<std::string> seed = MakeSeed(rpc_, source, lock_);
-    if (!seed.ok()) return seed.status();
+    absl::StatusOr<std::string> seed = MakeSeed(options_, rpc_, source, lock_);
+    if (!seed.ok()) {
+      doubt_ends_ = Now() + kDoubtLasts;
+      return seed.status();
+    }
     seed_ = std::make_shared<const std::string>(*std::move(seed));
     *self_.mutable_founding() = founding;
     self_.mutable_invited()->Add(tickets.begin() + 1, tickets.end());
@@ -237,7 +249,8 @@ class Guard {
 
   void Maintain() {
     if (Now() < upkeep_at_) return;
-    KeepOnly(running_);
+    for (const Copy& earlier : std::exchange(copies_, {})) Discard(earlier, *running_);
+    DeleteDrafts();
     if (const absl::Status kept = upkeep_.Run(); !kept.ok()) spdlog::info("upkeep: {}", kept.ToString());
     upkeep_at_ = Now() + Upkeep::kPeriod;
   }
@@ -249,19 +262,16 @@ class Guard {
     EndOffer();
     lookout_.Forget();
     lookout_.Describe(view_);
-    absl::StatusOr<std::optional<Copy>> best = FindBestCopy();
-    fatal_.Update(best.status());
-    if (!best.ok()) return;
-    best_ = *std::move(best);
-    KeepOnly(best_);
+    DeleteDrafts();
+    absl::StatusOr<std::vector<Copy>> copies = ReadCopies();
+    fatal_.Update(copies.status());
+    if (!copies.ok()) return;
+    copies_ = *std::move(copies);
+    if (doubt_ends_ == kNever) DeleteOutdone(copies_);
+    DescribeDisk(copies_, self_);
+    if (doubt_ends_ != kNever && !copies_.empty()) self_.set_damage(std::max(self_.damage(), Report::HOLE));
     self_.clear_founding();
     self_.clear_member_id();
-    self_.clear_position();
-    if (best_) {
-      *self_.mutable_position() = best_->position;
-      *self_.mutable_former_members() = best_->founding.members();
-      self_.set_newest_generation(best_->founding.generation());
-    }
     Enter(Report::WAITING);
   }
 
@@ -283,6 +293,7 @@ class Guard {
   void SetOrder(wire::GuardOrder order, Time ends) {
     order_ = std::move(order);
     order_ends_ = ends;
+    self_.set_accepts_loss(order_.has_recover());
     *self_.mutable_excused() = order_.recover().without();
     self_.set_has_backup(order_.has_restore());
     DrawTicket();
@@ -326,30 +337,26 @@ class Guard {
   wire::GuardOrder order_;
   Time order_ends_ = kNever;
 
-  std::optional<Copy> best_;
+  // Best last, and without the running one.
+  std::vector<Copy> copies_;
+  Time doubt_ends_ = kNever;
   std::optional<Copy> running_;
   std::shared_ptr<const std::string> seed_;
   std::unique_ptr<Child> etcd_;
   absl::Status fatal_;
 };
 
-absl::Status CheckPrograms(int lock) {
-  for (const Command& command : {Command{"etcd", "--version"}, Command{"etcdctl", "version"}}) {
-    const auto child = Child::Start(command, lock, ".", Child::kQuiet);
-    if (absl::Status ran = child.ok() ? (*child)->Wait() : child.status(); !ran.ok()) return ran;
-  }
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& stopping,
                       const std::function<void()>& on_ready) {
-  const absl::StatusOr<GuardOptions> options = Complete(given);
+  absl::StatusOr<GuardOptions> options = Complete(given);
   if (!options.ok()) return options.status();
   const absl::StatusOr<int> lock = EnterFolder(options->data);
   if (!lock.ok()) return lock.status();
-  if (absl::Status present = CheckPrograms(*lock); !present.ok()) return present;
+  const absl::StatusOr<int> release = FindEtcd(*lock);
+  if (!release.ok()) return release.status();
+  options->etcd_release = *release;
   const absl::StatusOr<std::unique_ptr<Desk>> desk = Desk::Open(*options);
   if (!desk.ok()) return desk.status();
   return Guard(*options, *lock, **desk).Run(stopping, on_ready);

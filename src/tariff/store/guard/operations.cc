@@ -85,7 +85,8 @@ absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem
       return absl::UnavailableError(absl::StrCat("every member must run: ", report.status().message()));
     if (report->phase() != Report::WAITING || report->has_position()) {
       return absl::FailedPreconditionError(
-          address + " holds data; to replace it, start every member on an empty folder, without --new");
+          absl::StrCat(address, " holds data in ", report->folder(),
+                       "; to replace it, start every member on an empty folder, without --new"));
     }
   }
   wire::GuardOrder order;
@@ -98,6 +99,7 @@ absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Ver
   const auto members = ReadStatus(access);
   if (!members.ok()) return members.status();
   std::vector<std::string> present;
+  std::vector<const Report*> reports;
   std::set<std::string> listed;
   std::set<std::string> absent;
   for (const auto& [address, report] : *members) {
@@ -105,6 +107,7 @@ absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Ver
     if (report->quorum())
       return absl::FailedPreconditionError("the store has a quorum, and needs no recovery");
     present.push_back(address);
+    reports.push_back(&*report);
     listed.insert(report->members().begin(), report->members().end());
     absent.insert(report->former_members().begin(), report->former_members().end());
   }
@@ -115,10 +118,14 @@ absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Ver
   }
   absent.merge(listed);
   for (const std::string& address : present) absent.erase(address);
-  if (absent.empty()) return absl::FailedPreconditionError("no member is missing; see `tariff store status`");
+  std::vector<std::string> lacking(absent.begin(), absent.end());
+  if (const Report* damaged = LastHolderIfDamaged(reports))
+    lacking.push_back("the damaged log of " + damaged->address());
+  if (lacking.empty())
+    return absl::FailedPreconditionError("no member is missing or damaged; see `tariff store status`");
   if (!accept_loss) {
     return absl::FailedPreconditionError(absl::StrCat(
-        "going on without ", absl::StrJoin(absent, ", "),
+        "going on without ", absl::StrJoin(lacking, ", "),
         " loses for good any acknowledged change that is now only there; add --accept-loss to do so"));
   }
   wire::GuardOrder order;

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 
 namespace tariff::store {
@@ -48,10 +49,24 @@ const Report* Inviter(const View& view, const Report& guest) {
 
 // Whether `a` has less claim to found than `b`.
 bool Yields(const Report* a, const Report* b) {
-  if (Precedes(a->position(), b->position())) return true;
-  if (Precedes(b->position(), a->position())) return false;
-  return std::tuple(a->has_position(), a->has_backup(), b->address()) <
-         std::tuple(b->has_position(), b->has_backup(), a->address());
+  const auto claim = [](const Report* report) {
+    return std::tuple(Rank(report->position()), report->has_position(), report->damage() == Report::INTACT,
+                      report->has_backup());
+  };
+  return std::tuple(claim(a), b->address()) < std::tuple(claim(b), a->address());
+}
+
+// Why these logs cannot be compared or trusted, or nothing.
+std::string Objection(const std::vector<const Report*>& all) {
+  const auto first = std::ranges::find_if(all, &Report::has_lineage);
+  for (const Report* report : all) {
+    if (!report->has_lineage() || report->lineage() == (*first)->lineage()) continue;
+    return absl::StrCat((*first)->address(), " and ", report->address(),
+                        " hold data of two different stores; move the unwanted folders away");
+  }
+  const Report* damaged = all.front()->accepts_loss() ? nullptr : LastHolderIfDamaged(all);
+  if (damaged == nullptr) return "";
+  return damaged->address() + " is damaged, and may be the last to hold a change; see `tariff store recover`";
 }
 
 Action DecideFounding(const View& view) {
@@ -62,10 +77,11 @@ Action DecideFounding(const View& view) {
   for (const Report* report : all) {
     if (report->phase() != Report::WAITING) return {.note = "no quorum; waiting for " + report->address()};
     // Taking the order draws a new ticket, so an invitation sent before that would be lost.
-    if (!view.self.excused().empty() && report->excused().empty()) {
+    if (view.self.accepts_loss() && !report->accepts_loss()) {
       return {.note = "waiting for " + report->address() + " to take the order to recover"};
     }
   }
+  if (std::string objection = Objection(all); !objection.empty()) return {.note = std::move(objection)};
   const Report& best = **std::ranges::max_element(all, Yields);
   if (!best.has_position() && !best.has_backup() && !std::ranges::all_of(all, &Report::may_create)) {
     return {.note = "every disk is empty; restore a backup, or start every member with --new"};
@@ -212,6 +228,18 @@ std::vector<const Report*> Participants(const View& view) {
   return all;
 }
 
+const Report* LastHolderIfDamaged(const std::vector<const Report*>& reports) {
+  const Report* best = *std::ranges::max_element(reports, Yields);
+  if (best->damage() != Report::INTACT) return best;
+  // Every acknowledged write is in one of the logs of any majority.
+  const auto intact = [](const Report* report) {
+    return report->has_position() && report->damage() == Report::INTACT;
+  };
+  if (std::ranges::count_if(reports, intact) >= Majority(best->members_size())) return nullptr;
+  const auto unknown = std::ranges::find(reports, Report::END_LOST, &Report::damage);
+  return unknown == reports.end() ? nullptr : *unknown;
+}
+
 std::optional<Seat> Removable(const std::vector<Seat>& roster, int members) {
   const auto votes = [](const Seat& seat) { return !seat.retired && !seat.learner; };
   // An odd number of members can spare one seat. Retiring is for good, so of two members that both try, the
@@ -223,10 +251,6 @@ std::optional<Seat> Removable(const std::vector<Seat>& roster, int members) {
     if (former.retired && (spare || std::ranges::any_of(roster, succeeds))) return former;
   }
   return std::nullopt;
-}
-
-bool Precedes(const wire::LogPosition& a, const wire::LogPosition& b) {
-  return std::tuple(a.generation(), a.term(), a.index()) < std::tuple(b.generation(), b.term(), b.index());
 }
 
 wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint64_t index) {
@@ -241,6 +265,7 @@ wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint
 wire::Founding NextFounding(const View& view, uint64_t id) {
   wire::Founding founding;
   founding.set_id(id);
+  founding.set_lineage(view.self.has_lineage() ? view.self.lineage() : id);
   *founding.mutable_origin() = view.self.position();
   *founding.mutable_members() = view.self.members();
   for (const Report* report : Participants(view)) {

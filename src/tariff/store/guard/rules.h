@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "tariff/economy/units.h"
@@ -10,7 +11,8 @@
 // What a guard does next, as a pure function of what it sees. Safety rests on three rules.
 //  1. No etcd identity ever runs twice, so no voter can have forgotten a vote or an entry.
 //  2. A former identity is removed only if a quorum will still be a majority of all members.
-//  3. A new generation starts only from the best log of all members, seen while all were stopped at once.
+//  3. A new generation starts only from the best log of all members, seen while all were stopped at once. A
+//     damaged log counts for all that it held, and only an operator may go on from less.
 // Stopping etcd is always safe. Every duration here affects only how soon the store is back.
 namespace tariff::store {
 
@@ -75,10 +77,16 @@ bool NeedsRoster(const View& view);
 bool IsStalled(const View& view);
 // This guard and its peers, but those excused.
 std::vector<const Report*> Participants(const View& view);
+// Of these waiting members, one whose damaged log may be the last to hold an acknowledged write, or null.
+const Report* LastHolderIfDamaged(const std::vector<const Report*>& reports);
 // A retired seat that rule 2 lets go. That stays true, however old the roster or late the removal.
 std::optional<Seat> Removable(const std::vector<Seat>& roster, int members);
 
-bool Precedes(const wire::LogPosition& a, const wire::LogPosition& b);
+// Better logs rank higher.
+inline auto Rank(const wire::LogPosition& log) {
+  return std::tuple(log.generation(), log.term(), log.index());
+}
+inline bool Precedes(const wire::LogPosition& a, const wire::LogPosition& b) { return Rank(a) < Rank(b); }
 // Where a log stands among all generations. Until one has elected a leader, it is only a copy of its origin.
 wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint64_t index);
 wire::Founding NextFounding(const View& view, uint64_t id);

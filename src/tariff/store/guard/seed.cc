@@ -8,7 +8,6 @@
 #include "tariff/store/guard/child.h"
 #include "tariff/store/guard/etcd_command.h"
 #include "tariff/store/guard/upkeep.h"
-#include "tariff/store/guard/wal.h"
 #include "tariff/store/schema.h"
 
 namespace tariff::store {
@@ -22,27 +21,46 @@ constexpr const char* kSnapshotFile = "snapshot";
 
 absl::Status Unpack(const std::string& snapshot, const Command& restore, int lock) {
   if (absl::Status saved = WriteFile(fs::path(kScratch) / kSnapshotFile, snapshot); !saved.ok()) return saved;
-  const auto etcdctl = Child::Start(restore, lock, kScratch, Child::kQuiet);
-  return etcdctl.ok() ? (*etcdctl)->Wait() : etcdctl.status();
+  const auto tool = Child::Start(restore, lock, kScratch, Child::kQuiet);
+  return tool.ok() ? (*tool)->Wait() : tool.status();
 }
 
-absl::Status Prepare(const SeedSource& source, int lock) {
-  if (absl::Status reset = ResetScratch(); !reset.ok()) return reset;
-  if (!source.copy) {
-    return source.backup.empty() ? absl::OkStatus()
-                                 : Unpack(source.backup, RestorePrivate(kSnapshotFile), lock);
-  }
+absl::Status CopyLog(const Copy& copy) {
   const fs::path data = fs::path(kScratch) / kPrivateData;
   std::error_code error;
   fs::create_directories(data / "member/wal", error);
-  if (!error) fs::copy(source.copy->data() / "member/snap", data / "member/snap", error);
+  if (!error) fs::copy(copy.data() / "member/snap", data / "member/snap", error);
   // The other files there are only reserved space.
-  for (const auto& file : fs::directory_iterator(source.copy->data() / "member/wal")) {
+  for (const auto& file :
+       error ? fs::directory_iterator() : fs::directory_iterator(copy.data() / "member/wal", error)) {
     if (!error && file.path().extension() == ".wal") fs::copy(file, data / "member/wal", error);
   }
-  if (error)
-    return absl::UnavailableError("cannot copy " + source.copy->data().string() + ": " + error.message());
+  if (error) return absl::UnavailableError("cannot copy " + copy.data().string() + ": " + error.message());
   return CommitWholeLog(data);
+}
+
+bool ReplaysLog(const SeedSource& source) {
+  return source.copy && source.copy->damage == wire::GuardReport::INTACT;
+}
+
+absl::Status Prepare(const GuardOptions& options, const SeedSource& source, int lock) {
+  if (absl::Status reset = ResetScratch(); !reset.ok()) return reset;
+  if (ReplaysLog(source)) return CopyLog(*source.copy);
+  Command restore = RestorePrivate(options, kSnapshotFile);
+  if (!source.copy) return source.backup.empty() ? absl::OkStatus() : Unpack(source.backup, restore, lock);
+  // The database has what a damaged log held, but for its last moment. It has no checksum of the whole.
+  const absl::StatusOr<std::string> database = ReadFile(source.copy->data() / "member/snap/db");
+  restore.emplace_back("--skip-hash-check");
+  return database.ok() ? Unpack(*database, restore, lock) : database.status();
+}
+
+// etcd checks nothing that it reads from its database, and a seed replaces every other member's copy.
+absl::Status CheckContents(Rpc& rpc, const std::string& url, const etcd::RangeResponse& state, bool history) {
+  const absl::StatusOr<etcd::RangeResponse> version = rpc.Await(url, kRange, ReadVersion());
+  if (!version.ok()) return version.status();
+  if (absl::Status whole = CheckNewest(*version, state); !whole.ok() || !history) return whole;
+  const auto entries = rpc.Await(url, kRange, ReadHistory(VersionIn(*version), kHistoryLength), kSlowStep);
+  return entries.ok() ? CheckHistory(*entries) : entries.status();
 }
 
 absl::StatusOr<etcd::RangeResponse> AwaitState(Rpc& rpc, const std::string& url, Child& etcd) {
@@ -76,15 +94,19 @@ absl::Status Supersede(Rpc& rpc, const std::string& url, const Snapshot& last, c
 
 }  // namespace
 
-absl::StatusOr<std::string> MakeSeed(Rpc& rpc, const SeedSource& source, int lock) {
-  if (absl::Status prepared = Prepare(source, lock); !prepared.ok()) return prepared;
-  const auto etcd = Child::Start(RunPrivate(source.copy.has_value()), lock, kScratch);
+absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
+                                     int lock) {
+  if (absl::Status prepared = Prepare(options, source, lock); !prepared.ok()) return prepared;
+  const auto etcd = Child::Start(RunPrivate(ReplaysLog(source)), lock, kScratch);
   if (!etcd.ok()) return etcd.status();
   const std::string url = absl::StrCat("unix:", kScratch, "/", kPrivateSocket);
   const absl::StatusOr<etcd::RangeResponse> state = AwaitState(rpc, url, **etcd);
   if (!state.ok()) return state.status();
 
-  absl::Status status = ClearSpaceAlarms(rpc, url);
+  // An operator who accepts a loss would rather have a damaged history than no store.
+  absl::Status status = CheckContents(rpc, url, *state, /*history=*/!source.above);
+  if (!status.ok()) return status;
+  status.Update(ClearSpaceAlarms(rpc, url));
   status.Update(Compact(rpc, url, state->header().revision(), kSlowStep));
   status.Update(rpc.Await(url, kDefragment, {}, kSlowStep).status());
   if (source.above && !state->kvs().empty()) {

@@ -19,7 +19,8 @@ struct SeedSource {
 };
 
 // Runs a private etcd in the scratch folder. The source stays as it was.
-absl::StatusOr<std::string> MakeSeed(Rpc& rpc, const SeedSource& source, int lock);
+absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
+                                     int lock);
 
 // Makes a labelled copy from which this member can vote.
 absl::StatusOr<Copy> PlantSeed(const GuardOptions& options, const wire::Founding& founding,

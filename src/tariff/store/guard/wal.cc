@@ -2,13 +2,15 @@
 
 #include <endian.h>
 
-#include <boost/crc.hpp>
+#include <algorithm>
+#include <cstring>
 #include <fstream>
 #include <optional>
 #include <set>
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/store/checksum.h"
 #include "tariff/wire/etcd.pb.h"
 
 namespace tariff::store {
@@ -16,36 +18,68 @@ namespace {
 
 namespace etcd = wire::etcd;
 namespace fs = std::filesystem;
-
-using Crc32c = boost::crc_optimal<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true>;
+using Report = wire::GuardReport;
 
 // A record follows a little-endian word. Its low 56 bits are the length, and the next 3 count the padding.
+constexpr size_t kWord = 8;
 constexpr int kLengthBits = 56;
 constexpr uint64_t kHasPadding = 0x80;
-constexpr uint64_t kMaxRecord = uint64_t{64} << 20;
+// Far above the largest request that etcd is allowed.
+constexpr uint64_t kMaxRecord = uint64_t{16} << 20;
+// A crash loses whole sectors, and etcd writes into space that is filled with zeros.
+constexpr size_t kSector = 512;
 
-uint32_t Extend(uint32_t crc, const std::string& data) {
-  // Boost takes the starting remainder with its bits in the opposite order.
-  uint32_t remainder = 0;
-  for (int bit = 0; bit < 32; ++bit) remainder |= ((~crc >> bit) & 1U) << (31 - bit);
-  Crc32c sum(remainder);
-  sum.process_bytes(data.data(), data.size());
-  return sum.checksum();
-}
+struct Frame {
+  size_t size = 0;  // with its word and padding; 0 if the word makes no sense
+  std::optional<etcd::WalRecord> record;
+};
 
-std::optional<etcd::WalRecord> ReadRecord(std::istream& in) {
+Frame FrameAt(std::string_view bytes) {
   uint64_t word = 0;
-  in.read(reinterpret_cast<char*>(&word), sizeof word);
+  if (bytes.size() >= kWord) std::memcpy(&word, bytes.data(), kWord);
   word = le64toh(word);
   const uint64_t length = word & ((uint64_t{1} << kLengthBits) - 1);
-  if (!in || length == 0 || length > kMaxRecord) return std::nullopt;
-  std::string bytes(length + ((word >> kLengthBits) & 7), '\0');
+  const uint64_t padding = -length % kWord;
+  if (length == 0 || length > kMaxRecord || word >> kLengthBits != (padding == 0 ? 0 : kHasPadding | padding))
+    return {};
+  Frame frame{kWord + length + padding, std::nullopt};
   etcd::WalRecord record;
-  if (!in.read(bytes.data(), std::ssize(bytes)) ||
-      !record.ParseFromArray(bytes.data(), static_cast<int>(length))) {
-    return std::nullopt;
+  if (frame.size <= bytes.size() && record.ParseFromArray(&bytes[kWord], static_cast<int>(length)) &&
+      record.type() != etcd::WalRecord::NONE && etcd::WalRecord::Type_IsValid(record.type())) {
+    frame.record = std::move(record);
   }
-  return record;
+  return frame;
+}
+
+bool IsBlank(std::string_view bytes) { return bytes.find_first_not_of('\0') == std::string_view::npos; }
+
+// Whether the unreadable frame at `at` looks like a write of which only a part reached the disk.
+bool LooksTorn(std::string_view file, size_t at) {
+  const size_t end = at + std::max(kWord, FrameAt(file.substr(at)).size);
+  if (IsBlank(file.substr(at, kWord))) return true;
+  for (size_t inside = at + kWord; inside < end; inside += kWord) {
+    const std::string_view rest = file.substr(std::min(inside, file.size()));
+    if (IsBlank(inside % kSector == 0 ? rest.substr(0, kSector) : rest)) return true;
+    // Then it is the length that is wrong.
+    if (FrameAt(rest).record) return false;
+  }
+  return end > file.size();
+}
+
+// Without the zeros that are reserved at its end, but for one sector.
+std::optional<std::string> ReadSegment(const fs::path& path) {
+  std::ifstream in(path, std::ios::binary);
+  std::string bytes;
+  const std::string zeros(size_t{1} << 16, '\0');
+  size_t size = 0;
+  for (std::string block = zeros; in;) {
+    in.read(block.data(), std::ssize(block));
+    const std::string_view read(block.data(), in.gcount());
+    if (!zeros.starts_with(read)) bytes.append(size - bytes.size(), '\0').append(read);
+    size += read.size();
+  }
+  if (!in.eof()) return std::nullopt;
+  return bytes.append(std::min(size - bytes.size(), kSector), '\0');
 }
 
 struct Log {
@@ -53,27 +87,47 @@ struct Log {
   etcd::WalState state;
   LogEnd last_entry;
   std::vector<LogEnd> snapshots;
+  // The running checksum. Absent where it cannot be known: at the start, and after damage.
+  std::optional<uint32_t> crc;
   // Where the next record goes.
   fs::path file;
-  std::streamoff size = 0;
-  uint32_t crc = 0;
+  size_t size = 0;
+  // Whether an entry has been read since the last damage.
+  bool end_known = true;
 
-  void Read(const fs::path& path) {
-    std::ifstream in(path, std::ios::binary);
-    while (const std::optional<etcd::WalRecord> record = ReadRecord(in)) {
-      if (record->type() != etcd::WalRecord::CRC && record->crc() != Extend(crc, record->data())) return;
-      Apply(*record);
-      crc = record->crc();
-      file = path;
-      size = in.tellg();
+  // Takes records from `size` on, until one is unreadable.
+  void Follow(std::string_view bytes) {
+    for (Frame frame; (frame = FrameAt(bytes.substr(size))).record; size += frame.size) {
+      if (crc && frame.record->crc() != Checksum(frame.record->data(), *crc)) return;
+      crc = frame.record->crc();
+      Apply(*frame.record);
     }
+  }
+
+  // Moves on to the next record that can be trusted, because its checksum continues the one before it.
+  bool SkipDamage(std::string_view bytes) {
+    for (size_t at = size; at < bytes.size(); at += kWord) {
+      const Frame first = FrameAt(bytes.substr(at));
+      const Frame next = first.record ? FrameAt(bytes.substr(at + first.size)) : Frame();
+      if (!first.record || !next.record || next.record->data().empty() ||
+          next.record->crc() != Checksum(next.record->data(), first.record->crc())) {
+        continue;
+      }
+      crc = first.record->crc();
+      size = at + first.size;
+      return true;
+    }
+    return false;
   }
 
   void Apply(const etcd::WalRecord& record) {
     const auto is = [&](etcd::WalRecord::Type type, auto& message) {
       return record.type() == type && message.ParseFromString(record.data());
     };
-    if (etcd::WalEntry entry; is(etcd::WalRecord::ENTRY, entry)) last_entry = {entry.term(), entry.index()};
+    if (etcd::WalEntry entry; is(etcd::WalRecord::ENTRY, entry)) {
+      last_entry = {entry.term(), entry.index()};
+      end_known = true;
+    }
     if (etcd::WalSnapshot at; is(etcd::WalRecord::SNAPSHOT, at)) snapshots.push_back({at.term(), at.index()});
     if (etcd::WalMetadata metadata; is(etcd::WalRecord::METADATA, metadata)) member_id = metadata.member_id();
     is(etcd::WalRecord::STATE, state);
@@ -92,59 +146,93 @@ struct Log {
     etcd::WalRecord record;
     record.set_type(type);
     record.set_data(message.SerializeAsString());
-    record.set_crc(crc = Extend(crc, record.data()));
+    record.set_crc(crc.emplace(Checksum(record.data(), crc.value_or(0))));
     const std::string bytes = record.SerializeAsString();
-    const uint64_t padding = -bytes.size() % 8;
+    const uint64_t padding = -bytes.size() % kWord;
     const uint64_t word = htole64(bytes.size() | (padding == 0 ? 0 : (kHasPadding | padding) << kLengthBits));
     out.write(reinterpret_cast<const char*>(&word), sizeof word) << bytes << std::string(padding, '\0');
   }
 };
 
-absl::StatusOr<Log> ReadLog(const fs::path& data) {
+// The last file may have just been begun; the one before it is full of entries.
+std::set<fs::path> LastSegments(const fs::path& data) {
   std::error_code error;
   std::set<fs::path> files;
   for (const auto& entry : fs::directory_iterator(data / "member/wal", error)) {
     if (entry.path().extension() == ".wal") files.insert(entry.path());
   }
-  // The last file may have just been begun; the one before it is full of entries.
   while (files.size() > 2) files.erase(files.begin());
+  return files;
+}
+
+// As far as etcd would read it.
+Log ReadReplayable(const fs::path& data) {
   Log log;
-  for (const fs::path& file : files) log.Read(file);
-  if (log.member_id == 0) return absl::NotFoundError("no log can be read in " + data.string());
+  for (const fs::path& file : LastSegments(data)) {
+    log.file = file;
+    log.size = 0;
+    log.Follow(ReadSegment(file).value_or(""));
+  }
   return log;
 }
 
 }  // namespace
 
-absl::StatusOr<LogEnd> ReadLogEnd(const fs::path& data) {
-  const absl::StatusOr<Log> log = ReadLog(data);
-  if (!log.ok()) return log.status();
-  return log->End();
+LogEnd ReadLogEnd(const fs::path& data) {
+  const std::set<fs::path> files = LastSegments(data);
+  Log log;
+  bool damaged = false;
+  std::optional<LogEnd> tear;
+  for (const fs::path& file : files) {
+    const std::optional<std::string> read = ReadSegment(file);
+    const std::string_view bytes = read ? std::string_view(*read) : "";
+    log.size = 0;
+    for (log.Follow(bytes); log.size == 0 || !IsBlank(bytes.substr(log.size)); log.Follow(bytes)) {
+      if (file == *files.rbegin() && log.size > 0 && LooksTorn(bytes, log.size)) {
+        if (!tear) tear = log.End();
+      } else {
+        damaged = true;
+      }
+      log.end_known = false;
+      if (log.SkipDamage(bytes)) continue;
+      log.crc.reset();
+      break;
+    }
+  }
+  // A commit is noted after its entry, in a later write unless other members hold that entry too.
+  if (tear && !damaged && log.state.commit() <= tear->index) return *tear;
+  LogEnd end = log.End();
+  if (tear || damaged) end.damage = Report::HOLE;
+  if (!log.end_known || log.member_id == 0 || log.state.commit() > end.index) end.damage = Report::END_LOST;
+  end.index = std::max(end.index, log.state.commit());
+  return end;
 }
 
+bool LogHasEntries(const fs::path& data) { return ReadReplayable(data).End().index > 0; }
+
 absl::Status CommitWholeLog(const fs::path& data) {
-  absl::StatusOr<Log> log = ReadLog(data);
-  if (!log.ok()) return log.status();
+  Log log = ReadReplayable(data);
+  if (log.member_id == 0) return absl::DataLossError("no log can be read in " + data.string());
 
   // A learner alone could not elect itself. For a voter, etcd ignores this.
   etcd::ConfChange promotion;
-  promotion.set_member_id(log->member_id);
-  promotion.set_context(absl::StrCat(R"({"id":)", log->member_id, R"(,"isPromote":true})"));
+  promotion.set_member_id(log.member_id);
+  promotion.set_context(absl::StrCat(R"({"id":)", log.member_id, R"(,"isPromote":true})"));
   etcd::WalEntry entry;
   entry.set_type(etcd::WalEntry::CONF_CHANGE);
-  entry.set_term(std::max(log->state.term(), log->End().term));
-  entry.set_index(log->End().index + 1);
+  entry.set_term(std::max(log.state.term(), log.End().term));
+  entry.set_index(log.End().index + 1);
   entry.set_data(promotion.SerializeAsString());
   etcd::WalState state;
   state.set_term(entry.term());
   state.set_commit(entry.index());
 
   std::error_code error;
-  fs::resize_file(log->file, log->size, error);
-  std::ofstream out(log->file, std::ios::binary | std::ios::app);
-  log->Append(out, etcd::WalRecord::ENTRY, entry);
-  log->Append(out, etcd::WalRecord::STATE, state);
-  if (error || !out.flush()) return absl::UnavailableError("cannot write " + log->file.string());
+  fs::resize_file(log.file, log.size, error);
+  std::ofstream out(log.file, std::ios::binary | std::ios::app);
+  log.Append(out, etcd::WalRecord::ENTRY, entry);
+  log.Append(out, etcd::WalRecord::STATE, state);
+  if (error || !out.flush()) return absl::UnavailableError("cannot write " + log.file.string());
   return absl::OkStatus();
 }
 

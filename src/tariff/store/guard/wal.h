@@ -3,17 +3,25 @@
 #include <filesystem>
 
 #include "absl/status/statusor.h"
+#include "tariff/wire/guard.pb.h"
 
-// etcd's write-ahead log, in the data folder of an etcd that is not running.
+// etcd's write-ahead log, in its data folder.
 namespace tariff::store {
+
+using Damage = wire::GuardReport::Damage;
 
 struct LogEnd {
   uint64_t term = 0;
   uint64_t index = 0;
+  Damage damage = wire::GuardReport::INTACT;
 };
 
-// The last entry, committed or not. A torn record at the end is left out, as etcd would leave it out.
-absl::StatusOr<LogEnd> ReadLogEnd(const std::filesystem::path& data);
+// The last entry that the log is known to have held, committed or not. A write that a crash cut short is no
+// damage, and is left out as etcd would leave it out. etcd must not be running.
+LogEnd ReadLogEnd(const std::filesystem::path& data);
+
+// Whether a running etcd has logged any entry, or a snapshot in their place.
+bool LogHasEntries(const std::filesystem::path& data);
 
 // Marks every entry as committed, and the member as a voter. `etcd --force-new-cluster` drops what this
 // member does not know to be committed, and that can include a write which the leader has acknowledged.

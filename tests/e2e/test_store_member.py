@@ -1,0 +1,114 @@
+"""A member of the store, as its machine and its network see it."""
+
+import os
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+from contextlib import closing
+
+import pytest
+
+from by_hand import ByHand
+from harness import ROOT, wait_for
+
+POLICY = ROOT / "tests/net/policy.toml"
+ETCD, ETCDCTL = shutil.which("etcd"), shutil.which("etcdctl")
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    with closing(ByHand(tmp_path)) as started:
+        yield started
+
+
+@pytest.fixture
+def stand_in(tmp_path, monkeypatch):
+    """Puts a bash script of this name first on the PATH."""
+    (tmp_path / "bin").mkdir()
+    monkeypatch.setenv("PATH", f"{tmp_path / 'bin'}:{os.environ['PATH']}")
+
+    def put(name, script):
+        (tmp_path / "bin" / name).write_text(f"#!/bin/bash\n{script}\n")
+        (tmp_path / "bin" / name).chmod(0o755)
+
+    return put
+
+
+def handshake(fleet, port, version):
+    """The certificate that the member shows, or None if it refuses."""
+    context = ssl.create_default_context(cafile=fleet.certs / "store-ca.crt")
+    context.load_cert_chain(fleet.certs / "store.crt", fleet.certs / "store.key")
+    context.minimum_version = context.maximum_version = version
+    context.set_alpn_protocols(["h2"])
+    with socket.create_connection((fleet.ip, port), timeout=30) as plain:
+        try:
+            with context.wrap_socket(plain, server_hostname=fleet.ip) as secured:
+                return secured.getpeercert()
+        except ssl.SSLError:
+            return None
+
+
+def test_every_port_takes_only_tls_1_3_and_a_renewed_certificate(fleet):
+    fleet.start_store("--new")
+    fleet.await_log("store", "ready\n")
+    ports = (7430, 7431, 7432)
+    assert not any(handshake(fleet, port, ssl.TLSVersion.TLSv1_2) for port in ports)
+    first = handshake(fleet, 7430, ssl.TLSVersion.TLSv1_3)
+    assert first
+    for file in fleet.certs.glob("store.*"):
+        file.unlink()
+    fleet.tariff("certs", fleet.certs, "--hosts", fleet.ip)
+    for port in ports:
+        wait_for(lambda: handshake(fleet, port, ssl.TLSVersion.TLSv1_3) not in (first, None))
+
+
+def test_a_member_outlives_a_hangup(fleet):
+    fleet.start_store("--new")
+    fleet.await_log("store", "ready\n")
+    os.killpg(fleet.pid("store"), signal.SIGHUP)
+    fleet.start_coordinator("--policy", POLICY)
+    assert '"generation": 1' in fleet.tariff("store", "status", "--json")
+
+
+def test_a_member_that_is_known_by_name_listens_only_at_that_names_address(fleet):
+    hosts = fleet.folder / "hosts"
+    hosts.write_text(f"{fleet.ip} store-1\n")
+    fleet.wrapper = ["unshare", "-rm", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"', hosts]
+    if subprocess.run([*fleet.wrapper, "true"]).returncode != 0:
+        pytest.skip("this system allows no user namespace")
+    shutil.rmtree(fleet.certs)
+    fleet.tariff("certs", fleet.certs, "--hosts", "store-1")
+    fleet.store = "store-1:7430"
+    fleet.start_store("--new")
+    fleet.await_log("store", "ready\n")
+    sockets = subprocess.run(["ss", "-Hltn"], capture_output=True, text=True, check=True).stdout
+    assert all(f"{fleet.ip}:{port} " in sockets.replace("]", "") for port in (7430, 7431, 7432))
+
+
+@pytest.mark.parametrize("version", ["3.3.25", "3.5.7", "3.7.0"])
+def test_an_etcd_that_cannot_work_is_named_at_the_start(fleet, stand_in, version):
+    stand_in("etcd", f"echo etcd Version: {version}")
+    result = fleet.run("store", "run", "--listen", fleet.store, "--data", fleet.folder / "store", "--new")
+    assert result.returncode != 0
+    assert f"the etcd on the PATH is {version}; the store needs" in result.stderr
+
+
+def test_the_reason_why_a_tool_failed_is_kept(fleet, stand_in):
+    stand_in("etcdctl", '[[ $1 == version ]] || { echo "Error: out of inodes" >&2; exit 1; }')
+    fleet.start_store("--new")
+    fleet.await_log("store", "etcdctl ended with code 1: Error: out of inodes")
+
+
+def test_etcd_3_6_is_given_its_own_tool_and_flags(fleet, stand_in):
+    """The installed release plays the part of 3.6."""
+    stand_in("etcdctl", "exit 1")
+    stand_in("etcdutl", f'exec {ETCDCTL} "$@"')
+    stand_in("etcd", f"""[[ $1 == --version ]] && echo etcd Version: 3.6.4 && exit
+        [[ $* == *--experimental* ]] && exit 1
+        flags=("${{@/--peer-skip/--experimental-peer-skip}}")
+        exec {ETCD} "${{flags[@]/--watch-progress/--experimental-watch-progress}}" """)
+    fleet.start_store("--new")
+    fleet.start_coordinator("--policy", POLICY)
+    assert "Stored as version" in fleet.tariff("budget", 0.5)

@@ -26,7 +26,7 @@ class ScoredRanking final : public Ranking {
                 const tariff::Catalog& catalog)
       : Ranking(request.request_id(), features.history, catalog),
         candidates_(request.request_id(), features),
-        payload_(request.payload()) {}
+        proof_(ProofOf(request.payload())) {}
 
   void Open(const tariff::Depth& depth, int stage) override {
     scorers_[stage] = Identify(depth.stages[stage].scorer);
@@ -57,7 +57,7 @@ class ScoredRanking final : public Ranking {
 
   tariff::Ranked Conclude(const tariff::Depth& depth) override {
     tariff::Ranked ranked = Answer(candidates_, Scored(depth, depth.stages.size() - 1));
-    ranked.payload = payload_;
+    ranked.payload = proof_;
     return ranked;
   }
 
@@ -67,7 +67,7 @@ class ScoredRanking final : public Ranking {
   }
 
   Candidates candidates_;
-  std::string payload_;
+  std::string proof_;
   std::array<std::optional<ScorerId>, tariff::kMaxStages> scorers_;
   // The first stage's are in `candidate_keys_`, and the others' in `kept_`.
   std::array<std::span<Key>, tariff::kMaxStages> keys_;
@@ -77,14 +77,18 @@ class ScoredRanking final : public Ranking {
 
 class SkippedRanking final : public Ranking {
  public:
-  SkippedRanking(uint64_t request_id, const Features& features, const tariff::Catalog& catalog)
-      : Ranking(request_id, features.history, catalog), features_(features) {}
+  SkippedRanking(const tariff::v1::RankRequest& request, const Features& features,
+                 const tariff::Catalog& catalog)
+      : Ranking(request.request_id(), features.history, catalog),
+        features_(features),
+        proof_(ProofOf(request.payload())) {}
 
   void Open(const tariff::Depth& /*depth*/, int /*stage*/) override {}
   absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
 
   tariff::Ranked Conclude(const tariff::Depth& depth) override {
     tariff::Ranked ranked;
+    ranked.payload = proof_;
     if (const std::optional<int> own = MatchDepth(catalog(), depth)) {
       ranked.quality = ExpectedQuality(features_.breadth, features_.ambiguity)[*own];
     }
@@ -93,9 +97,16 @@ class SkippedRanking final : public Ranking {
 
  private:
   Features features_;
+  std::string proof_;
 };
 
 }  // namespace
+
+std::string ProofOf(std::string_view payload) {
+  constexpr size_t kLongestEcho = 256;
+  if (payload.size() <= kLongestEcho) return std::string(payload);
+  return absl::StrFormat("%016x", std::hash<std::string_view>()(payload));
+}
 
 std::vector<std::string> Ranker::Scorers() const { return {kScorerNames.begin(), kScorerNames.end()}; }
 
@@ -103,8 +114,7 @@ absl::StatusOr<std::unique_ptr<tariff::Ranking>> Ranker::Begin(const tariff::v1:
                                                                const tariff::Catalog& catalog) {
   const absl::StatusOr<Features> features = ReadFeatures(request);
   if (!features.ok()) return features.status();
-  if (mode_ == Mode::kSkipScoring)
-    return std::make_unique<SkippedRanking>(request.request_id(), *features, catalog);
+  if (mode_ == Mode::kSkipScoring) return std::make_unique<SkippedRanking>(request, *features, catalog);
   return std::make_unique<ScoredRanking>(request, *features, catalog);
 }
 

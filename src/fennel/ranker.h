@@ -32,8 +32,11 @@ class Ranking : public tariff::Ranking {
   const tariff::Catalog& catalog_;
 };
 
+// Shows that a payload reached the ranker whole: the payload itself if it is short, and else its hash.
+std::string ProofOf(std::string_view payload);
+
 // Serves any catalog made of Fennel's scorers. Its rankings are fennel::Rankings. Each answer reports its
-// quality and carries the request's payload back.
+// quality and carries the proof of the request's payload back.
 class Ranker : public tariff::Ranker {
  public:
   enum class Mode {

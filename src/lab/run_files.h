@@ -58,7 +58,8 @@ struct RecordRow {
   float price = 0;                   // for series.csv only
 };
 
-// A response that is neither a well-formed answer nor a refusal counts as lost.
+// A response that is neither a well-formed answer nor a refusal counts as lost. So does an answer that does
+// not prove that the request's payload reached the ranker.
 RecordRow MakeRecordRow(const Scenario& scenario, const Request& request, Duration received,
                         const v1::RankResponse& response);
 

@@ -50,8 +50,6 @@ absl::StatusOr<Scenario> ReadRunnableScenario(const std::filesystem::path& path)
   const auto refuse = [&](std::string_view key) {
     return absl::UnimplementedError(fmt::format("{}: the lab cannot run with `{}`", path.string(), key));
   };
-  if (scenario->payload_bytes != 0) return refuse("payload_bytes");
-
   if (scenario->value_model != Scenario::ValueModel::kExact) return refuse("value_model");
   if (scenario->estimate_noise != 0) return refuse("estimate_noise");
   if (scenario->outcomes) return refuse("outcomes");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include "tariff/gateway/gateway.h"
 
 namespace tariff::lab {
 namespace {
@@ -32,6 +33,18 @@ void DrawFields(const Surface& surface, Random random, Request& request) {
 
 }  // namespace
 
+std::string_view PayloadOf(const Scenario& scenario, const Request& request) {
+  if (scenario.payload_bytes == 0) return {};
+  // Each is a window on one stretch of noise, since drawing the bytes would cost more than sending them.
+  constexpr size_t kStarts = 64 << 10;
+  static const std::string noise = [] {
+    std::string bytes(kStarts + kMaxPayloadBytes, 0);
+    for (size_t at = 0; at < bytes.size(); ++at) bytes[at] = static_cast<char>(Random::Mix(at));
+    return bytes;
+  }();
+  return std::string_view(noise).substr(Random::Mix(request.id) % kStarts, scenario.payload_bytes);
+}
+
 v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request) {
   v1::RankRequest message;
   message.set_request_id(request.id);
@@ -39,6 +52,7 @@ v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request) 
   message.set_surface(scenario.surfaces[request.surface].name);
   message.set_value(request.value);
   fennel::WriteFeatures({request.breadth, request.ambiguity, request.history}, message);
+  if (scenario.payload_bytes > 0) message.mutable_payload()->assign(PayloadOf(scenario, request));
   return message;
 }
 

@@ -22,6 +22,8 @@ struct Request {
   int ambiguity = 0;
 };
 
+// Its random bytes, which stay valid.
+std::string_view PayloadOf(const Scenario& scenario, const Request& request);
 v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request);
 
 // Draws k from 1 to n in proportion to k ^ -exponent, by rejection-inversion (Hörmann and Derflinger).

@@ -118,6 +118,11 @@ TEST(FennelRanker, EchoesThePayload) {
   tariff::Random random(4);
   ScoreInPieces(*ranking, OwnCatalog().depths()[0], random);
   EXPECT_EQ(ranking->Conclude(OwnCatalog().depths()[0]).payload, request.payload());
+  std::string large(9000, 'x');
+  const std::string proof = ProofOf(large);
+  large[4321] = 'y';
+  EXPECT_EQ(proof.size(), 16);
+  EXPECT_NE(ProofOf(large), proof);
 }
 
 TEST(FennelRanker, NamesTheBadFeature) {

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "fennel/ranker.h"
+#include "lab/run_files.h"
 #include "lab/small_scenario.h"
 
 namespace tariff::lab {
@@ -83,6 +85,30 @@ TEST(Zipf, MatchesItsWeights) {
       const double expected = kDraws * std::pow(k, -exponent) / total;
       EXPECT_NEAR(counts[k - 1], expected, 4.5 * std::sqrt(expected)) << exponent << ' ' << k;
     }
+  }
+}
+
+TEST(Traffic, AnAnswerCountsOnlyIfItsOwnPayloadReachedTheRanker) {
+  Scenario scenario = ParseScenario(R"(
+    seed = 1
+    duration_s = 20
+    payload_bytes = 262144
+    regions.east = { hosts = { gen2 = 1 }, rate = 10 })")
+                          .value();
+  const Request request{.id = 1};
+  const std::string sent = ToRankRequest(scenario, request).payload();
+  EXPECT_EQ(sent.size(), 262144);
+  const auto outcome = [&](const std::string& reached) {
+    v1::RankResponse response;
+    response.mutable_answer()->set_host("east/gen2/0");
+    response.mutable_answer()->set_depth("200_none");
+    response.mutable_answer()->set_payload(fennel::ProofOf(reached));
+    return MakeRecordRow(scenario, request, 1ms, response).outcome;
+  };
+  EXPECT_EQ(outcome(sent), RecordRow::Outcome::kAnswered);
+  for (const std::string& other :
+       {std::string(), sent.substr(1), ToRankRequest(scenario, {.id = 2}).payload()}) {
+    EXPECT_EQ(outcome(other), RecordRow::Outcome::kLost);
   }
 }
 

@@ -131,3 +131,10 @@ groups:
         annotations:
           summary: "A {{ $labels.of }} certificate, or its authority's, ends in {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#tariffcertificateexpiring
+      - alert: TariffDuplicateIdentity
+        expr: tariff_duplicate_identity == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Another node runs under the name of {{ $labels.instance }}."
+          runbook: docs/runbook.md#tariffduplicateidentity

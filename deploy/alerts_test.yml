@@ -103,3 +103,14 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{of="host"}', value: 1}
+
+  - name: only a lasting duplicate is reported
+    interval: 1m
+    input_series:
+      - {series: 'tariff_duplicate_identity{instance="a"}', values: 1x9}
+      - {series: 'tariff_duplicate_identity{instance="b"}', values: 0x7 1 1}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TariffDuplicateIdentity", alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}

@@ -106,8 +106,33 @@ def test_a_certificates_end_is_announced_and_its_renewal_taken_up(fleet):
     assert is_answered(fleet, node)
 
 
+def test_matchers_export_when_their_hosts_certificates_end(fleet):
+    certs = shutil.copytree(fleet.certs, fleet.folder / "host-certs")
+    issue(certs, "host", days=3)
+    host, matcher = fleet.find("host")[0], fleet.find("matcher")[0]
+    host.stop()
+    host.command = copy_of(fleet, host, 12030, certs=str(certs)).command
+    fleet.start(host)
+    wait_for(lambda: expiry(matcher, 'of="host"') < 4, "the end")
+    issue(certs, "host", days=60)
+    wait_for(lambda: 59 < expiry(matcher, 'of="host"') < 61, "the renewal")
+
+
 def test_the_grpc_port_chooses_http2_in_either_order(fleet):
     node = copy_of(fleet, fleet.find("gateway")[0], 12020, "--tls", number="9")
     fleet.start(node)
     for offer in (["h2", "http/1.1"], ["http/1.1", "h2"]):
         assert handshake(fleet, node, offer)[0] == "h2"
+
+
+@pytest.mark.parametrize("kind", ["gateway", "matcher", "coordinator", "host"])
+def test_two_nodes_with_one_identity_are_both_told(fleet, kind):
+    first = fleet.find(kind)[1]
+    second = copy_of(fleet, first, 12100 + 2 * len(fleet.nodes), ledger=str(fleet.folder / "second.ledger"))
+    fleet.start(second, wait=False)
+    for node in (first, second):
+        wait_for(lambda: "has the same identity as this one" in Path(node.log).read_text(), node.name)
+    assert "\ntariff_duplicate_identity 1\n" in first.get()
+    second.stop()
+    # It has been restarted, which is not the same.
+    assert "same identity" not in Path(fleet.find(kind)[0].log).read_text()

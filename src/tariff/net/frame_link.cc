@@ -4,19 +4,27 @@
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
 #include "tariff/net/state_frames.h"
+#include "tariff/wire/notice.pb.h"
 
 namespace tariff {
 namespace {
 
+constexpr Duration kNewsPeriod = std::chrono::seconds(1);
+
 class FrameLink final : public Link, Stream::Handler {
  public:
-  FrameLink(Switchboard& board, LinkId id, std::unique_ptr<Stream> stream, bool dialled)
-      : board_(board), id_(id), stream_(std::move(stream)), dialled_(dialled) {
+  FrameLink(Switchboard& board, LinkId id, std::unique_ptr<Stream> stream, TlsPtr tls, bool dialled)
+      : board_(board), id_(id), stream_(std::move(stream)), tls_(std::move(tls)), dialled_(dialled) {
     stream_->Start(*this);
   }
 
   void Send(const wire::Message& message) override {
-    if (open_) AppendFrame(stream_->Output(), kMessageFrame, message);
+    if (!open_) return;
+    if (message.has_hello()) {
+      board_.roll().SetOwnName(message.hello().name());
+      SendNotice("");
+    }
+    AppendFrame(stream_->Output(), kMessageFrame, message);
   }
 
   void SendState(const SnapshotPtr& snapshot) override {
@@ -39,6 +47,7 @@ class FrameLink final : public Link, Stream::Handler {
  private:
   void OnReady(Time now, const Credential& peer) override {
     open_ = true;
+    from_host_ = peer.kind == Credential::Kind::kHost;
     board_.role().OnOpen(now, id_, peer);
   }
 
@@ -51,6 +60,7 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void Deliver(Time now, uint8_t type, std::string_view body) {
+    if (type == kNoticeFrame) return OnNotice(now, body);
     ++frames_read_;
     if (type == kStateFrame || type == kSliceFrame) {
       absl::StatusOr<SnapshotPtr> snapshot = ReadState(type, body, kMaxFrameBytes);
@@ -62,8 +72,37 @@ class FrameLink final : public Link, Stream::Handler {
     if (!message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
       return OnEnd(now, "malformed message");
     }
-    if (message.has_hello()) greeted_ = message.hello().name().substr(0, 100);
+    if (message.has_hello()) {
+      greeted_ = message.hello().name().substr(0, 100);
+      process_ = board_.roll().Enter(now, message.hello().name(), notice_.instance(), stream_->address());
+    }
+    if (process_) OnHeard(now);
     board_.Deliver(now, id_, std::move(message));
+  }
+
+  void OnNotice(Time now, std::string_view body) {
+    if (!notice_.ParseFromArray(body.data(), static_cast<int>(body.size())))
+      return OnEnd(now, "malformed notice");
+    if (!notice_.namesake().empty()) board_.roll().OnNamesake(now, notice_.namesake());
+  }
+
+  void OnHeard(Time now) {
+    process_->last_heard = now;
+    if (now < news_at_) return;
+    news_at_ = now + kNewsPeriod;
+    if (from_host_) process_->expires_at = notice_.expires_at();
+    const std::optional<std::string> namesake = board_.roll().NamesakeOf(now, *process_);
+    if (namesake || OwnExpiry() != told_expiry_) SendNotice(namesake.value_or(""));
+  }
+
+  int64_t OwnExpiry() const { return tls_ ? tls_->expires_at() : 0; }
+
+  void SendNotice(const std::string& namesake) {
+    wire::Notice notice;
+    notice.set_instance(board_.roll().instance());
+    notice.set_expires_at(told_expiry_ = OwnExpiry());
+    notice.set_namesake(namesake);
+    AppendFrame(stream_->Output(), kNoticeFrame, notice);
   }
 
   void OnEnd(Time now, std::string_view why) override {
@@ -90,28 +129,36 @@ class FrameLink final : public Link, Stream::Handler {
   Switchboard& board_;
   const LinkId id_;
   std::unique_ptr<Stream> stream_;
+  const TlsPtr tls_;
   const bool dialled_;
+  bool from_host_ = false;
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
   uint64_t frames_read_ = 0;
   // The name in the peer's hello.
   std::string greeted_;
+  // Its latest, and its entry once it has said hello.
+  wire::Notice notice_;
+  std::shared_ptr<Roll::Process> process_;
+  Time news_at_ = kLongAgo;
+  int64_t told_expiry_ = 0;
 };
 
 }  // namespace
 
 Switchboard::Dialler FrameDialler(StreamOptions options) {
   return [options = std::move(options)](Switchboard& board, LinkId id, const std::string& address) {
-    return std::make_shared<FrameLink>(board, id, Stream::Dial(board.loop(), address, options), true);
+    return std::make_shared<FrameLink>(board, id, Stream::Dial(board.loop(), address, options), options.tls,
+                                       true);
   };
 }
 
 absl::StatusOr<std::unique_ptr<Listener>> ListenForFrames(Switchboard& board, const std::string& address,
                                                           StreamOptions options, ListenLimits limits) {
-  const auto accept = [&board](std::unique_ptr<Stream> stream) {
+  const auto accept = [&board, tls = options.tls](std::unique_ptr<Stream> stream) {
     if (!board.attached()) return;
     const LinkId id = board.NextId();
-    board.Add(id, std::make_shared<FrameLink>(board, id, std::move(stream), false));
+    board.Add(id, std::make_shared<FrameLink>(board, id, std::move(stream), tls, false));
   };
   return Listener::Open(board.loop(), address, std::move(options), accept, limits);
 }

@@ -37,4 +37,9 @@ void CollectProcess(MetricSink& sink) {
              resident_pages * getpagesize());
 }
 
+void CollectExpiry(MetricSink& sink, std::string_view name, int64_t expires_at) {
+  sink.Gauge("tariff_certificate_expiry_timestamp_seconds", "When a certificate, or its authority's, ends.",
+             static_cast<double>(expires_at), {{"of", name}});
+}
+
 }  // namespace tariff

@@ -29,4 +29,7 @@ class Scrape final : public MetricSink {
 // The process's CPU time and memory, under the names that Prometheus's own clients use.
 void CollectProcess(MetricSink& sink);
 
+// When the credential of this name ends, in Unix seconds.
+void CollectExpiry(MetricSink& sink, std::string_view name, int64_t expires_at);
+
 }  // namespace tariff

@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/net/loop.h"
+#include "tariff/net/roll.h"
 
 namespace tariff {
 
@@ -50,11 +51,13 @@ class Switchboard final : public Network {
   bool attached() const { return role_ != nullptr; }
   Role& role() { return *role_; }
   Loop& loop() { return loop_; }
+  Roll& roll() { return roll_; }
   size_t size() const { return links_.size(); }
 
  private:
   Loop& loop_;
   Dialler dialler_;
+  Roll roll_;
   Role* role_ = nullptr;
   uint64_t last_id_ = 0;
   absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;

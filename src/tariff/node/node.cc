@@ -42,9 +42,9 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
       seed_(SeedOrRandom(options.seed)),
       network_(loop_, FrameDialler({.tls = tls_, .peers = DialledBy(kind), .bind = options.bind})),
       http_(loop_) {
-  Follow(tls_);
+  if (tls_) Follow(tls_);
   if (options.batch_us) loop_.Batch(Duration(*options.batch_us));
-  http_.Get("/metrics", [this](Time) {
+  http_.Get("/metrics", [this](Time now) {
     Scrape scrape;
     MetricSink& sink = scrape;
     CollectProcess(sink);
@@ -52,11 +52,9 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
                static_cast<double>(network_.size()));
     sink.Counter("tariff_log_lines_lost_total", "Lines that the log's reader or disk did not take.",
                  static_cast<double>(LostLogLines()));
-    for (const TlsPtr& credential : credentials_) {
-      sink.Gauge("tariff_certificate_expiry_timestamp_seconds",
-                 "When a certificate, or its authority's, ends.",
-                 static_cast<double>(credential->expires_at()), {{"of", credential->name()}});
-    }
+    for (const TlsPtr& credential : credentials_)
+      CollectExpiry(sink, credential->name(), credential->expires_at());
+    network_.roll().Collect(now, sink);
     if (network_.attached()) network_.role().Collect(sink);
     if (collect) collect(sink);
     return HttpServer::Page{Scrape::kContentType, scrape.Text()};
@@ -69,7 +67,8 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kin
   // A closed pipe, a rotated log or a file at its size limit must not end the node.
   for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   if (absl::Status status = CheckSource(options.bind); !status.ok()) return status;
-  absl::StatusOr<TlsPtr> tls = Tls::Load(options.certs, KindName(kind));
+  const bool plaintext = kind == Kind::kClient && options.certs.empty();
+  absl::StatusOr<TlsPtr> tls = plaintext ? TlsPtr() : Tls::Load(options.certs, KindName(kind));
   if (!tls.ok()) return tls.status();
   std::unique_ptr<Node> node(new Node(options, kind, *tls));
   if (!options.http.empty()) {

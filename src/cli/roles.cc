@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "absl/strings/str_split.h"
 #include "cli/commands.h"
 #include "cli/roles.h"
 #include "fennel/daemon/conditions.h"
@@ -7,6 +8,7 @@
 #include "tariff/node/daemons/coordinator.h"
 #include "tariff/node/daemons/gateway.h"
 #include "tariff/node/daemons/matcher.h"
+#include "tariff/node/daemons/proxy.h"
 #include "tariff/node/flags.h"
 
 namespace tariff::cli {
@@ -31,6 +33,38 @@ CLI::App& AddRole(CLI::App& app, const std::string& name, const std::string& hel
     return node.ok() ? run(**node, *options) : node.status();
   });
   return command;
+}
+
+void AddMemoryFlag(CLI::App& command, size_t& memory_mb) {
+  command
+      .add_option("--memory-mb", memory_mb, "The most memory that callers' connections and calls can take")
+      ->check(CLI::Range(16, 1'000'000))
+      ->capture_default_str();
+}
+
+void AddProxy(CLI::App& app) {
+  struct Flags : ProxyOptions {
+    std::vector<std::string> regions;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& command =
+      AddRole(app, "proxy", "Serve the public API on this machine, through the client library", Kind::kClient,
+              [flags](Node& node, const NodeOptions& common) {
+                for (const std::string& region : flags->regions) {
+                  flags->client.gateways.push_back(absl::StrSplit(region, ','));
+                }
+                flags->client.certs = common.certs;
+                flags->client.bind = common.bind;
+                return RunProxy(node, *flags);
+              });
+  command.get_option("--certs")->required(false)->description(
+      "Folder with client.crt; without it, gateways must be plaintext");
+  command
+      .add_option("--gateways", flags->regions, "One region's gateways; give it again for each other region")
+      ->type_name("HOST:PORT,...")
+      ->required();
+  AddAddress(command, "--listen", flags->listen, "Where to serve gRPC, on loopback");
+  AddMemoryFlag(command, flags->memory_mb);
 }
 
 void AddGateway(CLI::App& app, const lab::Parts& parts) {
@@ -61,11 +95,7 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
   command.add_option("--max-in-flight", role.max_in_flight, "Requests past this many are refused")
       ->check(CLI::Range(1, 10'000'000))
       ->capture_default_str();
-  command
-      .add_option("--memory-mb", flags->memory_mb,
-                  "The most memory that callers' connections and calls can take")
-      ->check(CLI::Range(16, 1'000'000))
-      ->capture_default_str();
+  AddMemoryFlag(command, flags->memory_mb);
   command.add_option("--model", flags->model, "The value model; with none, callers send the estimates")
       ->check(CLI::IsMember({"none", "fennel"}))
       ->capture_default_str();
@@ -115,6 +145,7 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
 void AddRoles(CLI::App& app) {
   static const lab::Parts kOwn;
   AddRoles(app, kOwn);
+  AddProxy(app);
 }
 
 void AddRoles(CLI::App& app, const lab::Parts& parts) {

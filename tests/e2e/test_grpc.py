@@ -44,7 +44,7 @@ class Api:
         options = [("grpc.enable_http_proxy", 0)]
         self.channel = (grpc.secure_channel(address, credentials, options) if credentials
                         else grpc.insecure_channel(address, options))
-        self.protos = protos
+        self.protos, self.address = protos, address
         response = protos.ranking.RankResponse.FromString
         health = protos.health.HealthCheckResponse.FromString
         self.rank = self.channel.unary_unary("/tariff.v1.Ranking/Rank", serialize, response)
@@ -74,9 +74,25 @@ def fleet(tmp_path_factory):
     started.close()
 
 
-@pytest.fixture
-def api(protos, fleet):
-    return Api(protos, fleet.addresses("gateway")[0])
+@pytest.fixture(scope="module")
+def proxy(fleet):
+    return start_proxy(fleet, 12100)
+
+
+@pytest.fixture(params=["gateway", "proxy"])
+def api(request, protos, fleet):
+    """The same API, from a gateway and from the local proxy."""
+    node = fleet.find("gateway")[0] if request.param == "gateway" else request.getfixturevalue("proxy")
+    return Api(protos, node.address)
+
+
+def start_proxy(fleet, port):
+    address, gateways = f"{fleet.ip}:{port}", ",".join(fleet.addresses("gateway"))
+    node = dataclasses.replace(fleet.find("gateway")[0], name=f"proxy-{port}", kind="proxy", address=address,
+                               log=str(fleet.folder / f"proxy-{port}.log"),
+                               command=[TARIFF, "proxy", "--listen", address, "--gateways", gateways])
+    fleet.start(node)
+    return node
 
 
 def start_gateway(fleet, port, *flags):
@@ -108,7 +124,7 @@ def test_the_timeout_limits_the_time_that_a_host_gets(api):
     assert 0 < response.answer.explanation.time_left_ms < 1500
 
 
-def test_a_stream_answers_each_request_once_and_outlives_malformed_ones(api):
+def test_a_stream_answers_each_request_once_and_outlives_malformed_ones(api, fleet):
     requests = [api.request(number, provisional=True) for number in range(1, 11)]
     requests[3:3] = [api.request(50, value=math.nan), b"\xff\xff"]
     responses = [one for one in api.stream(iter(requests), timeout=30) if not one.HasField("pulse")]
@@ -116,7 +132,8 @@ def test_a_stream_answers_each_request_once_and_outlives_malformed_ones(api):
     assert sorted(one.tag for one in final if one.HasField("answer")) == list(range(1, 11))
     assert sorted(one.tag for one in final if one.error) == [0, 50]
     baselines = [one.answer.depth for one in responses if one.provisional]
-    assert baselines and set(baselines) == {"200_none"}
+    # The proxy holds the baselines itself.
+    assert set(baselines) == ({"200_none"} if api.address in fleet.addresses("gateway") else set())
 
 
 @pytest.mark.parametrize("fields, code, words", [
@@ -187,8 +204,29 @@ def test_with_tls_only_clients_and_operators_get_in(protos, fleet):
         assert failure(api.rank, api.request()).code() == Code.UNAVAILABLE
 
 
-def test_sigterm_tells_watchers_and_answers_what_is_in_flight(protos, fleet):
-    node = start_gateway(fleet, 12001)
+def test_behind_the_proxy_every_call_is_answered_in_time_while_a_gateway_is_paused(protos, fleet, proxy):
+    api = Api(protos, proxy.address)
+    for gateway in fleet.find("gateway"):
+        calls = [api.rank.future(api.request(number), timeout=2) for number in range(1, 11)]
+        gateway.send_signal(signal.SIGSTOP)
+        try:
+            calls += [api.rank.future(api.request(number), timeout=2) for number in range(11, 21)]
+            streamed = list(api.stream((api.request(number) for number in range(21, 31)), timeout=2))
+            responses = [call.result() for call in calls] + streamed
+        finally:
+            gateway.send_signal(signal.SIGCONT)
+        assert sorted(one.request_id for one in responses if one.HasField("answer")) == list(range(1, 31))
+        assert Api(protos, gateway.address).rank(api.request(), timeout=30).HasField("answer")
+
+
+def test_a_ping_gets_a_pulse_with_the_policys_deadline(api):
+    [response] = api.stream(iter([api.request(5, ping=True)]), timeout=30)
+    assert response.tag == 5 and response.pulse.serving and response.pulse.deadline_us == 2_000_000
+
+
+@pytest.mark.parametrize("start, port", [(start_gateway, 12001), (start_proxy, 12101)])
+def test_sigterm_tells_watchers_and_answers_what_is_in_flight(protos, fleet, start, port):
+    node = start(fleet, port)
     api, ended = Api(protos, node.address), threading.Event()
     statuses = api.watch(protos.health.HealthCheckRequest(), timeout=60)
     assert next(statuses).status == protos.health.HealthCheckResponse.SERVING

@@ -47,6 +47,7 @@ class CallerRole final : public Caller {
                  static_cast<double>(retries_));
   }
   void Rank(Time now, v1::RankRequest request, Time deadline, Done done) override;
+  std::optional<Duration> PolicyDeadline() const override { return policy_deadline_; }
 
  private:
   // Among those that the request has not been sent to, or else has been refused by for lack of time.
@@ -85,6 +86,7 @@ class CallerRole final : public Caller {
   // Requests for which no gateway was there.
   std::vector<uint64_t> waiting_;
   Rhythm rhythm_ = Rhythm::For({});
+  std::optional<Duration> policy_deadline_;
   Vigil vigil_;
   HandOver hand_over_;
   Time ping_at_ = kNever;
@@ -247,6 +249,7 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
 }
 
 void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response) {
+  policy_deadline_ = Duration(response.pulse().deadline_us());
   gateway.serving = response.pulse().serving();
   gateway.onward = std::chrono::milliseconds(response.pulse().onward_ms());
   rhythm_ = Rhythm::For(Duration(response.pulse().deadline_us()));

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,8 @@ class Caller : public Role {
 
   // Calls `done` once, with an answer, refusal or error, before `deadline`; perhaps from inside this call.
   virtual void Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
+  // Once a gateway has stated it.
+  virtual std::optional<Duration> PolicyDeadline() const = 0;
 };
 
 std::unique_ptr<Caller> MakeCaller(CallerConfig config, Network& network);

@@ -49,7 +49,7 @@ class RemoteLanesTest : public testing::Test {
   void Connect(ScriptedServer::Script script, Duration patience = std::chrono::seconds(60)) {
     server_.emplace(std::move(script));
     lanes_.emplace(loop_, 1, server_->address(), ranker_, patience);
-    lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const CallResult& result) {
+    lanes_->ReportTo([this](int /*lane*/, const CallResult& result) {
       result_ = result;
       loop_.Stop();
     });

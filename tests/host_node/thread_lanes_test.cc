@@ -8,6 +8,8 @@
 #include <latch>
 #include <thread>
 
+#include "tariff/net/loop.h"
+
 namespace tariff {
 namespace {
 
@@ -58,9 +60,11 @@ absl::Status Burn(int begin, int end) {
 class ThreadLanesTest : public testing::Test {
  protected:
   explicit ThreadLanesTest(int batch_items = 0) : ranker_(std::make_shared<SharingRanker>(batch_items)) {
-    lanes_->ReportTo([this](Time /*now*/, int /*lane*/, const CallResult& result) {
-      results_.insert(results_.end(), result.begin(), result.end());
-      if (results_.size() == awaited_) loop_.Stop();
+    lanes_->ReportTo([this](int /*lane*/, const CallResult& result) {
+      loop_.Post([this, result] {
+        results_.insert(results_.end(), result.begin(), result.end());
+        if (results_.size() == awaited_) loop_.Stop();
+      });
     });
   }
 
@@ -72,7 +76,7 @@ class ThreadLanesTest : public testing::Test {
 
   Loop loop_;
   std::shared_ptr<SharingRanker> ranker_;
-  std::unique_ptr<ThreadLanes> lanes_ = std::make_unique<ThreadLanes>(loop_, 2, Duration(500), ranker_);
+  std::unique_ptr<ThreadLanes> lanes_ = std::make_unique<ThreadLanes>(2, Duration(500), ranker_);
   std::vector<BatchResult> results_;
   size_t awaited_ = 0;
 };
@@ -165,22 +169,6 @@ TEST_F(ThreadLanesTest, AnOverrunIsChargedThoughTheLoopIsHeldUp) {
   std::this_thread::sleep_for(milliseconds(400));
   // Not all of it, since a busy machine may look paused for a while.
   EXPECT_GE(Await().took, milliseconds(50));
-}
-
-TEST_F(ThreadLanesTest, ALaneTakesItsNextCallWithoutTheLoopsThread) {
-  const std::thread::id loop_thread = std::this_thread::get_id();
-  int left = 200;
-  int visits = 0;
-  Timer stop(loop_, [&](Time /*now*/) { loop_.Stop(); });
-  const Call call = MakeCall(1, kWindow, Burn);
-  lanes_->ReportTo([&](Time now, int lane, const CallResult& /*result*/) {
-    visits += std::this_thread::get_id() != loop_thread ? 1 : 0;
-    // The loop sleeps without a timer, and must be woken for this one.
-    --left > 0 ? lanes_->Run(now, lane, call) : stop.Set(now + milliseconds(1));
-  });
-  lanes_->Run(Now(), 0, call);
-  loop_.Run();
-  EXPECT_GT(visits, 100);
 }
 
 TEST_F(ThreadLanesTest, RestsUntilTheCallsStartUnlessItIsInterrupted) {

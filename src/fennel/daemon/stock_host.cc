@@ -46,7 +46,7 @@ ScoringTime RunBurning(tariff::HostProcess& process, const StockOptions& options
     ranker->SetSpeedFactor(now.speed_factor);
   });
   if (!watch.ok()) return watch.status();
-  tariff::ThreadLanes lanes(process.node().loop(), hardware.lanes, options.host.chunk, ranker);
+  tariff::ThreadLanes lanes(hardware.lanes, options.host.chunk, ranker);
   process.Run(*ranker, lanes);
   return ranker->burnt();
 }

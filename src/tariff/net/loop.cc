@@ -2,7 +2,6 @@
 
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
-#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -28,8 +27,6 @@ constexpr Duration kLongOverdue = std::chrono::milliseconds(5);
 // The least and the most that a later rank gets in a turn. The first is also its descriptors' quantum.
 constexpr Duration kLeastService = std::chrono::milliseconds(1);
 constexpr Duration kMostService = std::chrono::milliseconds(10);
-
-timespec ToTimespec(Duration wait) { return {wait.count() / 1'000'000, wait.count() % 1'000'000 * 1000}; }
 
 Duration ProcessorTime() {
   timespec used{};
@@ -69,10 +66,6 @@ class Mailbox {
     return std::exchange(tasks_, {});
   }
 
-  // Held by whichever thread takes a turn. `running` is under it.
-  std::mutex turn;
-  bool running = false;
-
  private:
   std::mutex mutex_;
   int doorbell_;
@@ -99,14 +92,11 @@ Loop::~Loop() {
   mailbox_->Close();
   deferred_.clear();
   doorbell_.reset();
-  alarm_.reset();
   for (Queue& queue : queues_) queue.epoll.reset();
 }
 
 void Loop::Run() {
   prctl(PR_SET_TIMERSLACK, 1000UL);
-  const std::lock_guard turn(mailbox_->turn);
-  mailbox_->running = true;
   RunDeferred();
   while (!stopped_) {
     if (!std::exchange(hurried_, false)) Nap();
@@ -115,7 +105,7 @@ void Loop::Run() {
     RunDeferred();
     for (const Rank rank : {Rank::kLight, Rank::kHeavy, Rank::kSlow}) Serve(rank);
   }
-  stopped_ = mailbox_->running = false;
+  stopped_ = false;
 }
 
 // A role must not take a stall of its own for its peers' silence, so it is woken only after a fresh look. The
@@ -135,29 +125,6 @@ void Loop::LookAgain(Time looked_at) {
   }
 }
 
-void Loop::FallAsleep(Time until) {
-  gone_.clear();
-  asleep_until_ = until;
-  mailbox_->turn.unlock();
-}
-
-void Loop::Awaken() {
-  const int error = errno;
-  mailbox_->turn.lock();
-  asleep_until_.reset();
-  errno = error;
-}
-
-void Loop::Visit(Task task) {
-  std::exchange(task, nullptr)();
-  RunDeferred();
-  const Time next = NextWake();
-  if (next >= asleep_until_) return;
-  asleep_until_ = next;
-  const itimerspec when{.it_value = ToTimespec(std::max(next, now_).time_since_epoch())};
-  timerfd_settime(alarm_->number(), TFD_TIMER_ABSTIME, &when, nullptr);
-}
-
 // Sleeps until its next turn. While the loop naps it is not waiting on epoll, so senders need not wake it.
 void Loop::Nap() {
   const Time now = Now();
@@ -168,19 +135,15 @@ void Loop::Nap() {
   const Time until = std::min(turns_.next_at(), NextWake());
   if (until <= now) return;
   const timespec wait = ToTimespec(until - now);
-  FallAsleep(until);
   nanosleep(&wait, nullptr);
-  Awaken();
 }
 
 // Waits for input until `until`, and returns a time such that all input from before it has been delivered.
 Time Loop::DeliverInput(Time until) {
   const Time start = Now();
   const timespec wait = ToTimespec(until > start ? until - start : Duration::zero());
-  FallAsleep(until);
   const int count =
       epoll_pwait2(epoll_.get(), events_.data(), kMaxEvents, until == kNever ? nullptr : &wait, nullptr);
-  Awaken();
   if (count < 0 && errno == EINTR) return kLongAgo;
   if (Checked(count, "epoll_pwait2") == 0) return std::max(start, until);
 
@@ -195,7 +158,7 @@ Time Loop::DeliverInput(Time until) {
     const epoll_event event = undelivered_.front();
     undelivered_ = undelivered_.subspan(1);
     const auto* watch = static_cast<Watch*>(event.data.ptr);
-    if (watch != nullptr && std::ranges::count(gone_, watch) == 0) watch->Deliver(event.events);
+    if (watch != nullptr) watch->Deliver(event.events);
     KeepDeadlines();
   }
   return hurried_ ? kLongAgo : start;
@@ -280,22 +243,6 @@ std::function<void(Loop::Task)> Loop::Poster() const {
   return [mailbox = mailbox_](Task task) { mailbox->Put(std::move(task)); };
 }
 
-std::function<void(Loop::Task)> Loop::Visitor() {
-  if (!alarm_) {
-    const int alarm = Checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create");
-    alarm_ = std::make_unique<Watch>(*this, Descriptor(alarm), [alarm](uint32_t /*events*/) {
-      eventfd_t expiries = 0;
-      eventfd_read(alarm, &expiries);
-    });
-  }
-  return [this, mailbox = mailbox_](Task task) {
-    // Whoever waited for the lock could starve behind a busy loop.
-    std::unique_lock turn(mailbox->turn, std::try_to_lock);
-    if (turn && mailbox->running) return Visit(std::move(task));
-    mailbox->Put(std::move(task));
-  };
-}
-
 void Loop::Drive(Role& role) { roles_.push_back(&role); }
 void Loop::Release(Role& role) { std::erase(roles_, &role); }
 
@@ -306,7 +253,6 @@ Watch::Watch(Loop& loop, Descriptor descriptor, std::function<void(uint32_t)> on
 }
 
 Watch::~Watch() {
-  if (loop_.asleep_until_) loop_.gone_.push_back(this);
   for (epoll_event& event : loop_.undelivered_) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }

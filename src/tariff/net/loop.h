@@ -18,6 +18,9 @@ namespace tariff {
 
 // The monotonic clock. Any thread may read it.
 inline Time Now() { return std::chrono::floor<Duration>(std::chrono::steady_clock::now()); }
+inline timespec ToTimespec(Duration time) {
+  return {time.count() / 1'000'000, time.count() % 1'000'000 * 1000};
+}
 
 class Mailbox;
 class Timer;
@@ -53,9 +56,6 @@ class Loop {
   void Post(Task task);
   // Posts like Post, and may be kept by a thread that outlives the loop.
   std::function<void(Task)> Poster() const;
-  // The same, but while the loop's thread sleeps the caller runs the task itself, as a turn of the loop, and
-  // writes what it sent. That wakes no thread. Turns never overlap.
-  std::function<void(Task)> Visitor();
 
   // Wakes `role` whenever its NextWake() has come, until Release(). It does not call Start().
   void Drive(Role& role);
@@ -85,10 +85,6 @@ class Loop {
   friend class Timer;
   using Timers = std::multimap<Time, Timer*>;
 
-  void Visit(Task task);
-  // Visitors may come between these two.
-  void FallAsleep(Time until);
-  void Awaken();
   void Nap();
   Time DeliverInput(Time until);
   void LookAgain(Time looked_at);
@@ -111,11 +107,6 @@ class Loop {
   std::array<Queue, static_cast<size_t>(Rank::kSlow) + 1> queues_;
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Watch> doorbell_;
-  // Wakes the loop for a timer that a visitor set.
-  std::unique_ptr<Watch> alarm_;
-  std::optional<Time> asleep_until_;
-  // Watches that visitors have destroyed, which epoll may have just named.
-  std::vector<const Watch*> gone_;
   std::vector<Role*> roles_;
   Timers timers_;
   std::vector<Task> deferred_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "tariff/node/host/guarded_host.h"
+
 namespace tariff {
 namespace {
 
@@ -33,8 +35,15 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
 }
 
 void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
-  const std::unique_ptr<Host> host = MakeHost(config_, node_->network(), ranker, lanes, ledger());
-  lanes.ReportTo(std::bind_front(&Host::OnCallDone, host.get()));
+  const auto host = std::make_shared<GuardedHost>(
+      node_->loop(), MakeHost(config_, node_->network(), ranker, lanes, ledger()));
+  lanes.ReportTo(std::bind_front(&GuardedHost::OnCallDone, host));
+  if (ledger_) {
+    node_->collect = [this, host](MetricSink& sink) {
+      const auto lock = host->Lock();
+      ledger_->Collect(sink);
+    };
+  }
   std::string said;
   Timer log_trouble(node_->loop(), [&](Time now) {
     log_trouble.Set(now + kTroublePeriod);
@@ -45,6 +54,7 @@ void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
   });
   log_trouble.Set(Now() + kTroublePeriod);
   node_->Run(*host);
+  host->Close();
 }
 
 }  // namespace tariff

@@ -28,9 +28,9 @@ std::chrono::nanoseconds ThreadCpuTime() {
 LaneStopwatch::LaneStopwatch(PauseClock& pauses)
     : pauses_(pauses),
       paused_(pauses.Read()),
+      blocked_(TimesBlocked()),
       started_(Now()),
-      cpu_(ThreadCpuTime()),
-      blocked_(TimesBlocked()) {}
+      cpu_(ThreadCpuTime()) {}
 
 Duration LaneStopwatch::Read(Duration limit) const {
   const Duration cpu = std::chrono::ceil<Duration>(ThreadCpuTime() - cpu_);

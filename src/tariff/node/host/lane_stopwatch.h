@@ -21,9 +21,10 @@ class LaneStopwatch {
  private:
   PauseClock& pauses_;
   Duration paused_;
+  int64_t blocked_;
+  // These are read last, so that the stopwatch does not time itself.
   Time started_;
   std::chrono::nanoseconds cpu_;
-  int64_t blocked_;
 };
 
 }  // namespace tariff

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "absl/strings/escaping.h"
+#include "tariff/net/loop.h"
 
 namespace tariff {
 namespace {
@@ -24,7 +25,7 @@ void CallOutcome::Fail(const absl::Status& status) {
   for (Slice& slice : slices) slice.status = unclear ? absl::InternalError(status.ToString()) : status;
 }
 
-void RealLanes::Finished(Time now, int lane, const CallOutcome& outcome) {
+void RealLanes::Finished(int lane, const CallOutcome& outcome) {
   const auto own = [&](const Slice& slice) {
     return std::clamp(slice.took.value_or(Duration()), {}, outcome.took);
   };
@@ -48,19 +49,19 @@ void RealLanes::Finished(Time now, int lane, const CallOutcome& outcome) {
     const Time end =
         outcome.started + std::chrono::round<Duration>(own_so_far * scale) + rest * items_so_far / all_items;
     result.push_back({.scored = slice.end - slice.begin, .started = start, .took = end - start});
-    if (!slice.status.ok()) Blame(now, slice.status, result.back());
+    if (!slice.status.ok()) Blame(slice.status, result.back());
     start = end;
   }
-  done_(now, lane, result);
+  done_(lane, result);
 }
 
-void RealLanes::Blame(Time now, const absl::Status& status, BatchResult& result) {
+void RealLanes::Blame(const absl::Status& status, BatchResult& result) {
   result.scored = 0;
   result.failed = true;
   if (absl::IsInvalidArgument(status)) {
     result.malformed = "the ranker rejects the request: " + std::string(status.message());
-  } else if (now - logged_at_ >= kLogEvery) {
-    logged_at_ = now;
+  } else if (Now() - logged_at_.load() >= kLogEvery) {
+    logged_at_ = Now();
     spdlog::warn("the ranker failed: {}", absl::CHexEscape(status.ToString().substr(0, 500)));
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 #include "tariff/host/lanes.h"
@@ -20,24 +21,24 @@ struct CallOutcome {
 // Lanes whose work happens off the loop, and whose cost is known only by measuring it.
 class RealLanes : public Lanes {
  public:
-  using Done = std::function<void(Time now, int lane, const CallResult& result)>;
+  using Done = std::function<void(int lane, const CallResult& result)>;
 
   int count() const final { return count_; }
-  // Before the first Run.
+  // Before the first Run. Lanes may call it from their own threads, several at once.
   void ReportTo(Done done) { done_ = std::move(done); }
 
  protected:
   explicit RealLanes(int count) : count_(count) {}
 
   // Divides the call's time among its requests, and reports it.
-  void Finished(Time now, int lane, const CallOutcome& outcome);
+  void Finished(int lane, const CallOutcome& outcome);
 
  private:
-  void Blame(Time now, const absl::Status& status, BatchResult& result);
+  void Blame(const absl::Status& status, BatchResult& result);
 
   int count_;
   Done done_;
-  Time logged_at_ = kLongAgo;
+  std::atomic<Time> logged_at_ = kLongAgo;
 };
 
 }  // namespace tariff

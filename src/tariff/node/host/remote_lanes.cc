@@ -107,7 +107,7 @@ class RemoteLanes::Lane {
     outcome.took = std::min(now, deadline_) - outcome.started;
     response != nullptr ? Take(*response, outcome) : outcome.Fail(status);
     call_ = {};
-    owner_.Finished(now, number_, outcome);
+    owner_.Finished(number_, outcome);
   }
 
   RemoteLanes& owner_;

@@ -10,7 +10,7 @@ namespace tariff {
 absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& ranker) {
   absl::StatusOr<HostProcess> process = HostProcess::Make(options);
   if (!process.ok()) return process.status();
-  ThreadLanes lanes(process->node().loop(), options.lanes, options.chunk, ranker);
+  ThreadLanes lanes(options.lanes, options.chunk, ranker);
   process->Run(*ranker, lanes);
   return absl::OkStatus();
 }

@@ -7,6 +7,8 @@
 #include <optional>
 #include <thread>
 
+#include "tariff/net/loop.h"
+
 namespace tariff {
 namespace {
 
@@ -19,8 +21,9 @@ int NextChunk(const Call& call, int scored, Duration used, Duration chunk) {
       std::max(scored == 0 ? Micros(batch.expected) / batch.size() : Micros(used) / scored, 0.01);
   const double fit = Micros(call.limit - used) / item_us;
   if (scored > 0 && fit < 1) return 0;
-  // A part of what fits, and at most a few times what has been timed, so that a wrong pace shows in time.
-  const double items = std::min({Micros(chunk) / item_us, fit / 4, scored == 0 ? 16.0 : 8.0 * scored});
+  // The first is short and the next few grow, so that a wrong pace shows in time.
+  const double trusted = scored == 0 ? std::max(16.0, Micros(chunk) / 10 / item_us) : 8.0 * scored;
+  const double items = std::min({Micros(chunk) / item_us, fit / 4, trusted});
   return std::min(std::max(static_cast<int>(std::max(items, 0.0)), 1), batch.size() - scored);
 }
 
@@ -32,7 +35,6 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   Worker(ThreadLanes& owner, int lane, Duration chunk, std::shared_ptr<Ranker> ranker,
          std::shared_ptr<PauseClock> pauses)
       : owner_(owner),
-        visit_(owner.loop_.Visitor()),
         lane_(lane),
         chunk_(chunk),
         costly_(owner.costly_),
@@ -61,8 +63,10 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   }
 
   void Close(std::chrono::steady_clock::time_point deadline) {
+    std::unique_lock reporting(reporting_);
     std::unique_lock lock(mutex_);
     closed_ = true;
+    reporting.unlock();
     changed_.notify_all();
     const bool exited = changed_.wait_until(lock, deadline, [&] { return exited_; });
     lock.unlock();
@@ -89,13 +93,11 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
 
   void Serve() {
     while (std::optional<Call> call = Await()) {
-      CallOutcome outcome = Score(*call);
-      if (closed_) continue;
-      // The call goes along, so that no ranking is destroyed beside a turn of the loop.
-      visit_([self = shared_from_this(), done = *std::move(call), told = std::move(outcome)]() mutable {
-        done.batches.clear();
-        if (!self->closed_) self->owner_.Finished(self->owner_.loop_.Tick(), self->lane_, told);
-      });
+      const CallOutcome outcome = Score(*call);
+      // The host holds the rankings too, so none is destroyed beside its other calls.
+      call.reset();
+      const std::lock_guard lock(reporting_);
+      if (!closed_) owner_.Finished(lane_, outcome);
     }
   }
 
@@ -128,7 +130,6 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   }
 
   ThreadLanes& owner_;  // not touched once closed
-  const std::function<void(Loop::Task)> visit_;
   const int lane_;
   const Duration chunk_;
   const bool costly_;
@@ -136,16 +137,17 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   const std::shared_ptr<PauseClock> pauses_;
   std::thread thread_;
   std::atomic<bool> interrupted_ = false;
+  // Held while it uses `owner_`. It comes before the other.
+  std::mutex reporting_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<Call> call_;
-  std::atomic<bool> closed_ = false;  // written only while the loop does not run
+  bool closed_ = false;  // written under both locks
   bool exited_ = false;
 };
 
-ThreadLanes::ThreadLanes(Loop& loop, int count, Duration chunk, const std::shared_ptr<Ranker>& ranker)
+ThreadLanes::ThreadLanes(int count, Duration chunk, const std::shared_ptr<Ranker>& ranker)
     : RealLanes(count),
-      loop_(loop),
       batch_items_(std::max(ranker->BatchItems(), 0)),
       costly_(batch_items_ > 0 || ranker->CallsAreCostly()) {
   const auto pauses = std::make_shared<PauseClock>();

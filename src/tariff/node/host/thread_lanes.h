@@ -3,19 +3,17 @@
 #include <memory>
 #include <vector>
 
-#include "tariff/net/loop.h"
 #include "tariff/node/host/lane_stopwatch.h"
 #include "tariff/node/host/real_lanes.h"
 
 namespace tariff {
 
 // A thread for each lane. Unless calls are costly it scores in chunks, sized from the pace so far, and looks
-// at the limit and for an interrupt between them. It reports to the host itself, as a visitor of the loop,
-// and so takes up its next call without waking a thread or waiting for one.
+// at the limit and for an interrupt between them. Each reports from its own thread.
 class ThreadLanes final : public RealLanes {
  public:
   // A chunk aims to take `chunk`, and has one item at least.
-  ThreadLanes(Loop& loop, int count, Duration chunk, const std::shared_ptr<Ranker>& ranker);
+  ThreadLanes(int count, Duration chunk, const std::shared_ptr<Ranker>& ranker);
   // Waits only briefly. A thread that is stuck in the ranker is left behind, and keeps the ranker alive.
   ~ThreadLanes() override;
 
@@ -27,7 +25,6 @@ class ThreadLanes final : public RealLanes {
  private:
   class Worker;
 
-  Loop& loop_;
   const int batch_items_;
   const bool costly_;
   std::vector<std::shared_ptr<Worker>> workers_;

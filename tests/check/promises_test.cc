@@ -193,7 +193,8 @@ TEST_F(Doctored, RestartedHostsMayWaitOnlyIfNobodyCanTellThemTheVersion) {
   run_.scenario.excuse_outages = true;
   EXPECT_THAT(Broken(), Not(Contains("refused_without_cause")));
   for (const std::string& events :
-       {restart + "'all'", no_store + restart + "'host'", no_store + restart + "'router'"}) {
+       {restart + "'all'", no_store + restart + "'host'", no_store + restart + "'router'",
+        no_store + restart + "'host'\n" + restart + "'router'"}) {
     AddRandomEvents(events);
     EXPECT_THAT(Broken(), Contains("refused_without_cause")) << events;
   }
@@ -374,6 +375,16 @@ TEST(Calls, AreChargedToGrantsAndToTheOptimum) {
 
 TEST_F(Doctored, WorkThatIsShorterThanACall) {
   run_.scenario.classes[1].call_us = 4000;
+  EXPECT_THAT(Broken(), Contains("work_shorter_than_a_call"));
+}
+
+TEST_F(Doctored, ACallThatAnotherRequestInterrupts) {
+  run_.scenario.classes[1].call_us = 1000;
+  EXPECT_THAT(Broken(), Not(Contains("work_shorter_than_a_call")));
+  for (GrantRow row : std::vector(run_.grants)) {
+    if (row.host != kHost || !row.optional) continue;
+    run_.grants.push_back({kHost, row.request_id + 1, row.start + row.duration, 500us, true});
+  }
   EXPECT_THAT(Broken(), Contains("work_shorter_than_a_call"));
 }
 

@@ -191,7 +191,7 @@ void CheckFaults(const Evidence& evidence, const Tally& tally, double requests, 
   findings.AtMost("refused_by_worst_pressure", 1);
 }
 
-// An outage is put down to the cause of most of its refusals.
+// An outage is put down to the cause of most of its refusals. Those under a second apart are listed as one.
 void NoteOutages(const Evidence& evidence, const Tally& tally, Findings& findings) {
   struct Outage {
     int origin;
@@ -207,11 +207,11 @@ void NoteOutages(const Evidence& evidence, const Tally& tally, Findings& finding
     if (std::reduce(refused.begin(), refused.end()) < kOutageShare * requests) continue;
     const auto cause = static_cast<Cause>(std::ranges::max_element(refused) - refused.begin());
     cause_by_tenth[tenth] = std::max(cause_by_tenth[tenth], cause);
-    if (outages.empty() || std::tie(outages.back().origin, outages.back().to, outages.back().cause) !=
-                               std::tie(origin, tenth, cause)) {
+    if (outages.empty() || outages.back().origin != origin || outages.back().cause != cause ||
+        outages.back().to + kTenths <= tenth) {
       outages.push_back({origin, tenth, tenth, cause});
     }
-    ++outages.back().to;
+    outages.back().to = tenth + 1;
   }
   for (const Outage& outage : outages) {
     findings.Outage(absl::StrFormat(

@@ -46,6 +46,9 @@ HostAccount::HostAccount(const Fleet& fleet, const Outages& outages, int host, S
 
 void HostAccount::Add(const GrantRow& row) {
   has_grants_ = true;
+  if (hardware().call_us > 0) {
+    calls_.push_back({hardware().batch_items > 0 ? 0 : row.request_id, row.start, row.start + row.duration});
+  }
   if (!runs_.empty() && runs_.back().end == row.start) {
     runs_.back().end += row.duration;
   } else {
@@ -154,21 +157,21 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
   Peak(summary_, "lane_use_peak", of_lanes.share, [&] { return Where(of_lanes.at); });
 }
 
-// No call can be interrupted, so no stretch of work is shorter than one.
+// No call can be interrupted, so no unbroken stretch of rows that could be one call is shorter than one.
 void HostAccount::CheckCalls(Duration until) {
-  const double call_us = fleet_.scenario().classes[fleet_.ClassOf(pool_)].call_us;
-  if (call_us == 0) return;
-  std::ranges::sort(runs_, {}, &Run::start);
-  for (auto run = runs_.begin(); run != runs_.end();) {
-    Run stretch = *run;
-    for (; run != runs_.end() && run->start <= stretch.end + kGapInACall; ++run)
-      stretch.end = std::max(stretch.end, run->end);
-    if (stretch.start < settled_ || stretch.start >= until) continue;
-    const Duration in_run = std::clamp(stretch.start, Duration{}, fleet_.scenario().duration - 1us);
-    const double speed = std::max(1.0F, outages_.Around(host_, in_run).highest);
-    if (static_cast<double>((stretch.end - stretch.start).count()) >= LeastCover(call_us / speed)) continue;
-    Offend(summary_, "work_shorter_than_a_call", [&] { return Where(stretch.start); });
+  std::ranges::sort(calls_);
+  for (auto part = calls_.begin(); part != calls_.end();) {
+    CallPart whole = *part;
+    for (; part != calls_.end() && part->owner == whole.owner && part->start <= whole.end + kGapInACall;
+         ++part)
+      whole.end = std::max(whole.end, part->end);
+    if (whole.start < settled_ || whole.start >= until) continue;
+    const Duration in_run = std::clamp(whole.start, Duration{}, fleet_.scenario().duration - 1us);
+    const double least_us = hardware().call_us / std::max(1.0F, outages_.Around(host_, in_run).highest);
+    if (static_cast<double>((whole.end - whole.start).count()) >= LeastCover(least_us)) continue;
+    Offend(summary_, "work_shorter_than_a_call", [&] { return Where(whole.start); });
   }
+  std::erase_if(calls_, [&](const CallPart& part) { return part.end + kGapInACall < until; });
 }
 
 // A host that has just started, or woken, must assume that it spent all that it could. One that was out of

@@ -29,6 +29,13 @@ class HostAccount {
     uint64_t version;
     double allowance;
   };
+  struct CallPart {
+    uint64_t owner;  // the request, or 0 where requests share calls
+    Duration start;
+    Duration end;
+
+    auto operator<=>(const CallPart&) const = default;
+  };
   struct SecondsSpend {
     float spent;
     float allowed;
@@ -44,6 +51,7 @@ class HostAccount {
   void CheckRefusal(const SpendCurve& curve, const RefusalRow& row);
   bool KnowsItsSpend(const SpendCurve& curve, Duration time) const;
   void NoteUnspent();
+  const HardwareClass& hardware() const { return fleet_.scenario().classes[fleet_.ClassOf(pool_)]; }
   std::string Where(Duration time) const { return At(fleet_.HostName(host_), time); }
 
   const Fleet& fleet_;
@@ -55,6 +63,7 @@ class HostAccount {
   // Windows that start before this have been checked.
   Duration settled_ = kLongAgo.time_since_epoch();
   std::vector<Run> runs_;
+  std::vector<CallPart> calls_;  // only where calls take time
   std::vector<Term> terms_;
   std::vector<RefusalRow> refusals_;
   std::vector<Duration> starts_;  // the first version of each of its lives

@@ -38,7 +38,8 @@ class Surveyor {
       : fleet_(fleet), layout_(layout), faults_(faults), gateways_(layout.Find(Node::Kind::kGateway)) {}
 
   void OnKill(NodeId node) {
-    if (layout_.nodes[node].cell >= 0) amnesic_.insert(node);
+    const Node& it = layout_.nodes[node];
+    if (it.cell >= 0 || it.kind == Node::Kind::kCoordinator) amnesic_.insert(node);
   }
 
   Reach::Stretch Survey(Duration from) {
@@ -62,32 +63,51 @@ class Surveyor {
     return Runs(a) && Runs(b) && faults_.Loss(a, b) < 1 && faults_.Loss(b, a) < 1;
   }
 
-  // The routers and coordinators that some chain of links joins to a majority of the store.
+  // The routers and coordinators that some chain of links joins to a majority of the store, or of
+  // coordinators that have not lost their memory.
   std::set<NodeId> Readers() const {
     const std::vector<NodeId> store = layout_.Find(Node::Kind::kStore);
-    std::vector<NodeId> open = layout_.Find(Node::Kind::kCoordinator);
-    std::erase_if(open, [&](NodeId coordinator) {
-      return std::ranges::none_of(store, [&](NodeId member) {
-        const auto with_it =
-            std::ranges::count_if(store, [&](NodeId other) { return Linked(member, other); });
-        return Linked(coordinator, member) && 2 * with_it > std::ssize(store);
-      });
-    });
-    std::set<NodeId> readers(open.begin(), open.end());
-    while (!open.empty()) {
-      const NodeId reader = open.back();
-      open.pop_back();
-      for (NodeId node = 0; node < layout_.size(); ++node) {
-        const bool relays =
-            layout_.nodes[node].IsRouter() || layout_.nodes[node].kind == Node::Kind::kCoordinator;
-        if (relays && Linked(reader, node) && readers.insert(node).second) open.push_back(node);
+    const std::vector<NodeId> coordinators = layout_.Find(Node::Kind::kCoordinator);
+    std::set<NodeId> seen;
+    std::set<NodeId> readers;
+    for (const NodeId first : coordinators) {
+      if (!Runs(first) || seen.contains(first)) continue;
+      std::set<NodeId> joined = JoinedTo(first);
+      seen.insert(joined.begin(), joined.end());
+      int64_t sure = 0;
+      bool reaches_store = false;
+      for (const NodeId coordinator : coordinators) {
+        if (!joined.contains(coordinator)) continue;
+        sure += amnesic_.contains(coordinator) ? 0 : 1;
+        reaches_store |= std::ranges::any_of(store, [&](NodeId member) {
+          const auto with_it =
+              std::ranges::count_if(store, [&](NodeId other) { return Linked(member, other); });
+          return Linked(coordinator, member) && 2 * with_it > std::ssize(store);
+        });
       }
+      if (reaches_store || 2 * sure > std::ssize(coordinators)) readers.merge(joined);
     }
     return readers;
   }
 
-  // A restarted host may not answer before it knows that its version is current. Only the store can tell
-  // it, or one of its matchers that knows.
+  // Through routers and coordinators.
+  std::set<NodeId> JoinedTo(NodeId first) const {
+    std::vector<NodeId> open{first};
+    std::set<NodeId> joined{first};
+    while (!open.empty()) {
+      const NodeId from = open.back();
+      open.pop_back();
+      for (NodeId node = 0; node < layout_.size(); ++node) {
+        const bool relays =
+            layout_.nodes[node].IsRouter() || layout_.nodes[node].kind == Node::Kind::kCoordinator;
+        if (relays && Linked(from, node) && joined.insert(node).second) open.push_back(node);
+      }
+    }
+    return joined;
+  }
+
+  // A restarted host may not answer before it knows that its version is current. One of its matchers that
+  // knows can tell it.
   void CatchUp() {
     if (std::ranges::none_of(amnesic_, [&](NodeId node) { return Runs(node); })) return;
     for (const NodeId reader : Readers()) amnesic_.erase(reader);
@@ -150,7 +170,7 @@ class Surveyor {
   const Layout& layout_;
   const Faults& faults_;
   std::vector<NodeId> gateways_;
-  // Matchers and hosts that have been killed, and cannot have caught up since.
+  // Coordinators, matchers and hosts that have been killed, and cannot have caught up since.
   std::set<NodeId> amnesic_;
 };
 

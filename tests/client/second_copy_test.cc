@@ -68,11 +68,11 @@ TEST_F(SecondCopy, ThatEndsShallowDoesNotCutShortTheOneThatGaveTheBaseline) {
   EXPECT_EQ(result_, "deep");
 }
 
-TEST_F(SecondCopy, StandsInIfThatOneNeverEnds) {
+TEST_F(SecondCopy, IsCancelledSoTheBaselineStandsInIfThatOneNeverEnds) {
   Answer(0, "baseline", true);
   Answer(1, "shallow", false);
   while (result_.empty()) Wake();
-  EXPECT_EQ(result_, "shallow");
+  EXPECT_EQ(result_, "baseline");
 }
 
 TEST_F(SecondCopy, ThatAnswersFirstIsNotHeldUp) {

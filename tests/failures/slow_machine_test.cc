@@ -92,9 +92,7 @@ void CrawlMatchers(Trial& trial, Duration end) {
 TEST(Sluggish, RequestsRunOnceAndKeepTheirDepth) {
   Trial trial(TwoRegionsOfCells());
   CrawlMatchers(trial, 8s);
-  EXPECT_GT(trial.Metric(Kind::kGateway, "tariff_gateway_sluggish_matchers"), 0);
   trial.Finish();
-  EXPECT_EQ(trial.Metric(Kind::kGateway, "tariff_gateway_sluggish_matchers"), 0);
   EXPECT_EQ(trial.Unanswered(), 0);
   EXPECT_LT(trial.Metric(Kind::kHost, "tariff_host_answers_total"), 1.05 * trial.Figure("requests"));
   EXPECT_GT(trial.Figure("share_of_optimum"), 0.93);

@@ -64,7 +64,10 @@ TEST(StalledGateway, ItsRequestsAndTheirSecondCopiesMeetDifferentHosts) {
     Stall(trial, {trial.Find(Kind::kGateway, static_cast<int>(trial.run().now() / 1100ms % 2))}, random);
   }
   trial.FinishAndCheck();
-  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_host_answers_total"), trial.Figure("requests") + 10);
+  // The losing copy is cancelled, though some are over by then.
+  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_host_answers_total") +
+                trial.Metric(Kind::kHost, "tariff_host_cancels_total"),
+            trial.Figure("requests") + 10);
   EXPECT_EQ(trial.Figure("optional_work_called_baseline"), 0);
 }
 

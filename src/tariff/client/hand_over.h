@@ -12,19 +12,13 @@ class HandOver {
   void OnTimer(Duration late_by) { timers_.Add(late_by); }
   // A request's first attempt takes this long to a host and back.
   void OnWay(Duration way) { way_ = way; }
-  void OnResponse(bool over_hard_limit) {
-    refused_share_ += ((over_hard_limit ? 1.F : 0.F) - refused_share_) / kRequestsRemembered;
-  }
 
   Duration For(Duration allowed) const {
     const Duration usual = std::clamp(allowed / 40, kLeast, kMost) + kStallsAllowedFor * timers_.get();
-    // In an overload many requests are refused only when their time is up, and each of those is one stall
-    // away from being late. Nothing deep is served anyway, but a long way leaves no time to spare.
-    const bool overloaded = refused_share_ > kOverloaded && 2 * way_ < allowed;
     // What is kept back against lateness is taken from the baseline's time, of which a long way leaves
     // little.
     const Duration most = std::min(allowed / 8, std::max(kLeast, (allowed - way_) / 6));
-    return std::min(usual, most) + (overloaded ? allowed / 20 : Duration{});
+    return std::min(usual, most);
   }
 
   // A machine can freeze for some milliseconds without warning. A request that has its baseline loses only
@@ -37,12 +31,9 @@ class HandOver {
   static constexpr Duration kScarce = FromMillis(60);
   // On a machine that stalls, one response can meet several late timers' worth of delay.
   static constexpr int kStallsAllowedFor = 3;
-  static constexpr float kOverloaded = 0.05F;
-  static constexpr float kRequestsRemembered = 100;
 
   Lateness timers_;
   Duration way_{};
-  float refused_share_ = 0;
 };
 
 }  // namespace tariff

@@ -2,153 +2,135 @@
 
 namespace tariff {
 
-void Calls::SetDeadline(Duration deadline) {
-  deadline_ = deadline;
-  rhythm_ = Rhythm::For(deadline);
-}
-
 Call& Calls::Open(Time now, Time due, const Addressee& caller) {
-  Call& call = open_.Open(due);
+  Call& call = dispatcher_.Open<Call>(due);
   call.arrived = now;
   call.caller = caller;
-  call.refusal.set_reason(v1::Refusal::NO_TIME);
+  parts_.streams.OnOpen(caller, call.id);
   return call;
 }
 
-void Calls::Route(Time now, Call& call) {
+void Calls::Start(Time now, Call& call) {
+  const float value = call.message.work().value();
+  ranks_.Add(value);
+  if (now < pressed_until_) call.rank = ranks_.Of(value);
+  call.waits = call.waits && !cells(now).LongEmpty(now);
+  // No reply will tell of so long a wait.
+  if (call.waited > deadline() / 2) NoteTransit(now, cells(now).home(), call.waited);
+  dispatcher_.Start(now, call);
+}
+
+Peer* Calls::ByPlan(Time now, Call& call) {
+  CellMap& map = cells(now);
   const Duration time_left = call.due - now;
   // Go only so far that, if that region is silent, there is still time for a baseline nearer home.
   // If cells have been crowded of late, there may be no room for that baseline anyway.
-  const Duration reserve = cells(now).Strained(now) ? rhythm_.patience * 3 / 4 : rhythm_.patience * 9 / 5;
-  RegionSet usable = cells(now).Within(time_left - call.margin - reserve);
-  if (usable == 0) {
-    const CellMap::Target nearest = cells(now).Alternative(call.attempts, time_left);
-    if (!call.self_reliant && cells(now).JustLostAll(now)) return stranded_.push_back(call.id);
-    if (nearest.matcher == nullptr) return Conclude(now, call);
-    usable = cells(now).Within(nearest.matcher->round_trip());
-  }
-  const auto regions = static_cast<RegionSet>((uint64_t{1} << mesh_.snapshot()->policy().regions_size()) - 1);
-  router_.Observe(now, cells(now).turnouts());
-  const int region =
-      router_.Route(now, *call.message.mutable_work(), usable, regions & ~cells(now).serving());
-  tally_.OnRouted(region);
-  hedges_.OnRequest();
-  CellMap::Target target = cells(now).Pick(region, time_left);
-  // A bounce from afar puts most other room out of reach, and with no time for a bounce, all of it.
-  if (!target.roomy && (target.matcher->round_trip() >= rhythm_.pulse ||
-                        !cells(now).RoomAfter(*target.matcher, call.attempts, time_left))) {
-    const CellMap::Target other = cells(now).Alternative(call.attempts, time_left);
-    if (other.roomy) target = other;
-  }
-  Attempt(now, call, target);
+  const Duration patience = dispatcher_.rhythm().patience;
+  const Duration reserve = map.Strained(now) ? patience * 3 / 4 : patience * 9 / 5;
+  const RegionSet usable = map.Within(std::max(time_left - call.margin - reserve, map.Nearest()));
+  if (usable == 0 || map.Nearest() >= time_left) return nullptr;
+  parts_.router.Observe(now, map.turnouts());
+  const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());
+  parts_.tally.OnRouted(region);
+  return map.Pick(region, time_left);
 }
 
-void Calls::Resume(Time now) {
-  if (stranded_.empty() || cells(now).serving() == 0) return;
-  for (const uint64_t id : std::exchange(stranded_, {})) {
-    Call* call = open_.Find(id);
-    if (call != nullptr && call->attempts.AllEnded()) Route(now, *call);
-  }
-}
+Upstream* Calls::Choose(Time now, OpenRequest& request) {
+  auto& call = static_cast<Call&>(request);
+  const Duration time_left = call.due - now;
+  CellMap& map = cells(now);
+  Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;
+  if (planned != nullptr && !Admits(now, call, planned->region)) planned = nullptr;
+  if (planned != nullptr && map.Roomy(*planned, time_left)) return planned;
 
-void Calls::Retry(Time now, Call& call) {
-  const CellMap::Target other =
-      call.attempts.spent() ? CellMap::Target{} : cells(now).Alternative(call.attempts, call.due - now);
-  const bool bounce = !other.roomy && call.attempts.latest().bounced && MayBounceToCaller(now, call);
-  if (bounce) return Conclude(now, call);
-  if (other.matcher == nullptr) {
-    return call.attempts.AllEnded() ? OnLastRefusal(now, call) : streams_.Warn(now, call.caller, true);
+  bool shed = false;
+  Peer* best = map.Best(time_left, [&](const Peer& matcher) {
+    if (!dispatcher_.MayTry(now, call, matcher)) return false;
+    // One full cell has refused it, and the next would too.
+    if (call.reason == v1::Refusal::OVER_HARD_LIMIT && CellMap::Wait(matcher) > deadline() / 2) return false;
+    shed = shed || !Admits(now, call, matcher.region);
+    return Admits(now, call, matcher.region);
+  });
+  if (best != nullptr && map.Roomy(*best, time_left)) return best;
+  if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
+  // What is left is crowded or far. A hedge would only lengthen a queue.
+  if (best != nullptr && best->beat.cell().crowded() && call.Has(Attempt::State::kAwaited)) return nullptr;
+  if (call.Has(Attempt::State::kBounced) && MayBounceToCaller(now, call)) {
+    call.reason = v1::Refusal::OVER_HARD_LIMIT;
+    return nullptr;
   }
-  tally_.OnRetry();
-  Attempt(now, call, other);
-  // If this gateway's own links are at fault, it will find out too late. Overload is no such case.
-  const Duration afterwards = call.due - now - other.matcher->round_trip() - 2 * rhythm_.patience;
-  if (call.refusal.reason() == v1::Refusal::NO_TIME && cells(now).Within(afterwards) == 0) {
-    streams_.Warn(now, call.caller, false);
-  }
+  return planned != nullptr && planned->beat.cell().crowded() && planned->round_trip() <= map.Nearest()
+             ? planned
+             : best;
 }
 
 bool Calls::MayBounceToCaller(Time now, const Call& call) {
-  return call.may_bounce && call.due - now > deadline_ * 2 / 3 && cells(now).CutOff();
+  return call.may_bounce && call.due - now > deadline() * 2 / 3 && cells(now).CutOff();
 }
 
-void Calls::Attempt(Time now, Call& call, const CellMap::Target& target) {
-  SendTo(now, call, target);
-  const Peer& matcher = *target.matcher;
-  const Hedges::Ways ways{.trip = matcher.round_trip(),
-                          .elsewhere = cells(now).RoomBesides(target.region),
-                          .usual = usual_.get(),
-                          .least = quickest_.get() * 5 / 4,
-                          .heard_at = matcher.heard_at};
-  call.hedge_at = hedges_.Plan(now, call.id, call.due, ways, rhythm_);
-  call.twice = call.hedge_at == now;
-}
-
-void Calls::Hedge(Time now) {
-  while (Call* call = hedges_.TakeDue(now, [this](uint64_t id) { return FindBare(id); })) {
-    if (now < call->hedge_at || !hedges_.affordable() || call->attempts.spent()) continue;
-    // A cell that answers others is alive, and has until the last call next door to mend its hosts' silence.
-    const Peer* first = mesh_.FindPeer(call->attempts.latest().link);
-    const bool alive = first != nullptr && !call->twice && now < first->answered_at + usual_.get();
-    if (alive) {
-      const Time last_call = call->due - first->round_trip() - 2 * rhythm_.patience;
-      call->hedge_at = std::min(first->answered_at + usual_.get(), last_call);
-    }
-    if (now < call->hedge_at) {
-      hedges_.PlanAt(call->hedge_at, call->id);
-      continue;
-    }
-    const CellMap::Target spare = cells(now).Spare(call->attempts, call->due - now - quickest_.get(),
-                                                   alive ? std::nullopt : std::optional(call->region));
-    if (spare.matcher == nullptr) continue;
-    call->hedge_at = kNever;
-    hedges_.OnCopy();
-    tally_.OnRetry();
-    SendTo(now, *call, spare);
-    call->attempts.MarkAsCopy();
-  }
-}
-
-void Calls::SendTo(Time now, Call& call, const CellMap::Target& target) {
-  Peer& matcher = *target.matcher;
+bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
+  auto& call = static_cast<Call&>(request);
+  const auto& matcher = static_cast<Peer&>(to);
   const Duration time_left = call.due - now - matcher.round_trip();
-  const bool may_bounce = call.attempts.next_may_bounce() && call.attempts.On(matcher.link) == nullptr &&
-                          (cells(now).RoomAfter(matcher, call.attempts, call.due - now) ||
-                           (matcher.round_trip() < rhythm_.pulse && MayBounceToCaller(now, call)));
+  const auto untried = [&](const Peer& other) {
+    return &other != &matcher && call.On(other.link) == nullptr;
+  };
+  const bool may_bounce =
+      Dispatcher::MayBounce(call) && call.On(matcher.link) == nullptr &&
+      (cells(now).AnyRoom(time_left, untried) ||
+       (matcher.round_trip() < dispatcher_.rhythm().pulse && MayBounceToCaller(now, call)));
+  call.region = matcher.region;
   wire::Work& work = *call.message.mutable_work();
-  work.set_retry(call.attempts.size() > 0);
-  call.attempts.Add(matcher.link, matcher.watchdog.Sent(now, call.id), may_bounce);
-  call.region = target.region;
-  call.hedge_at = kNever;
-  Watch(now, matcher);
+  work.set_retry(work.retry() || !call.attempts.empty());
+  work.set_baseline_only(call.rank < pressures_.at(matcher.region).Level(now));
   work.set_time_left_us((time_left - HopMargin(time_left)).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
   work.set_may_bounce(may_bounce);
-  work.set_sluggish(matcher.sluggish);
-  mesh_.SendCopy(matcher, call.message);
+  parts_.mesh.SendCopy(matcher, call.message);
+  return may_bounce;
+}
+
+void Calls::NoteTransit(Time now, int region, Duration transit) {
+  Pressure& pressure = pressures_.at(region);
+  pressure.Add(now, transit, deadline());
+  if (pressure.Level(now) > 0) pressed_until_ = now + kWindow;
+}
+
+float Calls::Shed(Time now) {
+  const RegionSet serving = now < pressed_until_ ? cells(now).serving() : 0;
+  float least = serving != 0 ? 1 : 0;
+  for (int region = 0; region < kMaxRegions; ++region) {
+    if (((serving >> region) & 1) != 0) least = std::min(least, pressures_.at(region).Shed(now));
+  }
+  return least;
 }
 
 void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
-  Call* call = open_.Find(reply.id());
-  Attempts::Attempt* attempt = call != nullptr ? call->attempts.On(matcher.link) : nullptr;
-  if (attempt == nullptr) return;
-  matcher.watchdog.Settle(attempt->ticket);
-  attempt->ended = !reply.provisional();
+  dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
+  auto* call = static_cast<Call*>(dispatcher_.requests().Find(reply.id()));
+  const Duration transit =
+      Duration(reply.transit_us()) + matcher.clock.waited() + (call != nullptr ? call->waited : Duration{});
+  if (call == nullptr || !call->answered()) NoteTransit(now, matcher.region, transit);
+  if (call == nullptr) return;
   if (reply.has_error()) return Reject(now, *call, reply.error());
-  if (!reply.has_answer()) return OnRefusal(now, *call, *attempt, reply.refusal());
-  matcher.answered_at = now;
-  if (!call->baseline && attempt == &*call->attempts.begin() && !attempt->given_up) {
-    const Duration took = now - call->arrived - matcher.round_trip();
-    usual_.Add(took);
-    quickest_.Add(took);
+  if (!reply.has_answer()) {
+    using enum Dispatcher::Refused;
+    const v1::Refusal::Reason stated = reply.refusal().reason();
+    const bool full = stated == v1::Refusal::OVER_HARD_LIMIT;
+    // Queues that Tariff's own delays have built are no fault of the hosts' budget.
+    const bool starved = transit > deadline() / 3 || pressures_.at(matcher.region).Level(now) >= 1;
+    const auto reason =
+        starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
+    return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,
+                                 reply.provisional() ? kStillTrying : (full ? kBounced : kFinally));
   }
+  if (dispatcher_.OnAnswer(now, matcher, reply.id(), reply.provisional()) == nullptr) return;
   wire::Message message;
   if (!reply.provisional()) {
     message.mutable_response()->set_allocated_answer(reply.release_answer());
-    return Respond(now, *call, std::move(message));
+    return Respond(now, static_cast<Call&>(*dispatcher_.Close(*call)), std::move(message));
   }
-  if (call->baseline) return;
   if (call->caller.provisional) {
     *message.mutable_response()->mutable_answer() = reply.answer();
     message.mutable_response()->set_provisional(true);
@@ -157,98 +139,55 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   call->baseline.reset(reply.release_answer());
 }
 
-void Calls::OnRefusal(Time now, Call& call, Attempts::Attempt& attempt, const v1::Refusal& refusal) {
-  const bool news = !std::exchange(attempt.given_up, true);
-  if (refusal.reason() != v1::Refusal::REASON_UNSPECIFIED) call.refusal = refusal;
-  attempt.bounced = attempt.may_bounce && attempt.ended && refusal.reason() == v1::Refusal::OVER_HARD_LIMIT;
-  if (news && !call.baseline && !call.attempts.AnyHopeful()) return Retry(now, call);
-  if (call.attempts.AllEnded()) OnLastRefusal(now, call);
-}
-
-// A plain caller does not ask again, so its call waits for news from a cell.
-void Calls::OnLastRefusal(Time now, Call& call) {
-  const bool waits = !call.self_reliant && !call.baseline && MayPass(call.refusal.reason()) &&
-                     !call.attempts.spent() && call.due - now > rhythm_.patience;
-  waits ? stranded_.push_back(call.id) : Conclude(now, call);
-}
-
-void Calls::Conclude(Time now, Call& call) {
+void Calls::Finish(Time now, OpenRequest& request) {
+  auto& call = static_cast<Call&>(request);
   wire::Message message;
   if (call.baseline) {
     v1::Answer& answer = *message.mutable_response()->mutable_answer() = *call.baseline;
     if (answer.has_explanation()) answer.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
-  } else {
-    if (call.refusal.reason() == v1::Refusal::NO_TIME && cells(now).serving() == 0)
-      call.refusal.set_reason(v1::Refusal::NO_HOST);
-    if (call.refusal.region().empty()) call.refusal.set_region(region_);
-    call.refusal.set_gateway_cut_off(cells(now).CutOff());
-    *message.mutable_response()->mutable_refusal() = call.refusal;
+    return Respond(now, call, std::move(message));
   }
+  CellMap& map = cells(now);
+  if (call.reason == v1::Refusal::NO_TIME && map.serving() == 0) call.reason = v1::Refusal::NO_HOST;
+  const bool starved = call.waited > deadline() / 3 || pressures_.at(map.home()).Level(now) >= 1;
+  if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
+  v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();
+  refusal.set_reason(call.reason);
+  const SnapshotPtr& snapshot = parts_.mesh.snapshot();
+  const bool known = call.region >= 0 && call.region < snapshot->policy().regions_size();
+  refusal.set_region(known ? snapshot->policy().regions(call.region).name() : region_);
+  refusal.set_gateway_cut_off(map.CutOff());
   Respond(now, call, std::move(message));
 }
 
 void Calls::Reject(Time now, Call& call, std::string error) {
   wire::Message message;
   message.mutable_response()->set_error(std::move(error));
-  Respond(now, call, std::move(message));
+  Respond(now, static_cast<Call&>(*dispatcher_.Close(call)), std::move(message));
 }
 
 void Calls::Confirm(Time now, Call& call, v1::Reported reported) {
   wire::Message message;
   *message.mutable_response()->mutable_reported() = std::move(reported);
-  Respond(now, call, std::move(message));
+  parts_.streams.Respond(now, static_cast<Call&>(*dispatcher_.Close(call)).caller, true, std::move(message));
+}
+
+void Calls::Cancel(Time now, uint64_t id) {
+  OpenRequest* request = dispatcher_.requests().Find(id);
+  if (request == nullptr) return;
+  const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(*request);
+  const auto& call = static_cast<Call&>(*closed);
+  wire::Message message;
+  message.mutable_response()->set_error("cancelled");
+  parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }
 
 void Calls::Respond(Time now, Call& call, wire::Message&& message) {
-  v1::RankResponse& response = *message.mutable_response();
-  const bool last = !response.provisional();
-  if (last && response.has_answer()) estimator_.OnAnswer(call.message.work(), *response.mutable_answer());
-  if (last && !response.has_reported()) tally_.OnResponse(response, now - call.arrived, deadline_);
-  streams_.Respond(now, call.caller, !call.baseline, std::move(message));
-  if (!last) return;
-  for (const Attempts::Attempt& attempt : call.attempts) {
-    if (Peer* matcher = mesh_.FindPeer(attempt.link)) matcher->watchdog.Settle(attempt.ticket);
+  if (v1::RankResponse& response = *message.mutable_response(); !response.provisional()) {
+    if (response.has_answer()) parts_.estimator.OnAnswer(call.message.work(), *response.mutable_answer());
+    parts_.tally.OnResponse(response, now - call.arrived, deadline());
   }
-  open_.Close(call.id);
-}
-
-void Calls::FailOver(Time now, Peer& matcher, bool closed) {
-  if (!matcher.watchdog.suspect()) hedges_.OnTrouble(now);
-  const std::vector<uint64_t> ids = matcher.watchdog.GiveUp(now);
-  cells_.Invalidate();
-  // Silence is often a whole region's. Asking the rest now saves finding out one patience at a time.
-  for (Peer* neighbour : ids.empty() ? std::vector<Peer*>{} : cells(now).Neighbours(matcher)) {
-    if (mesh_.Challenge(now, *neighbour)) Watch(now, *neighbour);
-  }
-  cells_.Invalidate();
-  for (const uint64_t id : ids) {
-    Call* call = FindBare(id);
-    if (call != nullptr && call->attempts.GiveUp(matcher.link, closed)) Retry(now, *call);
-  }
-}
-
-bool Calls::Expire(Time now) {
-  const bool any = open_.NextDue() <= now;
-  while (Call* call = open_.FirstDue(now)) Conclude(now, *call);
-  return any;
-}
-
-void Calls::OnTimer(Time now, Duration late_by) {
-  // A node that is always late must still judge.
-  if (late_by > rhythm_.patience / 2 && now > woke_at_ + deadline_ / 2) woke_at_ = now;
-}
-
-bool Calls::Check(Time now) {
-  vigil_.BeginCheck(now, rhythm_);
-  bool any = false;
-  for (Peer* peer : mesh_.peers()) {
-    if (vigil_.IsSilent(now, SilentAt(*peer))) {
-      FailOver(now, *peer, false);
-      any = true;
-    }
-    Watch(now, *peer);
-  }
-  return any;
+  parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }
 
 }  // namespace tariff

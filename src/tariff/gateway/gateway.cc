@@ -28,18 +28,19 @@ class Gateway final : public RouterRole {
         config_(std::move(config)),
         estimator_(model, config_.seed + 3),
         router_(config_.make_router(config_.seed + 1)),
-        cells_(config_.seed + 2),
+        cells_(peers(), config_.seed + 2),
         streams_(network),
-        calls_(*this, cells_, *router_, streams_, tally_, estimator_, config_.region) {}
+        calls_({*this, cells_, *router_, streams_, estimator_, tally_}, config_.region, config_.seed + 4) {}
 
   void Start(Time now) override {
     std::vector<std::string> addresses = config_.coordinators;
     addresses.insert(addresses.end(), config_.seeds.begin(), config_.seeds.end());
     KeepLinks(now, addresses);
     kept_up_at_ = reported_at_ = now;
+    keys_ = Random(Unique(config_.seed, now));
   }
-  bool Expire(Time now) override { return calls_.Expire(now); }
-  bool Serving() const override { return streams_.serving(); }
+  bool Expire(Time now) override { return calls_.dispatcher().Expire(now); }
+  bool Serving() const override { return streams_.news().serving; }
   void Drain(Time now) override {
     drain_at_ = std::min(drain_at_, now);
     Announce(now);
@@ -47,46 +48,39 @@ class Gateway final : public RouterRole {
   bool Drained() const override {
     return drain_at_ != kNever && kept_up_at_ >= drain_at_ + kDrainNotice && calls_.size() == 0;
   }
-  void Collect(MetricSink& sink) const override {
-    CollectBasics(sink, calls_.size());
-    tally_.Collect(sink);
-    estimator_.Collect(sink);
-    sink.Gauge("tariff_gateway_sluggish_matchers", "Its matchers in regions where most cells lag.",
-               static_cast<double>(std::ranges::count_if(peers(), &Peer::sluggish)));
-  }
+  void Collect(MetricSink& sink) const override;
 
  private:
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
+    if (peer.Is(wire::Hello::HOST) || peer.address.empty()) return false;
     cells_.OnLinks();
-    return !peer.Is(wire::Hello::HOST) && !peer.address.empty();
+    if (peer.Is(wire::Hello::MATCHER)) calls_.dispatcher().Add(peer);
+    return true;
   }
   void OnPeerDown(Time now, Peer& peer) override {
     cells_.OnLinks();
-    if (!peer.Is(wire::Hello::MATCHER)) return;
-    calls_.FailOver(now, peer, true);
+    calls_.dispatcher().Remove(now, peer);
     Announce(now);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
-  void OnCallerGone(Time /*now*/, LinkId link) override { streams_.OnGone(link); }
+  void OnCallerGone(Time now, LinkId link) override {
+    for (const uint64_t call : streams_.OnGone(link)) calls_.Cancel(now, call);
+  }
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));
   }
   Time NextTick() const override {
-    return std::min({NextCheck(), calls_.NextDue(), NextUplinkTick(), kept_up_at_ + kUpkeepPeriod});
+    return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), NextUplinkTick(),
+                     kept_up_at_ + kUpkeepPeriod});
   }
   void OnTick(Time now) override;
 
   void OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request);
-  // One wake-up serves both.
-  Time NextCheck() const { return std::min(calls_.NextCheck(), streams_.NextCheck()); }
   void Announce(Time now);
   void SendReport(Time now);
-  CellMap& cells(Time now) {
-    cells_.Refresh(now, peers());
-    return cells_;
-  }
+  CellMap& cells(Time now) { return cells_.Refreshed(now); }
 
   GatewayConfig config_;
   Estimator estimator_;
@@ -95,6 +89,7 @@ class Gateway final : public RouterRole {
   Streams streams_;
   Tally tally_;
   Calls calls_;
+  Random keys_{0};
 
   std::optional<int> home_;
   Duration deadline_ = std::chrono::seconds(1);
@@ -108,7 +103,7 @@ void Gateway::OnVersion(Time now) {
   home_ = snapshot()->FindRegion(config_.region);
   deadline_ = snapshot()->deadline();
   streams_.SetDeadline(deadline_);
-  calls_.SetDeadline(deadline_);
+  calls_.dispatcher().SetDeadline(deadline_);
   estimator_.Adopt(snapshot());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
@@ -125,15 +120,20 @@ void Gateway::Announce(Time now) {
   const bool at_home = home_ && ((regions >> *home_) & 1) != 0;
   // A new gateway's links abroad take longer than its first hosts, which must not draw all its callers back.
   const bool ready = at_home && !(cells(now).desperate() && cells(now).CutOff());
-  streams_.SetServing(
-      now, drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + kHomeWait),
-      regions == 0 || at_home ? Duration{} : cells(now).Nearest());
+  const bool serving =
+      drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + kHomeWait);
+  streams_.Announce(now, {.serving = serving,
+                          .onward = regions == 0 || at_home ? Duration{} : cells(now).Nearest(),
+                          .lag = calls_.dispatcher().lag(),
+                          .shed_share = calls_.Shed(now)});
 }
 
 void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& /*caller*/, wire::Message&& message) {
   if (!message.has_call()) return Drop(now, link);
-  if (message.call().ping()) return streams_.OnPing(now, link, message.call());
-  OnRequest(now, link, std::unique_ptr<v1::RankRequest>(message.release_call()));
+  const v1::RankRequest& request = message.call();
+  if (!request.ping()) return OnRequest(now, link, std::unique_ptr<v1::RankRequest>(message.release_call()));
+  if (!request.cancel()) return streams_.OnPing(now, link, request);
+  if (const std::optional<uint64_t> call = streams_.CallOf(link, request.tag())) calls_.Cancel(now, *call);
 }
 
 void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request) {
@@ -150,19 +150,27 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
     return calls_.Confirm(now, call, estimator_.Report(request->report()));
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
-  if (calls_.size() > config_.max_in_flight) call.refusal.set_reason(v1::Refusal::TOO_MANY_REQUESTS);
-  if (!home_ || calls_.size() > config_.max_in_flight) return calls_.Conclude(now, call);
+  if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
+  if (!home_ || calls_.size() > config_.max_in_flight) return calls_.dispatcher().Finish(now, call);
 
   call.margin = std::min(Duration(request->margin_us()), deadline_);
-  call.self_reliant = keeps_time;
+  call.waited = waited;
+  // Only a caller that keeps its own time asks again.
+  call.waits = !keeps_time;
   call.may_bounce = request->may_bounce();
+  wire::Work& work = *call.message.mutable_work();
+  // A caller that repeats a key by mistake must not get another user's answer.
+  const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id());
+  work.set_key(request->copy_key() != 0 ? request->copy_key() + asker : keys_.Next());
+  work.set_retry(request->duplicate());
+  request->clear_copy_key();
+  request->clear_duplicate();
   request->clear_may_bounce();
   request->clear_margin_us();
   request->clear_tag();
   request->clear_provisional();
   request->clear_sent_us();
   request->clear_time_left_us();
-  wire::Work& work = *call.message.mutable_work();
   work.set_allocated_request(request.release());
   if (const absl::Status estimated = estimator_.Estimate(work); !estimated.ok()) {
     return calls_.Reject(now, call, std::string(estimated.message()));
@@ -171,7 +179,7 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   work.set_id(call.id);
   work.set_entry_region(*home_);
   work.set_entry_time_left_us((call.due - now).count());
-  calls_.Route(now, call);
+  calls_.Start(now, call);
 }
 
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
@@ -179,30 +187,20 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
     return OnUplinkMessage(now, peer, message);
   }
-  if (message.has_reply()) {
-    cells_.OnReply(now, peer);
-    calls_.OnReply(now, peer, *message.mutable_reply());
-  } else {
-    cells_.Invalidate();
-    calls_.Resume(now);
-    if (!Serving() || !peer.beat.serving() || streams_.onward() > Duration::zero()) Announce(now);
-  }
-  calls_.Watch(now, peer);
-  calls_.Hedge(now);
+  if (message.has_reply()) return calls_.OnReply(now, peer, *message.mutable_reply());
+  peer.stated_lag = StatedLag(peer.beat.cell().lag_ms());
+  calls_.dispatcher().OnHeard(now, peer, peer.beat.received(), peer.stated_lag);
+  cells_.Invalidate();
+  if (!Serving() || !peer.beat.serving() || streams_.news().onward > Duration::zero()) Announce(now);
 }
 
 void Gateway::OnTick(Time now) {
-  calls_.OnTimer(now, now - NextTick());
+  calls_.dispatcher().OnWake(now, now - NextTick());
   OnUplinkTick(now);
-  calls_.Expire(now);
-  if (now >= NextCheck()) {
-    if (calls_.Check(now)) Announce(now);
-    streams_.Check(now);
-  }
-  calls_.Hedge(now);
+  Announce(now);
+  if (now >= streams_.NextPulse()) streams_.SendPulses(now);
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
-  Announce(now);
   estimator_.Tick(now, *this);
   if (snapshot() && now >= reported_at_ + kReportPeriod) SendReport(now);
 }
@@ -216,10 +214,25 @@ void Gateway::SendReport(Time now) {
   report.set_period_us((now - std::exchange(reported_at_, now)).count());
   tally_.Flush(*snapshot(), report);
   for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {
-    if (((cells(now).serving() >> region) & 1) == 0)
-      report.add_lost_regions(snapshot()->policy().regions(region).name());
+    const std::string& name = snapshot()->policy().regions(region).name();
+    if (((cells(now).serving() >> region) & 1) == 0) report.add_lost_regions(name);
+    if (const float level = calls_.pressure(region).Level(now); level > 0)
+      (*report.mutable_pressure())[name] = level;
   }
   Report(now, message);
+}
+
+void Gateway::Collect(MetricSink& sink) const {
+  CollectBasics(sink, calls_.size());
+  tally_.Collect(sink);
+  estimator_.Collect(sink);
+  sink.Counter("tariff_gateway_retries_total", "Requests sent to another matcher.",
+               static_cast<double>(calls_.dispatcher().resends()));
+  for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {
+    sink.Gauge(
+        "tariff_gateway_pressure", "Up to 1, the share of requests without depth for lack of processor time.",
+        calls_.pressure(region).Level(kept_up_at_), {{"to", snapshot()->policy().regions(region).name()}});
+  }
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 #include "tariff/gateway/streams.h"
 
-#include "tariff/mesh/promptness.h"
+#include <cmath>
 
 namespace tariff {
 namespace {
 
+// Smaller changes wait for the next pulse.
 constexpr Duration kWander = FromMillis(2);
+constexpr float kShedStep = 0.05F;
 
 }  // namespace
 
@@ -14,26 +16,32 @@ void Streams::SetDeadline(Duration deadline) {
   rhythm_ = Rhythm::For(deadline);
 }
 
-void Streams::SetServing(Time now, bool serving, Duration onward) {
-  // Round trips wander a little.
-  if (serving == serving_ && std::chrono::abs(onward - onward_) < kWander) return;
-  serving_ = serving;
-  onward_ = std::chrono::floor<std::chrono::milliseconds>(onward);
+void Streams::Announce(Time now, const News& news) {
+  news_ = news;
+  news_.lag += input_lag_.get();
+  if (news.serving == told_.serving && std::chrono::abs(news.onward - told_.onward) < kWander &&
+      !LagHasMoved(told_.lag, news_.lag, rhythm_) &&
+      std::abs(news.shed_share - told_.shed_share) < kShedStep &&
+      (news.shed_share > 0 || told_.shed_share == 0))
+    return;
+  told_ = news_;
   for (Stream* stream : pulsed_) Pulse(now, *stream, 0);
 }
 
 Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
   std::unique_ptr<Stream>& stream = streams_[link];
   if (!stream) stream = std::make_unique<Stream>(Stream{.link = link});
-  if (wants_pulses && !std::exchange(stream->listed, true)) pulsed_.push_back(stream.get());
+  if (wants_pulses && !stream->place) {
+    stream->place = pulsed_.size();
+    pulsed_.push_back(stream.get());
+  }
   return *stream;
 }
 
 Duration Streams::Waited(Time now, Stream& stream, const v1::RankRequest& request) {
   if (!request.has_sent_us()) return {};
   const Duration waited = stream.clock.Observe(now, request.sent_us());
-  if (CountsAsLag(waited, rhythm_)) lag_.Add(now, waited);
-  standing_.Add(now, waited);
+  input_lag_.Add(now, std::min(waited, deadline_));
   return waited;
 }
 
@@ -46,16 +54,36 @@ void Streams::OnPing(Time now, LinkId link, const v1::RankRequest& ping) {
 Duration Streams::OnRequest(Time now, LinkId link, const v1::RankRequest& request) {
   Stream& stream = Open(link, request.provisional());
   ++stream.received;
+  const Duration waited = Waited(now, stream, request);
   if (request.provisional()) {
-    stream.pulser.Owe(now);
+    stream.pulser.Owe(now - waited);
     pulse_at_ = std::min(pulse_at_, stream.pulser.PulseAt(rhythm_));
   }
-  return Waited(now, stream, request);
+  return waited;
 }
 
-void Streams::OnGone(LinkId link) {
-  const auto stream = streams_.extract(link);
-  if (stream && stream.mapped()->listed) std::erase(pulsed_, stream.mapped().get());
+void Streams::OnOpen(const Addressee& caller, uint64_t call) {
+  Open(caller.stream, false).calls[caller.tag] = call;
+}
+
+std::optional<uint64_t> Streams::CallOf(LinkId link, uint64_t tag) const {
+  const auto stream = streams_.find(link);
+  if (stream == streams_.end()) return std::nullopt;
+  const auto call = stream->second->calls.find(tag);
+  return call == stream->second->calls.end() ? std::nullopt : std::optional(call->second);
+}
+
+std::vector<uint64_t> Streams::OnGone(LinkId link) {
+  const auto gone = streams_.extract(link);
+  if (!gone) return {};
+  if (const std::optional<size_t> place = gone.mapped()->place) {
+    (pulsed_[*place] = pulsed_.back())->place = place;
+    pulsed_.pop_back();
+  }
+  std::vector<uint64_t> calls;
+  for (const auto& [tag, call] : gone.mapped()->calls) calls.push_back(call);
+  std::ranges::sort(calls);
+  return calls;
 }
 
 void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&& message) {
@@ -65,6 +93,7 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   if (to.provisional && first) stream.pulser.Paid();
   stream.pulser.Spoke(now);
   v1::RankResponse& response = *message.mutable_response();
+  if (!response.provisional()) stream.calls.erase(to.tag);
   response.set_request_id(to.request_id);
   response.set_tag(to.tag);
   response.set_received(stream.received);
@@ -72,28 +101,29 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   network_.Send(to.stream, std::move(message));
 }
 
-void Streams::Warn(Time now, const Addressee& to, bool stuck) {
+void Streams::Warn(Time now, const Addressee& to) {
   const auto found = streams_.find(to.stream);
-  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, true, stuck);
+  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, true);
 }
 
-void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool struggling, bool stuck) {
+void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool warning) {
   wire::Message message;
   v1::RankResponse& response = *message.mutable_response();
   response.set_tag(tag);
   response.set_received(stream.received);
   response.set_sent_us(Stamp(now));
-  response.mutable_pulse()->set_serving(serving_);
-  response.mutable_pulse()->set_onward_ms(onward_.count());
-  response.mutable_pulse()->set_lag_ms(Millis(std::max(lag_.get(), standing_.get(now))));
-  response.mutable_pulse()->set_stuck(stuck);
-  response.mutable_pulse()->set_struggling(struggling);
-  response.mutable_pulse()->set_deadline_us(deadline_.count());
+  v1::Pulse& pulse = *response.mutable_pulse();
+  pulse.set_serving(told_.serving);
+  pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
+  pulse.set_lag_ms(Millis(news_.lag));
+  pulse.set_shed_share(news_.shed_share);
+  pulse.set_struggling(warning);
+  pulse.set_deadline_us(deadline_.count());
   stream.pulser.Spoke(now);
   network_.Send(stream.link, std::move(message));
 }
 
-void Streams::Check(Time now) {
+void Streams::SendPulses(Time now) {
   pulse_at_ = kNever;
   for (Stream* stream : pulsed_) {
     if (now >= stream->pulser.PulseAt(rhythm_)) Pulse(now, *stream, 0);

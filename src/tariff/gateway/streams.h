@@ -1,12 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "tariff/mesh/link_clock.h"
-#include "tariff/mesh/role.h"
-#include "tariff/mesh/silence.h"
+#include "tariff/mesh/upstream.h"
 
 namespace tariff {
 
@@ -22,27 +21,38 @@ struct Addressee {
 // A gateway's callers. Each link is one gRPC call: a unary request or a stream.
 class Streams {
  public:
+  // What pulses say of the gateway, as in `Pulse`.
+  struct News {
+    bool serving = false;
+    Duration onward{};
+    // Beyond the gateway's own input.
+    Duration lag{};
+    float shed_share = 0;
+  };
+
   explicit Streams(Network& network) : network_(network) {}
 
   void SetDeadline(Duration deadline);
-  // `onward` is as in `Pulse`. Callers hear of a change at once.
-  void SetServing(Time now, bool serving, Duration onward);
-  Duration onward() const { return onward_; }
-  bool serving() const { return serving_; }
+  // Callers hear at once of a change that matters.
+  void Announce(Time now, const News& news);
+  const News& news() const { return told_; }
 
   void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
   // Returns how long the request waited in buffers.
   Duration OnRequest(Time now, LinkId link, const v1::RankRequest& request);
-  void OnGone(LinkId link);
+  // Notes the call that a cancel with this tag would mean.
+  void OnOpen(const Addressee& caller, uint64_t call);
+  std::optional<uint64_t> CallOf(LinkId link, uint64_t tag) const;
+  // Returns its open calls.
+  std::vector<uint64_t> OnGone(LinkId link);
 
   // `first` is whether the request has had no response before.
   void Respond(Time now, const Addressee& to, bool first, wire::Message&& message);
   // Tells a caller that takes pulses that it had better try another gateway too.
-  void Warn(Time now, const Addressee& to, bool stuck);
+  void Warn(Time now, const Addressee& to);
 
-  Time NextCheck() const { return pulse_at_; }
-  // Sends the pulses that are due.
-  void Check(Time now);
+  Time NextPulse() const { return pulse_at_; }
+  void SendPulses(Time now);
 
  private:
   struct Stream {
@@ -50,12 +60,14 @@ class Streams {
     LinkClock clock;
     Pulser pulser;
     uint64_t received = 0;
-    bool listed = false;  // in `pulsed_`
+    absl::flat_hash_map<uint64_t, uint64_t> calls;  // by tag
+    // Its place in `pulsed_`.
+    std::optional<size_t> place;
   };
 
   Stream& Open(LinkId link, bool wants_pulses);
   Duration Waited(Time now, Stream& stream, const v1::RankRequest& request);
-  void Pulse(Time now, Stream& stream, uint64_t tag, bool struggling = false, bool stuck = false);
+  void Pulse(Time now, Stream& stream, uint64_t tag, bool warning = false);
 
   Network& network_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Stream>> streams_;
@@ -63,10 +75,10 @@ class Streams {
   std::vector<Stream*> pulsed_;
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
-  Lag lag_;
-  StandingDelay standing_;
-  bool serving_ = false;
-  std::chrono::milliseconds onward_{};
+  Lag input_lag_;
+  // The latest, and as every caller last heard it.
+  News news_;
+  News told_;
   Time pulse_at_ = kNever;
 };
 

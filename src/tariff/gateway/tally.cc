@@ -24,7 +24,7 @@ void Tally::OnResponse(const v1::RankResponse& response, Duration took, Duration
   }
   ++(response.has_answer() ? totals_.answers : totals_.refusals);
   if (response.has_refusal() && v1::Refusal::Reason_IsValid(response.refusal().reason())) {
-    ++by_reason_[response.refusal().reason()];
+    ++totals_.by_reason[response.refusal().reason()];
   }
   const auto buckets = static_cast<int64_t>(latency_.size());
   ++latency_[std::clamp<int64_t>(took * buckets / deadline, 0, buckets - 1)];
@@ -40,6 +40,10 @@ void Tally::Flush(const Snapshot& snapshot, wire::GatewayReport& report) {
   report.set_refusals(totals_.refusals - reported_.refusals);
   report.set_errors(totals_.errors - reported_.errors);
   report.set_fallbacks(totals_.fallbacks - reported_.fallbacks);
+  for (uint32_t reason = 0; reason < totals_.by_reason.size(); ++reason) {
+    if (const uint64_t count = totals_.by_reason[reason] - reported_.by_reason[reason]; count > 0)
+      (*report.mutable_refusals_by_reason())[reason] = count;
+  }
   reported_ = totals_;
   routed_ = {};
   latency_ = {};
@@ -53,13 +57,12 @@ void Tally::Collect(MetricSink& sink) const {
   counter("tariff_gateway_answers_total", "Requests answered.", totals_.answers);
   counter("tariff_gateway_errors_total", "Malformed requests.", totals_.errors);
   counter("tariff_gateway_fallbacks_total", "Requests for which the value model failed.", totals_.fallbacks);
-  counter("tariff_gateway_retries_total", "Requests sent to another matcher.", retries_);
   for (const auto& [of, repeats] : {std::pair("gain", &gains_), {"cost", &costs_}}) {
     counter("tariff_gateway_unchanged_estimates_total", "Estimates equal to the previous request's.",
             repeats->count, {{"of", of}});
   }
   for (int reason = 1; reason < v1::Refusal::Reason_ARRAYSIZE; ++reason) {
-    counter("tariff_gateway_refusals_total", "Requests refused.", by_reason_[reason],
+    counter("tariff_gateway_refusals_total", "Requests refused.", totals_.by_reason[reason],
             {{"reason", absl::AsciiStrToLower(v1::Refusal::Reason_Name(reason))}});
   }
 }

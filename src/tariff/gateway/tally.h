@@ -12,7 +12,6 @@ class Tally {
  public:
   void OnRouted(int region) { ++routed_.at(region); }
   void OnEstimate(const wire::Work& work, bool fell_back);
-  void OnRetry() { ++retries_; }
   void OnResponse(const v1::RankResponse& response, Duration took, Duration deadline);
 
   // Writes what has happened since the last time.
@@ -25,6 +24,7 @@ class Tally {
     uint64_t refusals = 0;
     uint64_t errors = 0;
     uint64_t fallbacks = 0;
+    std::array<uint64_t, v1::Refusal::Reason_ARRAYSIZE> by_reason{};
   };
 
   // Counts the estimates that equal the one before. A model that has gone constant is right on average, so
@@ -40,8 +40,6 @@ class Tally {
   Repeats costs_;
   Totals totals_;
   Totals reported_;
-  uint64_t retries_ = 0;
-  std::array<uint64_t, v1::Refusal::Reason_ARRAYSIZE> by_reason_{};
   std::array<uint32_t, 32> routed_{};
   std::array<uint32_t, 20> latency_{};
 };

@@ -6,10 +6,9 @@
 #include "absl/strings/str_replace.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/host/misfit.h"
+#include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
-#include "tariff/host/shared_runs.h"
 #include "tariff/host/standing.h"
-#include "tariff/host/twins.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -89,14 +88,15 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 
   void OnAnswer(Time now, Job& job, bool first, bool provisional) override;
   void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) override {
-    Refuse(now, job.origin(), reason);
+    ++refusals_;
+    Reply(now, job.origin(), RefusalFor(reason));
   }
   void OnMalformed(Time now, const Job::Origin& origin, std::string cause) override {
     // A ranker may quote the payload, and text that is not UTF-8 would spoil the frame.
     wire::Message message;
     message.mutable_reply()->set_error(
         absl::StrReplaceAll(absl::CHexEscape(cause.substr(0, kLongestCause)), {{"\\'", "'"}}));
-    Reply(now, origin, true, std::move(message));
+    Reply(now, origin, std::move(message));
   }
 
   Time NextPulse() const;
@@ -106,13 +106,14 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void Apply(Time now);
   void SetAllowance(Time now, double allowance);
   void OnWork(Time now, Peer& peer, wire::Work& work);
-  void AnswerCopy(Time now, const Job::Origin& origin, const wire::Reply& latest);
+  void Begin(Time now, wire::Work& work, Duration time_left);
+  // The run stops once no copy is left.
+  void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
   void AskForLease(Time now);
   void OnLease(Time now, const wire::Lease& lease);
-  void Refuse(Time now, const Job::Origin& origin, v1::Refusal::Reason reason);
-  // To the request, and to the copies that share its run.
-  void Reply(Time now, const Job::Origin& origin, bool first, wire::Message&& message);
-  void ReplyOnce(Time now, const Job::Origin& origin, bool first, wire::Message message);
+  // To every copy of the request.
+  void Reply(Time now, const Job::Origin& origin, wire::Message&& message);
+  void ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message);
   void Describe(Time now, wire::HostLoad& load);
   // Tells the matchers at once when the host starts or stops taking work.
   void Announce(Time now);
@@ -121,8 +122,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ranker& ranker_;
   Ledger* ledger_;
   Scheduler scheduler_;
-  Twins twins_;
-  SharedRuns shared_;
+  Runs runs_;
   Time started_;
   Standing standing_;
   Version applied_{};
@@ -141,17 +141,32 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   uint64_t layout_ = 0;
   uint64_t answers_ = 0;
   uint64_t refusals_ = 0;
+  uint64_t cancels_ = 0;
 };
 
 void HostRole::OnPeerDown(Time now, Peer& peer) {
-  scheduler_.Abandon(now, peer.link);
-  for (const auto& [copy, first] : shared_.Abandon(peer.link)) {
-    ReplyOnce(now, copy, first, RefusalFor(v1::Refusal::NO_TIME));
-  }
+  for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
+}
+
+void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id) {
+  Runs::Run* run = runs_.Find(key);
+  if (run == nullptr || run->copies.empty()) return;
+  const auto meant = [&](const Runs::Copy& copy) {
+    return copy.link == link && copy.id == id.value_or(copy.id);
+  };
+  Peer* peer = run->latest.has_answer() ? nullptr : FindPeer(link);
+  for (auto owed = std::ranges::count_if(run->copies, meant); peer != nullptr && owed > 0; --owed)
+    peer->pulser.Paid();
+  run->copies.erase(std::remove_if(run->copies.begin(), run->copies.end(), meant), run->copies.end());
+  if (!run->copies.empty()) return;
+  ++cancels_;
+  runs_.End(key);
+  scheduler_.Cancel(now, {key});
 }
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
+  if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
   if (message.has_lease()) return OnLease(now, message.lease());
   if (message.has_beat()) standing_.OnBeat(now, peer);
   if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
@@ -221,28 +236,42 @@ void HostRole::SetAllowance(Time now, double allowance) {
 }
 
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
-  const Job::Origin origin{peer.link, work.id(), work.request().request_id()};
-  const Duration waited = peer.clock.Observe(now, work.sent_us());
-  // Its matcher has been waiting for as long as the work lay unread.
-  peer.pulser.Owe(now - waited);
-  if (!current_ || scheduler_.lanes().allowance() <= 0 || !Has(depths_, kBaseline)) {
-    return Refuse(now, origin, v1::Refusal::NO_TIME);
+  const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
+  peer.pulser.Owe(now - copy.waited);
+  const bool able = current_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline);
+  const Duration time_left =
+      able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
+  if (time_left <= Duration::zero()) {
+    ++refusals_;
+    return ReplyOnce(now, copy, true, RefusalFor(v1::Refusal::NO_TIME));
   }
-  const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - waited;
-  if (time_left <= Duration::zero()) return Refuse(now, origin, v1::Refusal::NO_TIME);
-  const bool copy = work.retry() || work.request().duplicate();
-  if (work.may_bounce() && time_left > rhythm_.patience && twins_.Has(now, origin.request_id, copy)) {
-    return Refuse(now, origin, v1::Refusal::NO_TIME);
+  scheduler_.lanes().Lease(now - copy.waited - peer.round_trip() + kLease);
+  Runs::Run* run = runs_.Find(work.key());
+  if (run == nullptr) {
+    runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
+    return Begin(now, work, time_left);
   }
-  scheduler_.lanes().Lease(now - waited - peer.round_trip() + kLease);
-  if (const wire::Reply* latest = shared_.Join(now, origin, work, copy))
-    return AnswerCopy(now, origin, *latest);
+  if (!run->finished()) run->copies.push_back(copy);
+  if (run->latest.has_answer()) {
+    wire::Message message;
+    *message.mutable_reply() = run->latest;
+    message.mutable_reply()->mutable_answer()->set_version(Number(version()));
+    ReplyOnce(now, copy, true, std::move(message));
+  }
+  // The run may have been waiting for a lease.
+  scheduler_.Advance(now);
+}
 
+void HostRole::Begin(Time now, wire::Work& work, Duration time_left) {
+  const Job::Origin origin{work.key(), work.request().request_id()};
   absl::StatusOr<std::unique_ptr<Ranking>> ranking = ranker_.Begin(work.request(), snapshot()->catalog());
   if (absl::IsInvalidArgument(ranking.status())) {
     return OnMalformed(now, origin, std::string(ranking.status().message()));
   }
-  if (!ranking.ok() || *ranking == nullptr) return Refuse(now, origin, v1::Refusal::RANKER_FAILED);
+  if (!ranking.ok() || *ranking == nullptr) {
+    ++refusals_;
+    return Reply(now, origin, RefusalFor(v1::Refusal::RANKER_FAILED));
+  }
 
   Conform(snapshot()->catalog(), work);
   if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth()) {
@@ -259,20 +288,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
     explanation->set_time_left_ms(Millis(time_left));
   }
-  twins_.Add(origin.request_id, copy, now + time_left);
-  shared_.Open(now, origin, work, copy, job->due());
   scheduler_.Admit(now, std::move(job), work.may_bounce());
-}
-
-void HostRole::AnswerCopy(Time now, const Job::Origin& origin, const wire::Reply& latest) {
-  if (latest.has_answer()) {
-    wire::Message message;
-    *message.mutable_reply() = latest;
-    message.mutable_reply()->mutable_answer()->set_version(Number(version()));
-    ReplyOnce(now, origin, true, std::move(message));
-  }
-  // The run may have been waiting for a lease.
-  scheduler_.Advance(now);
 }
 
 void HostRole::AskForLease(Time now) {
@@ -292,7 +308,7 @@ void HostRole::OnLease(Time now, const wire::Lease& lease) {
   scheduler_.Advance(now);
 }
 
-void HostRole::OnAnswer(Time now, Job& job, bool first, bool provisional) {
+void HostRole::OnAnswer(Time now, Job& job, bool /*first*/, bool provisional) {
   wire::Message message;
   wire::Reply& reply = *message.mutable_reply();
   reply.set_provisional(provisional);
@@ -305,25 +321,26 @@ void HostRole::OnAnswer(Time now, Job& job, bool first, bool provisional) {
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);
   if (answer.has_explanation()) answer.mutable_explanation()->set_host_price(answer.price());
   answers_ += provisional ? 0 : 1;
-  Reply(now, job.origin(), first, std::move(message));
+  Reply(now, job.origin(), std::move(message));
 }
 
-void HostRole::Refuse(Time now, const Job::Origin& origin, v1::Refusal::Reason reason) {
-  ++refusals_;
-  Reply(now, origin, true, RefusalFor(reason));
+void HostRole::Reply(Time now, const Job::Origin& origin, wire::Message&& message) {
+  Runs::Run& run = *runs_.Find(origin.id);
+  const bool first = !run.latest.has_answer();
+  const bool last = !message.reply().provisional();
+  run.latest = message.reply();
+  for (size_t index = 1; index < run.copies.size(); ++index)
+    ReplyOnce(now, run.copies[index], first, message);
+  ReplyOnce(now, run.copies.front(), first, std::move(message));
+  if (last) runs_.End(origin.id);
 }
 
-void HostRole::Reply(Time now, const Job::Origin& origin, bool first, wire::Message&& message) {
-  for (const Job::Origin& copy : shared_.OnReply(origin, message.reply()))
-    ReplyOnce(now, copy, first, message);
-  ReplyOnce(now, origin, first, std::move(message));
-}
-
-void HostRole::ReplyOnce(Time now, const Job::Origin& origin, bool first, wire::Message message) {
-  Peer* peer = FindPeer(origin.link);
+void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message) {
+  Peer* peer = FindPeer(copy.link);
   if (peer == nullptr) return;
   if (first) peer->pulser.Paid();
-  message.mutable_reply()->set_id(origin.id);
+  message.mutable_reply()->set_id(copy.id);
+  message.mutable_reply()->set_transit_us(copy.waited.count());
   Describe(now, *message.mutable_reply()->mutable_load());
   SendReply(now, *peer, std::move(message));
 }
@@ -391,6 +408,7 @@ void HostRole::Collect(MetricSink& sink) const {
   sink.Counter(kSpend, "Lane time granted.", Seconds(totals.optional_spend), {{"work", "optional"}});
   sink.Counter("tariff_host_answers_total", "Final answers.", count(answers_));
   sink.Counter("tariff_host_refusals_total", "Baselines handed back to the matcher.", count(refusals_));
+  sink.Counter("tariff_host_cancels_total", "Requests stopped because nobody awaits them.", count(cancels_));
   sink.Counter("tariff_host_cuts_total", "Times that a request's planned depth was lowered.",
                count(totals.cuts));
   sink.Counter("tariff_host_ranker_failures_total", "Batches that failed.", count(totals.ranker_failures));

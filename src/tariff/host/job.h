@@ -16,7 +16,6 @@ namespace tariff {
 class Job {
  public:
   struct Origin {
-    LinkId link{};
     uint64_t id = 0;
     uint64_t request_id = 0;
   };

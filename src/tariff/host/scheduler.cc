@@ -193,21 +193,13 @@ void Scheduler::Send(Time now) {
   }
 }
 
-template <class Which>
-void Scheduler::Drop(Time now, Which which) {
+void Scheduler::Cancel(Time now, const Job::Origin& origin) {
+  const auto which = [&](const Job::Origin& other) { return other.id == origin.id; };
   for (const JobPtr& job : jobs_) {
     if (which(job->origin())) lanes_.Interrupt(now, *job);
   }
   std::erase_if(leaving_, [&](const Leaving& leaving) { return which(leaving.job->origin()); });
   if (std::erase_if(jobs_, [&](const JobPtr& job) { return which(job->origin()); }) > 0) Decide(now);
-}
-
-void Scheduler::Cancel(Time now, const Job::Origin& origin) {
-  Drop(now, [&](const Job::Origin& other) { return other.link == origin.link && other.id == origin.id; });
-}
-
-void Scheduler::Abandon(Time now, LinkId link) {
-  Drop(now, [&](const Job::Origin& other) { return other.link == link; });
 }
 
 Time Scheduler::NextWake() const {

@@ -44,9 +44,8 @@ class Scheduler {
   void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce);
   // Starts the next calls. It leaves the listener alone: what there is to send brings NextWake forward.
   void OnCallDone(Time now, int lane, const CallResult& result);
-  // Drop one request's remaining work, or that of all from one link. The listener hears no more of them.
+  // Drops one request's remaining work. The listener hears no more of it.
   void Cancel(Time now, const Job::Origin& origin);
-  void Abandon(Time now, LinkId link);
   // For when a baseline has run past its estimate, or the allowance has fallen.
   void HandBackLateBaselines(Time now);
   // Does whatever is possible now, and sends all that is ready.
@@ -90,8 +89,6 @@ class Scheduler {
   void Solve(Time now);
   void Retire(Time now);
   void Leave(Time now, Leaving leaving);
-  template <class Which>
-  void Drop(Time now, Which which);
   void Send(Time now);
 
   MeteredLanes lanes_;

@@ -74,8 +74,6 @@ void Books::Collect(MetricSink& sink) const {
   sink.Counter("tariff_matcher_answers_total", "Final answers.", static_cast<double>(answers_));
   sink.Counter("tariff_matcher_refusals_total", "Requests handed back to a gateway.",
                static_cast<double>(refusals_));
-  sink.Counter("tariff_matcher_retries_total", "Requests sent to another host.",
-               static_cast<double>(retries_));
   sink.Counter("tariff_matcher_explored_total", "Requests used to explore.", static_cast<double>(explored_));
   for (int scorer = 0; snapshot_ && scorer < catalog().scorer_count(); ++scorer) {
     sink.Gauge("tariff_matcher_gain_ratio", "Observed over predicted gain.", gains_.ratio(scorer),

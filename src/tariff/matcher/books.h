@@ -24,7 +24,6 @@ class Books {
   void OnOrder(Time now, Order& order);
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
-  void OnRetry() { ++retries_; }
   void OnRefusal(const Order& /*order*/, v1::Refusal::Reason /*reason*/) { ++refusals_; }
   // Folds in what was observed during `period`.
   void Update(Duration period) { gains_.Update(catalog(), period); }
@@ -53,7 +52,6 @@ class Books {
   uint64_t answers_ = 0;
   uint64_t refusals_ = 0;
   uint64_t refusals_reported_ = 0;
-  uint64_t retries_ = 0;
   uint64_t explored_ = 0;
 };
 

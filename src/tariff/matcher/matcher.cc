@@ -30,7 +30,7 @@ class Matcher final : public RouterRole {
         config_(std::move(config)),
         trader_(config_.make_market()),
         books_(config_, trader_.market()),
-        orders_(*this, roster_, trader_, books_, [this](Time now) { Announce(now); }) {}
+        orders_(*this, roster_, trader_, books_, config_.seed + 4) {}
 
   void Start(Time now) override {
     KeepLinks(now, config_.coordinators);
@@ -55,7 +55,10 @@ class Matcher final : public RouterRole {
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
   bool OnPeerUp(Time now, Peer& peer) override {
     if (IsPartner(peer)) std::tie(partner_met_at_, partner_life_) = std::pair(now, 0);
-    return !peer.Is(wire::Hello::HOST) || roster_.Join(now, peer);
+    if (!peer.Is(wire::Hello::HOST)) return true;
+    const bool joined = roster_.Join(now, peer);
+    if (joined) orders_.dispatcher().Add(peer);
+    return joined;
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
@@ -66,8 +69,7 @@ class Matcher final : public RouterRole {
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
-    return std::min({orders_.NextWake(), roster_.NextWake(), NextUplinkTick(), herald_.NextLook(),
-                     surveyed_at_ + kSurveyPeriod});
+    return std::min({orders_.NextWake(), NextUplinkTick(), herald_.NextLook(), surveyed_at_ + kSurveyPeriod});
   }
   void OnTick(Time now) override;
 
@@ -104,6 +106,7 @@ class Matcher final : public RouterRole {
   bool serving_ = false;
   bool gathering_ = false;
   Duration wait_{};
+  Duration lag_{};
   bool partner_serving_ = false;
   // When the most hosts that it has had since it had none were there.
   Time hosts_since_ = kNever;
@@ -158,11 +161,12 @@ void Matcher::Announce(Time now) {
   const bool gathering = trusted_ && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
   const Duration wait = crowded ? roster_.ShortestWait(now) : Duration{};
   if (serving == serving_ && gathering == gathering_ && crowded == orders_.crowded() &&
-      std::chrono::abs(wait - wait_) < patience / 2) {
+      std::chrono::abs(wait - wait_) < patience / 2 && !LagHasMoved(lag_, orders_.lag(), orders_.rhythm())) {
     return;
   }
   gathering_ = gathering;
   wait_ = wait;
+  lag_ = orders_.lag();
   serving_ = serving;
   orders_.SetCrowded(crowded);
   for (Peer* peer : peers()) {
@@ -187,20 +191,23 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.mutable_cell()->set_crowded(orders_.crowded());
   beat.mutable_cell()->set_wait_ms(Millis(wait_));
   beat.mutable_cell()->set_gathering(gathering_);
-  beat.mutable_cell()->set_lag_ms(Millis(orders_.LagFor(now, peer)));
+  beat.mutable_cell()->set_lag_ms(Millis(orders_.lag()));
   beat.mutable_cell()->set_turnout(static_cast<float>(books_.Turnout(now)));
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {
+  if (peer.Is(wire::Hello::GATEWAY)) orders_.OnGatewayGone(peer);
   if (!peer.Is(wire::Hello::HOST)) return;
   roster_.Leave(now, peer);
-  orders_.FailOver(now, peer, true);
+  Announce(now);
+  orders_.dispatcher().Remove(now, peer);
 }
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool from_host = peer.Is(wire::Hello::HOST);
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
   if (message.has_reply() && from_host) return orders_.OnReply(now, peer, std::move(message));
+  if (message.has_cancel()) return orders_.OnCancel(peer, message.cancel().id());
   if (message.has_lease()) {
     if (trusted_ && roster_.Lease(now, peer, Duration(message.lease().length_us())))
       Send(peer, std::move(message));
@@ -212,8 +219,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     orders_.OnBeat(now, peer);
     Announce(now);
   } else if (peer.Is(wire::Hello::GATEWAY)) {
-    // A standby has only beats to tell its lag by.
-    orders_.Waited(now, peer, peer.beat.sent_us());
+    orders_.OnBeat(now, peer);
   } else if (snapshot() && IsPartner(peer)) {
     OnPartnerBeat(now, peer);
   }
@@ -234,13 +240,12 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   if (order == nullptr) return;
   if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);
   Announce(now);
-  orders_.Dispatch(now, *order);
+  orders_.Start(now, *order);
 }
 
 void Matcher::OnTick(Time now) {
+  orders_.OnWake(now, now - NextTick());
   OnUplinkTick(now);
-  roster_.OnWake(now);
-  orders_.OnWake(now);
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
   if (now >= herald_.NextLook()) SendNews(now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
@@ -294,6 +299,8 @@ void Matcher::SendReport(Time now) {
 void Matcher::Collect(MetricSink& sink) const {
   CollectBasics(sink, orders_.size());
   sink.Gauge("tariff_matcher_usable_hosts", "Hosts that may be given work.", roster_.usable());
+  sink.Counter("tariff_matcher_retries_total", "Requests sent to another host.",
+               static_cast<double>(orders_.dispatcher().resends()));
   books_.Collect(sink);
   for (size_t pool = 0; pool < roster_.views().size(); ++pool) {
     sink.Gauge("tariff_matcher_price", "The cell's price, in worth per lane-millisecond.",

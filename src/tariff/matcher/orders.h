@@ -1,109 +1,82 @@
 #pragma once
 
-#include <array>
-#include <functional>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/roster.h"
-#include "tariff/mesh/open_requests.h"
+#include "tariff/mesh/dispatcher.h"
+#include "tariff/mesh/value_ranks.h"
 
 namespace tariff {
 
-// A matcher's requests in flight. It sends each to a host, moves it when that host refuses or goes silent,
-// and passes the replies up.
-class Orders {
+// A matcher's requests in flight. It picks each one's host, and passes the replies up.
+class Orders final : private Dispatcher::Hop {
  public:
-  // The references outlive it. `on_hosts` is called when a host has gone silent, before its work is moved.
-  Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, std::function<void(Time)> on_hosts)
-      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), on_hosts_(std::move(on_hosts)) {}
+  // The references outlive it.
+  Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, uint64_t seed)
+      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), ranks_(seed) {}
 
   // `cell` is empty if it has left the policy.
   void Adopt(const Snapshot& snapshot, std::optional<int> cell);
+  Dispatcher& dispatcher() { return dispatcher_; }
+  const Dispatcher& dispatcher() const { return dispatcher_; }
   // Of any version so far.
   Duration longest_deadline() const { return longest_deadline_; }
-  const Rhythm& rhythm() const { return rhythm_; }
+  const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
   // A crowded cell hands work straight back if the gateway knows of room elsewhere.
   void SetCrowded(bool crowded) { crowded_ = crowded; }
   bool crowded() const { return crowded_; }
-  // How long a gateway's message lay unread. The lag is the mean of that.
-  Duration Waited(Time now, Peer& gateway, int64_t sent_us);
-  Duration LagFor(Time now, const Peer& gateway) const {
-    return std::max(lag_.get(), gateway.clock.Standing(now)) + hosts_delay_.get(now);
-  }
-  size_t size() const { return open_.size(); }
+  // How long messages lie unread, here and on the way to a host and back.
+  Duration lag() const { return input_lag_.get() + dispatcher_.lag(); }
+  size_t size() const { return dispatcher_.requests().size(); }
 
   // Null if the work was handed straight back, as by a matcher that is not yet `trusted` to feed hosts.
-  // Otherwise Dispatch must follow.
+  // Otherwise Start must follow.
   Order* Open(Time now, Peer& gateway, wire::Message&& message, bool trusted);
-  void Dispatch(Time now, Order& order);
+  void Start(Time now, Order& order);
+  void OnCancel(Peer& gateway, uint64_t id);
+  void OnGatewayGone(Peer& gateway);
   void OnReply(Time now, Peer& host, wire::Message&& message);
-  void OnBeat(Time now, Peer& host);
-  // The host is silent, or its link is `closed`.
-  void FailOver(Time now, Peer& host, bool closed);
-  void RollCall(Time now);
+  // A host's or a gateway's.
+  void OnBeat(Time now, Peer& peer);
+  // Asks every host that has not just spoken for a sign of life.
+  void RollCall(Time now) { dispatcher_.Probe(now, 0, now - rhythm().patience); }
 
-  Time NextWake() const { return std::min(vigil_.NextCheck(), open_.NextDue()); }
-  void OnWake(Time now);
+  Time NextWake() const { return std::min(dispatcher_.NextWake(), pulse_at_); }
+  void OnWake(Time now, Duration late_by);
 
  private:
-  struct Placed {
-    uint64_t request_id = 0;
-    LinkId host{};
-  };
+  Upstream* Choose(Time now, OpenRequest& request) override;
+  bool Send(Time now, OpenRequest& request, Upstream& to) override;
+  void Cancel(const OpenRequest& request, const Upstream& at) override {
+    mesh_.SendCancel(at.link, request.message.work());
+  }
+  void Probe(Time now, Upstream& peer) override { mesh_.SendBeat(now, static_cast<Peer&>(peer), true); }
+  void OnHealth(Time now, Upstream& peer) override { roster_.Refresh(now, static_cast<Peer&>(peer)); }
+  void Warn(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), true); }
+  void Finish(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), false); }
 
-  void NoteDelay(Time now, const Peer& host);
-  void Place(Time now, Order& order, v1::Refusal::Reason otherwise);
-  // False if no host can take it. It prefers one that has spoken since `heard_since`.
-  bool TryPlace(Time now, Order& order, std::optional<Time> heard_since = std::nullopt);
-  // The roster's views, in which only the hosts that have spoken since then are usable.
-  std::vector<PoolView> HeardSince(Time since) const;
-  // False if the order has time for more than a few baselines.
-  bool PlaceInHaste(Time now, Order& order, Duration time_left);
-  std::optional<Trader::Trade> Soonest(Time now, const Order& order, Duration time_left);
-  void SendTo(Time now, Order& order, const Trader::Trade& trade, Duration time_left);
-  // For an order whose host has failed it. A cell's hosts often share their trouble, and a sluggish way
-  // back leaves no time to find out.
-  bool BetterElsewhere(const Order& order) const {
-    return order.may_bounce && (crowded_ || order.attempts.size() > 1 || order.message.work().sluggish());
-  }
-  void Rescue(Time now, Peer& host);
-  void Refuse(Time now, Order& order, v1::Refusal::Reason reason);
+  std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools);
+  void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
-  void Close(Order& order);
-  // A cell's hosts are near. One that seems far has a slow link, and is not to be waited for.
-  Time SilentAt(const Peer& peer) const {
-    return peer.watchdog.SilentAt(std::min(peer.round_trip(), rhythm_.patience), rhythm_);
-  }
-  void CheckLinks(Time now);
-  // Has CheckLinks look at the peer in time, if either end owes the other a word.
-  void Watch(Time now, Peer& peer);
 
   MeshRole& mesh_;
   Roster& roster_;
   Trader& trader_;
   Books& books_;
-  std::function<void(Time)> on_hosts_;
-  OpenRequests<Order> open_;
-  // The latest placements, for duplicates to avoid.
-  std::array<Placed, 1024> placed_{};
-  size_t placements_ = 0;
-  Time duplicate_at_ = kLongAgo;
-  std::string region_;  // empty while the policy has no such cell
-  Rhythm rhythm_ = Rhythm::For({});
+  Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
+  // By the gateway's link and its id for the work.
+  absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
+  ValueRanks ranks_;
+  bool in_policy_ = false;
   Duration longest_deadline_{};
   bool crowded_ = false;
-  Vigil vigil_;
-  // Most links are idle at any moment. These are not, or were not at the last check.
-  std::vector<LinkId> watched_;
-  std::vector<LinkId> checking_;
-  Lag lag_;
-  StandingDelay hosts_delay_;
-  Time silence_at_ = kLongAgo;
-  Time roll_call_at_ = kLongAgo;
+  // A queue that may yet drain refuses nobody. This one has overflowed within the last second.
+  Time full_until_ = kLongAgo;
+  Lag input_lag_;
+  Time pulse_at_ = kNever;
 };
 
 }  // namespace tariff

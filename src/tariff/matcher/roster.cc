@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kBehind = std::chrono::seconds(1);
 // An overdrawn host counts as busy for no longer than this, or it would idle and overdraw the others.
 constexpr Duration kDebtRepaid = FromMillis(90);
-constexpr int kMostDoublings = 6;
 // Reported spend covers four usual periods, or more of the short ones that follow a leap in demand.
 constexpr Duration kSpendWindow = FromMillis(1900);
 
@@ -131,10 +130,9 @@ void Roster::Refresh(Time now, const Peer& peer) {
 void Roster::Refresh(Time now, Place place) {
   Member& member = At(place);
   HostView& host = views_[place.first].hosts[place.second];
-  if (member.peer != nullptr && member.peer->watchdog.suspect()) member.attendance.OnUnanswered();
+  if (member.peer != nullptr && member.peer->silent()) member.attendance.OnUnanswered();
   const bool usable = member.peer != nullptr && member.permitted && member.peer->beat.serving() &&
-                      !member.peer->watchdog.suspect() && now >= member.benched_until &&
-                      Has(host.depths, kBaseline);
+                      !member.peer->Ejected(now) && Has(host.depths, kBaseline);
   usable_ += static_cast<int>(usable) - static_cast<int>(host.usable);
   host.usable = usable;
 }
@@ -190,33 +188,15 @@ bool Roster::Lease(Time now, const Peer& peer, Duration length) {
   return true;
 }
 
-void Roster::Bench(Time now, const Peer& peer, Duration first_time) {
-  const auto place = places_.find(peer.link);
-  if (place == places_.end()) return;
-  Member& member = At(place->second);
-  // The last host stays in: the fault may lie with one request.
-  if (usable_ <= 1 || now < member.benched_until) return;
-  member.benched_until = now + std::min(first_time * (1 << member.failures), kWindow);
-  member.failures = std::min(member.failures + 1, kMostDoublings);
-  unbench_at_ = std::min(unbench_at_, member.benched_until);
-  Refresh(now, place->second);
-}
-
-void Roster::OnAnswer(const Peer& peer) {
-  const auto place = places_.find(peer.link);
-  if (place != places_.end()) At(place->second).failures = 0;
-}
-
-void Roster::OnWake(Time now) {
-  if (now < unbench_at_) return;
-  unbench_at_ = kNever;
-  for (int pool = 0; pool < static_cast<int>(pools_.size()); ++pool) {
-    for (int offset = 0; offset < static_cast<int>(pools_[pool].hosts.size()); ++offset) {
-      const Time until = pools_[pool].hosts[offset].benched_until;
-      if (until > now) unbench_at_ = std::min(unbench_at_, until);
-      Refresh(now, {pool, offset});
+std::vector<PoolView> Roster::Only(absl::FunctionRef<bool(const Peer&)> eligible) const {
+  std::vector<PoolView> views = views_;
+  for (size_t pool = 0; pool < views.size(); ++pool) {
+    for (size_t offset = 0; offset < views[pool].hosts.size(); ++offset) {
+      bool& usable = views[pool].hosts[offset].usable;
+      usable = usable && eligible(*pools_[pool].hosts[offset].peer);
     }
   }
+  return views;
 }
 
 void Roster::Survey() {
@@ -297,10 +277,10 @@ void Roster::Describe(const Market& market, wire::CellLoad& load) const {
     const PoolView& view = views_[index];
     float lanes = 0;
     for (size_t offset = 0; offset < view.hosts.size(); ++offset) {
-      // A host that is benched or suspect for a moment is still capacity.
+      // A host that is ejected for a moment is still capacity.
       const Member& member = pools_[index].hosts[offset];
       const bool live = member.peer != nullptr && member.permitted && member.peer->beat.serving();
-      if (!live || member.peer->watchdog.suspect()) continue;
+      if (!live || member.peer->silent()) continue;
       allowed += view.hosts[offset].rate;
       lanes += view.hosts[offset].rate * view.hosts[offset].speed;
     }

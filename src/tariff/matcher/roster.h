@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/speeds.h"
@@ -25,11 +26,8 @@ class Roster {
   bool Join(Time now, Peer& peer);
   void Leave(Time now, const Peer& peer);
   void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
-  // Its beat or its watchdog has changed.
+  // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
-  // A host that hands work back looks idle, so it sits out for a while: longer each time, until it answers.
-  void Bench(Time now, const Peer& peer, Duration first_time);
-  void OnAnswer(const Peer& peer);
 
   Peer& HostOf(const Match& match) { return *pools_[match.pool].hosts[match.host].peer; }
   // Counts work against a host from the moment that it is picked.
@@ -37,9 +35,9 @@ class Roster {
   // Whether the host gets the lease that it asks for.
   bool Lease(Time now, const Peer& peer, Duration length);
   std::span<const PoolView> views() const { return views_; }
+  // A copy of them, in which other hosts are not usable.
+  std::vector<PoolView> Only(absl::FunctionRef<bool(const Peer&)> eligible) const;
 
-  Time NextWake() const { return unbench_at_; }
-  void OnWake(Time now);
   // Works out each pool's pace and starting price from its hosts'. A few times a second is enough.
   void Survey();
 
@@ -77,8 +75,6 @@ class Roster {
     Time up_to_date_at;
     Attendance attendance;
     Slowness slowness;
-    Time benched_until = kLongAgo;
-    int failures = 0;
     std::optional<uint64_t> spent_us;
     Price cell_price;
     absl::InlinedVector<float, 4> pace;
@@ -110,7 +106,6 @@ class Roster {
   Duration longest_deadline_{};
   int usable_ = 0;
   int expected_ = 0;
-  Time unbench_at_ = kNever;
 };
 
 }  // namespace tariff

@@ -11,13 +11,10 @@ constexpr double kDrift = 0.002;
 // Stamps come from outside, and arithmetic on them must not overflow.
 constexpr int64_t kStampLimit = INT64_MAX / 8;
 constexpr Duration kLongestTrip = std::chrono::seconds(60);
-constexpr float kLagMemoryMs = 1000;
+constexpr float kLagMemoryMs = 500;
 constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
-constexpr float kLeastSamples = 20;
-// Batching alone holds a message for less.
-constexpr Duration kLate = FromMillis(5);
-constexpr int kLateInARow = 3;
+constexpr float kLeastSamples = 12;
 
 }  // namespace
 
@@ -27,25 +24,17 @@ void RoundTrip::Add(Duration sample) {
 }
 
 void Lag::Add(Time now, Duration sample) {
+  least_ms_ = count_ == 0 ? Millis(sample) : std::min(least_ms_, Millis(sample));
   sum_ms_ += Millis(sample);
   count_ += 1;
   if (now < since_ + kLagStep) return;
   const float by_time = 1 - std::exp(-Millis(now - std::exchange(since_, now)) / kLagMemoryMs);
-  mean_ms_ += std::min(by_time, count_ / (count_ + kLeastSamples)) * (sum_ms_ / count_ - mean_ms_);
+  steps_ms_[steps_++ % steps_ms_.size()] = sum_ms_ / count_;
+  std::array sorted = steps_ms_;
+  std::ranges::sort(sorted);
+  mean_ms_ += std::min(by_time, count_ / (count_ + kLeastSamples)) * (sorted[sorted.size() / 2] - mean_ms_);
+  mean_ms_ = std::max(mean_ms_, std::min(least_ms_, std::exchange(least_before_ms_, least_ms_)));
   sum_ms_ = count_ = 0;
-}
-
-void StandingDelay::Add(Time now, Duration sample) {
-  if (sample < kLate) {
-    late_in_a_row_ = 0;
-    return;
-  }
-  if (late_in_a_row_ == 0) late_since_ = now;
-  late_in_a_row_ = std::min(late_in_a_row_ + 1, kLateInARow);
-  const Duration stood = std::min({sample, now - late_since_, kMemory});
-  if (late_in_a_row_ < kLateInARow || stood <= get(now)) return;
-  peak_ = stood;
-  peak_at_ = now;
 }
 
 Duration LinkClock::Observe(Time now, int64_t sent_us) {
@@ -57,7 +46,6 @@ Duration LinkClock::Observe(Time now, int64_t sent_us) {
                    : offset_us;
   observed_at_ = now;
   waited_ = Duration(static_cast<int64_t>(offset_us - least_offset_us_));
-  standing_.Add(now, waited_);
   return waited_;
 }
 

@@ -37,8 +37,9 @@ class Lateness {
   float ms_ = 0;
 };
 
-// The mean of some delay over the last second, or over a few dozen samples if those take longer. One stall
-// barely moves it. Busy moments count no more than quiet ones, since a router that lags is soon made quiet.
+// The mean of some delay over the last half second, or over a dozen samples if those take longer. One pause
+// does not move it, and delay that every message meets, as on a slow link, counts in full at once. Busy
+// moments count no more than quiet ones, since a router that lags is soon made quiet.
 class Lag {
  public:
   void Add(Time now, Duration sample);
@@ -50,26 +51,12 @@ class Lag {
   Time since_ = kLongAgo;
   float sum_ms_ = 0;
   float count_ = 0;
-};
-
-// Delay that stays, as on a slow link or behind a queue that never empties. It counts once every message has
-// been late for as long, which one stall cannot bring about. It then fades over a second, since a link that
-// is short of bandwidth looks sound as soon as it is spared.
-class StandingDelay {
- public:
-  void Add(Time now, Duration sample);
-  Duration get(Time now) const {
-    return now >= peak_at_ + kMemory ? Duration{}
-                                     : peak_ * (peak_at_ + kMemory - now).count() / kMemory.count();
-  }
-
- private:
-  static constexpr Duration kMemory = std::chrono::seconds(1);
-
-  Time late_since_;
-  int late_in_a_row_ = 0;
-  Time peak_at_ = kLongAgo;
-  Duration peak_{};
+  // The means of the last few steps. Their median counts.
+  std::array<float, 5> steps_ms_{};
+  size_t steps_ = 0;
+  // The least sample of this step, and of the last.
+  float least_ms_ = 0;
+  float least_before_ms_ = 0;
 };
 
 // Tells how long a message waited in buffers, from the sender's stamps and without synchronised clocks:
@@ -82,13 +69,11 @@ class LinkClock {
   std::optional<int64_t> Echo(Time now) const;
   void OnEcho(Time now, int64_t echo_us);
   const RoundTrip& round_trip() const { return round_trip_; }
-  // What Observe last returned, and how much of that stays.
+  // What Observe last returned.
   Duration waited() const { return waited_; }
-  Duration Standing(Time now) const { return standing_.get(now); }
 
  private:
   Duration waited_{};
-  StandingDelay standing_;
   std::optional<Time> observed_at_;
   int64_t last_sent_us_ = 0;
   double least_offset_us_ = 0;

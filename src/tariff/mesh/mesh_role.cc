@@ -115,13 +115,10 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
 
   if (message.has_work()) ++peer.received;
-  if (message.has_reply()) {
-    peer.watchdog.Heard(now, message.reply().received());
-    peer.lateness.Add(peer.clock.Observe(now, message.reply().sent_us()));
-  }
+  if (message.has_reply()) peer.clock.Observe(now, message.reply().sent_us());
   if (message.has_beat()) {
-    peer.watchdog.Heard(now, message.beat().received());
     peer.beat = message.beat();
+    peer.serving = peer.beat.serving();
     peer.version = Version{peer.beat.version()};
     peer.offered = std::max(peer.offered, peer.version);
     peer.clock.Observe(now, peer.beat.sent_us());
@@ -242,11 +239,11 @@ void MeshRole::BeatAlong(Time now, Peer& peer) {
   if (now - peer.beat_at > kHostBeatPeriod * 2 / 3) SendBeat(now, peer);
 }
 
-bool MeshRole::Challenge(Time now, Peer& peer) {
-  if (peer.watchdog.challenged() || peer.watchdog.suspect()) return false;
-  peer.watchdog.Challenge(now);
-  SendBeat(now, peer, true);
-  return true;
+void MeshRole::SendCancel(LinkId link, const wire::Work& work) {
+  wire::Message message;
+  message.mutable_cancel()->set_id(work.id());
+  message.mutable_cancel()->set_key(work.key());
+  network_.Send(link, std::move(message));
 }
 
 void MeshRole::SendBeats(Time now) {

@@ -6,20 +6,17 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/dialer.h"
-#include "tariff/mesh/link_clock.h"
-#include "tariff/mesh/role.h"
-#include "tariff/mesh/silence.h"
+#include "tariff/mesh/upstream.h"
 
 namespace tariff {
 
-inline constexpr uint32_t kProtocol = 1;
+inline constexpr uint32_t kProtocol = 2;
 
 // A fleet's identity, as messages show it.
 std::string FleetName(uint64_t fleet);
 
 // A node at the other end of a link, once it has said hello.
-struct Peer {
-  LinkId link{};
+struct Peer : Upstream {
   Credential credential;
   wire::Hello hello;
   wire::Beat beat;  // its latest
@@ -28,22 +25,11 @@ struct Peer {
   // What it says it has applied, and the newest that it has or has been sent.
   Version version{};
   Version offered{};
-  Time heard_at;
   Time beat_at;  // when it was last sent a beat
-  LinkClock clock;
-  // Of its replies.
-  Lateness lateness;
-  // Work read from it.
+  // Work read from it, and the first answers that it is owed.
   uint64_t received = 0;
-  // First answers that it is owed, and that it owes.
   Pulser pulser;
-  Watchdog watchdog;
-  bool watched = false;  // listed for a matcher's next check of those two
-  // Kept by gateways, of matchers.
-  Time answered_at;
-  bool sluggish = false;
 
-  Duration round_trip() const { return clock.round_trip().get(); }
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }
 };
 
@@ -73,8 +59,8 @@ class MeshRole : public virtual Role {
   // On a link between a host and its matcher: a beat that is nearly due shares the write of this turn.
   void BeatAlong(Time now, Peer& peer);
   void SendBeats(Time now);
-  // Asks for a sign of life, which the peer's watchdog then awaits. False if it is asked or suspect already.
-  bool Challenge(Time now, Peer& peer);
+  // Tells a peer that the work it was sent needs no more replies.
+  void SendCancel(LinkId link, const wire::Work& work);
   Peer* FindPeer(LinkId link);
   // In the order that they came up.
   const std::vector<Peer*>& peers() const { return peers_; }

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
+#include "tariff/mesh/role.h"
+
+namespace tariff {
+
+// A host's requests by `Work.key`, so that copies of one share a run. A request is sent again when something
+// is slow, which is when a second run would cost most.
+class Runs {
+ public:
+  // Where a run's replies go.
+  struct Copy {
+    LinkId link{};
+    uint64_t id = 0;
+    // How long it lay unread.
+    Duration waited{};
+  };
+  struct Run {
+    absl::InlinedVector<Copy, 1> copies;
+    // Its latest answer, if it has one. It is provisional for as long as the run goes on.
+    wire::Reply latest;
+    Time due;
+
+    bool finished() const { return latest.has_answer() && !latest.provisional(); }
+  };
+
+  // The reference holds until the next call of either. A finished run is remembered until it is due.
+  Run& Open(Time now, uint64_t key, Time due);
+  Run* Find(uint64_t key);
+  // Its work has ended. Without an answer, a later copy may try again.
+  void End(uint64_t key);
+  // The keys of the runs that owe replies on the link, in order.
+  std::vector<uint64_t> KeysOn(LinkId link) const;
+
+ private:
+  absl::flat_hash_map<uint64_t, Run> runs_;
+  // The keys of the finished runs, oldest first.
+  std::deque<uint64_t> finished_;
+};
+
+}  // namespace tariff

@@ -1,0 +1,28 @@
+#include "tariff/matcher/soonest.h"
+
+namespace tariff {
+
+std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+                                  const wire::Work& work, Duration time_left) {
+  const float longest_wait_ms = Millis(snapshot.deadline()) / 2;
+  std::optional<Match> best;
+  float best_ms = 0;
+  std::array<Compute, kMaxDepths> costs{};
+  for (int pool = 0; pool < std::ssize(pools); ++pool) {
+    pools[pool].Costs(snapshot.catalog(), work, costs);
+    for (int index = 0; index < std::ssize(pools[pool].hosts); ++index) {
+      const HostView& host = pools[pool].hosts[index];
+      const Compute cost = costs[kBaseline] / host.speed;
+      const float run_ms = cost.amount / host.lanes;
+      const float wait_ms = host.BaselineWaitMs(now);
+      const bool fits = wait_ms <= longest_wait_ms ? host.usable && run_ms <= Millis(time_left)
+                                                   : host.FitsBaseline(now, costs[kBaseline], time_left);
+      if (!fits || (best && wait_ms + run_ms >= best_ms)) continue;
+      best = Match{pool, index, kBaseline, cost, cost, Price{}, true};
+      best_ms = wait_ms + run_ms;
+    }
+  }
+  return best;
+}
+
+}  // namespace tariff

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "tariff/matcher/market.h"
+
+namespace tariff {
+
+// The baseline alone, on the host that would finish it first, whatever the price. Hosts run baselines by
+// deadline, so one that is due soon passes a queue of others, as long as those can spare the time.
+std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+                                  const wire::Work& work, Duration time_left);
+
+}  // namespace tariff

@@ -1,0 +1,317 @@
+#include "tariff/mesh/dispatcher.h"
+
+#include <algorithm>
+
+namespace tariff {
+namespace {
+
+using State = Attempt::State;
+using Need = RetryBudget::Need;
+
+constexpr int kMostDoublings = 6;
+
+Attempt* Awaited(OpenRequest& request) {
+  const auto found = std::ranges::find(request.attempts, State::kAwaited, &Attempt::state);
+  return found == request.attempts.end() ? nullptr : &*found;
+}
+
+}  // namespace
+
+void Dispatcher::SetDeadline(Duration deadline) {
+  deadline_ = deadline;
+  rhythm_ = Rhythm::For(deadline);
+}
+
+void Dispatcher::Add(Upstream& peer) {
+  peers_.push_back(&peer);
+  by_link_[peer.link] = &peer;
+}
+
+Upstream* Dispatcher::Find(LinkId link) const {
+  const auto found = by_link_.find(link);
+  return found == by_link_.end() ? nullptr : found->second;
+}
+
+void Dispatcher::Remove(Time now, Upstream& peer) {
+  if (by_link_.erase(peer.link) == 0) return;
+  std::erase(peers_, &peer);
+  budget_.Refund(static_cast<float>(peer.resends));
+  survey_at_ = now;
+  const std::vector<uint64_t> ids = requests_.On(peer.link);
+  if (ids.empty()) return;
+  trouble_at_ = now;
+  Probe(now, peer.zone, now - 2 * rhythm_.pulse);
+  for (const uint64_t id : ids) OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally);
+}
+
+void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
+  // A longer wait was a pause or a cut, and says nothing of the time since.
+  const Duration waited = std::min(peer.clock.waited(), deadline_);
+  const Duration total = std::min(waited + transit, deadline_);
+  peer.heard_at = now;
+  peer.read = read;
+  peer.link_lag.Add(now, waited);
+  peer.lateness.Add(waited);
+  if (peer.timed != 0 && read >= peer.timed) {
+    usual_silence_.Add(now - peer.timed_at - peer.round_trip());
+    peer.timed = 0;
+  }
+  lag_.Add(now, total);
+
+  const bool doubted = std::exchange(peer.probed_at, kNever) != kNever;
+  const bool back = peer.silent() && read >= peer.sent;
+  if (back) {
+    const int resends = std::exchange(peer.resends, 0);
+    if (now - std::exchange(peer.silent_since, kNever) > deadline_)
+      budget_.Refund(static_cast<float>(resends));
+    survey_at_ = now;
+  }
+  if (back || doubted) hop_.OnHealth(now, peer);
+}
+
+void Dispatcher::OnFailure(Time now, Upstream& peer) {
+  const auto healthy = std::ranges::count_if(peers_, [&](const Upstream* one) { return !one->Ejected(now); });
+  if (peer.Ejected(now) || healthy <= 1) return;
+  if (now > peer.ejected_until + kWindow) peer.failures = 0;
+  peer.ejected_until = now + std::min(rhythm_.patience * (1 << peer.failures), kWindow);
+  peer.failures = std::min(peer.failures + 1, kMostDoublings);
+  review_at_ = std::min(review_at_, peer.ejected_until);
+  hop_.OnHealth(now, peer);
+}
+
+void Dispatcher::Probe(Time now, int zone, Time quiet_since) {
+  for (Upstream* peer : peers_) {
+    if (peer->zone != zone || peer->silent() || peer->probed_at != kNever || peer->heard_at >= quiet_since)
+      continue;
+    peer->probed_at = survey_at_ = now;
+    review_at_ = std::min(review_at_, now + peer->round_trip() + Timeout());
+    hop_.Probe(now, *peer);
+    hop_.OnHealth(now, *peer);
+  }
+}
+
+void Dispatcher::Eject(Time now, Upstream& peer) {
+  if (peer.silent()) return;
+  peer.silent_since = survey_at_ = trouble_at_ = now;
+  // Its answer shows at once that it is back.
+  if (peer.probed_at == kNever) hop_.Probe(now, peer);
+  hop_.OnHealth(now, peer);
+  for (const uint64_t id : requests_.On(peer.link)) {
+    OpenRequest& request = *requests_.Find(id);
+    const Attempt& attempt = *request.On(peer.link);
+    if (!request.answered() && attempt.state == State::kAwaited) Arm(request, attempt, peer);
+  }
+}
+
+void Dispatcher::Review(Time now) {
+  const Time due = std::exchange(review_at_, kNever);
+  for (Upstream* peer : peers_) {
+    if (peer->ejected_until > now) review_at_ = std::min(review_at_, peer->ejected_until);
+    if (peer->ejected_until >= due && peer->ejected_until <= now) hop_.OnHealth(now, *peer);
+    if (peer->probed_at == kNever || peer->silent()) continue;
+    const Time at = TimesOutAt({.number = UINT64_MAX, .at = peer->probed_at}, *peer);
+    if (now >= at) Eject(now, *peer);
+    if (now < at) review_at_ = std::min(review_at_, at);
+  }
+}
+
+void Dispatcher::Survey(Time now) {
+  survey_at_ = now + rhythm_.patience;
+  // The nearest peer, and the nearest outside its region.
+  const auto nearest = [&](const Upstream* besides) {
+    const Upstream* best = nullptr;
+    for (const Upstream* peer : peers_) {
+      const bool live = peer->serving && !peer->Ejected(now) && peer->probed_at == kNever &&
+                        peer->clock.round_trip().known();
+      if (live && (besides == nullptr || peer->region != besides->region) &&
+          (best == nullptr || peer->way() < best->way()))
+        best = peer;
+    }
+    return best;
+  };
+  const Upstream* first = nearest(nullptr);
+  const Upstream* second = nearest(first);
+  for (Upstream* peer : peers_) {
+    const Upstream* other = first != nullptr && peer->region == first->region ? second : first;
+    peer->elsewhere = other != nullptr ? other->way() : Duration::max();
+  }
+}
+
+Duration Dispatcher::Timeout() const {
+  return std::clamp(usual_silence_.get() + 2 * rhythm_.pulse, rhythm_.patience,
+                    std::max(rhythm_.patience, deadline_ / 2));
+}
+
+Time Dispatcher::QuietAt(const Attempt& attempt, const Upstream& peer, Duration length) const {
+  const Time since = peer.read >= attempt.number ? peer.heard_at : attempt.at + peer.round_trip();
+  // A peer that stood still with this node speaks now, and is heard after the way here.
+  return std::max(since + length, stalled_at_ + peer.round_trip() / 2 + rhythm_.pulse);
+}
+
+Time Dispatcher::OverdueAt(const Attempt& attempt, const Upstream& peer) const {
+  return peer.silent() ? attempt.at
+                       : QuietAt(attempt, peer, Timeout() - rhythm_.patience + rhythm_.pulse * 4 / 3);
+}
+
+Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+  const Time last = LastUseful(request);
+  const Time overdue = OverdueAt(attempt, peer);
+  // The router above needs time for another way too.
+  if (kind_ == Peers::kHosts)
+    return std::max(std::min(overdue, attempt.at + 2 * usual_.get()), attempt.at + (last - attempt.at) / 3);
+  // Another region is the better way, since this one may be down.
+  for (const Duration way : {peer.elsewhere, peer.way()}) {
+    if (way <= last - overdue) return std::max(overdue, last - way - rhythm_.patience * 3 / 2);
+  }
+  // From afar, there may be no time to see whether the peer has gone quiet.
+  const bool late = last - peer.way() >= attempt.at + peer.way() + usual_.get();
+  return late && peer.way() > rhythm_.patience ? last - peer.way() - rhythm_.pulse / 5 : kNever;
+}
+
+void Dispatcher::Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer) {
+  // What has waited less than the others may yet be spared its resend, if the peer has only stalled.
+  const Time timeout = peer.silent() ? attempt.at + Timeout() : TimesOutAt(attempt, peer);
+  requests_.SetResend(request, std::min(timeout, HedgeAt(request, attempt, peer)));
+}
+
+bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& peer) const {
+  const Attempt* earlier = request.On(peer.link);
+  const bool in_time = request.attempts.empty() || peer.way() < LastUseful(request) - now;
+  return in_time && !peer.Ejected(now) && peer.region != request.avoids &&
+         (earlier == nullptr || earlier->state == State::kBounced ||
+          (earlier->state == State::kEnded && now >= earlier->at + rhythm_.patience));
+}
+
+void Dispatcher::Start(Time now, OpenRequest& request) {
+  budget_.OnRequest(now, deadline_);
+  MoveOn(now, request);
+}
+
+bool Dispatcher::Send(Time now, OpenRequest& request) {
+  const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
+    return attempt.state != State::kBounced && Find(attempt.link) != nullptr;
+  });
+  Upstream* peer = std::cmp_less(spent, kMostAttempts) ? hop_.Choose(now, request) : nullptr;
+  if (peer == nullptr) return false;
+  if (now >= survey_at_) Survey(now);
+  if (Attempt* awaited = Awaited(request)) awaited->state = State::kReplaced;
+  resends_ += request.attempts.empty() ? 0 : 1;
+  ++peer->sent;
+  if (peer->timed == 0) std::tie(peer->timed, peer->timed_at) = std::pair(peer->sent, now);
+  const bool may_bounce = hop_.Send(now, request, *peer);
+  request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
+  Arm(request, request.attempts.back(), *peer);
+  if (now < trouble_at_ + deadline_ && !request.avoids) SendTwice(now, request, *peer);
+  return true;
+}
+
+// Faults come in heaps. A request that has no time to find out whether its peer was spared the last one also
+// goes to another region.
+void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first) {
+  const Duration afterwards = LastUseful(request) - OverdueAt(request.attempts.back(), first);
+  const bool spared = first.heard_at >= trouble_at_ + first.round_trip();
+  if (spared || first.elsewhere <= afterwards || first.elsewhere == Duration::max() ||
+      !budget_.Affords(Need::kGuess))
+    return;
+  request.avoids = first.region;
+  if (Send(now, request)) budget_.Spend();
+  request.avoids.reset();
+}
+
+void Dispatcher::MoveOn(Time now, OpenRequest& request) {
+  const bool may_answer = request.Has(State::kReplaced);
+  // With another attempt still open, the work may run twice.
+  if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && Send(now, request)) {
+    if (may_answer) budget_.Spend();
+    return;
+  }
+  const bool may_pass = request.reason == v1::Refusal::NO_TIME || request.reason == v1::Refusal::NO_HOST;
+  if (!may_answer && !(request.waits && may_pass)) return Finish(now, request);
+  requests_.SetResend(request, now + rhythm_.pulse);
+  if (!std::exchange(request.warned, true)) hop_.Warn(now, request);
+}
+
+void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
+  const Attempt* attempt = Awaited(request);
+  if (attempt == nullptr) return MoveOn(now, request);
+  Upstream& peer = *Find(attempt->link);
+  const Time sent_at = attempt->at;
+  if (now >= TimesOutAt(*attempt, peer)) Eject(now, peer);
+  const bool urgent = now >= HedgeAt(request, *attempt, peer);
+  if (!urgent && !(peer.silent() && now >= sent_at + Timeout())) return Arm(request, *attempt, peer);
+
+  const bool quiet = now >= OverdueAt(*attempt, peer);
+  if (quiet) Probe(now, peer.zone, now - 2 * rhythm_.pulse);
+  const bool affords =
+      budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
+  const bool sent = affords && Send(now, request);
+  if (sent) budget_.Spend();
+  if (sent && peer.silent()) ++peer.resends;
+  if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
+  // Peers fail together. If the next has too, the sender will by then be short of time for another way.
+  const Upstream& next = *Find(Awaited(request)->link);
+  const bool risky = next.probed_at != kNever && request.due - now - next.way() - Timeout() < deadline_ / 2;
+  if ((sent ? risky : affords || peer.silent()) && !std::exchange(request.warned, true))
+    hop_.Warn(now, request);
+}
+
+OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {
+  OpenRequest* request = requests_.Find(id);
+  Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
+  if (attempt == nullptr || !attempt->open()) return nullptr;
+  if (!provisional) attempt->state = State::kEnded;
+  if (request->answered()) return provisional ? nullptr : request;
+
+  request->winner = peer.link;
+  requests_.SetResend(*request, kNever);
+  if (!peer.silent()) usual_.Add(now - attempt->at - peer.way());
+  for (Attempt& other : request->attempts) {
+    if (&other == attempt || !other.open()) continue;
+    other.state = State::kEnded;
+    hop_.Cancel(*request, *Find(other.link));
+  }
+  return request;
+}
+
+void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how) {
+  OpenRequest* request = requests_.Find(id);
+  Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
+  if (attempt == nullptr || !attempt->open()) return;
+  if (how == Refused::kStillTrying) {
+    if (request->answered()) return;
+    attempt->state = State::kReplaced;
+  } else {
+    attempt->state = how == Refused::kBounced && attempt->may_bounce ? State::kBounced : State::kEnded;
+    attempt->at = now;
+  }
+  if (request->answered()) return Finish(now, *request);
+  // A bounce says only that there may be a better way.
+  if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;
+  if (Awaited(*request) == nullptr) MoveOn(now, *request);
+}
+
+std::unique_ptr<OpenRequest> Dispatcher::Close(OpenRequest& request) {
+  for (const Attempt& attempt : request.attempts) {
+    const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
+    if (peer != nullptr) hop_.Cancel(request, *peer);
+  }
+  return requests_.Close(request.id);
+}
+
+bool Dispatcher::Expire(Time now) {
+  const bool any = requests_.NextDue() <= now;
+  // The peers know the deadline, and need no cancel.
+  while (const OpenRequest* request = requests_.FirstDue(now))
+    hop_.Finish(now, *requests_.Close(request->id));
+  return any;
+}
+
+void Dispatcher::OnWake(Time now, Duration late_by) {
+  // A node that is always late must still judge.
+  if (late_by > rhythm_.pulse / 2 && now > stalled_at_ + deadline_ / 2) stalled_at_ = now;
+  Expire(now);
+  if (now >= review_at_) Review(now);
+  while (OpenRequest* request = requests_.FirstResend(now)) OnResendTimer(now, *request);
+}
+
+}  // namespace tariff

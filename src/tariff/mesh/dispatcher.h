@@ -1,0 +1,144 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "tariff/mesh/requests.h"
+#include "tariff/mesh/retry_budget.h"
+#include "tariff/mesh/upstream.h"
+
+namespace tariff {
+
+// Gets each request a first answer from one of several peers. The client library, the gateway and the
+// matcher all fail over by these rules, and by no others:
+//
+// 1. Timeout. A peer that leaves a request unread, or goes quiet while it owes an answer, is ejected until it
+//    has caught up. The timeout is a patience, or twice the usual delay where all peers are slow.
+// 2. Probe. Its quiet neighbours are asked for a sign of life, and are doubtful until they give it.
+// 3. Resend. A request without an answer goes to another peer when its own has timed out, or as a hedge when
+//    it is later than usual and the last useful moment for another way has come.
+// 4. Budget. Those resends are paid from a RetryBudget. A peer that stays away ran nothing twice, and is
+// free.
+// 5. Cancel. The first answer wins, and the other attempts are cancelled.
+// 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
+class Dispatcher {
+ public:
+  // What differs from hop to hop. Only Finish may call back.
+  class Hop {
+   public:
+    virtual ~Hop() = default;
+    // Where the request should go now, among the peers that MayTry allows. May be null.
+    virtual Upstream* Choose(Time now, OpenRequest& request) = 0;
+    // Returns whether the peer may bounce it.
+    virtual bool Send(Time now, OpenRequest& request, Upstream& to) = 0;
+    virtual void Cancel(const OpenRequest& request, const Upstream& at) = 0;
+    virtual void Probe(Time now, Upstream& peer) = 0;
+    // The peer has been ejected, put in doubt, or restored.
+    virtual void OnHealth(Time now, Upstream& peer) = 0;
+    // The request has no good way left here, though an attempt may still answer.
+    virtual void Warn(Time now, OpenRequest& request) = 0;
+    // The request has been closed without a final answer.
+    virtual void Finish(Time now, OpenRequest& request) = 0;
+  };
+  enum class Refused { kFinally, kBounced, kStillTrying };
+
+  // Routers fail over by themselves and warn when they cannot, so one that speaks is waited for. Hosts do
+  // not.
+  enum class Peers { kRouters, kHosts };
+
+  Dispatcher(Hop& hop, Peers kind) : hop_(hop), kind_(kind) {}
+
+  void SetDeadline(Duration deadline);
+  Duration deadline() const { return deadline_; }
+  const Rhythm& rhythm() const { return rhythm_; }
+
+  // The reference holds until Remove, which is for a link that has closed.
+  void Add(Upstream& peer);
+  void Remove(Time now, Upstream& peer);
+  // Comes with every message, after the peer's clock has observed it. `read` counts the requests that it has
+  // read, and `transit` is how long the message and its cause lay unread further down.
+  void OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit = {});
+  // Ejects a peer whose ranker has failed, for longer each time, unless it is the last.
+  void OnFailure(Time now, Upstream& peer);
+  // Asks those for a sign of life that have not spoken since then.
+  void Probe(Time now, int zone, Time quiet_since);
+
+  // Start, Finish or Close must follow.
+  template <class Request>
+  Request& Open(Time due) {
+    return requests_.Open<Request>(due);
+  }
+  void Start(Time now, OpenRequest& request);
+  // The request, if this answer is to be passed on: the first, or the winner's final one. The caller closes
+  // it after a final answer.
+  OpenRequest* OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional);
+  void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how);
+  // Cancels the attempts that are open.
+  std::unique_ptr<OpenRequest> Close(OpenRequest& request);
+  void Finish(Time now, OpenRequest& request) { hop_.Finish(now, *Close(request)); }
+  OpenRequests& requests() { return requests_; }
+  const OpenRequests& requests() const { return requests_; }
+
+  // Whether the peer is not ejected, and has neither got the request nor just refused it.
+  bool MayTry(Time now, const OpenRequest& request, const Upstream& peer) const;
+  // Only a request's first few attempts may bounce.
+  static bool MayBounce(const OpenRequest& request) { return request.attempts.size() + 1 < kMostAttempts; }
+  // How long messages have lately lain unread on the way to a host and back.
+  Duration lag() const { return lag_.get(); }
+  uint64_t resends() const { return resends_; }
+
+  // Finishes the requests that are due, and says whether there were any. It judges no peer.
+  bool Expire(Time now);
+  Time NextWake() const { return std::min({requests_.NextDue(), requests_.NextResend(), review_at_}); }
+  // `late_by` is how long the node's timer was overdue.
+  void OnWake(Time now, Duration late_by);
+
+ private:
+  // Bounces and closed links cost no work, and do not count.
+  static constexpr size_t kMostAttempts = 4;
+
+  Upstream* Find(LinkId link) const;
+  Duration Timeout() const;
+  // A way is of use only if it leaves a baseline some time.
+  Time LastUseful(const OpenRequest& request) const { return request.due - rhythm_.pulse / 2; }
+  // When the peer will have said nothing of the attempt for this long.
+  Time QuietAt(const Attempt& attempt, const Upstream& peer, Duration length) const;
+  Time TimesOutAt(const Attempt& attempt, const Upstream& peer) const {
+    return QuietAt(attempt, peer, Timeout());
+  }
+  Time OverdueAt(const Attempt& attempt, const Upstream& peer) const;
+  Time HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
+  void Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer);
+  void OnResendTimer(Time now, OpenRequest& request);
+  void SendTwice(Time now, OpenRequest& request, const Upstream& first);
+  // False if there is no way.
+  bool Send(Time now, OpenRequest& request);
+  // For a request that awaits no attempt.
+  void MoveOn(Time now, OpenRequest& request);
+  void Eject(Time now, Upstream& peer);
+  void Review(Time now);
+  void Survey(Time now);
+
+  Hop& hop_;
+  Peers kind_;
+  OpenRequests requests_;
+  std::vector<Upstream*> peers_;
+  absl::flat_hash_map<LinkId, Upstream*> by_link_;
+  RetryBudget budget_;
+  Duration deadline_ = std::chrono::seconds(1);
+  Rhythm rhythm_ = Rhythm::For({});
+  // Beyond the round trip, the 95th percentiles of the time to a first answer, and to word of a request.
+  Lateness usual_;
+  Lateness usual_silence_;
+  Lag lag_;
+  Time trouble_at_ = kLongAgo;
+  // The end of this node's last stall.
+  Time stalled_at_ = kLongAgo;
+  // When a probe or an ejection may run out.
+  Time review_at_ = kNever;
+  Time survey_at_ = kLongAgo;
+  uint64_t resends_ = 0;
+};
+
+}  // namespace tariff

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "tariff/economy/units.h"
+
+namespace tariff {
+
+// Bounds one node's retries and hedges, so that they cannot feed an overload. In the long run they are a
+// small share of its requests. A burst may resend all that is in flight, as the loss of a region needs.
+class RetryBudget {
+ public:
+  // How many quarters of a burst a resend may draw on, so that guesses leave enough for real failures.
+  enum class Need { kGuess = 2, kPeerIsSilent = 3, kLastChance = 4 };
+
+  void OnRequest(Time now, Duration deadline) {
+    if (now >= counted_until_) {
+      counted_until_ = now + deadline * 3 / 2;
+      before_ = std::exchange(requests_, 0);
+    }
+    ++requests_;
+    Refund(kShare);
+  }
+  bool Affords(Need need) const {
+    return debt_ + 1 <= std::max({kLeastBurst, requests_, before_}) * static_cast<float>(need) / 4;
+  }
+  void Spend() { debt_ += 1; }
+  void Refund(float resends) { debt_ = std::max(debt_ - resends, 0.F); }
+
+ private:
+  static constexpr float kShare = 0.03F;
+  static constexpr float kLeastBurst = 200;
+
+  float debt_ = 0;
+  // Requests in the period that is under way, and in the one before.
+  Time counted_until_ = kLongAgo;
+  float requests_ = 0;
+  float before_ = 0;
+};
+
+}  // namespace tariff

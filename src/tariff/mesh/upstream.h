@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+
+#include "tariff/mesh/link_clock.h"
+#include "tariff/mesh/role.h"
+#include "tariff/mesh/silence.h"
+
+namespace tariff {
+
+// For a figure that has crossed a socket.
+constexpr Duration StatedLag(float lag_ms) { return FromMillis(lag_ms > 0 ? std::min(lag_ms, 1e3F) : 0); }
+
+// Whether those that feed a router should hear of its lag before their next beat.
+constexpr bool LagHasMoved(Duration told, Duration lag, const Rhythm& rhythm) {
+  return std::chrono::abs(lag - told) > rhythm.pulse / 3 + std::min(told, lag) / 2;
+}
+
+// What a node knows of a peer that it sends requests to.
+struct Upstream {
+  LinkId link{};
+  LinkClock clock;
+  Time heard_at;
+  // Peers of one region are alternatives at the same distance. Peers of one zone tend to fail together.
+  int region = 0;
+  int zone = 0;
+  // As it states them: whether it takes work, the round trip from it to a cell, and how long messages lie
+  // unread at it and below.
+  bool serving = false;
+  Duration onward{};
+  Duration stated_lag{};
+
+  // The rest is kept by the Dispatcher.
+
+  // How late its messages come: on average, and at the 95th percentile.
+  Lag link_lag;
+  Lateness lateness;
+  // The shortest way through another region.
+  Duration elsewhere = Duration::max();
+  // Requests sent, and those that it says it has read.
+  uint64_t sent = 0;
+  uint64_t read = 0;
+  // One of them at a time is timed until then.
+  uint64_t timed = 0;
+  Time timed_at;
+  // When it was sent a probe that it has yet to answer.
+  Time probed_at = kNever;
+  // When it timed out. It is ejected until it has read all that it was sent.
+  Time silent_since = kNever;
+  // What the retry budget has paid for that silence.
+  int resends = 0;
+  // Its ranker has failed this often of late, so it is ejected until then.
+  int failures = 0;
+  Time ejected_until = kLongAgo;
+
+  Duration round_trip() const { return clock.round_trip().get(); }
+  // To a host and back.
+  Duration way() const { return round_trip() + onward; }
+  Duration lag() const { return stated_lag + link_lag.get(); }
+  bool silent() const { return silent_since != kNever; }
+  bool Ejected(Time now) const { return silent() || now < ejected_until; }
+  // It may be down: a neighbour has just timed out, or it has missed a beat.
+  bool Doubtful(Time now, const Rhythm& rhythm) const {
+    return probed_at != kNever || now - heard_at > kBeatPeriod + 2 * rhythm.patience;
+  }
+
+  // The one score: how long a first answer may take. A doubtful peer may cost a timeout for nothing.
+  Duration Score(Time now, const Rhythm& rhythm) const {
+    return way() + kWorstOverMean * lag() + (Doubtful(now, rhythm) ? way() + rhythm.patience : Duration{});
+  }
+  // How much more than `best` it lags, beyond a factor of two. So when all are slow, none is an outlier.
+  Duration Excess(Time now, const Upstream& best, const Rhythm& rhythm) const {
+    return (Score(now, rhythm) - best.Score(now, rhythm)) / kWorstOverMean - best.lag() - rhythm.pulse / 5;
+  }
+  // Whether a request had better go elsewhere. An outlier sheds first what has least time to spare, and the
+  // rest by `chance`, from 0 to 1, since senders that all left it at once would swamp the next.
+  bool IsOutlier(Time now, const Upstream& best, Duration time_left, double chance,
+                 const Rhythm& rhythm) const {
+    return Micros(Excess(now, best, rhythm)) * kSpareOverExcess > chance * Micros(time_left - way());
+  }
+
+  static constexpr int kWorstOverMean = 3;
+  static constexpr int kSpareOverExcess = 8;
+};
+
+}  // namespace tariff

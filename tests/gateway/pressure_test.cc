@@ -1,0 +1,59 @@
+#include "tariff/gateway/pressure.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <functional>
+
+namespace tariff {
+namespace {
+
+using namespace std::chrono_literals;
+
+class UnderDelay : public ::testing::Test {
+ protected:
+  void Run(Duration length, const std::function<Duration()>& transit) {
+    for (const Time end = now_ + length; now_ < end; now_ += 1ms) {
+      pressure_.Add(now_, transit(), 180ms);
+      highest_ = std::max(highest_, pressure_.Level(now_));
+    }
+  }
+
+  Pressure pressure_;
+  Time now_{1s};
+  float highest_ = 0;
+};
+
+TEST_F(UnderDelay, StallsCostNothing) {
+  Run(10s, [&] { return std::max(Duration(65ms) - now_.time_since_epoch() % 250ms, Duration(2ms)); });
+  EXPECT_EQ(highest_, 0);
+}
+
+TEST_F(UnderDelay, AQueueThatLeavesTimeForBaselinesCutsOnlyDepth) {
+  Run(10s, [] { return 45ms; });
+  EXPECT_GT(pressure_.Level(now_), 0.4);
+  EXPECT_EQ(pressure_.Shed(now_), 0);
+}
+
+// The fleet has the processor time for two fifths of the requests.
+TEST_F(UnderDelay, AShortageShedsWhatDoesNotFitAndEndsWithinASecond) {
+  std::deque<Duration> on_the_way(60);
+  double queue_ms = 0;
+  double served = 0;
+  const auto transit = [&] {
+    queue_ms = std::clamp(queue_ms + (1 - pressure_.Shed(now_)) / 0.4 - 1, 0.0, 180.0);
+    served += queue_ms < 150 ? 1 - pressure_.Shed(now_) : 0;
+    on_the_way.push_back(FromMillis(queue_ms));
+    on_the_way.pop_front();
+    return on_the_way.front();
+  };
+  Run(2s, transit);
+  served = 0;
+  Run(8s, transit);
+  EXPECT_GT(served / 8000, 0.9 * 0.4);
+  Run(700ms, [] { return 2ms; });
+  EXPECT_EQ(pressure_.Shed(now_), 0);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -1,0 +1,337 @@
+// Each rule of failover, by the messages that it sends.
+#include "tariff/mesh/dispatcher.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <set>
+
+#include "absl/strings/str_format.h"
+
+namespace tariff {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using Refused = Dispatcher::Refused;
+
+// A hop with peers named a, b, c and so on. It picks the first that has the best score, and logs what it
+// sends as "MILLISECOND what request peer".
+class Rule : public ::testing::Test, private Dispatcher::Hop {
+ protected:
+  explicit Rule(Dispatcher::Peers kind = Dispatcher::Peers::kRouters) : dispatcher_(*this, kind) {
+    dispatcher_.SetDeadline(180ms);
+  }
+
+  Upstream& AddPeer(int region = 0, Duration round_trip = {}) {
+    Upstream& peer = peers_.emplace_back();
+    peer.link = LinkId{peers_.size()};
+    peer.region = peer.zone = region;
+    peer.serving = true;
+    peer.heard_at = now_ - 100ms;
+    peer.clock.OnEcho(now_, Stamp(now_ - round_trip));
+    dispatcher_.Add(peer);
+    return peer;
+  }
+  uint64_t Request(bool waits = false) {
+    auto& request = dispatcher_.Open<OpenRequest>(now_ + 175ms);
+    const uint64_t id = request.id;
+    request.waits = waits;
+    dispatcher_.Start(now_, request);
+    return id;
+  }
+  void Wait(Duration length) {
+    const Time end = now_ + length;
+    while (dispatcher_.NextWake() <= end)
+      dispatcher_.OnWake(now_ = std::max(now_, dispatcher_.NextWake()), {});
+    now_ = end;
+  }
+  void Pulse(Upstream& peer) { dispatcher_.OnHeard(now_, peer, peer.sent); }
+  // Whether the answer is passed on.
+  bool Answer(Upstream& peer, uint64_t id, bool provisional = false) {
+    Pulse(peer);
+    OpenRequest* request = dispatcher_.OnAnswer(now_, peer, id, provisional);
+    if (request != nullptr && !provisional) dispatcher_.Close(*request);
+    return request != nullptr;
+  }
+  void Refuse(Upstream& peer, uint64_t id, Refused how,
+              v1::Refusal::Reason reason = v1::Refusal::OVER_HARD_LIMIT) {
+    Pulse(peer);
+    dispatcher_.OnRefusal(now_, peer, id, reason, how);
+  }
+  std::vector<std::string> Sent() { return std::exchange(log_, {}); }
+
+  static constexpr Time kStart{10s};
+  Time now_ = kStart;
+  Dispatcher dispatcher_;
+  std::deque<Upstream> peers_;
+  std::vector<uint64_t> finished_;
+
+ private:
+  static char Name(const Upstream& peer) { return static_cast<char>('a' - 1 + static_cast<int>(peer.link)); }
+  void Log(const std::string& what) {
+    log_.push_back(absl::StrFormat("%.0f %s", Millis(now_ - kStart), what));
+  }
+
+  Upstream* Choose(Time now, OpenRequest& request) override {
+    Upstream* best = nullptr;
+    for (Upstream& peer : peers_) {
+      if (peer.serving && dispatcher_.MayTry(now, request, peer) &&
+          (best == nullptr || peer.Score(now, dispatcher_.rhythm()) < best->Score(now, dispatcher_.rhythm())))
+        best = &peer;
+    }
+    return best;
+  }
+  bool Send(Time /*now*/, OpenRequest& request, Upstream& to) override {
+    Log(absl::StrFormat("send %d %c", request.id, Name(to)));
+    return Dispatcher::MayBounce(request) && request.On(to.link) == nullptr;
+  }
+  void Cancel(const OpenRequest& request, const Upstream& at) override {
+    Log(absl::StrFormat("cancel %d %c", request.id, Name(at)));
+  }
+  void Probe(Time /*now*/, Upstream& peer) override { Log(absl::StrFormat("probe %c", Name(peer))); }
+  void OnHealth(Time /*now*/, Upstream& /*peer*/) override {}
+  void Warn(Time /*now*/, OpenRequest& request) override { Log(absl::StrFormat("warn %d", request.id)); }
+  void Finish(Time /*now*/, OpenRequest& request) override {
+    Log(absl::StrFormat("finish %d %s", request.id, v1::Refusal::Reason_Name(request.reason)));
+    finished_.push_back(request.id);
+  }
+
+  std::vector<std::string> log_;
+};
+
+TEST_F(Rule, AHealthyPeerGetsOneMessage) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request();
+  Wait(5ms);
+  EXPECT_TRUE(Answer(a, 1, true));
+  Wait(100ms);
+  EXPECT_TRUE(Answer(a, 1));
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a"));
+  EXPECT_EQ(dispatcher_.NextWake(), kNever);
+}
+
+TEST_F(Rule, ASilentPeerIsEjectedUntilItHasReadEverything) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  Request();
+  Wait(31ms);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "30 probe a", "30 probe b", "30 send 1 b"));
+  Answer(b, 1);
+  // Only the way out is cut.
+  dispatcher_.OnHeard(now_, a, 0);
+  EXPECT_TRUE(a.Ejected(now_));
+  Pulse(a);
+  EXPECT_FALSE(a.Ejected(now_));
+}
+
+TEST_F(Rule, APeerThatPulsesIsWaitedFor) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request();
+  for (int pulse = 0; pulse < 16; ++pulse) {
+    Wait(10ms);
+    Pulse(a);
+  }
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a"));
+}
+
+TEST_F(Rule, AStallResendsOnlyWhatHasWaitedATimeout) {
+  Upstream& a = AddPeer();
+  AddPeer().heard_at = now_ + 20ms;
+  Request();
+  Wait(20ms);
+  Request();
+  Wait(15ms);
+  Answer(a, 1);
+  Answer(a, 2);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "20 send 2 a", "30 probe a", "30 send 1 b", "35 cancel 1 b"));
+}
+
+TEST_F(Rule, ANodeThatHasItselfStalledGivesItsPeersAPulse) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request();
+  dispatcher_.OnWake(now_ += 45ms, 15ms);
+  Wait(9ms);
+  Answer(a, 1);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a"));
+}
+
+TEST_F(Rule, WhereAllAreSlowTheTimeoutGrows) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  const auto round = [&] {
+    const uint64_t id = Request();
+    Wait(40ms);
+    Answer(a, id);
+    Answer(b, id);
+    return Sent().size();
+  };
+  EXPECT_GT(round(), 1);
+  for (int warm = 0; warm < 30; ++warm) round();
+  EXPECT_EQ(round(), 1);
+}
+
+TEST_F(Rule, NeighboursOfASilentPeerAreDoubtedSoAnotherRegionWins) {
+  AddPeer(0, 20ms);
+  AddPeer(0, 20ms);
+  AddPeer(1, 40ms);
+  Request();
+  Wait(51ms);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "50 probe a", "50 probe b", "50 send 1 c"));
+}
+
+TEST_F(Rule, FromAfarTheHedgeGoesBeforeTheTimeout) {
+  AddPeer(0, 75ms);
+  AddPeer(0, 75ms);
+  Request();
+  Wait(90ms);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "88 probe a", "88 probe b", "88 send 1 b", "88 warn 1"));
+}
+
+TEST_F(Rule, AfterAFaultARequestWithOneChanceGoesToTwoRegions) {
+  Upstream& near = AddPeer(0);
+  AddPeer(1, 90ms);
+  AddPeer(2, 100ms);
+  Request();
+  near.serving = false;
+  dispatcher_.Remove(now_, near);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "0 send 1 b", "0 send 1 c"));
+}
+
+TEST_F(Rule, TheFirstAnswerWinsAndTheLoserIsCancelled) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  Request();
+  Wait(31ms);
+  Sent();
+  EXPECT_TRUE(Answer(a, 1, true));
+  EXPECT_THAT(Sent(), ElementsAre("31 cancel 1 b"));
+  // It crossed the cancel, and is shallower for having begun later.
+  EXPECT_FALSE(Answer(b, 1));
+  EXPECT_TRUE(Answer(a, 1));
+}
+
+TEST_F(Rule, TheBudgetEndsResendsButNotThoseOfAClosedLink) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  for (int request = 0; request < 1000; ++request) Request();
+  Wait(31ms);
+  EXPECT_EQ(b.sent, 750);
+  a.serving = false;
+  dispatcher_.Remove(now_, a);
+  EXPECT_EQ(b.sent, 1000);
+}
+
+TEST_F(Rule, ABounceTriesTheNextPeerAndComesBackAsALastResort) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  Request();
+  a.stated_lag = 1ms;
+  Refuse(a, 1, Refused::kBounced);
+  Refuse(b, 1, Refused::kFinally, v1::Refusal::NO_TIME);
+  Refuse(a, 1, Refused::kBounced);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "0 send 1 b", "0 send 1 a", "0 finish 1 OVER_HARD_LIMIT"));
+}
+
+TEST_F(Rule, AWarningSendsACopyAndTheFirstMayStillWin) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request();
+  Refuse(a, 1, Refused::kStillTrying);
+  EXPECT_TRUE(Answer(a, 1));
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "0 send 1 b", "0 cancel 1 b"));
+}
+
+TEST_F(Rule, WithNoWayLeftTheSenderIsWarnedOnce) {
+  AddPeer();
+  Request();
+  Wait(180ms);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "30 probe a", "30 warn 1", "175 finish 1 NO_TIME"));
+}
+
+TEST_F(Rule, ARequestThatNobodyWillRepeatWaitsForAWay) {
+  Request(true);
+  Wait(25ms);
+  AddPeer();
+  Wait(10ms);
+  EXPECT_THAT(Sent(), ElementsAre("0 warn 1", "30 send 1 a"));
+}
+
+class HostRule : public Rule {
+ protected:
+  HostRule() : Rule(Dispatcher::Peers::kHosts) {}
+};
+
+TEST_F(HostRule, AHostThatPulsesAndIsLateIsHedgedAfterAThirdOfTheTime) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request();
+  for (int pulse = 0; pulse < 6; ++pulse) {
+    Wait(10ms);
+    Pulse(a);
+  }
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "57 send 1 b"));
+}
+
+TEST_F(HostRule, AFailingRankerIsEjectedForLongerEachTimeUnlessItIsTheLast) {
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  for (const Duration length : {30ms, 60ms, 120ms}) {
+    dispatcher_.OnFailure(now_, a);
+    dispatcher_.OnFailure(now_, b);
+    EXPECT_EQ(a.ejected_until, now_ + length);
+    EXPECT_FALSE(b.Ejected(now_));
+    Wait(length);
+  }
+  EXPECT_THAT(Sent(), IsEmpty());
+}
+
+TEST_F(Rule, WhateverPeersDoEachRequestEndsOnceAndResendsStayWithinTheBudget) {
+  for (int peer = 0; peer < 6; ++peer) AddPeer(peer / 2, 20ms * (peer / 2));
+  Random random(7);
+  std::multiset<uint64_t> ended;
+  uint64_t requests = 0;
+  uint64_t refusals = 0;
+  for (int step = 0; step < 200'000; ++step) {
+    Upstream& peer = peers_[random.Next() % peers_.size()];
+    const uint64_t id = requests - random.Next() % 20;
+    if (const double draw = random.Uniform(); draw < 0.2) {
+      requests = Request(random.Uniform() < 0.5);
+    } else if (draw < 0.3) {
+      if (Answer(peer, id)) ended.insert(id);
+    } else if (draw < 0.4) {
+      Answer(peer, id, true);
+    } else if (draw < 0.41) {
+      ++refusals;
+      Refuse(peer, id, static_cast<Refused>(random.Next() % 3), v1::Refusal::NO_TIME);
+    } else {
+      Wait(FromMillis(10 * random.Uniform()));
+    }
+    Sent();
+  }
+  Wait(180ms);
+  ended.insert(finished_.begin(), finished_.end());
+  EXPECT_EQ(ended.size(), requests);
+  EXPECT_EQ(std::set(ended.begin(), ended.end()).size(), requests);
+  EXPECT_EQ(dispatcher_.requests().size(), 0);
+  // Peers that stay away for a deadline are free, and here that is common.
+  EXPECT_LT(dispatcher_.resends(), refusals + requests / 5);
+}
+
+TEST(Upstream, IsAnOutlierOnlyAgainstItsPeersAndFirstForWhatCannotWait) {
+  const Rhythm rhythm = Rhythm::For(180ms);
+  const Upstream prompt{};
+  const Upstream slow{.stated_lag = 12ms};
+  const Upstream slower{.stated_lag = 20ms};
+  EXPECT_TRUE(slow.IsOutlier({}, prompt, 40ms, 0.99, rhythm));
+  EXPECT_TRUE(slow.IsOutlier({}, prompt, 175ms, 0.4, rhythm));
+  EXPECT_FALSE(slow.IsOutlier({}, prompt, 175ms, 0.5, rhythm));
+  EXPECT_FALSE(slower.IsOutlier({}, slow, 40ms, 0, rhythm));
+}
+
+}  // namespace
+}  // namespace tariff

@@ -9,7 +9,8 @@ namespace tariff {
 namespace {
 
 constexpr float kBaselineMemorySeconds = 0.3F;
-// The baselines ahead of one may run this far over. One that is begun and not finished wastes its lane time.
+// The baselines ahead of a new one, and their waits for a core, may run this far over. One that is begun and
+// not finished wastes its lane time.
 constexpr float kQueueOverrun = 0.4F;
 constexpr Compute kMostQueueOverrun{4};
 constexpr size_t kMaxJobs = 4096;
@@ -25,14 +26,13 @@ void Scheduler::NoteBaseline(Time now, Compute cost) {
 }
 
 std::optional<Ledger::Refusal> Scheduler::Shortfall(Time now, const Job& job, Time by, Compute needed,
-                                                    Compute& room) {
+                                                    Compute& room, float duty) {
   if (needed + kMostQueueOverrun <= room) return std::nullopt;
   const Duration span = std::max(by - now, Duration::zero());
   const Compute overrun = std::min((needed - job.BaselineLeft()) * kQueueOverrun, kMostQueueOverrun);
   const Compute by_meter =
       std::max(lanes_.ForBaselines(now, span, (needed + overrun) * 2) - overrun, Compute{});
   const Compute by_clock = lanes_.ByClock(now, span);
-  const float duty = lanes_.Duty(now);
   room = std::min(by_meter, by_clock * duty);
   if (needed <= room && by > now) return std::nullopt;
   // It is the limit that refuses, unless this baseline would be late even alone on a lane without one.
@@ -54,13 +54,14 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
   auto other = jobs_.begin();
   for (; other->get() != &job; ++other) needed += (*other)->BaselineLeft();
   Compute room;
+  const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
   const Duration prompt = Rhythm::For(deadline_).patience + FromMillis(needed.amount);
   const Time by = may_bounce ? std::min(job.due(), now + prompt) : job.due();
-  std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room);
+  std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room, duty);
   for (++other; other != jobs_.end() && !why; ++other) {
     if ((*other)->has_baseline()) continue;
     needed += (*other)->BaselineLeft();
-    why = Shortfall(now, job, (*other)->due(), needed, room);
+    why = Shortfall(now, job, (*other)->due(), needed, room, duty);
   }
   return why;
 }
@@ -87,8 +88,9 @@ void Scheduler::HandBackLateBaselines(Time now) {
   for (size_t index = 0; index < jobs_.size();) {
     const Job& job = *jobs_[index];
     const Compute left = job.BaselineLeft();
-    if (const auto why =
-            left > Compute{} ? Shortfall(now, job, job.due(), ahead + left, room) : std::nullopt) {
+    if (const auto why = left > Compute{}
+                             ? Shortfall(now, job, job.due(), ahead + left, room, lanes_.Duty(now))
+                             : std::nullopt) {
       Refuse(now, jobs_[index], *why);
     } else {
       ahead += left;

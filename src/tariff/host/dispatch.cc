@@ -26,8 +26,9 @@ constexpr float kOverrun = 1.1F;
 int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
   const Compute fixed = work.pace.Fixed(ready.scorer);
   const Compute least = kLeastShare + fixed * kSharesOfFixed;
+  const Compute time_left{Millis(job.due() - now) * work.lanes.Duty(now)};
   float items = std::max(static_cast<float>(ready.stage_items) / static_cast<float>(work.lanes.count()),
-                         std::max(least, Compute{Millis(job.due() - now) * kShareOfTime}) / ready.item_cost);
+                         std::max(least, time_left * kShareOfTime) / ready.item_cost);
   if (!work.lanes.interruptible()) {
     // The other shares wait for the first, so it is short.
     if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)

@@ -157,7 +157,8 @@ void MeteredLanes::NoteDuty(Time now, Duration held, Duration took) {
 
 float MeteredLanes::Duty(Time now) const {
   // Without work to show otherwise, it returns to 1.
-  const float took_ms = took_ms_ + kLongestStallMs + Millis(now - duty_at_) * static_cast<float>(count());
+  const float idle_ms = Millis(now - duty_at_) * static_cast<float>(count() - running_);
+  const float took_ms = std::max(took_ms_, kLongestStallMs) + idle_ms;
   return took_ms / (took_ms + stalled_ms_);
 }
 
@@ -196,11 +197,12 @@ void MeteredLanes::Interrupt(Time now, const Job& job) {
 
 Compute MeteredLanes::Committed(Time now, bool unyielding_only) const {
   const bool skip_optional = unyielding_only && interruptible();
+  const float duty = Duty(now);
   Duration left{};
   for (const State& state : states_) {
     if (!state.running || (skip_optional && state.running->optional())) continue;
     const Running& running = *state.running;
-    left += std::clamp(running.start + running.expected - now, Duration::zero(), running.expected);
+    left += std::clamp(running.expected - Times(now - running.start, duty), {}, running.expected);
   }
   return {Millis(left)};
 }

@@ -110,7 +110,7 @@ void Scheduler::Expire(Time now) {
       Leave(now, {job, v1::Refusal::NO_TIME});
     } else {
       const Compute needed = job->BaselineLeft() + lanes_.Committed(now);
-      Refuse(now, job, Shortfall(now, *job, now, needed, room).value_or(Ledger::Refusal{}));
+      Refuse(now, job, Shortfall(now, *job, now, needed, room, 1).value_or(Ledger::Refusal{}));
     }
   }
 }

@@ -75,8 +75,10 @@ class Scheduler {
 
   // admission.cc
   // Why the baselines due by `by`, which cost `needed` with the `job`'s, cannot be done by then.
-  // The meters are slow to ask, so a pass over the queue carries the `room` that they last gave.
-  std::optional<Ledger::Refusal> Shortfall(Time now, const Job& job, Time by, Compute needed, Compute& room);
+  // The meters are slow to ask, so a pass over the queue carries the `room` that they last gave. Lanes
+  // are taken to get `duty` of the clock.
+  std::optional<Ledger::Refusal> Shortfall(Time now, const Job& job, Time by, Compute needed, Compute& room,
+                                           float duty);
   // Why the job's baseline does not fit beside the others.
   std::optional<Ledger::Refusal> Misfit(Time now, const Job& job, bool may_bounce);
   void Refuse(Time now, JobPtr job, Ledger::Refusal why);

@@ -12,7 +12,6 @@ void AddLabRanker(CLI::App& lab) {
   const auto options = std::make_shared<fennel::ServerOptions>();
   command.add_option("--listen", options->address, "HOST:PORT on loopback, or unix:PATH")->required();
   command.add_flag("--unary", options->unary, "Serve no streams, and report no times");
-  command.add_option("--payload-bytes", options->payload_bytes, "What each request must carry");
   fennel::AddHardwareFlags(command, options->hardware, options->world, "The hardware");
   OnRun(command, [options] { return fennel::ServeRanker(*options); });
 }

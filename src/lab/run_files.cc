@@ -37,8 +37,7 @@ bool ReadAnswer(const Scenario& scenario, const v1::Answer& answer, RecordRow& r
   row.rerank = depth == "rerank";
   if (model == kModelNames.end() || !(row.rerank || depth.empty())) return false;
 
-  // A remote ranker's answer joins its items' payloads, so more may follow.
-  if (!answer.payload().starts_with(fennel::ProofOf(PayloadOf(scenario, row.request)))) return false;
+  if (answer.payload() != fennel::ProofOf(PayloadOf(scenario, row.request))) return false;
   row.version = answer.version();
   row.price = answer.price();
   if (!answer.items().empty() && answer.items_size() != std::ssize(row.items)) return false;

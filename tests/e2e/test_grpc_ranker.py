@@ -11,6 +11,7 @@ duration_s = 7
 warmup_s = 2
 deadline_ms = 600
 host_budget = 0.5
+payload_bytes = 2000
 
 [classes.gpu]
 speed = { light = 2, medium = 4, large = 6, rerank = 7 }

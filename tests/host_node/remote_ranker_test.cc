@@ -47,11 +47,12 @@ TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder
   EXPECT_EQ(second.scorer(), "b");
   EXPECT_THAT(second.items().ids(), ElementsAre(13, 11, 12));
   ASSERT_TRUE(
-      Take(1, 0, 3, "ids: [13, 11, 12] scores: [1, 2, 3] payloads: ['x', 'y', 'z'] qualities: [9, 2, 4]")
+      Take(1, 0, 3,
+           "ids: [13, 11, 12] scores: [1, 2, 3] payloads: ['x', 'y', 'z'] qualities: [9, 2, 4] preface: '>'")
           .ok());
   const Ranked ranked = ranking_.Conclude(deep_);
   EXPECT_THAT(ranked.items, ElementsAre(12, 11));
-  EXPECT_EQ(ranked.payload, "zy");
+  EXPECT_EQ(ranked.payload, ">zy");
   EXPECT_EQ(ranked.quality, 3);
   EXPECT_EQ(ranked.score, 2.5);
 

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "fennel/daemon/conditions.h"
-#include "fennel/scoring.h"
+#include "fennel/ranker.h"
 #include "tariff/net/address.h"
 #include "tariff/net/signal_watch.h"
 #include "tariff/v1/ranker.grpc.pb.h"
@@ -99,8 +99,6 @@ class Service final : public v1::Ranker::Service {
     const v1::RankRequest& request = call.request();
     const absl::StatusOr<Features> features = ReadFeatures(request);
     if (!features.ok()) return features.status();
-    if (request.payload().size() != options_.payload_bytes)
-      return absl::InvalidArgumentError("the payload has the wrong size");
     const std::optional<ScorerId> scorer = FindScorer(call.scorer());
     if (!scorer) return absl::UnimplementedError("Fennel's ranker does not have this scorer");
 
@@ -118,6 +116,7 @@ class Service final : public v1::Ranker::Service {
       response.add_scores(ScoreOf(key));
       response.add_qualities(static_cast<float>(candidates.ItemQuality(key)));
     }
+    response.set_preface(ProofOf(request.payload()));
     const Hardware& hardware = options_.hardware;
     const double item_us = TrueItemUs(request.request_id(), features->history, *scorer, hardware.cost_jitter);
     return RoundUp(static_cast<double>(keys.size()) * item_us / (hardware.speed[*scorer] * speed_factor_));

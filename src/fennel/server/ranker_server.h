@@ -15,8 +15,6 @@ struct ServerOptions {
   std::filesystem::path world;
   // Serves only Score, and reports no times, as the simplest ranker would.
   bool unary = false;
-  // A request with a payload of another size is malformed.
-  size_t payload_bytes = 0;
 };
 
 // Serves Fennel's ranker as tariff.v1.Ranker, on gRPC's own library, until SIGTERM or SIGINT. A call returns

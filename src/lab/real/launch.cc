@@ -97,7 +97,6 @@ std::filesystem::path Launch::File(std::string_view kind, NodeId node) const {
 std::vector<std::string> Launch::RankerCommand(NodeId host) const {
   Words words{{TariffPath(), "lab", "ranker"}};
   words.Add("--listen", RankerAddress(*this, host));
-  words.Add("--payload-bytes", scenario.payload_bytes);
   if (options.grpc_ranker == "unary") words.Add("--unary");
   AddHardware(*this, host, words);
   return words.all;

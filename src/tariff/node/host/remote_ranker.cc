@@ -76,6 +76,7 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
   Ranked ranked;
   const auto best = Best(stages_[depth.stages.size() - 1], depth.stages.back().items, ranker_.answer_items());
   if (best.empty()) return ranked;
+  ranked.payload = best.front().response().preface();
   float scores = 0;
   float qualities = 0;
   float weights = 0;

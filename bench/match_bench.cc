@@ -5,7 +5,6 @@
 #include "lab/layout.h"
 #include "lab/traffic.h"
 #include "tariff/gateway/estimator.h"
-#include "tariff/matcher/gain_learner.h"
 #include "tariff/matcher/market.h"
 #include "tariff/policy/allowances.h"
 
@@ -48,7 +47,6 @@ void EstimateAndMatch(benchmark::State& state) {
   fennel::ValueModel model;
   Estimator estimator(&model);
   estimator.Adopt(snapshot);
-  GainLearner gains(1);
   std::vector<PoolView> pools = PoolsOf(*snapshot);
   const std::unique_ptr<Market> market = MakePricedMarket();
   Time now;
@@ -60,7 +58,6 @@ void EstimateAndMatch(benchmark::State& state) {
     wire::Work& work = works[next++ % works.size()];
     work.clear_item_cost_us();
     benchmark::DoNotOptimize(estimator.Estimate(work));
-    gains.Correct(snapshot->catalog(), work);
     if (const std::optional<Match> match = market->Choose(now, pools, work, FromMillis(175))) {
       pools[match->pool].hosts[match->host].Charge(now, match->cost, match->baseline_cost);
     }

@@ -19,7 +19,7 @@ struct DemoFlags {
 
   absl::StatusOr<lab::Scenario> Scenario() const {
     absl::StatusOr<lab::Scenario> read =
-        scenario.empty() ? lab::DemoScenario() : lab::ReadRunnableScenario(scenario);
+        scenario.empty() ? lab::DemoScenario() : lab::ReadScenario(scenario);
     if (read.ok()) read->cell_hosts = cell_hosts.value_or(read->cell_hosts);
     return read;
   }

@@ -25,6 +25,7 @@ int main(int argc, char** argv) {
   tariff::cli::AddRankAndExplain(app);
   tariff::cli::AddPolicy(app);
   tariff::cli::AddOverrides(app);
+  tariff::cli::AddModel(app);
   tariff::cli::AddCerts(app);
   tariff::cli::AddHost(app);
   tariff::cli::AddStore(app);

@@ -71,6 +71,7 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
   struct Flags : GatewayOptions {
     std::string model = "none";
     std::string world;
+    double noise = 0;
   };
   const auto flags = std::make_shared<Flags>();
   flags->make = std::cref(parts.gateway);
@@ -78,7 +79,7 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
       AddRole(app, "gateway", "Serve the public API, and route requests to cells", Kind::kRouter,
               [flags](Node& node, const NodeOptions&) {
                 if (flags->model == "none") return RunGateway(node, *flags, nullptr);
-                fennel::ValueModel model;
+                fennel::ValueModel model(flags->noise);
                 const auto watch = fennel::WatchConditions(node.loop(), flags->world,
                                                            [&](const auto& now) { model.SetBias(now.bias); });
                 return watch.ok() ? RunGateway(node, *flags, &model) : watch.status();
@@ -102,6 +103,9 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
   command
       .add_option("--world", flags->world, "File of errors for Fennel's model to make, read again on SIGHUP")
       ->type_name("FILE");
+  command
+      .add_option("--estimate-noise", flags->noise, "Sigma of a log-normal error for Fennel's model to make")
+      ->check(CLI::Range(0.0, 10.0));
 }
 
 void AddMatcher(CLI::App& app, const lab::Parts& parts) {

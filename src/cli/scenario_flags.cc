@@ -61,7 +61,7 @@ void ScenarioFlags::AddTo(CLI::App& command) {
 absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
   const absl::StatusOr<std::filesystem::path> path = Pick();
   if (!path.ok()) return path.status();
-  absl::StatusOr<lab::Scenario> read = lab::ReadRunnableScenario(*path);
+  absl::StatusOr<lab::Scenario> read = lab::ReadScenario(*path);
   if (!read.ok()) return read;
   lab::Scenario& scenario = *read;
   scenario.seed = seed.value_or(scenario.seed);

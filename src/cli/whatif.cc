@@ -30,7 +30,7 @@ absl::StatusOr<whatif::Subject> ReadSubject(const Flags& flags) {
     return absl::InvalidArgumentError("--fleet goes with a log; a scenario has its own");
   std::optional<lab::Scenario> scenario;
   if (const std::string& path = is_scenario ? flags.input : flags.fleet; !path.empty()) {
-    absl::StatusOr<lab::Scenario> read = lab::ReadRunnableScenario(path);
+    absl::StatusOr<lab::Scenario> read = lab::ReadScenario(path);
     if (!read.ok()) return read.status();
     scenario = *std::move(read);
   }

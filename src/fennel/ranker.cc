@@ -26,7 +26,8 @@ class ScoredRanking final : public Ranking {
                 const tariff::Catalog& catalog)
       : Ranking(request.request_id(), features.history, catalog),
         candidates_(request.request_id(), features),
-        proof_(ProofOf(request.payload())) {}
+        proof_(ProofOf(request.payload())),
+        reports_quality_(!request.receipt()) {}
 
   void Open(const tariff::Depth& depth, int stage) override {
     scorers_[stage] = Identify(depth.stages[stage].scorer);
@@ -58,6 +59,7 @@ class ScoredRanking final : public Ranking {
   tariff::Ranked Conclude(const tariff::Depth& depth) override {
     tariff::Ranked ranked = Answer(candidates_, Scored(depth, depth.stages.size() - 1));
     ranked.payload = proof_;
+    if (!reports_quality_) ranked.quality.reset();
     return ranked;
   }
 
@@ -68,6 +70,7 @@ class ScoredRanking final : public Ranking {
 
   Candidates candidates_;
   std::string proof_;
+  bool reports_quality_;
   std::array<std::optional<ScorerId>, tariff::kMaxStages> scorers_;
   // The first stage's are in `candidate_keys_`, and the others' in `kept_`.
   std::array<std::span<Key>, tariff::kMaxStages> keys_;
@@ -81,7 +84,8 @@ class SkippedRanking final : public Ranking {
                  const tariff::Catalog& catalog)
       : Ranking(request.request_id(), features.history, catalog),
         features_(features),
-        proof_(ProofOf(request.payload())) {}
+        proof_(ProofOf(request.payload())),
+        reports_quality_(!request.receipt()) {}
 
   void Open(const tariff::Depth& /*depth*/, int /*stage*/) override {}
   absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
@@ -89,7 +93,7 @@ class SkippedRanking final : public Ranking {
   tariff::Ranked Conclude(const tariff::Depth& depth) override {
     tariff::Ranked ranked;
     ranked.payload = proof_;
-    if (const std::optional<int> own = MatchDepth(catalog(), depth)) {
+    if (const std::optional<int> own = MatchDepth(catalog(), depth); own && reports_quality_) {
       ranked.quality = ExpectedQuality(features_.breadth, features_.ambiguity)[*own];
     }
     return ranked;
@@ -98,6 +102,7 @@ class SkippedRanking final : public Ranking {
  private:
   Features features_;
   std::string proof_;
+  bool reports_quality_;
 };
 
 }  // namespace

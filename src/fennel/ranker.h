@@ -35,8 +35,8 @@ class Ranking : public tariff::Ranking {
 // Shows that a payload reached the ranker whole: the payload itself if it is short, and else its hash.
 std::string ProofOf(std::string_view payload);
 
-// Serves any catalog made of Fennel's scorers. Its rankings are fennel::Rankings. Each answer reports its
-// quality and carries the proof of the request's payload back.
+// Serves any catalog made of Fennel's scorers. Its rankings are fennel::Rankings. Each answer carries the
+// proof of the request's payload back, and reports its quality unless the caller is to report that.
 class Ranker : public tariff::Ranker {
  public:
   enum class Mode {

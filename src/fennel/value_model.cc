@@ -1,9 +1,17 @@
 #include "fennel/value_model.h"
 
+#include <cmath>
+#include <numbers>
+
 #include "fennel/catalog.h"
 #include "fennel/quality_table.h"
 
 namespace fennel {
+
+double Normal(tariff::Random& random) {
+  const double radius = std::sqrt(-2 * std::log(1 - random.Uniform()));
+  return radius * std::cos(2 * std::numbers::pi * random.Uniform());
+}
 
 void ValueModel::Adopt(const tariff::Catalog& catalog) {
   depths_.clear();
@@ -26,11 +34,16 @@ absl::Status ValueModel::Estimate(const tariff::v1::RankRequest& request, std::s
   if (!features.ok()) return features.status();
 
   Qualities believed = ExpectedQuality(features->breadth, features->ambiguity);
-  if (bias_.gain != kAllOnes) {
+  ByScorer errors = bias_.gain;
+  if (noise_ > 0) {
+    tariff::Random random(tariff::Random::Mix(~request.request_id()));
+    for (double& error : errors) error *= std::exp(noise_ * (Normal(random) - noise_ / 2));
+  }
+  if (errors != kAllOnes) {
     const Qualities truth = believed;
     for (const KnownDepth& depth : depths_) {
       const float gain = truth[depth.own] - truth[depth.parent];
-      believed[depth.own] = believed[depth.parent] + gain * static_cast<float>(bias_.gain[depth.last_scorer]);
+      believed[depth.own] = believed[depth.parent] + gain * static_cast<float>(errors[depth.last_scorer]);
     }
   }
   for (const KnownDepth& depth : depths_) quality[depth.index] = believed[depth.own];

@@ -3,9 +3,13 @@
 #include <vector>
 
 #include "fennel/world.h"
+#include "tariff/economy/random.h"
 #include "tariff/economy/value_model.h"
 
 namespace fennel {
+
+// Of mean 0 and deviation 1.
+double Normal(tariff::Random& random);
 
 // How wrong the value model is, as a factor for each scorer.
 struct Bias {
@@ -20,6 +24,9 @@ struct Bias {
 // Fennel's, so the policy's figures stand for those.
 class ValueModel final : public tariff::ValueModel {
  public:
+  // `noise` is the sigma of a log-normal error, with mean 1, on what each scorer adds to each request.
+  explicit ValueModel(double noise = 0) : noise_(noise) {}
+
   void SetBias(const Bias& bias) { bias_ = bias; }
 
   void Adopt(const tariff::Catalog& catalog) override;
@@ -38,6 +45,7 @@ class ValueModel final : public tariff::ValueModel {
     ScorerId own;
   };
 
+  double noise_;
   Bias bias_;
   std::vector<KnownDepth> depths_;  // parents first
   std::vector<KnownScorer> scorers_;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "fmt/format.h"
-
 namespace tariff::lab {
 namespace {
 
@@ -42,18 +40,6 @@ int64_t Scenario::Lanes(std::optional<int> region) const {
     for (int c = 0; c < class_count(); ++c) lanes += int64_t{regions[r].hosts[c]} * classes[c].lanes;
   }
   return lanes;
-}
-
-absl::StatusOr<Scenario> ReadRunnableScenario(const std::filesystem::path& path) {
-  absl::StatusOr<Scenario> scenario = ReadScenario(path);
-  if (!scenario.ok()) return scenario;
-  const auto refuse = [&](std::string_view key) {
-    return absl::UnimplementedError(fmt::format("{}: the lab cannot run with `{}`", path.string(), key));
-  };
-  if (scenario->value_model != Scenario::ValueModel::kExact) return refuse("value_model");
-  if (scenario->estimate_noise != 0) return refuse("estimate_noise");
-  if (scenario->outcomes) return refuse("outcomes");
-  return scenario;
 }
 
 }  // namespace tariff::lab

@@ -158,8 +158,6 @@ struct Scenario {
 // An error starts with SOURCE:LINE.
 absl::StatusOr<Scenario> ParseScenario(std::string_view text, std::string_view source = "scenario");
 absl::StatusOr<Scenario> ReadScenario(const std::filesystem::path& path);
-// The same, but refuses a key that a run would ignore.
-absl::StatusOr<Scenario> ReadRunnableScenario(const std::filesystem::path& path);
 // A file that parses back to the same scenario.
 std::string FormatScenario(const Scenario& scenario);
 

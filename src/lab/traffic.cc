@@ -51,6 +51,7 @@ v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request) 
   message.set_user_id(request.user);
   message.set_surface(scenario.surfaces[request.surface].name);
   message.set_value(request.value);
+  message.set_receipt(scenario.outcomes.has_value());
   fennel::WriteFeatures({request.breadth, request.ambiguity, request.history}, message);
   if (scenario.payload_bytes > 0) message.mutable_payload()->assign(PayloadOf(scenario, request));
   return message;

@@ -19,12 +19,16 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   const Catalog catalog(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value());
   wire::Work work;
   work.mutable_request()->set_surface("a \"{}\"\nb");
+  v1::Answer answer;
+  answer.mutable_measured()->set_baseline_quality(0.5);
+  answer.mutable_explanation()->set_stop(v1::Explanation::PRICE);
+  answer.mutable_explanation()->add_steps()->set_depth("400_none");
   work.add_gain(0);
   work.add_gain(0.25);
   auto log = DecisionLog::Open(folder / "d.jsonl", kBound).value();
   for (int id = 1; id <= 1000; ++id) {
     work.mutable_request()->set_request_id(id);
-    log->Write({catalog, work, v1::Answer(), 0.5});
+    log->Write({catalog, work, answer});
   }
   log.reset();
 
@@ -37,6 +41,8 @@ TEST(DecisionLog, KeepsTheNewestAsJsonWithinItsBound) {
   EXPECT_EQ(last["surface"], work.request().surface());
   EXPECT_EQ(last["estimated_gain"]["400_none"], 0.25);
   EXPECT_EQ(last["baseline_quality"], 0.5);
+  EXPECT_EQ(last["stop"], "price");
+  EXPECT_EQ(last["next_step"]["depth"], "400_none");
   EXPECT_FALSE(DecisionLog::Open(folder / "d.jsonl" / "below", kBound).ok());
   fs::remove_all(folder);
 }

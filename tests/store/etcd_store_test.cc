@@ -49,6 +49,18 @@ TEST(EtcdStore, SwapsOnlyFromTheNewestVersionAndKeepsOperatorsChanges) {
   EXPECT_EQ(marks(10, 0), "");
 }
 
+TEST(EtcdStore, KeepsTheLatestModelsAndNeverReplacesOne) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  EXPECT_TRUE(client.Models().empty());
+  EXPECT_TRUE(client.SaveModel(1, "a").ok());
+  EXPECT_TRUE(client.SaveModel(2, "b").ok());
+  EXPECT_TRUE(absl::IsAlreadyExists(client.SaveModel(2, "other")));
+  EXPECT_TRUE(client.SaveModel(1 + kKeptModels, "c").ok());
+  EXPECT_THAT(client.Models(), testing::ElementsAre("c", "b"));
+}
+
 TEST(EtcdStore, ARepeatedWriteKnowsItsOwnSuccessAfterLaterWrites) {
   Members members(1);
   members.Create();

@@ -74,6 +74,18 @@ std::vector<SnapshotPtr> Client::History(uint64_t at_most, int limit) {
   return history.value_or(std::vector<SnapshotPtr>());
 }
 
+absl::Status Client::SaveModel(uint64_t number, const std::string& bytes) {
+  return Await<absl::Status>([&](auto done) { store_->SaveModel(number, bytes, done); });
+}
+
+std::vector<std::string> Client::Models() {
+  absl::StatusOr<std::vector<std::string>> models;
+  EXPECT_TRUE(Eventually([&] {
+    return (models = Await<decltype(models)>([&](auto done) { store_->ReadModels(done); })).ok();
+  })) << models.status();
+  return models.value_or(std::vector<std::string>());
+}
+
 SnapshotPtr Client::Newest() {
   absl::StatusOr<SnapshotPtr> read;
   EXPECT_TRUE(Eventually([&] { return (read = Read()).ok(); })) << read.status();

@@ -69,7 +69,8 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   } else if (node.kind == Node::Kind::kGateway) {
     words.Add("--number", node.number);
     words.Add("--seeds", layout.SeedsOf(id));
-    words.Add("--model", "fennel");
+    words.Add("--model", launch.scenario.value_model == Scenario::ValueModel::kNone ? "none" : "fennel");
+    words.Add("--estimate-noise", launch.scenario.estimate_noise);
     words.Add("--world", launch.World(id));
     if (!launch.options.plaintext) words.Add("--tls");
   } else {

@@ -85,6 +85,9 @@ void Load::OnTimer(Time now) {
   WatchForStall(now);
   serving_ = client_->Serving();
   for (; next_ && zero_ + next_->due <= now; next_ = traffic_.Next()) Send(*next_);
+  if (std::optional<v1::RankRequest> report = outcomes_.TakeDue(now)) {
+    client_->Rank(*std::move(report), now + scenario_.deadline, [](Time, v1::RankResponse&&) {});
+  }
   due_ = next_ ? std::min(zero_ + next_->due, now + kHeartbeat) : now + kHeartbeat;
   // As with requests that a user's threads hand to the library, those of a busy loop wait for its next turn.
   due_ = std::max(due_, loop_.turns().After(now));
@@ -112,6 +115,7 @@ void Load::Finish(uint64_t serial, Time now, v1::RankResponse response) {
     if (now >= zero_ + request->due + scenario_.deadline)
       response.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
   }
+  outcomes_.OnResponse(now, *request, response);
   RecordRow row = MakeRecordRow(scenario_, *request, now - zero_, response);
   row.client_stall = stalls_.LongestSince(zero_ + request->due);
   request.reset();

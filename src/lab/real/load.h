@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "lab/outcomes.h"
 #include "lab/real/launch.h"
 #include "lab/real/stall_meter.h"
 #include "lab/run_files.h"
@@ -42,6 +43,7 @@ class Load {
 
   const Scenario& scenario_;
   Traffic traffic_;
+  OutcomeReporter outcomes_{scenario_};
   std::optional<Request> next_;
   Time zero_ = kNever;
   Time due_ = Now();

@@ -36,7 +36,8 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
       engine_.paths().SetRoundTrip(region, other, room_.BetweenSites(scenario.RoundTrip(region, other)));
     }
   }
-  for (const NodeId gateway : layout_.Find(Node::Kind::kGateway)) models_.try_emplace(gateway);
+  for (const NodeId gateway : layout_.Find(Node::Kind::kGateway))
+    models_.try_emplace(gateway, scenario.estimate_noise);
   for (NodeId node = 0; node < layout_.size(); ++node) {
     MachineSpec spec = SpecOf(layout_.nodes[node]);
     room_.Equip(layout_.nodes[node], spec);
@@ -117,6 +118,9 @@ std::shared_ptr<Role> Fleet::BootGateway(NodeId id, Machine& machine) {
   config.coordinators = coordinators_[node.region];
   config.seeds = layout_.SeedsOf(id);
   config.seed = machine.random().Next();
+  if (scenario_.value_model == Scenario::ValueModel::kNone) {
+    return parts().gateway(std::move(config), machine.network(), nullptr);
+  }
   ValueModel& own = models_.at(id);
   std::unique_ptr<ValueModel> model =
       options_.wrap_value_model ? options_.wrap_value_model(node, own) : nullptr;

@@ -43,6 +43,24 @@ class StoreCluster::Client final : public Store {
                   [&cluster = cluster_, watcher](Time) { cluster.watchers_.push_back(watcher); });
   }
 
+  void SaveModel(uint64_t number, std::string bytes, Callback<absl::Status> done) override {
+    const auto save = [&models = cluster_.models_, number, bytes = std::move(bytes)] {
+      if (!models.emplace(number, bytes).second) return absl::AlreadyExistsError("the number is taken");
+      std::erase_if(models, [&](const auto& model) { return model.first + kKeptModels <= number; });
+      return absl::OkStatus();
+    };
+    Call<absl::Status>(save, std::move(done));
+  }
+
+  void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>> done) override {
+    const auto read = [&models = cluster_.models_] {
+      std::vector<std::string> list;
+      for (const auto& [number, bytes] : models) list.insert(list.begin(), bytes);
+      return list;
+    };
+    Call<absl::StatusOr<std::vector<std::string>>>(read, std::move(done));
+  }
+
  private:
   // Sends a task to the process that made this client, if it still lives.
   struct WayBack {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -72,6 +73,7 @@ class StoreCluster {
   Instant election_at_ = kEndOfTime;
   std::vector<Write> in_doubt_;  // taken by a leader that had lost its majority
   std::vector<SnapshotPtr> versions_;
+  std::map<uint64_t, std::string> models_;
   std::vector<Watcher> watchers_;
 };
 

@@ -34,11 +34,17 @@ void Users::Send(const Request& request) {
       ->Rank(machine_.ToLocal(machine_.now()), ToRankRequest(scenario_, request),
              machine_.ToLocal(start_ + request.due) + scenario_.deadline,
              [this, number](Time, v1::RankResponse&& response) { Receive(number, response); });
+  const Time now = machine_.ToLocal(machine_.now());
+  if (std::optional<v1::RankRequest> report = outcomes_.TakeDue(now)) {
+    static_cast<Caller*>(machine_.role())
+        ->Rank(now, *std::move(report), now + scenario_.deadline, [](Time, v1::RankResponse&&) {});
+  }
 }
 
 void Users::Receive(uint64_t number, const v1::RankResponse& response) {
   std::optional<Request>& request = open_.at(number - first_open_);
   const Duration received = machine_.now() - start_;
+  outcomes_.OnResponse(machine_.ToLocal(machine_.now()), *request, response);
   if (observer_) observer_(*request, received, response);
   sink_.Add(MakeRecordRow(scenario_, request.value(), received, response));
   request.reset();

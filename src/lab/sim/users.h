@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "lab/outcomes.h"
 #include "lab/run_files.h"
 #include "lab/sim/machine.h"
 #include "lab/traffic.h"
@@ -37,6 +38,7 @@ class Users {
   Source source_;
   RunSink& sink_;
   Observer observer_;
+  OutcomeReporter outcomes_{scenario_};
   Instant start_{};
   std::optional<Request> next_;
   std::deque<std::optional<Request>> open_;

@@ -66,6 +66,10 @@ void KeepOverrides(const Policy& old, Policy& policy, Names& kept) {
     policy.set_shadow(old.shadow());
     kept.Add("the pin to " + old.pinned_depth());
   }
+  if (old.learning().has_frozen_model() && !policy.learning().has_frozen_model()) {
+    policy.mutable_learning()->set_frozen_model(old.learning().frozen_model());
+    kept.Add(absl::StrCat("the freeze at model ", old.learning().frozen_model()));
+  }
   for (const auto& floor : old.price_floors()) {
     if (!Covers(policy, floor) || std::ranges::count(policy.price_floors(), FloorKey(floor), FloorKey) > 0)
       continue;
@@ -142,6 +146,9 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       policy.set_shadow(request.pin().shadow());
       return absl::OkStatus();
     case Request::kFreeze:
+      policy.mutable_learning()->clear_frozen_model();
+      if (request.freeze().has_model()) policy.mutable_learning()->set_frozen_model(request.freeze().model());
+      return absl::OkStatus();
     case Request::EDIT_NOT_SET:
       break;
   }
@@ -241,6 +248,7 @@ void ClearOverrides(Policy& policy) {
   policy.clear_price_floors();
   policy.clear_pinned_depth();
   policy.clear_shadow();
+  if (policy.has_learning()) policy.mutable_learning()->clear_frozen_model();
 }
 
 }  // namespace tariff

@@ -61,6 +61,19 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
   for (const auto& hardware : region.classes()) CollectClass(region.name(), hardware, sink);
 }
 
+void CollectLearning(const wire::LearningStatus& status, MetricSink& sink) {
+  sink.Gauge("tariff_fleet_model", "The learned model in force, or 0.", status.model());
+  sink.Gauge("tariff_fleet_outcomes_per_second", "Outcomes that reach the learner.", status.outcome_rate());
+  sink.Gauge("tariff_fleet_explore_share", "The share of requests that explore.", status.explore_share());
+  if (!status.has_holdout()) return;
+  sink.Gauge("tariff_fleet_holdout_quality", "The holdout's mean quality, weighted by value.",
+             status.holdout().quality());
+  sink.Gauge("tariff_fleet_lift", "The other users' mean quality less the holdout's.",
+             status.holdout().lift());
+  sink.Gauge("tariff_fleet_lift_margin", "Half the width of the lift's 95% interval.",
+             status.holdout().margin());
+}
+
 }  // namespace
 
 void CollectFleet(const Status& status, MetricSink& sink) {
@@ -89,6 +102,7 @@ void CollectFleet(const Status& status, MetricSink& sink) {
                  {{"scorer", scorer.name()}, {"of", of}});
     }
   }
+  if (status.has_learning()) CollectLearning(status.learning(), sink);
   for (const auto& region : status.regions()) CollectRegion(region, sink);
 }
 

@@ -167,12 +167,11 @@ void AddAnswers(const wire::Policy& policy, const std::vector<RegionSurvey>& sur
   for (int index = 0; index < policy.scorers_size(); ++index) {
     RegionSurvey::Errors sum;
     for (const RegionSurvey& region : surveys) {
-      sum.gain += region.errors_by_scorer[index].gain;
       sum.cost += region.errors_by_scorer[index].cost;
     }
     Status::Scorer& scorer = *status.add_scorers();
     scorer.set_name(policy.scorers(index).name());
-    scorer.set_gain_ratio(all > 0 ? 1 + sum.gain / all : 1);
+    scorer.set_gain_ratio(1);
     scorer.set_cost_ratio(all > 0 ? 1 + sum.cost / all : 1);
   }
 }

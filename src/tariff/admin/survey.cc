@@ -162,7 +162,6 @@ class Surveyor {
     }
     for (int scorer = 0; scorer < policy_.scorers_size(); ++scorer) {
       RegionSurvey::Errors& errors = region.errors_by_scorer[scorer];
-      if (scorer < report.gain_ratio_size()) errors.gain += all * (report.gain_ratio(scorer) - 1);
       if (scorer < report.cost_ratio_size()) errors.cost += all * (report.cost_ratio(scorer) - 1);
     }
   }

@@ -30,7 +30,6 @@ struct RegionSurvey {
   };
   // Sums over answers of how far each ratio is from 1.
   struct Errors {
-    double gain = 0;
     double cost = 0;
   };
   struct Traffic {

@@ -11,6 +11,7 @@
 #include "absl/strings/str_replace.h"
 #include "absl/time/time.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/learning_text.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff {
@@ -26,25 +27,6 @@ std::string Line(std::string text) {
   std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
   absl::StripTrailingAsciiWhitespace(&text);
   return text + "\n";
-}
-
-// `sides` has a letter for each column: l aligns it left, and r right.
-std::string Table(std::string_view sides, const std::vector<Row>& rows) {
-  std::vector<int> widths(sides.size());
-  for (const Row& row : rows) {
-    for (size_t column = 0; column < row.size(); ++column)
-      widths[column] = std::max(widths[column], static_cast<int>(row[column].size()));
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    std::string line;
-    for (size_t column = 0; column < row.size(); ++column) {
-      absl::StrAppendFormat(&line, "%*s  ", sides[column] == 'l' ? -widths[column] : widths[column],
-                            row[column]);
-    }
-    text += Line(std::move(line));
-  }
-  return text;
 }
 
 std::string Fixed(double number, int digits) { return absl::StrFormat("%.*f", digits, number); }
@@ -120,6 +102,7 @@ std::string Heading(const Status& status) {
       rows.push_back({"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " +
                                       region.name() + " may be spending"});
   }
+  if (status.has_learning()) std::ranges::move(LearningRows(status.learning()), std::back_inserter(rows));
   if (!status.pinned_depth().empty())
     rows.push_back({status.shadow() ? "Shadow mode" : "PINNED", "serves " + status.pinned_depth()});
   if (!status.drained().empty())
@@ -233,6 +216,24 @@ std::string FormatExplanation(const v1::Answer& answer) {
 }
 
 }  // namespace
+
+std::string Table(std::string_view sides, const std::vector<Row>& rows) {
+  std::vector<int> widths(sides.size());
+  for (const Row& row : rows) {
+    for (size_t column = 0; column < row.size(); ++column)
+      widths[column] = std::max(widths[column], static_cast<int>(row[column].size()));
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      absl::StrAppendFormat(&line, "%*s  ", sides[column] == 'l' ? -widths[column] : widths[column],
+                            row[column]);
+    }
+    text += Line(std::move(line));
+  }
+  return text;
+}
 
 std::string FormatStatus(const Status& status) {
   return absl::StrCat(Heading(status), "\n", Regions(status), "\n", Classes(status), "\n", Footer(status));

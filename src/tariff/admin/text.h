@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "tariff/admin/shortfall.h"
 #include "tariff/economy/units.h"
@@ -10,6 +11,9 @@
 namespace tariff {
 
 // What the commands print for a person. Text from the fleet reaches the terminal without control characters.
+
+// `sides` has a letter for each column: l aligns it left, and r right.
+std::string Table(std::string_view sides, const std::vector<std::vector<std::string>>& rows);
 
 std::string FormatStatus(const wire::FleetStatus& status);
 std::string FormatHistory(const wire::ChangeHistory& history);

@@ -8,6 +8,7 @@
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/election.h"
+#include "tariff/control/learning_desk.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
@@ -66,7 +67,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         store_(store, config_.new_fleet,
                [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
         quorum_(*this, network, config_.name, config_.peers.size()),
-        desk_(network, store, store_, quorum_) {}
+        desk_(network, store, store_, quorum_),
+
+        learning_(*this, store, config_.name, config_.learning) {}
 
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
@@ -148,6 +151,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   StoreLink store_;
   Quorum quorum_;
   OperatorDesk desk_;
+  LearningDesk learning_;
   ReportBook reports_;
   Election election_;
   std::map<std::string, Colleague> colleagues_;
@@ -186,6 +190,7 @@ void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
 }
 
 void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
   if (Version{peer.hello.version()} > version() && store_.Reachable(now)) {
@@ -290,6 +295,7 @@ void MeshCoordinator::OnTick(Time now) {
   TakeOffer(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
+  learning_.Tick(now);
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
@@ -428,7 +434,9 @@ wire::FleetStatus MeshCoordinator::Status(Time now) const {
   for (const auto& [name, colleague] : colleagues_) {
     view.coordinators.push_back({name, colleague.region, colleague.version, now - colleague.heard_at});
   }
-  return MakeStatus(*snapshot(), view);
+  wire::FleetStatus status = MakeStatus(*snapshot(), view);
+  learning_.Describe(now, status);
+  return status;
 }
 
 void MeshCoordinator::Collect(MetricSink& sink) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -21,6 +22,8 @@ struct CoordinatorConfig {
   // Becomes the fleet's identity if the store has none. Not 0, and random wherever two fleets could meet.
   uint64_t new_fleet = 1;
   uint64_t seed = 0;
+  // How the learner's rounds run. A daemon gives them a thread.
+  std::launch learning = std::launch::deferred;
 };
 
 // Passes versions down, sums reports up, answers operators, and plans while it is the elected one.

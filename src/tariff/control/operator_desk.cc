@@ -38,7 +38,7 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const std::string& author,
     if (changes_.size() == 1) Begin(now);
     return;
   }
-  if (!request.has_read() && !request.has_history()) {
+  if (!request.has_read() && !request.has_history() && !request.has_models()) {
     return fail(absl::UnimplementedError("the coordinator does not know this kind of request"));
   }
   ++queries_;
@@ -46,6 +46,7 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const std::string& author,
     --queries_;
     Respond(caller, tag, answer.ok() ? *std::move(answer) : FailedResponse(answer.status()));
   };
+  if (request.has_models()) return Models(done);
   request.has_read() ? Read(now, done) : History(request.history(), done);
 }
 
@@ -93,6 +94,16 @@ void OperatorDesk::History(const wire::AdminRequest::History& request, std::func
                    *response.mutable_history() = MakeHistory(request, *versions);
                    done(std::move(response));
                  });
+}
+
+void OperatorDesk::Models(std::function<void(Answer)> done) {
+  store_.ReadModels(
+      [done = std::move(done)](Time /*at*/, const absl::StatusOr<std::vector<std::string>>& read) {
+        if (!read.ok()) return done(Unavailable(read.status()));
+        wire::AdminResponse response;
+        response.mutable_models()->mutable_models()->Add(read->begin(), read->end());
+        done(std::move(response));
+      });
 }
 
 // A swap that succeeds proves that the known version was the newest, which saves a read.

@@ -39,6 +39,7 @@ class OperatorDesk {
   using Answer = absl::StatusOr<wire::AdminResponse>;
 
   void Read(Time now, std::function<void(Answer)> done);
+  void Models(std::function<void(Answer)> done);
   void History(const wire::AdminRequest::History& request, std::function<void(Answer)> done);
   // These work on the first change. `fresh` means that `current` was read after the request arrived.
   void Begin(Time now);

@@ -11,6 +11,9 @@ inline constexpr float kMaxQuality = 1e9F;
 inline constexpr float kMinItemCostUs = 1e-4F;
 inline constexpr float kMaxItemCostUs = 1e8F;
 
+inline constexpr int kMaxFeatures = 1024;
+inline constexpr size_t kMaxSurfaceBytes = 64;
+
 // Gives `work` the policy's mean gains and costs in place of an estimate.
 void MakeBlind(const Catalog& catalog, wire::Work& work);
 

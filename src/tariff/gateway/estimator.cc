@@ -69,6 +69,9 @@ void Estimator::Adopt(const SnapshotPtr& snapshot) {
   quality_.resize(snapshot->catalog().depth_count());
   item_cost_us_.resize(snapshot->catalog().scorer_count());
   if (model_ != nullptr) model_->Adopt(snapshot->catalog());
+  observer_.Adopt(snapshot);
+  experiments_.Adopt(snapshot);
+  LayOutModel();
 }
 
 // A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
@@ -77,7 +80,10 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
   size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const auto found = estimate.quality().find(catalog.depths()[depth].name);
-    if (found == estimate.quality().end()) continue;
+    if (found == estimate.quality().end()) {
+      offered_ &= ~(DepthSet{1} << depth);
+      continue;
+    }
     if (!(std::abs(found->second) <= kMaxQuality)) {
       return Malformed("the estimate's quality of depth ", Quote(found->first),
                        " is out of range: ", found->second);
@@ -101,8 +107,9 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
   }
   if (known < estimate.quality().size() + estimate.item_cost_us().size()) {
     ++unknown_names_;
-    work.mutable_study()->set_warning(
-        absl::StrCat("the estimate names ", UnknownName(catalog, estimate), ", which the policy lacks"));
+    const std::string name = UnknownName(catalog, estimate);
+    observer_.counts().set_unknown_name(name);
+    work.mutable_study()->set_warning(absl::StrCat("the estimate names ", name, ", which the policy lacks"));
   }
   return absl::OkStatus();
 }
@@ -137,11 +144,11 @@ bool Estimator::Write(wire::Work& work, bool from_caller) {
 }
 
 absl::Status Estimator::Estimate(wire::Work& work) {
-  const Catalog& catalog = snapshot_->catalog();
   const v1::RankRequest& request = work.request();
   if (absl::Status checked = Check(request); !checked.ok()) return checked;
   std::ranges::fill(quality_, std::numeric_limits<float>::quiet_NaN());
-  std::ranges::transform(catalog.scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
+  std::ranges::transform(catalog().scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
+  offered_ = ~DepthSet{0};
   absl::Status estimated;
   if (request.has_estimate()) {
     estimated = ReadCallers(request.estimate(), work);
@@ -150,48 +157,100 @@ absl::Status Estimator::Estimate(wire::Work& work) {
   }
   if (absl::IsInvalidArgument(estimated)) return estimated;
 
-  const auto value =
-      static_cast<float>(std::min(kMaxValue, request.value() * snapshot_->SurfaceWeight(request.surface())));
+  const float value = WeightedValue(*snapshot_, request);
   valued_ = std::min(valued_ + 1, kValueMemory);
   mean_value_ += (value - mean_value_) / valued_;
   work.set_value(value);
-  if (!estimated.ok() || !Write(work, request.has_estimate())) {
-    FillBlind(work);
-    // With no model at all, the caller's value is the only guide there will be.
-    if (FellBack(work)) work.set_value(mean_value_);
-  } else if (!catalog.states_quality()) {
-    supplied_.Add(work.gain(), 1);
-  }
+  if (!estimated.ok() || !Write(work, request.has_estimate())) FillBlind(work);
+  gain_repeats_.Add(work.gain());
+  cost_repeats_.Add(work.item_cost_us());
+  Refine(work);
   work.mutable_request()->clear_estimate();
   return absl::OkStatus();
 }
 
 void Estimator::FillBlind(wire::Work& work) const {
-  MakeBlind(snapshot_->catalog(), work);
-  if (snapshot_->catalog().states_quality()) return;
+  MakeBlind(catalog(), work);
+  if (catalog().states_quality()) return;
+  const auto& fleets = observer_.guidance().mean_gain();
+  if (!fleets.empty()) return work.mutable_gain()->CopyFrom(fleets);
   const std::vector<float> mean = supplied_.Mean();
   std::ranges::copy(mean.empty() ? guess_ : mean, work.mutable_gain()->begin());
 }
 
+void Estimator::Refine(wire::Work& work) {
+  const bool supplied = !work.blind();
+  const std::span gains(work.mutable_gain()->mutable_data(), work.gain_size());
+  ByDepth before;
+  std::ranges::copy(gains, before.begin());
+  learned_.Apply(catalog(), work.request(), work.value(), supplied, gains,
+                 std::span(work.mutable_item_cost_us()->mutable_data(), work.item_cost_us_size()));
+  for (const int depth : ~offered_ != 0 ? std::span(catalog().parents_first()) : std::span<const int>()) {
+    if (!Has(offered_, depth)) gains[depth] = gains[catalog().depths()[depth].parent];
+  }
+  Count(work);
+  // With no model at all, the caller's value is the only guide there will be.
+  if (FellBack(work)) work.set_value(mean_value_);
+
+  experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
+  if (observer_.Draw(work.study().has_explored_depth() || work.study().holdout())) {
+    work.mutable_study()->set_measure(true);
+  }
+  if (learned_.HasGains(supplied)) work.mutable_study()->set_model(observer_.model().origin());
+  if (supplied && (work.study().measure() || work.request().receipt())) {
+    wire::Study& study = *work.mutable_study();
+    study.mutable_supplied_gain()->Add(before.begin(), before.begin() + std::ssize(gains));
+    study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
+    study.set_supplied_baseline(quality_[kBaseline]);
+  }
+}
+
+void Estimator::Count(const wire::Work& work) {
+  wire::Observations& counts = observer_.counts();
+  counts.set_requests(counts.requests() + 1);
+  if (work.blind()) return counts.set_blind(counts.blind() + 1);
+  if (catalog().states_quality()) return;
+  supplied_.Add(work.gain(), 1);
+  auto& sums = *counts.mutable_gain_sums();
+  sums.Resize(work.gain_size(), 0);
+  std::ranges::transform(sums, work.gain(), sums.begin(), std::plus());
+}
+
+void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {
+  count += std::ranges::equal(estimate, last) ? 1 : 0;
+  last.assign(estimate.begin(), estimate.end());
+}
+
 void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
   if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
+  observer_.OnAnswer(work, answer);
 }
 
-v1::Reported Estimator::Report(const v1::Outcomes& report) {
-  v1::Reported reported;
-  reported.set_rejected(report.outcomes_size());
-  reported.set_why("this fleet gives no receipts");
-  return reported;
+void Estimator::OnLearning(Time now, const Peer& from, const std::string& bytes) {
+  if (observer_.OnLearning(now, from, bytes)) LayOutModel();
 }
 
-void Estimator::Tick(Time now, MeshRole& /*mesh*/) {
+void Estimator::LayOutModel() {
+  learned_ =
+      snapshot_->policy().learning().off() ? LearnedModel() : LearnedModel(observer_.model(), catalog());
+}
+
+void Estimator::Tick(Time now, MeshRole& mesh) {
   supplied_.Fade(now - std::min(now, std::exchange(ticked_at_, now)));
+  if (snapshot_) observer_.Tick(now, mesh);
 }
 
 void Estimator::Collect(MetricSink& sink) const {
   sink.Counter("tariff_gateway_unknown_names_total",
                "Estimates that name a depth or scorer that the policy lacks.",
                static_cast<double>(unknown_names_));
+  for (const auto& [of, repeats] : {std::pair("gain", &gain_repeats_), {"cost", &cost_repeats_}}) {
+    sink.Counter("tariff_gateway_unchanged_estimates_total", "Estimates equal to the previous request's.",
+                 static_cast<double>(repeats->count), {{"of", of}});
+  }
+  sink.Counter("tariff_gateway_explored_total", "Requests used to explore.",
+               static_cast<double>(experiments_.explored()));
+  observer_.Collect(sink);
 }
 
 }  // namespace tariff

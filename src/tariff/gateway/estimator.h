@@ -2,17 +2,20 @@
 
 #include "absl/status/status.h"
 #include "tariff/economy/value_model.h"
+#include "tariff/gateway/experiments.h"
+#include "tariff/gateway/observer.h"
 #include "tariff/learn/mean_gains.h"
-#include "tariff/mesh/mesh_role.h"
+#include "tariff/learn/model.h"
 
 namespace tariff {
 
-// Checks a request and gives it its one estimate: the caller's, the value model's, or, if the model fails
-// or talks nonsense, one that ignores the request.
+// Checks a request and gives it its one estimate. That starts as the caller's, or the value model's, or, with
+// neither or with nonsense, one that ignores the request. The learned model then corrects or replaces it.
 class Estimator {
  public:
   // `model` may be null.
-  explicit Estimator(ValueModel* model, uint64_t /*seed*/ = 0) : model_(model) {}
+  explicit Estimator(ValueModel* model, uint64_t seed = 0)
+      : model_(model), observer_(Random::Mix(seed)), experiments_(Random::Mix(seed + Random::kGolden)) {}
 
   void Adopt(const SnapshotPtr& snapshot);
   // Fills in the estimate of `work.request()`. An error says why the request is malformed.
@@ -21,29 +24,52 @@ class Estimator {
   bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind(); }
   // Completes the final answer to `work`, just before it goes to the caller.
   void OnAnswer(const wire::Work& work, v1::Answer& answer);
-  v1::Reported Report(const v1::Outcomes& report);
+  v1::Reported Report(const v1::Outcomes& report) { return observer_.Report(report); }
 
   // Takes a message's `learning`.
-  void OnLearning(Time /*now*/, const Peer& /*from*/, const std::string& /*bytes*/) {}
+  void OnLearning(Time now, const Peer& from, const std::string& bytes);
   // A few times a second.
   void Tick(Time now, MeshRole& mesh);
   void Collect(MetricSink& sink) const;
 
  private:
+  // Counts the supplied estimates that equal the one before. A model that has gone constant is right on
+  // average, so no ratio of observed to predicted shows it.
+  struct Repeats {
+    void Add(const google::protobuf::RepeatedField<float>& estimate);
+
+    std::vector<float> last;
+    uint64_t count = 0;
+  };
+
+  const Catalog& catalog() const { return snapshot_->catalog(); }
   absl::Status ReadCallers(const v1::Estimate& estimate, wire::Work& work);
-  void FillBlind(wire::Work& work) const;
   // False if the figures are nonsense.
   bool Write(wire::Work& work, bool from_caller);
+  void FillBlind(wire::Work& work) const;
+  // Applies the learned model, and any experiment.
+  void Refine(wire::Work& work);
+  void Count(const wire::Work& work);
+  void LayOutModel();
 
   ValueModel* model_;
   SnapshotPtr snapshot_;
   std::vector<float> quality_;
   std::vector<float> item_cost_us_;
+  // The depths that the request in hand may be served at.
+  DepthSet offered_ = 0;
   float mean_value_ = 0;
   float valued_ = 0;
-  MeanGains supplied_;
   std::vector<float> guess_;
+  // This gateway's own, for until the fleet's is known.
+  MeanGains supplied_;
   Time ticked_at_ = kNever;
+
+  Observer observer_;
+  Experiments experiments_;
+  LearnedModel learned_;
+  Repeats gain_repeats_;
+  Repeats cost_repeats_;
   uint64_t unknown_names_ = 0;
 };
 

@@ -175,7 +175,7 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   if (const absl::Status estimated = estimator_.Estimate(work); !estimated.ok()) {
     return calls_.Reject(now, call, std::string(estimated.message()));
   }
-  tally_.OnEstimate(work, estimator_.FellBack(work));
+  tally_.OnEstimate(estimator_.FellBack(work));
   work.set_id(call.id);
   work.set_entry_region(*home_);
   work.set_entry_time_left_us((call.due - now).count());

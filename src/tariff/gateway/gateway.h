@@ -11,10 +11,7 @@
 
 namespace tariff {
 
-// Limits on a request.
 inline constexpr size_t kMaxPayloadBytes = 256 << 10;
-inline constexpr int kMaxFeatures = 1024;
-inline constexpr size_t kMaxSurfaceBytes = 64;
 
 struct GatewayConfig {
   std::string region;

@@ -6,17 +6,6 @@
 
 namespace tariff {
 
-void Tally::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {
-  count += std::ranges::equal(estimate, last) ? 1 : 0;
-  last.assign(estimate.begin(), estimate.end());
-}
-
-void Tally::OnEstimate(const wire::Work& work, bool fell_back) {
-  totals_.fallbacks += fell_back ? 1 : 0;
-  gains_.Add(work.gain());
-  costs_.Add(work.item_cost_us());
-}
-
 void Tally::OnResponse(const v1::RankResponse& response, Duration took, Duration deadline) {
   if (response.has_error()) {
     ++totals_.errors;
@@ -57,10 +46,6 @@ void Tally::Collect(MetricSink& sink) const {
   counter("tariff_gateway_answers_total", "Requests answered.", totals_.answers);
   counter("tariff_gateway_errors_total", "Malformed requests.", totals_.errors);
   counter("tariff_gateway_fallbacks_total", "Requests for which the value model failed.", totals_.fallbacks);
-  for (const auto& [of, repeats] : {std::pair("gain", &gains_), {"cost", &costs_}}) {
-    counter("tariff_gateway_unchanged_estimates_total", "Estimates equal to the previous request's.",
-            repeats->count, {{"of", of}});
-  }
   for (int reason = 1; reason < v1::Refusal::Reason_ARRAYSIZE; ++reason) {
     counter("tariff_gateway_refusals_total", "Requests refused.", totals_.by_reason[reason],
             {{"reason", absl::AsciiStrToLower(v1::Refusal::Reason_Name(reason))}});

@@ -11,7 +11,7 @@ namespace tariff {
 class Tally {
  public:
   void OnRouted(int region) { ++routed_.at(region); }
-  void OnEstimate(const wire::Work& work, bool fell_back);
+  void OnEstimate(bool fell_back) { totals_.fallbacks += fell_back ? 1 : 0; }
   void OnResponse(const v1::RankResponse& response, Duration took, Duration deadline);
 
   // Writes what has happened since the last time.
@@ -27,17 +27,6 @@ class Tally {
     std::array<uint64_t, v1::Refusal::Reason_ARRAYSIZE> by_reason{};
   };
 
-  // Counts the estimates that equal the one before. A model that has gone constant is right on average, so
-  // no ratio of observed to predicted shows it.
-  struct Repeats {
-    void Add(const google::protobuf::RepeatedField<float>& estimate);
-
-    std::vector<float> last;
-    uint64_t count = 0;
-  };
-
-  Repeats gains_;
-  Repeats costs_;
   Totals totals_;
   Totals reported_;
   std::array<uint32_t, 32> routed_{};

@@ -34,6 +34,9 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
     worth_[depth] = {work.value() * work.gain(depth)};
   if (work.has_fixed_depth() && work.fixed_depth() < worth_.size())
     FixAt(static_cast<int>(work.fixed_depth()));
+  for (int scorer = 0; work.study().measure() && scorer < catalog().scorer_count(); ++scorer) {
+    first_pace_.push_back(pace.Of(scorer));
+  }
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
   Refresh();
 }
@@ -177,7 +180,16 @@ void Job::Answer(int depth, v1::Answer& answer) {
     fill(baseline_ ? *baseline_ : baseline_.emplace(ranking_->Conclude(reached)));
   }
   answer.set_depth(reached.name);
+  if (!first_pace_.empty()) Measure(*answer.mutable_measured());
   if (explanation_) Explain(depth, *answer.mutable_explanation() = *explanation_);
+}
+
+void Job::Measure(v1::Measured& measured) const {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    const bool ran = measured_[scorer] != Compute{};
+    measured.add_item_cost_us(ran ? unit_costs_.item[scorer].amount * 1e3F / first_pace_[scorer] : 0);
+  }
+  if (baseline_ && baseline_->quality) measured.set_baseline_quality(*baseline_->quality);
 }
 
 // The steps up to the depth that was reached, and those that would have come next.

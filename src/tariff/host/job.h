@@ -87,6 +87,7 @@ class Job {
   void Recost();
   // After any change of progress or aim.
   void Refresh();
+  void Measure(v1::Measured& measured) const;
   void Explain(int reached_depth, v1::Explanation& explanation) const;
 
   Origin origin_;
@@ -112,6 +113,8 @@ class Job {
   std::array<Compute, kMaxScorers> estimated_item_costs_{};
   Progress::Costs unit_costs_;
   std::array<Compute, kMaxScorers> measured_{};
+  // By scorer, when it came. Empty unless the request is sampled for learning.
+  std::vector<float> first_pace_;
   absl::InlinedVector<Worth, 32> worth_;
 
   // What each reachable depth still costs, and their hull. Both hold until the next batch.

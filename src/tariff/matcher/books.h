@@ -4,29 +4,27 @@
 #include <vector>
 
 #include "tariff/economy/demand.h"
-#include "tariff/matcher/gain_learner.h"
+#include "tariff/economy/random.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
 #include "tariff/policy/recall.h"
 
 namespace tariff {
 
-// What a matcher learns from its orders and their answers: gains, demand, sampled decisions and counts.
+// What a matcher learns from its orders and their answers: demand, sampled decisions and counts.
 class Books {
  public:
   // The references outlive it.
   Books(const MatcherConfig& config, Market& market)
-      : config_(config), market_(market), gains_(config.seed + 1), sampling_(config.seed + 3) {}
+      : config_(config), market_(market), sampling_(config.seed + 3) {}
 
   void Adopt(const SnapshotPtr& snapshot, std::optional<int> cell);
 
-  // Corrects the work's gains, and counts it as demand.
+  // Counts the work as demand, and may sample it for the decision log.
   void OnOrder(Time now, Order& order);
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
-  void OnRefusal(const Order& /*order*/, v1::Refusal::Reason /*reason*/) { ++refusals_; }
-  // Folds in what was observed during `period`.
-  void Update(Duration period) { gains_.Update(catalog(), period); }
+  void OnRefusal(const Order& order, v1::Refusal::Reason reason);
 
   double Turnout(Time now) const { return turnout_.Rate(now); }
   // Whether the planner should hear of the demand before the next report is due.
@@ -43,7 +41,6 @@ class Books {
   SnapshotPtr snapshot_;
   std::optional<int> cell_;
   uint64_t layout_ = 0;
-  GainLearner gains_;
   DemandRecorder demand_;
   TurnoutMeter turnout_;
   EvenSequence sampling_;
@@ -52,7 +49,6 @@ class Books {
   uint64_t answers_ = 0;
   uint64_t refusals_ = 0;
   uint64_t refusals_reported_ = 0;
-  uint64_t explored_ = 0;
 };
 
 }  // namespace tariff

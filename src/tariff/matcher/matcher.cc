@@ -252,7 +252,6 @@ void Matcher::OnTick(Time now) {
     if (snapshot()) {
       roster_.Survey();
       trader_.Survey(roster_.views());
-      books_.Update(now - surveyed_at_);
       if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_)) SendReport(now);
     }
     surveyed_at_ = now;

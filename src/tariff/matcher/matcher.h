@@ -13,10 +13,10 @@ namespace tariff {
 // A sampled request with its outcome. The references hold only during the call.
 struct Decision {
   const Catalog& catalog;
-  const wire::Work& work;  // with the gains as the gateway estimated them
+  const wire::Work& work;
+  // Empty if the cell refused the request.
   const v1::Answer& answer;
-  std::optional<float> baseline_quality;
-  bool explored = false;
+  std::optional<v1::Refusal::Reason> refusal{};
 };
 
 struct MatcherConfig {

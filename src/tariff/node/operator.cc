@@ -110,6 +110,18 @@ absl::StatusOr<wire::ChangeHistory> Operator::History(const wire::AdminRequest::
   return response->history();
 }
 
+absl::StatusOr<wire::Models> Operator::Models() const {
+  wire::AdminRequest admin;
+  admin.mutable_models();
+  const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
+  if (!response.ok()) return response.status();
+  wire::Models models;
+  for (const std::string& bytes : response->models().models()) {
+    if (!models.add_models()->ParseFromString(bytes)) models.mutable_models()->RemoveLast();
+  }
+  return models;
+}
+
 absl::StatusOr<wire::FleetStatus> Operator::Status() const {
   wire::AdminRequest admin;
   admin.mutable_status();

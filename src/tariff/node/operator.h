@@ -3,6 +3,7 @@
 #include "absl/status/statusor.h"
 #include "tariff/net/operator_call.h"
 #include "tariff/wire/admin.pb.h"
+#include "tariff/wire/learning.pb.h"
 
 namespace tariff {
 
@@ -22,6 +23,8 @@ class Operator {
   absl::StatusOr<wire::ChangeHistory> History(const wire::AdminRequest::History& request) const;
   // The policy that `version` held, with the change that made it.
   absl::StatusOr<wire::ChangeHistory::Entry> PolicyAt(Version version) const;
+  // The learned models that the store holds.
+  absl::StatusOr<wire::Models> Models() const;
 
   // The view of a coordinator that reaches the store, if one answers.
   absl::StatusOr<wire::FleetStatus> Status() const;

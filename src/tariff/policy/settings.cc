@@ -55,6 +55,19 @@ void ListTopLevel(const Policy& policy, std::vector<Setting>& out) {
   if (policy.shadow()) add("shadow", "true");
 }
 
+void ListLearning(const Policy::Learning& learning, std::vector<Setting>& out) {
+  const auto add = [&](const char* key, std::string value) {
+    out.push_back({"learning", key, std::move(value)});
+  };
+  if (learning.off()) add("enabled", "false");
+  if (learning.has_explore_share()) add("explore_share", FormatNumber(learning.explore_share()));
+  if (!learning.holdout_depth().empty()) {
+    add("holdout", absl::StrCat("{ depth = ", Quote(learning.holdout_depth()),
+                                ", share = ", FormatNumber(learning.holdout_share()), " }"));
+  }
+  if (learning.has_frozen_model()) add("frozen_model", absl::StrCat(learning.frozen_model()));
+}
+
 void ListCatalog(const Policy& policy, std::vector<Setting>& out) {
   for (const auto& scorer : policy.scorers()) {
     out.push_back({"scorers", FormatKey(scorer.name()),
@@ -111,6 +124,7 @@ std::vector<Setting> ListSettings(const Policy& policy) {
   for (const auto& floor : policy.price_floors()) {
     out.push_back({"price_floors", FormatKey(FloorKey(floor)), FormatNumber(floor.price())});
   }
+  ListLearning(policy.learning(), out);
   ListCatalog(policy, out);
   ListFleet(policy, out);
   return out;

@@ -9,6 +9,7 @@ namespace tariff {
 
 inline constexpr int kPolicyFileFormat = 1;
 inline constexpr double kDefaultSampleShare = 0.001;
+inline constexpr double kDefaultExploreShare = 0.02;
 
 // One line of a policy file, each part as TOML writes it.
 struct Setting {

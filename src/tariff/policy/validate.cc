@@ -94,9 +94,9 @@ class Checker {
 
   std::optional<PolicyFault> Run() {
     // Each part may rely on those before it.
-    for (const auto part :
-         {&Checker::Lists, &Checker::Numbers, &Checker::Scorers, &Checker::Depths, &Checker::Classes,
-          &Checker::Regions, &Checker::Cells, &Checker::Hosts, &Checker::Floors, &Checker::Pin}) {
+    for (const auto part : {&Checker::Lists, &Checker::Numbers, &Checker::Scorers, &Checker::Depths,
+                            &Checker::Classes, &Checker::Regions, &Checker::Cells, &Checker::Hosts,
+                            &Checker::Floors, &Checker::Pin, &Checker::Learning}) {
       (this->*part)();
       if (fault_) break;
     }
@@ -226,6 +226,18 @@ class Checker {
       if (Named(policy_.scorers(), stage.scorer())->disabled()) return &stage.scorer();
     }
     return nullptr;
+  }
+
+  void Learning() {
+    const Policy::Learning& learning = policy_.learning();
+    Within({"learning", "explore_share"}, learning.explore_share(), 0, 0.5);
+    if (learning.holdout_share() != 0 || !learning.holdout_depth().empty()) {
+      Refers({"learning", "holdout", "depth"}, policy_.depths(), "depth", learning.holdout_depth());
+      Within({"learning", "holdout", "share"}, learning.holdout_share(), 0, 0.5);
+      if (learning.off())
+        Fail({"learning", "holdout"}, "nothing would measure it, as learning is not enabled");
+    }
+    Within({"learning", "frozen_model"}, static_cast<double>(learning.frozen_model()), 0, UINT32_MAX);
   }
 
   void Classes() {

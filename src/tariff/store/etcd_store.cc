@@ -70,6 +70,26 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
+  void SaveModel(uint64_t number, std::string bytes, Callback<absl::Status> done) override {
+    Call(std::move(done), [this, write = WriteModel(number, bytes)](const auto& finish) {
+      pool_.Ask(kTxn, write, [finish](const auto& response) {
+        if (!response.ok()) return finish(response.status());
+        finish(response->succeeded() ? absl::OkStatus() : absl::AlreadyExistsError("the number is taken"));
+      });
+    });
+  }
+
+  void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>> done) override {
+    Call(std::move(done), [this](const auto& finish) {
+      ReadLogged(ListModels(), [finish](const auto& response) {
+        if (!response.ok()) return finish(response.status());
+        std::vector<std::string> models;
+        for (const etcd::KeyValue& entry : response->kvs()) models.push_back(entry.value());
+        finish(std::move(models));
+      });
+    });
+  }
+
  private:
   template <class T>
   using Finish = std::function<void(T)>;

@@ -6,6 +6,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/mesh/store.h"
 #include "tariff/store/checksum.h"
 
 namespace tariff::store {
@@ -20,6 +21,7 @@ constexpr Version kLast{std::numeric_limits<uint64_t>::max()};
 
 std::string Digits(Version version) { return absl::StrCat(absl::Dec(Number(version), absl::kZeroPad20)); }
 std::string HistoryKey(Version version) { return "tariff/1/history/" + Digits(version); }
+std::string ModelKey(uint64_t number) { return "tariff/1/model/" + Digits(Version{number}); }
 std::string ReceiptKey(Version version) {
   return absl::StrCat("tariff/1/receipt/", Number(version) % kReceipts);
 }
@@ -183,6 +185,25 @@ absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Vers
   if (stored < expected) return absl::FailedPreconditionError(where);
   if (VersionIn(receipt) > next) return absl::UnknownError(where + ", and no longer knows who came first");
   return absl::AbortedError(where);
+}
+
+etcd::RangeRequest ListModels() {
+  etcd::RangeRequest request = Read(ModelKey(0));
+  request.set_range_end(After(ModelKey(Number(kLast))));
+  request.set_order(etcd::RangeRequest::DESCEND);
+  return request;
+}
+
+etcd::TxnRequest WriteModel(uint64_t number, const std::string& bytes) {
+  etcd::TxnRequest txn;
+  etcd::TxnRequest::Compare& compare = *txn.add_compare();
+  compare.set_key(ModelKey(number));
+  compare.set_times_written(0);
+  Put(txn, ModelKey(number), bytes);
+  etcd::DeleteRangeRequest& old = *txn.add_success()->mutable_delete_range();
+  old.set_key(ModelKey(0));
+  old.set_range_end(After(ModelKey(number - std::min(number, kKeptModels))));
+  return txn;
 }
 
 }  // namespace tariff::store

@@ -10,6 +10,7 @@
 //   tariff/1/state         the newest version
 //   tariff/1/history/N     each version that an operator made
 //   tariff/1/receipt/SLOT  the number of a recent version, and its writer's token
+//   tariff/1/model/N       each of the latest learned models
 namespace tariff::store {
 
 inline constexpr int kHistoryLength = 256;
@@ -45,5 +46,9 @@ std::optional<etcd::DeleteRangeRequest> ExcessHistory(const etcd::RangeResponse&
 etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t token);
 // Aborted if no copy was or will be written, and FailedPrecondition if the store has not reached `expected`.
 absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Version next, uint64_t token);
+
+etcd::RangeRequest ListModels();
+// Fails if the number is taken.
+etcd::TxnRequest WriteModel(uint64_t number, const std::string& bytes);
 
 }  // namespace tariff::store

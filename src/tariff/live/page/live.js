@@ -145,6 +145,32 @@ function drawVersions(status) {
   );
 }
 
+/** @param {import("./status").Holdout} holdout */
+function liftTerms({ depth, quality, lift, margin, cost_ms, others_cost_ms }) {
+  /** @param {number} gain */
+  const signed = (gain) => (gain < 0 ? "" : "+") + (quality > 0 ? `${figure(percent(gain, quality))}%` : figure(gain));
+  const tone = Math.abs(lift) < margin ? "" : lift > 0 ? "good" : "bad";
+  return [
+    ...term("Lift", `${signed(lift)} over ${depth} (95%: ${signed(lift - margin)} to ${signed(lift + margin)})`, tone),
+    ...term("Cost", `${figure(others_cost_ms)} ms against the holdout's ${figure(cost_ms)}`),
+  ];
+}
+
+/** @param {Status} status */
+function drawLearning({ learning }) {
+  if (!learning || learning.off) return fill("learning", ...term("Model", learning ? "learning is off" : "?"));
+  const guessing = learning.blind_source === "GUESSED" && learning.blind_share > 0;
+  const exploring = `${figure(100 * learning.explore_share)}% of requests explore`;
+  fill(
+    "learning",
+    ...term("Model", `${Number(learning.model) || "none"}${learning.frozen ? ", frozen" : ""}`),
+    ...term("Outcomes", `${whole(learning.outcome_rate)} a second; ${exploring}`),
+    ...(learning.holdout ? liftTerms(learning.holdout) : []),
+    ...(guessing ? term("Guessing", "no qualities, estimates or outcomes yet", "warn") : []),
+    ...(learning.unknown_name ? term("Ignoring", `${learning.unknown_name} in callers' estimates`, "warn") : []),
+  );
+}
+
 /** @param {Status} status */
 function drawLaggards(status) {
   const lines = status.laggards.map((it) => `${it.name} is ${it.silent ? "silent" : `at version ${it.version}`}`);
@@ -175,7 +201,7 @@ async function poll(history, polled) {
     // After a gap, such as in a hidden tab, only the coordinator has the seconds between.
     history = now - polled > 2500 ? await get("history.json") : [...history.slice(1 - SPAN), status];
     polled = now;
-    for (const draw of [drawNotices, drawTiles, drawRegions, drawVersions, drawLaggards]) draw(status);
+    for (const draw of [drawNotices, drawTiles, drawRegions, drawVersions, drawLearning, drawLaggards]) draw(status);
     drawCharts(status, history);
     document.body.className = "";
   } catch (error) {

@@ -36,6 +36,27 @@ export interface Region extends Pool {
   flows: Record<string, number>;
 }
 
+export interface Holdout {
+  depth: string;
+  quality: number;
+  lift: number;
+  margin: number;
+  cost_ms: number;
+  others_cost_ms: number;
+}
+
+export interface Learning {
+  off: boolean;
+  frozen: boolean;
+  model: string;
+  outcome_rate: number;
+  explore_share: number;
+  blind_share: number;
+  blind_source: string;
+  unknown_name: string;
+  holdout?: Holdout;
+}
+
 export interface Status {
   coordinator: string;
   reaches_store: boolean;
@@ -54,6 +75,7 @@ export interface Status {
   laggard_count: number;
   pinned_depth: string;
   shadow: boolean;
+  learning?: Learning;
   drained: string[];
   disabled: string[];
   price_floors: { region: string; hardware: string; price: number }[];

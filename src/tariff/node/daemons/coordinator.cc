@@ -26,6 +26,7 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
   std::erase(options.role.peers, options.listen);
   options.role.seed = node.seed();
   options.role.new_fleet = SeedOrRandom(0);
+  options.role.learning = std::launch::async;
   const std::unique_ptr<Coordinator> coordinator =
       options.make(std::move(options.role), node.network(), **store);
   const LivePage page(node.loop(), node.http(), [&](Time now) { return coordinator->Status(now); });

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "absl/strings/ascii.h"
 #include "tariff/disk/descriptor.h"
 #include "tariff/net/log.h"
 
@@ -14,6 +15,23 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kFormat = 1;
+
+void AddReasons(const Decision& decision, nlohmann::ordered_json& line) {
+  const wire::Study& study = decision.work.study();
+  line["model"] = study.model();
+  line["holdout"] = study.holdout();
+  line["propensity"] = study.has_propensity() ? study.propensity() : 1;
+  if (study.has_explored_depth() && std::cmp_less(study.explored_depth(), decision.catalog.depth_count())) {
+    line["explored_depth"] = decision.catalog.depths()[study.explored_depth()].name;
+  }
+  if (decision.refusal) line["refused"] = absl::AsciiStrToLower(v1::Refusal::Reason_Name(*decision.refusal));
+  if (!decision.answer.has_explanation()) return;
+  const v1::Explanation& explanation = decision.answer.explanation();
+  line["stop"] = absl::AsciiStrToLower(v1::Explanation::Stop_Name(explanation.stop()));
+  const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
+  if (next == explanation.steps().end()) return;
+  line["next_step"] = {{"depth", next->depth()}, {"worth", next->worth()}, {"cost_ms", next->cost_ms()}};
+}
 
 class RotatingFile {
  public:
@@ -63,6 +81,7 @@ absl::StatusOr<std::shared_ptr<DecisionLog>> DecisionLog::Open(const fs::path& f
 void DecisionLog::Write(const Decision& decision) {
   const v1::RankRequest& request = decision.work.request();
   const v1::Answer& answer = decision.answer;
+  const wire::Study& study = decision.work.study();
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   nlohmann::ordered_json line = {{"format", kFormat},
                                  {"unix_ms", std::chrono::floor<std::chrono::milliseconds>(now).count()},
@@ -75,10 +94,12 @@ void DecisionLog::Write(const Decision& decision) {
                                  {"host", answer.host()},
                                  {"version", answer.version()},
                                  {"price", answer.price()},
-                                 {"explored", decision.explored},
+                                 {"explored", study.has_explored_depth()},
                                  {"blind", decision.work.blind()}};
   if (answer.has_quality()) line["quality"] = answer.quality();
-  if (decision.baseline_quality) line["baseline_quality"] = *decision.baseline_quality;
+  if (answer.measured().has_baseline_quality())
+    line["baseline_quality"] = answer.measured().baseline_quality();
+  AddReasons(decision, line);
   if (!answer.shadow_depth().empty()) line["shadow_depth"] = answer.shadow_depth();
   for (int depth = 0; depth < std::min(decision.work.gain_size(), decision.catalog.depth_count()); ++depth) {
     line["estimated_gain"][decision.catalog.depths()[depth].name] = decision.work.gain(depth);

@@ -68,7 +68,7 @@ class Value {
   }
 
   double Number(std::optional<double> otherwise = {}) const { return Read(otherwise, "a number"); }
-  bool Flag() const { return Read<bool>(false, "true or false"); }
+  bool Flag(bool otherwise = false) const { return Read<bool>(otherwise, "true or false"); }
   std::string Text(std::optional<std::string> otherwise = {}) const {
     return Read(std::move(otherwise), "text in quotes");
   }
@@ -173,6 +173,18 @@ void ReadCell(const Value& entry, Policy::Cell& cell) {
   }
 }
 
+void ReadLearning(const Value& table, Policy::Learning& learning) {
+  table.AllowOnly({"enabled", "explore_share", "holdout", "frozen_model"});
+  learning.set_off(!table["enabled"].Flag(true));
+  if (const Value share = table["explore_share"]) learning.set_explore_share(share.Number());
+  if (const Value holdout = table["holdout"]) {
+    holdout.AllowOnly({"depth", "share"});
+    learning.set_holdout_depth(holdout["depth"].Text());
+    learning.set_holdout_share(holdout["share"].Number());
+  }
+  if (const Value model = table["frozen_model"]) learning.set_frozen_model(model.Count());
+}
+
 void ReadOverrides(const Value& file, Policy& policy) {
   for (const Value& name : file["drained"].Items()) policy.add_drained(name.Text());
   policy.set_pinned_depth(file["pinned_depth"].Text(""));
@@ -195,10 +207,10 @@ Policy ReadPolicy(const Value& file) {
   if (file["format"].Count() != kPolicyFileFormat) {
     file["format"].Fail(absl::StrCat("this release reads only format ", kPolicyFileFormat));
   }
-  file.AllowOnly({"format", "deadline_ms", "host_budget", "fleet_budget", "fleet_budget_lanes",
-                  "max_abroad_share", "sample_share", "disabled", "drained", "retired", "pinned_depth",
-                  "shadow", "surface_weights", "price_floors", "scorers", "depths", "classes", "regions",
-                  "cells"});
+  file.AllowOnly({"format",           "deadline_ms",  "host_budget",     "fleet_budget", "fleet_budget_lanes",
+                  "max_abroad_share", "sample_share", "disabled",        "drained",      "retired",
+                  "pinned_depth",     "shadow",       "surface_weights", "price_floors", "learning",
+                  "scorers",          "depths",       "classes",         "regions",      "cells"});
   Policy policy;
   policy.set_deadline_ms(file["deadline_ms"].Number(kDefaultDeadlineMs));
   policy.set_host_budget(file["host_budget"].Number(kDefaultHostBudget));
@@ -214,6 +226,7 @@ Policy ReadPolicy(const Value& file) {
     ReadRegion(entry, policy.host_budget(), *policy.add_regions());
   for (const Value& entry : file["cells"].Members()) ReadCell(entry, *policy.add_cells());
   for (const Value& name : file["retired"].Items()) policy.add_retired(name.Text());
+  if (!file["learning"].Members().empty()) ReadLearning(file["learning"], *policy.mutable_learning());
   ReadOverrides(file, policy);
   return policy;
 }

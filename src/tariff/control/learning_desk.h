@@ -1,0 +1,51 @@
+#pragma once
+
+#include <future>
+#include <optional>
+#include <vector>
+
+#include "tariff/learn/learner.h"
+#include "tariff/learn/outbox.h"
+#include "tariff/mesh/store.h"
+
+namespace tariff {
+
+// A coordinator's part in learning. The planner learns, and stores each better model before anyone hears of
+// it. The others pass observations up to it, and its guidance down. Every node keeps the highest-numbered
+// model.
+class LearningDesk {
+ public:
+  // The references outlive it.
+  LearningDesk(MeshRole& mesh, Store& store, std::string name, std::launch launch)
+      : mesh_(mesh), store_(store), name_(std::move(name)), launch_(launch) {}
+
+  // Takes a message's `learning`.
+  void OnMessage(Time now, const Peer& from, const std::string& bytes);
+  void Tick(Time now);
+  void Describe(Time now, wire::FleetStatus& status) const;
+
+ private:
+  void Lead(Time now);
+  void Load();
+  void Publish(wire::Model model);
+  void TakeUp(const wire::Model& model);
+
+  MeshRole& mesh_;
+  Store& store_;
+  std::string name_;
+  std::launch launch_;
+  wire::Model model_;
+  wire::Guidance guidance_;
+  Time guided_at_ = kLongAgo;
+  Outbox outbox_;
+
+  // The rest is the planner's.
+  std::optional<Learner> learner_;
+  // Absent until it has read the store, and again after a write that failed.
+  std::optional<std::vector<wire::Model>> stored_;
+  // After a restore, nodes may hold higher numbers than the store.
+  uint64_t highest_ = 0;
+  Time store_free_at_ = kLongAgo;
+};
+
+}  // namespace tariff

@@ -1,0 +1,163 @@
+#include "tariff/gateway/observer.h"
+
+#include <cmath>
+
+#include "tariff/economy/estimate.h"
+#include "tariff/learn/holdout.h"
+#include "tariff/learn/model.h"
+
+namespace tariff {
+namespace {
+
+constexpr Duration kGuidanceLapse = std::chrono::seconds(5);
+constexpr Duration kFresh = FromMillis(600);
+constexpr float kRareBoost = 20;
+
+float Keep(float share, bool rare) { return std::min(1.F, rare ? kRareBoost * share : share); }
+
+bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
+  const auto by_depth = [&](const auto& list, float least, float most) {
+    return (list.empty() || list.size() == catalog.depth_count()) &&
+           std::ranges::all_of(list, [&](float number) { return number >= least && number <= most; });
+  };
+  return guidance.layout() == catalog.layout() && by_depth(guidance.explore(), 0, 1) &&
+         by_depth(guidance.mean_gain(), -2 * kMaxQuality, 2 * kMaxQuality) &&
+         guidance.least_gain() <= kMaxQuality;
+}
+
+}  // namespace
+
+float WeightedValue(const Snapshot& snapshot, const v1::RankRequest& request) {
+  return static_cast<float>(std::min(kMaxValue, request.value() * snapshot.SurfaceWeight(request.surface())));
+}
+
+void Observer::Adopt(const SnapshotPtr& snapshot) {
+  snapshot_ = snapshot;
+  holdout_key_ = snapshot->pinned_depth() ? 0 : HoldoutKey(snapshot->policy().learning());
+  outbox_.Follow(catalog().layout());
+  if (guidance_.layout() != catalog().layout()) guidance_.Clear();
+}
+
+bool Observer::Draw(bool rare) {
+  return guidance_.answer_share() > 0 && random_.Uniform() < Keep(guidance_.answer_share(), rare);
+}
+
+wire::Sample Observer::Describe(const wire::Work& work, int depth) {
+  const v1::RankRequest& request = work.request();
+  const wire::Study& study = work.study();
+  wire::Sample sample;
+  sample.set_id(random_.Next());
+  sample.set_layout(work.layout());
+  sample.set_depth(depth);
+  sample.mutable_features()->Reserve(request.features_size());
+  for (const double feature : request.features()) sample.add_features(Narrow(feature));
+  sample.set_value(WeightedValue(*snapshot_, request));
+  sample.set_surface(request.surface());
+  if (!study.supplied_gain().empty()) {
+    const ByScorer steps = StepsTo(catalog(), study.supplied_gain(), depth);
+    sample.mutable_supplied_steps()->Add(steps.begin(), steps.begin() + catalog().scorer_count());
+    sample.set_supplied_baseline(study.supplied_baseline());
+  }
+  sample.set_explored(study.has_explored_depth() || study.holdout());
+  if (holdout_key_ != 0) {
+    sample.set_holdout_key(holdout_key_);
+    sample.set_holdout(study.holdout());
+    const uint64_t user = request.user_id() != 0 ? request.user_id() : random_.Next();
+    sample.set_user_bucket(Random::Mix(user) % kUserBuckets);
+  }
+  return sample;
+}
+
+void Observer::OnAnswer(const wire::Work& work, v1::Answer& answer) {
+  const bool wanted = work.request().receipt() || work.study().measure();
+  const std::optional<int> depth =
+      wanted && work.layout() == catalog().layout() ? catalog().FindDepth(answer.depth()) : std::nullopt;
+  if (depth && work.request().receipt()) answer.set_receipt(MakeReceipt(Describe(work, *depth)));
+  if (depth && work.study().measure()) AddMeasured(work, *depth, answer);
+  answer.clear_measured();
+}
+
+void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer) {
+  const v1::Measured& measured = answer.measured();
+  const wire::Study& study = work.study();
+  if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_.answer_share() > 0)) return;
+  wire::Sample sample = Describe(work, depth);
+  sample.set_weight(1 / Keep(guidance_.answer_share(), sample.explored()));
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    const float supplied = study.supplied_cost_us().empty() ? catalog().scorers()[scorer].item_cost_us
+                                                            : study.supplied_cost_us(scorer);
+    sample.add_cost_ratios(measured.item_cost_us(scorer) / supplied);
+  }
+  // Outcomes of two kinds would be in two units, so only the likeliest to be true counts.
+  if (!snapshot_->policy().learning().judge().empty()) {
+    if (measured.has_verdict()) sample.set_quality(measured.verdict());
+  } else if (answer.has_quality() && !work.request().receipt()) {
+    sample.set_quality(answer.quality());
+    if (measured.has_baseline_quality()) sample.set_baseline_quality(measured.baseline_quality());
+  }
+  outbox_.Add(std::move(sample));
+}
+
+v1::Reported Observer::Report(const v1::Outcomes& report) {
+  v1::Reported reported;
+  // The learner may be only a moment away, and an outcome does not come again.
+  const float share = guidance_.layout() == 0 ? 1 : guidance_.outcome_share();
+  for (const v1::Outcomes::Outcome& outcome : report.outcomes()) {
+    absl::StatusOr<wire::Sample> sample = ReadReceipt(catalog(), outcome.receipt());
+    if (sample.ok()) sample->set_quality(outcome.quality());
+    if (const absl::Status sound = sample.ok() ? CheckSample(catalog(), *sample) : sample.status();
+        !sound.ok()) {
+      if (reported.rejected() == 0) reported.set_why(std::string(sound.message()));
+      reported.set_rejected(reported.rejected() + 1);
+      continue;
+    }
+    reported.set_accepted(reported.accepted() + 1);
+    // By its id, so that repeating a report does not improve its chance.
+    const float keep = Keep(share, sample->explored());
+    if (!(Random::ToUnit(sample->id()) < keep)) continue;
+    sample->set_weight(1 / keep);
+    outbox_.Add(*std::move(sample));
+  }
+  counts().set_reported(counts().reported() + reported.accepted());
+  accepted_ += reported.accepted();
+  rejected_ += reported.rejected();
+  return reported;
+}
+
+bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) {
+  std::optional<wire::Learning> learning = ReadLearning(from, bytes);
+  if (!learning || !learning->has_guidance() || !snapshot_) return false;
+  wire::Guidance& guidance = *learning->mutable_guidance();
+  const bool newer = guidance.model().number() > model_.number() && CheckModel(guidance.model()).ok();
+  if (newer) model_.Swap(guidance.mutable_model());
+  guidance.clear_model();
+  if (Sound(guidance, catalog())) {
+    guidance_ = std::move(guidance);
+    guided_at_ = now;
+  }
+  return newer;
+}
+
+void Observer::Tick(Time now, MeshRole& mesh) {
+  if (now >= guided_at_ + kGuidanceLapse) guidance_.Clear();
+  std::vector<const Peer*> coordinators;
+  for (const Peer* peer : mesh.peers()) {
+    if (peer->Is(wire::Hello::COORDINATOR) && now - peer->heard_at < kFresh) coordinators.push_back(peer);
+  }
+  if (coordinators.empty()) return;
+  outbox_.Send(now, mesh, *coordinators[random_.Next() % coordinators.size()], model_.number());
+}
+
+void Observer::Collect(MetricSink& sink) const {
+  for (const auto& [result, total] : {std::pair("accepted", accepted_), {"rejected", rejected_}}) {
+    sink.Counter("tariff_gateway_outcomes_total", "Outcomes that callers reported.",
+                 static_cast<double>(total), {{"result", result}});
+  }
+  sink.Counter("tariff_gateway_samples_dropped_total",
+               "Samples that could not be sent to the learner in time.",
+               static_cast<double>(outbox_.dropped()));
+  sink.Gauge("tariff_gateway_model", "The learned model that this gateway holds.",
+             static_cast<double>(model_.origin()));
+}
+
+}  // namespace tariff

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "tariff/economy/random.h"
+#include "tariff/learn/outbox.h"
+
+namespace tariff {
+
+// The request's value times its surface's weight.
+float WeightedValue(const Snapshot& snapshot, const v1::RankRequest& request);
+
+// A gateway's link to the learner. It makes samples of answers and of reported outcomes, sends them up, and
+// holds the guidance and the model that come back. Without a learner it keeps the model, and samples nothing.
+class Observer {
+ public:
+  explicit Observer(uint64_t seed) : random_(seed) {}
+
+  void Adopt(const SnapshotPtr& snapshot);
+  // Empty unless it is fresh and follows the catalog.
+  const wire::Guidance& guidance() const { return guidance_; }
+  const wire::Model& model() const { return model_; }
+  wire::Observations& counts() { return outbox_.pending(); }
+
+  // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
+  // be.
+  bool Draw(bool rare);
+  // Takes out what the host measured, and adds the receipt if one was asked for.
+  void OnAnswer(const wire::Work& work, v1::Answer& answer);
+  v1::Reported Report(const v1::Outcomes& report);
+
+  // Returns whether the model has changed.
+  bool OnLearning(Time now, const Peer& from, const std::string& bytes);
+  void Tick(Time now, MeshRole& mesh);
+  void Collect(MetricSink& sink) const;
+
+ private:
+  const Catalog& catalog() const { return snapshot_->catalog(); }
+  wire::Sample Describe(const wire::Work& work, int depth);
+  void AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer);
+
+  Random random_;
+  SnapshotPtr snapshot_;
+  uint32_t holdout_key_ = 0;
+  Outbox outbox_;
+  wire::Guidance guidance_;
+  Time guided_at_ = kLongAgo;
+  wire::Model model_;
+  uint64_t accepted_ = 0;
+  uint64_t rejected_ = 0;
+};
+
+}  // namespace tariff

@@ -1,0 +1,286 @@
+#include "tariff/learn/fits.h"
+
+#include <cmath>
+
+#include "tariff/learn/mean_gains.h"
+#include "tariff/learn/regression.h"
+
+namespace tariff {
+namespace {
+
+using Eigen::MatrixXd;
+using Eigen::MatrixXf;
+using Eigen::VectorXf;
+using Use = Regression::Use;
+
+constexpr size_t kLeastRows = 100;
+// Outcomes drift with the hour, and so do depths. Each of this many spans of time gets a level of its own.
+constexpr int kSpans = 8;
+// Two depths whose items of one scorer differ by e to this power are about half alike.
+constexpr double kItemsScale = 1.5;
+constexpr double kMostOverOutcomes = 4;
+// Standard errors by which the latest samples must differ from those before, to count as a change.
+constexpr double kChange = 5;
+constexpr int kLeastAfterChange = 30;
+
+// How alike two depths' gains are expected to be: the sum of an effect of each scorer, smooth in its number
+// of items, and of their interaction. Rows of the result are gains over the baseline.
+MatrixXd DepthPatterns(const Catalog& catalog) {
+  const int count = catalog.depth_count();
+  MatrixXd items = MatrixXd::Zero(count, catalog.scorer_count());
+  for (int depth = 0; depth < count; ++depth) {
+    for (const Stage& stage : catalog.depths()[depth].stages) items(depth, stage.scorer) += stage.items;
+  }
+  const auto alike = [](double a, double b) {
+    if (a == 0 || b == 0) return a == b ? 1 : 0.5;
+    return 0.5 + 0.5 * std::exp(-std::pow(std::log(a / b) / kItemsScale, 2) / 2);
+  };
+  MatrixXd covariance(count, count);
+  for (int a = 0; a < count; ++a) {
+    for (int b = 0; b < count; ++b) {
+      const Eigen::VectorXd by_scorer = items.row(a).binaryExpr(items.row(b), alike);
+      covariance(a, b) = by_scorer.sum() + by_scorer.prod();
+    }
+  }
+  MatrixXd over_baseline = MatrixXd::Identity(count, count);
+  over_baseline.col(kBaseline).array() -= 1;
+  return Patterns(over_baseline * covariance * over_baseline.transpose());
+}
+
+// The samples as rows. Where the baseline's quality is known too, the target is the difference and needs no
+// level.
+class GainRows {
+ public:
+  GainRows(const Catalog& catalog, const LearnedModel& incumbent, Samples samples);
+
+  size_t size() const { return places_.size(); }
+  Fitted FitWith(const std::vector<size_t>& changes);
+  // The place of the likeliest change after the last one, if it is beyond chance.
+  std::optional<size_t> FindChange(const std::vector<size_t>& changes, const VectorXf& residuals) const;
+  wire::Function Finish(Fitted fitted) const;
+
+ private:
+  void SetPrior();
+  void SetPatterns();
+  void SetNuisance();
+  int RowAt(size_t place) const {
+    return static_cast<int>(std::ranges::lower_bound(places_, place) - places_.begin());
+  }
+  bool Paired(int row) const { return problem_.cells[row] >= catalog_.depth_count(); }
+
+  const Catalog& catalog_;
+  bool supplied_;
+  // Whether the steps are in the outcomes' unit, as a guess is not.
+  bool trusted_;
+  std::vector<float> blind_gains_;
+  std::vector<size_t> places_;
+  MatrixXf steps_;  // by row and scorer
+  double prior_ratio_ = 1;
+  double ratio_deviation_ = 1;
+  Regression problem_;
+};
+
+float Outcome(const wire::Sample& sample) { return sample.quality() - sample.baseline_quality(); }
+
+GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Samples samples)
+    : catalog_(catalog),
+      supplied_(!samples.front()->supplied_steps().empty()),
+      trusted_(supplied_ || catalog.states_quality()),
+      blind_gains_(GuessGains(catalog)) {
+  if (trusted_) std::ranges::transform(catalog.depths(), blind_gains_.begin(), &Depth::blind_gain);
+  std::array<std::vector<float>, 2> outcomes;
+  for (const SamplePtr& sample : samples)
+    outcomes[sample->has_baseline_quality()].push_back(Outcome(*sample));
+  const std::array fences{Fence(std::move(outcomes[0])), Fence(std::move(outcomes[1]))};
+  std::vector<float> targets;
+  for (size_t place = 0; place < samples.size(); ++place) {
+    const wire::Sample& sample = *samples[place];
+    const bool paired = sample.has_baseline_quality();
+    const std::optional<float> outcome = fences[paired].Admit(Outcome(sample));
+    if (!outcome || (paired && sample.depth() == kBaseline)) continue;
+    places_.push_back(place);
+    targets.push_back(*outcome);
+    problem_.rows.push_back(&sample);
+    problem_.cells.push_back(static_cast<int>(sample.depth()) + (paired ? catalog.depth_count() : 0));
+  }
+  if (size() < kLeastRows) return;
+
+  problem_.targets = VectorXf::Map(targets.data(), std::ssize(targets));
+  problem_.incumbent.resize(std::ssize(targets));
+  steps_.resize(std::ssize(targets), catalog.scorer_count());
+  for (int row = 0; row < steps_.rows(); ++row) {
+    const wire::Sample& sample = *problem_.rows[row];
+    ByScorer steps{};
+    if (!supplied_) steps = StepsTo(catalog, blind_gains_, static_cast<int>(sample.depth()));
+    std::ranges::copy(sample.supplied_steps(), steps.begin());
+    steps_.row(row) = VectorXf::Map(steps.data(), steps_.cols());
+    problem_.incumbent[row] = incumbent.Gain(catalog, sample);
+  }
+  SetPrior();
+  SetPatterns();
+  SetNuisance();
+}
+
+// The ratios start at 1, unless the steps are a guess, or vary too much more than the outcomes to be in their
+// unit.
+void GainRows::SetPrior() {
+  const VectorXf steps = steps_.rowwise().sum();
+  const auto spread = [](const VectorXf& column) {
+    return (column.array() - column.mean()).matrix().stableNorm() + 1e-30;
+  };
+  prior_ratio_ = trusted_ ? std::min(1.0, kMostOverOutcomes * spread(problem_.targets) / spread(steps)) : 0;
+  ratio_deviation_ =
+      std::max(prior_ratio_, steps.isZero(0) ? 0 : spread(problem_.targets) / steps.stableNorm());
+  problem_.targets -= steps * prior_ratio_;
+  problem_.incumbent -= steps * prior_ratio_;
+}
+
+void GainRows::SetPatterns() {
+  const int depths = catalog_.depth_count();
+  problem_.shared = DepthPatterns(catalog_).replicate(2, 1);
+  problem_.own = MatrixXd::Identity(depths, depths).rightCols(depths - 1).replicate(2, 1);
+  problem_.level = MatrixXd::Zero(2 * depths, 1);
+  problem_.level.topRows(depths).setOnes();
+}
+
+void GainRows::SetNuisance() {
+  const auto rows = static_cast<int>(size());
+  MatrixXf& nuisance = problem_.nuisance;
+  nuisance.setZero(rows, kSpans + 1);
+  VectorXf unpaired(rows);
+  for (int row = 0; row < rows; ++row) {
+    unpaired[row] = Paired(row) ? 0 : 1;
+    nuisance(row, row * kSpans / rows) = unpaired[row];
+    nuisance(row, kSpans) = problem_.rows[row]->supplied_baseline();
+  }
+  if (unpaired.sum() == 0) {
+    nuisance.resize(rows, 0);
+    problem_.level.resize(Eigen::NoChange, 0);
+    return;
+  }
+  const auto centre = [&](auto&& column) { column -= unpaired * (column.dot(unpaired) / unpaired.sum()); };
+  centre(problem_.targets);
+  auto baseline = nuisance.col(kSpans);
+  baseline.array() *= unpaired.array();
+  centre(baseline);
+  baseline /= std::max(baseline.cwiseAbs().maxCoeff(), 1e-30F);
+}
+
+// Each period has a ratio for each scorer, and all share one scale.
+Fitted GainRows::FitWith(const std::vector<size_t>& changes) {
+  const auto rows = steps_.rows();
+  const auto scorers = steps_.cols();
+  problem_.extras.setZero(rows, 1 + scorers * (std::ssize(changes) + 1));
+  problem_.extras.col(0) = steps_.rowwise().sum();
+  int first = 0;
+  for (int period = 0; period <= std::ssize(changes); ++period) {
+    const int end = period < std::ssize(changes) ? RowAt(changes[period]) : static_cast<int>(rows);
+    problem_.extras.block(first, 1 + period * scorers, end - first, scorers) =
+        steps_.middleRows(first, end - first);
+    if (period < std::ssize(changes)) first = end;
+  }
+  problem_.extra_deviations.setConstant(problem_.extras.cols(), ratio_deviation_);
+  problem_.uses.clear();
+  for (int row = 0; row < rows; ++row) {
+    const Use held_out = row >= first ? Use::kTest : Use::kNeither;
+    problem_.uses.push_back(IsHeldOut(*problem_.rows[row]) ? held_out : Use::kFit);
+  }
+  return Fit(problem_);
+}
+
+std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
+                                           const VectorXf& residuals) const {
+  const int first = changes.empty() ? 0 : RowAt(changes.back());
+  const int rows = static_cast<int>(size()) - first;
+  if (rows <= 2 * kLeastAfterChange) return std::nullopt;
+  const double noise = residuals.tail(rows).cast<double>().squaredNorm() / rows;
+  const auto most = static_cast<float>(4 * std::sqrt(noise));
+  const VectorXf errors = residuals.tail(rows).cwiseMax(-most).cwiseMin(most);
+  double best = kChange * kChange;
+  std::optional<size_t> change;
+  for (int scorer = 0; scorer < steps_.cols(); ++scorer) {
+    VectorXf x = steps_.col(scorer).tail(rows);
+    // A change of the level is none of the gains.
+    const float mean = x.mean();
+    for (int row = 0; row < rows; ++row) x[row] -= Paired(first + row) ? 0 : mean;
+    const double all_xx = x.cast<double>().squaredNorm();
+    const double all_xy = x.cast<double>().dot(errors.cast<double>());
+    double xx = 0;
+    double xy = 0;
+    for (int row = rows - 1; row >= kLeastAfterChange && all_xx > 0; --row) {
+      xx += static_cast<double>(x[row]) * x[row];
+      xy += static_cast<double>(x[row]) * errors[row];
+      const double share = xx / all_xx;
+      if (rows - row < kLeastAfterChange || share <= 0 || share > 0.999) continue;
+      const double score = std::pow(xy - share * all_xy, 2) / (noise * xx * (1 - share));
+      if (score > best) std::tie(best, change) = std::pair(score, places_[first + row]);
+    }
+  }
+  return change;
+}
+
+wire::Function GainRows::Finish(Fitted fitted) const {
+  const Eigen::VectorXd ratios = fitted.extras.tail(steps_.cols()).array() + fitted.extras[0] + prior_ratio_;
+  if (supplied_) fitted.function.mutable_ratios()->Add(ratios.begin(), ratios.end());
+  for (int depth = 0; depth < catalog_.depth_count(); ++depth) {
+    const ByScorer steps = StepsTo(catalog_, blind_gains_, depth);
+    if (!supplied_)
+      fitted.weights(0, depth) += ratios.dot(VectorXf::Map(steps.data(), ratios.size()).cast<double>());
+    for (int term = 0; term < fitted.weights.rows(); ++term) {
+      const double weight = depth == kBaseline ? 0 : fitted.weights(term, depth);
+      fitted.function.mutable_terms(term)->add_weights(static_cast<float>(weight));
+    }
+  }
+  return std::move(fitted.function);
+}
+
+}  // namespace
+
+GainFit FitGains(const Catalog& catalog, const LearnedModel& incumbent, Samples samples,
+                 std::vector<size_t> changes) {
+  if (samples.size() < kLeastRows || catalog.depth_count() == 1) return {std::nullopt, std::move(changes)};
+  GainRows rows(catalog, incumbent, samples);
+  if (rows.size() < kLeastRows) return {std::nullopt, std::move(changes)};
+  Fitted fitted = rows.FitWith(changes);
+  if (const std::optional<size_t> change = rows.FindChange(changes, fitted.residuals)) {
+    changes.push_back(*change);
+    fitted = rows.FitWith(changes);
+  }
+  return {rows.Finish(std::move(fitted)), std::move(changes)};
+}
+
+std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedModel& incumbent,
+                                       Samples samples) {
+  const int scorers = catalog.scorer_count();
+  Regression problem;
+  std::vector<float> targets;
+  std::vector<float> before;
+  for (const SamplePtr& sample : samples) {
+    const ByScorer logs = incumbent.LogCostRatios(*sample);
+    for (int scorer = 0; scorer < sample->cost_ratios_size(); ++scorer) {
+      if (sample->cost_ratios(scorer) == 0) continue;
+      problem.rows.push_back(sample.get());
+      problem.cells.push_back(scorer);
+      problem.uses.push_back(IsHeldOut(*sample) ? Use::kTest : Use::kFit);
+      targets.push_back(std::clamp(std::log(sample->cost_ratios(scorer)), -3.F, 3.F));
+      before.push_back(logs[scorer]);
+    }
+  }
+  if (targets.size() < kLeastRows) return std::nullopt;
+  problem.targets = VectorXf::Map(targets.data(), std::ssize(targets));
+  problem.incumbent = VectorXf::Map(before.data(), std::ssize(before));
+  problem.shared = Patterns(MatrixXd::Ones(scorers, scorers) + MatrixXd::Identity(scorers, scorers));
+  problem.own = problem.level = MatrixXd(scorers, 0);
+  problem.extras.resize(std::ssize(targets), 0);
+  problem.nuisance = MatrixXf(MatrixXf::Identity(scorers, scorers))(problem.cells, Eigen::all);
+
+  Fitted fitted = Fit(problem);
+  fitted.weights.row(0) -= (fitted.term_means.transpose() * fitted.weights).eval();
+  for (int term = 0; term < fitted.weights.rows(); ++term) {
+    const Eigen::VectorXf weights = fitted.weights.row(term).cast<float>();
+    fitted.function.mutable_terms(term)->mutable_weights()->Add(weights.begin(), weights.end());
+  }
+  return std::move(fitted.function);
+}
+
+}  // namespace tariff

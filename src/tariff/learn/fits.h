@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tariff/learn/model.h"
+#include "tariff/learn/sample.h"
+
+namespace tariff {
+
+// In both fits the samples all have a supplied estimate, or all have none. The result says how it did against
+// `incumbent` on the held-out ones, and is absent if there are too few. Both may take a second.
+
+struct GainFit {
+  std::optional<wire::Function> function;
+  // The places in the samples at which what some scorer adds changed abruptly. Only the samples since the
+  // last say what it adds now, but all show how gains vary with the features.
+  std::vector<size_t> changes;
+};
+
+// Fits what each depth gains. `changes` are those found before, and at most one more is found.
+GainFit FitGains(const Catalog& catalog, const LearnedModel& incumbent, Samples samples,
+                 std::vector<size_t> changes);
+
+// Fits how each scorer's cost varies from request to request. Its mean is for each host to measure.
+std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedModel& incumbent,
+                                       Samples samples);
+
+}  // namespace tariff

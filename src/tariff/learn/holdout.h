@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "tariff/learn/sample.h"
+
+namespace tariff {
+
+// Names a policy's holdout, so that samples of one are never counted for another. 0 if it has none.
+uint32_t HoldoutKey(const wire::Policy::Learning& settings);
+
+// Compares the mean quality, weighted by value, inside and outside the holdout. Users are what is drawn, and
+// one may send a tenth of all requests, so the interval comes from the spread among buckets of users. Nothing
+// until each side has outcomes in enough of them.
+std::optional<wire::LearningStatus::Holdout> MeasureLift(const Catalog& catalog,
+                                                         const wire::Policy::Learning& settings,
+                                                         const std::vector<const wire::Sample*>& samples);
+
+}  // namespace tariff

@@ -1,0 +1,197 @@
+#include "tariff/learn/learner.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "tariff/policy/settings.h"
+
+namespace tariff {
+namespace {
+
+// Past this many a second, more samples make the model fresher but no better. So a fleet of any size sends as
+// many.
+constexpr double kWantedOutcomes = 2000;
+constexpr double kWantedCosts = 200;
+constexpr double kWantedBytes = 4 << 20;
+constexpr size_t kMostOutcomes = 100'000;
+constexpr size_t kMostCosts = 10'000;
+constexpr size_t kMostBytes = 128 << 20;
+constexpr size_t kMostChanges = 2;
+
+// A round is due when this many of a window's samples are new, and this share of them.
+constexpr double kLeastNew = 20;
+constexpr double kNewOutcomes = 1.0 / 32;
+constexpr double kNewCosts = 1.0 / 3;
+constexpr Duration kLeastRest = FromMillis(400);
+
+constexpr double kRateSeconds = 2;
+// Exploring is of no use unless outcomes come, but they may come in hourly batches.
+constexpr Duration kOutcomesLapse = std::chrono::hours(2);
+constexpr Duration kUnknownNameLapse = std::chrono::minutes(1);
+
+size_t Footprint(const wire::Sample& sample) {
+  return sizeof(sample) + sizeof(float) * sample.features_size();
+}
+
+}  // namespace
+
+void Learner::Window::Add(const SamplePtr& sample) {
+  if (!ids_.insert(sample->id()).second) return;
+  samples_.push_back(sample);
+  bytes_ += Footprint(*sample);
+  while (samples_.size() > most_ || bytes_ > kMostBytes) DropOldest();
+}
+
+void Learner::Window::DropOldest() {
+  bytes_ -= Footprint(*samples_.front());
+  ids_.erase(samples_.front()->id());
+  samples_.pop_front();
+  ++first_;
+}
+
+bool Learner::Window::Due(double share) const {
+  return static_cast<double>(first_ + size() - taken_end_) >=
+         std::max(kLeastNew, share * static_cast<double>(size()));
+}
+
+std::vector<SamplePtr> Learner::Window::Take() {
+  taken_first_ = first_;
+  taken_end_ = first_ + size();
+  return {samples_.begin(), samples_.end()};
+}
+
+std::vector<size_t> Learner::Window::changes() const {
+  std::vector<size_t> places;
+  for (const uint64_t change : changes_) {
+    if (change > taken_first_) places.push_back(change - taken_first_);
+  }
+  return places;
+}
+
+void Learner::Window::SetChanges(const std::vector<size_t>& changes) {
+  changes_.clear();
+  for (const size_t place : changes) changes_.push_back(taken_first_ + place);
+  if (changes_.size() <= kMostChanges) return;
+  while (first_ < changes_.front()) DropOldest();
+  changes_.erase(changes_.begin());
+}
+
+void Learner::Adopt(const SnapshotPtr& snapshot) {
+  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) Forget();
+  snapshot_ = snapshot;
+}
+
+void Learner::Forget() {
+  outcomes_.assign(2, Window(kMostOutcomes));
+  costs_.assign(2, Window(kMostCosts));
+  supplied_ = {};
+  last_ = {};
+  round_layout_ = 0;
+}
+
+void Learner::Add(Time now, wire::Observations observations) {
+  const Catalog& catalog = snapshot_->catalog();
+  if (observations.layout() != catalog.layout() || observations.blind() > observations.requests()) return;
+  rates_.requests += static_cast<double>(observations.requests()) / kRateSeconds;
+  rates_.blind += static_cast<double>(observations.blind()) / kRateSeconds;
+  rates_.reported += static_cast<double>(observations.reported()) / kRateSeconds;
+  if (observations.gain_sums_size() == catalog.depth_count() &&
+      std::ranges::all_of(observations.gain_sums(), [](float sum) { return std::isfinite(sum); })) {
+    supplied_.Add(observations.gain_sums(),
+                  static_cast<double>(observations.requests() - observations.blind()));
+  }
+  if (!observations.unknown_name().empty()) {
+    unknown_name_ = observations.unknown_name();
+    unknown_at_ = now;
+  }
+  for (wire::Sample& received : *observations.mutable_samples()) {
+    if (!CheckSample(catalog, received).ok()) continue;
+    const auto sample = std::make_shared<const wire::Sample>(std::move(received));
+    const bool supplied = !sample->supplied_steps().empty();
+    sample_bytes_ += (static_cast<double>(Footprint(*sample)) - sample_bytes_) / 100;
+    if (!sample->cost_ratios().empty()) costs_[supplied].Add(sample);
+    if (!sample->has_quality()) continue;
+    outcomes_[supplied].Add(sample);
+    outcome_at_ = now;
+    rates_.outcomes += 1 / kRateSeconds;
+    rates_.ranked += sample->cost_ratios().empty() ? 0 : 1 / kRateSeconds;
+  }
+}
+
+std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent) {
+  const Duration elapsed = now - std::min(now, std::exchange(ticked_at_, now));
+  supplied_.Fade(elapsed);
+  for (double* rate : {&rates_.requests, &rates_.blind, &rates_.reported, &rates_.outcomes, &rates_.ranked}) {
+    *rate *= std::exp(-Seconds(elapsed) / kRateSeconds);
+  }
+  if (!round_.valid()) {
+    if (now >= rest_until_) StartRound(now, incumbent);
+    return std::nullopt;
+  }
+  if (Busy()) return std::nullopt;
+  Round::Result result = round_.get();
+  // Rounds take at most a third of a processor.
+  rest_until_ = now + std::max(kLeastRest, 2 * (now - round_at_));
+  if (round_layout_ != snapshot_->catalog().layout()) return std::nullopt;
+  std::optional<wire::Model> better = std::exchange(result.better, std::nullopt);
+  if (!result.exploration.empty()) {
+    for (const bool supplied : {false, true}) outcomes_[supplied].SetChanges(result.changes[supplied]);
+    last_ = std::move(result);
+  }
+  return round_incumbent_ == incumbent.number() ? better : std::nullopt;
+}
+
+void Learner::StartRound(Time now, const wire::Model& incumbent) {
+  const bool gains_due = outcomes_[0].Due(kNewOutcomes) || outcomes_[1].Due(kNewOutcomes);
+  if (!gains_due && !costs_[0].Due(kNewCosts) && !costs_[1].Due(kNewCosts)) return;
+  Round round{.snapshot = snapshot_, .incumbent = incumbent};
+  for (const bool supplied : {false, true}) {
+    if (costs_[supplied].Due(kNewCosts)) round.costs[supplied] = costs_[supplied].Take();
+    if (!gains_due) continue;
+    round.outcomes[supplied] = outcomes_[supplied].Take();
+    round.changes[supplied] = outcomes_[supplied].changes();
+  }
+  round_layout_ = snapshot_->catalog().layout();
+  round_incumbent_ = incumbent.number();
+  round_at_ = now;
+  round_ = std::async(launch_, &Round::Run, std::move(round));
+}
+
+wire::Guidance Learner::Guide(Time now) const {
+  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  wire::Guidance guidance;
+  guidance.set_layout(snapshot_->catalog().layout());
+  for (const float gain : supplied_.Mean()) guidance.add_mean_gain(gain);
+  if (!settings.off()) {
+    const auto share = [&](double wanted, double offered) {
+      return static_cast<float>(
+          std::min(1.0, std::min(wanted, kWantedBytes / (sample_bytes_ + 1)) / (offered + 1)));
+    };
+    guidance.set_answer_share(share(rates_.ranked > 1 ? kWantedOutcomes : kWantedCosts, rates_.requests));
+    guidance.set_outcome_share(share(kWantedOutcomes, rates_.reported));
+    guidance.set_least_gain(last_.least_gain);
+  }
+  if (!settings.off() && !settings.has_frozen_model() && now < outcome_at_ + kOutcomesLapse) {
+    const double most = settings.has_explore_share() ? settings.explore_share() : kDefaultExploreShare;
+    for (const float part : last_.exploration) guidance.add_explore(static_cast<float>(most * part));
+  }
+  Describe(now, guidance);
+  return guidance;
+}
+
+void Learner::Describe(Time now, wire::Guidance& guidance) const {
+  using Status = wire::LearningStatus;
+  Status& status = *guidance.mutable_status();
+  status.set_outcome_rate(rates_.outcomes);
+  status.set_outcomes(outcomes_[0].size() + outcomes_[1].size());
+  status.set_explore_share(std::accumulate(guidance.explore().begin(), guidance.explore().end(), 0.0));
+  status.set_blind_share(rates_.requests > 0 ? rates_.blind / rates_.requests : 0);
+  const Status::Source otherwise = guidance.mean_gain().empty() ? Status::GUESSED : Status::OTHER_REQUESTS;
+  status.set_blind_source(snapshot_->catalog().states_quality() ? Status::POLICY : otherwise);
+  status.mutable_gain_ratio()->Add(last_.gain_ratios.begin(), last_.gain_ratios.end());
+  if (last_.holdout && snapshot_->policy().learning().holdout_share() > 0)
+    *status.mutable_holdout() = *last_.holdout;
+  if (now < unknown_at_ + kUnknownNameLapse) status.set_unknown_name(unknown_name_);
+}
+
+}  // namespace tariff

@@ -1,0 +1,249 @@
+#include "tariff/learn/regression.h"
+
+#include <Eigen/Cholesky>
+#include <Eigen/Eigenvalues>
+#include <cmath>
+#include <optional>
+
+#include "tariff/learn/basis.h"
+
+namespace tariff {
+namespace {
+
+using Eigen::MatrixXd;
+using Eigen::VectorXd;
+using Eigen::VectorXf;
+using Use = Regression::Use;
+
+constexpr int kMaxPatterns = 12;
+constexpr int kScreenedPatterns = 3;
+constexpr int kPasses = 4;
+constexpr int kEvidenceSteps = 4;
+// Variances, as shares of the target's.
+constexpr double kFirstVariance = 0.05;
+constexpr double kLeastVariance = 1e-6;
+constexpr double kNuisanceVariance = 100;
+
+// A coefficient on a column over the rows times a pattern over the cells.
+struct Parameter {
+  int column = 0;
+  int pattern = 0;
+  // Those of a group share a variance, which is learned. Without one it is fixed.
+  int group = -1;
+  double variance = 0;
+  bool nuisance = false;
+};
+
+// The normal equations, for one basis.
+class Equations {
+ public:
+  Equations(const Regression& problem, const Basis& basis, double variance);
+
+  // The posterior mean, after this many updates of the variances.
+  VectorXd Solve(const VectorXf& targets, int steps, bool only_nuisance) const;
+  // By column and cell.
+  MatrixXd Weights(const VectorXd& solution, bool with_nuisance) const;
+  VectorXf Predict(const VectorXd& solution) const;
+
+ private:
+  void ListParameters(int terms);
+  MatrixXd Rows(size_t cell) const { return columns_(fit_rows_[cell], Eigen::all).cast<double>(); }
+
+  const Regression& problem_;
+  double variance_;
+  Eigen::Matrix<float, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor> columns_;  // terms, extras, nuisance
+  MatrixXd patterns_;                                                              // ones, level, shared, own
+  std::vector<std::vector<int>> fit_rows_;                                         // by cell
+  std::vector<Parameter> parameters_;
+  int groups_ = 0;
+  MatrixXd gram_;
+};
+
+Equations::Equations(const Regression& problem, const Basis& basis, double variance)
+    : problem_(problem), variance_(variance), fit_rows_(problem.shared.rows()) {
+  columns_.resize(problem.targets.size(), basis.size() + problem.extras.cols() + problem.nuisance.cols());
+  for (int term = 0; term < basis.size(); ++term) columns_.col(term) = basis.column(term);
+  columns_.middleCols(basis.size(), problem.extras.cols()) = problem.extras;
+  columns_.rightCols(problem.nuisance.cols()) = problem.nuisance;
+  patterns_.resize(problem.shared.rows(),
+                   1 + problem.level.cols() + problem.shared.cols() + problem.own.cols());
+  patterns_ << VectorXd::Ones(patterns_.rows()), problem.level, problem.shared, problem.own;
+  for (int row = 0; row < columns_.rows(); ++row) {
+    if (problem.uses[row] == Use::kFit) fit_rows_[problem.cells[row]].push_back(row);
+  }
+  ListParameters(basis.size());
+
+  const auto count = std::ssize(parameters_);
+  gram_.setZero(count, count);
+  for (int cell = 0; cell < patterns_.rows(); ++cell) {
+    if (fit_rows_[cell].empty()) continue;
+    const MatrixXd rows = Rows(cell);
+    const MatrixXd products = rows.transpose() * rows;
+    for (int j = 0; j < count; ++j) {
+      const double outer = patterns_(cell, parameters_[j].pattern);
+      for (int i = 0; outer != 0 && i < count; ++i) {
+        gram_(i, j) += outer * patterns_(cell, parameters_[i].pattern) *
+                       products(parameters_[i].column, parameters_[j].column);
+      }
+    }
+  }
+}
+
+void Equations::ListParameters(int terms) {
+  const auto add_group = [&](int column, int& pattern, Eigen::Index size, bool nuisance) {
+    for (int k = 0; k < size; ++k) {
+      parameters_.push_back({column, pattern++, groups_, kFirstVariance * variance_, nuisance});
+    }
+    ++groups_;
+  };
+  int column = 0;
+  for (; column < terms; ++column) {
+    int pattern = 1;
+    add_group(column, pattern, problem_.level.cols(), true);
+    add_group(column, pattern, problem_.shared.cols(), false);
+    if (column == 0) add_group(column, pattern, problem_.own.cols(), false);
+  }
+  for (const double deviation : problem_.extra_deviations) {
+    parameters_.push_back({.column = column++, .variance = deviation * deviation});
+  }
+  for (; column < columns_.cols(); ++column) {
+    parameters_.push_back({.column = column, .variance = kNuisanceVariance * variance_, .nuisance = true});
+  }
+}
+
+VectorXd Equations::Solve(const VectorXf& targets, int steps, bool only_nuisance) const {
+  const auto count = std::ssize(parameters_);
+  VectorXd moments = VectorXd::Zero(count);
+  double squares = 0;
+  double rows = 0;
+  for (int cell = 0; cell < patterns_.rows(); ++cell) {
+    VectorXd sums = VectorXd::Zero(columns_.cols());
+    for (const int row : fit_rows_[cell]) {
+      sums += columns_.row(row).transpose().cast<double>() * targets[row];
+      squares += static_cast<double>(targets[row]) * targets[row];
+      ++rows;
+    }
+    for (int i = 0; i < count; ++i) {
+      moments[i] += patterns_(cell, parameters_[i].pattern) * sums[parameters_[i].column];
+    }
+  }
+  VectorXd variances(count);
+  for (int i = 0; i < count; ++i) {
+    variances[i] = only_nuisance && !parameters_[i].nuisance ? 0 : parameters_[i].variance;
+  }
+  // In units of the prior's deviations, so that the matrix is well conditioned whatever the columns' scales.
+  for (double noise = variance_;; --steps) {
+    const VectorXd deviations = variances.cwiseSqrt();
+    MatrixXd precision = deviations.asDiagonal() * gram_ * deviations.asDiagonal() / noise;
+    precision.diagonal().array() += 1;
+    const Eigen::LLT<MatrixXd> cholesky(precision);
+    VectorXd solution = deviations.cwiseProduct(cholesky.solve(deviations.cwiseProduct(moments) / noise));
+    if (steps == 0) return solution;
+
+    // MacKay's update: a group's variance is its squares over the number of its parameters that the data fix.
+    const MatrixXd inverse = cholesky.matrixL().solve(MatrixXd::Identity(count, count));
+    const VectorXd fixed = 1 - inverse.colwise().squaredNorm().array();
+    VectorXd group_squares = VectorXd::Zero(groups_);
+    VectorXd group_fixed = VectorXd::Zero(groups_);
+    for (int i = 0; i < count && parameters_[i].group >= 0; ++i) {
+      group_squares[parameters_[i].group] += solution[i] * solution[i];
+      group_fixed[parameters_[i].group] += fixed[i];
+    }
+    for (int i = 0; i < count && parameters_[i].group >= 0; ++i) {
+      const int group = parameters_[i].group;
+      if (variances[i] == 0) continue;
+      variances[i] = std::max(group_squares[group] / (group_fixed[group] + 1e-3), kLeastVariance * variance_);
+    }
+    const double left = squares - 2 * solution.dot(moments) + solution.dot(gram_ * solution);
+    noise = std::max(left / std::max(rows - fixed.sum(), 1.0), 1e-3 * variance_);
+  }
+}
+
+MatrixXd Equations::Weights(const VectorXd& solution, bool with_nuisance) const {
+  MatrixXd weights = MatrixXd::Zero(columns_.cols(), patterns_.rows());
+  for (int i = 0; i < solution.size(); ++i) {
+    if (parameters_[i].nuisance && !with_nuisance) continue;
+    weights.row(parameters_[i].column) += solution[i] * patterns_.col(parameters_[i].pattern).transpose();
+  }
+  return weights;
+}
+
+VectorXf Equations::Predict(const VectorXd& solution) const {
+  const Eigen::MatrixXf weights = Weights(solution, true).cast<float>();
+  VectorXf predicted(columns_.rows());
+  for (int row = 0; row < predicted.size(); ++row) {
+    predicted[row] = columns_.row(row).dot(weights.col(problem_.cells[row]));
+  }
+  return predicted;
+}
+
+// The fitted rows' residuals times each leading pattern, after making those patterns uncorrelated over the
+// rows.
+Eigen::MatrixXf Screened(const Regression& problem, const VectorXf& residuals) {
+  const auto leading = problem.shared.leftCols(std::min<int>(kScreenedPatterns, problem.shared.cols()));
+  MatrixXd patterns(leading.rows(), problem.level.cols() + leading.cols());
+  patterns << problem.level, leading;
+  VectorXd shares = VectorXd::Zero(patterns.rows());
+  for (const int cell : problem.cells) shares[cell] += 1.0 / static_cast<double>(residuals.size());
+  MatrixXd covariance = patterns.transpose() * shares.asDiagonal() * patterns;
+  covariance.diagonal().array() += 1e-6;
+  const Eigen::MatrixXf white =
+      covariance.llt().matrixL().solve(patterns.transpose()).transpose().cast<float>();
+  Eigen::MatrixXf screened = white(problem.cells, Eigen::all);
+  const float scale = 1 / std::max(residuals.cwiseAbs().maxCoeff(), 1e-30F);
+  for (int row = 0; row < screened.rows(); ++row) {
+    screened.row(row) *= problem.uses[row] == Use::kFit ? residuals[row] * scale : 0;
+  }
+  return screened;
+}
+
+void Test(const Regression& problem, const VectorXf& own, const VectorXf& before, wire::Function& function) {
+  std::vector<int> tested;
+  for (int row = 0; row < own.size(); ++row) {
+    if (problem.uses[row] == Use::kTest) tested.push_back(row);
+  }
+  function.set_fitted_on(std::ranges::count(problem.uses, Use::kFit));
+  function.set_tested_on(tested.size());
+  if (tested.empty()) return;
+  const Eigen::ArrayXd errors = own(tested).cast<double>().array().square();
+  const Eigen::ArrayXd saved = before(tested).cast<double>().array().square() - errors;
+  function.set_error(static_cast<float>(errors.mean()));
+  function.set_error_before(static_cast<float>(errors.mean() + saved.mean()));
+  function.set_z(static_cast<float>(saved.sum() / std::sqrt(saved.square().sum() + 1e-300)));
+}
+
+}  // namespace
+
+Fitted Fit(const Regression& problem) {
+  const double variance = std::max(problem.targets.cast<double>().array().square().mean(), 1e-24);
+  Basis basis(problem.rows);
+  std::optional<Equations> equations(std::in_place, problem, basis, variance);
+  for (int pass = 1; pass <= kPasses; ++pass) {
+    const VectorXf residuals =
+        problem.targets - equations->Predict(equations->Solve(problem.targets, 0, false));
+    const Eigen::MatrixXf screened = Screened(problem, residuals);
+    // Value decides the depth, so until the features are in it would seem to explain what they do.
+    if (!basis.Grow(screened, pass == kPasses) && (pass == kPasses || !basis.Grow(screened, true))) break;
+    equations.emplace(problem, basis, variance);
+  }
+  const VectorXd solution = equations->Solve(problem.targets, kEvidenceSteps, false);
+  const MatrixXd weights = equations->Weights(solution, false);
+  Fitted fitted{.function = basis.Describe(),
+                .weights = weights.topRows(basis.size()),
+                .term_means = VectorXd(basis.size()),
+                .extras = weights.col(0).segment(basis.size(), problem.extras.cols()),
+                .residuals = problem.targets - equations->Predict(solution)};
+  for (int term = 0; term < basis.size(); ++term) fitted.term_means[term] = basis.column(term).mean();
+  const VectorXf unexplained = problem.targets - problem.incumbent;
+  Test(problem, fitted.residuals, unexplained - equations->Predict(equations->Solve(unexplained, 0, true)),
+       fitted.function);
+  return fitted;
+}
+
+MatrixXd Patterns(const MatrixXd& covariance) {
+  const Eigen::SelfAdjointEigenSolver<MatrixXd> eigen(covariance / (covariance.diagonal().mean() + 1e-300));
+  const MatrixXd all = eigen.eigenvectors() * eigen.eigenvalues().cwiseMax(0).cwiseSqrt().asDiagonal();
+  return all.rightCols(std::min<int>(kMaxPatterns, all.cols())).rowwise().reverse();
+}
+
+}  // namespace tariff

@@ -1,0 +1,90 @@
+#include "tariff/learn/sample.h"
+
+#include <zlib.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "tariff/economy/estimate.h"
+#include "tariff/learn/terms.h"
+
+namespace tariff {
+namespace {
+
+constexpr size_t kChecksumBytes = 4;
+constexpr float kSpreadQuantile = 0.8F;
+// In spreads, of which one is 1.3 deviations of a normal distribution.
+constexpr float kFarOut = 8;
+constexpr float kAbsurd = 50;
+
+std::string Checksum(std::string_view bytes) {
+  const uLong sum = crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
+  std::string text;
+  for (size_t byte = 0; byte < kChecksumBytes; ++byte) text.push_back(static_cast<char>(sum >> (8 * byte)));
+  return text;
+}
+
+float Quantile(std::vector<float>& numbers, float share) {
+  if (numbers.empty()) return 0;
+  const auto at = numbers.begin() + static_cast<int>(share * static_cast<float>(numbers.size() - 1));
+  std::ranges::nth_element(numbers, at);
+  return *at;
+}
+
+}  // namespace
+
+absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample) {
+  if (sample.layout() != catalog.layout()) {
+    return absl::FailedPreconditionError("the policy's depths have changed since the answer");
+  }
+  if (!(std::abs(sample.quality()) <= kMaxQuality && std::abs(sample.baseline_quality()) <= kMaxQuality)) {
+    return absl::InvalidArgumentError("the quality is not a number within 1e9 of 0");
+  }
+  const auto within = [](float least, float most) {
+    return [=](float number) { return number >= least && number <= most; };
+  };
+  const auto by_scorer = [&](const auto& list, float least, float most) {
+    return (list.empty() || list.size() == catalog.scorer_count()) &&
+           std::ranges::all_of(list, within(least, most));
+  };
+  constexpr float kMostSupplied = 100 * kMaxQuality;
+  const bool sound = std::cmp_less(sample.depth(), catalog.depth_count()) &&
+                     sample.features_size() <= kMaxFeatures && sample.surface().size() <= kMaxSurfaceBytes &&
+                     std::ranges::all_of(sample.features(), within(Narrow(-1e300), Narrow(1e300))) &&
+                     within(0, 2 * kMaxValue)(sample.value()) && within(0, 1e9)(sample.weight()) &&
+                     by_scorer(sample.supplied_steps(), -kMostSupplied, kMostSupplied) &&
+                     std::abs(sample.supplied_baseline()) <= kMostSupplied &&
+                     by_scorer(sample.cost_ratios(), 0, 1e30F) && sample.user_bucket() < kUserBuckets;
+  return sound ? absl::OkStatus() : absl::InvalidArgumentError("the receipt is damaged");
+}
+
+std::string MakeReceipt(const wire::Sample& sample) {
+  std::string bytes = sample.SerializeAsString();
+  return bytes += Checksum(bytes);
+}
+
+absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::string& receipt) {
+  if (receipt.empty()) return absl::InvalidArgumentError("the receipt is empty; requests must ask for one");
+  const std::string_view body(receipt.data(), receipt.size() - std::min(receipt.size(), kChecksumBytes));
+  wire::Sample sample;
+  if (body.empty() || !receipt.ends_with(Checksum(body)) ||
+      !sample.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    return absl::InvalidArgumentError("the receipt is damaged");
+  }
+  sample.DiscardUnknownFields();
+  if (absl::Status sound = CheckSample(catalog, sample); !sound.ok()) return sound;
+  return sample;
+}
+
+Fence::Fence(std::vector<float> outcomes) : median_(Quantile(outcomes, 0.5F)) {
+  for (float& outcome : outcomes) outcome = std::abs(outcome - median_);
+  std::erase(outcomes, 0.F);
+  spread_ = Quantile(outcomes, kSpreadQuantile);
+}
+
+std::optional<float> Fence::Admit(float outcome) const {
+  if (std::abs(outcome - median_) > kAbsurd * spread_) return std::nullopt;
+  return std::clamp(outcome, median_ - kFarOut * spread_, median_ + kFarOut * spread_);
+}
+
+}  // namespace tariff

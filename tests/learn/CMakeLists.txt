@@ -1,0 +1,1 @@
+tariff_test(learn_test tariff_learn tariff_policy_file fennel)

@@ -1,0 +1,111 @@
+#include <gmock/gmock.h>
+
+#include "learn/paper_loop.h"
+#include "tariff/learn/holdout.h"
+
+namespace tariff {
+namespace {
+
+std::vector<float> GainsOf(const wire::Model& model, const Catalog& catalog, const v1::RankRequest& request) {
+  std::vector<float> gains(catalog.depth_count());
+  std::vector<float> costs(catalog.scorer_count(), 1);
+  LearnedModel(model, catalog).Apply(catalog, request, 1, false, gains, costs);
+  return gains;
+}
+
+class Learned : public testing::Test {
+ protected:
+  Learned() { loop_.Step(4000, 0.1); }
+
+  PaperMarket market_{1};
+  PaperLoop loop_{market_};
+  v1::RankRequest request_ = market_.Draw(1).front().fields;
+};
+
+TEST_F(Learned, OutlivesAChangeOfTheDepths) {
+  const std::vector<float> before = GainsOf(loop_.model(), market_.catalog(), request_);
+  wire::Policy policy = market_.snapshot()->policy();
+  policy.mutable_depths()->SwapElements(1, 9);
+  wire::Policy::Depth& added = *policy.add_depths() = policy.depths(1);
+  added.set_name("new");
+  *added.add_stages() = *added.stages().rbegin();
+  added.set_quality(added.quality() + 0.25);
+  const std::vector<float> after = GainsOf(loop_.model(), Catalog(policy), request_);
+  EXPECT_GT(before[9], 0);
+  EXPECT_EQ(after[1], before[9]);
+  EXPECT_EQ(after[9], before[1]);
+  EXPECT_NEAR(after.back(), before[9] + 0.25, 1e-5);
+}
+
+TEST_F(Learned, ADamagedOneIsRefusedOrStaysFinite) {
+  const std::string whole = loop_.model().SerializeAsString();
+  int refused = 0;
+  for (int trial = 0; trial < 3000; ++trial) {
+    std::string bytes = whole;
+    bytes[market_.random().Next() % bytes.size()] = static_cast<char>(market_.random().Next() % 128);
+    wire::Model model;
+    if (!model.ParseFromString(bytes) || !CheckModel(model).ok()) {
+      ++refused;
+      continue;
+    }
+    request_.set_features(trial % 3, trial % 2 == 0 ? 1e300 : -1e300);
+    for (const float gain : GainsOf(model, market_.catalog(), request_)) ASSERT_TRUE(std::isfinite(gain));
+  }
+  EXPECT_GT(refused, 100);
+}
+
+TEST(Receipt, ComesBackWholeOrNotAtAll) {
+  PaperMarket market(2);
+  const wire::Sample sample = market.Observe(market.Draw(1).front(), 3, 0);
+  const std::string receipt = MakeReceipt(sample);
+  EXPECT_EQ(ReadReceipt(market.catalog(), receipt).value().SerializeAsString(), sample.SerializeAsString());
+  for (size_t at = 0; at < receipt.size(); ++at) {
+    std::string damaged = receipt;
+    ++damaged[at];
+    EXPECT_FALSE(ReadReceipt(market.catalog(), damaged).ok());
+    EXPECT_FALSE(ReadReceipt(market.catalog(), receipt.substr(0, at)).ok());
+  }
+  EXPECT_THAT(ReadReceipt(PaperMarket(2, 3, 26).catalog(), receipt).status().ToString(),
+              testing::HasSubstr("depths have changed"));
+}
+
+TEST(Fence, KeepsRareEventsAmongZeros) {
+  std::vector<float> clicks(10'000);
+  std::fill_n(clicks.begin(), 10, 1.F);
+  clicks.back() = 1e9;
+  const Fence fence(clicks);
+  EXPECT_EQ(fence.Admit(1), 1);
+  EXPECT_EQ(fence.Admit(1e9), std::nullopt);
+}
+
+// Users differ far more than their own requests do, and a few send most of them.
+TEST(Holdout, TheIntervalCoversTheTrueLiftThoughSomeUsersAreBusy) {
+  PaperMarket market(3);
+  wire::Policy::Learning settings;
+  settings.set_holdout_depth("200_none");
+  settings.set_holdout_share(0.2);
+  constexpr int kTrials = 100;
+  int covered = 0;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    std::vector<wire::Sample> samples;
+    for (int user = 0; user < 1000; ++user) {
+      wire::Sample sample;
+      sample.set_holdout_key(HoldoutKey(settings));
+      sample.set_holdout(market.random().Uniform() < 0.2);
+      sample.set_user_bucket(market.random().Next() % kUserBuckets);
+      sample.set_value(1);
+      sample.set_weight(1);
+      sample.set_quality(static_cast<float>(fennel::Normal(market.random()) + (sample.holdout() ? 0 : 0.5)));
+      samples.insert(samples.end(), user % 10 == 0 ? 30 : 1, sample);
+    }
+    std::vector<const wire::Sample*> all(samples.size());
+    std::ranges::transform(samples, all.begin(), [](const wire::Sample& sample) { return &sample; });
+    const auto holdout = MeasureLift(market.catalog(), settings, all).value();
+    covered += std::abs(holdout.lift() - 0.5) < holdout.margin() ? 1 : 0;
+    EXPECT_LT(holdout.margin(), 0.8);
+  }
+  EXPECT_GE(covered, 90);
+}
+
+}  // namespace
+}  // namespace tariff

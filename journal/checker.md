@@ -100,3 +100,37 @@ Two more rules excuse what no allocator could serve, and both are looser than ju
 
 Each has a test in which the same refusals fail once the faults leave a way. We expected many of the failing seeds to be the
 checker's errors. The first two changes cleared 1 of 47: most of those runs had a real fault as well.
+
+## It passed outages
+
+Each excuse above was true, and together they passed a run in which every request was refused for ten seconds. The checker had taken
+the product's own limits for laws: a restarted host *could not* know its version without the store, because ours could not. And it
+excused any number of refusals under packet loss. In 240 seeds it passed 26,197 refusals.
+
+| option | against it |
+| --- | --- |
+| Only the strict rules, everywhere | Random faults do take every router at once, so the runs that matter would drown in runs that nothing could pass. |
+| Keep the excuses, and only report them | A scripted outage still exits 0, and nobody reads a figure of a run that passed. |
+| Strict by default, with `excuse_outages` for random faults (chosen) | One more key, which a test could abuse. It shows in the scenario's file. |
+
+Every refusal now gets exactly one cause, and each cause that does not mean "no way at all" has a limit. The first limit for packet
+loss was the loss rate itself. In 300 seeds only one run refused anything under loss, and it reached 0.95 of that, so the limit
+became a tenth of it. No existing fault test had leaned on the excuses that went.
+
+We compared it with the Python reference on 350 generated scenarios of up to three regions, with up to four faults, two changes, and
+costly or shared calls in half of them. Tariff, `simple` or `naive` ran each, and each run was judged again after one of 13 kinds of
+doctoring, most often close to the edge of an event.
+
+| of 700 runs | the reference fails it | the reference passes it |
+| --- | --- | --- |
+| the checker fails it | 343 | 38 |
+| the checker passes it | 0 | 319 |
+
+The checker also named every figure that the reference named. Of the last 258 runs that the reference failed, the old checker passed 21.
+
+Reading the two side by side found more than the outages did. The old checker sampled rankings, missed a gap in arrivals that was little
+longer than its 2 ms step, took answers from hosts whose routers were all dead, looked for overlapping grants only where one began, and never
+asked whether optional work had been granted as such. Computing every ranking again costs 0.7 s for 200,000 requests.
+
+The generated scenarios found a fault of the checker too. It held a host to a lowered allowance at once, though a call that cannot be
+interrupted was under way.

@@ -96,7 +96,7 @@ void HostAccount::Settle(Duration known) {
   }
 
   settled_ = until;
-  const Duration needed_from = until - kWindow;
+  const Duration needed_from = until - std::max(kWindow, fleet_.scenario().deadline);
   std::erase_if(runs_, [&](const Run& run) { return run.end < needed_from; });
   const auto next = std::ranges::upper_bound(terms_, needed_from, {}, &Term::at);
   if (next != terms_.begin()) terms_.erase(terms_.begin(), std::prev(next));
@@ -132,13 +132,16 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
     }
   } of_budget, of_allowance, of_lanes;
   const int lanes = fleet_.LanesOf(pool_);
+  // A call that is under way cannot be stopped, and may take half a deadline.
+  const Duration grace = hardware().call_us > 0 ? fleet_.scenario().deadline / 2 : Duration{};
   const auto is_due = [&](Duration start) { return start >= settled_ && start < until; };
   const auto check = [&](Duration start) {
     if (!is_due(start)) return;
     const double share = Share(curve.Between(start, start + kWindow), lanes, kWindow);
     of_budget.Raise(share / fleet_.scenario().host_budget, start);
     if (terms_.empty()) return;
-    of_allowance.Raise(share / std::max(kLeastAllowance, Allowances(start, start + kWindow).second), start);
+    of_allowance.Raise(share / std::max(kLeastAllowance, Allowances(start - grace, start + kWindow).second),
+                       start);
   };
   for (const Run& run : runs_) {
     check(run.start);
@@ -149,7 +152,7 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
     }
   }
   for (const Term& term : terms_) {
-    check(term.at);
+    check(term.at + grace);
     check(term.at - kWindow);
   }
   Peak(summary_, "host_spend_peak", of_budget.share, [&] { return Where(of_budget.at); });

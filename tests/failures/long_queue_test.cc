@@ -1,4 +1,5 @@
-// A wide host under a long deadline holds hundreds of requests, and does not solve after each batch.
+// A wide host under a long deadline holds far more than the 16 requests up to which it solves after each
+// call.
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -11,7 +12,7 @@ TEST(LongQueue, CostsNoWorth) {
     regions.east = { hosts = { wide = 1 }, rate = 1600 }
   )"));
   trial.run().RunUntil(4s);
-  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_open_requests"), 200);
+  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_open_requests"), 3 * 16);
   trial.FinishAndCheck();
   EXPECT_GT(trial.Figure("share_of_optimum"), 0.99);
 }

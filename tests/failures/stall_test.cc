@@ -83,7 +83,8 @@ INSTANTIATE_TEST_SUITE_P(, Stalls, ::testing::Values(kOneRegion, kThreeRegions, 
                          [](const auto& fleet) { return std::to_string(fleet.index); });
 
 TEST(HandOver, ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCaller) {
-  Trial trial(Script(4s, kOneRegion, R"({ at_s = 3, do = "pause", role = "router" })"),
+  Trial trial(Script(4s, "regions.east = { hosts = { gen2 = 12 }, rate = 600 }",
+                     R"({ at_s = 3, do = "pause", role = "router" })"),
               {{.noise = {.stalls_per_second = 0}}});
   trial.run().Finish();
   int held = 0;

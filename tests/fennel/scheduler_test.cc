@@ -141,7 +141,10 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
 constexpr Hardware kAccelerator{.speed = {10, 18, 30, 35}, .call_us = 2000, .batch_items = 16384};
 
 TEST(Scheduler, EveryAnswerIsRightAndNoWindowPassesTheHardLimit) {
-  const std::array<Hardware, 5> kinds{Hardware{}, {.lanes = 3}, {.call_us = 1000}, kAccelerator,
+  const std::array<Hardware, 5> kinds{Hardware{},
+                                      {.lanes = 3},
+                                      {.call_us = 1000},
+                                      kAccelerator,
                                       {.lanes = 2, .call_us = 500, .batch_items = 150}};
   for (uint64_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
@@ -172,15 +175,15 @@ TEST(Scheduler, ABaselineLeavesWithinAPulseAndAFinalAnswerAtOnce) {
   EXPECT_EQ(rig.calls(), 4);
 }
 
-TEST(Scheduler, ShortWorkGoesFirstUnlessThatWouldCostLongWorkItsDepth) {
-  for (const auto& [wait, short_first] : {std::pair{10ms, true}, {120ms, false}}) {
+TEST(Scheduler, ShortWorkGoesFirstWhileLongWorkHasHalfADeadlineToSpare) {
+  for (const auto& [long_work, short_first] :
+       {std::pair{"800_large_rerank", true}, {"3200_large_rerank", false}}) {
     Rig rig(1, {.cost_jitter = 0});
-    if (!short_first) rig.Send(3, 1, FindDepth("1600_large_rerank"));
-    rig.Send(1, 1, FindDepth("3200_large_rerank"));
-    rig.RunFor(wait);
+    rig.Send(1, 1, FindDepth(long_work));
+    rig.RunFor(10ms);
     rig.Send(2, 1, FindDepth("200_medium"));
     rig.RunFor(kDeadline);
-    EXPECT_EQ(rig.answers[1].back().answer.depth(), "3200_large_rerank");
+    EXPECT_EQ(rig.answers[1].back().answer.depth(), long_work);
     EXPECT_EQ(rig.answers[2].back().at < rig.answers[1].back().at, short_first);
   }
 }

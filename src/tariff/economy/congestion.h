@@ -5,24 +5,27 @@
 namespace tariff {
 
 // A backlog is the time that it takes at the pace of the allowance, over a horizon of about one
-// deadline. Too little and lanes idle between bursts; too much and long work no longer fits.
-inline constexpr float kBacklogTarget = 0.42F;
-inline constexpr float kCongestionSlope = 0.5F;
-inline constexpr float kCongestionCurve = 8.0F;
+// deadline. Too little and lanes idle between bursts; too much and answers wait, and long work no longer
+// fits.
+inline constexpr float kBacklogTarget = 0.22F;
+inline constexpr float kCongestionSlope = 0.8F;
+inline constexpr float kIdleCurve = 55;
+inline constexpr float kCongestionCurve = 12;
 
-inline constexpr float kLeastHorizon = 0.5F;
-inline constexpr float kMostHorizon = 1.15F;
+inline constexpr float kLeastHorizon = 0.4F;
+inline constexpr float kMostHorizon = 0.9F;
 
 // The horizon in deadlines. The more of the lanes baselines take, the slower the rest of a backlog drains.
 constexpr float Horizon(float baseline_share) {
-  return std::clamp(1.25F * (1 - baseline_share), kLeastHorizon, kMostHorizon);
+  return std::clamp(1 - baseline_share, kLeastHorizon, kMostHorizon);
 }
 
 // What a backlog multiplies the price by. Matchers and hosts use the same curve. It is gentle near the
 // target, so that like work gets like depth, and steep where lanes would idle or deadlines would bind.
 constexpr float Congestion(float backlog) {
   const float excess = backlog - kBacklogTarget;
-  return std::max(0.05F, 1 + excess * (kCongestionSlope + kCongestionCurve * excess * excess));
+  const float curve = excess < 0 ? kIdleCurve : kCongestionCurve;
+  return std::max(0.05F, 1 + excess * (kCongestionSlope + curve * excess * excess));
 }
 
 }  // namespace tariff

@@ -82,6 +82,14 @@ void WindowMeter::Record(Time start, Duration took) {
       std::min(std::max(paid_at_, start) + RoundDown(Micros(took) / slowest), start + took + kLongestLead);
 }
 
+Duration WindowMeter::Spent(Time now) const {
+  const Time edge = now - kCounted;
+  Duration spent = spent_;
+  for (auto run = runs_.begin(); run != runs_.end() && run->start < edge; ++run)
+    spent -= std::min(run->end, edge) - run->start;
+  return spent;
+}
+
 void WindowMeter::Forget(Time now) {
   const Time edge = now - kCounted;
   while (!runs_.empty() && runs_.front().start < edge) {

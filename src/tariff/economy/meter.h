@@ -36,6 +36,8 @@ class WindowMeter {
   // From then on, no more than that accrues.
   Time settled_at() const { return std::max(opens_at_, steps_.back().from); }
   void Record(Time start, Duration took);
+  // In the trailing window.
+  Duration Spent(Time now) const;
 
   // When a run of `length` from `start` would be over and paid for, and the longest for which that is `by`.
   Time PaidAt(Time start, Duration length) const;

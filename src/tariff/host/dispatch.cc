@@ -14,10 +14,8 @@ namespace {
 constexpr Compute kLeastShare{3};
 constexpr float kSharesOfFixed = 8;
 constexpr float kShareOfTime = 0.17F;
-// Work is ordered by its deadline plus this many times its length.
-constexpr float kShortFirst = 1;
-// Work goes ahead of other work only if that has this many times its length to spare.
-constexpr float kPassingRoom = 1.5F;
+// Short work goes ahead of longer work while that can still end this many deadlines before it is due.
+constexpr float kReserve = 0.5F;
 // In deadlines: baselines wait for a call that cannot be interrupted, so none is longer.
 constexpr float kLongestCall = 0.25F;
 // Work that takes this much longer than expected is still over when an emulated lane wakes.
@@ -96,18 +94,14 @@ Time BaselinesWaitUntil(Time now, const Workload& work) {
 }
 
 const std::shared_ptr<Job>* NextOptional(const Workload& work) {
+  const auto rate = static_cast<float>(work.lanes.allowance() * work.lanes.count());
+  const Compute reserve{kReserve * Millis(work.deadline) * rate};
   const std::shared_ptr<Job>* next = nullptr;
-  Time least = kNever;
-  Compute spare{std::numeric_limits<float>::infinity()};
+  Compute shortest{std::numeric_limits<float>::infinity()};
   for (const auto& job : work.jobs) {
-    if (job->due() >= least) break;
     if (!job->has_baseline() || !MayRun(work, *job)) continue;
-    const Time rank = job->due() + FromMillis(job->Left().amount * kShortFirst);
-    if (rank < least && job->Left() * kPassingRoom <= spare) {
-      least = rank;
-      next = &job;
-    }
-    spare = std::min(spare, job->spare());
+    if (job->Left() < shortest) next = &job;
+    shortest = std::min({shortest, job->Left(), job->spare() - reserve});
   }
   return next;
 }
@@ -140,7 +134,7 @@ Time StartCalls(Time now, const Workload& work) {
     lanes.Preempt(now, waiting, BaselinesWaitUntil(now, work), quiet_until - now);
     return ready > now ? ready : kNever;
   }
-  while (lanes.AnyIdle() && ready == now) {
+  while (lanes.AnyIdle() && ready == now && lanes.MayAddOptional(now)) {
     const std::shared_ptr<Job>* job = NextOptional(work);
     if (job == nullptr) break;
     ready = TryRun(now, work, *job);

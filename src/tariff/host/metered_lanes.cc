@@ -19,6 +19,13 @@ constexpr Duration kLeastRun = FromMillis(2);
 constexpr int kItemsForFixed = 16;
 // A lane takes a rest up to this long by itself, with its next call in hand.
 constexpr Duration kLongestRest = FromMillis(5);
+constexpr Compute kAwake{8};
+// Optional work gets enough lanes to spend the allowance while they are this busy.
+constexpr double kBusiest = 0.9;
+// An overrun of at least the first is expected again for the second, and room for it is sought this often.
+constexpr Duration kLeastOverrun = FromMillis(2);
+constexpr Duration kOverrunRepeats = FromMillis(100);
+constexpr Duration kOverrunRetry = FromMillis(2);
 constexpr Duration kLeaseRetry = FromMillis(50);
 // The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
 constexpr float kDutyMemoryMs = 300;
@@ -98,26 +105,44 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   return {lane, start, std::min(wish.items, items), limit};
 }
 
+bool MeteredLanes::RoomAfterOverrun(Time now, Duration length) const {
+  Duration overrun = now - overran_at_ < kOverrunRepeats ? overran_by_ : Duration::zero();
+  for (const State& state : states_) {
+    if (state.running) overrun = std::max(overrun, now - state.running->start - state.running->limit);
+  }
+  if (overrun < kLeastOverrun && now - overran_at_ > kWindow) return true;
+  // While a call runs on, as much of the window's older spend leaves it.
+  const Duration again = Times(std::min(overrun, kOverrunRepeats), 1 - allowance_);
+  Duration spent = length + again;
+  for (const State& state : states_) {
+    spent += state.window.Spent(now);
+    if (state.running)
+      spent += std::clamp(now - state.running->start + again, state.running->expected, kWindow);
+  }
+  return spent <= Times(kWindow, kWindowLimit * allowance_ * count());
+}
+
+int MeteredLanes::Width(Time now) const {
+  return std::min(Working(now), static_cast<int>(std::ceil(allowance_ * count() / kBusiest)));
+}
+
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
-  // The lane that is awake, unless it must rest. Otherwise the one with the most in hand, so that the lanes
-  // spend alike.
+  if (wish.optional && !MayAddOptional(now)) return {};
+  // The lane with the most in hand, so that the lanes spend alike. One that is awake has a head start.
   int best = latest_;
-  const auto rests = [&](const State& state) {
-    return wish.optional && state.pacer.WhenReady(now, wish.fixed + wish.items) > now;
-  };
-  if (states_[best].running || rests(states_[best])) {
-    for (int lane = 0; lane < count(); ++lane) {
-      if (states_[lane].running) continue;
-      if (states_[best].running || states_[lane].pacer.Balance(now) > states_[best].pacer.Balance(now))
-        best = lane;
-    }
+  Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);
+  for (int lane = 0; lane < count(); ++lane) {
+    if (states_[lane].running) continue;
+    const Compute balance = states_[lane].pacer.Balance(now);
+    if (states_[best].running || balance > most) std::tie(best, most) = std::pair(lane, balance);
   }
   Time retry_at = kNever;
   for (int offset = 0; offset < count(); ++offset) {
     const int lane = (best + offset) % count();
     if (states_[lane].running) continue;
     const Permit permit = Ask(now, lane, wish);
-    if (permit) return permit;
+    if (permit)
+      return RoomAfterOverrun(now, wish.fixed + permit.items) ? permit : Permit{.start = now + kOverrunRetry};
     retry_at = std::min(retry_at, permit.start);
   }
   return {.start = retry_at};
@@ -140,6 +165,8 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     state.window.Record(result.front().started, took);
     state.pacer.Record(result.front().started, took);
     NoteDuty(now, now - state.running->start, took);
+    overran_by_ = std::max(took - state.running->limit, Duration::zero());
+    if (overran_by_ >= kLeastOverrun) overran_at_ = now;
   }
   state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
   --running_;

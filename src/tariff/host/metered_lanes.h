@@ -11,6 +11,9 @@ namespace tariff {
 
 // A host's lanes behind their meters. Nothing runs but through here, so the allowance holds whatever the
 // prices and estimates say. Each lane has an equal part of it, and the parts' limits add up to the host's.
+// An item may take far longer than expected and cannot be stopped, so the host as a whole leaves room for
+// that: optional work has only as many lanes at once as the allowance needs, and all lanes make up for an
+// overrun.
 class MeteredLanes {
  public:
   // A call that the host would like to make. Its length is `fixed` plus `items`, and it can be cut to one
@@ -73,6 +76,9 @@ class MeteredLanes {
   bool interruptible() const { return lanes_.interruptible(); }
   int batch_items() const { return lanes_.batch_items(); }
   bool AnyIdle() const { return running_ < count(); }
+  // The most lanes that are busy when optional work starts, that one included and hung ones aside.
+  int Width(Time now) const;
+  bool MayAddOptional(Time now) const { return running_ - (count() - Working(now)) < Width(now); }
 
   Permit Ask(Time now, const Wish& wish);
   // `running` keeps to what Ask has just permitted.
@@ -121,6 +127,8 @@ class MeteredLanes {
   };
 
   Permit Ask(Time now, int lane, const Wish& wish);
+  // Whether the lanes' windows together have room for a call, if one has overrun and this one may too.
+  bool RoomAfterOverrun(Time now, Duration length) const;
   void Interrupt(Time now, int lane);
   Time OverdueAt(const Running& running) const;
   // Notes that a call held its lane for `held`, and got on for `took` of it.
@@ -136,6 +144,9 @@ class MeteredLanes {
   // The lane that last came free. It may still be awake.
   int latest_ = 0;
   Time usable_from_ = kNever;
+  // When a call last ran past its limit, and by how much, unless a later one has not.
+  Time overran_at_ = kLongAgo;
+  Duration overran_by_{};
   // Fading sums, as of `duty_at_`.
   float took_ms_ = 0;
   float stalled_ms_ = 0;

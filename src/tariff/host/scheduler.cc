@@ -121,13 +121,14 @@ void Scheduler::Solve(Time now) {
   Compute committed = lanes_.Committed(now);
   for (const JobPtr& job : jobs_) committed += job->BaselineLeft();
   const auto working = static_cast<float>(lanes_.Working(now));
+  const auto width = static_cast<float>(lanes_.Width(now));
   const auto allowance = static_cast<float>(lanes_.allowance());
   const float duty = lanes_.Duty(now);
   const Compute balance = lanes_.Balance(now);
   knapsack_.Clear();
   for (const JobPtr& job : jobs_) {
     const Compute span{Millis(job->due() - now) - kSlackMs};
-    const Compute by_then = std::min(span * working * duty, span * working * allowance + balance);
+    const Compute by_then = std::min(span * width * duty, span * working * allowance + balance);
     // The little that is always left lets a job wait for its last items, which are on a lane already.
     const Compute room = std::max(
         by_then * kPlannedShare - span * baseline_load_ * kComingBaselines - committed, Compute{0.01F});

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tariff/economy/congestion.h"
+#include "tariff/economy/meter.h"
 
 namespace tariff {
 namespace {
@@ -17,8 +18,8 @@ constexpr float kRateSpan = 0.5F;
 constexpr float kRestore = 2;
 // In deadlines: the mean wait for a baseline in a swamped cell.
 constexpr float kSwamped = 0.2F;
-// Part of a backlog is only owed to the pacer and delays nothing, so the horizon is this much longer.
-constexpr float kOwedMs = 12;
+// Part of a backlog is only owed to the pacer and delays nothing, so the horizon is this many buckets longer.
+constexpr float kOwedBuckets = 2;
 // In horizons: the mean backlog below which lanes are about to idle.
 constexpr float kStarved = 0.2F;
 constexpr float kQuietFall = 0.01F;
@@ -27,8 +28,10 @@ constexpr Duration kIdle = std::chrono::seconds(2);
 
 struct Load {
   float lanes = 0;
-  float backlog = 0;           // the mean, in horizons
-  float baseline_wait_ms = 0;  // summed over the lanes
+  float backlog = 0;  // the mean, in horizons
+  // Summed over the lanes.
+  float baseline_wait_ms = 0;
+  float bucket_ms = 0;
 };
 
 Load LoadOf(Time now, const PoolView& pool, Duration horizon) {
@@ -38,6 +41,7 @@ Load LoadOf(Time now, const PoolView& pool, Duration horizon) {
     load.lanes += host.rate * host.speed;
     load.backlog += host.rate * host.speed * std::min(host.BacklogMs(now), Millis(horizon));
     load.baseline_wait_ms += host.rate * host.speed * host.BaselineWaitMs(now);
+    load.bucket_ms += host.rate * host.speed * BucketMs(host.rate / host.lanes);
   }
   if (load.lanes > 0) load.backlog /= load.lanes * Millis(horizon);
   return load;
@@ -106,6 +110,7 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
     }
     cell.lanes += load.lanes;
     cell.baseline_wait_ms += load.baseline_wait_ms;
+    cell.bucket_ms += load.bucket_ms;
     baseline_speed += load.lanes / pools[index].pace[baseline_scorer_];
     income += load.lanes * price.amount;
     cell.backlog += load.lanes * price.amount * load.backlog;
@@ -117,8 +122,8 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
     if (!pool.open && before > Price{}) pool.price = pool.price * (level_ / before);
   }
   starved_ = cell.backlog < kStarved * income;
-  horizon_ +=
-      (Horizon(clearing_.BaselineShare(now, cell.lanes)) + kOwedMs / Millis(deadline) - horizon_) * deadlines;
+  const float owed = kOwedBuckets * cell.bucket_ms / cell.lanes / Millis(deadline);
+  horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + owed - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
   float move = quiet ? kQuietFall : CommonMove(now, cell.lanes, cell.backlog / income, deadlines);

@@ -91,3 +91,36 @@ regions meanwhile, so the swings in demand are real, and over before a plan arri
 Learning the noise slowed the answer to a real surge, and doubling seemed to cost share. On two new seeds the chosen rule took 74 and
 73 versions to 60 and 57, and under the cap 112 and 84 to 63 and 65, with the share within 0.006. Without such stalls, the public
 scenarios take under one version a second.
+
+## Lending within the cell
+
+The design that the table above calls "not built" replaced lending by the planner. Each failure had cost two versions for the whole fleet
+and half a second of idle allowance, and nothing moved without the store. `docs/protocol.md` has the rules.
+
+| design | why not |
+| --- | --- |
+| The matchers' agreement lasts until they change it. | A restarted matcher with a silent partner cannot learn it. Asking hosts brings witnesses back. |
+| The plan holds one even allowance a pool, and crews exist only as loans. | Every crew would dissolve half a second after any matcher stops, as in each rolling restart. Even shares scored 0.74 where a crew scores 0.93, and under a tiny budget fit no baseline. Not built. |
+| Resting hosts lend their own shares, so that crews outlast a matcher. | A second kind of promise, renewed by every resting host. The plan's crew does the same for nothing. |
+| Both matchers choose shares, and compare. | They can conflict, and then both wait. The owner chooses, from what the feeding matcher sees. |
+
+So the planner still picks a crew's size from the budget, and no longer knows who is silent or slow.
+
+Loans cross pools, or a dead host of a class that is already at the host budget would have needed a version.
+
+The lease is the roofline: a silent host may spend until it ends, so nobody else can. It was 0.4 s so that a tiny allowance could run one
+baseline. Such a host can ask, so it is now 0.12 s under a divided budget. That is what lets a crew of eight lose half of its hosts
+without a refusal, and so made the rule of 41b5b7f needless.
+
+Spin found one fault before the code had run. The owner lowered a share, raised it again, and then took the standby's
+answer to the first order as its whole claim, while the second was under way. It now counts what it last ordered too.
+
+Giving a returned host its share in one step refused a request at a load of 0.56. At most 0.15 of a cell's allowance now moves at once.
+
+Simulated, on 24 generated fleets whose baselines take 0.95 to 1.3 of a cap of 0.1 to 0.3, and of whose hosts a quarter or half are killed,
+paused or cut off every 1 to 4 s.
+
+| | mean goodput | lowest | runs under 0.95 | highest second, in budgets |
+| --- | --- | --- | --- | --- |
+| lending by the planner (3c13f52) | 0.970 | 0.750 | 5 | 1.046 |
+| within the cell | 1.003 | 0.913 | 2 | 1.046 |

@@ -134,13 +134,10 @@ class Chaos {
   void Plan() {
     ReportBook reports;
     for (const auto& [cell, seats] : fed_) {
-      for (const uint32_t seat : {0, 1}) {
-        wire::CellReport report;
-        report.set_cell(cell);
-        report.set_seat(seat);
-        report.set_fed_version(seats[seat]);
-        reports.Add(Time{}, report);
-      }
+      wire::CellReport report;
+      report.set_cell(cell);
+      report.set_settled_version(std::ranges::min(seats));
+      reports.Add(Time{}, report);
     }
     wire::State next = newest();
     next.set_version(next.version() + 1);

@@ -63,6 +63,7 @@ class PaperFleet {
   const wire::Plan& plan() const { return snapshot_->plan(); }
   std::vector<Bid> Bids() const { return demand_.Bids(*snapshot_); }
   Census Count() const { return TakeCensus(now_, *snapshot_, plan(), reports_, true); }
+  Time now() const { return now_; }
   int plans() const { return plans_; }
 
   // Gateways follow the version of this long ago.
@@ -123,7 +124,9 @@ class PaperFleet {
     report.set_serving(!closed.contains(cell.name()));
     report.set_sent_us(Stamp(now_));
     report.set_period_us(kStep.count());
-    report.set_fed_version(history_.size() > 1 ? Number(history_[history_.size() - 2]->version()) : 0);
+    report.set_paired(!mute.contains(cell.name() + "/" + std::to_string(1 - seat)));
+    report.set_settled_version(
+        report.paired() && history_.size() > 1 ? Number(history_[history_.size() - 2]->version()) : 0);
     for (const wire::Policy::Pool& hosts : cell.pools()) {
       wire::CellReport::Pool& pool = *report.add_pools();
       pool.set_hardware(hosts.hardware());

@@ -189,41 +189,38 @@ regions.new = { hosts = { gen3 = 30 }, rate = 1000 })");
   EXPECT_GT(Allowance(fleet, 1, 0), 0.5);
 }
 
-TEST(Planner, ReusesSilentHostsAllowanceAndGivesItBackWhenTheyAreNeeded) {
-  PaperFleet fleet(
-      FourRegions({"rate = 1250\nbudget = 0.75\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
-  fleet.RunUntil(2);
-  std::vector<uint32_t>& silent = fleet.silent[fleet.snapshot().policy().cells(0).name()];
-  silent = {0, 1, 2};
-  fleet.RunUntil(2.5);
-  EXPECT_THAT(fleet.plan().cells(0).pools(0).excluded(), ::testing::ElementsAre(0, 1, 2));
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.75, 1e-6) << "not before it is confirmed";
-  fleet.RunUntil(4);
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 15.0 / 17, 1e-6);
-  silent = {};
+TEST(Planner, LeavesSilentHostsAllowanceToTheirMatchers) {
+  PaperFleet fleet(FourRegions({"rate = 1250\nbudget = 0.6\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
   fleet.RunUntil(6);
-  EXPECT_EQ(fleet.plan().cells(0).pools(0).excluded_size(), 3);
-  silent = {7, 8, 9};
-  fleet.RunUntil(8);
-  EXPECT_THAT(fleet.plan().cells(0).pools(0).excluded(), ::testing::ElementsAre(7, 8, 9));
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 15.0 / 17, 1e-6);
+  const std::string before = fleet.plan().cells(0).SerializeAsString();
+  for (const std::vector<uint32_t>& silent : {std::vector<uint32_t>{0, 1, 2}, {}, {7, 8, 9, 10, 11}}) {
+    fleet.silent[fleet.snapshot().policy().cells(0).name()] = silent;
+    fleet.RunUntil(Seconds(fleet.now().time_since_epoch()) + 2);
+    EXPECT_EQ(fleet.plan().cells(0).SerializeAsString(), before);
+    EXPECT_EQ(fleet.plan().regions(kEast).stranded(), 0);
+  }
 }
 
-// The baselines take half of the budget, which is too much for it to stay with so few.
-TEST(Planner, ManyHostsReturnInStepsThatLeaveMostOfTheBudgetInUse) {
-  PaperFleet fleet(
-      FourRegions({"rate = 1250\nbudget = 0.32\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
-  fleet.silent[fleet.snapshot().policy().cells(0).name()] = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
-  fleet.RunUntil(4);
-  ASSERT_NEAR(Allowance(fleet, 0, 0), 0.8, 1e-6);
-  fleet.silent.clear();
-  const auto granted = [&] { return Granted(fleet.snapshot().policy(), fleet.plan()).regions[kEast]; };
-  for (int step = 9; step <= 20; ++step) {
+TEST(Planner, MovesWhatACellsLiveHostsCannotSpendAndGivesItBack) {
+  PaperFleet fleet(R"(seed = 1
+duration_s = 30
+cell_hosts = 10
+regions.east = { hosts = { gen2 = 20 }, budget = 0.5, rate = 1000 })");
+  fleet.RunUntil(3);
+  std::vector<uint32_t>& silent = fleet.silent[fleet.snapshot().policy().cells(0).name()];
+  silent = {0, 1, 2, 3, 4, 5, 6, 7};
+  fleet.RunUntil(7);
+  const auto lanes = [&](int cell) {
+    return Allowance(fleet, cell, 0) * (10 - fleet.plan().cells(cell).pools(0).excluded_size());
+  };
+  EXPECT_NEAR(lanes(0), 2 * 0.9, 0.01);
+  EXPECT_NEAR(lanes(1), 10 - 2 * 0.9, 0.01);
+  silent.clear();
+  for (int step = 15; step <= 30; ++step) {
     fleet.RunUntil(step * 0.5);
-    EXPECT_GT(granted(), 0.65 * 6.4) << step;
+    EXPECT_GT(lanes(0) + lanes(1), 0.65 * 10) << step;
   }
-  EXPECT_NEAR(granted(), 6.4, 1e-6);
-  EXPECT_LT(Allowance(fleet, 0, 0), 0.6);
+  EXPECT_NEAR(lanes(0), 5, 0.2);
 }
 
 TEST(Planner, SlowHardwareIsClosedWhileOthersCanSpendTheBudget) {

@@ -1,9 +1,11 @@
 // An adversary pauses nodes and cuts them off while allowance is lent, and restarts others on the side that
 // knows nothing of it.
 #include <deque>
+#include <set>
 
 #include "failures/trial.h"
 #include "tariff/economy/random.h"
+#include "tariff/policy/allowances.h"
 
 namespace tariff::lab {
 namespace {
@@ -37,22 +39,11 @@ class Liar final : public Network {
   Edit edit_;
 };
 
-// The most that the version counts for a host, with its holds.
-double Ceiling(const Snapshot& state, uint32_t number) {
-  double most = state.Allowance(state.FindHost("east", "gen2", number).value(), number);
-  for (const wire::Plan::Hold& hold : state.plan().holds()) {
-    if (number - hold.hosts().first() < hold.hosts().count() &&
-        std::ranges::count(hold.granted().excluded(), number) == 0)
-      most = std::max(most, hold.granted().allowance());
-  }
-  return most;
-}
-
 // Two cells under one cap. Nodes are on the mainland, with the store, or on an island. Users reach both.
 class Adversary {
  public:
   struct Harm {
-    // Answers from hosts whose allowance had been lent.
+    // Moments at which the hosts at work had more allowance than the stored version counts for them.
     int on_lent = 0;
     double spend_peak = 0;
     double reversions = 0;
@@ -87,7 +78,14 @@ class Adversary {
   void Wait(Duration length) {
     for (const Duration end = trial_.run().now() + length; trial_.run().now() < end;) {
       trial_.run().RunUntil(trial_.run().now() + 10ms);
-      stored_[trial_.run().now()] = trial_.run().fleet().store().newest();
+      Sample& sample = samples_[trial_.run().now()];
+      const SnapshotPtr stored = trial_.run().fleet().store().newest();
+      sample.counted = stored ? Ceilings(stored->policy(), stored->plan()).fleet : kHosts;
+      for (int number = 0; number < kHosts; ++number) {
+        const NodeId host = trial_.Find(Kind::kHost, number);
+        if (trial_.run().fleet().role(host) != nullptr)
+          sample.allowances[number] = trial_.Metric(host, "tariff_host_allowance");
+      }
     }
   }
 
@@ -125,22 +123,31 @@ class Adversary {
   Harm Finish() {
     trial_.Finish();
     Harm harm{0, trial_.Figure("region_spend_peak"), trial_.Figure("host_version_reversions")};
-    std::map<uint64_t, SnapshotPtr> versions;
-    for (const SnapshotPtr& state : trial_.run().fleet().store().versions())
-      versions[Number(state->version())] = state;
+    std::array<std::set<Duration>, kHosts> answers;
     for (const RecordRow& row : trial_.records()) {
-      const auto later = stored_.upper_bound(row.request.due);
-      if (row.outcome != RecordRow::Outcome::kAnswered || later == stored_.begin()) continue;
-      const Snapshot& stored = *std::prev(later)->second;
-      const Snapshot& applied = *versions.at(row.version);
-      const auto number = static_cast<uint32_t>(row.host.number);
-      const double allowance = applied.Allowance(applied.FindHost("east", "gen2", number).value(), number);
-      harm.on_lent += applied.version() < stored.version() && allowance > Ceiling(stored, number) ? 1 : 0;
+      if (row.outcome == RecordRow::Outcome::kAnswered && row.received - row.request.due < 165ms)
+        answers.at(row.host.number).insert(row.received);
+    }
+    for (const auto& [at, sample] : samples_) {
+      double at_work = 0;
+      for (int number = 0; number < kHosts; ++number) {
+        const auto next = answers[number].lower_bound(at);
+        if (next != answers[number].begin() && next != answers[number].end() &&
+            *next - *std::prev(next) < 100ms)
+          at_work += sample.allowances[number];
+      }
+      harm.on_lent += at_work > sample.counted + 1e-6 ? 1 : 0;
     }
     return harm;
   }
 
  private:
+  static constexpr int kHosts = 8;
+  struct Sample {
+    double counted = 0;
+    std::array<double, kHosts> allowances{};
+  };
+
   static Scenario Fleet(uint64_t seed, Duration duration) {
     Scenario scenario =
         Script(duration, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 150, budget = 0.4 }");
@@ -178,7 +185,7 @@ class Adversary {
   std::vector<bool> island_;
   // Which way the cut lets packets pass, if either.
   std::optional<bool> open_from_island_;
-  std::map<Duration, SnapshotPtr> stored_;
+  std::map<Duration, Sample> samples_;
   Trial trial_;
 };
 
@@ -215,9 +222,15 @@ void AlwaysVouch(wire::Message& message) {
   if (message.has_beat()) message.mutable_beat()->set_vouches(true);
 }
 
+void ConfirmAlone(wire::Message& message) {
+  if (message.has_cell_report())
+    message.mutable_cell_report()->set_settled_version(message.cell_report().version());
+}
+
 INSTANTIATE_TEST_SUITE_P(, WeakenedRule,
                          ::testing::Values(Lie{"PollsNeedNoMajority", Kind::kCoordinator,
                                                [](wire::Message&) {}, true},
+                                           Lie{"AMatcherConfirmsAlone", Kind::kMatcher, ConfirmAlone},
                                            Lie{"RestartedHostsVouch", Kind::kHost, AlwaysVouch},
                                            Lie{"RestartedMatchersVouch", Kind::kMatcher, AlwaysVouch}),
                          ::testing::PrintToStringParamName());
@@ -242,12 +255,7 @@ Adversary::Harm ConfirmInTurn(const std::optional<Lie>& lie) {
 
 TEST(ConfirmingInTurn, ReleasesNothing) {
   EXPECT_FALSE(ConfirmInTurn({}).any());
-  const Edit hide_lives = [](wire::Message& message) {
-    if (!message.has_cell_report()) return;
-    message.mutable_cell_report()->clear_life();
-    message.mutable_cell_report()->clear_partner_life();
-  };
-  EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, hide_lives}).on_lent, 0);
+  EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, ConfirmAlone}).on_lent, 0);
 }
 
 }  // namespace

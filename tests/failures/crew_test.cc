@@ -27,6 +27,17 @@ TEST(Crew, TakesATightBudgetAndIsSpreadOverThePool) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
+// The baselines take 0.4 of it.
+TEST(Crew, TakesATightBudgetThatTheBaselinesCouldNotSpareHalfOf) {
+  Trial trial(Script(12s, "regions.east = { hosts = { gen2 = 24 }, budget = 0.16, rate = 500 }"));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
+  for (const int first : {0, 8, 16}) {
+    EXPECT_THAT(Working(trial, first, 8, 6s, 12s), ::testing::AllOf(::testing::Ge(2), ::testing::Le(4)));
+  }
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
 TEST(Crew, IsEveryHostWhereTheBaselinesCouldNotSpareOne) {
   Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.2, rate = 500 }"));
   trial.FinishAndCheck();
@@ -40,7 +51,6 @@ TEST(Crew, IsFilledUpFromThoseThatRest) {
   EXPECT_GT(Seconds(trial.Sum(7s, 9s).spend), 2 * 0.95 * 48 * 0.1);
 }
 
-// Nobody can call on those that rest.
 TEST(Crew, CanLoseHalfOfThePoolWhileTheCoordinatorsAreDown) {
   for (int pick = 1; pick <= 6; ++pick) {
     Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 24 }, budget = 0.16, rate = 500 }",

@@ -17,22 +17,46 @@ TEST(DividedBudget, ASilentHostsAllowanceIsLentOnWithinASecond) {
   }
 }
 
-TEST(DividedBudget, LendingResumesWithinASecondOfTheStoresReturn) {
-  Trial trial(Script(10s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 500 }",
-                     R"({ at_s = 3, for_s = 4, do = "pause", role = "store" },
-                        { at_s = 5, fraction = 0.5, do = "kill" })"));
-  trial.FinishAndCheck();
-  EXPECT_LT(Seconds(trial.Sum(6s, 7s).spend), 0.7 * 4);
-  EXPECT_GT(Seconds(trial.Sum(8s, 9s).spend), 0.95 * 4);
+TEST(DividedBudget, LendingNeedsNeitherTheStoreNorTheCoordinators) {
+  for (const std::string fault : {"kill", "pause"}) {
+    SCOPED_TRACE(fault);
+    Trial trial(
+        Script(7s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 500 }",
+               R"({ at_s = 3, do = "pause", role = "store" }, { at_s = 3, do = "kill", role = "control" },
+                          { at_s = 5, fraction = 0.5, do = ")" +
+                   fault + R"(" })"));
+    trial.FinishAndCheck();
+    EXPECT_GT(Seconds(trial.Sum(5250ms, 6250ms).spend), 0.95 * 4);
+  }
 }
 
-// The plan that excludes them is then stored while their leases run out.
-TEST(DividedBudget, SilentHostsAreReportedBeforeTheirBeatIsMissed) {
-  for (const auto& [fault, by] : {std::pair("kill", 3150ms), std::pair("pause", 3400ms)}) {
-    Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 750 }",
-                       std::string(R"({ at_s = 3, fraction = 0.5, do = ")") + fault + R"(" })"));
-    trial.run().RunUntil(by);
-    EXPECT_EQ(trial.Status().laggard_count(), 5) << fault;
+TEST(DividedBudget, HostsThatComeAndGoCauseNoWriteToTheStore) {
+  Trial trial(Script(18s, "regions.east = { hosts = { gen2 = 20 }, budget = 0.4, rate = 1000 }", R"(
+      { at_s = 8, for_s = 1, fraction = 0.1, do = "kill", pick = 1 },
+      { at_s = 10, for_s = 3, fraction = 0.3, do = "kill", pick = 2 },
+      { at_s = 14, fraction = 0.5, do = "kill", pick = 3 })"));
+  trial.run().RunUntil(7900ms);
+  const Version before = trial.run().fleet().store().newest()->version();
+  trial.run().RunUntil(17s);
+  EXPECT_EQ(Number(trial.run().fleet().store().newest()->version()), Number(before));
+  trial.FinishAndCheck();
+  EXPECT_GT(Seconds(trial.Sum(15s, 17s).spend), 2 * 0.95 * 8);
+}
+
+// The survivor cannot tell whether its partner still feeds the silent hosts.
+TEST(DividedBudget, LoansEndWhenAMatcherFallsSilentAndResumeWhenItIsBack) {
+  for (const int seat : {0, 1}) {
+    SCOPED_TRACE(seat);
+    Trial trial(Script(11s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 400 }",
+                       R"({ at_s = 2, fraction = 0.3, do = "kill" })"));
+    trial.run().RunUntil(4s);
+    trial.engine().Kill(trial.Find(Kind::kMatcher, seat));
+    trial.run().RunUntil(7s);
+    trial.engine().Start(trial.Find(Kind::kMatcher, seat));
+    trial.FinishAndCheck();
+    EXPECT_EQ(trial.Unanswered(), 0);
+    EXPECT_LT(Seconds(trial.Sum(5s, 6s).spend), 0.85 * 4);
+    EXPECT_GT(Seconds(trial.Sum(9s, 11s).spend), 2 * 0.95 * 4);
   }
 }
 

@@ -56,9 +56,9 @@ TEST(Restart, HostsThatHaveLongHadNoWorkServeAtOnce) {
 
 TEST(Restart, HostsThatHaveJustWorkedFirstPayForIt) {
   Trial trial(AllHostsRestart(1200, 0.01));
-  trial.run().RunUntil(3300ms);
+  trial.run().RunUntil(3100ms);
   EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
-  trial.run().RunUntil(3500ms);
+  trial.run().RunUntil(3200ms);
   EXPECT_TRUE(trial.Serving(trial.Find(Kind::kHost)));
   trial.run().Finish();
 }

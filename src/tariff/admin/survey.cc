@@ -216,11 +216,12 @@ class Surveyor {
 
     uint32_t live = 0;
     uint32_t resting = 0;
+    double allowed = 0;
     for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
       const bool silent = state.fullest == nullptr || std::ranges::binary_search(state.silent, number);
       if (!silent) {
         const double allowance = snapshot_.Allowance(seat, number);
-        sum.allowance += lanes * allowance;
+        allowed += lanes * allowance;
         ++live;
         resting += allowance == 0 ? 1 : 0;
       }
@@ -237,6 +238,11 @@ class Surveyor {
     }
     const wire::CellReport::Pool* busiest = FindPool(Busiest(seats), pool.hardware());
     if (busiest == nullptr) busiest = state.fullest;
+    if (state.fullest->has_allowance()) {
+      allowed = state.fullest->allowance();
+      resting = std::min(live, state.fullest->resting_hosts());
+    }
+    sum.allowance += allowed;
     sum.live_hosts += live;
     sum.resting_hosts += resting;
     sum.spend += state.fullest->spend();

@@ -112,8 +112,10 @@ void PutOffRests(const wire::State& state, const Census& census, const std::vect
     const double each = pool.allowance() * place.lanes;
     double& sum = idled[place.region];
     std::vector<uint32_t> staying;
-    for (const uint32_t number : Leaving(pool, target)) {
-      if (each == 0 || std::ranges::binary_search(census.pools[place.cell][place.pool].gone, number))
+    std::vector<uint32_t> leaving = Leaving(pool, target);
+    std::ranges::sort(leaving, std::greater(), [&](uint32_t number) { return place.Turn(number); });
+    for (const uint32_t number : leaving) {
+      if (each == 0 || std::ranges::binary_search(census.pools[place.cell][place.pool].drained, number))
         continue;
       if (sum + each <= room.lanes || (room.whole && sum < room.lanes / 4)) {
         sum += each;
@@ -121,6 +123,7 @@ void PutOffRests(const wire::State& state, const Census& census, const std::vect
         staying.push_back(number);
       }
     }
+    std::ranges::sort(staying);
     KeepOn(place, staying, target);
   }
 }
@@ -139,31 +142,32 @@ void LimitCuts(const wire::State& state, const std::vector<Room>& rooms,
   }
 }
 
-// Excluded hosts need the planner to get back in, so they are left whatever nobody else can spend.
-void LeaveSpare(const wire::State& state, const LaneTotals& budgets, std::vector<wire::Plan::Cell>& wanted) {
-  wire::Plan plan;
-  plan.mutable_cells()->Assign(wanted.begin(), wanted.end());
-  LaneTotals granted = Granted(state.policy(), plan);
-  for (const allowances::Place& place : allowances::Places(state.policy())) {
-    wire::Plan::Pool& pool = *wanted[place.cell].mutable_pools(place.pool);
-    const double each = pool.allowance() * place.lanes;
-    double& region = granted.regions[place.region];
-    while (each > 0 && pool.excluded_size() > 0 &&
-           region + each <= budgets.regions[place.region] * allowances::kRounding &&
-           granted.fleet + each <= budgets.fleet * allowances::kRounding) {
-      pool.mutable_excluded()->RemoveLast();
-      region += each;
-      granted.fleet += each;
-    }
+// Silent hosts would need the planner to get their allowance back, so they are left what nobody else can
+// spend.
+std::vector<double> WithSpare(const Supply& supply, double host_budget, std::vector<double> allowances) {
+  LaneTotals spare = supply.budgets;
+  const auto region_of = [&](size_t lot) { return supply.sellers[supply.lots[lot].seller].region; };
+  const auto take = [&](size_t lot, double allowance) {
+    spare.regions[region_of(lot)] -= allowance * supply.lots[lot].charged_lanes;
+    spare.fleet -= allowance * supply.lots[lot].charged_lanes;
+  };
+  for (size_t lot = 0; lot < allowances.size(); ++lot) take(lot, allowances[lot]);
+  for (size_t lot = 0; lot < allowances.size(); ++lot) {
+    const double room = std::min(spare.regions[region_of(lot)], spare.fleet) / supply.lots[lot].charged_lanes;
+    const double more = std::min(room, host_budget - allowances[lot]);
+    if (supply.lots[lot].most >= host_budget || more < kSmallestRaise) continue;
+    allowances[lot] += more;
+    take(lot, more);
   }
+  return allowances;
 }
 
 }  // namespace
 
 bool Allot(const Census& census, const std::vector<double>& allowances, double reluctance,
            wire::State& state) {
-  std::vector<wire::Plan::Cell> wanted = FormCrews(state, census, allowances);
-  LeaveSpare(state, census.supply.budgets, wanted);
+  std::vector<wire::Plan::Cell> wanted =
+      FormCrews(state, census, WithSpare(census.supply, state.policy().host_budget(), allowances));
   IgnoreSmallCuts(state, kSmallestCut * reluctance, wanted);
   const std::vector<Room> rooms = Rooms(state, census.supply);
   PutOffRests(state, census, rooms, wanted);

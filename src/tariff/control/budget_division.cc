@@ -206,12 +206,16 @@ std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supp
     AddBaselines(snapshot, bid, work);
   }
   std::vector<double> charged(supply.sellers.size());
-  for (const Lot& lot : supply.lots) charged[lot.seller] += lot.charged_lanes;
+  std::vector<double> most(supply.sellers.size());
+  for (const Lot& lot : supply.lots) {
+    charged[lot.seller] += lot.charged_lanes;
+    most[lot.seller] += lot.charged_lanes * lot.most;
+  }
   std::vector<BaselineSource> sources;
   for (const Seller& seller : supply.sellers) {
     const double lanes = charged[sources.size()];
     const double need = LanesOn(seller, work);
-    sources.push_back({seller.region, lanes * snapshot.policy().host_budget(),
+    sources.push_back({seller.region, most[sources.size()],
                        need > 0 && lanes > 0 ? seller.live_lanes / lanes * rate / need : 0});
   }
   return sources;

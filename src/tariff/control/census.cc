@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "tariff/policy/confirmation.h"
+#include "tariff/policy/places.h"
 
 namespace tariff {
 namespace {
@@ -17,50 +18,39 @@ using Numbers = std::vector<uint32_t>;
 // traffic.
 constexpr double kMostMadeUp = 1.05;
 
+// A cell's matchers pass what a pool's live hosts cannot spend to its other pools. That stands unless it is
+// over this share of the cell's allowance, and so worth a version to place better.
+constexpr double kMostPassedOn = 0.1;
+// A pool with silent hosts has its class's allowance while the others could take this much more.
+constexpr double kRoomToShare = 1.25;
+constexpr uint32_t kSeats = 2;
+
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
-  uint32_t matchers = 0;
-  for (uint32_t seat = 0; seat < hold.matchers(); ++seat) {
+  for (uint32_t seat = 0; seat < kSeats; ++seat) {
     const wire::CellReport* report = reports.Find(hold.cell(), seat);
-    const Confirmation confirmation = report != nullptr ? ConfirmationOf(hold, *report) : Confirmation::kNone;
-    if (confirmation == Confirmation::kByHosts) return true;
-    matchers += confirmation == Confirmation::kByMatcher ? 1 : 0;
+    if (report != nullptr && Confirms(*report, hold)) return true;
   }
-  return matchers == hold.matchers() && reports.Paired(hold.cell(), matchers);
+  return false;
 }
 
 // One pool, by the matchers that have reported lately.
 struct Sighting {
-  uint32_t matchers = 0;
+  bool heard = false;
   bool serving = false;
   uint32_t live_hosts = 0;
-  // To every one of those matchers, in rising order.
-  Numbers silent;
-  // To any of them, in rising order.
-  Numbers slow;
   // From the matcher that hears the most hosts, or null.
   const wire::CellReport::Pool* fullest = nullptr;
 };
 
-Sighting Sight(Time now, const std::string& cell, uint32_t matchers, const wire::Policy::Pool& hosts,
-               const ReportBook& reports, uint64_t layout) {
+Sighting Sight(Time now, const std::string& cell, const wire::Policy::Pool& hosts, const ReportBook& reports,
+               uint64_t layout) {
   Sighting sighting;
-  for (uint32_t seat = 0; seat < matchers; ++seat) {
+  for (uint32_t seat = 0; seat < kSeats; ++seat) {
     const wire::CellReport* report = reports.Find(cell, seat, now - ReportBook::kFresh);
     if (report == nullptr) continue;
     const wire::CellReport::Pool* pool = PoolIn(*report, hosts.hardware());
     if (pool == nullptr) continue;
-    Numbers silent;
-    for (const uint32_t number : pool->silent()) {
-      if (number >= hosts.first() && number - hosts.first() < hosts.count() &&
-          (sighting.matchers == 0 || std::ranges::binary_search(sighting.silent, number))) {
-        silent.push_back(number);
-      }
-    }
-    std::ranges::sort(silent);
-    silent.erase(std::ranges::unique(silent).begin(), silent.end());
-    sighting.silent = std::move(silent);
-    sighting.slow.insert(sighting.slow.end(), pool->slow().begin(), pool->slow().end());
-    ++sighting.matchers;
+    sighting.heard = true;
     sighting.serving = sighting.serving || report->serving();
     if (report->layout() == layout &&
         (sighting.fullest == nullptr || pool->live_hosts() > sighting.live_hosts)) {
@@ -68,7 +58,6 @@ Sighting Sight(Time now, const std::string& cell, uint32_t matchers, const wire:
     }
     sighting.live_hosts = std::max(sighting.live_hosts, std::min(pool->live_hosts(), hosts.count()));
   }
-  std::ranges::sort(sighting.slow);
   return sighting;
 }
 
@@ -87,10 +76,28 @@ class Enumerator {
   Census Take() &&;
 
  private:
+  // A pool's hosts, and its lanes: those that the plan grants, and the most that its live hosts could spend.
+  struct Tally {
+    Sighting sighting;
+    Numbers drained;
+    double lanes = 0;
+    double usable_hosts = 0;
+    double granted = 0;
+    double reach = 0;
+  };
+  struct Cell {
+    std::vector<Tally> pools;
+    bool lends = false;
+    // It has no host that serves.
+    bool dark = false;
+    // Its live hosts cannot spend its allowance, or only in the wrong pools.
+    bool overfull = false;
+  };
+
+  Cell CountCell(int index) const;
   // Returns the pool's part of its lot.
-  Lot CountPool(int cell, int index);
-  bool IsDark(const wire::Policy::Cell& cell) const;
-  Numbers Gone(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const;
+  Lot CountPool(int cell, const Cell& counts, int index);
+  Numbers Drained(int cell, const wire::Policy::Pool& hosts) const;
   int SellerOf(int region, int hardware);
   void AddToSeller(const Sighting& sighting, const Lot& lot);
   int Join(const Lot& part, bool shared);
@@ -124,8 +131,9 @@ Census Enumerator::Take() && {
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
     std::optional<int> mainstay;
     double most = 0;
+    const Cell counts = CountCell(cell);
     for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) {
-      const Lot part = CountPool(cell, pool);
+      const Lot part = CountPool(cell, counts, pool);
       if (part.live_lanes == 0 || (mainstay && part.allowance <= most)) continue;
       mainstay = census_.pools[cell].back().lot;
       most = part.allowance;
@@ -136,79 +144,91 @@ Census Enumerator::Take() && {
   return std::move(census_);
 }
 
-Lot Enumerator::CountPool(int cell, int index) {
-  const wire::Policy::Cell& home = policy_.cells(cell);
-  const wire::Policy::Pool& hosts = home.pools(index);
-  const Sighting sighting =
-      Sight(now_, home.name(), home.matchers_size(), hosts, reports_, snapshot_.catalog().layout());
-  const bool all_matchers = std::cmp_equal(sighting.matchers, home.matchers_size()) &&
-                            reports_.CanConfirm(home.name(), sighting.matchers, now_ - ReportBook::kFresh);
-  const int region = snapshot_.RegionOf(cell);
-  if (sighting.matchers > 0) census_.heard[region] = true;
+Enumerator::Cell Enumerator::CountCell(int index) const {
+  const wire::Policy::Cell& home = policy_.cells(index);
+  Cell cell{.lends = reports_.Lends(home.name(), now_ - ReportBook::kFresh)};
+  bool serves = false;
+  double granted = 0;
+  double reach = 0;
+  double passed_on = 0;
+  for (int pool = 0; pool < home.pools_size(); ++pool) {
+    const wire::Policy::Pool& hosts = home.pools(pool);
+    const wire::Plan::Pool& planned = plan_.cells(index).pools(pool);
+    Tally& tally = cell.pools.emplace_back();
+    tally.sighting = Sight(now_, home.name(), hosts, reports_, snapshot_.catalog().layout());
+    tally.drained = Drained(index, hosts);
+    tally.lanes = policy_.classes(snapshot_.FindClass(hosts.hardware()).value_or(0)).lanes();
+    tally.usable_hosts = std::min<double>(tally.sighting.live_hosts, hosts.count() - tally.drained.size());
+    granted += tally.granted = tally.lanes * planned.allowance() * (hosts.count() - planned.excluded_size());
+    reach += tally.reach = tally.lanes * policy_.host_budget() * tally.usable_hosts;
+    passed_on += std::max(0.0, tally.granted - tally.reach);
+    serves = serves || (tally.sighting.serving && tally.sighting.live_hosts > 0);
+  }
+  cell.dark = cell.lends && !serves;
+  cell.overfull = granted > reach * allowances::kRounding || passed_on > kMostPassedOn * granted;
+  return cell;
+}
 
+Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
+  const wire::Policy::Pool& hosts = policy_.cells(cell).pools(index);
+  const Tally& tally = counts.pools[index];
+  const int region = snapshot_.RegionOf(cell);
+  if (tally.sighting.heard) census_.heard[region] = true;
+  const bool works = tally.sighting.serving && !snapshot_.IsCellDrained(cell);
+  const bool is_short = IsShort(cell, index);
+
+  Lot lot;
+  lot.confirmable = !frozen_[region] && (counts.lends || tally.sighting.live_hosts == hosts.count());
   wire::Plan::Pool& pool = *census_.cells[cell].mutable_pools(index);
-  const bool dark = all_matchers && (!sighting.serving || IsDark(home));
-  const int hardware = snapshot_.FindClass(hosts.hardware()).value_or(0);
   Census::Pool& counted = census_.pools[cell].emplace_back();
-  counted.may_rest = IsShort(cell, index) && !dark;
-  counted.gone = Gone(cell, hosts, dark ? Numbers() : sighting.silent);
-  counted.slow = sighting.slow;
+  counted.may_rest = is_short && !counts.dark;
+  counted.drained = tally.drained;
   Numbers excluded;
-  if (IsShort(cell, index) && reclaim_ && all_matchers && !frozen_[region]) {
-    excluded = counted.gone;
-  } else if (IsShort(cell, index) && sighting.matchers > 0) {
-    std::ranges::set_intersection(pool.excluded(), counted.gone, std::back_inserter(excluded));
-  } else if (IsShort(cell, index)) {
+  if (is_short && reclaim_ && lot.confirmable) {
+    excluded = tally.drained;
+  } else if (is_short && tally.sighting.heard) {
+    std::ranges::set_intersection(pool.excluded(), tally.drained, std::back_inserter(excluded));
+  } else if (is_short) {
     excluded.assign(pool.excluded().begin(), pool.excluded().end());
   }
-  Numbers resting;
-  std::ranges::set_difference(pool.excluded(), excluded, std::back_inserter(resting));
   pool.mutable_excluded()->Assign(excluded.begin(), excluded.end());
 
-  const double lanes = policy_.classes(hardware).lanes();
-  const bool works = sighting.serving && !snapshot_.IsCellDrained(cell);
-  Lot lot;
-  lot.seller = SellerOf(region, hardware);
-  lot.live_lanes =
-      works ? lanes * std::min<double>(sighting.live_hosts, hosts.count() - counted.gone.size()) : 0;
-  lot.charged_lanes = lanes * static_cast<double>(hosts.count() - excluded.size());
-  lot.dark = dark && !snapshot_.IsCellDrained(cell);
-  const double crew_lanes = lot.charged_lanes - lanes * static_cast<double>(resting.size());
-  lot.allowance = resting.empty() ? pool.allowance() : pool.allowance() * crew_lanes / lot.charged_lanes;
+  lot.seller = SellerOf(region, snapshot_.FindClass(hosts.hardware()).value_or(0));
+  lot.charged_lanes = tally.lanes * static_cast<double>(hosts.count() - excluded.size());
+  lot.live_lanes = works ? tally.lanes * tally.usable_hosts : 0;
+  lot.dark = counts.dark && !snapshot_.IsCellDrained(cell);
   lot.most = policy_.host_budget();
-  lot.confirmable = !frozen_[region] && (all_matchers || sighting.live_hosts == hosts.count());
+  if (lot.charged_lanes == 0) return lot;
+  lot.allowance = std::min(tally.granted / lot.charged_lanes, lot.most);
   lot.least = std::min(kLeastAllowance, even_.cells(cell).pools(index).allowance() / 2);
   lot.closable = reclaim_ && lot.confirmable && works;
-  if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
-  if (!lot.confirmable && IsShort(cell, index)) {
-    // Resting hosts hold nothing.
-    census_.stranded[region] += std::min(crew_lanes, lot.charged_lanes - lot.live_lanes) * pool.allowance();
+  if (is_short && works && counts.lends && lot.confirmable && !counts.dark &&
+      lot.live_lanes < lot.charged_lanes) {
+    // The live hosts spend the silent ones' allowance too, as far as they can.
+    lot.most = std::max(tally.reach / lot.charged_lanes, counts.overfull && reclaim_ ? 0 : lot.allowance);
+    lot.least = std::min(lot.least, lot.most);
+    lot.live_lanes = lot.most > 0 ? lot.charged_lanes : 0;
   }
-  AddToSeller(sighting, lot);
-  if (lot.charged_lanes > 0) counted.lot = Join(lot, lot.confirmable && works);
+  if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
+  if (!lot.confirmable && is_short) {
+    // Resting hosts hold nothing.
+    census_.stranded[region] +=
+        std::min(tally.granted, (lot.charged_lanes - lot.live_lanes) * pool.allowance());
+  }
+  AddToSeller(tally.sighting, lot);
+  const bool capped = lot.most < policy_.host_budget() && lot.most <= kRoomToShare * lot.allowance;
+  counted.lot = Join(lot, lot.confirmable && works && !capped);
   return lot;
 }
 
-bool Enumerator::IsDark(const wire::Policy::Cell& cell) const {
-  for (int seat = 0; seat < cell.matchers_size(); ++seat) {
-    const wire::CellReport* report = reports_.Find(cell.name(), seat);
-    if (report != nullptr && std::ranges::any_of(report->pools(), &wire::CellReport::Pool::live_hosts))
-      return false;
+Numbers Enumerator::Drained(int cell, const wire::Policy::Pool& hosts) const {
+  Numbers drained;
+  for (uint32_t number = hosts.first(); !policy_.drained().empty() && number - hosts.first() < hosts.count();
+       ++number) {
+    if (snapshot_.IsDrained(HostName(policy_.cells(cell).region(), hosts.hardware(), number)))
+      drained.push_back(number);
   }
-  return true;
-}
-
-// The hosts that are silent or drained.
-Numbers Enumerator::Gone(int cell, const wire::Policy::Pool& hosts, const Numbers& silent) const {
-  if (policy_.drained().empty()) return silent;
-  Numbers gone;
-  for (uint32_t number = hosts.first(); number - hosts.first() < hosts.count(); ++number) {
-    if (std::ranges::binary_search(silent, number) ||
-        snapshot_.IsDrained(HostName(policy_.cells(cell).region(), hosts.hardware(), number))) {
-      gone.push_back(number);
-    }
-  }
-  return gone;
+  return drained;
 }
 
 int Enumerator::SellerOf(int region, int hardware) {
@@ -254,6 +274,7 @@ int Enumerator::Join(const Lot& part, bool shared) {
   lot.live_lanes += part.live_lanes;
   lot.charged_lanes += part.charged_lanes;
   lot.allowance = std::lerp(lot.allowance, part.allowance, part.charged_lanes / lot.charged_lanes);
+  lot.most = std::lerp(lot.most, part.most, part.charged_lanes / lot.charged_lanes);
   return index;
 }
 
@@ -264,9 +285,8 @@ void Enumerator::SetBudgets() {
   wire::Plan stuck = plan_;
   stuck.clear_holds();
   for (const wire::Plan::Hold& hold : plan_.holds()) {
-    const uint32_t live_hosts =
-        Sight(now_, hold.cell(), hold.matchers(), hold.hosts(), reports_, 0).live_hosts;
-    if (reports_.CanConfirm(hold.cell(), hold.matchers(), now_ - ReportBook::kFresh) ||
+    const uint32_t live_hosts = Sight(now_, hold.cell(), hold.hosts(), reports_, 0).live_hosts;
+    if (reports_.Lends(hold.cell(), now_ - ReportBook::kFresh) ||
         (!hold.left() && live_hosts == hold.hosts().count())) {
       census_.awaiting = true;
     } else {

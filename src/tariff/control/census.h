@@ -21,10 +21,8 @@ struct Census {
     std::optional<int> lot;
     // Its budget is divided, and its cell has hosts that serve.
     bool may_rest = false;
-    // The hosts that are silent or drained, in rising order. Excluding them idles nothing.
-    std::vector<uint32_t> gone;
-    // Those that a matcher finds slow, likewise.
-    std::vector<uint32_t> slow;
+    // In rising order. Excluding them idles nothing.
+    std::vector<uint32_t> drained;
   };
   // By cell and pool.
   std::vector<std::vector<Pool>> pools;
@@ -41,7 +39,7 @@ struct Census {
 };
 
 // `plan` is the snapshot's, less the holds that have ended. An allowance may fall only where that can be
-// confirmed. Silent and drained hosts are excluded only if `reclaim`, and a budget is short of their share.
+// confirmed. What drained hosts hold, or what live ones cannot spend, is taken only if `reclaim`.
 Census TakeCensus(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,
                   bool reclaim);
 

@@ -36,7 +36,7 @@ std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) 
     inputs.push_back(seller.live_lanes);
     inputs.push_back(seller.pace[0]);
   }
-  for (const Lot& lot : census.supply.lots) inputs.push_back(lot.charged_lanes);
+  for (const Lot& lot : census.supply.lots) inputs.push_back(lot.charged_lanes * lot.most);
   // Crews wait for this.
   inputs.push_back(census.supply.loads_settled ? 1 : 0);
   return inputs;

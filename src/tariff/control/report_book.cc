@@ -12,17 +12,16 @@ constexpr Duration kForgetAfter = std::chrono::minutes(10);
 
 void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
   report.set_sent_us(news.sent_us());
-  report.set_fed_version(news.fed_version());
+  report.set_settled_version(news.settled_version());
   report.set_serving(news.serving());
-  report.set_life(news.life());
-  report.set_partner_life(news.partner_life());
+  report.set_bound(news.bound());
+  report.set_paired(news.paired());
   for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
     const wire::CellReport::Pool* counted = PoolIn(news, pool.hardware());
     if (counted == nullptr) continue;
     pool.set_live_hosts(counted->live_hosts());
     *pool.mutable_silent() = counted->silent();
     pool.set_acknowledged_version(counted->acknowledged_version());
-    pool.set_settled_version(counted->settled_version());
   }
 }
 
@@ -68,18 +67,9 @@ const wire::CellReport* ReportBook::Find(const std::string& cell, uint32_t seat,
   return found == cells_.end() || found->second.at < since ? nullptr : &found->second.report;
 }
 
-bool ReportBook::CanConfirm(const std::string& cell, uint32_t matchers, Time since) const {
-  for (uint32_t seat = 0; seat < matchers; ++seat) {
-    const wire::CellReport* report = Find(cell, seat, since);
-    if (report == nullptr) return false;
-  }
-  return Paired(cell, matchers);
-}
-
-bool ReportBook::Paired(const std::string& cell, uint32_t matchers) const {
-  const wire::CellReport* owner = Find(cell, 0);
-  const wire::CellReport* standby = Find(cell, 1);
-  return matchers < 2 || (owner != nullptr && standby != nullptr && ArePartners(*owner, *standby));
+bool ReportBook::Lends(const std::string& cell, Time since) const {
+  const wire::CellReport* owner = Find(cell, 0, since);
+  return owner != nullptr && owner->paired();
 }
 
 bool ReportBook::Hears(const wire::Policy::Cell& cell, Time since) const {

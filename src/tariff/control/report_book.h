@@ -27,10 +27,9 @@ class ReportBook {
   bool Hears(const wire::Policy::Cell& cell, Time since) const;
   // When news of hosts last came between reports.
   Time news_at() const { return news_at_; }
-  // Whether the cell's matchers, by their reports since then, are able to confirm for its silent hosts.
-  bool CanConfirm(const std::string& cell, uint32_t matchers, Time since) const;
-  // Whether their last reports count together.
-  bool Paired(const std::string& cell, uint32_t matchers) const;
+  // Whether the cell's matchers, by a report since then, work as a pair. They then lend, and confirm for
+  // silent hosts.
+  bool Lends(const std::string& cell, Time since) const;
   void Fill(Time now, FleetView& view) const;
 
  private:

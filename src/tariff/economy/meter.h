@@ -16,8 +16,11 @@ inline constexpr Duration kLongestLead = FromMillis(400);
 // Each request lets its host count on its allowance for this long. All work must be paid for within such a
 // lease, so the allowance of a host that has gone silent can be lent out when the last one ends.
 inline constexpr Duration kLease = kLongestLead;
-// The most that a host may ask for.
-constexpr Duration LongestLease(Duration deadline) { return deadline + kLongestLead; }
+// Where allowances are less than hosts could spend, a silent host's lies idle for one lease, so that is
+// short.
+inline constexpr Duration kShortLease = FromMillis(120);
+// The most that a host may ask for. No run is longer than a window.
+constexpr Duration LongestLease(Duration deadline) { return std::min(deadline, kWindow) + kLongestLead; }
 
 // One lane's exact spend over the trailing window. An allowance is a rate: a window may hold `limit` times
 // what accrued during it, where `limit` is at most kWindowLimit. So lanes whose allowances fit a budget at

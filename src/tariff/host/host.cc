@@ -104,13 +104,20 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
   }
   void Apply(Time now);
+  // What a lease from the matcher is for, as a share of the host's lane time.
+  double AllowanceFrom(const Peer& matcher) const {
+    return std::min(most_, standing_.Share(matcher, version(), planned_) / lanes_);
+  }
+  // Makes the matcher its lessor, with a lease until then. Returns whether the allowance has changed.
+  bool Follow(Time now, const Peer& matcher, Time until);
+  void OnTerms(Time now, const Peer& matcher);
   void SetAllowance(Time now, double allowance);
   void OnWork(Time now, Peer& peer, wire::Work& work);
   void Begin(Time now, wire::Work& work, Duration time_left);
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
   void AskForLease(Time now);
-  void OnLease(Time now, const wire::Lease& lease);
+  void OnLease(Time now, const Peer& matcher, const wire::Lease& lease);
   // To every copy of the request.
   void Reply(Time now, const Job::Origin& origin, wire::Message&& message);
   void ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message);
@@ -125,6 +132,13 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Runs runs_;
   Time started_;
   Standing standing_;
+  LinkId lessor_{};
+  // By the plan, in lanes; the highest allowance; and the lanes that a share is spread over.
+  double planned_ = 0;
+  double most_ = 0;
+  double lanes_ = 1;
+  // When a raise that came without a lease can be taken up.
+  Time raise_at_ = kNever;
   Version applied_{};
   Time applied_at_;
   // Its version is as new as any that it applied before it was restarted.
@@ -145,6 +159,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 };
 
 void HostRole::OnPeerDown(Time now, Peer& peer) {
+  standing_.OnGone(peer);
   for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
 }
 
@@ -167,8 +182,8 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
   if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
-  if (message.has_lease()) return OnLease(now, message.lease());
-  if (message.has_beat()) standing_.OnBeat(now, peer);
+  if (message.has_lease()) return OnLease(now, peer, message.lease());
+  if (message.has_beat()) OnTerms(now, peer);
   if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
   if (current_ || !snapshot()) return;
   const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
@@ -186,13 +201,14 @@ void HostRole::Apply(Time now) {
   const Catalog& catalog = state.catalog();
   const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
   const std::optional<int> hardware = state.FindClass(config_.hardware);
-  double allowance = 0;
+  planned_ = most_ = 0;
   seated_ = seat && hardware;
   if (seat && hardware) {
     // Lanes beyond the policy's bring no budget with them.
     const double stated_lanes = state.policy().classes(*hardware).lanes();
-    const double part = std::min(1.0, stated_lanes / self().lanes());
-    allowance = state.Allowance(*seat, config_.number) * part;
+    lanes_ = std::max<double>(stated_lanes, self().lanes());
+    planned_ = state.Allowance(*seat, config_.number) * stated_lanes;
+    most_ = state.policy().host_budget() * (stated_lanes / lanes_);
     std::vector<float> stated(catalog.scorer_count());
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
       stated[scorer] = 1 / state.Speed(*hardware, scorer);
@@ -205,31 +221,62 @@ void HostRole::Apply(Time now) {
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
-  const bool falls = allowance < scheduler_.lanes().allowance();
-  SetAllowance(now, allowance);
-  if (falls) scheduler_.HandBackLateBaselines(now);
+  MeteredLanes& lanes = scheduler_.lanes();
+  if (!warm_) {
+    // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
+    const Duration window_lead =
+        FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * planned_ / lanes_));
+    const Duration lead = state.DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead);
+    lanes.Open(std::min(started_ + lead, std::max(now, standing_.paid_at())));
+  }
+  const Peer* lessor = FindPeer(lessor_);
+  if (lessor == nullptr && !peers().empty()) lessor = peers().front();
+  if (lessor == nullptr || !Follow(now, *lessor, kLongAgo)) SetAllowance(now, lanes.allowance());
   scheduler_.Advance(now);
   const bool was_serving = serving_;
   Announce(now);
   if (serving_ == was_serving) SendBeats(now);
 }
 
+void HostRole::OnTerms(Time now, const Peer& matcher) {
+  const MeteredLanes& lanes = scheduler_.lanes();
+  standing_.OnBeat(now, matcher, lanes.lapse());
+  if (!current_) return;
+  const bool takes_over = FindPeer(lessor_) == nullptr ||
+                          ((!warm_ || lanes.Lapsed(now)) && AllowanceFrom(matcher) > lanes.allowance());
+  if ((matcher.link == lessor_ || takes_over) && Follow(now, matcher, kLongAgo)) SendBeats(now);
+}
+
+bool HostRole::Follow(Time now, const Peer& matcher, Time until) {
+  MeteredLanes& lanes = scheduler_.lanes();
+  const double before = lanes.allowance();
+  lessor_ = matcher.link;
+  raise_at_ = kNever;
+  if (const std::optional<double> dip = standing_.TakeDip(matcher, lanes.lapse());
+      dip && warm_ && *dip / lanes_ < before && snapshot()->DividesBudgets()) {
+    SetAllowance(now, *dip / lanes_);
+  }
+  double allowance = AllowanceFrom(matcher);
+  // What is left of an earlier lease was for less.
+  if (allowance > lanes.allowance() && warm_ && matcher.beat.has_share() &&
+      std::max(now, until) < lanes.lapse()) {
+    allowance = lanes.allowance();
+    raise_at_ = lanes.lapse();
+  }
+  if (allowance != lanes.allowance()) SetAllowance(now, allowance);
+  lanes.Lease(until);
+  if (allowance == before) return false;
+  if (allowance < before) scheduler_.HandBackLateBaselines(now);
+  scheduler_.Advance(now);
+  return true;
+}
+
 void HostRole::SetAllowance(Time now, double allowance) {
   MeteredLanes& lanes = scheduler_.lanes();
   const Version before = std::exchange(applied_, version());
-  if (!warm_) {
-    // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
-    const Duration window_lead = FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * allowance));
-    const Duration lead = snapshot()->DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead);
-    lanes.Open(std::min(started_ + lead, std::max(now, standing_.paid_at())));
-  } else if (lanes.Lapsed(now)) {
-    // A version that it missed may have excluded it.
-    const bool missed = Number(version()) > Number(before) + 1 && snapshot()->DividesBudgets();
-    // Others may have spent the difference since the lease ended, so the meter dates the fall from then.
-    if (const double kept = missed ? 0 : allowance; ledger_ != nullptr && kept < lanes.allowance())
-      ledger_->OnVersion(std::max(lanes.lapse(), applied_at_), before, kept);
-    if (missed) lanes.SetAllowance(now, 0);
-  }
+  // Others may have spent the difference since the lease ended, so the meter dates the fall from then.
+  if (ledger_ != nullptr && warm_ && lanes.Lapsed(now) && allowance < lanes.allowance())
+    ledger_->OnVersion(std::max(lanes.lapse(), applied_at_), before, allowance);
   if (before != version() || allowance != lanes.allowance()) applied_at_ = now;
   if (ledger_ != nullptr) ledger_->OnVersion(now, version(), allowance);
   lanes.SetAllowance(now, allowance);
@@ -238,6 +285,7 @@ void HostRole::SetAllowance(Time now, double allowance) {
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
   peer.pulser.Owe(now - copy.waited);
+  if (current_) Follow(now, peer, now - copy.waited - peer.round_trip() + Standing::LeaseFrom(peer));
   const bool able = current_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline);
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
@@ -245,7 +293,6 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     ++refusals_;
     return ReplyOnce(now, copy, true, RefusalFor(v1::Refusal::NO_TIME));
   }
-  scheduler_.lanes().Lease(now - copy.waited - peer.round_trip() + kLease);
   Runs::Run* run = runs_.Find(work.key());
   if (run == nullptr) {
     runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
@@ -296,15 +343,18 @@ void HostRole::AskForLease(Time now) {
   message.mutable_lease()->set_asked_us(Stamp(now));
   const Duration needed = scheduler_.lanes().TakeWish() - now + kLeaseSlack;
   message.mutable_lease()->set_length_us(
-      std::clamp(needed, kLease, LongestLease(snapshot()->deadline())).count());
+      std::clamp(needed, kShortLease, LongestLease(snapshot()->deadline())).count());
   for (const Peer* peer : peers()) SendCopy(*peer, message);
 }
 
-void HostRole::OnLease(Time now, const wire::Lease& lease) {
+void HostRole::OnLease(Time now, const Peer& matcher, const wire::Lease& lease) {
   if (!current_) return;
   const Time asked_at(Duration(std::clamp(lease.asked_us(), Stamp(started_), Stamp(now))));
-  scheduler_.lanes().Lease(asked_at +
-                           std::clamp(Duration(lease.length_us()), {}, LongestLease(snapshot()->deadline())));
+  const MeteredLanes& lanes = scheduler_.lanes();
+  // Both matchers answer, and the other may not know of a raise yet.
+  if (matcher.link != lessor_ && !lanes.Lapsed(now) && AllowanceFrom(matcher) < lanes.allowance()) return;
+  Follow(now, matcher,
+         asked_at + std::clamp(Duration(lease.length_us()), {}, LongestLease(snapshot()->deadline())));
   scheduler_.Advance(now);
 }
 
@@ -374,10 +424,14 @@ Time HostRole::NextPulse() const {
 Time HostRole::NextTick() const {
   if (scheduler_.lanes().wishes()) return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                   notice_given_ ? kNever : drained_at_, NextPulse()});
+                   notice_given_ ? kNever : drained_at_, raise_at_, NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
+  if (now >= raise_at_) {
+    raise_at_ = kNever;
+    Apply(now);
+  }
   // An answer that is ready does for a pulse.
   if (now >= std::min(scheduler_.NextWake(), NextPulse())) scheduler_.Advance(now);
   if (scheduler_.lanes().wishes()) AskForLease(now);

@@ -4,16 +4,16 @@
 #include <tuple>
 
 #include "tariff/economy/meter.h"
+#include "tariff/matcher/leases.h"
 
 namespace tariff {
 
-// What a matcher can say of one host's old allowances, which the planner waits for before it lends them on.
+// Whether a host is there, and which version it says that it keeps to.
 class Attendance {
  public:
   // An idle host answers the beats that come each 0.5 s, unless it has spoken in the last 0.25 s.
   static constexpr Duration kSilent = FromMillis(800);
-  // Enough for one that was asked something. The planner can then exclude it while its last work is being
-  // paid for.
+  // Enough for one that was asked something.
   static constexpr Duration kUnanswered = FromMillis(200);
 
   // The host stands on `version`, and its older allowances accrue for another `settles_in`. A silent host is
@@ -30,24 +30,13 @@ class Attendance {
   // It has not answered in time.
   void OnUnanswered() { silent_at_ = std::min(silent_at_, heard_at_ + kUnanswered); }
   void OnLeft(Time now) { silent_at_ = std::min(silent_at_, now); }
-  // It was given a lease, or may have been by the matcher's predecessor.
-  void OnLeased(Time now, Duration length) { paid_at_ = std::max(paid_at_, now + WithDrift(length)); }
 
-  Time paid_at() const { return paid_at_; }
   bool Silent(Time now) const { return now >= silent_at_; }
   Version Acknowledged(Time now) const { return now >= coming_at_ ? coming_ : acknowledged_; }
-  // Work from now on follows `confirmable`, or a later version, down the link.
-  Version Settled(Time now, Version confirmable) const {
-    return std::max(Acknowledged(now), now >= paid_at_ ? confirmable : Version{});
-  }
-
-  // Clocks drift.
-  static constexpr Duration WithDrift(Duration length) { return length * 51 / 50; }
 
  private:
   Time heard_at_;
   Time silent_at_;
-  Time paid_at_ = kLongAgo;
   Version acknowledged_{};
   Version coming_{};
   Time coming_at_ = kLongAgo;

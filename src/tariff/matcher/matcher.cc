@@ -1,15 +1,15 @@
 #include "tariff/matcher/matcher.h"
 
-#include "tariff/matcher/herald.h"
 #include "tariff/matcher/orders.h"
-#include "tariff/matcher/version_trail.h"
 #include "tariff/mesh/router_role.h"
+#include "tariff/policy/confirmation.h"
 
 namespace tariff {
 namespace {
 
 constexpr Duration kSurveyPeriod = FromMillis(250);
 constexpr Duration kReportPeriod = FromMillis(500);
+constexpr Duration kNewsPeriod = FromMillis(40);
 // Hosts return one by one, and the first few must not get the whole cell's traffic. The cell waits this long
 // for each next one.
 constexpr Duration kGathering = FromMillis(300);
@@ -28,6 +28,7 @@ class Matcher final : public RouterRole {
   Matcher(MatcherConfig config, Network& network)
       : RouterRole(network, HelloOf(config), config.seed),
         config_(std::move(config)),
+        roster_(config_.seat == 0),
         trader_(config_.make_market()),
         books_(config_, trader_.market()),
         orders_(*this, roster_, trader_, books_, config_.seed + 4) {}
@@ -35,7 +36,7 @@ class Matcher final : public RouterRole {
   void Start(Time now) override {
     KeepLinks(now, config_.coordinators);
     Read(now);
-    life_ = Random::Mix(config_.seed + static_cast<uint64_t>(Stamp(now))) | 1;
+    roster_.lending().Start(now);
     surveyed_at_ = reported_at_ = now;
   }
   bool Serving() const override { return serving_; }
@@ -54,7 +55,7 @@ class Matcher final : public RouterRole {
   }
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
   bool OnPeerUp(Time now, Peer& peer) override {
-    if (IsPartner(peer)) std::tie(partner_met_at_, partner_life_) = std::pair(now, 0);
+    if (IsPartner(peer)) Meet(now, &peer);
     if (!peer.Is(wire::Hello::HOST)) return true;
     const bool joined = roster_.Join(now, peer);
     if (joined) orders_.dispatcher().Add(peer);
@@ -69,7 +70,8 @@ class Matcher final : public RouterRole {
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
-    return std::min({orders_.NextWake(), NextUplinkTick(), herald_.NextLook(), surveyed_at_ + kSurveyPeriod});
+    return std::min(
+        {orders_.NextWake(), NextUplinkTick(), roster_.lending().NextUpdate(), surveyed_at_ + kSurveyPeriod});
   }
   void OnTick(Time now) override;
 
@@ -79,17 +81,26 @@ class Matcher final : public RouterRole {
   void Announce(Time now);
   void SendReport(Time now);
   void SendNews(Time now);
-  // Returns the newest version that the report may confirm for silent hosts.
-  Version Sign(Time now, wire::CellReport& report);
+  wire::Message CountHeads(Time now);
+  void Meet(Time now, Peer* partner);
+  void Lend(Time now);
+  void TellHosts(Time now);
 
   MatcherConfig config_;
   Roster roster_;
   Trader trader_;
   Books books_;
   Orders orders_;
-  Herald herald_;
   std::optional<int> cell_;
   SnapshotPtr slice_;
+  // Its cell may leave the policy, which the two must then confirm together.
+  std::string owner_address_;
+  // The latest link to the other seat, or null.
+  Peer* partner_ = nullptr;
+  // The cell's own, and the last report that had news of them or of the hosts.
+  std::vector<wire::Plan::Hold> holds_;
+  wire::CellReport news_;
+  Time counted_at_ = kLongAgo;
 
   // Its version is as new as any that it passed on before it was restarted.
   bool vouches_ = false;
@@ -97,11 +108,6 @@ class Matcher final : public RouterRole {
   absl::flat_hash_set<std::string> overtaken_;
   // Its version is as new as any that both of the cell's matchers have confirmed, so it may feed hosts.
   bool trusted_ = false;
-  VersionTrail fed_;
-  uint64_t life_ = 0;
-  // When a link to the other seat last came up, and the life that has been heard there since.
-  Time partner_met_at_;
-  uint64_t partner_life_ = 0;
   // As the gateways were last told.
   bool serving_ = false;
   bool gathering_ = false;
@@ -123,15 +129,42 @@ void Matcher::OnVersion(Time now) {
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
+  // A host that had the version first would fall back on the plan's share.
+  TellHosts(now);
   trader_.Adopt(now, snapshot(), roster_.views());
-  herald_.Adopt(state, config_.cell);
+  holds_.clear();
+  std::ranges::copy_if(state.plan().holds(), std::back_inserter(holds_),
+                       [&](const wire::Plan::Hold& hold) { return hold.cell() == config_.cell; });
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
+  Lend(now);
   for (const LinkId link : gone) Drop(now, link);
   std::vector<std::string> addresses = config_.coordinators;
-  if (cell_ && config_.seat != 0) addresses.push_back(state.policy().cells(*cell_).matchers(0));
+  if (cell_ && config_.seat != 0) owner_address_ = state.policy().cells(*cell_).matchers(0);
+  if (!owner_address_.empty()) addresses.push_back(owner_address_);
   KeepLinks(now, addresses);
   if (trusted_) Trust(now);
+}
+
+void Matcher::Meet(Time now, Peer* partner) {
+  partner_ = partner;
+  roster_.lending().OnPartnerChange(now);
+}
+
+void Matcher::TellHosts(Time now) {
+  for (Peer* host : roster_.Reshare(now)) SendBeat(now, *host);
+}
+
+void Matcher::Lend(Time now) {
+  TellHosts(now);
+  if (std::optional<wire::Shares> shares = roster_.lending().TakeMessage(now);
+      shares && partner_ != nullptr) {
+    wire::Message message;
+    *message.mutable_shares() = *std::move(shares);
+    Send(*partner_, std::move(message));
+  }
+  Announce(now);
+  if (roster_.lending().divided() || !holds_.empty()) SendNews(now);
 }
 
 void Matcher::OnRead(Time now) {
@@ -142,7 +175,6 @@ void Matcher::OnRead(Time now) {
 
 void Matcher::Trust(Time now) {
   trusted_ = true;
-  fed_.Add(now + Attendance::WithDrift(LongestLease(orders_.longest_deadline())), version());
   Announce(now);
 }
 
@@ -178,14 +210,10 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_trusted(trusted_);
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_vouches(vouches_ || overtaken_.contains(peer.hello.name()));
-    if (!peer.beat.serving()) beat.set_paid_in_us(roster_.PaidIn(now, peer).count());
+    roster_.StateTerms(now, peer, beat);
     return;
   }
   beat.set_reaches_control(ReachesControl(now));
-  if (peer.Is(wire::Hello::MATCHER)) {
-    beat.set_silent_hosts(herald_.silent_hosts());
-    beat.set_life(life_);
-  }
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.Describe(trader_.market(), *beat.mutable_cell());
   beat.mutable_cell()->set_crowded(orders_.crowded());
@@ -197,20 +225,29 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {
   if (peer.Is(wire::Hello::GATEWAY)) orders_.OnGatewayGone(peer);
+  if (&peer == partner_) {
+    const auto other = std::ranges::find_if(peers(), [&](const Peer* link) { return IsPartner(*link); });
+    Meet(now, other == peers().end() ? nullptr : *other);
+  }
   if (!peer.Is(wire::Hello::HOST)) return;
   roster_.Leave(now, peer);
+  if (now >= roster_.lending().NextUpdate()) Lend(now);
   Announce(now);
   orders_.dispatcher().Remove(now, peer);
 }
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (message.has_shares() && &peer == partner_) roster_.lending().OnPartnerMessage(now, message.shares());
+  if (now >= roster_.lending().NextUpdate()) Lend(now);
   const bool from_host = peer.Is(wire::Hello::HOST);
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
   if (message.has_reply() && from_host) return orders_.OnReply(now, peer, std::move(message));
   if (message.has_cancel()) return orders_.OnCancel(peer, message.cancel().id());
   if (message.has_lease()) {
-    if (trusted_ && roster_.Lease(now, peer, Duration(message.lease().length_us())))
-      Send(peer, std::move(message));
+    const Duration length =
+        trusted_ ? roster_.Lease(now, peer, Duration(message.lease().length_us())) : Duration{};
+    message.mutable_lease()->set_length_us(length.count());
+    if (length > Duration::zero()) Send(peer, std::move(message));
     return;
   }
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
@@ -226,13 +263,9 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 }
 
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
-  // The beat may be a predecessor's that lay in a buffer. Its echo is never later than its sending.
-  if (partner.beat.echo_us() >= Stamp(partner_met_at_)) partner_life_ = partner.beat.life();
   if (!trusted_ && partner.beat.trusted() && partner.version <= version()) Trust(now);
   // Its traffic is about to come here, and it may have stopped because the hosts did.
   if (std::exchange(partner_serving_, partner.beat.serving()) && !partner_serving_) orders_.RollCall(now);
-  // The planner needs both matchers' word, and one that sends no work is slow to miss a host.
-  if (partner.beat.silent_hosts() > herald_.silent_hosts()) orders_.RollCall(now);
 }
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
@@ -244,10 +277,11 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
 }
 
 void Matcher::OnTick(Time now) {
-  orders_.OnWake(now, now - NextTick());
+  const Duration late = now - NextTick();
+  if (now >= roster_.lending().NextUpdate()) Lend(now);
+  orders_.OnWake(now, late);
   OnUplinkTick(now);
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
-  if (now >= herald_.NextLook()) SendNews(now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     if (snapshot()) {
       roster_.Survey();
@@ -259,36 +293,42 @@ void Matcher::OnTick(Time now) {
   Announce(now);
 }
 
-Version Matcher::Sign(Time now, wire::CellReport& report) {
-  const Version confirmable = version();
+wire::Message Matcher::CountHeads(Time now) {
+  wire::Message message;
+  wire::CellReport& report = *message.mutable_cell_report();
   report.set_cell(config_.cell);
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
-  report.set_fed_version(Number(fed_.At(now)));
-  report.set_life(life_);
-  report.set_partner_life(partner_life_);
+  report.set_settled_version(Number(roster_.lending().settled()));
+  report.set_bound(roster_.lending().bound(now));
+  report.set_paired(roster_.lending().paired(now));
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
-  return confirmable;
+  roster_.CountHeads(now, report);
+  return message;
 }
 
+// Lane time that moves between cells is idle until the planner hears of this.
 void Matcher::SendNews(Time now) {
-  wire::Message message;
-  wire::CellReport& report = *message.mutable_cell_report();
-  roster_.CountHeads(now, Sign(now, report), report);
-  const uint32_t silent_before = herald_.silent_hosts();
-  if (herald_.HasNews(now, report)) Report(now, message);
-  if (herald_.silent_hosts() <= silent_before) return;
-  for (Peer* peer : peers()) {
-    if (peer->Is(wire::Hello::MATCHER)) SendBeat(now, *peer);
-  }
+  if (now < counted_at_ + kNewsPeriod) return;
+  counted_at_ = now;
+  const wire::Message message = CountHeads(now);
+  const wire::CellReport& report = message.cell_report();
+  const auto ended = [&](const wire::Plan::Hold& hold) {
+    return Confirms(report, hold) && !Confirms(news_, hold);
+  };
+  const auto live = &wire::CellReport::Pool::live_hosts;
+  if (report.serving() == news_.serving() && std::ranges::none_of(holds_, ended) &&
+      std::ranges::equal(report.pools(), news_.pools(), {}, live, live))
+    return;
+  news_ = report;
+  Report(now, message);
 }
 
 void Matcher::SendReport(Time now) {
   const Duration period = now - std::exchange(reported_at_, now);
-  wire::Message message;
+  wire::Message message = CountHeads(now);
   wire::CellReport& report = *message.mutable_cell_report();
-  roster_.CountHeads(now, Sign(now, report), report);
   report.set_period_us(period.count());
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);

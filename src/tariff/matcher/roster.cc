@@ -27,7 +27,7 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_ = cell;
-  longest_deadline_ = std::max(longest_deadline_, snapshot->deadline());
+  lending_.Adopt(now, *snapshot, cell);
   std::vector<Pool> old_pools = std::exchange(pools_, {});
   std::vector<PoolView> old_views = std::exchange(views_, {});
   places_.clear();
@@ -76,21 +76,47 @@ void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
       member.number = number;
       member.up_to_date_at = now;
       member.attendance.Excuse(now);
-      member.attendance.OnLeased(now, LongestLease(longest_deadline_));
     }
     host.usable = false;
     host.lanes = lanes;
-    host.rate = lanes * static_cast<float>(snapshot_->Allowance({cell, index}, number));
-    member.permitted =
-        host.rate > 0 && !snapshot_->IsCellDrained(cell) &&
-        !(any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));
-    expected_ += member.permitted ? 1 : 0;
+    member.drained =
+        snapshot_->IsCellDrained(cell) ||
+        (any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));
+    member.permitted = false;
+    TakeShare({index, offset});
     if (member.peer == nullptr) continue;
     places_[member.peer->link] = {index, offset};
     const auto& scorers = member.peer->hello.scorers();
     host.depths = member.depths = snapshot_->catalog().Servable({scorers.begin(), scorers.end()});
     Refresh(now, {index, offset});
   }
+}
+
+void Roster::TakeShare(Place place) {
+  Member& member = At(place);
+  const double share = lending_.Share(place);
+  views_[place.first].hosts[place.second].rate = static_cast<float>(share);
+  expected_ -= member.permitted ? 1 : 0;
+  member.permitted = views_[place.first].hosts[place.second].rate > 0 && !member.drained;
+  expected_ += member.permitted ? 1 : 0;
+}
+
+std::vector<Peer*> Roster::Reshare(Time now) {
+  std::vector<Peer*> changed;
+  for (const Place& place : lending_.Update(now)) {
+    TakeShare(place);
+    Refresh(now, place);
+    if (At(place).peer != nullptr) changed.push_back(At(place).peer);
+  }
+  return changed;
+}
+
+void Roster::StateTerms(Time now, const Peer& peer, wire::Beat& beat) const {
+  const auto place = places_.find(peer.link);
+  if (place == places_.end()) return beat.set_share(0);
+  if (lending_.divided()) beat.set_share(lending_.Share(place->second));
+  if (!peer.beat.serving())
+    beat.set_paid_in_us((std::max(lending_.PaidAt(place->second), now) - now).count());
 }
 
 bool Roster::Join(Time now, Peer& peer) {
@@ -133,6 +159,10 @@ void Roster::Refresh(Time now, Place place) {
   if (member.peer != nullptr && member.peer->silent()) member.attendance.OnUnanswered();
   const bool usable = member.peer != nullptr && member.permitted && member.peer->beat.serving() &&
                       !member.peer->Ejected(now) && Has(host.depths, kBaseline);
+  const bool fit = member.peer != nullptr && !member.drained && member.peer->beat.serving() &&
+                   !member.peer->silent() && !member.attendance.Silent(now) && Has(host.depths, kBaseline);
+  const Fitness speed = member.slowness.slow() ? Fitness::kSlow : Fitness::kFit;
+  lending_.SetFitness(now, place, fit ? speed : Fitness::kOut);
   usable_ += static_cast<int>(usable) - static_cast<int>(host.usable);
   host.usable = usable;
 }
@@ -176,16 +206,13 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
 void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
   Member& member = At({match.pool, match.host});
   member.unread.push_back({ticket, match.cost, match.baseline_cost});
-  member.attendance.OnLeased(now, kLease);
+  lending_.OnWork(now, {match.pool, match.host});
   views_[match.pool].hosts[match.host].Charge(now, match.cost, match.baseline_cost);
 }
 
-bool Roster::Lease(Time now, const Peer& peer, Duration length) {
+Duration Roster::Lease(Time now, const Peer& peer, Duration length) {
   const auto place = places_.find(peer.link);
-  if (place == places_.end() || length < Duration::zero() || length > LongestLease(longest_deadline_))
-    return false;
-  At(place->second).attendance.OnLeased(now, length);
-  return true;
+  return place == places_.end() ? Duration::zero() : lending_.Grant(now, place->second, length);
 }
 
 std::vector<PoolView> Roster::Only(absl::FunctionRef<bool(const Peer&)> eligible) const {
@@ -250,12 +277,6 @@ bool Roster::Crowded(Time now, Duration wait) const {
       return host.usable && host.baselines_done_at < now + wait && !(host.overdrawn && host.free_at > now);
     });
   });
-}
-
-Duration Roster::PaidIn(Time now, const Peer& peer) const {
-  const auto place = places_.find(peer.link);
-  if (place == places_.end()) return kLongestLead;
-  return std::max(At(place->second).attendance.paid_at(), now) - now;
 }
 
 Duration Roster::ShortestWait(Time now) const {
@@ -333,18 +354,22 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   Version oldest_live = snapshot_->version();
   float backlog_ms = 0;
   float working = 0;
+  float allowance = 0;
   const Speeds speeds = SpeedsOf(view);
   for (size_t offset = 0; offset < pool.hosts.size(); ++offset) {
     Member& member = pool.hosts[offset];
     member.slowness.Observe(period, view.hosts[offset], speeds);
-    if (member.slowness.slow()) report.add_slow(member.number);
+    Refresh(now, {index, offset});
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, member.version);
+    allowance += view.hosts[offset].rate;
     if (view.hosts[offset].rate == 0) continue;
     backlog_ms += view.hosts[offset].BacklogMs(now);
     ++working;
   }
+  report.set_allowance(allowance);
+  report.set_resting_hosts(report.live_hosts() - static_cast<uint32_t>(working));
   report.set_backlog_ms(working > 0 ? backlog_ms / working : 0);
   for (int scorer = 0; scorer < snapshot_->catalog().scorer_count(); ++scorer) {
     report.add_pace(view.pace[scorer] / speeds.mean);
@@ -353,15 +378,13 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   report.set_oldest_version(Number(oldest_live));
 }
 
-void Roster::CountHeads(Time now, Version confirmable, wire::CellReport& report) const {
+void Roster::CountHeads(Time now, wire::CellReport& report) const {
   for (size_t index = 0; index < pools_.size(); ++index) {
     wire::CellReport::Pool& pool = *report.add_pools();
     pool.set_hardware(views_[index].hardware);
     Version acknowledged = snapshot_->version();
-    Version settled = snapshot_->version();
     for (const Member& member : pools_[index].hosts) {
       acknowledged = std::min(acknowledged, member.attendance.Acknowledged(now));
-      settled = std::min(settled, member.attendance.Settled(now, confirmable));
       if (member.attendance.Silent(now)) {
         pool.add_silent(member.number);
       } else if (member.peer != nullptr) {
@@ -369,7 +392,6 @@ void Roster::CountHeads(Time now, Version confirmable, wire::CellReport& report)
       }
     }
     pool.set_acknowledged_version(Number(acknowledged));
-    pool.set_settled_version(Number(settled));
   }
 }
 

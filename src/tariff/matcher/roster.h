@@ -9,6 +9,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "tariff/matcher/attendance.h"
+#include "tariff/matcher/lending.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/speeds.h"
 #include "tariff/mesh/mesh_role.h"
@@ -18,6 +19,8 @@ namespace tariff {
 // The cell's hosts as one matcher knows them: who is there, how busy, how fast, and at which version.
 class Roster {
  public:
+  explicit Roster(bool owner) : lending_(owner) {}
+
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
   // hosts that no longer belong.
   std::vector<LinkId> Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell);
@@ -32,8 +35,14 @@ class Roster {
   Peer& HostOf(const Match& match) { return *pools_[match.pool].hosts[match.host].peer; }
   // Counts work against a host from the moment that it is picked.
   void Charge(Time now, const Match& match, uint64_t ticket);
-  // Whether the host gets the lease that it asks for.
-  bool Lease(Time now, const Peer& peer, Duration length);
+  // The lease that the host gets when it asks for this long, or zero.
+  Duration Lease(Time now, const Peer& peer, Duration length);
+  Lending& lending() { return lending_; }
+  const Lending& lending() const { return lending_; }
+  // Brings the hosts' shares up to date. Returns those that are to be sent a beat.
+  std::vector<Peer*> Reshare(Time now);
+  // Adds the terms of its leases to a host's beat.
+  void StateTerms(Time now, const Peer& peer, wire::Beat& beat) const;
   std::span<const PoolView> views() const { return views_; }
   // A copy of them, in which other hosts are not usable.
   std::vector<PoolView> Only(absl::FunctionRef<bool(const Peer&)> eligible) const;
@@ -48,13 +57,11 @@ class Roster {
   bool AwaitsAllowance() const;
   // Whether a baseline would wait this long on every host.
   bool Crowded(Time now, Duration wait) const;
-  // Until the work sent to this host, in any of its lives, is paid for.
-  Duration PaidIn(Time now, const Peer& peer) const;
   // Of a baseline, on any usable host. At most a second.
   Duration ShortestWait(Time now) const;
   void Describe(const Market& market, wire::CellLoad& load) const;
   // Adds the pools to a report, with only who is there and what is settled.
-  void CountHeads(Time now, Version confirmable, wire::CellReport& report) const;
+  void CountHeads(Time now, wire::CellReport& report) const;
   // Fills in the rest of those pools.
   void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
   // The matcher was stopped in between, so silence that began then says nothing.
@@ -69,6 +76,8 @@ class Roster {
   struct Member {
     Peer* peer = nullptr;
     uint32_t number = 0;
+    bool drained = false;
+    // It is not, and has a share.
     bool permitted = false;
     DepthSet depths = 0;  // when nothing fails
     Version version{};
@@ -93,17 +102,18 @@ class Roster {
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   void AdoptPool(Time now, int index, Pool* old, PoolView* old_view);
+  void TakeShare(Place place);
   void Refresh(Time now, Place place);
   void Survey(Pool& pool, PoolView& view) const;
   void Describe(Time now, Duration period, int index, wire::CellReport::Pool& report);
   int baseline_scorer() const { return snapshot_->catalog().depths()[kBaseline].stages.front().scorer; }
 
+  Lending lending_;
   SnapshotPtr snapshot_;
   std::optional<int> cell_;
   std::vector<Pool> pools_;
   std::vector<PoolView> views_;
   absl::flat_hash_map<LinkId, Place> places_;
-  Duration longest_deadline_{};
   int usable_ = 0;
   int expected_ = 0;
 };

@@ -161,7 +161,6 @@ void HoldWhatEnded(const wire::State& before, wire::State& after) {
     });
     const Pool& granted = old.In(before.plan());
     if (heir == places.end() || heir->lanes != old.lanes ||
-        heir->home->matchers_size() < old.home->matchers_size() ||
         heir->In(after.plan()).allowance() < granted.allowance() ||
         Drops(old, granted, heir->In(after.plan()))) {
       AddHold(old, granted, after);
@@ -324,6 +323,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   *after.mutable_policy() = policy;
   wire::Plan& plan = *after.mutable_plan() = EmptyPlan(policy);
   *plan.mutable_holds() = before.plan().holds();
+  plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
   CarryPricesAndRoutes(before, after);
 
   const std::vector<Place> old_places = Places(before.policy());

@@ -14,7 +14,7 @@ constexpr int kMaxHoldsOfAPool = 4;
 bool SameHosts(const Hold& a, const Hold& b) {
   return a.cell() == b.cell() && a.region() == b.region() && a.hosts().hardware() == b.hosts().hardware() &&
          a.hosts().first() == b.hosts().first() && a.hosts().count() == b.hosts().count() &&
-         a.lanes() == b.lanes() && a.matchers() == b.matchers() && a.left() == b.left();
+         a.lanes() == b.lanes() && a.left() == b.left();
 }
 
 void KeepExcludedInBoth(const Pool& other, Pool& pool) {
@@ -55,7 +55,6 @@ void AddHold(const Place& place, const Pool& granted, wire::State& state) {
   Hold hold;
   hold.set_until(state.version());
   hold.set_cell(place.home->name());
-  hold.set_matchers(place.home->matchers_size());
   hold.set_region(place.home->region());
   *hold.mutable_hosts() = *place.hosts;
   hold.set_lanes(place.lanes);

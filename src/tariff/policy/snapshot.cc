@@ -32,6 +32,7 @@ bool QuantitiesFit(const wire::Quantities& quantities, int regions) {
 
 bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   if (plan.regions_size() != policy.regions_size() || plan.cells_size() != policy.cells_size()) return false;
+  if (!(plan.former_deadline_ms() >= 0 && plan.former_deadline_ms() < 1e9)) return false;
   const auto are_shares = [&](const wire::Routes::Shares& shares) {
     return shares.to_size() == policy.regions_size() &&
            std::ranges::all_of(shares.to(), [](float share) { return share >= 0 && share <= 1.001F; });

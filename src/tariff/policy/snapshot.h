@@ -52,6 +52,8 @@ class Snapshot {
   const std::string& bytes() const { return bytes_; }
 
   Duration deadline() const { return FromMillis(policy().deadline_ms()); }
+  // Of this version and all before it.
+  Duration longest_deadline() const { return std::max(deadline(), FromMillis(plan().former_deadline_ms())); }
   std::optional<int> pinned_depth() const { return pinned_depth_; }
 
   std::optional<int> FindRegion(std::string_view name) const;

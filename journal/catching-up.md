@@ -1,0 +1,42 @@
+# Catching up without the store
+
+## The problem
+
+A restarted node must not serve a version older than one that it had. Only the store could tell it so, or neighbours that had not
+restarted. `dark_restarts` refused 63% of its requests while every coordinator was up and knew the newest version.
+[Witnesses](witnesses.md) covered a restarted matcher only, and cost memos, tight budgets and waits in lending.
+
+## The choice
+
+Whatever set of nodes may answer a restarted one must meet every set that may pass a version on. With n coordinators, W must hold a
+version and n - W + 1 must answer. No timeout escapes that, since the dark side cannot know that the store is down for everyone.
+
+| W | changes stop when | catching up stops when |
+| --- | --- | --- |
+| 1 | never | any one coordinator is down, or has restarted since the store went |
+| a majority | half are down: one of a region's two, in every region | half are down |
+| half (chosen) | over half are down | half are down |
+
+Fleets have two coordinators a region, so n is even, and losing exactly half is a common fault. A majority would have stopped every
+cut then, and gains nothing for it.
+
+A coordinator's word that it holds a version must not outlive its memory. Recovery protocols usually carry a vector of restart
+counts for that. Leases already rest on clocks, so here a word lapses after a second, and a restarted coordinator waits that long before it polls.
+`model/release.pml` finds the fault without the wait.
+
+A change is acknowledged only once it is released. Otherwise a cut could be acknowledged and reach no host.
+
+## What it gave
+
+`tariff lab simulate scenarios/dark_restarts.toml`, at 3c13f52:
+
+| | share of optimum | refused | without cause |
+| --- | --- | --- | --- |
+| before | -1.15 | 63,761 | 58,817 |
+| after | 0.919 | 2,108 | 0 |
+| after, with the store up | 0.918 | 2,098 | 0 |
+
+## What it lost
+
+With the store down and half of the coordinators too, a matcher that restarts without its partner now waits. Witnesses let it serve
+on one coordinator and a quarter of its hosts. And with over half of the coordinators down, the rest no longer plan.

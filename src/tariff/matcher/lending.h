@@ -1,0 +1,132 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "tariff/matcher/crew.h"
+#include "tariff/matcher/leases.h"
+#include "tariff/policy/snapshot.h"
+#include "tariff/wire/link.pb.h"
+
+namespace tariff {
+
+// Each host's share of its cell's allowance, in lanes. Alone, a matcher gives each what the plan does. While
+// the two matchers keep promising each other to, they give what the owner chooses, and so lend the shares of
+// hosts that are out or slow. The owner raises a share only while the most that either may have let each host
+// count on sums to within the plan's total. docs/protocol.md has the argument.
+class Lending {
+ public:
+  // A pool of the cell, and a host's offset in it.
+  using Place = std::pair<int, int>;
+
+  explicit Lending(bool owner) : owner_(owner) {}
+
+  void Start(Time now) { started_at_ = now; }
+  // `cell` is absent if the cell has left the policy.
+  void Adopt(Time now, const Snapshot& snapshot, std::optional<int> cell);
+  void SetFitness(Time now, Place place, Fitness fitness);
+
+  // Messages come from another link to the partner from now on.
+  void OnPartnerChange(Time now);
+  void OnPartnerMessage(Time now, const wire::Shares& message);
+  // No lease may be given after this time, or after any call above, until Update has been called.
+  Time NextUpdate() const { return update_at_; }
+  // Returns the hosts whose terms have changed. They must be told before they get another lease.
+  std::vector<Place> Update(Time now);
+  // What is due to the partner, after Update. The partner must have this matcher's version first.
+  std::optional<wire::Shares> TakeMessage(Time now);
+
+  // Whether the plan gives some host less than it could spend.
+  bool divided() const { return divided_; }
+  double Share(Place place) const { return At(place).leases.share(); }
+  // Of the lease that each request brings.
+  Duration lease() const;
+  void OnWork(Time now, Place place);
+  // The lease that a host gets when it asks for one, or zero.
+  Duration Grant(Time now, Place place, Duration asked);
+  // When the work that this seat ever sent to the host is paid for.
+  Time PaidAt(Place place) const { return std::max(At(place).leases.paid_at(), PredecessorEnds()); }
+
+  // Whether a promise binds it. Hosts may then have more than the plan gives them.
+  bool bound(Time now) const { return now < bound_until_; }
+  // Whether it may lend.
+  bool paired(Time now) const { return now + WithDrift(lease()) < promised_until_; }
+  // Neither matcher, nor a successor, lets the cell spend more than this version or a later one allows. Only
+  // the owner knows.
+  Version settled() const { return settled_; }
+
+ private:
+  struct Host {
+    uint32_t number = 0;
+    int pool = 0;
+    double most = 0;
+    HostLeases leases;
+    // The most that the standby may have let it count on, or may yet.
+    double standby_held = 0;
+    // The share that the standby was last sent.
+    double ordered = 0;
+    Fitness fitness = Fitness::kOut;
+    Fitness standby_fitness = Fitness::kOut;
+    Time out_at = kLongAgo;
+    bool changed = true;
+  };
+
+  Host& At(Place place) { return hosts_[firsts_[place.first] + place.second]; }
+  const Host& At(Place place) const { return hosts_[firsts_[place.first] + place.second]; }
+  Time PredecessorEnds() const { return started_at_ + WithDrift(longest_lease_); }
+  void Regroup(const Snapshot& snapshot, std::optional<int> cell);
+  std::vector<double> Shares() const;
+  void SetShares(Time now, const std::vector<double>& shares);
+  void OnOwnerMessage(Time now, const wire::Shares& message);
+  void OnStandbyMessage(Time now, const wire::Shares& message);
+  std::vector<double> Wanted(Time now);
+  void Lower(Time now, const std::vector<double>& wanted);
+  void Raise(Time now, const std::vector<double>& wanted);
+  // The most that either matcher may have let the host count on.
+  static double Held(Time now, const Host& host) {
+    return std::max(host.leases.Held(now), host.standby_held);
+  }
+  // What the plan's total leaves of that.
+  double Room(Time now) const;
+
+  bool owner_;
+  Time started_at_;
+  Version version_{};
+  bool divided_ = false;
+  // Of a lease, and of a promise.
+  Duration longest_lease_{};
+  std::vector<Host> hosts_;
+  std::vector<double> planned_;  // by host
+  // By pool.
+  std::vector<std::string> classes_;
+  std::vector<size_t> firsts_;
+  std::vector<double> prices_;
+  // Names the list of hosts, which has been the same since `regrouped_`.
+  uint64_t layout_ = 0;
+  Version regrouped_{};
+
+  Time leases_end_at_ = kLongAgo;
+  VersionTrail trail_;
+  Version standby_trail_{};
+  Version settled_{};
+  Time fed_at_ = kLongAgo;
+  bool standby_feeds_ = false;
+
+  // A new matcher is bound by whatever its predecessor promised, and knows no share that is safe.
+  bool knows_shares_ = false;
+  Time bound_until_ = kLongAgo;
+  Time promised_until_ = kLongAgo;
+  Duration promise_{};
+  Time met_at_;
+  // Stamps: the partner's last, this matcher's last, and that of its last message with other shares.
+  std::optional<int64_t> heard_us_;
+  int64_t sent_us_ = INT64_MIN;
+  int64_t changed_us_ = INT64_MIN;
+  Time spoke_at_ = kLongAgo;
+  Time speak_at_ = kNever;
+  Time update_at_ = kNever;
+};
+
+}  // namespace tariff

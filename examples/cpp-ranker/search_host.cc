@@ -63,6 +63,7 @@ class Search final : public tariff::Ranking {
     tariff::Ranked ranked;
     for (const Hit& hit : Best(Scored(depth, depth.stages.size() - 1), kAnswerItems)) {
       ranked.items.push_back(hit.item);
+      ranked.score = ranked.score.value_or(0) + hit.score / kAnswerItems;
     }
     return ranked;
   }

@@ -11,7 +11,7 @@ void AddLabRanker(CLI::App& lab) {
       *lab.add_subcommand("ranker", "Serve Fennel's ranker over gRPC, as `lab run --grpc-ranker` does");
   const auto options = std::make_shared<fennel::ServerOptions>();
   command.add_option("--listen", options->address, "HOST:PORT on loopback, or unix:PATH")->required();
-  command.add_flag("--unary", options->unary, "Serve no streams, and report no times");
+  command.add_flag("--unary", options->unary, "Serve no streams, report no times and keep no payloads");
   fennel::AddHardwareFlags(command, options->hardware, options->world, "The hardware");
   OnRun(command, [options] { return fennel::ServeRanker(*options); });
 }

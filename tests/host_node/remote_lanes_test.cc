@@ -48,7 +48,7 @@ class RemoteLanesTest : public testing::Test {
  protected:
   void Connect(ScriptedServer::Script script, Duration patience = std::chrono::seconds(60)) {
     server_.emplace(std::move(script));
-    lanes_.emplace(loop_, 1, server_->address(), ranker_, patience);
+    lanes_.emplace(loop_, 1, server_->address(), ranker_, patience, 100'000);
     lanes_->ReportTo([this](int /*lane*/, const CallResult& result) {
       result_ = result;
       loop_.Stop();
@@ -56,12 +56,13 @@ class RemoteLanesTest : public testing::Test {
   }
 
   // Makes one call, for an item of each of these requests.
-  CallResult Score(const std::vector<uint64_t>& request_ids) {
+  CallResult Score(const std::vector<uint64_t>& request_ids, size_t payload_bytes = 0) {
     Call call{.limit = milliseconds(1)};
     for (const uint64_t id : request_ids) {
       v1::RankRequest request;
       request.set_request_id(id);
-      rankings_.push_back(std::make_shared<RemoteRanking>(request, catalog_, ranker_));
+      request.mutable_payload()->resize(payload_bytes);
+      rankings_.push_back(std::make_shared<RemoteRanking>(request, catalog_, ranker_, id));
       rankings_.back()->Open(catalog_.depths()[0], 0);
       call.batches.push_back({.ranking = rankings_.back(), .end = 1});
     }
@@ -144,6 +145,14 @@ TEST_F(StreamTest, RequestsShareACallAndFailAlone) {
   EXPECT_THAT(Answer(2), ElementsAre(kSound + 1));
   EXPECT_FALSE(result[0].failed);
   EXPECT_NE(result[1].malformed, "");
+}
+
+TEST_F(StreamTest, RequestsThatWouldMakeACallTooLargeGoBackUnscored) {
+  Connect(Respond);
+  const CallResult result = Score(std::vector<uint64_t>(20, kSound), 9000);
+  EXPECT_EQ(std::ranges::count(result, 1, &BatchResult::scored), 12);
+  EXPECT_EQ(std::ranges::count(result, true, &BatchResult::failed), 0);
+  EXPECT_EQ(result.back().took, Duration::zero());
 }
 
 TEST_F(StreamTest, ALaneCarriesOnAfterEachKindOfFailureAndCallsNoRequestMalformed) {

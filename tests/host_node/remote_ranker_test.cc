@@ -12,7 +12,7 @@ using testing::ElementsAre;
 class RemoteRankingTest : public testing::Test {
  protected:
   absl::Status Take(int stage, int begin, int end, const std::string& response) {
-    return ranking_.Take(stage, begin, end, Parse<v1::ScoreResponse>(response));
+    return ranking_.Take(stage, begin, end, false, Parse<v1::ScoreResponse>(response)).status();
   }
 
   v1::ScoreRequest Ask(int stage, int begin, int end) const {
@@ -28,7 +28,8 @@ class RemoteRankingTest : public testing::Test {
   const Depth& two_ = catalog_.depths()[0];
   const Depth& deep_ = catalog_.depths()[1];
   v1::DescribeResponse ranker_ = Parse<v1::DescribeResponse>("answer_items: 2");
-  RemoteRanking ranking_{Parse<v1::RankRequest>("request_id: 4 payload: 'query' tag: 9"), catalog_, ranker_};
+  RemoteRanking ranking_{Parse<v1::RankRequest>("request_id: 4 payload: 'query' tag: 9"), catalog_, ranker_,
+                         77};
 };
 
 TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder) {
@@ -78,6 +79,25 @@ TEST_F(RemoteRankingTest, KeepsNothingOfAResponseThatMakesNoSense) {
     EXPECT_FALSE(Take(0, 0, 2, response).ok()) << response;
   }
   EXPECT_TRUE(ranking_.Conclude(two_).items.empty());
+}
+
+TEST_F(RemoteRankingTest, OmitsAPayloadThatTheRankerKeepsUntilItIsForgotten) {
+  ranking_.Open(deep_, 0);
+  ASSERT_TRUE(Take(0, 0, 1, "ids: 1 scores: 1").ok());
+  EXPECT_EQ(Ask(0, 1, 2).request().payload(), "query");
+  ASSERT_TRUE(Take(0, 1, 2, "ids: 2 scores: 2 payload_kept: true").ok());
+  const v1::ScoreRequest light = Ask(0, 2, 3);
+  EXPECT_TRUE(light.payload_omitted());
+  EXPECT_EQ(light.payload_key(), 77U);
+  EXPECT_EQ(light.request().payload(), "");
+
+  // These scores come from a ranker that has no payload.
+  EXPECT_EQ(*ranking_.Take(0, 2, 3, true, Parse<v1::ScoreResponse>("ids: 9 scores: 9")), 0);
+  EXPECT_EQ(Ask(0, 2, 3).request().payload(), "query");
+  ASSERT_TRUE(Take(0, 2, 3, "ids: 3 scores: 3 payload_kept: true").ok());
+  EXPECT_FALSE(Ask(0, 3, 4).payload_omitted());
+  ranking_.Open(deep_, 1);
+  EXPECT_THAT(Ask(1, 0, 3).items().ids(), ElementsAre(3, 2, 1));
 }
 
 TEST(RemoteRanker, NeedsAWellFormedAddress) {

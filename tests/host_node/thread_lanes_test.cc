@@ -214,6 +214,12 @@ TEST_F(SharedCallTest, EachRequestPaysForItsOwnItemsAndItsPartOfTheRest) {
   EXPECT_EQ(results_[2].scored, 60);
 }
 
+TEST_F(SharedCallTest, ARankerThatReordersItsSlicesFailsThemAll) {
+  ranker_->score = [](std::span<Slice> slices) { std::ranges::reverse(slices); };
+  RunThree();
+  EXPECT_EQ(std::ranges::count(results_, true, &BatchResult::failed), 3);
+}
+
 TEST_F(SharedCallTest, ARankersWrongTimesDoNotChangeWhatTheCallIsCharged) {
   ranker_->score = [](std::span<Slice> slices) {
     slices[0].took = slices[1].took = std::chrono::hours(1);

@@ -5,7 +5,7 @@
 
 #include <atomic>
 #include <cmath>
-#include <numeric>
+#include <mutex>
 #include <thread>
 
 #include "fennel/daemon/conditions.h"
@@ -34,6 +34,27 @@ int Items(const v1::ScoreRequest& request) {
 }
 
 tariff::Duration RoundUp(double us) { return tariff::Duration(static_cast<int64_t>(std::ceil(us))); }
+
+// What the ranker has made of recent payloads. A newer one may push out any other.
+class Proofs {
+ public:
+  // Nothing if the call omits a payload that is not here.
+  std::optional<std::string> Of(const v1::ScoreRequest& call) {
+    std::pair<uint64_t, std::string>& slot = slots_[call.payload_key() % slots_.size()];
+    if (call.payload_omitted()) {
+      const std::lock_guard lock(mutex_);
+      return slot.first == call.payload_key() ? std::optional(slot.second) : std::nullopt;
+    }
+    std::string proof = ProofOf(call.request().payload());
+    const std::lock_guard lock(mutex_);
+    slot = {call.payload_key(), proof};
+    return proof;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::array<std::pair<uint64_t, std::string>, 4096> slots_;
+};
 
 class Service final : public v1::Ranker::Service {
  public:
@@ -95,12 +116,16 @@ class Service final : public v1::Ranker::Service {
   }
 
   // Scores a request's items, and returns what they take on the hardware.
-  absl::StatusOr<tariff::Duration> Fill(const v1::ScoreRequest& call, v1::ScoreResponse& response) const {
+  absl::StatusOr<tariff::Duration> Fill(const v1::ScoreRequest& call, v1::ScoreResponse& response) {
     const v1::RankRequest& request = call.request();
     const absl::StatusOr<Features> features = ReadFeatures(request);
     if (!features.ok()) return features.status();
     const std::optional<ScorerId> scorer = FindScorer(call.scorer());
     if (!scorer) return absl::UnimplementedError("Fennel's ranker does not have this scorer");
+    const std::optional<std::string> proof = proofs_.Of(call);
+    if (!proof) return tariff::Duration::zero();
+    response.set_preface(*proof);
+    response.set_payload_kept(!options_.unary);
 
     std::vector<Key> keys(Items(call));
     for (int index = 0; Key & key : keys) {
@@ -116,7 +141,6 @@ class Service final : public v1::Ranker::Service {
       response.add_scores(ScoreOf(key));
       response.add_qualities(static_cast<float>(candidates.ItemQuality(key)));
     }
-    response.set_preface(ProofOf(request.payload()));
     const Hardware& hardware = options_.hardware;
     const double item_us = TrueItemUs(request.request_id(), features->history, *scorer, hardware.cost_jitter);
     return RoundUp(static_cast<double>(keys.size()) * item_us / (hardware.speed[*scorer] * speed_factor_));
@@ -130,6 +154,7 @@ class Service final : public v1::Ranker::Service {
   }
 
   const ServerOptions& options_;
+  Proofs proofs_;
   std::atomic<double> speed_factor_ = 1;
 };
 
@@ -153,7 +178,6 @@ absl::Status ServeRanker(const ServerOptions& options) {
       grpc::ServerBuilder()
           .AddListeningPort(options.address, grpc::InsecureServerCredentials())
           .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
-          .SetMaxReceiveMessageSize(-1)
           .RegisterService(&service)
           .BuildAndStart();
   if (!server) return absl::UnavailableError("cannot listen at " + options.address);

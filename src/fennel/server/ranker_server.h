@@ -13,7 +13,7 @@ struct ServerOptions {
   std::string address;
   Hardware hardware;
   std::filesystem::path world;
-  // Serves only Score, and reports no times, as the simplest ranker would.
+  // Serves only Score, reports no times and keeps no payloads, as the simplest ranker would.
   bool unary = false;
 };
 

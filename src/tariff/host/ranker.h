@@ -72,7 +72,8 @@ class Ranker {
   virtual bool CallsAreCostly() const { return BatchItems() > 0; }
   // The most items in a call that requests share. With 0, each call holds one slice.
   virtual int BatchItems() const { return 0; }
-  // Scores slices that all have the same scorer. Lanes call it, perhaps several at once.
+  // Scores slices that all have the same scorer, and leaves them in their order. Lanes call it, perhaps
+  // several at once.
   virtual void ScoreTogether(std::span<Slice> slices) {
     for (Slice& slice : slices) slice.status = slice.ranking->Score(slice.stage, slice.begin, slice.end);
   }

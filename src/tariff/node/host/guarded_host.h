@@ -37,6 +37,8 @@ class GuardedHost final : public Role {
   }
   Time NextWake() const override;
   void OnWake(Time now) override { Enter(now)->OnWake(now); }
+  bool Expire(Time now) override { return Enter(now)->Expire(now); }
+  Duration BatchPeriod() const override { return Enter()->BatchPeriod(); }
   bool Serving() const override { return Enter()->Serving(); }
   void Drain(Time now) override { Enter(now)->Drain(now); }
   bool Drained() const override { return Enter()->Drained(); }

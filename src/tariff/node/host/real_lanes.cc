@@ -29,7 +29,10 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
   const auto own = [&](const Slice& slice) {
     return std::clamp(slice.took.value_or(Duration()), {}, outcome.took);
   };
-  const auto items = [](const Slice& slice) { return std::max(slice.end - slice.begin, 1); };
+  const auto items = [&](const Slice& slice) {
+    // One that scored nothing pays only if it comes first, so that someone always does.
+    return std::max(slice.end - slice.begin, &slice == outcome.slices.data() ? 1 : 0);
+  };
   Duration all_own{};
   int64_t all_items = 0;
   for (const Slice& slice : outcome.slices) {

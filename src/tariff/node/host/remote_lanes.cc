@@ -12,16 +12,20 @@ constexpr Duration kStall = std::chrono::milliseconds(5);
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
 
 // Hands each response to its ranking.
-void Take(v1::ScoreCallResponse& response, CallOutcome& outcome) {
+void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, CallOutcome& outcome) {
   if (response.took_us() > 0) outcome.took = std::min(outcome.took, Duration(response.took_us()));
-  if (response.responses_size() != std::ssize(outcome.slices)) {
-    return outcome.Fail(absl::InternalError(absl::StrFormat(
-        "a call of %d requests got %d responses", outcome.slices.size(), response.responses_size())));
+  if (response.responses_size() != std::ssize(omitted)) {
+    return outcome.Fail(absl::InternalError(absl::StrFormat("a call of %d requests got %d responses",
+                                                            omitted.size(), response.responses_size())));
   }
-  auto scored = response.mutable_responses()->begin();
-  for (Slice& slice : outcome.slices) {
-    slice.took = Duration(scored->took_us());
-    slice.status = RankingOf(slice).Take(slice.stage, slice.begin, slice.end, std::move(*scored++));
+  for (int index = 0; index < response.responses_size(); ++index) {
+    Slice& slice = outcome.slices[index];
+    v1::ScoreResponse& own = *response.mutable_responses(index);
+    slice.took = Duration(own.took_us());
+    const absl::StatusOr<int> done =
+        RankingOf(slice).Take(slice.stage, slice.begin, slice.end, omitted[index], std::move(own));
+    slice.status = done.status();
+    if (done.ok()) slice.end = slice.begin + *done;
   }
 }
 
@@ -37,10 +41,7 @@ class RemoteLanes::Lane {
     outcome.started = now;
     deadline_ = now + std::min(call_.limit, kWindow) + owner_.patience_;
     v1::ScoreCall& asked = owner_.asked_;
-    asked.Clear();
-    for (const Slice& slice : outcome.slices) {
-      RankingOf(slice).Ask(slice.stage, slice.begin, slice.end, *asked.add_requests());
-    }
+    Ask(asked);
     if (!owner_.streams_) {
       return owner_.channel_.Call("/tariff.v1.Ranker/Score", asked.requests(0), deadline_,
                                   [this](Time ended, const absl::StatusOr<std::string>& bytes) {
@@ -81,6 +82,23 @@ class RemoteLanes::Lane {
     Lane* lane_;
   };
 
+  // Slices that find no room go back to the host unscored.
+  void Ask(v1::ScoreCall& asked) {
+    asked.Clear();
+    omitted_.clear();
+    size_t bytes = 0;
+    for (Slice& slice : outcome_->slices) {
+      if (bytes > owner_.full_call_bytes_) {
+        slice.end = slice.begin;
+        continue;
+      }
+      v1::ScoreRequest& request = *asked.add_requests();
+      RankingOf(slice).Ask(slice.stage, slice.begin, slice.end, request);
+      omitted_.push_back(request.payload_omitted());
+      bytes += request.ByteSizeLong();
+    }
+  }
+
   void OnTimeout(Time now) {
     // A host that stood still may not even have sent the call.
     if (now - deadline_ > kStall && !std::exchange(excused_, true))
@@ -105,7 +123,7 @@ class RemoteLanes::Lane {
     CallOutcome outcome = *std::exchange(outcome_, std::nullopt);
     // The ranker works on while the host stands still, so that time counts too.
     outcome.took = std::min(now, deadline_) - outcome.started;
-    response != nullptr ? Take(*response, outcome) : outcome.Fail(status);
+    response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
     call_ = {};
     owner_.Finished(number_, outcome);
   }
@@ -117,16 +135,18 @@ class RemoteLanes::Lane {
   // These are of the call that is under way.
   Call call_;
   std::optional<CallOutcome> outcome_;
+  std::vector<bool> omitted_;  // for each request that was asked: its payload
   Time deadline_;
   bool excused_ = false;
 };
 
 RemoteLanes::RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,
-                         Duration patience)
+                         Duration patience, size_t full_call_bytes)
     : RealLanes(count),
       streams_(ranker.streams()),
       batch_items_(static_cast<int>(ranker.batch_items())),
       patience_(patience),
+      full_call_bytes_(full_call_bytes),
       channel_(loop, std::move(address)) {
   for (int lane = 0; lane < count; ++lane) lanes_.push_back(std::make_unique<Lane>(*this, loop, lane));
 }

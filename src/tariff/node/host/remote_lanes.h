@@ -14,9 +14,12 @@ namespace tariff {
 // The rankings must come from a RemoteRanker.
 class RemoteLanes final : public RealLanes {
  public:
+  // A gRPC server takes 4 MiB unless it is told otherwise. This leaves room for one more request.
+  static constexpr size_t kFullCallBytes = 3 << 20;
+
   // A call fails once it has outrun its limit by `patience`.
   RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,
-              Duration patience);
+              Duration patience, size_t full_call_bytes = kFullCallBytes);
   ~RemoteLanes() override;
 
   bool interruptible() const override { return false; }
@@ -30,6 +33,7 @@ class RemoteLanes final : public RealLanes {
   const bool streams_;
   const int batch_items_;
   const Duration patience_;
+  const size_t full_call_bytes_;
   // Reused, so that its buffers are.
   v1::ScoreCall asked_;
   std::vector<std::unique_ptr<Lane>> lanes_;

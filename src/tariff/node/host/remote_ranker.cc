@@ -46,13 +46,12 @@ std::string Flaw(const v1::DescribeResponse& ranker) {
 }  // namespace
 
 RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& catalog,
-                             const v1::DescribeResponse& ranker)
-    : catalog_(catalog), ranker_(ranker) {
+                             const v1::DescribeResponse& ranker, uint64_t payload_key)
+    : payload_(request.payload()), payload_key_(payload_key), catalog_(catalog), ranker_(ranker) {
   request_.set_request_id(request.request_id());
   request_.set_user_id(request.user_id());
   request_.set_surface(request.surface());
   *request_.mutable_features() = request.features();
-  request_.set_payload(request.payload());
 }
 
 void RemoteRanking::Open(const Depth& depth, int stage) {
@@ -99,6 +98,9 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
 
 void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) const {
   *call.mutable_request() = request_;
+  call.set_payload_key(payload_key_);
+  call.set_payload_omitted(payload_state_ == Payload::kKept);
+  if (!call.payload_omitted()) call.mutable_request()->set_payload(payload_);
   call.set_scorer(catalog_.scorers()[stages_[stage].scorer].name);
   if (stage == 0) {
     call.mutable_positions()->set_first(begin);
@@ -110,9 +112,16 @@ void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) c
   for (size_t slot = begin; slot < std::min<size_t>(end, input.size()); ++slot) ids.Add(input[slot]);
 }
 
-absl::Status RemoteRanking::Take(int stage, int begin, int end, v1::ScoreResponse&& response) {
-  if (response.error_code() != 0)
-    return {static_cast<absl::StatusCode>(response.error_code()), response.error()};
+absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omitted,
+                                        v1::ScoreResponse&& response) {
+  if (response.error_code() != 0) {
+    return absl::Status(static_cast<absl::StatusCode>(response.error_code()), response.error());
+  }
+  if (omitted && !response.payload_kept()) {
+    payload_state_ = Payload::kForgotten;
+    return 0;
+  }
+  if (response.payload_kept() && payload_state_ == Payload::kUnsent) payload_state_ = Payload::kKept;
   const int count = response.ids_size();
   const auto none_or_all = [&](int size) { return size == 0 || size == count; };
   if (count > end - begin || response.scores_size() != count || !none_or_all(response.payloads_size()) ||
@@ -125,7 +134,7 @@ absl::Status RemoteRanking::Take(int stage, int begin, int end, v1::ScoreRespons
     return absl::InternalError("a score is NaN");
   }
   stages_[stage].parts.push_back({begin, std::move(response)});
-  return absl::OkStatus();
+  return end - begin;
 }
 
 std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, int slots, size_t count) {
@@ -177,7 +186,7 @@ std::vector<std::string> RemoteRanker::Scorers() const {
 
 absl::StatusOr<std::unique_ptr<Ranking>> RemoteRanker::Begin(const v1::RankRequest& request,
                                                              const Catalog& catalog) {
-  return std::make_unique<RemoteRanking>(request, catalog, description_);
+  return std::make_unique<RemoteRanking>(request, catalog, description_, next_key_++);
 }
 
 }  // namespace tariff

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "tariff/host/ranker.h"
+#include "tariff/node/seed.h"
 #include "tariff/v1/ranker.pb.h"
 
 namespace tariff {
@@ -11,7 +12,8 @@ namespace tariff {
 // them.
 class RemoteRanking final : public Ranking {
  public:
-  RemoteRanking(const v1::RankRequest& request, const Catalog& catalog, const v1::DescribeResponse& ranker);
+  RemoteRanking(const v1::RankRequest& request, const Catalog& catalog, const v1::DescribeResponse& ranker,
+                uint64_t payload_key);
 
   void Open(const Depth& depth, int stage) override;
   // Fails: RemoteLanes use the two calls below instead.
@@ -20,8 +22,9 @@ class RemoteRanking final : public Ranking {
 
   // Fills in the request for items [begin, end) of the open stage.
   void Ask(int stage, int begin, int end, v1::ScoreRequest& call) const;
-  // Checks that call's response and keeps it.
-  absl::Status Take(int stage, int begin, int end, v1::ScoreResponse&& response);
+  // Checks that call's response and keeps it. Returns how many of the items are done: none if the ranker has
+  // forgotten a payload that the call `omitted`.
+  absl::StatusOr<int> Take(int stage, int begin, int end, bool omitted, v1::ScoreResponse&& response);
 
  private:
   // A response, and the place in its stage of its first item.
@@ -46,7 +49,11 @@ class RemoteRanking final : public Ranking {
   // Of those in the first `slots` slots, best first.
   static std::vector<Item> Best(const StageState& stage, int slots, size_t count);
 
-  v1::RankRequest request_;
+  v1::RankRequest request_;  // without its payload
+  std::string payload_;
+  uint64_t payload_key_;
+  // Once it has been forgotten, it goes with every call.
+  enum class Payload { kUnsent, kKept, kForgotten } payload_state_ = Payload::kUnsent;
   const Catalog& catalog_;
   const v1::DescribeResponse& ranker_;
   std::vector<StageState> stages_;
@@ -66,6 +73,8 @@ class RemoteRanker final : public Ranker {
 
  private:
   v1::DescribeResponse description_;
+  // A ranker may serve several hosts, and outlive them.
+  uint64_t next_key_ = SeedOrRandom(0);
 };
 
 }  // namespace tariff

@@ -14,6 +14,10 @@ namespace {
 
 constexpr auto kExitWait = std::chrono::milliseconds(500);
 
+bool SameItems(const Slice& slice, const Batch& batch) {
+  return slice.ranking == batch.ranking.get() && slice.begin == batch.begin && slice.end == batch.end;
+}
+
 // How many more items to score in one chunk; 0 if the next would pass the limit.
 int NextChunk(const Call& call, int scored, Duration used, Duration chunk) {
   const Batch& batch = call.batches.front();
@@ -115,6 +119,10 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
               : ScoreInChunks(call, outcome.started, outcome.slices.front());
     } catch (const std::exception& exception) {
       outcome.Fail(absl::InternalError(exception.what()));
+    }
+    if (costly_ && !std::ranges::equal(outcome.slices, call.batches, SameItems)) {
+      outcome.slices = CallOutcome(call).slices;
+      outcome.Fail(absl::InternalError("ScoreTogether must leave its slices' items and order as they are"));
     }
     outcome.took = watch.Read(call.limit);
     return outcome;

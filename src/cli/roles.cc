@@ -89,6 +89,8 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
   command.add_option("--number", role.number, "Its number among the region's gateways")
       ->capture_default_str();
   AddAddress(command, "--listen", flags->listen, "Where to serve gRPC; beyond loopback, with mutual TLS");
+  AddAddress(command, "--advertise", role.advertise,
+             "Where other gateways send callers to reach it; by default --listen, if that names one machine");
   command.add_flag("--tls", flags->tls, "Require mutual TLS on loopback too");
   AddAddresses(command, "--coordinators", role.coordinators, "Its region's coordinators")->required();
   AddAddresses(command, "--seeds", role.seeds,

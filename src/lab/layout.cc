@@ -19,6 +19,7 @@ constexpr int kLeastGateways = 2;
 constexpr int kLeastStoreMembers = 3;
 constexpr int kMostStoreMembers = 7;
 constexpr size_t kSeedCells = 2;
+constexpr size_t kGivenGateways = 8;
 
 Node& AddNode(const Scenario& scenario, Layout& layout, Node::Kind kind, int region, int number) {
   Node& node = layout.nodes.emplace_back();
@@ -151,7 +152,10 @@ std::vector<std::vector<std::string>> Layout::GatewaysFor(const Scenario& scenar
                            [&](int r) { return r == origin ? -1 : scenario.regions[origin].rtt_ms[r]; });
   std::vector<std::vector<std::string>> lists;
   lists.reserve(regions.size());
-  for (const int region : regions) lists.push_back(Addresses(Find(Node::Kind::kGateway, region)));
+  for (const int region : regions) {
+    lists.push_back(Addresses(Find(Node::Kind::kGateway, region)));
+    lists.back().resize(std::min(lists.back().size(), kGivenGateways));
+  }
   return lists;
 }
 

@@ -59,7 +59,7 @@ struct Layout {
   std::vector<std::string> PeersOf(NodeId coordinator) const;
   // A few matchers from which a gateway can learn its first version.
   std::vector<std::string> SeedsOf(NodeId gateway) const;
-  // Every gateway, a list for each region, nearest to `origin` first.
+  // The gateways that callers are given: the first few of each region, nearest to `origin` first.
   std::vector<std::vector<std::string>> GatewaysFor(const Scenario& scenario, int origin) const;
   int size() const { return static_cast<int>(nodes.size()); }
 

@@ -81,7 +81,8 @@ def test_stalls_and_squeezes_are_real_and_wake_no_paused_process(tmp_path):
         for line in run.stderr:
             said += line
             if "squeeze," in line:
-                hosts = [pid for pid in descendants(run.pid) if "tariff-host" in Path(f"/proc/{pid}/comm").read_text()]
+                names = {pid: Path(f"/proc/{pid}/comm").read_text() for pid in descendants(run.pid)}
+                hosts = [pid for pid, name in names.items() if "tariff-host" in name]
                 cores_of_hosts.append({len(os.sched_getaffinity(pid)) for pid in hosts})
     assert cores_of_hosts == [{1}, {len(os.sched_getaffinity(0))}]
     assert re.search(r"stopped 4 processes \d+ times.*Squeeze: the fleet used.*Stolen by", said, re.S), said

@@ -37,28 +37,6 @@ TEST(Placement, SpreadsTheWholeFleetEvenlyAndKeepsMatchersApart) {
   }
 }
 
-TEST(Placement, ShardsCallEveryGatewayAboutAlike) {
-  for (const int shards : {1, 2, 25, 60}) {
-    for (const int count : {2, 7, 25, 38, 50, 60}) {
-      std::vector<std::string> gateways(count);
-      for (int g = 0; g < count; ++g) gateways[g] = std::to_string(g);
-      std::map<std::string, int> callers;
-      for (int shard = 0; shard < shards; ++shard) {
-        const std::vector<std::string> picked = LoadShare{0, shard, shards, 0}.Pick(gateways);
-        EXPECT_EQ(std::set(picked.begin(), picked.end()).size(), picked.size());
-        if (count == shards) {
-          EXPECT_EQ(picked[0], gateways[shard]);
-        }
-        for (const std::string& gateway : picked) ++callers[gateway];
-      }
-      ASSERT_EQ(callers.size(), count);
-      const auto [fewest, most] =
-          std::ranges::minmax_element(callers, {}, [](const auto& entry) { return entry.second; });
-      EXPECT_LE(most->second - fewest->second, 1);
-    }
-  }
-}
-
 TEST(Placement, NamesWhatIsWrongWithAListOfMachines) {
   const auto error = [](const std::string& text) {
     return std::string(ParseMachines(Small(), text, "m.csv").status().message());

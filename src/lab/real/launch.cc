@@ -68,6 +68,7 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
     words.Add("--seat", node.number);
   } else if (node.kind == Node::Kind::kGateway) {
     words.Add("--number", node.number);
+    words.Add("--advertise", node.address);
     words.Add("--seeds", layout.SeedsOf(id));
     words.Add("--model", launch.scenario.value_model == Scenario::ValueModel::kNone ? "none" : "fennel");
     words.Add("--estimate-noise", launch.scenario.estimate_noise);

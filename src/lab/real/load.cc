@@ -34,7 +34,6 @@ absl::StatusOr<std::unique_ptr<Load>> Load::Make(const Launch& launch, const Loa
                         .certs = launch.options.plaintext ? std::filesystem::path() : launch.options.certs,
                         .bind = site.ip,
                         .seed = launch.layout.nodes[users].seed + share.shard};
-  for (std::vector<std::string>& gateways : options.gateways) gateways = share.Pick(gateways);
   std::unique_ptr<Load> load(new Load(launch.scenario, share));
   std::promise<absl::Status> made;
   std::future<absl::Status> outcome = made.get_future();

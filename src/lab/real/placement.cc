@@ -17,9 +17,6 @@ namespace {
 
 // What one thread sends with time to spare.
 constexpr double kShardRate = 20'000;
-// The fewer gateways a shard calls, the more requests share a write.
-constexpr size_t kLeastGateways = 2;
-constexpr size_t kLeastCallers = 2;  // of each gateway
 constexpr int kStorePorts = 3;
 
 absl::StatusOr<std::string> Resolve(const std::string& name) {
@@ -123,17 +120,6 @@ absl::StatusOr<std::vector<Machine>> ParseMachines(const Scenario& scenario, std
         fmt::format("{}: no machine is in {} to run its nodes", source, scenario.regions[r].name));
   }
   return machines;
-}
-
-std::vector<std::string> LoadShare::Pick(const std::vector<std::string>& gateways) const {
-  const size_t all = gateways.size();
-  const size_t count = std::min(all, std::max(kLeastGateways, (kLeastCallers * all + shards - 1) / shards));
-  std::vector<std::string> picked(count);
-  // The list is cut into count x shards places. The second term keeps two shards from taking the same ones.
-  const size_t first = shard * count + shard * std::gcd(count, shards) / shards;
-  for (size_t i = 0; i < count; ++i)
-    picked[i] = gateways[(first + i * shards) * all / (count * shards) % all];
-  return picked;
 }
 
 Placement Place(const Scenario& scenario, const Layout& layout, std::vector<Machine> machines, int self) {

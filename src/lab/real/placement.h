@@ -45,10 +45,6 @@ struct LoadShare {
   int shard = 0;
   int shards = 1;
   int machine = 0;
-
-  // The few of a region's gateways that it calls, spread round the list from the one on its own machine.
-  // The shards together call all alike.
-  std::vector<std::string> Pick(const std::vector<std::string>& gateways) const;
 };
 
 struct Placement {

@@ -116,6 +116,7 @@ std::shared_ptr<Role> Fleet::BootGateway(NodeId id, Machine& machine) {
   config.region = scenario_.regions[node.region].name;
   config.number = node.number;
   config.coordinators = coordinators_[node.region];
+  config.advertise = node.address;
   config.seeds = layout_.SeedsOf(id);
   config.seed = machine.random().Next();
   if (scenario_.value_model == Scenario::ValueModel::kNone) {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lab/change_request.h"
+#include "tariff/client/directory.h"
 
 namespace tariff::lab::sim {
 namespace {
@@ -18,19 +19,8 @@ constexpr Duration kSettle = 1s;
 constexpr Duration kLongestWaitForChanges = 20s;
 constexpr Duration kReadPeriod = 500ms;
 constexpr double kRatePerCaller = 5000;
-// Of each region.
-constexpr size_t kLeastGatewaysPerCaller = 4;
-constexpr double kMostGatewaysPerCaller = 32;
-
-// Each caller knows a part of a region's gateways, and together they use all alike.
-std::vector<std::string> Share(const std::vector<std::string>& gateways, size_t shard, size_t shards) {
-  const size_t count = std::max(kLeastGatewaysPerCaller, (gateways.size() + shards - 1) / shards);
-  std::vector<std::string> share;
-  for (size_t i = 0; i < std::min(count, gateways.size()); ++i) {
-    share.push_back(gateways[(shard * count + i) % gateways.size()]);
-  }
-  return share;
-}
+// Past those that one caller links to, so that every gateway has about two.
+constexpr double kGatewaysPerCaller = 4;
 
 }  // namespace
 
@@ -69,13 +59,12 @@ void Simulation::AwaitService() {
 
 void Simulation::AddUsers(int region, const Options& options) {
   const Layout& layout = fleet_.layout();
-  const std::vector<std::vector<std::string>> gateways = layout.GatewaysFor(scenario_, region);
+  const auto gateways = static_cast<double>(layout.Find(Node::Kind::kGateway, region).size());
   const double callers = std::max(scenario_.regions[region].PeakRate() / kRatePerCaller,
-                                  static_cast<double>(gateways.front().size()) / kMostGatewaysPerCaller);
+                                  std::floor((gateways - Directory::kLinks) / kGatewaysPerCaller));
   const int shards = std::clamp(static_cast<int>(std::ceil(callers)), 1, Traffic::kMaxShards);
   for (int shard = 0; shard < shards; ++shard) {
-    CallerConfig config;
-    for (const auto& of_region : gateways) config.gateways.push_back(Share(of_region, shard, shards));
+    CallerConfig config{.gateways = layout.GatewaysFor(scenario_, region)};
     const MachineId id = fleet_.AddBeside(
         layout.users[region],
         {.noisy = false, .cpu = fleet_.OwnCore(), .boot = [this, config](Machine& machine) mutable {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tariff/client/directory.h"
 #include "tariff/client/gateways.h"
 #include "tariff/client/hand_over.h"
 #include "tariff/mesh/dialer.h"
@@ -60,7 +61,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   Upstream* Choose(Time now, OpenRequest& open) override;
   bool Send(Time now, OpenRequest& open, Upstream& gateway) override;
   void Cancel(const OpenRequest& request, const Upstream& at) override;
-  void Probe(Time now, Upstream& gateway) override;
+  void Probe(Time now, Upstream& gateway) override { Ping(now, gateway.link, std::nullopt); }
   void OnHealth(Time /*now*/, Upstream& /*gateway*/) override { gateways_.Invalidate(); }
   void Warn(Time /*now*/, OpenRequest& /*request*/) override {}
   void Finish(Time now, OpenRequest& open) override;
@@ -70,12 +71,15 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
   // Why a request that nobody refused has no answer.
   v1::Refusal::Reason Lacking(Time now, const Request& request) const;
+  void Ping(Time now, LinkId link, std::optional<double> place);
   void PingAll(Time now);
+  void Relink(Time now);
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
 
   CallerConfig config_;
   Network& network_;
   Dialer dialer_;
+  std::vector<Directory> directories_;  // by region
   Gateways gateways_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Random keys_{0};
@@ -86,9 +90,9 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
 };
 
 void CallerRole::Start(Time now) {
-  std::vector<std::string> addresses;
-  for (const auto& region : config_.gateways) addresses.insert(addresses.end(), region.begin(), region.end());
-  dialer_.Want(now, addresses);
+  for (const std::vector<std::string>& given : config_.gateways)
+    directories_.emplace_back(given, config_.discover, config_.seed + 3);
+  Relink(now);
   ping_at_ = now + kBeatPeriod;
   keys_ = Random(Unique(config_.seed, now));
 }
@@ -97,8 +101,9 @@ void CallerRole::OnOpen(Time now, LinkId link, const Credential& /*peer*/) {
   const std::optional<std::string> address = dialer_.OnOpen(link);
   if (!address) return network_.Close(link);
   int region = 0;
-  while (std::ranges::count(config_.gateways[region], *address) == 0) ++region;
+  while (!directories_[region].subset().members().contains(*address)) ++region;
   Gateway& gateway = gateways_.Add(link, region);
+  gateway.address = *address;
   gateway.heard_at = now;
   dispatcher_.Add(gateway);
   Probe(now, gateway);
@@ -114,12 +119,13 @@ void CallerRole::OnClose(Time now, LinkId link) {
   gateways_.Remove(link);
 }
 
-void CallerRole::Probe(Time now, Upstream& gateway) {
+void CallerRole::Ping(Time now, LinkId link, std::optional<double> place) {
   wire::Message message;
+  if (place) message.mutable_call()->set_place(*place);
   message.mutable_call()->set_ping(true);
   message.mutable_call()->set_sent_us(Stamp(now));
   message.mutable_call()->set_tag(kPingBit | static_cast<uint64_t>(Stamp(now)));
-  network_.Send(gateway.link, std::move(message));
+  network_.Send(link, std::move(message));
 }
 
 void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
@@ -217,6 +223,9 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   dispatcher_.SetDeadline(*policy_deadline_);
   if ((response.tag() & kPingBit) != 0)
     gateway.clock.OnEcho(now, static_cast<int64_t>(response.tag() << 1) >> 1);
+  Directory& directory = directories_[gateway.region];
+  if (!pulse.address().empty()) directory.OnName(gateway.address, pulse.address());
+  directory.OnGateways(pulse.gateways());
   if (was_usable != gateway.usable()) gateways_.Invalidate();
   if (pulse.struggling()) {
     dispatcher_.OnRefusal(now, gateway, response.tag(), v1::Refusal::NO_TIME,
@@ -285,6 +294,33 @@ void CallerRole::PingAll(Time now) {
     network_.Close(link);
     OnClose(now, link);
   }
+  Relink(now);
+}
+
+void CallerRole::Relink(Time now) {
+  const auto works = [this](const std::string& address) {
+    const Gateway* gateway = gateways_.Find(address);
+    return gateway != nullptr && gateway->works();
+  };
+  // Nothing that is sent to a gateway outlasts the policy's deadline there.
+  const Duration deadline = policy_deadline_.value_or(Duration::zero()) + kBeatPeriod;
+  bool changed = false;
+  std::vector<std::string> addresses;
+  for (Directory& directory : directories_) {
+    changed |= directory.Update(now, deadline, works);
+    for (const auto& [address, member] : directory.subset().members()) addresses.push_back(address);
+    const std::optional<std::string> asked = directory.Ask(now, works);
+    if (asked) Ping(now, gateways_.Find(*asked)->link, directory.place());
+  }
+  if (!changed) return;
+  for (const LinkId unwanted : dialer_.Want(now, addresses)) {
+    network_.Close(unwanted);
+    OnClose(now, unwanted);
+  }
+  for (const auto& gateway : gateways_.all()) {
+    gateway->retired = directories_[gateway->region].subset().Retired(gateway->address);
+  }
+  gateways_.Invalidate();
 }
 
 }  // namespace

@@ -14,6 +14,8 @@ struct CallerConfig {
   // HOST:PORT of gateways, a list for each region. The nearest region that answers gets the requests.
   std::vector<std::vector<std::string>> gateways;
   uint64_t seed = 0;
+  // Whether it asks those gateways for others of their regions.
+  bool discover = true;
 };
 
 // The client library's decisions. Each link is one RankStream call. It holds each baseline as a fallback,

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -16,8 +18,11 @@ class Gateways {
   struct Gateway : Upstream {
     // As in `Pulse`.
     float shed_share = 0;
+    std::string address;   // as it was dialled
+    bool retired = false;  // its link stays only for the requests that it has
 
-    bool usable() const { return serving && clock.round_trip().known() && !silent(); }
+    bool works() const { return serving && clock.round_trip().known() && !silent(); }
+    bool usable() const { return works() && !retired; }
   };
   using Filter = absl::FunctionRef<bool(const Gateway&)>;
 
@@ -29,6 +34,10 @@ class Gateways {
   Gateway* Find(LinkId link) const {
     const auto found = by_link_.find(link);
     return found == by_link_.end() ? nullptr : found->second;
+  }
+  const Gateway* Find(const std::string& address) const {
+    const auto found = std::ranges::find(all_, address, &Gateway::address);
+    return found == all_.end() ? nullptr : found->get();
   }
   const std::vector<std::unique_ptr<Gateway>>& all() const { return all_; }
   // A gateway's health or figures have changed.

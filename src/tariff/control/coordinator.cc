@@ -8,6 +8,7 @@
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/election.h"
+#include "tariff/control/gateway_lists.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
@@ -100,7 +101,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     bool changing = false;
   };
 
-  bool OnPeerUp(Time /*now*/, Peer& peer) override { return !peer.Is(wire::Hello::HOST); }
+  bool OnPeerUp(Time /*now*/, Peer& peer) override {
+    gateway_lists_.OnPeerUpOrDown(peer);
+    return !peer.Is(wire::Hello::HOST);
+  }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerState(Time now, SnapshotPtr state) override {
     if (!offered_ || offered_->version() < state->version()) offered_ = std::move(state);
@@ -153,6 +157,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   OperatorDesk desk_;
   LearningDesk learning_;
   ReportBook reports_;
+  GatewayLists gateway_lists_;
   Election election_;
   std::map<std::string, Colleague> colleagues_;
   DemandTracker demand_;
@@ -178,6 +183,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
 };
 
 void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
+  gateway_lists_.OnPeerUpOrDown(peer);
   quorum_.OnLinkGone(peer.link);
   const auto same = [&](const Peer* other) {
     return other->Is(wire::Hello::COORDINATOR) && other->hello.name() == peer.hello.name();
@@ -296,6 +302,7 @@ void MeshCoordinator::OnTick(Time now) {
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   learning_.Tick(now);
+  gateway_lists_.Tick(now, *this);
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;

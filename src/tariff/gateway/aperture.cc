@@ -2,30 +2,53 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
+
+#include "tariff/economy/random.h"
 
 namespace tariff {
+namespace {
 
-std::vector<float> Aperture(std::span<const float> cell_sizes, uint32_t gateway, uint32_t gateways,
-                            int wanted) {
-  std::vector<float> parts(cell_sizes.size(), 1);
-  const double places = std::max(gateways, 1U);
-  const double length = std::ceil(wanted * places / static_cast<double>(cell_sizes.size())) / places;
-  if (length >= 1) return parts;
-  const double from = (gateway % gateways) / places;
-  const double total = std::accumulate(cell_sizes.begin(), cell_sizes.end(), 0.0);
+// The same in every process, which the standard library's hashes need not be.
+uint64_t KeyOf(const std::string& name) {
+  uint64_t key = 0;
+  for (const unsigned char letter : name) key = Random::Mix(key + letter);
+  return key;
+}
+
+}  // namespace
+
+Aperture ApertureOf(std::span<const CellSize> cells, RingPlace place, int wanted, uint64_t seed) {
+  using Keyed = std::pair<uint64_t, const CellSize*>;
+  std::vector<Keyed> ring;
+  double total = 0;
+  for (const CellSize& cell : cells) {
+    ring.emplace_back(KeyOf(cell.name), &cell);
+    total += cell.hosts;
+  }
+  std::ranges::sort(ring);
+  const double places = place.count;
+  const double length = std::ceil(wanted * places / static_cast<double>(cells.size())) / places;
+  const double from = place.rank / places;
+  Aperture aperture;
+  std::vector<Keyed> spares;
   double start = 0;
-  for (size_t cell = 0; cell < parts.size(); ++cell) {
-    const double end = start + cell_sizes[cell] / total;
+  for (const auto& [key, cell] : ring) {
+    const double end = start + cell->hosts / total;
     double covered = 0;
     for (const double turn : {0.0, 1.0}) {
       covered += std::max(0.0, std::min(end + turn, from + length) - std::max(start + turn, from));
     }
-    const double part = covered / (end - start);
-    parts[cell] = part > 1e-6 ? static_cast<float>(part) : 0;
+    if (const double part = length >= 1 ? 1 : covered / (end - start); part > 1e-6) {
+      aperture.order.push_back(cell->name);
+      aperture.parts.push_back(static_cast<float>(part));
+    } else {
+      spares.emplace_back(Random::Mix(key + Random::Mix(seed)), cell);
+    }
     start = end;
   }
-  return parts;
+  std::ranges::sort(spares);
+  for (const auto& [key, cell] : spares) aperture.order.push_back(cell->name);
+  return aperture;
 }
 
 }  // namespace tariff

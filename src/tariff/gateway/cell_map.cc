@@ -3,13 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "tariff/gateway/aperture.h"
-
 namespace tariff {
 namespace {
 
-constexpr int kHomeCells = 6;
-constexpr int kCellsAbroad = 2;
 // The standby takes over when it reaches this much more capacity than the owner.
 constexpr float kTakeOver = 1.2F;
 // A cell is within easy reach if the way there and back leaves time for this many baselines.
@@ -18,7 +14,8 @@ constexpr Duration kStrainedFor = FromMillis(3000);
 
 }  // namespace
 
-std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, uint32_t gateway) {
+std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
+                                        std::span<const CellLinks::Link> links) {
   snapshot_ = snapshot;
   home_ = home;
   rhythm_ = Rhythm::For(snapshot->deadline());
@@ -30,28 +27,25 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home, u
   const auto names_before = std::exchange(by_name_, {});
   OnLinks();
   std::vector<std::string> addresses;
-  for (int region = 0; region < policy.regions_size(); ++region) {
-    // A drained cell keeps its place on the ring, so that draining moves no other link.
-    const std::vector<int>& cells = snapshot->CellsOf(region);
-    std::vector<float> sizes;
-    for (const int cell : cells) {
-      sizes.push_back(0);
-      for (const auto& pool : policy.cells(cell).pools()) sizes.back() += static_cast<float>(pool.count());
+  for (const auto [index, part] : links) {
+    const wire::Policy::Cell& cell = policy.cells(index);
+    const int region = snapshot->RegionOf(index);
+    by_name_[cell.name()] = {region, regions_[region].cells.size()};
+    regions_[region].cells.push_back({part});
+    if (const auto known = names_before.find(cell.name()); known != names_before.end()) {
+      regions_[region].cells.back().lean = before[known->second.first].cells[known->second.second].lean;
     }
-    const std::vector<float> parts =
-        Aperture(sizes, gateway, policy.regions(home).gateways(), region == home ? kHomeCells : kCellsAbroad);
-    for (size_t place = 0; place < cells.size(); ++place) {
-      if (parts[place] <= 0) continue;
-      const wire::Policy::Cell& cell = policy.cells(cells[place]);
-      by_name_[cell.name()] = {region, regions_[region].cells.size()};
-      regions_[region].cells.push_back({snapshot->IsCellDrained(cells[place]) ? 0 : parts[place]});
-      if (const auto known = names_before.find(cell.name()); known != names_before.end()) {
-        regions_[region].cells.back().lean = before[known->second.first].cells[known->second.second].lean;
-      }
-      addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
-    }
+    addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
   }
   return addresses;
+}
+
+bool CellMap::Works(const std::string& cell) const {
+  const auto found = by_name_.find(cell);
+  if (found == by_name_.end()) return false;
+  const auto [region, place] = found->second;
+  return std::ranges::any_of(regions_[region].cells[place].matchers,
+                             [this](const Peer* matcher) { return Takes(matcher, /*desperate=*/true); });
 }
 
 void CellMap::Seat() {

@@ -5,6 +5,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "tariff/economy/random.h"
+#include "tariff/gateway/cell_links.h"
 #include "tariff/gateway/lean.h"
 #include "tariff/gateway/reopening.h"
 #include "tariff/mesh/mesh_role.h"
@@ -21,7 +22,8 @@ class CellMap {
   CellMap(const std::vector<Peer*>& peers, uint64_t seed) : peers_(peers), picks_(seed), random_(seed) {}
 
   // Returns the addresses of the matchers to link to.
-  std::vector<std::string> Adopt(const SnapshotPtr& snapshot, int home, uint32_t gateway);
+  std::vector<std::string> Adopt(const SnapshotPtr& snapshot, int home,
+                                 std::span<const CellLinks::Link> links);
   // A matcher has beaten, or its health has changed.
   void Invalidate() { stale_ = true; }
   // The same, when one came or went.
@@ -33,6 +35,8 @@ class CellMap {
   CellMap& Refreshed(Time now);
 
   int home() const { return home_; }
+  // Whether a matcher of the cell of that name takes work, or is gathering its hosts.
+  bool Works(const std::string& cell) const;
   RegionSet serving() const { return serving_; }
   RegionSet lost() const { return static_cast<RegionSet>((uint64_t{1} << regions_.size()) - 1) & ~serving_; }
   // Whether none has for longer than its links take to return, as after a pause of this gateway.

@@ -2,6 +2,7 @@
 
 #include "tariff/gateway/calls.h"
 #include "tariff/gateway/estimator.h"
+#include "tariff/gateway/siblings.h"
 #include "tariff/mesh/router_role.h"
 
 namespace tariff {
@@ -18,6 +19,7 @@ wire::Hello HelloOf(const GatewayConfig& config) {
   hello.set_name(config.region + "/gateway/" + std::to_string(config.number));
   hello.set_region(config.region);
   hello.set_number(config.number);
+  hello.set_address(config.advertise);
   return hello;
 }
 
@@ -28,6 +30,8 @@ class Gateway final : public RouterRole {
         config_(std::move(config)),
         estimator_(model, config_.seed + 3),
         router_(config_.make_router(config_.seed + 1)),
+        siblings_(config_.number, config_.advertise, config_.seed + 5),
+        links_(config_.seed + 6),
         cells_(peers(), config_.seed + 2),
         streams_(network),
         calls_({*this, cells_, *router_, streams_, estimator_, tally_}, config_.region, config_.seed + 4) {}
@@ -78,6 +82,9 @@ class Gateway final : public RouterRole {
   void OnTick(Time now) override;
 
   void OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request);
+  void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
+  void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
+  void Relink(Time now);
   void Announce(Time now);
   void SendReport(Time now);
   CellMap& cells(Time now) { return cells_.Refreshed(now); }
@@ -85,6 +92,9 @@ class Gateway final : public RouterRole {
   GatewayConfig config_;
   Estimator estimator_;
   std::unique_ptr<RegionRouter> router_;
+  Siblings siblings_;
+  LinkId list_from_{};
+  CellLinks links_;
   CellMap cells_;
   Streams streams_;
   Tally tally_;
@@ -107,11 +117,38 @@ void Gateway::OnVersion(Time now) {
   estimator_.Adopt(snapshot());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
-  std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, config_.number);
-  addresses.insert(addresses.end(), config_.coordinators.begin(), config_.coordinators.end());
   OfferVersion();
+  siblings_.Expect(snapshot()->policy().regions(*home_).gateways());
+  links_.Adopt(snapshot(), *home_, siblings_.place());
+  Relink(now);
+}
+
+// It follows one coordinator, unless another knows of more gateways: one that is cut off from some knows
+// fewer.
+void Gateway::OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list) {
+  const bool follows_another = coordinator.link != list_from_ && FindPeer(list_from_) != nullptr;
+  if (follows_another && list.numbers_size() <= siblings_.listed()) return;
+  list_from_ = coordinator.link;
+  const RingPlace before = siblings_.place();
+  siblings_.Adopt(list);
+  if (!home_ || siblings_.place() == before) return;
+  links_.Adopt(snapshot(), *home_, siblings_.place());
+  Relink(now);
+}
+
+void Gateway::Relink(Time now) {
+  if (!links_.Update(now, [this, now](const std::string& cell) { return cells(now).Works(cell); })) return;
+  std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, links_.links());
+  addresses.insert(addresses.end(), config_.coordinators.begin(), config_.coordinators.end());
   KeepLinks(now, addresses);
   Announce(now);
+}
+
+void Gateway::OnPing(Time now, LinkId link, const v1::RankRequest& ping) {
+  v1::Pulse pulse;
+  pulse.set_address(config_.advertise);
+  if (ping.has_place()) *pulse.mutable_gateways() = siblings_.For(ping.place());
+  streams_.OnPing(now, link, ping, std::move(pulse));
 }
 
 void Gateway::Announce(Time now) {
@@ -132,7 +169,7 @@ void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& /*caller*
   if (!message.has_call()) return Drop(now, link);
   const v1::RankRequest& request = message.call();
   if (!request.ping()) return OnRequest(now, link, std::unique_ptr<v1::RankRequest>(message.release_call()));
-  if (!request.cancel()) return streams_.OnPing(now, link, request);
+  if (!request.cancel()) return OnPing(now, link, request);
   if (const std::optional<uint64_t> call = streams_.CallOf(link, request.tag())) calls_.Cancel(now, *call);
 }
 
@@ -183,6 +220,8 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
 }
 
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (message.has_gateway_list() && peer.Is(wire::Hello::COORDINATOR))
+    return OnGatewayList(now, peer, message.gateway_list());
   if (message.has_learning()) return estimator_.OnLearning(now, peer, message.learning());
   if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
     return OnUplinkMessage(now, peer, message);
@@ -201,6 +240,7 @@ void Gateway::OnTick(Time now) {
   if (now >= streams_.NextPulse()) streams_.SendPulses(now);
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
+  if (home_) Relink(now);
   estimator_.Tick(now, *this);
   if (snapshot() && now >= reported_at_ + kReportPeriod) SendReport(now);
 }

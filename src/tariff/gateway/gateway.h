@@ -17,6 +17,8 @@ struct GatewayConfig {
   std::string region;
   // Its number among the region's gateways, which decides the cells that it links to.
   uint32_t number = 0;
+  // HOST:PORT at which its siblings tell callers to reach it. If empty, it takes no part in that.
+  std::string advertise;
   // HOST:PORT of its region's coordinators.
   std::vector<std::string> coordinators;
   // HOST:PORT of a few matchers, to learn a first version from if no coordinator answers.

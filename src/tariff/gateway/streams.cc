@@ -45,10 +45,10 @@ Duration Streams::Waited(Time now, Stream& stream, const v1::RankRequest& reques
   return waited;
 }
 
-void Streams::OnPing(Time now, LinkId link, const v1::RankRequest& ping) {
+void Streams::OnPing(Time now, LinkId link, const v1::RankRequest& ping, v1::Pulse pulse) {
   Stream& stream = Open(link, true);
   Waited(now, stream, ping);
-  Pulse(now, stream, ping.tag());
+  Pulse(now, stream, ping.tag(), std::move(pulse));
 }
 
 Duration Streams::OnRequest(Time now, LinkId link, const v1::RankRequest& request) {
@@ -103,22 +103,23 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
 
 void Streams::Warn(Time now, const Addressee& to) {
   const auto found = streams_.find(to.stream);
-  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, true);
+  v1::Pulse pulse;
+  pulse.set_struggling(true);
+  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, std::move(pulse));
 }
 
-void Streams::Pulse(Time now, Stream& stream, uint64_t tag, bool warning) {
+void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse) {
   wire::Message message;
   v1::RankResponse& response = *message.mutable_response();
   response.set_tag(tag);
   response.set_received(stream.received);
   response.set_sent_us(Stamp(now));
-  v1::Pulse& pulse = *response.mutable_pulse();
   pulse.set_serving(told_.serving);
   pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
   pulse.set_lag_ms(Millis(news_.lag));
   pulse.set_shed_share(news_.shed_share);
-  pulse.set_struggling(warning);
   pulse.set_deadline_us(deadline_.count());
+  *response.mutable_pulse() = std::move(pulse);
   stream.pulser.Spoke(now);
   network_.Send(stream.link, std::move(message));
 }

@@ -37,7 +37,8 @@ class Streams {
   void Announce(Time now, const News& news);
   const News& news() const { return told_; }
 
-  void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
+  // Replies with `pulse` and the news.
+  void OnPing(Time now, LinkId link, const v1::RankRequest& ping, v1::Pulse pulse);
   // Returns how long the request waited in buffers.
   Duration OnRequest(Time now, LinkId link, const v1::RankRequest& request);
   // Notes the call that a cancel with this tag would mean.
@@ -67,7 +68,7 @@ class Streams {
 
   Stream& Open(LinkId link, bool wants_pulses);
   Duration Waited(Time now, Stream& stream, const v1::RankRequest& request);
-  void Pulse(Time now, Stream& stream, uint64_t tag, bool warning = false);
+  void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {});
 
   Network& network_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Stream>> streams_;

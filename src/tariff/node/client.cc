@@ -40,7 +40,7 @@ LoopClient::LoopClient(Loop& loop, const ClientOptions& options, TlsPtr tls)
     : network_(loop,
                RankStreamDialler(
                    {.tls = std::move(tls), .peers = {Credential::Kind::kRouter}, .bind = options.bind})),
-      caller_(MakeCaller({options.gateways, SeedOrRandom(options.seed)}, network_)) {
+      caller_(MakeCaller({options.gateways, SeedOrRandom(options.seed), options.discover}, network_)) {
   network_.Attach(*caller_);
 }
 

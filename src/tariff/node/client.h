@@ -16,7 +16,7 @@
 namespace tariff {
 
 struct ClientOptions {
-  // HOST:PORT of gateways, a list for each region. The nearest region that answers gets the requests.
+  // HOST:PORT of some gateways, a list for each region. The nearest region that answers gets the requests.
   std::vector<std::vector<std::string>> gateways;
   // A folder with ca.crt, client.crt and client.key. If empty, calls are plaintext and stay on loopback.
   std::filesystem::path certs;
@@ -24,6 +24,9 @@ struct ClientOptions {
   std::string bind;
   // Drawn at random if 0.
   uint64_t seed = 0;
+  // It links to eight gateways of each region, which the listed ones tell it of. Without this, it links to
+  // all that are listed, and to no others.
+  bool discover = true;
 };
 
 // The client library on a loop of your own. Use it only from that loop's thread.

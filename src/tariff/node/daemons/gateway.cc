@@ -3,6 +3,14 @@
 #include <spdlog/spdlog.h>
 
 namespace tariff {
+namespace {
+
+// Whether callers on other machines would find this one at the address that it listens on.
+bool NamesOneMachine(const std::string& address) {
+  return !IsLoopback(address) && !address.starts_with("0.0.0.0:") && !address.starts_with("[::]:");
+}
+
+}  // namespace
 
 absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   const bool tls = options.tls || !IsLoopback(options.listen);
@@ -13,6 +21,8 @@ absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   spdlog::info("serving gRPC on {}, {}", front.address(), tls ? "with mutual TLS" : "in plaintext");
   node.on_drain = [&] { front.Drain(); };
   node.collect = [&](MetricSink& sink) { front.Collect(sink); };
+  if (options.role.advertise.empty() && NamesOneMachine(front.address()))
+    options.role.advertise = front.address();
   options.role.seed = node.seed();
   node.Run(*options.make(std::move(options.role), node.network(), model));
   return absl::OkStatus();

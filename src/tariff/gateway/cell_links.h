@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tariff/gateway/aperture.h"
+#include "tariff/mesh/subset.h"
+#include "tariff/policy/snapshot.h"
+
+namespace tariff {
+
+// Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost.
+class CellLinks {
+ public:
+  struct Link {
+    int cell = 0;    // in the policy
+    float part = 0;  // of that cell, which this gateway feeds
+  };
+
+  explicit CellLinks(uint64_t seed) : seed_(seed) {}
+
+  void Adopt(const SnapshotPtr& snapshot, int home, RingPlace place);
+  // Call it after Adopt, and a few times a second. Returns whether links() may have changed.
+  bool Update(Time now, Subset::Works cell_works);
+  std::vector<Link> links() const;
+
+ private:
+  struct Region {
+    Aperture aperture;
+    Subset subset;
+  };
+
+  uint64_t seed_;
+  SnapshotPtr snapshot_;
+  std::map<std::string, Region> regions_;
+  bool adopted_ = false;
+};
+
+}  // namespace tariff

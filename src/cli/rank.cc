@@ -52,6 +52,7 @@ absl::StatusOr<v1::RankResponse> Send(const Flags& flags, v1::RankRequest reques
     return absl::InvalidArgumentError("--tls needs --certs, or TARIFF_CERTS");
   ClientOptions options;
   options.gateways = {flags.gateways};
+  options.discover = false;
   if (flags.tls) options.certs = flags.certs;
   const absl::StatusOr<std::unique_ptr<Client>> client = Client::Make(options);
   if (!client.ok()) return client.status();

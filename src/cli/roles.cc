@@ -63,6 +63,8 @@ void AddProxy(CLI::App& app) {
       .add_option("--gateways", flags->regions, "One region's gateways; give it again for each other region")
       ->type_name("HOST:PORT,...")
       ->required();
+  command.add_flag("--discover,!--no-discover", flags->client.discover,
+                   "Go on to the gateways that those tell of, as it does by default");
   AddAddress(command, "--listen", flags->listen, "Where to serve gRPC, on loopback");
   AddMemoryFlag(command, flags->memory_mb);
 }

@@ -18,7 +18,7 @@ constexpr std::array<uint32_t, 3> kPoolHosts = {40, 40, 20};
 
 std::string RegionName(int index) { return absl::StrCat("region", index % kRegions); }
 
-SnapshotPtr WholeFleet() {
+SnapshotPtr WholeFleet(int cells = kCells) {
   wire::Policy policy;
   policy.set_deadline_ms(180);
   policy.set_host_budget(0.9);
@@ -35,7 +35,7 @@ SnapshotPtr WholeFleet() {
     region.set_budget(0.9);
     for (int other = 0; other < index; ++other) (*region.mutable_rtt_ms())[RegionName(other)] = 50;
   }
-  for (int index = 0; index < kCells; ++index) {
+  for (int index = 0; index < cells; ++index) {
     wire::Policy::Cell& cell = *policy.add_cells();
     cell.set_name(absl::StrCat("cell", index));
     cell.set_region(RegionName(index));
@@ -69,6 +69,24 @@ void ProposeBudget(benchmark::State& state) {
   while (state.KeepRunning()) benchmark::DoNotOptimize(Propose(*fleet, request, "operator"));
 }
 BENCHMARK(ProposeBudget)->Unit(benchmark::kMicrosecond);
+
+// Three cuts that no cell has confirmed, and a raise, in a fleet of this many cells.
+void ChangeBudgetFourTimes(benchmark::State& state) {
+  const SnapshotPtr fleet = WholeFleet(static_cast<int>(state.range(0)));
+  while (state.KeepRunning()) {
+    wire::State before = fleet->state();
+    wire::Policy policy = fleet->policy();
+    for (const double budget : {0.7, 0.5, 0.3, 0.6}) {
+      policy.set_fleet_budget(budget);
+      wire::State after = WithPolicy(before, policy);
+      PassOnRaises(before, after);
+      before = std::move(after);
+    }
+    state.counters["first_bytes"] = static_cast<double>(fleet->bytes().size());
+    state.counters["last_bytes"] = static_cast<double>(before.ByteSizeLong());
+  }
+}
+BENCHMARK(ChangeBudgetFourTimes)->Arg(kCells)->Arg(10 * kCells)->Unit(benchmark::kMillisecond);
 
 void MakeFleetStatus(benchmark::State& state) {
   const SnapshotPtr fleet = WholeFleet();

@@ -8,6 +8,7 @@
 #include <string>
 #include <tuple>
 
+#include "tariff/policy/host_ranges.h"
 #include "tariff/policy/places.h"
 #include "tariff/policy/snapshot.h"
 
@@ -16,6 +17,7 @@ namespace {
 
 using allowances::CutToFit;
 using allowances::End;
+using allowances::HostRanges;
 using allowances::IndexOf;
 using allowances::kRounding;
 using allowances::Place;
@@ -108,17 +110,20 @@ void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
   }
 }
 
+HostRanges<Place> RangesOf(const std::vector<Place>& places) {
+  HostRanges<Place> ranges;
+  for (const Place& place : places) ranges.Add(place.home->region(), *place.hosts, place);
+  return ranges;
+}
+
 // The most that a pool can be granted without raising any host above what `before` gave it.
-Pool Inherit(const Place& place, const std::vector<Place>& old_places, const wire::Plan& before) {
+Pool Inherit(const Place& place, const HostRanges<Place>& old_places, const wire::Plan& before) {
   std::optional<double> least;
   std::vector<bool> had(place.hosts->count());
-  for (const Place& old : old_places) {
+  for (const Place* found : old_places.Overlapping(place.home->region(), *place.hosts)) {
+    const Place& old = *found;
     const uint64_t first = std::max(old.hosts->first(), place.hosts->first());
     const uint64_t end = std::min(End(*old.hosts), End(*place.hosts));
-    if (first >= end || old.hosts->hardware() != place.hosts->hardware() ||
-        old.home->region() != place.home->region()) {
-      continue;
-    }
     const Pool& granted = old.In(before);
     const double per_lane = std::min(1.0, static_cast<double>(old.lanes) / place.lanes);
     least = std::min(least.value_or(1), granted.allowance() * per_lane);
@@ -153,37 +158,28 @@ bool Drops(const Place& place, const Pool& before, const Pool& after) {
 // Adds holds for the old pools that lost hosts or allowance.
 void HoldWhatEnded(const wire::State& before, wire::State& after) {
   const std::vector<Place> places = Places(after.policy());
+  const HostRanges<Place> ranges = RangesOf(places);
+  // By cell and class.
+  std::set<std::pair<std::string, std::string>> left;
   for (const Place& old : Places(before.policy())) {
-    const auto heir = std::ranges::find_if(places, [&](const Place& place) {
-      return place.hosts->first() <= old.hosts->first() && End(*place.hosts) >= End(*old.hosts) &&
-             place.hosts->hardware() == old.hosts->hardware() && place.home->name() == old.home->name() &&
-             place.home->region() == old.home->region();
+    const std::vector<const Place*> near = ranges.Overlapping(old.home->region(), *old.hosts);
+    const auto found = std::ranges::find_if(near, [&](const Place* place) {
+      return place->hosts->first() <= old.hosts->first() && End(*place->hosts) >= End(*old.hosts) &&
+             place->home->name() == old.home->name();
     });
+    const Place* heir = found == near.end() ? nullptr : *found;
     const Pool& granted = old.In(before.plan());
-    if (heir == places.end() || heir->lanes != old.lanes ||
+    if (heir == nullptr || heir->lanes != old.lanes ||
         heir->In(after.plan()).allowance() < granted.allowance() ||
         Drops(old, granted, heir->In(after.plan()))) {
       AddHold(old, granted, after);
     }
-    if (heir != places.end()) continue;
-    for (Hold& hold : *after.mutable_plan()->mutable_holds()) {
-      if (hold.cell() == old.home->name() && hold.hosts().hardware() == old.hosts->hardware()) {
-        hold.set_left(true);
-      }
-    }
+    if (heir == nullptr) left.emplace(old.home->name(), old.hosts->hardware());
   }
-}
-
-// The holds that cover any of the place's hosts.
-std::vector<const Hold*> HoldsOn(const wire::Plan& plan, const Place& place) {
-  std::vector<const Hold*> holds;
-  for (const Hold& hold : plan.holds()) {
-    if (hold.hosts().first() < End(*place.hosts) && place.hosts->first() < End(hold.hosts()) &&
-        hold.region() == place.home->region() && hold.hosts().hardware() == place.hosts->hardware()) {
-      holds.push_back(&hold);
-    }
+  for (Hold& hold : *after.mutable_plan()->mutable_holds()) {
+    if (left.contains({hold.cell(), hold.hosts().hardware()})) hold.set_left(true);
   }
-  return holds;
+  allowances::MergeHolds(*after.mutable_plan());
 }
 
 // The lanes that a place's holds count for one of its hosts.
@@ -201,11 +197,13 @@ double Held(const std::vector<const Hold*>& holds, uint32_t number) {
 void ReadmitHosts(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   const LaneTotals budgets = Budgets(state.policy());
   LaneTotals ceilings = Ceilings(state.policy(), state.plan());
+  HostRanges<Hold> ranges;
+  for (const Hold& hold : state.plan().holds()) ranges.Add(hold.region(), hold.hosts(), hold);
   for (const Place& place : Places(state.policy())) {
     Pool& pool = place.In(*state.mutable_plan());
     const Pool& target = wanted[place.cell].pools(place.pool);
     if (std::ranges::includes(target.excluded(), pool.excluded())) continue;
-    const std::vector<const Hold*> holds = HoldsOn(state.plan(), place);
+    const std::vector<const Hold*> holds = ranges.Overlapping(place.home->region(), *place.hosts);
     double& region = ceilings.regions[place.region];
     std::vector<uint32_t> excluded;
     for (const uint32_t number : pool.excluded()) {
@@ -327,9 +325,9 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   CarryPricesAndRoutes(before, after);
 
   const std::vector<Place> old_places = Places(before.policy());
-  const std::vector<Place> places = Places(policy);
-  for (const Place& place : places) {
-    Pool& pool = place.In(plan) = Inherit(place, old_places, before.plan());
+  const HostRanges<Place> old_ranges = RangesOf(old_places);
+  for (const Place& place : Places(policy)) {
+    Pool& pool = place.In(plan) = Inherit(place, old_ranges, before.plan());
     pool.set_allowance(std::min(pool.allowance(), policy.host_budget()));
   }
   const wire::Plan uncut = plan;
@@ -349,6 +347,7 @@ void PassOnRaises(const wire::State& before, wire::State& after) {
 
 void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   for (const Place& place : Places(state.policy())) Lower(place, wanted[place.cell].pools(place.pool), state);
+  allowances::MergeHolds(*state.mutable_plan());
   ReadmitHosts(wanted, state);
   Raise(wanted, state);
 }
@@ -369,6 +368,7 @@ wire::State RestoredState(const wire::State& backup, Version version) {
       Lower(place, Pool(), state);
     }
   }
+  allowances::MergeHolds(*state.mutable_plan());
   return state;
 }
 

@@ -1,7 +1,10 @@
 #include "tariff/policy/places.h"
 
 #include <cmath>
+#include <map>
 #include <numbers>
+#include <string_view>
+#include <tuple>
 
 namespace tariff::allowances {
 namespace {
@@ -11,10 +14,10 @@ using Pool = wire::Plan::Pool;
 
 constexpr int kMaxHoldsOfAPool = 4;
 
-bool SameHosts(const Hold& a, const Hold& b) {
-  return a.cell() == b.cell() && a.region() == b.region() && a.hosts().hardware() == b.hosts().hardware() &&
-         a.hosts().first() == b.hosts().first() && a.hosts().count() == b.hosts().count() &&
-         a.lanes() == b.lanes() && a.left() == b.left();
+auto HostsOf(const Hold& hold) {
+  return std::tuple(std::string_view(hold.cell()), std::string_view(hold.region()),
+                    std::string_view(hold.hosts().hardware()), hold.hosts().first(), hold.hosts().count(),
+                    hold.lanes(), hold.left());
 }
 
 void KeepExcludedInBoth(const Pool& other, Pool& pool) {
@@ -52,27 +55,37 @@ std::vector<Place> Places(const wire::Policy& policy) {
 
 void AddHold(const Place& place, const Pool& granted, wire::State& state) {
   if (granted.allowance() == 0) return;
-  Hold hold;
+  Hold& hold = *state.mutable_plan()->add_holds();
   hold.set_until(state.version());
   hold.set_cell(place.home->name());
   hold.set_region(place.home->region());
   *hold.mutable_hosts() = *place.hosts;
   hold.set_lanes(place.lanes);
   *hold.mutable_granted() = granted;
-  Hold* latest = nullptr;
-  int count = 0;
-  for (Hold& earlier : *state.mutable_plan()->mutable_holds()) {
-    if (!SameHosts(earlier, hold)) continue;
-    latest = &earlier;
-    ++count;
+}
+
+void MergeHolds(wire::Plan& plan) {
+  struct Kept {
+    int count = 0;
+    Hold* latest = nullptr;
+  };
+  std::map<decltype(HostsOf(Hold())), Kept> by_hosts;
+  auto& holds = *plan.mutable_holds();
+  int size = 0;
+  for (int index = 0; index < holds.size(); ++index) {
+    Hold& hold = holds[index];
+    Kept& kept = by_hosts[HostsOf(hold)];
+    if (kept.count < kMaxHoldsOfAPool) {
+      kept = {kept.count + 1, &hold};
+      holds.SwapElements(size++, index);
+      continue;
+    }
+    Pool& granted = *kept.latest->mutable_granted();
+    kept.latest->set_until(std::max(kept.latest->until(), hold.until()));
+    granted.set_allowance(std::max(granted.allowance(), hold.granted().allowance()));
+    KeepExcludedInBoth(hold.granted(), granted);
   }
-  if (count < kMaxHoldsOfAPool) {
-    *state.mutable_plan()->add_holds() = std::move(hold);
-    return;
-  }
-  latest->set_until(state.version());
-  latest->mutable_granted()->set_allowance(std::max(latest->granted().allowance(), granted.allowance()));
-  KeepExcludedInBoth(granted, *latest->mutable_granted());
+  holds.DeleteSubrange(size, holds.size() - size);
 }
 
 void Lower(const Place& place, const Pool& lower, wire::State& state) {

@@ -45,9 +45,10 @@ inline uint64_t End(const wire::Policy::Pool& hosts) { return uint64_t{hosts.fir
 
 std::vector<Place> Places(const wire::Policy& policy);
 
-// Counts `granted` against the budgets until the place's cell confirms the state's version. A pool has only
-// so many holds, and further ones are merged.
+// Counts `granted` against the budgets until the place's cell confirms the state's version.
 void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state);
+// Leaves each pool only a few holds, by merging its latest.
+void MergeHolds(wire::Plan& plan);
 // Takes what `lower` takes away, with a hold, and gives nothing.
 void Lower(const Place& place, const wire::Plan::Pool& lower, wire::State& state);
 

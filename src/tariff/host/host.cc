@@ -1,14 +1,17 @@
 #include "tariff/host/host.h"
 
 #include <algorithm>
+#include <array>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_replace.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/host/allowance.h"
 #include "tariff/host/misfit.h"
+#include "tariff/host/number_claim.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
-#include "tariff/host/standing.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -16,20 +19,35 @@ namespace {
 
 // Long enough for the matchers to hear that the host drains, and for their last work to arrive.
 constexpr Duration kDrainNotice = FromMillis(200);
-// For a lease to be granted, and for the next few batches.
-constexpr Duration kLeaseSlack = FromMillis(50);
 constexpr size_t kLongestCause = 512;
+
+wire::Hello WithNumber(wire::Hello hello, std::optional<uint32_t> number, uint64_t seed) {
+  hello.set_name(number ? HostName(hello.region(), hello.hardware(), *number)
+                        : absl::StrCat(hello.region(), "/", hello.hardware(), "/new-", absl::Hex(seed)));
+  hello.set_number(number.value_or(0));
+  hello.set_unnumbered(!number);
+  return hello;
+}
 
 wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes& lanes) {
   wire::Hello hello;
   hello.set_kind(wire::Hello::HOST);
-  hello.set_name(HostName(config.region, config.hardware, config.number));
   hello.set_region(config.region);
   hello.set_hardware(config.hardware);
-  hello.set_number(config.number);
   hello.set_lanes(lanes.count());
   for (const std::string& scorer : ranker.Scorers()) hello.add_scorers(scorer);
-  return hello;
+  return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
+                    config.seed);
+}
+
+// A host takes versions only from its two matchers, so it never had one that both of them lack.
+bool BothVouch(const std::vector<Peer*>& matchers, Version version) {
+  std::array<bool, 2> vouches{};
+  for (const Peer* matcher : matchers) {
+    if (matcher->beat.vouches() && matcher->version <= version)
+      vouches[matcher->hello.seat() == 0 ? 0 : 1] = true;
+  }
+  return vouches[0] && vouches[1];
 }
 
 wire::Message RefusalFor(v1::Refusal::Reason reason) {
@@ -44,11 +62,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
       : MeshRole(network, HelloOf(config, ranker, lanes), config.seed),
         config_(std::move(config)),
         ranker_(ranker),
-        ledger_(ledger),
-        scheduler_(lanes, *this, ledger) {}
+        scheduler_(lanes, *this, ledger),
+        allowance_(scheduler_, ledger),
+        claim_(*this) {}
 
   void Start(Time now) override {
-    started_ = now;
+    allowance_.Start(now);
     KeepLinks(now, config_.matchers);
   }
 
@@ -68,7 +87,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
  private:
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
     if (!peer.Is(wire::Hello::MATCHER) || peer.address.empty()) return false;
-    if (!current_) {
+    if (!current_ && !self().unnumbered()) {
       wire::Message message;
       message.mutable_read_request();
       Send(peer, std::move(message));
@@ -104,20 +123,12 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
   }
   void Apply(Time now);
-  // What a lease from the matcher is for, as a share of the host's lane time.
-  double AllowanceFrom(const Peer& matcher) const {
-    return std::min(most_, standing_.Share(matcher, version(), planned_) / lanes_);
-  }
-  // Makes the matcher its lessor, with a lease until then. Returns whether the allowance has changed.
-  bool Follow(Time now, const Peer& matcher, Time until);
-  void OnTerms(Time now, const Peer& matcher);
-  void SetAllowance(Time now, double allowance);
+  // Takes a number, or gives its own up.
+  void Renumber(Time now, std::optional<uint32_t> number);
   void OnWork(Time now, Peer& peer, wire::Work& work);
   void Begin(Time now, wire::Work& work, Duration time_left);
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
-  void AskForLease(Time now);
-  void OnLease(Time now, const Peer& matcher, const wire::Lease& lease);
   // To every copy of the request.
   void Reply(Time now, const Job::Origin& origin, wire::Message&& message);
   void ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message);
@@ -127,20 +138,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 
   HostConfig config_;
   Ranker& ranker_;
-  Ledger* ledger_;
   Scheduler scheduler_;
   Runs runs_;
-  Time started_;
-  Standing standing_;
-  LinkId lessor_{};
-  // By the plan, in lanes; the highest allowance; and the lanes that a share is spread over.
-  double planned_ = 0;
-  double most_ = 0;
-  double lanes_ = 1;
-  // When a raise that came without a lease can be taken up.
-  Time raise_at_ = kNever;
-  Version applied_{};
-  Time applied_at_;
+  Allowance allowance_;
+  NumberClaim claim_;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -159,7 +160,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 };
 
 void HostRole::OnPeerDown(Time now, Peer& peer) {
-  standing_.OnGone(peer);
+  allowance_.OnGone(peer);
   for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
 }
 
@@ -180,16 +181,32 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
 }
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (now >= claim_.expires_at()) return Renumber(now, std::nullopt);
+  if (self().unnumbered()) {
+    if (const std::optional<uint32_t> number = claim_.OnMessage(now, peer, message)) Renumber(now, number);
+    return;
+  }
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
   if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
-  if (message.has_lease()) return OnLease(now, peer, message.lease());
-  if (message.has_beat()) OnTerms(now, peer);
+  if (message.has_lease() && current_) return allowance_.OnGrant(now, peer, message.lease());
+  if (message.has_beat()) {
+    claim_.OnBeat(now, peer.beat);
+    if (allowance_.OnBeat(now, peer)) SendBeats(now);
+  }
   if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
   if (current_ || !snapshot()) return;
   const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
-  if (!read && !Standing::BothVouch(peers(), version())) return;
+  if (!read && !BothVouch(peers(), version())) return;
   current_ = true;
   Apply(now);
+}
+
+void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
+  if (!number) claim_.Renounce();
+  // Another process may have had a newer version under that number.
+  current_ = seated_ = false;
+  Reintroduce(now, WithNumber(self(), number, config_.seed));
+  Announce(now);
 }
 
 void HostRole::OnVersion(Time now) {
@@ -199,16 +216,11 @@ void HostRole::OnVersion(Time now) {
 void HostRole::Apply(Time now) {
   const Snapshot& state = *snapshot();
   const Catalog& catalog = state.catalog();
-  const std::optional<Snapshot::Seat> seat = state.FindHost(config_.region, config_.hardware, config_.number);
+  const std::optional<Snapshot::Seat> seat =
+      state.FindHost(config_.region, config_.hardware, self().number());
   const std::optional<int> hardware = state.FindClass(config_.hardware);
-  planned_ = most_ = 0;
   seated_ = seat && hardware;
   if (seat && hardware) {
-    // Lanes beyond the policy's bring no budget with them.
-    const double stated_lanes = state.policy().classes(*hardware).lanes();
-    lanes_ = std::max<double>(stated_lanes, self().lanes());
-    planned_ = state.Allowance(*seat, config_.number) * stated_lanes;
-    most_ = state.policy().host_budget() * (stated_lanes / lanes_);
     std::vector<float> stated(catalog.scorer_count());
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
       stated[scorer] = 1 / state.Speed(*hardware, scorer);
@@ -221,71 +233,18 @@ void HostRole::Apply(Time now) {
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
-  MeteredLanes& lanes = scheduler_.lanes();
-  if (!warm_) {
-    // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
-    const Duration window_lead =
-        FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * planned_ / lanes_));
-    const Duration lead = state.DividesBudgets() ? kLongestLead : std::min(kLongestLead, window_lead);
-    lanes.Open(std::min(started_ + lead, std::max(now, standing_.paid_at())));
-  }
-  const Peer* lessor = FindPeer(lessor_);
-  if (lessor == nullptr && !peers().empty()) lessor = peers().front();
-  if (lessor == nullptr || !Follow(now, *lessor, kLongAgo)) SetAllowance(now, lanes.allowance());
+  allowance_.Adopt(now, state, seat ? std::optional(state.Allowance(*seat, self().number())) : std::nullopt,
+                   hardware ? static_cast<int>(state.policy().classes(*hardware).lanes()) : 1);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
   Announce(now);
   if (serving_ == was_serving) SendBeats(now);
 }
 
-void HostRole::OnTerms(Time now, const Peer& matcher) {
-  const MeteredLanes& lanes = scheduler_.lanes();
-  standing_.OnBeat(now, matcher, lanes.lapse());
-  if (!current_) return;
-  const bool takes_over = FindPeer(lessor_) == nullptr ||
-                          ((!warm_ || lanes.Lapsed(now)) && AllowanceFrom(matcher) > lanes.allowance());
-  if ((matcher.link == lessor_ || takes_over) && Follow(now, matcher, kLongAgo)) SendBeats(now);
-}
-
-bool HostRole::Follow(Time now, const Peer& matcher, Time until) {
-  MeteredLanes& lanes = scheduler_.lanes();
-  const double before = lanes.allowance();
-  lessor_ = matcher.link;
-  raise_at_ = kNever;
-  if (const std::optional<double> dip = standing_.TakeDip(matcher, lanes.lapse());
-      dip && warm_ && *dip / lanes_ < before && snapshot()->DividesBudgets()) {
-    SetAllowance(now, *dip / lanes_);
-  }
-  double allowance = AllowanceFrom(matcher);
-  // What is left of an earlier lease was for less.
-  if (allowance > lanes.allowance() && warm_ && matcher.beat.has_share() &&
-      std::max(now, until) < lanes.lapse()) {
-    allowance = lanes.allowance();
-    raise_at_ = lanes.lapse();
-  }
-  if (allowance != lanes.allowance()) SetAllowance(now, allowance);
-  lanes.Lease(until);
-  if (allowance == before) return false;
-  if (allowance < before) scheduler_.HandBackLateBaselines(now);
-  scheduler_.Advance(now);
-  return true;
-}
-
-void HostRole::SetAllowance(Time now, double allowance) {
-  MeteredLanes& lanes = scheduler_.lanes();
-  const Version before = std::exchange(applied_, version());
-  // Others may have spent the difference since the lease ended, so the meter dates the fall from then.
-  if (ledger_ != nullptr && warm_ && lanes.Lapsed(now) && allowance < lanes.allowance())
-    ledger_->OnVersion(std::max(lanes.lapse(), applied_at_), before, allowance);
-  if (before != version() || allowance != lanes.allowance()) applied_at_ = now;
-  if (ledger_ != nullptr) ledger_->OnVersion(now, version(), allowance);
-  lanes.SetAllowance(now, allowance);
-}
-
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
   peer.pulser.Owe(now - copy.waited);
-  if (current_) Follow(now, peer, now - copy.waited - peer.round_trip() + Standing::LeaseFrom(peer));
+  if (current_) allowance_.OnWork(now, peer, now - copy.waited - peer.round_trip());
   const bool able = current_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline);
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
@@ -338,26 +297,6 @@ void HostRole::Begin(Time now, wire::Work& work, Duration time_left) {
   scheduler_.Admit(now, std::move(job), work.may_bounce());
 }
 
-void HostRole::AskForLease(Time now) {
-  wire::Message message;
-  message.mutable_lease()->set_asked_us(Stamp(now));
-  const Duration needed = scheduler_.lanes().TakeWish() - now + kLeaseSlack;
-  message.mutable_lease()->set_length_us(
-      std::clamp(needed, kShortLease, LongestLease(snapshot()->deadline())).count());
-  for (const Peer* peer : peers()) SendCopy(*peer, message);
-}
-
-void HostRole::OnLease(Time now, const Peer& matcher, const wire::Lease& lease) {
-  if (!current_) return;
-  const Time asked_at(Duration(std::clamp(lease.asked_us(), Stamp(started_), Stamp(now))));
-  const MeteredLanes& lanes = scheduler_.lanes();
-  // Both matchers answer, and the other may not know of a raise yet.
-  if (matcher.link != lessor_ && !lanes.Lapsed(now) && AllowanceFrom(matcher) < lanes.allowance()) return;
-  Follow(now, matcher,
-         asked_at + std::clamp(Duration(lease.length_us()), {}, LongestLease(snapshot()->deadline())));
-  scheduler_.Advance(now);
-}
-
 void HostRole::OnAnswer(Time now, Job& job, bool /*first*/, bool provisional) {
   wire::Message message;
   wire::Reply& reply = *message.mutable_reply();
@@ -398,7 +337,8 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
 void HostRole::Describe(Time now, wire::HostLoad& load) {
   scheduler_.Describe(now, load);
   // Its lanes are not open yet, and know nothing of a predecessor.
-  if (applied_ == Version{}) load.set_settles_in_us((started_ + kLongestLead - now).count());
+  if (const std::optional<Time> until = allowance_.UnknownUntil())
+    load.set_settles_in_us((*until - now).count());
   load.set_failing_depths(Withdrawn(now));
   load.mutable_pace()->Reserve(static_cast<int>(stated_pace_.size()));
   for (size_t scorer = 0; scorer < stated_pace_.size(); ++scorer) {
@@ -424,17 +364,20 @@ Time HostRole::NextPulse() const {
 Time HostRole::NextTick() const {
   if (scheduler_.lanes().wishes()) return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                   notice_given_ ? kNever : drained_at_, raise_at_, NextPulse()});
+                   notice_given_ ? kNever : drained_at_, allowance_.NextWake(), claim_.expires_at(),
+                   NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
-  if (now >= raise_at_) {
-    raise_at_ = kNever;
-    Apply(now);
-  }
+  if (now >= claim_.expires_at()) Renumber(now, std::nullopt);
+  if (allowance_.OnWake(now)) SendBeats(now);
   // An answer that is ready does for a pulse.
   if (now >= std::min(scheduler_.NextWake(), NextPulse())) scheduler_.Advance(now);
-  if (scheduler_.lanes().wishes()) AskForLease(now);
+  if (scheduler_.lanes().wishes()) {
+    wire::Message message;
+    *message.mutable_lease() = allowance_.Ask(now);
+    for (const Peer* peer : peers()) SendCopy(*peer, message);
+  }
   notice_given_ = now >= drained_at_;
   Announce(now);
   for (Peer* peer : peers()) {
@@ -443,6 +386,8 @@ void HostRole::OnTick(Time now) {
 }
 
 std::string HostRole::Trouble() const {
+  if (self().unnumbered())
+    return "takes no work: it needs both matchers, and a vacant number of its class in their cell";
   if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
   if (!seated_) return "takes no work: the policy does not list it";
   if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane";

@@ -15,6 +15,8 @@ struct HostConfig {
   std::string region;
   std::string hardware;
   uint32_t number = 0;
+  // In place of that, it takes any number that is vacant in its cell.
+  bool any_number = false;
   // HOST:PORT of its cell's two matchers.
   std::vector<std::string> matchers;
   uint64_t seed = 0;

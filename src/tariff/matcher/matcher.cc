@@ -1,6 +1,7 @@
 #include "tariff/matcher/matcher.h"
 
 #include "tariff/matcher/orders.h"
+#include "tariff/matcher/vacancies.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/policy/confirmation.h"
 
@@ -37,6 +38,7 @@ class Matcher final : public RouterRole {
     KeepLinks(now, config_.coordinators);
     Read(now);
     roster_.lending().Start(now);
+    vacancies_.Start(now);
     surveyed_at_ = reported_at_ = now;
   }
   bool Serving() const override { return serving_; }
@@ -56,10 +58,11 @@ class Matcher final : public RouterRole {
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
   bool OnPeerUp(Time now, Peer& peer) override {
     if (IsPartner(peer)) Meet(now, &peer);
-    if (!peer.Is(wire::Hello::HOST)) return true;
-    const bool joined = roster_.Join(now, peer);
-    if (joined) orders_.dispatcher().Add(peer);
-    return joined;
+    if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;
+    if (!roster_.Join(now, peer)) return false;
+    vacancies_.OnJoin(peer.hello);
+    orders_.dispatcher().Add(peer);
+    return true;
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
@@ -76,6 +79,7 @@ class Matcher final : public RouterRole {
   void OnTick(Time now) override;
 
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
+  void OnClaim(Time now, const Peer& host, wire::Message&& message);
   void OnPartnerBeat(Time now, const Peer& partner);
   void Trust(Time now);
   void Announce(Time now);
@@ -88,6 +92,7 @@ class Matcher final : public RouterRole {
 
   MatcherConfig config_;
   Roster roster_;
+  Vacancies vacancies_;
   Trader trader_;
   Books books_;
   Orders orders_;
@@ -229,7 +234,8 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
     const auto other = std::ranges::find_if(peers(), [&](const Peer* link) { return IsPartner(*link); });
     Meet(now, other == peers().end() ? nullptr : *other);
   }
-  if (!peer.Is(wire::Hello::HOST)) return;
+  if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return;
+  vacancies_.OnLeave(now, peer.hello);
   roster_.Leave(now, peer);
   if (now >= roster_.lending().NextUpdate()) Lend(now);
   Announce(now);
@@ -240,6 +246,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_shares() && &peer == partner_) roster_.lending().OnPartnerMessage(now, message.shares());
   if (now >= roster_.lending().NextUpdate()) Lend(now);
   const bool from_host = peer.Is(wire::Hello::HOST);
+  if (from_host && peer.hello.unnumbered()) return OnClaim(now, peer, std::move(message));
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
   if (message.has_reply() && from_host) return orders_.OnReply(now, peer, std::move(message));
   if (message.has_cancel()) return orders_.OnCancel(peer, message.cancel().id());
@@ -260,6 +267,15 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   } else if (snapshot() && IsPartner(peer)) {
     OnPartnerBeat(now, peer);
   }
+}
+
+void Matcher::OnClaim(Time now, const Peer& host, wire::Message&& message) {
+  if (!message.has_claim() || !cell_) return;
+  const std::optional<uint32_t> number =
+      vacancies_.Answer(now, *snapshot(), *cell_, host.hello, message.claim());
+  if (!number) return;
+  message.mutable_claim()->set_number(*number);
+  Send(host, std::move(message));
 }
 
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {

@@ -12,6 +12,9 @@ namespace tariff {
 
 inline constexpr uint32_t kProtocol = 2;
 
+// How long a host that has claimed its number keeps it without hearing a matcher.
+inline constexpr Duration kNumberKept = std::chrono::seconds(10);
+
 // A fleet's identity, as messages show it.
 std::string FleetName(uint64_t fleet);
 
@@ -45,6 +48,7 @@ class MeshRole : public virtual Role {
   Time NextWake() const final;
   void OnWake(Time now) final;
 
+  const wire::Hello& self() const { return self_; }
   // Null until the first version arrives.
   const SnapshotPtr& snapshot() const { return snapshot_; }
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
@@ -101,11 +105,12 @@ class MeshRole : public virtual Role {
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
   // Does nothing unless `snapshot` is newer, and of this fleet.
   void Adopt(Time now, SnapshotPtr snapshot);
+  // Closes every link, and says this hello on the next ones.
+  void Reintroduce(Time now, wire::Hello self);
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);
   Network& network() { return network_; }
-  const wire::Hello& self() const { return self_; }
 
  private:
   struct Link {

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "absl/strings/numbers.h"
 #include "tariff/node/exit_code.h"
 #include "tariff/node/flags.h"
 
@@ -12,7 +13,16 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
   AddNodeFlags(command, "host", options.node);
   command.add_option("--region", options.host.region, "The host's region")->required();
   command.add_option("--class", options.host.hardware, "Its hardware class")->required();
-  command.add_option("--number", options.host.number, "Its number in that region and class")->required();
+  const auto set_number = [&options](const std::string& text) {
+    options.host.any_number = text == "any";
+    if (!options.host.any_number && !absl::SimpleAtoi(text, &options.host.number))
+      throw CLI::ValidationError("--number", text + " is neither a whole number from 0 nor `any`");
+  };
+  command
+      .add_option_function<std::string>(
+          "--number", set_number,
+          "Its number in that region and class, or `any` for one that is vacant in its cell")
+      ->required();
   AddAddresses(command, "--matchers", options.host.matchers, "Its cell's two matchers")->required();
   command.add_option("--lanes", options.lanes, "Batches that it scores at once, as in the policy's class")
       ->check(CLI::Range(1, kMaxLanes))

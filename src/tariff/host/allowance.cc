@@ -1,0 +1,129 @@
+#include "tariff/host/allowance.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace tariff {
+namespace {
+
+// For a lease to be granted, and for the next few batches.
+constexpr Duration kLeaseSlack = FromMillis(50);
+constexpr double kAll = std::numeric_limits<double>::infinity();
+
+}  // namespace
+
+void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> planned, int stated_lanes) {
+  version_ = snapshot.version();
+  divided_ = snapshot.DividesBudgets();
+  longest_lease_ = LongestLease(snapshot.deadline());
+  // Lanes beyond the policy's bring no budget with them.
+  lanes_ = std::max(stated_lanes, lanes().count());
+  planned_ = planned.value_or(0) * stated_lanes;
+  highest_allowance_ = planned ? snapshot.policy().host_budget() * (stated_lanes / lanes_) : 0;
+  if (!Warm(now)) {
+    // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
+    const Duration window_lead =
+        FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * planned_ / lanes_));
+    const Duration lead = divided_ ? kLongestLead : std::min(kLongestLead, window_lead);
+    lanes().Open(std::min(started_ + lead, std::max({now, seats_[0].paid_at, seats_[1].paid_at})));
+  }
+  const size_t seat = seats_[lessor_].link != nullptr ? lessor_ : 1 - lessor_;
+  if (!Follow(now, seat, kLongAgo)) Set(now, lanes().allowance());
+}
+
+bool Allowance::OnBeat(Time now, const Peer& matcher) {
+  const size_t index = SeatOf(matcher);
+  Seat& seat = seats_[index];
+  const wire::Beat& beat = matcher.beat;
+  if (beat.has_paid_in_us()) seat.paid_at = now + std::clamp(Duration(beat.paid_in_us()), {}, kLongestLead);
+  const std::optional<double> share =
+      beat.has_share() ? std::optional(beat.share() > 0 ? beat.share() : 0) : std::nullopt;
+  if (share.value_or(kAll) > seat.share.value_or(kAll)) {
+    seat.least = std::min(seat.share.value_or(kAll), seat.rose_at > lanes().lapse() ? seat.least : kAll);
+    seat.rose_at = now;
+  }
+  seat.share = share;
+  seat.link = &matcher;
+  if (version_ == Version{}) return false;
+  const bool free = !Warm(now) || lanes().Lapsed(now);
+  const bool takes_over = seats_[lessor_].link == nullptr || (free && From(index) > lanes().allowance());
+  return (index == lessor_ || takes_over) && Follow(now, index, kLongAgo);
+}
+
+// What it says until it is heard again may be anything.
+void Allowance::OnGone(const Peer& matcher) {
+  Seat& seat = seats_[SeatOf(matcher)];
+  if (seat.link != &matcher) return;
+  seat.link = nullptr;
+  seat.share = 0;
+}
+
+void Allowance::OnWork(Time now, const Peer& matcher, Time sent_at) {
+  Follow(now, SeatOf(matcher), sent_at + (matcher.beat.has_share() ? kShortLease : kLease));
+}
+
+wire::Lease Allowance::Ask(Time now) {
+  wire::Lease lease;
+  lease.set_asked_us(Stamp(now));
+  lease.set_length_us(
+      std::clamp(lanes().TakeWish() - now + kLeaseSlack, kShortLease, longest_lease_).count());
+  return lease;
+}
+
+void Allowance::OnGrant(Time now, const Peer& matcher, const wire::Lease& lease) {
+  const size_t seat = SeatOf(matcher);
+  // Both matchers answer, and the other may not know of a raise yet.
+  if (seat != lessor_ && !lanes().Lapsed(now) && From(seat) < lanes().allowance()) return;
+  const Time asked_at(Duration(std::clamp(lease.asked_us(), Stamp(started_), Stamp(now))));
+  if (!Follow(now, seat, asked_at + std::clamp(Duration(lease.length_us()), {}, longest_lease_)))
+    scheduler_.Advance(now);
+}
+
+bool Allowance::OnWake(Time now) { return now >= raise_at_ && Follow(now, lessor_, kLongAgo); }
+
+double Allowance::From(size_t seat) const {
+  const auto is_current = [&](const Seat& one) {
+    return one.link != nullptr && one.link->offered >= version_;
+  };
+  const Seat& other = seats_[1 - seat];
+  double share = seats_[seat].share.value_or(planned_);
+  // A cut binds as it arrives, from whichever side.
+  if (!is_current(seats_[seat]))
+    share = std::min(share, std::max(planned_, is_current(other) ? other.share.value_or(0) : 0));
+  return std::min(highest_allowance_, share / lanes_);
+}
+
+bool Allowance::Follow(Time now, size_t seat, Time until) {
+  const double before = lanes().allowance();
+  lessor_ = seat;
+  raise_at_ = kNever;
+  // Others may have spent the rest since the last lease ended.
+  const bool dipped = std::exchange(seats_[seat].rose_at, kLongAgo) > lanes().lapse();
+  if (dipped && divided_ && Warm(now) && seats_[seat].least / lanes_ < before)
+    Set(now, seats_[seat].least / lanes_);
+  double allowance = From(seat);
+  // What is left of an earlier lease was for less.
+  if (allowance > lanes().allowance() && Warm(now) && seats_[seat].share &&
+      std::max(now, until) < lanes().lapse()) {
+    allowance = lanes().allowance();
+    raise_at_ = lanes().lapse();
+  }
+  if (allowance != lanes().allowance()) Set(now, allowance);
+  lanes().Lease(until);
+  if (allowance == before) return false;
+  if (allowance < before) scheduler_.HandBackLateBaselines(now);
+  scheduler_.Advance(now);
+  return true;
+}
+
+void Allowance::Set(Time now, double allowance) {
+  const Version before = std::exchange(recorded_, version_);
+  // The meter dates a fall from the end of the last lease.
+  if (ledger_ != nullptr && Warm(now) && lanes().Lapsed(now) && allowance < lanes().allowance())
+    ledger_->OnVersion(std::max(lanes().lapse(), recorded_at_), before, allowance);
+  if (before != version_ || allowance != lanes().allowance()) recorded_at_ = now;
+  if (ledger_ != nullptr) ledger_->OnVersion(now, version_, allowance);
+  lanes().SetAllowance(now, allowance);
+}
+
+}  // namespace tariff

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "absl/container/flat_hash_map.h"
+#include "tariff/policy/snapshot.h"
+#include "tariff/wire/link.pb.h"
+
+namespace tariff {
+
+// The numbers of a cell that a host without one may claim. One is vacant once no host has had it here for
+// kNumberKept, in this matcher's life. So one that is vacant at both matchers has been given up.
+class Vacancies {
+ public:
+  void Start(Time now);
+  void OnJoin(const wire::Hello& host) { numbers_[host.name()].vacant_at = kNever; }
+  void OnLeave(Time now, const wire::Hello& host);
+  // Suggests a number to a claim without one. Otherwise grants its number, or nothing.
+  std::optional<uint32_t> Answer(Time now, const Snapshot& snapshot, int cell, const wire::Hello& host,
+                                 const wire::Claim& claim);
+
+ private:
+  struct Number {
+    Time vacant_at = kLongAgo;
+    Time suggested_at = kLongAgo;
+  };
+
+  Time opens_at_;
+  // By host name.
+  absl::flat_hash_map<std::string, Number> numbers_;
+};
+
+}  // namespace tariff

@@ -1,0 +1,95 @@
+// Hosts that are given no number, as by an autoscaler.
+#include <map>
+#include <set>
+
+#include "failures/trial.h"
+#include "tariff/economy/random.h"
+#include "tariff/mesh/mesh_role.h"
+
+namespace tariff::lab {
+namespace {
+
+// Six processes for a cell whose policy has four numbers.
+class AnyNumber : public ::testing::Test {
+ protected:
+  void Begin(Duration duration, uint64_t seed = 1) {
+    Scenario scenario = Script(duration, "regions.east = { hosts = { gen2 = 6 }, budget = 0.5, rate = 150 }");
+    scenario.seed = seed;
+    sim::Options options;
+    options.edit_policy = [](wire::Policy& policy) {
+      policy.mutable_cells(0)->mutable_pools(0)->set_count(kNumbers);
+    };
+    options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger*) {
+      config.any_number = true;
+      const uint32_t process = config.number;
+      std::unique_ptr<Host> host = MakeHost(std::move(config), network, ranker, lanes, nullptr);
+      roles_[process] = dynamic_cast<const MeshRole*>(host.get());
+      return host;
+    };
+    trial_.emplace(std::move(scenario), options);
+  }
+  // The running processes that serve, by name.
+  std::multimap<std::string, NodeId> Serving() {
+    std::multimap<std::string, NodeId> names;
+    for (const auto& [process, role] : roles_) {
+      const NodeId host = trial_->Find(Kind::kHost, static_cast<int>(process));
+      if (trial_->run().fleet().role(host) != nullptr && role->Serving())
+        names.emplace(role->self().name(), host);
+    }
+    return names;
+  }
+  static size_t Distinct(const std::multimap<std::string, NodeId>& names) {
+    return std::map<std::string, NodeId>(names.begin(), names.end()).size();
+  }
+
+  static constexpr size_t kNumbers = 4;
+  std::map<uint32_t, const MeshRole*> roles_;
+  std::optional<Trial> trial_;
+};
+
+TEST_F(AnyNumber, HostsFillTheCellAndThoseThatWaitReplaceOneThatGoes) {
+  Begin(30s);
+  trial_->run().RunUntil(13s);
+  ASSERT_EQ(Serving().size(), kNumbers);
+  EXPECT_EQ(Distinct(Serving()), kNumbers);
+  trial_->engine().Kill(Serving().begin()->second);
+  trial_->run().RunUntil(22s);
+  EXPECT_EQ(Serving().size(), kNumbers - 1);
+  trial_->run().RunUntil(25s);
+  EXPECT_EQ(Distinct(Serving()), kNumbers);
+  EXPECT_EQ(trial_->run().fleet().store().newest()->state().change().version(), 1);
+  trial_->run().Finish();
+  EXPECT_EQ(trial_->Unanswered(13s), 0);
+}
+
+TEST_F(AnyNumber, NoTwoHostsEverServeUnderOne) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Begin(200s, seed);
+    Random random(Random::Mix(seed));
+    const Cell& cell = trial_->run().fleet().layout().cells[0];
+    std::set<std::pair<NodeId, NodeId>> cut;
+    trial_->engine().paths().SetLoss([&](sim::MachineId from, sim::MachineId to) {
+      return cut.contains({from, to}) ? 1.0 : 0.0;
+    });
+    std::set<std::pair<std::string, NodeId>> holders;
+    for (Duration at = 12s; at < 199s; at += 100ms) {
+      trial_->run().RunUntil(at);
+      const NodeId host = cell.hosts[random.Next() % cell.hosts.size()];
+      const NodeId matcher = cell.matchers[random.Next() % 2];
+      const double draw = random.Uniform();
+      if (draw < 0.04) cut.insert(draw < 0.02 ? std::pair(host, matcher) : std::pair(matcher, host));
+      if (draw > 0.997) cut.clear();
+      if (draw > 0.5 && draw < 0.503) {
+        trial_->engine().Kill(matcher);
+        trial_->engine().Start(matcher);
+      }
+      const auto serving = Serving();
+      ASSERT_EQ(Distinct(serving), serving.size()) << "seed " << seed << " at " << Seconds(at);
+      holders.insert(serving.begin(), serving.end());
+    }
+    EXPECT_GT(holders.size(), kNumbers);
+  }
+}
+
+}  // namespace
+}  // namespace tariff::lab

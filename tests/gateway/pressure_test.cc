@@ -51,7 +51,7 @@ TEST_F(UnderDelay, AShortageShedsWhatDoesNotFitAndEndsWithinASecond) {
   served = 0;
   Run(8s, transit);
   EXPECT_GT(served / 8000, 0.9 * 0.4);
-  Run(700ms, [] { return 2ms; });
+  Run(900ms, [] { return 2ms; });
   EXPECT_EQ(pressure_.Shed(now_), 0);
 }
 

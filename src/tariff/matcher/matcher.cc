@@ -24,6 +24,14 @@ wire::Hello HelloOf(const MatcherConfig& config) {
   return hello;
 }
 
+// Most plans change only prices and routes. Waking every host at once for that would stall a machine that
+// they share, and the stall would bring the next plan.
+bool MattersToHosts(const Snapshot& state, const Snapshot& slice_before, const Snapshot& slice) {
+  const auto allowances = [](const Snapshot& of) { return of.plan().cells(0).SerializeAsString(); };
+  return state.DividesBudgets() || Version{state.state().change().version()} > slice_before.version() ||
+         allowances(slice) != allowances(slice_before);
+}
+
 class Matcher final : public RouterRole {
  public:
   Matcher(MatcherConfig config, Network& network)
@@ -71,6 +79,7 @@ class Matcher final : public RouterRole {
   SnapshotPtr StateFor(const Peer& peer) const override {
     return peer.Is(wire::Hello::HOST) ? slice_ : snapshot();
   }
+  bool CanWait(const Peer& host) const override { return host.offered >= matters_; }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
     return std::min(
@@ -106,6 +115,8 @@ class Matcher final : public RouterRole {
   std::vector<wire::Plan::Hold> holds_;
   wire::CellReport news_;
   Time counted_at_ = kLongAgo;
+  // The last version that hosts had to have at once.
+  Version matters_{};
 
   // Its version is as new as any that it passed on before it was restarted.
   bool vouches_ = false;
@@ -130,7 +141,8 @@ class Matcher final : public RouterRole {
 void Matcher::OnVersion(Time now) {
   const Snapshot& state = *snapshot();
   cell_ = state.FindCell(config_.cell);
-  slice_ = cell_ ? state.SliceFor(*cell_) : nullptr;
+  const SnapshotPtr before = std::exchange(slice_, cell_ ? state.SliceFor(*cell_) : nullptr);
+  if (!before || !slice_ || MattersToHosts(state, *before, *slice_)) matters_ = version();
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);

@@ -70,9 +70,13 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
     if (!match) return std::nullopt;
     return Trader::Trade{*match};
   };
-  if (work.baseline_only() || time_left < 2 * rhythm().patience) {
+  if (work.baseline_only()) {
+    const std::optional<Match> match = packer_.Match(now, *mesh_.snapshot(), pools, work, time_left);
+    return match ? Trader::Trade{*match} : soonest();
+  }
+  if (time_left < 2 * rhythm().patience) {
     const std::optional<Trader::Trade> first = soonest();
-    if (!first || work.baseline_only()) return first;
+    if (!first) return first;
     const float lanes = pools[first->match.pool].hosts[first->match.host].lanes;
     if (kFewBaselines * first->match.cost.amount > Millis(time_left) * lanes) return first;
   }
@@ -114,7 +118,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   roster_.Charge(now, match, host.sent);
 
   wire::Work& work = *order.message.mutable_work();
-  work.set_time_left_us((order.due - now - HopMargin(order.due - now) - host.round_trip()).count());
+  work.set_time_left_us(
+      (order.due - now - HopMargin(order.due - now) - std::min(host.round_trip(), rhythm().pulse)).count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((order.margin + host.lateness.get()).count());
   work.set_price(match.price.amount);

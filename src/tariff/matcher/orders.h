@@ -6,6 +6,7 @@
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/roster.h"
+#include "tariff/matcher/soonest.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/value_ranks.h"
 
@@ -70,6 +71,7 @@ class Orders final : private Dispatcher::Hop {
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
   ValueRanks ranks_;
+  Packer packer_;
   bool in_policy_ = false;
   Duration longest_deadline_{};
   bool crowded_ = false;

@@ -1,5 +1,8 @@
 #include "tariff/matcher/soonest.h"
 
+#include "tariff/matcher/pinned.h"
+#include "tariff/mesh/silence.h"
+
 namespace tariff {
 
 std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
@@ -23,6 +26,23 @@ std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<
     }
   }
   return best;
+}
+
+std::optional<Match> Packer::Match(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+                                   const wire::Work& work, Duration time_left) {
+  if (pool_ < std::ssize(pools) && host_ < std::ssize(pools[pool_].hosts)) {
+    std::array<Compute, kMaxDepths> costs{};
+    pools[pool_].Costs(snapshot.catalog(), work, costs);
+    const HostView& host = pools[pool_].hosts[host_];
+    const Compute cost = costs[kBaseline] / host.speed;
+    const Duration most = std::min(Rhythm::For(snapshot.deadline()).patience, time_left / 4);
+    if (host.FitsBaseline(now, costs[kBaseline], most))
+      return tariff::Match{pool_, host_, kBaseline, cost, cost, Price{}, true};
+  }
+  const std::optional<tariff::Match> next =
+      MatchAtDepth(now, snapshot.catalog(), pools, work, time_left, kBaseline);
+  if (next) std::tie(pool_, host_) = std::pair(next->pool, next->host);
+  return next;
 }
 
 }  // namespace tariff

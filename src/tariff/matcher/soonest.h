@@ -9,4 +9,17 @@ namespace tariff {
 std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
                                   const wire::Work& work, Duration time_left);
 
+// Places baselines when processor time is short. Waking a host costs more than all else, so each gets several
+// in one write, and the rest sleep.
+class Packer {
+ public:
+  std::optional<tariff::Match> Match(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+                                     const wire::Work& work, Duration time_left);
+
+ private:
+  // The host that is being filled.
+  int pool_ = 0;
+  int host_ = 0;
+};
+
 }  // namespace tariff

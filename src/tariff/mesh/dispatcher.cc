@@ -81,8 +81,10 @@ void Dispatcher::OnFailure(Time now, Upstream& peer) {
 
 void Dispatcher::Probe(Time now, int zone, Time quiet_since) {
   for (Upstream* peer : peers_) {
-    if (peer->zone != zone || peer->silent() || peer->probed_at != kNever || peer->heard_at >= quiet_since)
+    if (peer->zone != zone || peer->silent() || peer->probed_at != kNever || peer->heard_at >= quiet_since ||
+        now < peer->spared_until)
       continue;
+    peer->spared_until = now + deadline_;
     peer->probed_at = survey_at_ = now;
     review_at_ = std::min(review_at_, now + peer->round_trip() + Timeout());
     hop_.Probe(now, *peer);

@@ -33,7 +33,7 @@ void Lag::Add(Time now, Duration sample) {
   std::array sorted = steps_ms_;
   std::ranges::sort(sorted);
   mean_ms_ += std::min(by_time, count_ / (count_ + kLeastSamples)) * (sorted[sorted.size() / 2] - mean_ms_);
-  mean_ms_ = std::max(mean_ms_, std::min(least_ms_, std::exchange(least_before_ms_, least_ms_)));
+  standing_ms_ = std::min(least_ms_, std::exchange(least_before_ms_, least_ms_));
   sum_ms_ = count_ = 0;
 }
 

@@ -43,10 +43,11 @@ class Lateness {
 class Lag {
  public:
   void Add(Time now, Duration sample);
-  Duration get() const { return FromMillis(mean_ms_); }
+  Duration get() const { return FromMillis(std::max(mean_ms_, standing_ms_)); }
 
  private:
   float mean_ms_ = 0;
+  float standing_ms_ = 0;
   // The samples since the mean last moved.
   Time since_ = kLongAgo;
   float sum_ms_ = 0;

@@ -197,7 +197,9 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
 }
 
 void MeshRole::OfferVersion() {
-  for (Peer* peer : peers_) Offer(*peer);
+  for (Peer* peer : peers_) {
+    if (!peer->Is(wire::Hello::HOST) || !CanWait(*peer)) Offer(*peer);
+  }
 }
 
 void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {
@@ -244,6 +246,7 @@ void MeshRole::SendReply(Time now, Peer& peer, wire::Message&& message) {
 }
 
 void MeshRole::BeatAlong(Time now, Peer& peer) {
+  Offer(peer);
   if (now - peer.beat_at > kHostBeatPeriod * 2 / 3) SendBeat(now, peer);
 }
 
@@ -301,6 +304,7 @@ void MeshRole::Sweep(Time now) {
     } else if (is_host ? now - peer->beat_at > kHostBeatPeriod + kBeatPeriod / 2
                        : !peer->Is(wire::Hello::HOST) ||
                              now - peer->beat_at > kHostBeatPeriod - kBeatPeriod / 2) {
+      if (peer->Is(wire::Hello::HOST)) Offer(*peer);
       SendBeat(now, *peer);
     }
   }

@@ -60,7 +60,7 @@ class MeshRole : public virtual Role {
   void SendReply(Time now, Peer& peer, wire::Message&& message);
   // Sends a beat ahead of its time, when something in it has changed.
   void SendBeat(Time now, Peer& peer, bool urgent = false);
-  // On a link between a host and its matcher: a beat that is nearly due shares the write of this turn.
+  // On a link between a host and its matcher: a version or a beat that is due shares the write of this turn.
   void BeatAlong(Time now, Peer& peer);
   void SendBeats(Time now);
   // Tells a peer that the work it was sent needs no more replies.
@@ -94,6 +94,8 @@ class MeshRole : public virtual Role {
   virtual void OnPeerState(Time now, SnapshotPtr snapshot) { Adopt(now, std::move(snapshot)); }
   // What to send a peer that is behind, or null. By default, the whole state to all but hosts.
   virtual SnapshotPtr StateFor(const Peer& peer) const;
+  // Whether a host that is behind may wait for the version until its next work or beat.
+  virtual bool CanWait(const Peer& /*host*/) const { return false; }
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
   // The role's own timer.
   virtual Time NextTick() const = 0;

@@ -45,6 +45,8 @@ struct Upstream {
   Time timed_at;
   // When it was sent a probe that it has yet to answer.
   Time probed_at = kNever;
+  // A probe costs an idle peer as much as a request does, so it gets one a deadline at most.
+  Time spared_until = kLongAgo;
   // When it timed out. It is ejected until it has read all that it was sent.
   Time silent_since = kNever;
   // What the retry budget has paid for that silence.

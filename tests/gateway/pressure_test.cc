@@ -25,7 +25,11 @@ class UnderDelay : public ::testing::Test {
 };
 
 TEST_F(UnderDelay, StallsCostNothing) {
-  Run(10s, [&] { return std::max(Duration(65ms) - now_.time_since_epoch() % 250ms, Duration(2ms)); });
+  for (int stall = 0; stall < 40; ++stall) {
+    Run(195ms, [] { return 2ms; });
+    now_ += 65ms;
+    for (Duration waited = 65ms; waited > 0ms; waited -= 1ms) pressure_.Add(now_, waited, 180ms);
+  }
   EXPECT_EQ(highest_, 0);
 }
 

@@ -53,8 +53,8 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   });
   if (best != nullptr && map.Roomy(*best, time_left)) return best;
   if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
-  // What is left is crowded or far. A hedge would only lengthen a queue.
-  if (best != nullptr && best->beat.cell().crowded() && call.Has(Attempt::State::kAwaited)) return nullptr;
+  // What is left is crowded or far.
+  if (best != nullptr && best->beat.cell().crowded() && dispatcher_.IsQueued(call)) return nullptr;
   if (call.Has(Attempt::State::kBounced) && MayBounceToCaller(now, call)) {
     call.reason = v1::Refusal::OVER_HARD_LIMIT;
     return nullptr;

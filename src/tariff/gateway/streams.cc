@@ -41,7 +41,7 @@ Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
 Duration Streams::Waited(Time now, Stream& stream, const v1::RankRequest& request) {
   if (!request.has_sent_us()) return {};
   const Duration waited = stream.clock.Observe(now, request.sent_us());
-  input_lag_.Add(now, std::min(waited, deadline_));
+  if (!stream.clock.backlog()) input_lag_.Add(now, waited);
   return waited;
 }
 

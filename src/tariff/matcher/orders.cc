@@ -26,7 +26,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   const wire::Work& work = message.work();
   const Duration waited = std::min(gateway.clock.Observe(now, work.sent_us()), longest_deadline_);
   const Duration time_left = std::clamp(Duration(work.time_left_us()), {}, longest_deadline_) - waited;
-  input_lag_.Add(now, waited);
+  if (!gateway.clock.backlog()) input_lag_.Add(now, waited);
   gateway.pulser.Owe(now - waited);
   pulse_at_ = std::min(pulse_at_, gateway.pulser.PulseAt(rhythm()));
   auto& order = dispatcher_.Open<Order>(now + time_left);
@@ -87,10 +87,7 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
 Upstream* Orders::Choose(Time now, OpenRequest& request) {
   auto& order = static_cast<Order&>(request);
   if (!in_policy_ || order.message.work().layout() != mesh_.snapshot()->catalog().layout()) return nullptr;
-  // A second copy would only lengthen a queue.
-  if (crowded_ && order.Has(Attempt::State::kAwaited) &&
-      !mesh_.FindPeer(order.attempts.back().link)->silent())
-    return nullptr;
+  if (crowded_ && dispatcher_.IsQueued(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) trade = Trade(now, order, roster_.views());
   // Hosts fail together, so those that have just spoken come first.
@@ -151,8 +148,10 @@ void Orders::OnGatewayGone(Peer& gateway) {
 
 void Orders::OnBeat(Time now, Peer& peer) {
   // A standby has only beats to tell its lag by.
-  if (peer.Is(wire::Hello::GATEWAY))
-    return input_lag_.Add(now, std::min(peer.clock.waited(), longest_deadline_));
+  if (peer.Is(wire::Hello::GATEWAY)) {
+    if (!peer.clock.backlog()) input_lag_.Add(now, peer.clock.waited());
+    return;
+  }
   // A cell's hosts are near, so one that seems far has a slow link.
   dispatcher_.OnHeard(now, peer, peer.beat.received(), peer.round_trip());
   roster_.OnLoad(now, peer, peer.beat.received(), peer.beat.host());

@@ -45,18 +45,17 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
 }
 
 void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
-  // A longer wait was a pause or a cut, and says nothing of the time since.
-  const Duration waited = std::min(peer.clock.waited(), deadline_);
-  const Duration total = std::min(waited + transit, deadline_);
   peer.heard_at = now;
   peer.read = read;
-  peer.link_lag.Add(now, waited);
-  peer.lateness.Add(waited);
+  if (!peer.clock.backlog()) {
+    peer.link_lag.Add(now, peer.clock.waited());
+    peer.lateness.Add(peer.clock.waited());
+    lag_.Add(now, std::min(peer.clock.waited() + transit, deadline_));
+  }
   if (peer.timed != 0 && read >= peer.timed) {
     usual_silence_.Add(now - peer.timed_at - peer.round_trip());
     peer.timed = 0;
   }
-  lag_.Add(now, total);
 
   const bool doubted = std::exchange(peer.probed_at, kNever) != kNever;
   const bool back = peer.silent() && read >= peer.sent;
@@ -159,8 +158,11 @@ Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt, con
   const Time last = LastUseful(request);
   const Time overdue = OverdueAt(attempt, peer);
   // The router above needs time for another way too.
-  if (kind_ == Peers::kHosts)
-    return std::max(std::min(overdue, attempt.at + 2 * usual_.get()), attempt.at + (last - attempt.at) / 3);
+  if (kind_ == Peers::kHosts) {
+    const Duration time = std::max(last - attempt.at, Duration::zero());
+    return attempt.at + std::clamp(std::min(overdue - attempt.at, 2 * usual_.get()), time / 3,
+                                   std::max(time / 2, rhythm_.patience));
+  }
   // Another region is the better way, since this one may be down.
   for (const Duration way : {peer.elsewhere, peer.way()}) {
     if (way <= last - overdue) return std::max(overdue, last - way - rhythm_.patience * 3 / 2);
@@ -182,6 +184,13 @@ bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& pe
   return in_time && !peer.Ejected(now) && peer.region != request.avoids &&
          (earlier == nullptr || earlier->state == State::kBounced ||
           (earlier->state == State::kEnded && now >= earlier->at + rhythm_.patience));
+}
+
+bool Dispatcher::IsQueued(const OpenRequest& request) const {
+  return std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
+    const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
+    return peer != nullptr && !peer->silent();
+  });
 }
 
 void Dispatcher::Start(Time now, OpenRequest& request) {

@@ -82,6 +82,8 @@ class Dispatcher {
 
   // Whether the peer is not ejected, and has neither got the request nor just refused it.
   bool MayTry(Time now, const OpenRequest& request, const Upstream& peer) const;
+  // Whether a peer that is alive has it. A copy in another long queue would then only lengthen that.
+  bool IsQueued(const OpenRequest& request) const;
   // Only a request's first few attempts may bounce.
   static bool MayBounce(const OpenRequest& request) { return request.attempts.size() + 1 < kMostAttempts; }
   // How long messages have lately lain unread on the way to a host and back.

@@ -11,6 +11,8 @@ constexpr double kDrift = 0.002;
 // Stamps come from outside, and arithmetic on them must not overflow.
 constexpr int64_t kStampLimit = INT64_MAX / 8;
 constexpr Duration kLongestTrip = std::chrono::seconds(60);
+// TCP sends a lost packet again no sooner.
+constexpr Duration kOutage = FromMillis(200);
 constexpr float kLagMemoryMs = 500;
 constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
@@ -46,6 +48,7 @@ Duration LinkClock::Observe(Time now, int64_t sent_us) {
                    : offset_us;
   observed_at_ = now;
   waited_ = Duration(static_cast<int64_t>(offset_us - least_offset_us_));
+  if (waited_ >= kOutage) resumed_at_ = now;
   return waited_;
 }
 

@@ -72,9 +72,12 @@ class LinkClock {
   const RoundTrip& round_trip() const { return round_trip_; }
   // What Observe last returned.
   Duration waited() const { return waited_; }
+  // Whether that message was held up by a pause or a cut, and so says nothing of the time since.
+  bool backlog() const { return observed_at_ && *observed_at_ - waited_ < resumed_at_; }
 
  private:
   Duration waited_{};
+  Time resumed_at_ = kLongAgo;
   std::optional<Time> observed_at_;
   int64_t last_sent_us_ = 0;
   double least_offset_us_ = 0;

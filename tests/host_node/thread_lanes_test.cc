@@ -104,6 +104,15 @@ TEST_F(ThreadLanesTest, KeepsToTheLimitThoughTheEstimateIsTenTimesTooLow) {
   EXPECT_GE(result.took, milliseconds(result.scored));
 }
 
+TEST_F(ThreadLanesTest, KeepsToTheLimitOfAScorerThatItHasTimedWhateverTheEstimate) {
+  lanes_->Run(Now(), 0, MakeCall(2, kWindow, Burn));
+  Await();
+  Call call = MakeCall(1000, milliseconds(5), Burn);
+  call.batches[0].expected = Duration(1);
+  lanes_->Run(Now(), 0, call);
+  EXPECT_LE(Await(2).scored, 5);
+}
+
 TEST_F(ThreadLanesTest, StopsAfterTheChunkItIsOnWhenInterrupted) {
   std::latch entered(1);
   std::latch interrupted(1);

@@ -33,7 +33,7 @@ LaneStopwatch::LaneStopwatch(PauseClock& pauses)
       cpu_(ThreadCpuTime()) {}
 
 Duration LaneStopwatch::Read(Duration limit) const {
-  const Duration cpu = std::chrono::ceil<Duration>(ThreadCpuTime() - cpu_);
+  const Duration cpu = std::max(std::chrono::round<Duration>(ThreadCpuTime() - cpu_), Duration(1));
   const Duration wall = Now() - started_;
   if (TimesBlocked() == blocked_) return std::min(wall, cpu);
   return std::min(wall, std::max({cpu, limit, wall - (pauses_.Read() - paused_)}));

@@ -1,6 +1,7 @@
 #include "tariff/node/host/thread_lanes.h"
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -13,22 +14,11 @@ namespace tariff {
 namespace {
 
 constexpr auto kExitWait = std::chrono::milliseconds(500);
+constexpr int kUntimedItems = 16;
+constexpr double kLeastItemUs = 0.001;
 
 bool SameItems(const Slice& slice, const Batch& batch) {
   return slice.ranking == batch.ranking.get() && slice.begin == batch.begin && slice.end == batch.end;
-}
-
-// How many more items to score in one chunk; 0 if the next would pass the limit.
-int NextChunk(const Call& call, int scored, Duration used, Duration chunk) {
-  const Batch& batch = call.batches.front();
-  const double item_us =
-      std::max(scored == 0 ? Micros(batch.expected) / batch.size() : Micros(used) / scored, 0.01);
-  const double fit = Micros(call.limit - used) / item_us;
-  if (scored > 0 && fit < 1) return 0;
-  // The first is short and the next few grow, so that a wrong pace shows in time.
-  const double trusted = scored == 0 ? std::max(16.0, Micros(chunk) / 10 / item_us) : 8.0 * scored;
-  const double items = std::min({Micros(chunk) / item_us, fit / 4, trusted});
-  return std::min(std::max(static_cast<int>(std::max(items, 0.0)), 1), batch.size() - scored);
 }
 
 }  // namespace
@@ -128,12 +118,24 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
     return outcome;
   }
 
-  void ScoreInChunks(const Call& call, Time started, Slice& slice) const {
+  void ScoreInChunks(const Call& call, Time started, Slice& slice) {
+    const Batch& batch = call.batches.front();
+    double& timed_us = timed_item_us_[call.scorer];
+    // Estimates may be far off, so the first chunk goes by this lane's last call too, or is only a few items.
+    double item_us = std::max({Micros(batch.expected) / batch.size(), timed_us, kLeastItemUs});
+    double trusted = timed_us > 0 ? batch.size() : kUntimedItems;
     slice.end = slice.begin;
-    while (const int items = NextChunk(call, slice.end - slice.begin, Now() - started, chunk_)) {
+    for (Duration used{}; slice.end < batch.end && (slice.end == slice.begin || !interrupted_);) {
+      const double fit = Micros(call.limit - used) / item_us;
+      if (fit < 1 && slice.end > slice.begin) return;
+      const double wanted = std::min({Micros(chunk_) / item_us, fit / 4, trusted});
+      const int items = static_cast<int>(std::clamp<double>(wanted, 1, batch.end - slice.end));
       slice.status = slice.ranking->Score(slice.stage, slice.end, slice.end + items);
+      if (!slice.status.ok()) return;
       slice.end += items;
-      if (!slice.status.ok() || interrupted_) return;
+      used = Now() - started;
+      timed_us = item_us = std::max(Micros(used) / (slice.end - slice.begin), kLeastItemUs);
+      trusted = 8.0 * (slice.end - slice.begin);
     }
   }
 
@@ -144,6 +146,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   const std::shared_ptr<Ranker> ranker_;
   const std::shared_ptr<PauseClock> pauses_;
   std::thread thread_;
+  std::array<double, kMaxScorers> timed_item_us_{};  // 0 until the lane has run that scorer
   std::atomic<bool> interrupted_ = false;
   // Held while it uses `owner_`. It comes before the other.
   std::mutex reporting_;

@@ -52,6 +52,7 @@ TEST(SharedCores, TwiceTheLoadThatTheyCanServeCostsNoGoodput) {
   });
   // Each of the two cores serves 333 baselines a second.
   EXPECT_GE(static_cast<double>(answers) / 4, 0.95 * 667);
+  EXPECT_EQ(trial.Figure("hard_limit_falsely_named"), 0);
   EXPECT_LT(trial.Figure("wasted_compute"), 0.03);
 }
 

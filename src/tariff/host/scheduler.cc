@@ -23,6 +23,8 @@ constexpr Duration kStandsForEachJob{50};
 constexpr int kSolutionsADeadline = 50;
 // A baseline that takes this many times its estimate may have made others late.
 constexpr float kOverrun = 1.5F;
+// Lanes are short of cores if their work takes this many times as long as the allowance would make it.
+constexpr float kShortOfCores = 1.1F;
 
 v1::Explanation::Stop StopFor(Fate fate) {
   if (fate == Fate::kKept) return v1::Explanation::DEEPEST;
@@ -220,6 +222,7 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   const float stretch = std::max(1.F, static_cast<float>(lanes_.allowance()) / lanes_.Duty(now));
   Compute baselines{Millis(lanes_.Occupied(now)) * static_cast<float>(lanes_.count() * lanes_.allowance())};
   for (const JobPtr& job : jobs_) baselines += job->BaselineLeft();
+  load.set_short_of_cores(stretch > kShortOfCores);
   load.set_backlog_ms(Backlog(now).amount * stretch);
   load.set_baseline_ms(baselines.amount * stretch);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));

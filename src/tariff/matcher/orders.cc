@@ -162,6 +162,7 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   const Duration transit = std::min(Duration(reply.transit_us()) + host.clock.waited(), longest_deadline_);
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
+  short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
@@ -184,6 +185,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
   message.mutable_reply()->mutable_refusal()->set_reason(order.reason);
+  message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F);
   message.mutable_reply()->set_transit_us(dispatcher_.lag().count());
   Forward(now, order, std::move(message));
 }

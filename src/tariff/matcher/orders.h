@@ -77,6 +77,8 @@ class Orders final : private Dispatcher::Hop {
   bool crowded_ = false;
   // A queue that may yet drain refuses nobody. This one has overflowed within the last second.
   Time full_until_ = kLongAgo;
+  // The share of recent replies in which a host said so.
+  float short_of_cores_ = 0;
   Lag input_lag_;
   Time pulse_at_ = kNever;
 };

@@ -1,5 +1,11 @@
 # `cpack`: a Debian package of the programs, with systemd units that are not enabled and settings in /etc/tariff.
-install(DIRECTORY deploy/systemd/ DESTINATION /lib/systemd/system COMPONENT services EXCLUDE_FROM_ALL)
+# One drop-in for the prefix `tariff-` would also apply to a user's own units, such as tariff-ranker.
+foreach(role IN ITEMS coordinator gateway host matcher store)
+  set(unit tariff-${role}.service)
+  install(FILES deploy/systemd/${unit} DESTINATION /lib/systemd/system COMPONENT services EXCLUDE_FROM_ALL)
+  install(FILES deploy/systemd/common.conf DESTINATION /lib/systemd/system/${unit}.d COMPONENT services
+    EXCLUDE_FROM_ALL)
+endforeach()
 install(DIRECTORY deploy/etc/ DESTINATION /etc/tariff COMPONENT services EXCLUDE_FROM_ALL)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff COMPONENT programs)
 install(DIRECTORY deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff COMPONENT programs

@@ -6,6 +6,7 @@ import math
 import signal
 import subprocess
 import threading
+from pathlib import Path
 from types import SimpleNamespace
 
 import grpc
@@ -14,7 +15,7 @@ from google.protobuf import descriptor_pb2
 
 from harness import ROOT, TARIFF, Fleet, wait_for
 
-GRPC_PROTOS = "/usr/share/grpc-proto/grpc"
+STANDARD_PROTOS = Path("/usr/share/grpc-proto/grpc")
 Code = grpc.StatusCode
 # The deadline is long, so that a busy test machine causes no refusals.
 SCENARIO = """
@@ -29,8 +30,8 @@ regions.east = { hosts = { gen2 = 3 }, rate = 50 }
 def protos(tmp_path_factory):
     stubs = tmp_path_factory.mktemp("stubs")
     for folder, file in [(ROOT / "proto", "tariff/v1/ranking.proto"),
-                         (f"{GRPC_PROTOS}/health/v1", "health.proto"),
-                         (f"{GRPC_PROTOS}/reflection/v1alpha", "reflection.proto")]:
+                         (ROOT / "proto/grpc", "health.proto"),
+                         (ROOT / "proto/grpc", "reflection.proto")]:
         subprocess.run(["protoc", f"-I{folder}", f"--python_out={stubs}", file], check=True)
     with pytest.MonkeyPatch.context() as patch:
         patch.syspath_prepend(stubs)
@@ -243,3 +244,15 @@ def test_sigterm_tells_watchers_and_answers_what_is_in_flight(protos, fleet, sta
     ended.set()
     assert all(one.HasField("answer") for one in answers)
     node.stop(0)
+
+
+@pytest.mark.skipif(not STANDARD_PROTOS.exists(), reason="needs Debian 12's grpc-proto")
+@pytest.mark.parametrize("name", ["health", "reflection"])
+def test_the_standard_services_are_defined_as_grpc_defines_them(name):
+    def definitions(folder):
+        command = ["protoc", f"-I{folder}", "-o/dev/stdout", f"{name}.proto"]
+        printed = subprocess.run(command, capture_output=True, check=True).stdout
+        file = descriptor_pb2.FileDescriptorSet.FromString(printed).file[0]
+        return list(file.message_type), list(file.service)
+
+    assert definitions(ROOT / "proto/grpc") == definitions(STANDARD_PROTOS / name / "v1")

@@ -43,6 +43,13 @@ def test_the_package_enables_nothing_and_keeps_settings(root):
     assert "etcd" not in re.search("^Depends:.*", (root / "DEBIAN/control").read_text(), re.M)[0]
 
 
+def test_the_package_confines_its_own_units_and_no_others(root):
+    units = root / "lib/systemd/system"
+    assert {path.name for path in units.glob("*.d")} == {f"{unit.name}.d" for unit in units.glob("*.service")}
+    for role in (*ROLES, "store"):
+        assert "DynamicUser=yes" in (units / f"tariff-{role}.service.d/common.conf").read_text()
+
+
 def start_unit(stack, root, machine, role, certs, variables):
     """Does what systemd does with a unit's command and credentials."""
     unit = (root / f"lib/systemd/system/tariff-{role}.service").read_text()

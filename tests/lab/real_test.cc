@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "absl/strings/str_replace.h"
 #include "lab/real/placement.h"
 #include "lab/real/stall_meter.h"
 #include "lab/small_scenario.h"
@@ -59,6 +60,25 @@ TEST(Placement, ReadsAListOfMachinesAsASpreadsheetSavesIt) {
               ::testing::ElementsAre(FieldsAre("127.0.0.1", 8, Small().FindRegion("east"), false),
                                      FieldsAre("127.0.0.2", 4, Small().FindRegion("west"), false),
                                      FieldsAre("127.0.0.3", 4, Small().FindRegion("north"), false)));
+}
+
+TEST(Placement, AHeaderSaysWhichColumnIsWhich) {
+  const std::string text =
+      "Region,Rack,Use,Cores,Address\neast,r1,,8,127.0.0.1\nwest,r2,,4,127.0.0.2\nnorth,,,2,127.0.0.3\n"
+      "north,r3,Callers,1,127.0.0.4";
+  EXPECT_THAT(ParseMachines(Small(), text, "m.csv").value(),
+              ::testing::ElementsAre(FieldsAre("127.0.0.1", 8, Small().FindRegion("east"), false),
+                                     FieldsAre("127.0.0.2", 4, Small().FindRegion("west"), false),
+                                     FieldsAre("127.0.0.3", 2, Small().FindRegion("north"), false),
+                                     FieldsAre("127.0.0.4", 1, Small().FindRegion("north"), true)));
+  for (const char* separator : {";", "\t"}) {
+    const std::string saved = "# a, b\n" + absl::StrReplaceAll(text, {{",", separator}});
+    EXPECT_EQ(ParseMachines(Small(), saved, "m.csv").value().size(), 4);
+  }
+  for (const char* unfit :
+       {"address,cpus,region\n127.0.0.1,8,east", "address,cores,region,callers\n127.0.0.1,8,east,yes"}) {
+    EXPECT_THAT(ParseMachines(Small(), unfit, "m.csv").status().ToString(), HasSubstr("m.csv:2: expected"));
+  }
 }
 
 TEST(Placement, AMachineForCallersSendsAllOfItsRegionsLoadAndRunsNoNode) {

@@ -48,6 +48,27 @@ TEST(PolicyFile, NamesWhyAFileCannotBeRead) {
   EXPECT_THAT(LoadPolicyFile("/dev/zero").status().ToString(), HasSubstr("is over"));
 }
 
+TEST(PolicyFile, TakesOnlyMatchersThatCanBeDialled) {
+  const auto with = [](const std::string& address) {
+    return ParsePolicy(Edited("a:1", address), "f").status();
+  };
+  for (const char* good :
+       {"10.0.0.1:7100", "m_0.East-1.example.:7100", "[::1]:7100", "[fe80::1%eth0]:7100"}) {
+    EXPECT_EQ(with(good), absl::OkStatus());
+  }
+  for (const char* bad :
+       {"https://10.0.0.1:7100", "dns:///a:7100", "a/b:7100", "::1:7100", "[a]:7100", "a:1:7100",
+        "10.0.0.256:7100", "10.0.0.010:7100", "10.0.1:7100", "a..b:7100", "7100", "a:0"}) {
+    EXPECT_THAT(with(bad).ToString(), HasSubstr("cells.west-0.matchers: ")) << bad;
+  }
+}
+
+TEST(PolicyFile, AStoredPolicyWithSuchAMatcherStillOpens) {
+  wire::Policy policy = SamplePolicy();
+  policy.mutable_cells(0)->set_matchers(0, "https://10.0.0.1:7100");
+  EXPECT_TRUE(Snapshot::Make(FirstState(policy)).ok());
+}
+
 TEST(PolicyFile, RejectsWithFileLineAndCause) {
   struct Case {
     const char* from;

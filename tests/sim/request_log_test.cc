@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
 #include <set>
 
 #include "absl/strings/str_replace.h"
@@ -57,6 +58,35 @@ TEST(RequestLog, ReadsDatesInAnyOrderAndZone) {
   std::string text = "timestamp,value\n2030-01-01T01:00:20.5+01:00,7\n";
   for (int second = 10; second < 20; ++second) text += fmt::format("2030-01-01 00:00:{},1\n", second);
   EXPECT_THAT(Describe(text), ::testing::EndsWith("10500000  7 1;"));
+}
+
+// The most requests that share 10 ms, in a log of 500 a second whose times from `east` are cut down to
+// `tick_ms`.
+std::pair<int, std::string> BusiestMoment(int tick_ms) {
+  std::string text = "time_ms,origin,value\n";
+  for (int64_t ms = 1'900'000'020'000; ms < 1'900'000'200'000; ms += 4)
+    text += fmt::format("{},east,1\n{},west,1\n", ms / tick_ms * tick_ms, ms + 1);
+  const RequestLog log = ParseRequestLog(text + "1900000020007,east,1\n", "log").value();
+  std::map<int64_t, int> counts;
+  int most = 0;
+  for (const Request& request : log.requests) most = std::max(most, ++counts[request.due / 10ms]);
+  EXPECT_NEAR(Seconds(log.Span()), 180, 0.1);
+  return {most, log.assumptions.back()};
+}
+
+TEST(RequestLog, SpreadsRoundedTimesOverTheirTickAndSaysSo) {
+  using ::testing::Lt;
+  using ::testing::Pair;
+  EXPECT_THAT(BusiestMoment(1), Pair(Lt(8), ::testing::Not(HasSubstr("rounded"))));
+  EXPECT_THAT(BusiestMoment(100), Pair(Lt(20), HasSubstr("rounded to 0.1 s")));
+  EXPECT_THAT(BusiestMoment(1000), Pair(Lt(20), HasSubstr("rounded to 1 s")));
+  EXPECT_THAT(BusiestMoment(60'000), Pair(Lt(20), HasSubstr("rounded to 60 s")));
+}
+
+TEST(RequestLog, KeepsBurstsThatAFineClockRecorded) {
+  std::string text = "time_ms,value\n";
+  for (int row = 0; row < 100; ++row) text += fmt::format("{},1\n", 137 + row / 20 * 1000);
+  EXPECT_EQ(ParseRequestLog(text, "log").value().requests[19].due, 0ms);
 }
 
 TEST(RequestLog, NamesTheLineAndTheCause) {

@@ -4,10 +4,12 @@
 
 #include <array>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <numeric>
 
 #include "absl/strings/numbers.h"
+#include "absl/strings/str_split.h"
 #include "fmt/format.h"
 #include "lab/table.h"
 #include "lab/traffic.h"
@@ -33,13 +35,60 @@ absl::StatusOr<std::string> Resolve(const std::string& name) {
   return absl::InvalidArgumentError(fmt::format("no IPv4 address for `{}`: {}", name, gai_strerror(error)));
 }
 
-absl::StatusOr<Machine> ParseMachine(const Scenario& scenario, const std::vector<std::string>& fields) {
-  Machine machine;
-  const std::string use = fields.size() == 4 ? fields[3] : "";
-  machine.callers_only = use == "callers";
-  if (fields.size() < 3 || fields.size() > 4 || !(use.empty() || machine.callers_only)) {
-    return absl::InvalidArgumentError("expected address,cores,region or address,cores,region,callers");
+// The first that stands outside a comment. No address, number or region holds one.
+char SeparatorOf(std::string_view text) {
+  for (const absl::string_view line : absl::StrSplit(std::string(text), '\n')) {
+    const size_t at = line.find_first_of("#,;\t");
+    if (at != absl::string_view::npos && line[at] != '#') return line[at];
   }
+  return ',';
+}
+
+// The list's columns: those of its header, or else the usual ones.
+class Columns {
+ public:
+  // False if the row is no header.
+  bool TakeHeader(const Row& row) {
+    std::vector<std::string> names(row.cells.size());
+    std::ranges::transform(row.cells, names.begin(), ColumnName);
+    if (std::ranges::count(names, "address") + std::ranges::count(names, "cores") == 0) return false;
+    names_ = std::move(names);
+    return true;
+  }
+
+  // Address, cores, region, and "callers" or nothing.
+  absl::StatusOr<std::array<std::string, 4>> Arrange(const Row& row) const {
+    const auto unfit = [&] {
+      return absl::InvalidArgumentError(
+          "expected address,cores,region and perhaps `callers`, in that order or in the order of a header "
+          "with those names");
+    };
+    std::array<std::string, 4> fields;
+    for (size_t column = 0; column < row.cells.size(); ++column) {
+      const std::string& cell = row.cells[column];
+      const std::string name = column < names_.size() ? names_[column] : "";
+      const auto* known = std::ranges::find(kNeeded, name);
+      if (known != kNeeded.end()) {
+        if (!std::exchange(fields[known - kNeeded.begin()], cell).empty()) return unfit();
+      } else if (ColumnName(cell) == "callers") {
+        fields.back() = cell;
+      } else if (!cell.empty() && (name.empty() || name == "callers")) {
+        return unfit();
+      }
+    }
+    if (std::any_of(fields.begin(), fields.end() - 1, std::mem_fn(&std::string::empty))) return unfit();
+    return fields;
+  }
+
+ private:
+  static constexpr std::array<std::string_view, 3> kNeeded = {"address", "cores", "region"};
+
+  std::vector<std::string> names_{kNeeded.begin(), kNeeded.end()};
+};
+
+absl::StatusOr<Machine> ParseMachine(const Scenario& scenario, const std::array<std::string, 4>& fields) {
+  Machine machine;
+  machine.callers_only = !fields[3].empty();
   if (!absl::SimpleAtoi(fields[1], &machine.cores) || machine.cores < 1 || machine.cores > 100'000) {
     return absl::InvalidArgumentError("cores must be a whole number from 1 to 100000");
   }
@@ -102,9 +151,11 @@ void PlaceLoad(const Scenario& scenario, int region, const Rack& rack, std::vect
 absl::StatusOr<std::vector<Machine>> ParseMachines(const Scenario& scenario, std::string_view text,
                                                    std::string_view source) {
   std::vector<Machine> machines;
-  const absl::Status read = ReadRows(text, ',', [&](const Row& row) {
-    if (ColumnName(row.cells[0]) == "address" || row.cells[0].starts_with('#')) return absl::OkStatus();
-    absl::StatusOr<Machine> machine = ParseMachine(scenario, row.cells);
+  Columns columns;
+  const absl::Status read = ReadRows(text, SeparatorOf(text), [&](const Row& row) {
+    if (row.cells[0].starts_with('#') || columns.TakeHeader(row)) return absl::OkStatus();
+    const auto fields = columns.Arrange(row);
+    absl::StatusOr<Machine> machine = fields.ok() ? ParseMachine(scenario, *fields) : fields.status();
     if (!machine.ok()) return machine.status();
     if (std::ranges::count(machines, machine->ip, &Machine::ip) > 0) {
       return absl::InvalidArgumentError(machine->ip + " is listed twice");

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <optional>
 
 #include "absl/strings/ascii.h"
@@ -19,10 +20,54 @@ namespace {
 constexpr size_t kMostNames = 32;
 constexpr size_t kLeastRequests = 10;
 constexpr double kMostSeconds = 1e11;
+// Requests that come this much too early or late change no result.
+constexpr Duration kFineTick = std::chrono::milliseconds(5);
 
 // Each with its unit in seconds; 0 for a date and time.
 constexpr std::array<std::pair<std::string_view, double>, 6> kTimeColumns = {
     {{"sent_us", 1e-6}, {"time_us", 1e-6}, {"time_ms", 1e-3}, {"time_s", 1}, {"timestamp", 0}, {"time", 0}}};
+
+// The unit to which an origin's clock has rounded most of its times, as far as requests that share a time
+// show.
+std::optional<Duration> CoarseTick(const std::vector<Request>& requests, int origin) {
+  std::map<int64_t, size_t> counts;
+  size_t all = 0;
+  for (const Request& request : requests) {
+    if (request.origin != origin) continue;
+    ++counts[request.due.count()];
+    ++all;
+  }
+  int64_t tick = 0;
+  int shared = 0;
+  for (const auto& [time, count] : counts) {
+    if (count == 1) continue;
+    tick = std::gcd(tick, time);
+    ++shared;
+  }
+  if (shared < 2 || Duration(tick) <= kFineTick) return std::nullopt;
+  size_t rounded = 0;
+  for (const auto& [time, count] : counts) rounded += time % tick == 0 ? count : 0;
+  return 2 * rounded > all ? std::optional(Duration(tick)) : std::nullopt;
+}
+
+// Replayed as they stand, all the requests of one tick would come at the same instant.
+void SpreadCoarseTimes(RequestLog& log) {
+  Duration coarsest{};
+  for (int origin = 0; origin < std::ssize(log.origins); ++origin) {
+    const std::optional<Duration> tick = CoarseTick(log.requests, origin);
+    if (!tick) continue;
+    coarsest = std::max(coarsest, *tick);
+    for (Request& request : log.requests) {
+      if (request.origin != origin || request.due % *tick != Duration::zero()) continue;
+      request.due += Duration(Random::Mix(request.id) % static_cast<uint64_t>(tick->count()));
+    }
+  }
+  if (coarsest == Duration::zero()) return;
+  log.assumptions.push_back(
+      fmt::format("The log's times are rounded to {:g} s, so each request came at a random moment of that. "
+                  "Shorter bursts are not seen.",
+                  Seconds(coarsest)));
+}
 
 class LogReader {
  public:
@@ -53,6 +98,7 @@ class LogReader {
       return absl::InvalidArgumentError(
           fmt::format(" {} requests are too few; it takes {}", requests.size(), kLeastRequests));
     }
+    SpreadCoarseTimes(log_);
     std::ranges::stable_sort(requests, {}, &Request::due);
     const Duration first = requests.front().due;
     for (Request& request : requests) request.due -= first;

@@ -8,6 +8,7 @@
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "tariff/disk/files.h"
+#include "tariff/policy/file/matcher_addresses.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
 #include "tariff/policy/validate.h"
@@ -252,7 +253,9 @@ absl::StatusOr<Policy> ParsePolicy(std::string_view text, const std::string& fil
   try {
     root = toml::parse(text);
     Policy policy = ReadPolicy(Value(&root, {}));
-    if (const auto fault = FindFault(policy)) return rejection(LineOf(root, fault->path), fault->Text());
+    for (const auto find : {FindFault, FindUndialable}) {
+      if (const auto fault = find(policy)) return rejection(LineOf(root, fault->path), fault->Text());
+    }
     return policy;
   } catch (const toml::parse_error& error) {
     return rejection(error.source().begin.line, std::string(error.description()));

@@ -39,6 +39,32 @@ The same scenario showed a collapse above the store. After 6 s without a quorum,
 almost no change was acknowledged for 20 s more: coordinators served first the changes whose callers had given up, and
 aborted each other's. Once they dropped those, the backlog cleared within 6.2 s.
 
+## A majority restarts beside busy hosts
+
+Three of five members restart while twelve hosts keep three cores busy (`bench/store/busy_restart.toml`). No change was stored for 17 to 28 s.
+We expected the founding to be slow. But etcd's log showed each new generation electing a leader, losing it the moment that it began to serve,
+and being stopped by its guards as a false start.
+
+A connection carried one call, so that a dead one could hold up no other. Every repeat of a slow call was therefore a TLS handshake, which cost a
+coordinator and etcd several milliseconds each. That made calls slow, which made more repeats: about 100 handshakes a second, and 3,000 refused
+connections a second while members were down. It went on even after the hosts had stopped.
+
+Each row adds to those above it, but for the second, which was dropped. They are single runs on a shared machine.
+
+| change | seconds from the restart to an acknowledged change |
+| --- | --- |
+| before | 17.3, 27.6 |
+| one call at a time to a member that does not serve | 8.8, 10.8, 15.2; the storm then began once it served |
+| calls share one connection; the guard skips the log's reserved 64 MB, and a survivor stops without a pause | 5.5 |
+| only members that serve are asked, which cuts refused connections to 500 a second | 7.4 |
+| a periodic read is repeated once; guards poll half as often; upkeep has its own thread | 4.8, 5.3 |
+| `GOGC=100` for etcd, not kept | 4.7, 4.8 |
+
+Upkeep had blocked the guard for 3 s on a call that the lost quorum never answered, and the guard went on reporting a quorum meanwhile.
+
+What is left is mostly etcd's own: 0.8 s for the private etcd that makes the seed, 0.6 s to restore it and start, and 1.5 s to connect, elect and serve,
+each with a fifteenth of three cores. The two survivors need about 1 s to hear the others and stop.
+
 ## A store that is behind
 
 If every disk that held a version is lost, the store is behind the fleet. The first client wrote its own newest version

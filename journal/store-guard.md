@@ -106,7 +106,7 @@ lose any disk while one copy of the acknowledged writes is left. We broke it in 
   is etcd's request timeout. A member serves only after a proposal of its own has been applied, and that proposal seems
   to be lost when the leader's snapshot arrives. The guard now reads the learner's log instead. The wait for clients remains.
 - Upkeep waited up to 10 s for a compaction. When power failed during one, that guard went on reporting a quorum for 7 s.
-  The limit is now 2 s.
+  It now has a thread of its own.
 - We trusted etcd's count of bytes in use to say when to defragment. It is refreshed only by writes, so a database that
   went quiet while large stayed large. The guard now also defragments one that is quiet at half its quota.
 - The leader's guard removed former identities at once. etcd drops one of two concurrent membership changes, which cost

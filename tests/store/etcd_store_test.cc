@@ -117,6 +117,28 @@ TEST(EtcdStore, AWatchResumesPastACompaction) {
   EXPECT_TRUE(Eventually([&] { return *seen == 7; }));
 }
 
+// Those that are open, or wait to be accepted.
+size_t ConnectionsTo(const std::string& member) {
+  const auto ss = Child::Start({"ss", "-Htn", "src", member}, STDERR_FILENO, ".", Child::kQuiet).value();
+  EXPECT_EQ(ss->Wait(), absl::OkStatus());
+  return std::ranges::count(ss->Output(), '\n');
+}
+
+TEST(EtcdStore, AStalledMemberFindsNoCrowdOfHandshakesWaiting) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  client.Append("first");
+  members.Signal(0, SIGSTOP);
+  const size_t before = ConnectionsTo(members.access().members[0]);
+  for (int call = 0; call < 20; ++call) client.store().Read([](Time, const auto&) {});
+  EXPECT_FALSE(client.Read().ok());
+  // The watch dials again after each silence.
+  EXPECT_LE(ConnectionsTo(members.access().members[0]), before + 4);
+  members.Signal(0, SIGCONT);
+  EXPECT_EQ(MarkOf(client.Newest()), "first");
+}
+
 TEST(EtcdStore, ShowsWhenEveryDiskHasLostAVersion) {
   Members members(1);
   members.Create();

@@ -325,6 +325,22 @@ TEST(Rules, AnAbandonedLearnerIsRetiredBeforeItIsRemoved) {
   EXPECT_EQ(Decide(view).kind, Action::kRemove);
 }
 
+TEST(Rules, ASurvivorStopsAsSoonAsItSeesThatAMajorityHasRestarted) {
+  View view;
+  for (const char* member : {"a", "b", "c"}) view.self.add_members(member);
+  view.peers = {view.self, view.self};
+  view.peers[0].set_address("b");
+  view.peers[1].set_address("c");
+  view.self.set_address("a");
+  view.self.set_phase(Report::VOTING);
+  view.self.mutable_founding()->set_id(7);
+  view.stalled = 1ms;
+  view.in_phase = 1s;
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+  view.in_phase = 1min;
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+}
+
 TEST(Rules, RecoveryWaitsUntilEveryMemberHasTakenTheOrder) {
   View view;
   for (const char* member : {"a", "b", "lost"}) view.self.add_members(member);

@@ -301,8 +301,8 @@ void MeshCoordinator::OnTick(Time now) {
   TakeOffer(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
-  learning_.Tick(now);
   gateway_lists_.Tick(now, *this);
+  learning_.Tick(now, reaches_store);
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;

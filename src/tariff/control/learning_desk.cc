@@ -42,12 +42,12 @@ void LearningDesk::TakeUp(const wire::Model& model) {
   highest_ = std::max(highest_, model.number());
 }
 
-void LearningDesk::Tick(Time now) {
+void LearningDesk::Tick(Time now, bool reaches_store) {
   const SnapshotPtr& snapshot = mesh_.snapshot();
   if (!snapshot) return;
   outbox_.Follow(snapshot->catalog().layout());
   const std::string& planner = snapshot->plan().planner();
-  if (planner == name_) return Lead(now);
+  if (planner == name_) return Lead(now, reaches_store);
   // Dropping it during a round would mean waiting for that.
   if (learner_ && !learner_->Busy()) learner_.reset();
   stored_.reset();
@@ -58,13 +58,13 @@ void LearningDesk::Tick(Time now) {
   if (found != mesh_.peers().end()) outbox_.Send(now, mesh_, **found, model_.number());
 }
 
-void LearningDesk::Lead(Time now) {
+void LearningDesk::Lead(Time now, bool reaches_store) {
   if (!learner_) learner_.emplace(launch_);
   learner_->Adopt(mesh_.snapshot());
   std::optional<wire::Model> better = learner_->Tick(now, model_);
   guidance_ = learner_->Guide(now);
   guided_at_ = now;
-  if (now < store_free_at_) return;
+  if (!reaches_store || now < store_free_at_) return;
   if (!stored_) return Load();
 
   const wire::Policy::Learning& settings = mesh_.snapshot()->policy().learning();

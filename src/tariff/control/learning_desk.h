@@ -21,11 +21,12 @@ class LearningDesk {
 
   // Takes a message's `learning`.
   void OnMessage(Time now, const Peer& from, const std::string& bytes);
-  void Tick(Time now);
+  // Another fleet's store does not count as reached.
+  void Tick(Time now, bool reaches_store);
   void Describe(Time now, wire::FleetStatus& status) const;
 
  private:
-  void Lead(Time now);
+  void Lead(Time now, bool reaches_store);
   void Load();
   void Publish(wire::Model model);
   void TakeUp(const wire::Model& model);

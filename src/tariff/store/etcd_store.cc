@@ -47,7 +47,9 @@ class EtcdStore final : public MeteredStore {
   }
 
   void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) override {
-    Call(std::move(done), [this](const auto& finish) { pool_.Ask(kRange, ReadState(), ToState(finish)); });
+    Call(std::move(done), [this](const auto& finish) {
+      pool_.Ask(kRange, ReadState(), ToState(finish), MemberPool::kPeriodic);
+    });
   }
 
   void Swap(Version expected, SnapshotPtr next, Callback<absl::Status> done) override {

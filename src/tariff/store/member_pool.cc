@@ -15,7 +15,7 @@ constexpr Duration kHedgeAfter = 300ms;
 constexpr Duration kHedgeAgainAfter = 120ms;
 constexpr Duration kEagerProbes = 500ms;
 constexpr Duration kCalmProbes = 10s;
-// After every member has been tried.
+// Once as many tries have failed as members serve.
 constexpr Duration kRetryAfter = 100ms;
 // Members report a watch's progress twice a second. This also covers a handshake across an ocean.
 constexpr Duration kWatchSilence = 1500ms;
@@ -41,13 +41,27 @@ void MemberPool::Add(const QuestionPtr& question) {
   questions_.push_back(question);
 }
 
+void MemberPool::Try(Time now, const QuestionPtr& question) {
+  // Other questions need not wait for the slow member's timeout to pass it over.
+  if (question->last_asked) Doubt(members_[*question->last_asked], kHedgeAfter);
+  for (size_t passed = 0; passed < members_.size(); ++passed) {
+    const int member = question->order[question->tries++ % members_.size()];
+    if (!members_[member].watched) continue;
+    const Duration again = question->urgency == kAwaited ? kHedgeAgainAfter : kCallLimit;
+    question->try_at = now + (question->last_asked ? again : kHedgeAfter);
+    question->last_asked = member;
+    return question->send(question, member);
+  }
+  question->try_at = kNever;
+}
+
 bool MemberPool::Settles(Question& question, int member, const absl::Status& status) {
   const Time now = Now();
   if (!status.ok()) Doubt(members_[member], kCallLimit);
   if (question.settled) return false;
   if (status.ok()) return question.settled = true;
   question.last_error = std::string(status.message());
-  const bool lap_ended = question.tries % members_.size() == 0;
+  const bool lap_ended = ++question.failures >= std::ranges::count_if(members_, &Member::watched);
   question.try_at = std::min(question.try_at, lap_ended ? now + kRetryAfter : now);
   return false;
 }
@@ -64,17 +78,11 @@ void MemberPool::Turn() {
     if (question->settled) continue;
     if (question->deadline <= now) {
       question->settled = true;
-      question->fail(absl::UnavailableError("the store is unavailable: " + question->last_error));
+      const std::string& cause = question->last_asked ? question->last_error : members_.front().trouble;
+      question->fail(absl::UnavailableError("the store is unavailable: " + cause));
       continue;
     }
-    if (question->try_at <= now) {
-      if (question->tries > 0) {
-        // Other questions need not wait for the slow member's timeout to pass it over.
-        Doubt(members_[question->order[(question->tries - 1) % members_.size()]], kHedgeAfter);
-      }
-      question->try_at = now + (question->tries == 0 ? kHedgeAfter : kHedgeAgainAfter);
-      question->send(question, question->order[question->tries++ % members_.size()]);
-    }
+    if (question->try_at <= now) Try(now, question);
     wake = std::min({wake, question->try_at, question->deadline});
   }
   questions_.remove_if([](const QuestionPtr& question) { return question->settled; });
@@ -112,7 +120,8 @@ void MemberPool::Watch(Member& member) {
   member.watch_at = kNever;
   rpc_.Start({member.url, kWatch.path, request.SerializeAsString(), kWatchSilence, /*require_leader=*/true,
               [this, &member](const std::string& bytes) { return OnWatchMessage(member, bytes); },
-              [this, &member](const absl::Status&) {
+              [this, &member](const absl::Status& status) {
+                member.trouble = std::string(status.message());
                 if (member.watched) Doubt(member, kCallLimit);
                 member.watched = false;
                 member.watch_at = Now() + 2 * kRetryAfter;
@@ -125,10 +134,13 @@ absl::Status MemberPool::OnWatchMessage(Member& member, const std::string& bytes
   if (response.canceled()) return absl::CancelledError("the watch fell behind a compaction");
   if (!response.events().empty()) on_state_(response.events().rbegin()->kv().value());
   if (response.created()) {
+    member.watched = true;
+    for (const QuestionPtr& question : questions_) {
+      if (question->try_at == kNever) question->try_at = kLongAgo;
+    }
     etcd::RangeRequest read = ReadState();
     read.set_serializable(true);
     rpc_.Start(member.url, kRange, read, kCallLimit, [this, &member](const auto& found) {
-      member.watched = found.ok() && member.watch_at == kNever;
       member.missed_read = !found.ok();
       if (found.ok() && !found->kvs().empty()) on_state_(found->kvs(0).value());
     });

@@ -20,15 +20,20 @@ class MemberPool {
  public:
   static constexpr Duration kCallLimit = std::chrono::seconds(3);
 
+  // A periodic question is repeated only once for being slow, since another follows anyway.
+  enum Urgency { kAwaited, kPeriodic };
+
   // Gives `on_state` each committed state that any member shows, in no order and many times over.
   MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state);
 
   // Asks the member that is quickest, and another whenever the answer is slow or an error. The request
-  // must be safe to repeat. The first answer wins.
+  // must be safe to repeat. The first answer wins. Only members that serve are asked, so all that a member
+  // finds waiting when it comes back is one watch.
   template <class Request, class Response>
-  void Ask(Method<Request, Response> method, Request request,
-           std::type_identity_t<Rpc::Done<Response>> done) {
+  void Ask(Method<Request, Response> method, Request request, std::type_identity_t<Rpc::Done<Response>> done,
+           Urgency urgency = kAwaited) {
     const auto question = std::make_shared<Question>();
+    question->urgency = urgency;
     question->fail = done;
     question->send = [this, method, request = std::move(request), done](const QuestionPtr& self, int member) {
       rpc_.Start(
@@ -50,6 +55,8 @@ class MemberPool {
  private:
   struct Member {
     std::string url;
+    // Why its watch last ended.
+    std::string trouble = "no member answered";
     bool watched = false;
     bool missed_read = false;
     Time watch_at = kLongAgo;
@@ -65,7 +72,10 @@ class MemberPool {
     std::function<void(absl::Status)> fail;
     // Members, best first.
     std::vector<int> order;
+    Urgency urgency = kAwaited;
     size_t tries = 0;
+    int failures = 0;
+    std::optional<int> last_asked;
     Time try_at = kLongAgo;
     Time deadline;
     std::string last_error = "no member answered";
@@ -73,6 +83,7 @@ class MemberPool {
   };
 
   void Add(const QuestionPtr& question);
+  void Try(Time now, const QuestionPtr& question);
   bool Settles(Question& question, int member, const absl::Status& status);
   void Doubt(Member& member, Duration latency);
   Time ProbeAt(const Member& member) const;

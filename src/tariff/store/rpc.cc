@@ -53,7 +53,9 @@ std::string Unescaped(const std::string& text) {
 CURLM* MakeMulti() {
   curl_global_init(CURL_GLOBAL_DEFAULT);
   CURLM* multi = curl_multi_init();
-  curl_multi_setopt(multi, CURLMOPT_PIPELINING, CURLPIPE_NOTHING);
+  curl_multi_setopt(multi, CURLMOPT_PIPELINING, CURLPIPE_MULTIPLEX);
+  // The second is for when a server is closing the first. Calls beyond their room wait in libcurl.
+  curl_multi_setopt(multi, CURLMOPT_MAX_HOST_CONNECTIONS, 2L);
   curl_multi_setopt(multi, CURLMOPT_MAXCONNECTS, kIdleConnections);
   return multi;
 }
@@ -67,6 +69,8 @@ struct Rpc::Transfer {
   std::array<char, CURL_ERROR_SIZE> error{};
   std::string input;
   Time active = Now();
+  // When its server last sent anything, on any call.
+  Time* heard = nullptr;
   curl_off_t bytes_moved = 0;
   std::optional<int> grpc_status;
   std::string grpc_message;
@@ -76,12 +80,14 @@ struct Rpc::Transfer {
 
   static size_t OnBody(char* data, size_t /*one*/, size_t size, Transfer* self) {
     if (self->input.size() > kMaxUndelivered) return 0;
+    *self->heard = Now();
     self->input.append(data, size);
     return size;
   }
 
   // Trailers come here too.
   static size_t OnHeader(char* data, size_t /*one*/, size_t size, Transfer* self) {
+    *self->heard = Now();
     absl::string_view line = absl::StripAsciiWhitespace({data, size});
     int code = 0;
     if (absl::ConsumePrefix(&line, "grpc-message: "))
@@ -98,13 +104,13 @@ struct Rpc::Transfer {
         absl::StrCat(call.url, ": ", error[0] != 0 ? error.data() : curl_easy_strerror(result)));
   }
 
-  void CheckSilence(Time now) {
+  bool IsSilent(Time now) {
     curl_off_t up = 0;
     curl_off_t down = 0;
     curl_easy_getinfo(easy.get(), CURLINFO_SIZE_UPLOAD_T, &up);
     curl_easy_getinfo(easy.get(), CURLINFO_SIZE_DOWNLOAD_T, &down);
     if (std::exchange(bytes_moved, up + down) != up + down) active = now;
-    if (!end && now - active > call.silence) end = absl::DeadlineExceededError(call.url + " is silent");
+    return !end && now - active > call.silence;
   }
 };
 
@@ -119,6 +125,7 @@ Rpc::~Rpc() {
 void Rpc::Start(Call call) {
   Transfer& transfer = transfers_.emplace_back();
   transfer.call = std::move(call);
+  transfer.heard = &heard_.try_emplace(transfer.call.url, kLongAgo).first->second;
   transfer.call.request = Framed(transfer.call.request);
   transfer.AddHeader("content-type: application/grpc");
   transfer.AddHeader("te: trailers");
@@ -139,6 +146,7 @@ void Rpc::Begin(Transfer& transfer) {
   } else {
     set(CURLOPT_URL, (call.url + call.path).c_str());
     set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_2TLS});
+    set(CURLOPT_PIPEWAIT, 1L);
     set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
     set(CURLOPT_CAINFO, (access_.certs / "store-ca.crt").c_str());
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
@@ -175,11 +183,24 @@ void Rpc::Poll(Duration limit) {
     curl_easy_getinfo(message->easy_handle, CURLINFO_PRIVATE, &transfer);
     transfer->end = transfer->Outcome(message->data.result);
   }
+  EndSilent();
   Deliver();
 }
 
-void Rpc::Deliver() {
+// A connection closes only with its last call, so one that seems dead must lose them all.
+void Rpc::EndSilent() {
   const Time now = Now();
+  for (Transfer& silent : transfers_) {
+    if (!silent.IsSilent(now)) continue;
+    const bool dead = now - *silent.heard > silent.call.silence;
+    for (Transfer& transfer : transfers_) {
+      if (transfer.end || (dead ? transfer.heard != silent.heard : &transfer != &silent)) continue;
+      transfer.end = absl::DeadlineExceededError(transfer.call.url + " is silent");
+    }
+  }
+}
+
+void Rpc::Deliver() {
   for (auto it = transfers_.begin(); it != transfers_.end();) {
     Transfer& transfer = *it;
     while (const std::optional<std::string> message = TakeMessage(transfer.input)) {
@@ -188,7 +209,6 @@ void Rpc::Deliver() {
       transfer.end = status;
       break;
     }
-    transfer.CheckSilence(now);
     if (!transfer.end) {
       ++it;
       continue;

@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,9 +21,9 @@ struct Method {
   const char* path;
 };
 
-// gRPC calls to etcd and to guards, on libcurl, which unlike grpc++ can bind its source address. A connection
-// carries one call at a time and is dropped if the call times out, so a dead one never holds up another call.
-// All but Wake() is for one thread, and callbacks run inside Poll().
+// gRPC calls to etcd and to guards, on libcurl, which unlike grpc++ can bind its source address. The calls to
+// a server share one connection, so that repeating a slow one costs no handshake. It is dropped if it is
+// silent for as long as a call allows. All but Wake() is for one thread, and callbacks run inside Poll().
 class Rpc {
  public:
   struct Call {
@@ -81,11 +82,14 @@ class Rpc {
   struct Transfer;
 
   void Begin(Transfer& transfer);
+  void EndSilent();
   void Deliver();
 
   StoreAccess access_;
   void* multi_;
   std::list<Transfer> transfers_;
+  // By URL.
+  std::map<std::string, Time> heard_;
 };
 
 }  // namespace tariff::store

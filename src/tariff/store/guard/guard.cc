@@ -55,6 +55,11 @@ class Guard {
   }
 
   absl::Status Run(const std::function<bool()>& stopping, const std::function<void()>& on_ready) {
+    // The others can stop their etcd meanwhile, if they must.
+    Publish();
+    const absl::StatusOr<int> release = FindEtcd(lock_);
+    if (!release.ok()) return release.status();
+    options_.etcd_release = *release;
     Stop();
     bool ready = false;
     while (fatal_.ok() && !stopping()) {
@@ -251,7 +256,7 @@ class Guard {
     if (Now() < upkeep_at_) return;
     for (const Copy& earlier : std::exchange(copies_, {})) Discard(earlier, *running_);
     DeleteDrafts();
-    if (const absl::Status kept = upkeep_.Run(); !kept.ok()) spdlog::info("upkeep: {}", kept.ToString());
+    upkeep_.Begin();
     upkeep_at_ = Now() + Upkeep::kPeriod;
   }
 
@@ -317,12 +322,12 @@ class Guard {
   void Publish() { desk_.Publish(self_, seed_); }
   uint64_t Draw() { return absl::Uniform<uint64_t>(random_); }
 
-  const GuardOptions& options_;
+  GuardOptions options_;
   int lock_;
   Desk& desk_;
   Rpc rpc_;
   Lookout lookout_{options_, rpc_};
-  Upkeep upkeep_{options_, rpc_};
+  Upkeep upkeep_{options_};
   absl::BitGen random_;
 
   View view_;
@@ -350,13 +355,10 @@ class Guard {
 
 absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& stopping,
                       const std::function<void()>& on_ready) {
-  absl::StatusOr<GuardOptions> options = Complete(given);
+  const absl::StatusOr<GuardOptions> options = Complete(given);
   if (!options.ok()) return options.status();
   const absl::StatusOr<int> lock = EnterFolder(options->data);
   if (!lock.ok()) return lock.status();
-  const absl::StatusOr<int> release = FindEtcd(*lock);
-  if (!release.ok()) return release.status();
-  options->etcd_release = *release;
   const absl::StatusOr<std::unique_ptr<Desk>> desk = Desk::Open(*options);
   if (!desk.ok()) return desk.status();
   return Guard(*options, *lock, **desk).Run(stopping, on_ready);

@@ -10,7 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSilence = 1500ms;
-constexpr Duration kEager = 40ms;
+constexpr Duration kEager = 80ms;
 constexpr Duration kCalm = 400ms;
 
 }  // namespace
@@ -38,12 +38,13 @@ void Lookout::Ask(const Report& self) {
   if (self.phase() == Report::VOTING || self.phase() == Report::JOINING) {
     const std::string url = UrlOf(options_.listen, Port::kClient);
     Repeat(read_, url, kRange, ReadVersion(), calm ? kCalm : kEager);
-    Repeat(status_, url, kStatus, {}, calm ? kCalm : kEager);
+    if (self.quorum()) Repeat(status_, url, kStatus, {}, kCalm);
   }
   if (calm) return;
   for (const std::string& member : options_.access.members) {
     if (member != options_.listen)
-      Repeat(peers_[member], UrlOf(member, Port::kGuard), kReport, {}, 2 * kEager);
+      Repeat(peers_[member], UrlOf(member, Port::kGuard), kReport, {},
+             self.phase() == Report::WAITING ? kEager : 2 * kEager);
   }
 }
 

@@ -177,7 +177,9 @@ Action DecideRunning(const View& view) {
         view.in_phase > kSettle) {
       return {Action::kStop, "the others have gone on to another generation"};
     }
-    if (view.stalled > (MayElect(view) ? TimeToElect(view) : kSettle)) {
+    // Only in a new generation can a peer that is about to run still seem stopped.
+    const Duration settle = view.in_phase < TimeToElect(view) ? kSettle : Duration(0);
+    if (view.stalled > (MayElect(view) ? TimeToElect(view) : settle)) {
       return {Action::kStop, "every guard is here and there is no quorum; stopping to compare logs"};
     }
     if (sponsor == nullptr) return {.note = "no quorum"};

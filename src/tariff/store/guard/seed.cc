@@ -30,13 +30,8 @@ absl::Status CopyLog(const Copy& copy) {
   std::error_code error;
   fs::create_directories(data / "member/wal", error);
   if (!error) fs::copy(copy.data() / "member/snap", data / "member/snap", error);
-  // The other files there are only reserved space.
-  for (const auto& file :
-       error ? fs::directory_iterator() : fs::directory_iterator(copy.data() / "member/wal", error)) {
-    if (!error && file.path().extension() == ".wal") fs::copy(file, data / "member/wal", error);
-  }
   if (error) return absl::UnavailableError("cannot copy " + copy.data().string() + ": " + error.message());
-  return CommitWholeLog(data);
+  return CopyAsCommitted(copy.data(), data);
 }
 
 bool ReplaysLog(const SeedSource& source) {

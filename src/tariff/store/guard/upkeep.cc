@@ -1,5 +1,7 @@
 #include "tariff/store/guard/upkeep.h"
 
+#include <spdlog/spdlog.h>
+
 #include "tariff/store/guard/etcd_command.h"
 #include "tariff/store/schema.h"
 
@@ -11,8 +13,15 @@ constexpr int64_t kPeriodsToCompact = 3;
 
 }  // namespace
 
-Upkeep::Upkeep(const GuardOptions& options, Rpc& rpc)
-    : options_(options), rpc_(rpc), url_(UrlOf(options.listen, Port::kClient)) {}
+Upkeep::Upkeep(const GuardOptions& options)
+    : options_(options), rpc_(options.access), url_(UrlOf(options.listen, Port::kClient)) {}
+
+void Upkeep::Begin() {
+  if (round_.valid() && round_.wait_for(Duration(0)) != std::future_status::ready) return;
+  round_ = std::async(std::launch::async, [this] {
+    if (const absl::Status kept = Run(); !kept.ok()) spdlog::info("upkeep: {}", kept.ToString());
+  });
+}
 
 absl::Status Upkeep::Run() {
   const absl::StatusOr<etcd::StatusResponse> member = rpc_.Await(url_, kStatus, {});
@@ -41,9 +50,8 @@ absl::Status Upkeep::Lead(int64_t revision) {
   // One period behind, so that watches which are keeping up are not cancelled.
   const int64_t target = std::exchange(last_revision_, revision);
   if (target <= compacted_) return status;
-  // The guard waits for each call, and must soon notice if the quorum has gone.
   if (status.ok()) status = TrimHistory();
-  if (status.ok()) status = Compact(rpc_, url_, target, kPeriod);
+  if (status.ok()) status = Compact(rpc_, url_, target, kSlowCall);
   if (status.ok()) compacted_ = target;
   return status;
 }

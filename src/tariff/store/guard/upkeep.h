@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <string>
 
 #include "tariff/store/guard/options.h"
@@ -14,23 +15,28 @@ class Upkeep {
  public:
   static constexpr Duration kPeriod = std::chrono::seconds(2);
 
-  Upkeep(const GuardOptions& options, Rpc& rpc);
+  explicit Upkeep(const GuardOptions& options);
 
-  absl::Status Run();
+  // Starts a round, unless one is under way. It has a thread of its own, since its calls hang when the quorum
+  // goes, and the guard must then say so at once.
+  void Begin();
 
  private:
+  absl::Status Run();
   absl::Status Lead(int64_t revision);
   absl::Status TrimHistory();
   absl::Status TidyRoster();
 
   const GuardOptions& options_;
-  Rpc& rpc_;
+  Rpc rpc_;
   std::string url_;
   int64_t last_revision_ = 0;
   int64_t compacted_ = 0;
   int64_t seen_revision_ = 0;
   int64_t quiet_periods_ = 0;
   std::optional<Seat> removable_;
+  // Last, so that it is awaited first.
+  std::future<void> round_;
 };
 
 // Succeeds too if that revision is already compacted.

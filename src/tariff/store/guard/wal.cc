@@ -1,6 +1,7 @@
 #include "tariff/store/guard/wal.h"
 
 #include <endian.h>
+#include <fcntl.h>
 
 #include <algorithm>
 #include <cstring>
@@ -10,6 +11,8 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/disk/descriptor.h"
+#include "tariff/disk/files.h"
 #include "tariff/store/checksum.h"
 #include "tariff/wire/etcd.pb.h"
 
@@ -66,20 +69,19 @@ bool LooksTorn(std::string_view file, size_t at) {
   return end > file.size();
 }
 
-// Without the zeros that are reserved at its end, but for one sector.
-std::optional<std::string> ReadSegment(const fs::path& path) {
-  std::ifstream in(path, std::ios::binary);
+// Without the 64 MB that are only reserved, where the file system can tell.
+absl::StatusOr<std::string> ReadSegment(const fs::path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string bytes;
-  const std::string zeros(size_t{1} << 16, '\0');
-  size_t size = 0;
-  for (std::string block = zeros; in;) {
-    in.read(block.data(), std::ssize(block));
-    const std::string_view read(block.data(), in.gcount());
-    if (!zeros.starts_with(read)) bytes.append(size - bytes.size(), '\0').append(read);
-    size += read.size();
+  for (off_t data = 0; file && (data = lseek(file.get(), std::ssize(bytes), SEEK_DATA)) >= 0;) {
+    const off_t hole = lseek(file.get(), data, SEEK_HOLE);
+    if (hole <= data) break;
+    bytes.resize(hole);
+    errno = EIO;
+    if (pread(file.get(), &bytes[data], hole - data, data) != hole - data) break;
   }
-  if (!in.eof()) return std::nullopt;
-  return bytes.append(std::min(size - bytes.size(), kSector), '\0');
+  if (errno != ENXIO) return absl::ErrnoToStatus(errno, "cannot read " + path.string());
+  return bytes;
 }
 
 struct Log {
@@ -154,13 +156,18 @@ struct Log {
   }
 };
 
-// The last file may have just been begun; the one before it is full of entries.
-std::set<fs::path> LastSegments(const fs::path& data) {
+std::set<fs::path> Segments(const fs::path& data) {
   std::error_code error;
   std::set<fs::path> files;
   for (const auto& entry : fs::directory_iterator(data / "member/wal", error)) {
     if (entry.path().extension() == ".wal") files.insert(entry.path());
   }
+  return files;
+}
+
+// The last file may have just been begun; the one before it is full of entries.
+std::set<fs::path> LastSegments(const fs::path& data) {
+  std::set<fs::path> files = Segments(data);
   while (files.size() > 2) files.erase(files.begin());
   return files;
 }
@@ -184,8 +191,8 @@ LogEnd ReadLogEnd(const fs::path& data) {
   bool damaged = false;
   std::optional<LogEnd> tear;
   for (const fs::path& file : files) {
-    const std::optional<std::string> read = ReadSegment(file);
-    const std::string_view bytes = read ? std::string_view(*read) : "";
+    const std::string read = ReadSegment(file).value_or("");
+    const std::string_view bytes = read;
     log.size = 0;
     for (log.Follow(bytes); log.size == 0 || !IsBlank(bytes.substr(log.size)); log.Follow(bytes)) {
       if (file == *files.rbegin() && log.size > 0 && LooksTorn(bytes, log.size)) {
@@ -210,8 +217,14 @@ LogEnd ReadLogEnd(const fs::path& data) {
 
 bool LogHasEntries(const fs::path& data) { return ReadReplayable(data).End().index > 0; }
 
-absl::Status CommitWholeLog(const fs::path& data) {
-  Log log = ReadReplayable(data);
+absl::Status CopyAsCommitted(const fs::path& data, const fs::path& copy) {
+  for (const fs::path& file : Segments(data)) {
+    const absl::StatusOr<std::string> bytes = ReadSegment(file);
+    absl::Status copied =
+        bytes.ok() ? WriteFile(copy / "member/wal" / file.filename(), *bytes) : bytes.status();
+    if (!copied.ok()) return copied;
+  }
+  Log log = ReadReplayable(copy);
   if (log.member_id == 0) return absl::DataLossError("no log can be read in " + data.string());
 
   // A learner alone could not elect itself. For a voter, etcd ignores this.

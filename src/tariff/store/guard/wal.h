@@ -23,8 +23,9 @@ LogEnd ReadLogEnd(const std::filesystem::path& data);
 // Whether a running etcd has logged any entry, or a snapshot in their place.
 bool LogHasEntries(const std::filesystem::path& data);
 
-// Marks every entry as committed, and the member as a voter. `etcd --force-new-cluster` drops what this
-// member does not know to be committed, and that can include a write which the leader has acknowledged.
-absl::Status CommitWholeLog(const std::filesystem::path& data);
+// Copies the log into another data folder, with every entry marked as committed and the member as a voter.
+// `etcd --force-new-cluster` drops what this member does not know to be committed, and that can include a
+// write which the leader has acknowledged.
+absl::Status CopyAsCommitted(const std::filesystem::path& data, const std::filesystem::path& copy);
 
 }  // namespace tariff::store

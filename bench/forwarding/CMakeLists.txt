@@ -1,4 +1,4 @@
-foreach(tool IN ITEMS load backend)
+foreach(tool IN ITEMS load backend roofline)
   add_executable(rank-${tool} ${tool}.cc)
   set_target_properties(rank-${tool} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bench)
   target_link_libraries(rank-${tool} PRIVATE tariff_node fennel)

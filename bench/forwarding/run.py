@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import json
 import math
+import shutil
 import signal
 import statistics
 import subprocess
@@ -34,6 +35,8 @@ HAPROXY = """global
   nbthread {threads}
   maxconn 4000
   tune.h2.max-concurrent-streams 10000
+  tune.h2.initial-window-size 8388608
+  tune.bufsize {buffer}
 defaults
   mode http
   timeout connect 5s
@@ -62,9 +65,10 @@ def start_haproxy(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.Exi
         (fleet.folder / f"{name}.pem").write_text("".join(pair))
     config = fleet.folder / "haproxy.cfg"
     threads = math.ceil(flags.rate / HAPROXY_THREAD_RATE)
-    settings = HAPROXY.format(threads=threads, ip=fleet.ip, folder=fleet.folder, certs=fleet.certs)
+    settings = HAPROXY.format(threads=threads, ip=fleet.ip, folder=fleet.folder, certs=fleet.certs,
+                              buffer=flags.haproxy_buffer)
     config.write_text(settings + "".join(servers))
-    haproxy = popen(["/usr/sbin/haproxy", "-db", "-f", config])
+    haproxy = popen([shutil.which("haproxy") or "/usr/sbin/haproxy", "-db", "-f", config])
     for process in [*backends, haproxy]:
         stack.callback(process.kill)
     return {"haproxy": [haproxy.pid], "backends": [backend.pid for backend in backends]}
@@ -83,6 +87,10 @@ def restart_routers(fleet: Fleet, flags: argparse.Namespace) -> Pids:
 def cpu_us(pids: list[int]) -> float:
     threads = [thread for pid in pids for thread in Path(f"/proc/{pid}/task").iterdir()]
     return sum(int((thread / "schedstat").read_text().split()[0]) for thread in threads) / 1000
+
+
+def machine_ticks() -> list[int]:
+    return [int(ticks) for ticks in Path("/proc/stat").read_text().split()[1:9]]
 
 
 def measure(command: list[object], groups: Pids) -> dict[str, float]:
@@ -107,11 +115,13 @@ def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack
         measure([*to_proxy, "--rate", math.ceil(share * flags.rate)], {})
     cases = {"haproxy unary": (to_proxy, proxy), "tariff unary": (to_gateway, tariff),
              "tariff stream": ([*to_gateway, "--mode", "stream"], tariff)}
-    runs = defaultdict(list)
+    runs, ticks = defaultdict(list), machine_ticks()
     for _ in range(flags.repeats):
         for name, (command, groups) in cases.items():
             runs[name].append(measure([*command, "--rate", flags.rate], groups))
-    print("Microseconds of CPU a request, and of latency: median (worst) of the runs")
+    spent = [after - before for before, after in zip(ticks, machine_ticks())]
+    print("Microseconds of CPU a request, and of latency: median (worst) of the runs;",
+          f"{spent[-1] / sum(spent):.1%} of the machine's time was stolen")
     for name, rows in runs.items():
         columns = {key: [row[key] for row in rows] for key in rows[0]}
         print(f"{name:14}", ", ".join(f"{key} {statistics.median(values):.0f} ({max(values):.0f})"
@@ -133,6 +143,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--idle", action="store_true", help="make scoring all but free, to time the hops")
     parser.add_argument("--batch-us", type=int, help="of the gateway and the matchers")
+    parser.add_argument("--haproxy-buffer", type=int, default=16384, help="its tune.bufsize")
     flags = parser.parse_args()
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))

@@ -125,12 +125,14 @@ def measure(neighbour: Neighbour, folder: Path) -> str:
         next(steps, None)
         got = json.loads(bystander.communicate()[0])
         peak_kb = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{gateway.pid}/status").read_text())[0]
-    return (f"unanswered {got['sent'] - got['answered']} of {got['sent']}, p50 {got['p50_us'] / 1000:.1f} ms, "
-            f"p99 {got['p99_us'] / 1000:.1f} ms, gateway's peak {int(peak_kb) >> 10} MiB")
+    return (f"unanswered {got['sent'] - got['answered']} of {got['sent']}, "
+            f"p50 {got['p50_us'] / 1000:.1f} ms, p99 {got['p99_us'] / 1000:.1f} ms, "
+            f"gateway's peak {int(peak_kb) >> 10} MiB")
 
 
 def main() -> None:
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     neighbours = {one.__name__: one for one in (nobody, closing, flooding, deaf, uploading)}
     for name in sys.argv[1:] or neighbours:
         with tempfile.TemporaryDirectory() as folder:

@@ -22,7 +22,8 @@ double MicrosecondsOf(Step step) {
 }
 
 double Cipher(std::string payload) {
-  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> cipher(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  const std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> cipher(EVP_CIPHER_CTX_new(),
+                                                                               EVP_CIPHER_CTX_free);
   const std::array<unsigned char, 16> key{};
   EVP_EncryptInit_ex(cipher.get(), EVP_aes_128_gcm(), nullptr, key.data(), key.data());
   auto* bytes = reinterpret_cast<unsigned char*>(payload.data());
@@ -42,7 +43,8 @@ double Sockets(std::string payload) {
   SetSocketOption(sender.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   return MicrosecondsOf([&] {
     for (size_t done = 0; done < payload.size();) {
-      const ssize_t sent = std::max<ssize_t>(send(sender.get(), &payload[done], payload.size() - done, MSG_DONTWAIT), 0);
+      const ssize_t sent =
+          std::max<ssize_t>(send(sender.get(), &payload[done], payload.size() - done, MSG_DONTWAIT), 0);
       done += recv(receiver.get(), &payload[done], sent, MSG_WAITALL);
     }
   });
@@ -57,6 +59,7 @@ int main() {
     const std::string payload(kilobytes << 10, 'x');
     const double cipher = tariff::Cipher(payload);
     const double sockets = tariff::Sockets(payload);
-    std::cout << absl::StrFormat("%3d KiB %24.1f %20.1f %16.1f\n", kilobytes, cipher, sockets, cipher + sockets);
+    std::cout << absl::StrFormat("%3d KiB %24.1f %20.1f %16.1f\n", kilobytes, cipher, sockets,
+                                 cipher + sockets);
   }
 }

@@ -9,6 +9,8 @@
 namespace tariff {
 namespace {
 
+// A payload of this size travels in a frame of its own, so that no node parses or serializes it.
+constexpr size_t kDetachedBytes = 4 << 10;
 constexpr Duration kNewsPeriod = std::chrono::seconds(1);
 
 class FrameLink final : public Link, Stream::Handler {
@@ -24,7 +26,17 @@ class FrameLink final : public Link, Stream::Handler {
       board_.roll().SetOwnName(message.hello().name());
       SendNotice("");
     }
+    if (message.work().request().payload().size() < kDetachedBytes) {
+      return AppendFrame(stream_->Output(), kMessageFrame, message);
+    }
+    // The payload is sealed from where it lies, and is back in the message before anyone looks.
+    std::string& held =
+        *const_cast<wire::Message&>(message).mutable_work()->mutable_request()->mutable_payload();
+    std::string payload = std::exchange(held, {});
+    AppendFrameHeader(stream_->Output(), kPayloadFrame, payload.size());
+    stream_->Write(payload);
     AppendFrame(stream_->Output(), kMessageFrame, message);
+    held = std::move(payload);
   }
 
   void SendState(const SnapshotPtr& snapshot) override {
@@ -61,6 +73,10 @@ class FrameLink final : public Link, Stream::Handler {
 
   void Deliver(Time now, uint8_t type, std::string_view body) {
     if (type == kNoticeFrame) return OnNotice(now, body);
+    if (type == kPayloadFrame) {
+      payload_ = deframer_.Take(body);
+      return;
+    }
     ++frames_read_;
     if (type == kStateFrame || type == kSliceFrame) {
       absl::StatusOr<SnapshotPtr> snapshot = ReadState(type, body, kMaxFrameBytes);
@@ -71,6 +87,10 @@ class FrameLink final : public Link, Stream::Handler {
     wire::Message message;
     if (!message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
       return OnEnd(now, "malformed message");
+    }
+    if (!payload_.empty()) {
+      if (!message.has_work()) return OnEnd(now, "a payload without a request");
+      message.mutable_work()->mutable_request()->set_payload(std::exchange(payload_, {}));
     }
     if (message.has_hello()) {
       greeted_ = message.hello().name().substr(0, 100);
@@ -134,6 +154,7 @@ class FrameLink final : public Link, Stream::Handler {
   bool from_host_ = false;
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
+  std::string payload_;
   uint64_t frames_read_ = 0;
   // The name in the peer's hello.
   std::string greeted_;

@@ -15,6 +15,8 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 // A frame's type byte. Its upper half is the version of the framing. state_frames.h has two more.
 inline constexpr uint8_t kMessageFrame = 0x10;
 inline constexpr uint8_t kNoticeFrame = 0x13;
+// The payload of the request in the next message.
+inline constexpr uint8_t kPayloadFrame = 0x14;
 
 Switchboard::Dialler FrameDialler(StreamOptions options);
 

@@ -14,6 +14,8 @@ namespace tariff {
 // Links and gRPC frame their messages alike: a type byte, a big-endian 32-bit length, and that many bytes.
 void AppendFrame(std::string& out, uint8_t type, std::string_view body);
 void AppendFrame(std::string& out, uint8_t type, const google::protobuf::MessageLite& body);
+// For a body that the caller appends itself.
+void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size);
 
 // Finds the frames in bytes that arrive in any pieces. It copies only those that are split.
 class Deframer {
@@ -26,14 +28,22 @@ class Deframer {
   // ResourceExhausted as soon as a header states too large a body. After that, or after `on_frame` says to
   // stop, it must not be fed again.
   absl::Status Feed(std::string_view bytes, OnFrame on_frame);
+  // From inside `on_frame`: the body as a string, which is no further copy if the frame was split.
+  std::string Take(std::string_view body) {
+    return body.data() == body_.data() ? std::move(body_) : std::string(body);
+  }
   // The memory that it holds for an unfinished frame.
-  size_t held() const { return partial_.empty() ? 0 : partial_.capacity(); }
+  size_t held() const { return header_.empty() ? 0 : body_.capacity(); }
   // Frees that. It must not be fed again.
-  void Abandon() { std::string().swap(partial_); }
+  void Abandon() {
+    header_.clear();
+    std::string().swap(body_);
+  }
 
  private:
   size_t max_body_;
-  std::string partial_;
+  std::string header_;
+  std::string body_;
 };
 
 }  // namespace tariff

@@ -106,7 +106,7 @@ class TcpStream final : public Stream {
     if (events == EPOLLOUT && undelivered_.empty()) return;
     const std::weak_ptr alive = alive_;
     read_until_ = Now() + loop_.quantum();
-    slice_ = kFirstSliceBytes;
+    slice_ = 0;
     const bool resumed = !undelivered_.empty();
     if (resumed) Deliver(loop_.Tick(), std::exchange(undelivered_, {}), alive);
     if (!alive.expired() && (!resumed || Now() < read_until_)) Read(alive);
@@ -132,10 +132,12 @@ class TcpStream final : public Stream {
   // up the rest wait.
   void Deliver(Time now, std::string_view bytes, const std::weak_ptr<bool>& alive) {
     if (!options_.caller) return handler_->OnBytes(now, bytes);
-    while (!bytes.empty() && undelivered_.empty() && (slice_ == kFirstSliceBytes || Now() < read_until_)) {
+    while (!bytes.empty() && undelivered_.empty()) {
+      const Duration left = read_until_ - Now();
+      if (slice_ > 0 && left <= Duration::zero()) break;
+      slice_ = std::clamp(left > loop_.quantum() * 3 / 4 ? 2 * slice_ : slice_, kFirstSliceBytes, kReadBytes);
       const std::string_view slice = bytes.substr(0, slice_);
       bytes.remove_prefix(slice.size());
-      slice_ = std::min(2 * slice_, kReadBytes);
       handler_->OnBytes(now, slice);
       if (alive.expired()) return;
     }

@@ -171,7 +171,7 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
   const Duration time_left = request.due - now;
   Gateway* next = request.attempts.empty() ? gateways_.Next(now, time_left, rhythm()) : nullptr;
-  if (next != nullptr && Admits(request, *next)) return next;
+  if (next != nullptr && !network_.BackedUp(next->link) && Admits(request, *next)) return next;
   // A gateway tries other cells and regions itself, so only its own trouble is worth another gateway.
   const bool fleet_is_full =
       request.reason == v1::Refusal::OVER_HARD_LIMIT || request.reason == v1::Refusal::OVERLOADED;
@@ -180,6 +180,11 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   bool shed = false;
   Gateway* best = gateways_.Best(now, time_left, rhythm(), [&](const Gateway& gateway) {
     if (!dispatcher_.MayTry(now, request, gateway)) return false;
+    if (network_.BackedUp(gateway.link)) {
+      // A burst waits for room. In a lasting overload, what is sent must still have most of its time.
+      shed = shed || time_left < request.allowed * 3 / 4;
+      return false;
+    }
     shed = shed || !Admits(request, gateway);
     return Admits(request, gateway);
   });

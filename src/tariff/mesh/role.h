@@ -34,6 +34,8 @@ class Network {
   virtual void Send(LinkId link, wire::Message&& message) = 0;
   // For a message that may have to be sent again.
   virtual void SendCopy(LinkId link, const wire::Message& message) { Send(link, wire::Message(message)); }
+  // Whether megabytes already wait to be sent on it, so that more would only grow stale.
+  virtual bool BackedUp(LinkId /*link*/) const { return false; }
   virtual void SendState(LinkId link, const SnapshotPtr& snapshot) = 0;
   // Nothing more is heard of the link, not even OnClose.
   virtual void Close(LinkId link) = 0;

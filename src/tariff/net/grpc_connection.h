@@ -34,6 +34,8 @@ class GrpcCall {
   // Follows what was written. A server ends the call with `status`; a client only stops sending.
   void Finish(absl::Status status = absl::OkStatus());
   void Cancel();
+  // Bytes that were written, and wait for the other end or the socket.
+  size_t queued() const { return output_.size(); }
 
  protected:
   // At a server, the call has arrived. At a client that dialled for it, the server has spoken.

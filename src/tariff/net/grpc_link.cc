@@ -203,6 +203,7 @@ class DialledCall final : public GrpcCall, public Link {
     if (message.has_call()) Write(message.call());
   }
 
+  size_t Unsent() const override { return queued(); }
   void Close() override { connection_.reset(); }
 
  private:

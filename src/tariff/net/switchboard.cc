@@ -27,6 +27,13 @@ void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
   if (const auto found = links_.find(link); found != links_.end()) found->second->Send(message);
 }
 
+bool Switchboard::BackedUp(LinkId link) const {
+  // What the fastest link carries in a pulse, which is how often a waiting request asks again.
+  constexpr size_t kBackedUpBytes = 8 << 20;
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second->Unsent() >= kBackedUpBytes;
+}
+
 void Switchboard::Deliver(Time now, LinkId link, wire::Message&& message) {
   loop_.turns().CountMessage();
   role_->OnMessage(now, link, std::move(message));

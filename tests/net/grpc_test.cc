@@ -109,7 +109,9 @@ TEST_F(GrpcTest, AStreamCarriesMoreThanItsWindowAndOutlastsADrain) {
     *message.mutable_call() = Request(id, 60'000);
     caller.board.Send(link, std::move(message));
   }
+  EXPECT_TRUE(caller.board.BackedUp(link));
   ASSERT_TRUE(RunUntil([&] { return caller.messages.size() == 400; }));
+  EXPECT_FALSE(caller.board.BackedUp(link));
   EXPECT_EQ(caller.messages.back().response().request_id(), 199);
   caller.board.Close(link);
   EXPECT_TRUE(RunUntil([&] { return gateway_.closed.size() == 1 && front_->connections() == 0; }));

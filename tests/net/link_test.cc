@@ -1,4 +1,5 @@
 #include <fstream>
+#include <random>
 #include <thread>
 
 #include "net/harness.h"
@@ -71,6 +72,22 @@ TEST_F(LinkTest, CarriesMessagesOfAnySizeInOrderBothWays) {
   for (uint64_t id = 0; id < 1000; ++id) {
     ASSERT_EQ(host_.messages[id].SerializeAsString(), Work(id, size(id)).SerializeAsString()) << id;
   }
+}
+
+TEST_F(LinkTest, AHeldRequestKeepsItsPayloadAndCanBeSentAgain) {
+  const LinkId link = Connect();
+  std::mt19937 random(1);
+  std::vector<wire::Message> held;
+  for (uint64_t id = 0; id < 100; ++id) {
+    std::string& payload = *held.emplace_back(Work(id)).mutable_work()->mutable_request()->mutable_payload();
+    std::generate_n(std::back_inserter(payload), random() % (id % 2 == 0 ? 8000 : 70'000), std::ref(random));
+    for (int copy = 0; copy < 2; ++copy) host_.board.SendCopy(link, held.back());
+  }
+  ASSERT_TRUE(RunUntil([&] { return server_.messages.size() == 200; }));
+  for (size_t at = 0; at < 200; ++at) {
+    ASSERT_EQ(server_.messages[at].SerializeAsString(), held[at / 2].SerializeAsString()) << at;
+  }
+  EXPECT_GT(held[1].work().request().payload().size() + held[3].work().request().payload().size(), 8000);
 }
 
 TEST_F(LinkTest, CloseSendsWhatWasWrittenAndTellsOnlyTheOtherEnd) {

@@ -7,8 +7,8 @@
 namespace tariff {
 namespace {
 
-// What an idle connection takes.
-constexpr size_t kConnectionBytes = 32 << 10;
+// An idle connection takes 44 KiB with TLS, and 17 without.
+constexpr size_t kConnectionBytes = 48 << 10;
 
 }  // namespace
 

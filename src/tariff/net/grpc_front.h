@@ -12,7 +12,7 @@
 
 namespace tariff {
 
-inline constexpr size_t kDefaultCallerMemoryMb = 1024;
+inline constexpr size_t kDefaultCallerMemoryMb = 1536;
 
 // Serves the public API for the role on a switchboard, within one cap on the memory that callers take:
 //

@@ -189,22 +189,30 @@ TEST_F(LinkTest, AMalformedFrameClosesOnlyItsLink) {
   EXPECT_TRUE(RunUntil([&] { return server_.messages.size() == 1; }));
 }
 
-TEST_F(LinkTest, LimitsConnectionsAndHandshakes) {
-  for (const bool verified : {true, false}) {
-    const std::string address =
-        Listen("router", {Kind::kHost}, {.connections = verified ? 1U : 9U, .handshakes = 1});
-    auto first = std::make_unique<RawPeer>(loop_, address, verified ? as_host_ : StreamOptions{});
-    ASSERT_TRUE(RunUntil([&] { return first->ready && server_.board.size() == 1; }));
-    const RawPeer second(loop_, address, as_host_);
-    ASSERT_TRUE(RunUntil([&] { return second.ended.has_value(); }));
-    EXPECT_FALSE(second.ready);
-    first.reset();
-    ASSERT_TRUE(RunUntil([&] { return server_.board.size() == 0; }));
-    first = std::make_unique<RawPeer>(loop_, address, as_host_);
-    ASSERT_TRUE(RunUntil([&] { return first->ready; }));
-    first.reset();
-    ASSERT_TRUE(RunUntil([&] { return server_.board.size() == 0; }));
-  }
+TEST_F(LinkTest, LimitsConnections) {
+  const std::string address = Listen("router", {Kind::kHost}, {.connections = 1});
+  auto first = std::make_unique<RawPeer>(loop_, address, as_host_);
+  ASSERT_TRUE(RunUntil([&] { return first->ready && server_.board.size() == 1; }));
+  const RawPeer second(loop_, address, as_host_);
+  ASSERT_TRUE(RunUntil([&] { return second.ended.has_value(); }));
+  EXPECT_FALSE(second.ready);
+  first.reset();
+  ASSERT_TRUE(RunUntil([&] { return server_.board.size() == 0; }));
+  first = std::make_unique<RawPeer>(loop_, address, as_host_);
+  EXPECT_TRUE(RunUntil([&] { return first->ready; }));
+}
+
+TEST_F(LinkTest, AtTheLimitOfHandshakesAnIdleOneMakesRoom) {
+  const std::string address = Listen("router", {Kind::kHost}, {.handshakes = 1});
+  const RawPeer verified(loop_, address, as_host_);
+  ASSERT_TRUE(RunUntil([&] { return server_.opened.size() == 1; }));
+  const RawPeer idle(loop_, address, {});
+  ASSERT_TRUE(RunUntil([&] { return server_.board.size() == 2; }));
+  const RawPeer newcomer(loop_, address, as_host_);
+  ASSERT_TRUE(RunUntil([&] { return server_.opened.size() == 2 || newcomer.ended; }));
+  EXPECT_FALSE(newcomer.ended || verified.ended);
+  EXPECT_EQ(server_.board.size(), 2);
+  EXPECT_TRUE(RunUntil([&] { return idle.ended.has_value(); }));
 }
 
 TEST_F(LinkTest, AttemptsThatWereGivenUpDuringAPauseCostNoHandshake) {

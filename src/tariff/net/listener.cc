@@ -95,15 +95,29 @@ void Listener::AcceptSome(Watch& port) {
     }
     // After a pause the queue is full of attempts that were given up, and the live ones are behind them.
     if (options_.tls && HasHungUp(socket.get())) continue;
-    if (Holders(open_) < limits_.connections && Holders(unverified_) < limits_.handshakes) {
-      accept_(
-          Stream::Adopt(loop_, std::move(socket), peer.address().to_string(), options_, open_, unverified_));
-      ++accepted;
+    if (Holders(open_) >= limits_.connections) {
+      WarnRarely(absl::StrCat(address_, " refuses connections past its limit of ", limits_.connections));
       continue;
     }
-    WarnRarely(absl::StrCat(address_, " refuses connections past its limit of ", limits_.connections,
-                            ", or of ", limits_.handshakes, " handshakes"));
+    Stream::Ticket unverified = AwaitHandshake(socket.get());
+    accept_(Stream::Adopt(loop_, std::move(socket), peer.address().to_string(), options_, open_,
+                          std::move(unverified)));
+    ++accepted;
   }
+}
+
+Stream::Ticket Listener::AwaitHandshake(int socket) {
+  if (unverified_.size() >= limits_.handshakes)
+    std::erase_if(unverified_, [](auto& one) { return one.expired(); });
+  if (unverified_.size() >= limits_.handshakes) {
+    WarnRarely(
+        absl::StrCat(address_, " closes the oldest of ", limits_.handshakes, " unfinished handshakes"));
+    shutdown(*unverified_.front().lock(), SHUT_RDWR);
+    unverified_.pop_front();
+  }
+  auto ticket = std::make_shared<int>(socket);
+  unverified_.push_back(ticket);
+  return ticket;
 }
 
 }  // namespace tariff

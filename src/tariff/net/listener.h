@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -12,11 +13,11 @@ namespace tariff {
 
 struct ListenLimits {
   size_t connections = 16'384;
-  // Connections whose peer is not yet verified.
+  // Connections whose peer is not yet verified. Past this the oldest is closed, so idle ones keep nobody out.
   size_t handshakes = 1024;
 };
 
-// Accepts streams until it is dropped. Connections past a limit are closed at once.
+// Accepts streams until it is dropped. Connections past the limit are closed at once.
 class Listener {
  public:
   using Accept = std::function<void(std::unique_ptr<Stream>)>;
@@ -31,6 +32,7 @@ class Listener {
  private:
   Listener(Loop& loop, StreamOptions options, Accept accept, ListenLimits limits);
   void AcceptSome(Watch& port);
+  Stream::Ticket AwaitHandshake(int socket);
 
   Loop& loop_;
   const StreamOptions options_;
@@ -40,7 +42,8 @@ class Listener {
   std::vector<std::unique_ptr<Watch>> ports_;
   Timer resume_;
   const Stream::Ticket open_ = std::make_shared<bool>();
-  const Stream::Ticket unverified_ = std::make_shared<bool>();
+  // Oldest first, each the number of its socket.
+  std::deque<std::weak_ptr<int>> unverified_;
 };
 
 }  // namespace tariff

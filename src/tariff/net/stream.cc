@@ -251,6 +251,7 @@ class TcpStream final : public Stream {
     alive_.reset();
     timeout_.Cancel();
     connector_.reset();
+    unverified_.reset();
     socket_.reset();
     handler_->OnEnd(loop_.Tick(), why);
   }

@@ -48,7 +48,8 @@ class Stream {
 
   // `address` is HOST:PORT or unix:PATH.
   static std::unique_ptr<Stream> Dial(Loop& loop, const std::string& address, const StreamOptions& options);
-  // Takes a socket that was accepted. It holds one ticket for life, and one until the peer is verified.
+  // Takes a socket that was accepted. It holds one ticket for life, and one until the peer is verified or
+  // the socket is closed.
   static std::unique_ptr<Stream> Adopt(Loop& loop, Descriptor socket, const std::string& address,
                                        const StreamOptions& options, Ticket open, Ticket unverified);
 

@@ -95,9 +95,9 @@ struct Allocator {
 std::vector<Allocator> Allocators() {
   return {
       {kOwnAllocator, "", {}, [](const Settings&) { return Parts{}; }},
-      {"simple", "[:BACKLOG[:GAIN[:SLOPE]]]", {0.35, 8, 1}, Simple},
+      {"simple", "[:BACKLOG[:GAIN[:SLOPE]]]", {0.3, 8, 1}, Simple},
       {"fixed", "[:UTILISATION]", {1.2}, Fixed},
-      {"brownout", "[:LATENCY]", {0.9}, Brownout},
+      {"brownout", "[:LATENCY]", {0.85}, Brownout},
       {"dcaf", "[:UTILISATION[:LATENCY]]", {1.0, 0.9}, Dcaf<rivals::DcafCosts::kOwn>},
       {"dcaf-mean-cost", "[:UTILISATION[:LATENCY]]", {1.05, 0.9}, Dcaf<rivals::DcafCosts::kMean>},
       {"naive", "[:SHIFT]", {0.2}, Naive},

@@ -21,6 +21,11 @@ void AddCerts(CLI::App& app) {
       ->type_name("NAME,...")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command
+      .add_option("--callers", options->callers, "Services that get a client's credential in their own name")
+      ->type_name("NAME,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   OnRun(command, [=] {
     const absl::StatusOr<std::vector<std::string>> made = MakeCertificates(*folder, *options);
     if (made.ok())

@@ -181,7 +181,7 @@ TEST_F(Rule, NeighboursOfASilentPeerAreDoubtedSoAnotherRegionWins) {
   AddPeer(1, 40ms);
   Request();
   Wait(51ms);
-  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "50 probe a", "50 probe b", "50 send 1 c"));
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "50 probe a", "50 probe b", "50 send 1 c", "50 warn 1"));
 }
 
 TEST_F(Rule, FromAfarTheHedgeGoesBeforeTheTimeout) {
@@ -274,10 +274,10 @@ TEST_F(HostRule, AHostThatPulsesAndIsLateIsHedgedAfterAThirdOfTheTime) {
     Wait(10ms);
     Pulse(a);
   }
-  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "57 send 1 b"));
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "57 send 1 b", "57 warn 1"));
 }
 
-TEST_F(HostRule, AFailingRankerIsEjectedForLongerEachTimeUnlessItIsTheLast) {
+TEST_F(HostRule, AFailingRankerIsEjectedForLongerEachTimeWhileHalfRemain) {
   Upstream& a = AddPeer();
   Upstream& b = AddPeer();
   for (const Duration length : {30ms, 60ms, 120ms}) {

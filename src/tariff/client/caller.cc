@@ -173,10 +173,9 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   Gateway* next = request.attempts.empty() ? gateways_.Next(now, time_left, rhythm()) : nullptr;
   if (next != nullptr && !network_.BackedUp(next->link) && Admits(request, *next)) return next;
   // A gateway tries other cells and regions itself, so only its own trouble is worth another gateway.
-  const bool fleet_is_full =
-      request.reason == v1::Refusal::OVER_HARD_LIMIT || request.reason == v1::Refusal::OVERLOADED;
   const bool cut_off = request.held.refusal().gateway_cut_off() && request.attempts.size() == 1;
-  if ((fleet_is_full || request.reason == v1::Refusal::RANKER_FAILED) && !cut_off) return nullptr;
+  const bool its_own = cut_off || MayPass(request.reason) || request.reason == v1::Refusal::TOO_MANY_REQUESTS;
+  if (!its_own) return nullptr;
   bool shed = false;
   Gateway* best = gateways_.Best(now, time_left, rhythm(), [&](const Gateway& gateway) {
     if (!dispatcher_.MayTry(now, request, gateway)) return false;

@@ -10,10 +10,11 @@ Call& Calls::Open(Time now, Time due, const Addressee& caller) {
   return call;
 }
 
-void Calls::Start(Time now, Call& call) {
-  const float value = call.message.work().value();
-  ranks_.Add(value);
-  if (now < pressed_until_) call.rank = ranks_.Of(value);
+void Calls::Start(Time now, Call& call, const std::string& caller) {
+  wire::Work& work = *call.message.mutable_work();
+  std::string tenant = standings_.TenantOf(caller, work.request().surface());
+  call.rank = standings_.Add(tenant, work.value(), now < pressed_until_);
+  if (!tenant.empty()) work.set_tenant(std::move(tenant));
   call.waits = call.waits && !cells(now).LongEmpty(now);
   // No reply will tell of so long a wait.
   if (call.waited > deadline() / 2) NoteTransit(now, cells(now).home(), call.waited);
@@ -37,6 +38,7 @@ Peer* Calls::ByPlan(Time now, Call& call) {
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Call&>(request);
+  if (call.reason == v1::Refusal::OVER_SHARE) return nullptr;
   const Duration time_left = call.due - now;
   CellMap& map = cells(now);
   Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;
@@ -47,7 +49,7 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   Peer* best = map.Best(time_left, [&](const Peer& matcher) {
     if (!dispatcher_.MayTry(now, call, matcher)) return false;
     // One full cell has refused it, and the next would too.
-    if (call.reason == v1::Refusal::OVER_HARD_LIMIT && CellMap::Wait(matcher) > deadline() / 2) return false;
+    if (IsFull(call.reason) && CellMap::Wait(matcher) > deadline() / 2) return false;
     shed = shed || !Admits(now, call, matcher.region);
     return Admits(now, call, matcher.region);
   });

@@ -7,10 +7,10 @@
 #include "tariff/gateway/cell_map.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/gateway/pressure.h"
+#include "tariff/gateway/standings.h"
 #include "tariff/gateway/streams.h"
 #include "tariff/gateway/tally.h"
 #include "tariff/mesh/dispatcher.h"
-#include "tariff/mesh/value_ranks.h"
 
 namespace tariff {
 
@@ -45,15 +45,19 @@ class Calls final : private Dispatcher::Hop {
 
   // The parts outlive it.
   Calls(Parts parts, std::string region, uint64_t seed)
-      : parts_(parts), region_(std::move(region)), ranks_(seed) {}
+      : parts_(parts), region_(std::move(region)), standings_(seed) {}
 
+  void Adopt(const Snapshot& snapshot) {
+    dispatcher_.SetDeadline(snapshot.deadline());
+    standings_.Adopt(snapshot.policy());
+  }
   Dispatcher& dispatcher() { return dispatcher_; }
   const Dispatcher& dispatcher() const { return dispatcher_; }
   size_t size() const { return dispatcher_.requests().size(); }
 
   // Start, Reject or the dispatcher's Finish must follow.
   Call& Open(Time now, Time due, const Addressee& caller);
-  void Start(Time now, Call& call);
+  void Start(Time now, Call& call, const std::string& caller);
   void Reject(Time now, Call& call, std::string error);
   // Ends a call that was a report of outcomes.
   void Confirm(Time now, Call& call, v1::Reported reported);
@@ -92,7 +96,7 @@ class Calls final : private Dispatcher::Hop {
   Parts parts_;
   std::string region_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
-  ValueRanks ranks_;
+  Standings standings_;
   std::array<Pressure, kMaxRegions> pressures_;
   Time pressed_until_ = kLongAgo;
 };

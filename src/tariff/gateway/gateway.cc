@@ -81,7 +81,7 @@ class Gateway final : public RouterRole {
   }
   void OnTick(Time now) override;
 
-  void OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request);
+  void OnRequest(Time now, LinkId link, const std::string& caller, std::unique_ptr<v1::RankRequest> request);
   void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
   void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
   void Relink(Time now);
@@ -113,7 +113,7 @@ void Gateway::OnVersion(Time now) {
   home_ = snapshot()->FindRegion(config_.region);
   deadline_ = snapshot()->deadline();
   streams_.SetDeadline(deadline_);
-  calls_.dispatcher().SetDeadline(deadline_);
+  calls_.Adopt(*snapshot());
   estimator_.Adopt(snapshot());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
@@ -165,15 +165,17 @@ void Gateway::Announce(Time now) {
                           .shed_share = calls_.Shed(now)});
 }
 
-void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& /*caller*/, wire::Message&& message) {
+void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) {
   if (!message.has_call()) return Drop(now, link);
   const v1::RankRequest& request = message.call();
-  if (!request.ping()) return OnRequest(now, link, std::unique_ptr<v1::RankRequest>(message.release_call()));
+  if (!request.ping())
+    return OnRequest(now, link, caller.name, std::unique_ptr<v1::RankRequest>(message.release_call()));
   if (!request.cancel()) return OnPing(now, link, request);
   if (const std::optional<uint64_t> call = streams_.CallOf(link, request.tag())) calls_.Cancel(now, *call);
 }
 
-void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> request) {
+void Gateway::OnRequest(Time now, LinkId link, const std::string& caller,
+                        std::unique_ptr<v1::RankRequest> request) {
   const Duration given =
       request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline_;
   const Duration waited = streams_.OnRequest(now, link, *request);
@@ -216,7 +218,7 @@ void Gateway::OnRequest(Time now, LinkId link, std::unique_ptr<v1::RankRequest> 
   work.set_id(call.id);
   work.set_entry_region(*home_);
   work.set_entry_time_left_us((call.due - now).count());
-  calls_.Start(now, call);
+  calls_.Start(now, call, caller);
 }
 
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {

@@ -314,6 +314,7 @@ void Matcher::OnTick(Time now) {
     if (snapshot()) {
       roster_.Survey();
       trader_.Survey(roster_.views());
+      orders_.Survey(now);
       if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_)) SendReport(now);
     }
     surveyed_at_ = now;

@@ -22,6 +22,14 @@ void Orders::Adopt(const Snapshot& snapshot, std::optional<int> cell) {
   longest_deadline_ = std::max(longest_deadline_, snapshot.deadline());
 }
 
+void Orders::Survey(Time now) {
+  float lanes = 0;
+  for (const PoolView& pool : roster_.views()) {
+    for (const HostView& host : pool.hosts) lanes += host.usable ? host.rate : 0;
+  }
+  shares_.Survey(now, *mesh_.snapshot(), lanes, crowded_);
+}
+
 Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trusted) {
   const wire::Work& work = message.work();
   const Duration waited = std::min(gateway.clock.Observe(now, work.sent_us()), longest_deadline_);
@@ -49,13 +57,19 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
 
 void Orders::Start(Time now, Order& order) {
   const float value = order.message.work().value();
+  const TenantShares::Verdict verdict = shares_.Judge(now, order.message.work().tenant(), value);
+  if (verdict == TenantShares::Verdict::kBaselineOnly) order.message.mutable_work()->set_baseline_only(true);
+  if (verdict == TenantShares::Verdict::kRefused) {
+    order.reason = v1::Refusal::OVER_SHARE;
+    return dispatcher_.Finish(now, order);
+  }
   if (!order.may_bounce) ranks_.Add(value);
   // The price of a place in the queue rises with its length, so an overload refuses the least worth first.
   const auto outbid = [&] {
     const float longest = std::lerp(kShortestQueue, kLongestQueue, ranks_.Of(value));
     return Millis(roster_.ShortestWait(now)) > longest * Millis(dispatcher_.deadline());
   };
-  if (!crowded_ || !(order.may_bounce || (now < full_until_ && outbid())))
+  if (!crowded_ || !(order.may_bounce || (now < full_until_ && AtLimit(now) && outbid())))
     return dispatcher_.Start(now, order);
   if (!order.may_bounce) full_until_ = now + kWindow;
   order.reason = v1::Refusal::OVER_HARD_LIMIT;
@@ -97,7 +111,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
       return dispatcher_.MayTry(now, order, host) && (doubtful || host.probed_at == kNever);
     }));
   }
-  if (!trade && crowded_ && roster_.usable() > 0 && !order.Has(Attempt::State::kEnded)) {
+  if (!trade && AtLimit(now) && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
     if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(dispatcher_.deadline()))
       full_until_ = now + kWindow;
@@ -113,6 +127,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const Match& match = order.trade.match;
   order.matched_at = now;
   roster_.Charge(now, match, host.sent);
+  shares_.Charge(order.message.work().tenant(), match.cost);
 
   wire::Work& work = *order.message.mutable_work();
   work.set_time_left_us(
@@ -173,6 +188,7 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
+  answered_at_ = now;
   if (reply.has_answer()) books_.OnAnswer(now, *order, reply);
   reply.clear_load();
   reply.set_transit_us(transit.count());

@@ -7,6 +7,7 @@
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
+#include "tariff/matcher/tenant_shares.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/value_ranks.h"
 
@@ -21,6 +22,8 @@ class Orders final : private Dispatcher::Hop {
 
   // `cell` is empty if it has left the policy.
   void Adopt(const Snapshot& snapshot, std::optional<int> cell);
+  // A few times a second.
+  void Survey(Time now);
   Dispatcher& dispatcher() { return dispatcher_; }
   const Dispatcher& dispatcher() const { return dispatcher_; }
   // Of any version so far.
@@ -60,6 +63,8 @@ class Orders final : private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), false); }
 
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools);
+  // Crowded hosts that answer nothing are stuck instead.
+  bool AtLimit(Time now) const { return crowded_ && now < answered_at_ + rhythm().patience; }
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
 
@@ -72,6 +77,7 @@ class Orders final : private Dispatcher::Hop {
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
   ValueRanks ranks_;
   Packer packer_;
+  TenantShares shares_;
   bool in_policy_ = false;
   Duration longest_deadline_{};
   bool crowded_ = false;
@@ -79,6 +85,7 @@ class Orders final : private Dispatcher::Hop {
   Time full_until_ = kLongAgo;
   // The share of recent replies in which a host said so.
   float short_of_cores_ = 0;
+  Time answered_at_ = kLongAgo;
   Lag input_lag_;
   Time pulse_at_ = kNever;
 };

@@ -70,7 +70,7 @@ void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration trans
 
 void Dispatcher::OnFailure(Time now, Upstream& peer) {
   const auto healthy = std::ranges::count_if(peers_, [&](const Upstream* one) { return !one->Ejected(now); });
-  if (peer.Ejected(now) || healthy <= 1) return;
+  if (peer.Ejected(now) || 2 * healthy <= std::ssize(peers_) + 1) return;
   if (now > peer.ejected_until + kWindow) peer.failures = 0;
   peer.ejected_until = now + std::min(rhythm_.patience * (1 << peer.failures), kWindow);
   peer.failures = std::min(peer.failures + 1, kMostDoublings);
@@ -236,8 +236,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request) {
     if (may_answer) budget_.Spend();
     return;
   }
-  const bool may_pass = request.reason == v1::Refusal::NO_TIME || request.reason == v1::Refusal::NO_HOST;
-  if (!may_answer && !(request.waits && may_pass)) return Finish(now, request);
+  if (!may_answer && !(request.waits && MayPass(request.reason))) return Finish(now, request);
   requests_.SetResend(request, now + rhythm_.pulse);
   if (!std::exchange(request.warned, true)) hop_.Warn(now, request);
 }
@@ -259,11 +258,10 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (sent) budget_.Spend();
   if (sent && peer.silent()) ++peer.resends;
   if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
+  if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.
-  const Upstream& next = *Find(Awaited(request)->link);
-  const bool risky = next.probed_at != kNever && request.due - now - next.way() - Timeout() < deadline_ / 2;
-  if ((sent ? risky : affords || peer.silent()) && !std::exchange(request.warned, true))
-    hop_.Warn(now, request);
+  const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout();
+  if ((!sent || afterwards < deadline_ / 2) && !std::exchange(request.warned, true)) hop_.Warn(now, request);
 }
 
 OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {

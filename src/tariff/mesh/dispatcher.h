@@ -59,7 +59,7 @@ class Dispatcher {
   // Comes with every message, after the peer's clock has observed it. `read` counts the requests that it has
   // read, and `transit` is how long the message and its cause lay unread further down.
   void OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit = {});
-  // Ejects a peer whose ranker has failed, for longer each time, unless it is the last.
+  // Ejects a host that has failed or been late, for longer each time, as long as half remain.
   void OnFailure(Time now, Upstream& peer);
   // Asks those for a sign of life that have not spoken since then.
   void Probe(Time now, int zone, Time quiet_since);

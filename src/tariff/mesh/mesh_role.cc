@@ -150,9 +150,13 @@ void MeshRole::OnHello(Time now, Link& link, wire::Hello&& hello) {
 
 void MeshRole::Admit(Time now, Link& link) {
   Peer& peer = link.peer;
+  if (peer.hello.protocol() != kProtocol) {
+    return Refuse(now, peer.link,
+                  absl::StrCat("it speaks protocol ", peer.hello.protocol(), ", and this node ", kProtocol,
+                               "; the changelog says how to upgrade"));
+  }
   if (RefuseStranger(now, peer.link, peer.hello.fleet())) return;
-  if (peer.hello.protocol() != kProtocol || !MayActAs(peer.credential.kind, peer.hello.kind()) ||
-      !OnPeerUp(now, peer)) {
+  if (!MayActAs(peer.credential.kind, peer.hello.kind()) || !OnPeerUp(now, peer)) {
     return Drop(now, peer.link);
   }
   link.up = true;

@@ -51,7 +51,7 @@ struct Upstream {
   Time silent_since = kNever;
   // What the retry budget has paid for that silence.
   int resends = 0;
-  // Its ranker has failed this often of late, so it is ejected until then.
+  // It has failed or been late this often in a row, so it is ejected until then.
   int failures = 0;
   Time ejected_until = kLongAgo;
 

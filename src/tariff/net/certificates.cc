@@ -47,16 +47,20 @@ std::vector<Subject> Subjects(const CertificateOptions& options) {
                                    {"store-client", "store", "store-client", "store-ca"}};
   for (const std::string& name : options.operators)
     subjects.push_back({"operator-" + name, "operator", name, "ca"});
+  for (const std::string& name : options.callers)
+    subjects.push_back({"client-" + name, "client", name, "ca"});
   return subjects;
 }
 
 absl::Status Check(const CertificateOptions& options) {
   const std::regex name("[A-Za-z0-9][A-Za-z0-9._@-]{0,62}");
   const std::regex host(R"((\*\.)?[A-Za-z0-9_][A-Za-z0-9._-]{0,250})");
-  for (const std::string& one : options.operators) {
+  std::vector<std::string> names = options.operators;
+  names.insert(names.end(), options.callers.begin(), options.callers.end());
+  for (const std::string& one : names) {
     if (one.size() < 64 && std::regex_match(one, name)) continue;
     return absl::InvalidArgumentError(
-        absl::StrCat("operator \"", one, "\": a name has up to 63 letters, digits, and the signs . _ @ -"));
+        absl::StrCat("\"", one, "\": a name has up to 63 letters, digits, and the signs . _ @ -"));
   }
   for (const std::string& one : options.hosts) {
     if (IsIpAddress(one) || (one.size() < 254 && std::regex_match(one, host))) continue;

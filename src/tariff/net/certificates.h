@@ -14,6 +14,8 @@ struct CertificateOptions {
   // Names and addresses, besides loopback's, by which stock software reaches store members, gateways and
   // live pages. Tariff's own nodes check a peer's kind, and not its address.
   std::vector<std::string> hosts;
+  // Each gets client-NAME.crt, by whose name the policy can give it a share.
+  std::vector<std::string> callers;
 };
 
 // Makes what is missing of a fleet's credentials in `folder`, each as NAME.crt and NAME.key, and returns the

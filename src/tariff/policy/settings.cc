@@ -121,6 +121,9 @@ std::vector<Setting> ListSettings(const Policy& policy) {
   for (const auto& [surface, weight] : Sorted(policy.surface_weights())) {
     out.push_back({"surface_weights", FormatKey(surface), FormatNumber(weight)});
   }
+  for (const auto& [tenant, share] : Sorted(policy.shares())) {
+    out.push_back({"shares", FormatKey(tenant), FormatNumber(share)});
+  }
   for (const auto& floor : policy.price_floors()) {
     out.push_back({"price_floors", FormatKey(FloorKey(floor)), FormatNumber(floor.price())});
   }

@@ -25,6 +25,7 @@ constexpr double kMaxMillis = 60'000;
 // Products of a few such factors stay finite as floats.
 constexpr double kMaxFactor = 1e6;
 constexpr double kMinFactor = 1e-6;
+constexpr int kMaxShares = 64;
 
 bool IsAddress(absl::string_view text) {
   const size_t colon = text.rfind(':');
@@ -169,6 +170,14 @@ class Checker {
     for (const auto& [surface, weight] : policy_.surface_weights()) {
       Name({"surface_weights", surface}, surface);
       Within({"surface_weights", surface}, weight, 0, kMaxFactor);
+    }
+    if (policy_.shares_size() > kMaxShares) Fail({"shares"}, "there can be at most ", kMaxShares);
+    for (const auto& [tenant, share] : policy_.shares()) {
+      const std::pair<std::string, std::string> parts = absl::StrSplit(tenant, absl::MaxSplits('/', 1));
+      if (parts.first != "caller" && parts.first != "surface")
+        Fail({"shares", tenant}, R"(the key must be "caller/NAME" or "surface/NAME")");
+      Name({"shares", tenant}, parts.second);
+      Share({"shares", tenant}, share);
     }
   }
 

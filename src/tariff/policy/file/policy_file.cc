@@ -208,10 +208,27 @@ Policy ReadPolicy(const Value& file) {
   if (file["format"].Count() != kPolicyFileFormat) {
     file["format"].Fail(absl::StrCat("this release reads only format ", kPolicyFileFormat));
   }
-  file.AllowOnly({"format",           "deadline_ms",  "host_budget",     "fleet_budget", "fleet_budget_lanes",
-                  "max_abroad_share", "sample_share", "disabled",        "drained",      "retired",
-                  "pinned_depth",     "shadow",       "surface_weights", "price_floors", "learning",
-                  "scorers",          "depths",       "classes",         "regions",      "cells"});
+  file.AllowOnly({"format",
+                  "deadline_ms",
+                  "host_budget",
+                  "fleet_budget",
+                  "fleet_budget_lanes",
+                  "max_abroad_share",
+                  "sample_share",
+                  "disabled",
+                  "drained",
+                  "retired",
+                  "pinned_depth",
+                  "shadow",
+                  "surface_weights",
+                  "price_floors",
+                  "learning",
+                  "shares",
+                  "scorers",
+                  "depths",
+                  "classes",
+                  "regions",
+                  "cells"});
   Policy policy;
   policy.set_deadline_ms(file["deadline_ms"].Number(kDefaultDeadlineMs));
   policy.set_host_budget(file["host_budget"].Number(kDefaultHostBudget));
@@ -220,6 +237,7 @@ Policy ReadPolicy(const Value& file) {
   if (const Value share = file["max_abroad_share"]) policy.set_max_abroad_share(share.Number());
   policy.set_sample_share(file["sample_share"].Number(kDefaultSampleShare));
   ReadNumbers(file["surface_weights"], *policy.mutable_surface_weights());
+  ReadNumbers(file["shares"], *policy.mutable_shares());
   ReadScorers(file, policy);
   ReadDepths(file["depths"], policy);
   for (const Value& entry : file["classes"].Members()) ReadClass(entry, *policy.add_classes());

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <string>
+
+#include "tariff/mesh/value_ranks.h"
+#include "tariff/wire/policy.pb.h"
+
+namespace tariff {
+
+// The order in which a gateway sheds requests: by value. A tenant's values are compared only with its own,
+// and what it sends beyond its share of the requests goes first.
+class Standings {
+ public:
+  explicit Standings(uint64_t seed) : rest_{ValueRanks(seed)} {}
+
+  void Adopt(const wire::Policy& policy) {
+    const auto& shares = policy.shares();
+    std::erase_if(tenants_, [&](const auto& entry) { return !shares.contains(entry.first); });
+    for (const auto& [name, share] : shares) tenants_[name].share = static_cast<float>(share);
+  }
+
+  // The name of the share that such a request counts against, or nothing.
+  std::string TenantOf(const std::string& caller, const std::string& surface) const {
+    if (tenants_.empty()) return "";
+    if (std::string name = "caller/" + caller; tenants_.contains(name)) return name;
+    std::string name = "surface/" + surface;
+    return tenants_.contains(name) ? name : "";
+  }
+
+  // Notes a request. Returns its rank from 0 to 1, if that is `wanted`, and else 1.
+  float Add(const std::string& tenant, float value, bool wanted) {
+    Tenant& own = tenant.empty() ? rest_ : tenants_.at(tenant);
+    own.ranks.Add(value);
+    for (auto& [name, other] : tenants_) other.sent += kMemory * ((&other == &own ? 1.F : 0.F) - other.sent);
+    return wanted ? std::max(1 - (1 - own.ranks.Of(value)) * std::max(own.sent / own.share, 1.F), 0.F) : 1;
+  }
+
+ private:
+  struct Tenant {
+    ValueRanks ranks{1};
+    // Of the requests: what it may send, and what it has lately sent.
+    float share = 1;
+    float sent = 0;
+  };
+  static constexpr float kMemory = 0.002F;
+
+  std::map<std::string, Tenant> tenants_;
+  Tenant rest_;
+};
+
+}  // namespace tariff

@@ -1,0 +1,133 @@
+// Who loses what when lanes or processors run short, or one surface takes more than its share.
+#include <algorithm>
+
+#include "absl/strings/str_cat.h"
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+bool Refused(const RecordRow& row) { return row.outcome != RecordRow::Outcome::kAnswered; }
+bool Deep(const RecordRow& row) { return !Refused(row) && (row.candidates > 200 || row.model != 0); }
+
+std::vector<RecordRow> Between(const Trial& trial, Duration from, Duration to,
+                               std::optional<int> surface = {}) {
+  std::vector<RecordRow> rows;
+  std::ranges::copy_if(trial.records(), std::back_inserter(rows), [&](const RecordRow& row) {
+    return row.request.due >= from && row.request.due < to &&
+           row.request.surface == surface.value_or(row.request.surface);
+  });
+  return rows;
+}
+
+double ShareOf(std::span<const RecordRow> rows, bool (*which)(const RecordRow&)) {
+  return static_cast<double>(std::ranges::count_if(rows, which)) / static_cast<double>(rows.size());
+}
+
+// The share refused in each quarter of the values, lowest first.
+std::array<double, 4> RefusedByQuartile(std::vector<RecordRow> rows) {
+  std::ranges::sort(rows, {}, [](const RecordRow& row) { return row.request.value; });
+  std::array<double, 4> shares{};
+  const size_t quarter = rows.size() / shares.size();
+  for (size_t index = 0; index < shares.size(); ++index)
+    shares[index] = ShareOf(std::span(rows).subspan(index * quarter, quarter), Refused);
+  return shares;
+}
+
+// Six hosts fit 1,800 baselines a second.
+TEST(Shedding, AtTheHardLimitTheLeastWorthIsRefusedFirst) {
+  Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }"));
+  trial.FinishAndCheck();
+  const std::array refused = RefusedByQuartile(Between(trial, 4s, 8s));
+  EXPECT_GT(refused[0], 0.95);
+  EXPECT_LT(refused[2], 0.03);
+  EXPECT_LT(refused[3], 0.01);
+}
+
+class Squeeze : public ::testing::Test {
+ protected:
+  // The fleet uses about 1.1 cores.
+  void Run(double cores) {
+    sim::Options options;
+    options.machines = sim::Machines::kOne;
+    options.on_response = [this](const Request&, Duration, const v1::RankResponse& response) {
+      if (response.has_refusal()) ++reasons_[response.refusal().reason()];
+    };
+    trial_.emplace(Script(11s, "regions.east = { hosts = { gen1 = 24, gen2 = 24, gen3 = 12 }, rate = 3000 }",
+                          absl::StrCat(R"({ at_s = 3, for_s = 6, do = "squeeze", cores = )", cores, " }")),
+                   options);
+    trial_->FinishAndCheck();
+    EXPECT_LT(trial_->Figure("work_run_twice_10s"), 0.05);
+    EXPECT_EQ(trial_->Unanswered(10s), 0);
+    EXPECT_EQ(reasons_[v1::Refusal::OVER_HARD_LIMIT], 0);
+  }
+
+  std::optional<Trial> trial_;
+  std::map<v1::Refusal::Reason, int> reasons_;
+};
+
+TEST_F(Squeeze, AMildOneCostsDepthAndFewAnswers) {
+  Run(0.8);
+  const std::vector rows = Between(*trial_, 4s, 9s);
+  EXPECT_LT(ShareOf(rows, Refused), 0.1);
+  EXPECT_LT(ShareOf(rows, Deep), 0.8 * ShareOf(Between(*trial_, 2s, 3s), Deep));
+}
+
+TEST_F(Squeeze, AHardOneServesWhatTheCoresAreWorthAndTheMostValuableFirst) {
+  Run(0.3);
+  const std::vector rows = Between(*trial_, 4s, 9s);
+  EXPECT_GT(1 - ShareOf(rows, Refused), 0.9 * 0.3 / 1.1);
+  EXPECT_LT(ShareOf(rows, Deep), 0.02);
+  const std::array refused = RefusedByQuartile(rows);
+  EXPECT_GT(refused[0], 0.9);
+  EXPECT_LT(refused[3], 0.4);
+  EXPECT_GT(reasons_[v1::Refusal::OVERLOADED], 0.8 * static_cast<double>(trial_->Unanswered()));
+}
+
+constexpr int kFeed = 0;
+constexpr int kBatch = 1;
+
+// Feed's 300 requests a second could fill all six hosts with depth.
+Trial BesideFeed(double rate, double value, std::optional<double> share) {
+  sim::Options options;
+  options.edit_policy = [share](wire::Policy& policy) {
+    if (share) (*policy.mutable_shares())["surface/batch"] = *share;
+  };
+  return Trial(Script(8s, absl::StrCat("surfaces.feed = { share = ", 300 / (300 + rate),
+                                       ", value_median = 1, value_sigma = 0.9 }\n",
+                                       "surfaces.batch = { share = ", rate / (300 + rate),
+                                       ", value_median = ", value, ", value_sigma = 0.9 }\n",
+                                       "regions.east = { hosts = { gen2 = 6 }, rate = ", 300 + rate, " }")),
+               options);
+}
+
+TEST(Shares, ASurfaceThatOverstatesItsValuesLeavesTheOthersTheirDepth) {
+  Trial without = BesideFeed(200, 1000, std::nullopt);
+  Trial with = BesideFeed(200, 1000, 0.3);
+  for (Trial* trial : {&without, &with}) trial->run().Finish();
+  EXPECT_LT(ShareOf(Between(without, 4s, 8s, kFeed), Deep), 0.05);
+  EXPECT_GT(ShareOf(Between(with, 4s, 8s, kFeed), Deep), 0.5);
+  EXPECT_EQ(with.Unanswered(), 0);
+}
+
+TEST(Shares, ASurfaceThatFloodsLosesOnlyItsOwnBaselines) {
+  Trial trial = BesideFeed(4000, 1000, 0.3);
+  trial.run().Finish();
+  EXPECT_EQ(ShareOf(Between(trial, 2s, 8s, kFeed), Refused), 0);
+  EXPECT_GT(ShareOf(Between(trial, 4s, 8s, kFeed), Deep), 0.5);
+  // Its share fits 540 baselines a second.
+  EXPECT_NEAR(4000 * (1 - ShareOf(Between(trial, 4s, 8s, kBatch), Refused)), 540, 80);
+}
+
+TEST(Shares, WhatTheOthersLeaveIsNotWasted) {
+  sim::Options options;
+  options.edit_policy = [](wire::Policy& policy) { (*policy.mutable_shares())["surface/feed"] = 0.1; };
+  Trial trial(Script(6s, "surfaces.feed = { share = 1, value_median = 1, value_sigma = 0.9 }\n" +
+                             std::string(kOneRegion)),
+              options);
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -130,3 +130,17 @@ in 300 cells and 4,000 gateways, three runs:
 - **`explain` blamed the deadline on an idle fleet.** Once a job had gone down one path, the steps that the price had
   turned down were out of reach, and the next plan forgot why. The test of floors against explanations caught it.
 - **Two layers exported one metric name.** Prometheus's own checker passed the repeated series; a test of ours now looks.
+
+## A cut that adding hosts lifted
+
+A budget was a share of the hosts in the policy. Under `tariff budget 0.4`, raising a cell from 4 hosts to 12 tripled it, with no host
+started and nothing said. Refusing such a file without `--if-version` would have been the smallest change, but the manual has every careful
+operator pass that flag. So the file is applied, and a divided budget is kept at its lanes, as a drain is kept. That needed budgets in
+lanes, which an autoscaled fleet wants anyway.
+
+## Hosts without numbers
+
+An allowance belongs to a number, and a matcher without its partner feeds whoever has that number on its own link. So two processes under
+one number can spend it twice, and the matchers must agree on who has it. Remembering each holder fails once a matcher restarts. Giving such
+hosts only loans would stop them all when a matcher fails. So a number is a lease of 10 s, granted by both matchers and renewed by either.
+The price is that wait, after a host's death or a matcher's start, before the number can be given out.

@@ -124,3 +124,11 @@ paused or cut off every 1 to 4 s.
 | --- | --- | --- | --- | --- |
 | lending by the planner (3c13f52) | 0.970 | 0.750 | 5 | 1.046 |
 | within the cell | 1.003 | 0.913 | 2 | 1.046 |
+| the same, on the new request path and scheduler (d086cda) | 1.005 | 0.911 | 1 | 1.046 |
+| that, with a lease of 0.07 s | 1.010 | 0.925 | 1 | 1.046 |
+
+The fleet that stays under 0.95 loses a random half of its hosts every second. Each loss refuses about 0.095 s of its traffic, which is
+half of its budget for a lease and the time to notice. It scores the same without coordinators, so the planner is not the cause. Even
+the shorter lease leaves it short, and makes more work wait for a matcher's word, so the lease stayed at 0.12 s.
+
+The workload that 41b5b7f had taken out of the crew's test went from 0.845 to 0.977 of the optimum, and is a test again.

@@ -77,6 +77,16 @@ def test_hosts_and_a_hardware_class_join_a_cell(fleet):
     assert not failures(rows)
 
 
+def test_a_host_without_a_number_takes_a_vacant_one(fleet):
+    apply(fleet, lambda text: text.replace("hosts = { gen2 = 2 }", "hosts = { gen2 = 3 }"))
+    with fleet.load() as rows:
+        new = like(fleet, fleet.nodes["west/gen2/0"], "west/gen2/any", number="any")
+        fleet.start(new)
+        await_answers([new], 20)
+        await_status(fleet, lambda status: region_of(status, "west")["live_hosts"] == 3, "the new host")
+    assert not failures(rows)
+
+
 def test_a_cell_joins_and_leaves(fleet):
     addresses = [f"{fleet.ip}:{port}" for port in (13000, 13001)]
     cell = f"[cells.west-1]\nregion = 'west'\nmatchers = {addresses}\n"

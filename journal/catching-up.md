@@ -40,3 +40,9 @@ A change is acknowledged only once it is released. Otherwise a cut could be ackn
 
 With the store down and half of the coordinators too, a matcher that restarts without its partner now waits. Witnesses let it serve
 on one coordinator and a quarter of its hosts. And with over half of the coordinators down, the rest no longer plan.
+
+Of 400 random-fault seeds at d086cda (`tariff lab simulate scenarios/fleets --seeds 7001..7400 --no-scoring --machines free`), 14 broke a
+promise, all by refusals. Three of the four with over 300 unexcused ones are of one kind: half of every role is down, which takes the store
+too, and a node then restarts without its neighbour (7011, 7110 and 7366, with 32,391). By their faults, witnesses would have served the
+last two. To let exactly half answer a poll, a version would need a majority. A weaker poll for matchers alone would do, since they need
+only the settled version, but then no hold could end while half of the coordinators are down, as when one of two regions is lost.

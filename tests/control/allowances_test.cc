@@ -238,6 +238,26 @@ TEST(Allowances, AStreamOfCutsKeepsHoldsBounded) {
   EXPECT_NEAR(Ceilings(policy, state.plan()).fleet, 0.9 * 44, kRounding);
 }
 
+TEST(Allowances, CutsThatNobodyConfirmsLeaveAHugeFleetOneHoldAPool) {
+  constexpr int kCells = 3000;
+  wire::Policy policy = SmallPolicy();
+  const wire::Policy::Cell pattern = policy.cells(0);
+  policy.clear_cells();
+  for (int index = 0; index < kCells; ++index) {
+    wire::Policy::Cell& cell = *policy.add_cells() = pattern;
+    cell.set_name("cell-" + std::to_string(index));
+    for (wire::Policy::Pool& pool : *cell.mutable_pools()) pool.set_first(index * pool.count());
+  }
+  wire::State state = FirstState(policy);
+  const double first = Granted(policy, state.plan()).fleet;
+  for (const double budget : {0.7, 0.5, 0.3}) {
+    policy.set_fleet_budget(budget);
+    state = WithPolicy(state, policy);
+    EXPECT_EQ(state.plan().holds_size(), kCells * pattern.pools_size());
+  }
+  EXPECT_NEAR(Ceilings(policy, state.plan()).fleet, first, 1e-3);
+}
+
 // Fields 9 and 10 of a hold once let baselines keep it for a while after a cut.
 TEST(Allowances, AStoredHoldWithFieldsOfAnEarlierReleaseCountsUntilItIsConfirmed) {
   wire::Policy policy = SmallPolicy();

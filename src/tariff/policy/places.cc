@@ -13,6 +13,8 @@ using Hold = wire::Plan::Hold;
 using Pool = wire::Plan::Pool;
 
 constexpr int kMaxHoldsOfAPool = 4;
+// With more in all, each pool keeps one, so that a further cut still fits in a version.
+constexpr int kManyHolds = 4096;
 
 auto HostsOf(const Hold& hold) {
   return std::tuple(std::string_view(hold.cell()), std::string_view(hold.region()),
@@ -71,11 +73,12 @@ void MergeHolds(wire::Plan& plan) {
   };
   std::map<decltype(HostsOf(Hold())), Kept> by_hosts;
   auto& holds = *plan.mutable_holds();
+  const int most = holds.size() > kManyHolds ? 1 : kMaxHoldsOfAPool;
   int size = 0;
   for (int index = 0; index < holds.size(); ++index) {
     Hold& hold = holds[index];
     Kept& kept = by_hosts[HostsOf(hold)];
-    if (kept.count < kMaxHoldsOfAPool) {
+    if (kept.count < most) {
       kept = {kept.count + 1, &hold};
       holds.SwapElements(size++, index);
       continue;

@@ -23,6 +23,7 @@ void Orders::Adopt(const Snapshot& snapshot, std::optional<int> cell) {
 }
 
 void Orders::Survey(Time now) {
+  usual_hosts_ = std::max(roster_.usable(), std::exchange(surveyed_hosts_, roster_.usable()));
   float lanes = 0;
   for (const PoolView& pool : roster_.views()) {
     for (const HostView& host : pool.hosts) lanes += host.usable ? host.rate : 0;
@@ -69,7 +70,7 @@ void Orders::Start(Time now, Order& order) {
     const float longest = std::lerp(kShortestQueue, kLongestQueue, ranks_.Of(value));
     return Millis(roster_.ShortestWait(now)) > longest * Millis(dispatcher_.deadline());
   };
-  if (!crowded_ || !(order.may_bounce || (now < full_until_ && AtLimit(now) && outbid())))
+  if (!crowded_ || !(order.may_bounce || (now < full_until_ && AtLimit() && outbid())))
     return dispatcher_.Start(now, order);
   if (!order.may_bounce) full_until_ = now + kWindow;
   order.reason = v1::Refusal::OVER_HARD_LIMIT;
@@ -111,7 +112,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
       return dispatcher_.MayTry(now, order, host) && (doubtful || host.probed_at == kNever);
     }));
   }
-  if (!trade && AtLimit(now) && !order.Has(Attempt::State::kEnded)) {
+  if (!trade && AtLimit() && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
     if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(dispatcher_.deadline()))
       full_until_ = now + kWindow;
@@ -188,7 +189,6 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
-  answered_at_ = now;
   if (reply.has_answer()) books_.OnAnswer(now, *order, reply);
   reply.clear_load();
   reply.set_transit_us(transit.count());

@@ -63,8 +63,8 @@ class Orders final : private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), false); }
 
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools);
-  // Crowded hosts that answer nothing are stuck instead.
-  bool AtLimit(Time now) const { return crowded_ && now < answered_at_ + rhythm().patience; }
+  // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
+  bool AtLimit() const { return crowded_ && 2 * roster_.usable() > usual_hosts_; }
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
 
@@ -85,7 +85,9 @@ class Orders final : private Dispatcher::Hop {
   Time full_until_ = kLongAgo;
   // The share of recent replies in which a host said so.
   float short_of_cores_ = 0;
-  Time answered_at_ = kLongAgo;
+  // The most that were usable at the last two surveys.
+  int usual_hosts_ = 0;
+  int surveyed_hosts_ = 0;
   Lag input_lag_;
   Time pulse_at_ = kNever;
 };

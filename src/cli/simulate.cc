@@ -191,7 +191,6 @@ void AddSimulate(CLI::App& lab) {
                   "Stalls of up to 20 ms, for each process and second")
       ->check(CLI::Range(0.0, 50.0))
       ->capture_default_str();
-  flags->options.machines = lab::sim::Machines::kSeparate;
   const std::map<std::string, lab::sim::Machines> machines = {{"separate", lab::sim::Machines::kSeparate},
                                                               {"one", lab::sim::Machines::kOne},
                                                               {"free", lab::sim::Machines::kFree}};

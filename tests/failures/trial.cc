@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "failures/machines.h"
 
 namespace tariff::lab {
 namespace {
 
-sim::Options WithoutScoring(sim::Options options) {
+sim::Options ForThisTest(sim::Options options) {
   options.score = false;
+  options.machines = MachinesForThisTest(options.machines);
   return options;
 }
 
@@ -25,7 +27,7 @@ Scenario Script(Duration duration, std::string_view fleet, std::string_view even
 Trial::Trial(Scenario scenario, sim::Options options)
     : scenario_(std::move(scenario)),
       audit_(scenario_, {.recompute_rankings = false}),
-      run_(scenario_, WithoutScoring(std::move(options)), {this, &audit_}) {}
+      run_(scenario_, ForThisTest(std::move(options)), {this, &audit_}) {}
 
 void Trial::Finish() {
   run_.Finish();

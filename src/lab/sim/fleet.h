@@ -20,7 +20,7 @@ namespace tariff::lab::sim {
 
 struct FleetOptions {
   Noise noise{};
-  Machines machines = Machines::kFree;
+  Machines machines = Machines::kSeparate;
   int threads = 1;
   Parts parts{};
   // Changes version 1 before it is stored.

@@ -51,6 +51,8 @@ class ImaginedRanker final : public Ranker {
 sim::Options OptionsFor(const Subject& subject, const Case& what) {
   const fennel::Bias bias{.gain = what.gain};
   sim::Options options;
+  // A study is about lanes. How many cores the routers have is not known here.
+  options.machines = sim::Machines::kFree;
   options.wrap_ranker = [bias](const Node&, Ranker&) { return std::make_unique<ImaginedRanker>(bias); };
   options.wrap_value_model = [bias](const Node&, ValueModel&) {
     auto model = std::make_unique<fennel::ValueModel>();

@@ -41,6 +41,9 @@ void Gateways::Survey(Time now, const Rhythm& rhythm) {
     if (gateway->way() < least + kAsNear) region = std::min(region, gateway->region);
   }
   std::erase_if(nearest_, [&](const Gateway* gateway) { return gateway->region != region; });
+  // Any gateway will do, so none that is unsteady is needed, unless many are.
+  const auto unsteady = [now](const Gateway* gateway) { return gateway->Unsteady(now); };
+  if (2 * std::ranges::count_if(nearest_, unsteady) < std::ssize(nearest_)) std::erase_if(nearest_, unsteady);
 }
 
 Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rhythm) {

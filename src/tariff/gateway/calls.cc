@@ -13,7 +13,7 @@ Call& Calls::Open(Time now, Time due, const Addressee& caller) {
 void Calls::Start(Time now, Call& call, const std::string& caller) {
   wire::Work& work = *call.message.mutable_work();
   std::string tenant = standings_.TenantOf(caller, work.request().surface());
-  call.rank = standings_.Add(tenant, work.value(), now < pressed_until_);
+  call.rank = standings_.Add(tenant, work.value(), now < pressed_until_ || cells(now).AnyUnsteady());
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
   call.waits = call.waits && !cells(now).LongEmpty(now);
   // No reply will tell of so long a wait.
@@ -33,7 +33,7 @@ Peer* Calls::ByPlan(Time now, Call& call) {
   parts_.router.Observe(now, map.turnouts());
   const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());
   parts_.tally.OnRouted(region);
-  return map.Pick(region, time_left);
+  return map.Pick(region, time_left, call.rank);
 }
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {

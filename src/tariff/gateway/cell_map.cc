@@ -10,6 +10,10 @@ namespace {
 constexpr float kTakeOver = 1.2F;
 // A cell is within easy reach if the way there and back leaves time for this many baselines.
 constexpr float kAmpleBaselines = 3;
+// A stall costs a request its depth. Those above this rank have most to lose, and the rest can fill the
+// lanes.
+constexpr float kNeedsSteadyCell = 0.85F;
+constexpr float kMostlySteady = 0.6F;
 constexpr Duration kStrainedFor = FromMillis(3000);
 
 }  // namespace
@@ -151,15 +155,22 @@ void CellMap::Weigh(Region& region) {
     if (load.price() > 0) income += cell.part * load.capacity() * load.price();
   }
   float total = 0;
+  float steady = 0;
   for (Cell& cell : region.cells) {
     if (cell.active != nullptr) {
       const wire::CellLoad& load = cell.active->beat.cell();
       const float lean = cell.lean.Follow(now_, load.price() > 0 ? income / priced / load.price() : 1);
       const float weight = cell.part * load.capacity() * lean;
-      total += weight > 0 && weight < 1e12F ? weight : 1e-3F;
+      const float bounded = weight > 0 && weight < 1e12F ? weight : 1e-3F;
+      total += bounded;
+      // The hosts often share their owner's machine.
+      const Peer* owner = cell.matchers[0] != nullptr ? cell.matchers[0] : cell.active;
+      if (!owner->Unsteady(now_) && !cell.active->Unsteady(now_)) steady += bounded;
     }
     cell.cumulative_weight = total;
+    cell.steady_weight = steady;
   }
+  region.few_unsteady = steady < total && steady > total * kMostlySteady;
 }
 
 RegionSet CellMap::Within(Duration round_trip) const {
@@ -170,11 +181,13 @@ RegionSet CellMap::Within(Duration round_trip) const {
   return near & serving_;
 }
 
-Peer* CellMap::Pick(int region, Duration time_left) {
+Peer* CellMap::Pick(int region, Duration time_left, float rank) {
   const std::vector<Cell>& cells = regions_[region].cells;
-  const auto point = static_cast<float>(picks_.Next()) * cells.back().cumulative_weight;
+  const auto weight = regions_[region].few_unsteady && rank > kNeedsSteadyCell ? &Cell::steady_weight
+                                                                               : &Cell::cumulative_weight;
+  const auto point = static_cast<float>(picks_.Next()) * cells.back().*weight;
   Peer* picked = std::ranges::find_if(cells, [&](const Cell& cell) {
-                   return cell.active != nullptr && cell.cumulative_weight >= point;
+                   return cell.active != nullptr && cell.*weight >= point;
                  })->active;
   if (!picked->IsOutlier(now_, *regions_[region].best, time_left, random_.Uniform(), rhythm_)) return picked;
   Peer* better = Best(time_left, [&](const Peer& matcher) { return matcher.region == region; });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -49,6 +50,8 @@ class CellMap {
   Duration Nearest() const { return nearest_; }
   // Whether a region that the plan counts on does not serve this gateway, or may just have gone silent.
   bool CutOff() const { return cut_off_; }
+  // Whether a few of some region's cells are unsteady, and most are not.
+  bool AnyUnsteady() const { return std::ranges::any_of(regions_, &Region::few_unsteady); }
   // Whether some cell has been crowded in the last few seconds.
   bool Strained(Time now) const {
     return std::ranges::any_of(strained_until_, [&](Time until) { return now < until; });
@@ -57,7 +60,8 @@ class CellMap {
   std::span<const Turnout> turnouts() const { return turnouts_; }
 
   // A serving region's cell, by capacity and a little by price, or a better one if that is an outlier.
-  Peer* Pick(int region, Duration time_left);
+  // `rank` is where the request's value stands, from 0 to 1. It is looked at only if AnyUnsteady().
+  Peer* Pick(int region, Duration time_left, float rank);
   // The matcher with room and the best score, or else the one that would leave a baseline the most time.
   Peer* Best(Duration time_left, Filter eligible);
   // It is neither crowded nor in doubt, and near enough to leave a baseline ample time.
@@ -71,7 +75,9 @@ class CellMap {
     float part = 0;
     std::array<Peer*, 2> matchers{};
     Peer* active = nullptr;
+    // Up to this cell: of all that serve, and of the steady ones.
     float cumulative_weight = 0;
+    float steady_weight = 0;
     Lean lean{};
   };
   struct Region {
@@ -79,6 +85,7 @@ class CellMap {
     // Null if it does not serve.
     const Peer* best = nullptr;
     Duration round_trip{};
+    bool few_unsteady = false;
   };
 
   // Finds each cell's matchers.

@@ -93,7 +93,7 @@ void Dispatcher::Probe(Time now, int zone, Time quiet_since) {
 
 void Dispatcher::Eject(Time now, Upstream& peer) {
   if (peer.silent()) return;
-  peer.silent_since = survey_at_ = trouble_at_ = now;
+  peer.silent_since = peer.timed_out_at = survey_at_ = trouble_at_ = now;
   // Its answer shows at once that it is back.
   if (peer.probed_at == kNever) hop_.Probe(now, peer);
   hop_.OnHealth(now, peer);

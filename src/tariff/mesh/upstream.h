@@ -49,6 +49,7 @@ struct Upstream {
   Time spared_until = kLongAgo;
   // When it timed out. It is ejected until it has read all that it was sent.
   Time silent_since = kNever;
+  Time timed_out_at = kLongAgo;  // the last time
   // What the retry budget has paid for that silence.
   int resends = 0;
   // It has failed or been late this often in a row, so it is ejected until then.
@@ -61,6 +62,8 @@ struct Upstream {
   Duration lag() const { return stated_lag + link_lag.get(); }
   bool silent() const { return silent_since != kNever; }
   bool Ejected(Time now) const { return silent() || now < ejected_until; }
+  // It has timed out of late, as on a machine that stalls, and may well again. Lag hardly shows that.
+  bool Unsteady(Time now) const { return now < timed_out_at + std::chrono::seconds(3); }
   // It may be down: a neighbour has just timed out, or it has missed a beat.
   bool Doubtful(Time now, const Rhythm& rhythm) const {
     return probed_at != kNever || now - heard_at > kBeatPeriod + 2 * rhythm.patience;

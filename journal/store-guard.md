@@ -124,3 +124,7 @@ stopped etcd every 5 s. A stand-in for etcd that waits 4 s before it starts give
 A longer fixed wait would slow every recovery in which an election really is stuck, and would only move the limit. So the wait
 doubles with each fruitless start, up to 16 times, and a quorum resets it. Stopping later risks no data. With the slow
 stand-in, a fleet that was not ready after 120 s now starts and stores a change in 22 s (`tests/e2e/test_slow_store.py`).
+
+Doubling still threw away the first try. On three overloaded cores, guards stopped a generation that had elected a leader and begun to serve, which cost
+7 s. But we know when an election can be stuck: only former identities can outvote a running majority, and a new generation has none. So the doubling is
+gone. The short wait applies where a rejoin may be under way, and a long one everywhere else.

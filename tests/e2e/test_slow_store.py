@@ -16,4 +16,5 @@ def test_a_fleet_starts_though_etcd_needs_longer_than_an_election(tmp_path, monk
     monkeypatch.setenv("PATH", f"{slow.parent}:{os.environ['PATH']}")
     with closing(Fleet(tmp_path)) as fleet:
         assert "Stored as version" in fleet.tariff("budget", 0.5).stdout
-        assert any("stopping to compare logs" in Path(node.log).read_text() for node in fleet.find("store"))
+        for member in fleet.find("store"):
+            assert "stopping to compare logs" not in Path(member.log).read_text()

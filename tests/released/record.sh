@@ -39,7 +39,7 @@ cp -r store kept
 kill -CONT $coordinator
 
 tariff policy history --json >"$out/history.json"
-for version in $(grep -oP '"version":"?\K[0-9]+' "$out/history.json"); do
+grep -oP '"version":"?\K[0-9]+' "$out/history.json" | while read -r version; do
   tariff policy show "$version" >"$out/version-$version.toml"
 done
 tar -C kept --sparse --owner=0 --group=0 -cJf "$out/member.tar.xz" .

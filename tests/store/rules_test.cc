@@ -141,6 +141,7 @@ class World {
     const uint64_t founding = node.running->founding.id();
     const std::vector<Node*> quorum = Quorum(founding);
     node.self().set_quorum(std::ranges::count(quorum, &node) == 1);
+    node.view.had_quorum = node.view.had_quorum || node.self().quorum();
     if (quorum.empty()) return;
     Replica leader =
         *(*std::ranges::max_element(quorum, {}, [](Node* voter) { return voter->running->term; }))->running;
@@ -325,7 +326,7 @@ TEST(Rules, AnAbandonedLearnerIsRetiredBeforeItIsRemoved) {
   EXPECT_EQ(Decide(view).kind, Action::kRemove);
 }
 
-TEST(Rules, ASurvivorStopsAsSoonAsItSeesThatAMajorityHasRestarted) {
+TEST(Rules, AMemberWaitsForAnElectionOnlyWhileOneCanSucceed) {
   View view;
   for (const char* member : {"a", "b", "c"}) view.self.add_members(member);
   view.peers = {view.self, view.self};
@@ -335,9 +336,21 @@ TEST(Rules, ASurvivorStopsAsSoonAsItSeesThatAMajorityHasRestarted) {
   view.self.set_phase(Report::VOTING);
   view.self.mutable_founding()->set_id(7);
   view.stalled = 1ms;
-  view.in_phase = 1s;
   EXPECT_EQ(Decide(view).kind, Action::kWait);
-  view.in_phase = 1min;
+  view.had_quorum = true;
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+
+  const auto vote = [&](Report& peer) {
+    peer.set_phase(Report::VOTING);
+    *peer.mutable_founding() = view.self.founding();
+  };
+  vote(view.peers[0]);
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+  view.stalled = 10s;
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+  vote(view.peers[1]);
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+  view.stalled = 2min;
   EXPECT_EQ(Decide(view).kind, Action::kStop);
 }
 

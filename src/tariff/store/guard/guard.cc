@@ -84,7 +84,7 @@ class Guard {
     const bool stalled = IsStalled(view_);
     const Duration age = stall_.Of(stalled, now);
     view_.stalled = stalled ? age : Duration(0);
-    if (self_.quorum()) view_.false_starts = 0;
+    view_.had_quorum = view_.had_quorum || self_.quorum();
     if (view_.in_phase > kOfferLasts) EndOffer();
     if (auto order = desk_.TakeOrder()) SetOrder(*std::move(order), now + kOrderLasts);
     if (now > order_ends_) SetOrder({}, kNever);
@@ -136,7 +136,6 @@ class Guard {
       case Action::kAdopt:
         return Adopt(*action.founder);
       case Action::kStop:
-        view_.false_starts += view_.stalled > Duration(0) ? 1 : 0;
         Stop();
         break;
       case Action::kRetire:
@@ -264,6 +263,7 @@ class Guard {
   void Stop() {
     etcd_.reset();
     running_.reset();
+    view_.had_quorum = false;
     EndOffer();
     lookout_.Forget();
     lookout_.Describe(view_);

@@ -17,7 +17,6 @@ constexpr Duration kSettle = 500ms;
 constexpr Duration kTurn = 10s;
 constexpr Duration kUnclaimedLearner = 3s;
 constexpr Duration kSlowLearner = 60s;
-constexpr int kMostDoublings = 4;
 // A restored etcd has entries of term 1, and its first leader has a later term.
 constexpr uint64_t kSeedTerm = 1;
 
@@ -156,18 +155,23 @@ Action DecideJoining(const View& view) {
   return {.note = "catching up"};
 }
 
-// Whether enough members run, or are about to, for an election to succeed.
-bool MayElect(const View& view) {
+// How long to wait for an election before a new generation is the better hope.
+Duration TimeToElect(const View& view) {
   const auto runs = [&](const Report* report) {
     const Report* source = report->phase() == Report::WAITING ? Inviter(view, *report) : report;
     return source != nullptr && source->founding().id() == view.self.founding().id();
   };
-  return std::ranges::count_if(Participants(view), runs) >= Majority(view.self.members_size());
-}
-
-// A slow machine or a long log may need more than the last start was given, and would never get it otherwise.
-Duration TimeToElect(const View& view) {
-  return 6 * view.election_timeout * (1 << std::min(view.false_starts, kMostDoublings));
+  const auto votes = [&](const Report* report) { return runs(report) && report->phase() == Report::VOTING; };
+  const std::vector<const Report*> all = Participants(view);
+  // In a new generation, a peer that is about to run may still seem stopped.
+  if (std::ranges::count_if(all, runs) < Majority(view.self.members_size())) {
+    return view.had_quorum ? Duration(0) : kSettle;
+  }
+  // Only former identities can keep a majority from electing. Otherwise it is slow, and would be as slow
+  // again.
+  const bool may_be_stuck =
+      view.self.phase() == Report::JOINING || (view.had_quorum && !std::ranges::all_of(all, votes));
+  return view.election_timeout * (may_be_stuck ? 6 : 100);
 }
 
 Action DecideRunning(const View& view) {
@@ -177,9 +181,7 @@ Action DecideRunning(const View& view) {
         view.in_phase > kSettle) {
       return {Action::kStop, "the others have gone on to another generation"};
     }
-    // Only in a new generation can a peer that is about to run still seem stopped.
-    const Duration settle = view.in_phase < TimeToElect(view) ? kSettle : Duration(0);
-    if (view.stalled > (MayElect(view) ? TimeToElect(view) : settle)) {
+    if (view.stalled > TimeToElect(view)) {
       return {Action::kStop, "every guard is here and there is no quorum; stopping to compare logs"};
     }
     if (sponsor == nullptr) return {.note = "no quorum"};

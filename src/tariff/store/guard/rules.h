@@ -40,8 +40,8 @@ struct View {
   Duration in_phase{};
   // For how long IsStalled() has held.
   Duration stalled{};
-  // How often a stall has stopped this member since it last had a quorum.
-  int false_starts = 0;
+  // Since its etcd started.
+  bool had_quorum = false;
   // For how long the roster has shown its present learner.
   Duration learner_age{};
   Duration election_timeout = std::chrono::seconds(1);

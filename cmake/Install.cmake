@@ -7,6 +7,8 @@ install(DIRECTORY proto/tariff/v1 DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff/pr
 
 set(libraries "")
 tariff_collect(tariff_host_node)
+tariff_collect(tariff_gateway_node)
+set_target_properties(tariff_gateway_node PROPERTIES EXPORT_NAME gateway)
 set_target_properties(tariff_host_node PROPERTIES EXPORT_NAME host)
 set_target_properties(tariff_node PROPERTIES EXPORT_NAME client)
 target_compile_features(tariff_node PUBLIC cxx_std_20)

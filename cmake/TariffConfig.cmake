@@ -1,9 +1,11 @@
-# Defines Tariff::host, to serve a ranker of your own, and Tariff::client, to call a fleet.
+# Defines Tariff::host, to serve a ranker of your own, Tariff::gateway, to load a value model, and
+# Tariff::client, to call a fleet.
 include(CMakeFindDependencyMacro)
 find_dependency(Threads)
 find_dependency(absl)
 find_dependency(Protobuf)
 find_dependency(OpenSSL)
+find_dependency(ZLIB)
 find_dependency(spdlog)
 find_dependency(CLI11)
 find_dependency(tomlplusplus)

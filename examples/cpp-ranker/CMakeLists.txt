@@ -12,3 +12,6 @@ target_link_libraries(search-host PRIVATE Tariff::host)
 
 add_executable(search-client search_client.cc)
 target_link_libraries(search-client PRIVATE Tariff::client)
+
+add_executable(search-gateway search_gateway.cc)
+target_link_libraries(search-gateway PRIVATE Tariff::gateway)

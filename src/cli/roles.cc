@@ -6,10 +6,10 @@
 #include "fennel/daemon/conditions.h"
 #include "fennel/value_model.h"
 #include "tariff/node/daemons/coordinator.h"
-#include "tariff/node/daemons/gateway.h"
 #include "tariff/node/daemons/matcher.h"
 #include "tariff/node/daemons/proxy.h"
 #include "tariff/node/flags.h"
+#include "tariff/node/gateway/run_gateway.h"
 
 namespace tariff::cli {
 namespace {
@@ -21,25 +21,12 @@ CLI::App& AddRole(CLI::App& app, const std::string& name, const std::string& hel
   CLI::App& command = *app.add_subcommand(name, help);
   const auto options = std::make_shared<NodeOptions>();
   AddNodeFlags(command, name, *options);
-  if (kind == Kind::kRouter) {
-    command
-        .add_option(
-            "--batch-us", options->batch_us,
-            "When busy, how long input may wait to share a wake-up; a 45th of the deadline by default")
-        ->check(CLI::Range(0, 4000));
-  }
+  if (kind == Kind::kRouter) AddBatchFlag(command, *options);
   OnRun(command, [=] {
     const absl::StatusOr<std::unique_ptr<Node>> node = Node::Make(*options, kind);
     return node.ok() ? run(**node, *options) : node.status();
   });
   return command;
-}
-
-void AddMemoryFlag(CLI::App& command, size_t& memory_mb) {
-  command
-      .add_option("--memory-mb", memory_mb, "The most memory that callers' connections and calls can take")
-      ->check(CLI::Range(16, 1'000'000))
-      ->capture_default_str();
 }
 
 void AddProxy(CLI::App& app) {
@@ -86,22 +73,10 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
                                                            [&](const auto& now) { model.SetBias(now.bias); });
                 return watch.ok() ? RunGateway(node, *flags, &model) : watch.status();
               });
-  GatewayConfig& role = flags->role;
-  command.add_option("--region", role.region, "Its region in the policy")->required();
-  command.add_option("--number", role.number, "Its number among the region's gateways")
-      ->capture_default_str();
-  AddAddress(command, "--listen", flags->listen, "Where to serve gRPC; beyond loopback, with mutual TLS");
-  AddAddress(command, "--advertise", role.advertise,
-             "Where other gateways send callers to reach it; by default --listen, if that names one machine");
-  command.add_flag("--tls", flags->tls, "Require mutual TLS on loopback too");
-  AddAddresses(command, "--coordinators", role.coordinators, "Its region's coordinators")->required();
-  AddAddresses(command, "--seeds", role.seeds,
-               "Matchers to learn a first version from if no coordinator answers");
-  command.add_option("--max-in-flight", role.max_in_flight, "Requests past this many are refused")
-      ->check(CLI::Range(1, 10'000'000))
-      ->capture_default_str();
-  AddMemoryFlag(command, flags->memory_mb);
-  command.add_option("--model", flags->model, "The value model; with none, callers send the estimates")
+  AddGatewayFlags(command, *flags);
+  command
+      .add_option("--model", flags->model,
+                  "The value model; with none, estimates are the callers' or learned")
       ->check(CLI::IsMember({"none", "fennel"}))
       ->capture_default_str();
   command

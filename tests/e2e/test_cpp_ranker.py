@@ -1,5 +1,7 @@
 """examples/cpp-ranker, built outside the tree against the installed package, in a running fleet."""
 
+import base64
+import json
 import re
 import shutil
 import subprocess
@@ -47,7 +49,7 @@ def built(tmp_path_factory):
     for arguments in (
         ["--install", BIN.parent, "--component", "libraries", "--prefix", folder / "prefix"],
         ["-S", "source", "-B", "build", f"-DCMAKE_PREFIX_PATH={folder}/prefix", f"-DCMAKE_CXX_FLAGS={flags}"],
-        ["--build", "build", "-j2"],
+        ["--build", "build", "-j3"],
     ):
         subprocess.run(["cmake", *arguments], cwd=folder, check=True, stdout=subprocess.DEVNULL)
     return folder / "build"
@@ -75,3 +77,21 @@ def test_serves_its_own_stages_on_several_threads(built, tmp_path):
         hosts[0].terminate()
         assert hosts[0].wait(timeout=30) == 0
         wait_for(lambda: depth_of(100, "another query") == ["thorough"])
+
+
+def test_a_gateway_of_ones_own_estimates_with_its_model(built, tmp_path):
+    with closing(ExampleFleet(tmp_path)) as fleet:
+        fleet.start(EXAMPLES / "cpp-ranker/policy.toml")
+        fleet.add_host(0, built / "search-host", "--lanes", 2)
+        address = f"{fleet.ip}:7401"
+        fleet.spawn("own", built / "search-gateway", "--region", "local", "--number", 1, "--listen", address,
+                    "--coordinators", f"{fleet.ip}:7420", "--certs", fleet.folder / "certs")
+
+        def depth_of(query):
+            fields = json.dumps({"payload": base64.b64encode(query).decode()})
+            command = [BIN / "tariff", "rank", "--gateways", address, "--value", "100", "--fields", fields]
+            words = subprocess.run(command, capture_output=True, text=True, timeout=60).stdout.split()
+            return set(words) & set(STAGES)
+
+        wait_for(lambda: depth_of(b"vague") == {"thorough"})
+        assert depth_of(b"a query that says just what it wants") == {"quick"}

@@ -1,6 +1,7 @@
 #include "tariff/node/exit_code.h"
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <iostream>
 
 namespace tariff {
@@ -62,6 +63,14 @@ std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
   return std::nullopt;
+}
+
+int ParseAndRun(CLI::App& app, int argc, char** argv, const std::function<absl::Status()>& run) {
+  if (const std::optional<int> code = ParseOrExitCode(app, argc, argv)) return *code;
+  const absl::Status status = run();
+  if (status.ok()) return 0;
+  std::cerr << std::filesystem::path(app.get_name()).filename().string() << ": " << status.message() << '\n';
+  return ExitCode(status);
 }
 
 }  // namespace tariff

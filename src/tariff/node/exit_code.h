@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/App.hpp>
+#include <functional>
 #include <optional>
 
 #include "absl/status/status.h"
@@ -24,5 +25,8 @@ int ExitCode(const absl::Status& failure);
 // Parses the command line and runs its callbacks. Returns the exit code if that ends the program, as help
 // and errors do.
 std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv);
+
+// Parses the command line, then calls `run`. Prints any error and returns the exit code.
+int ParseAndRun(CLI::App& app, int argc, char** argv, const std::function<absl::Status()>& run);
 
 }  // namespace tariff

@@ -113,4 +113,18 @@ CLI::Option* AddAddresses(CLI::App& command, const std::string& flag, std::vecto
       ->check(Address());
 }
 
+void AddBatchFlag(CLI::App& command, NodeOptions& options) {
+  command
+      .add_option("--batch-us", options.batch_us,
+                  "When busy, how long input may wait to share a wake-up; a 45th of the deadline by default")
+      ->check(CLI::Range(0, 4000));
+}
+
+void AddMemoryFlag(CLI::App& command, size_t& memory_mb) {
+  command
+      .add_option("--memory-mb", memory_mb, "The most memory that callers' connections and calls can take")
+      ->check(CLI::Range(16, 1'000'000))
+      ->capture_default_str();
+}
+
 }  // namespace tariff

@@ -12,6 +12,10 @@ namespace tariff {
 // The --config file is TOML: its table `role` may set any of the command's flags, and the command line wins.
 void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& options);
 
+// For routers, and for nodes that serve callers.
+void AddBatchFlag(CLI::App& command, NodeOptions& options);
+void AddMemoryFlag(CLI::App& command, size_t& memory_mb);
+
 // Adds a flag that takes HOST:PORT, or a list of them with commas between.
 CLI::Option* AddAddress(CLI::App& command, const std::string& flag, std::string& address,
                         const std::string& help);

@@ -1,3 +1,3 @@
 find_package(nlohmann_json REQUIRED)
-tariff_library(tariff_daemons tariff_node tariff_gateway tariff_matcher tariff_control tariff_store
+tariff_library(tariff_daemons tariff_node tariff_gateway_node tariff_matcher tariff_control tariff_store
   tariff_live tariff_policy_file nlohmann_json::nlohmann_json)

@@ -1,10 +1,8 @@
 #include "tariff/node/host/host_flags.h"
 
 #include <CLI/CLI.hpp>
-#include <iostream>
 
 #include "absl/strings/numbers.h"
-#include "tariff/node/exit_code.h"
 #include "tariff/node/flags.h"
 
 namespace tariff {
@@ -38,14 +36,6 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
   command.add_option("--ledger-mb", options.ledger_mb, "The most that the ledger keeps")
       ->check(CLI::Range(1, 1 << 20))
       ->capture_default_str();
-}
-
-int ParseAndRun(CLI::App& app, int argc, char** argv, const std::function<absl::Status()>& run) {
-  if (const std::optional<int> code = ParseOrExitCode(app, argc, argv)) return *code;
-  const absl::Status status = run();
-  if (status.ok()) return 0;
-  std::cerr << std::filesystem::path(app.get_name()).filename().string() << ": " << status.message() << '\n';
-  return ExitCode(status);
 }
 
 int HostMain(int argc, char** argv, const std::shared_ptr<Ranker>& ranker) {

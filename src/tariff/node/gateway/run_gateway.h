@@ -1,11 +1,13 @@
 #pragma once
 
+#include <CLI/App.hpp>
 #include <string>
 
 #include "tariff/gateway/gateway.h"
 #include "tariff/net/grpc_front.h"
 #include "tariff/node/node.h"
 
+// The gateway library: all that a program needs to estimate requests with a value model of its own.
 namespace tariff {
 
 struct GatewayOptions {
@@ -19,8 +21,13 @@ struct GatewayOptions {
   std::function<decltype(MakeGateway)> make = MakeGateway;
 };
 
-// Runs a gateway until it has drained. `node` has a router's credential. If `model` is null, callers send
-// the estimates.
+// Runs a gateway until it has drained. `node` has a router's credential. `model` may be null.
 absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model);
+
+// For a gateway program with flags of its own. AddNodeFlags comes first.
+void AddGatewayFlags(CLI::App& command, GatewayOptions& options);
+
+// A whole main(), with the flags of `tariff gateway`. Returns the exit code.
+int GatewayMain(int argc, char** argv, ValueModel& model);
 
 }  // namespace tariff

@@ -1,0 +1,1 @@
+tariff_library(tariff_gateway_node tariff_gateway tariff_node)

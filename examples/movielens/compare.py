@@ -56,11 +56,9 @@ class Fleet:
         for log in [*(f"host{number}.log" for number in range(HOSTS)), "fleet/gateway.log"]:
             self._await(log, "ready\n")
         channel = stack.enter_context(grpc.insecure_channel(f"{ip}:7400"))
-        self.rank = channel.stream_stream(
-            "/tariff.v1.Ranking/RankStream",
-            ranking_pb2.RankRequest.SerializeToString,
-            ranking_pb2.RankResponse.FromString,
-        )
+        coding = ranking_pb2.RankRequest.SerializeToString, ranking_pb2.RankResponse.FromString
+        self.rank = channel.stream_stream("/tariff.v1.Ranking/RankStream", *coding)
+        self.report = channel.unary_unary("/tariff.v1.Ranking/Rank", *coding)
 
     def _start(self, name: str, *command: object) -> None:
         words = ["setpriv", "--pdeathsig", "TERM", *map(str, command)]
@@ -89,6 +87,33 @@ class Fleet:
         return sum(float(line.split()[-1]) for line in lines if line.startswith(b"tariff_host_spend_"))
 
 
+def request_for(query: Query, tag: int) -> ranking_pb2.RankRequest:
+    payload = query.seen.astype("<u2").tobytes()
+    features = [len(query.seen), np.log1p(query.seen).mean()]
+    return ranking_pb2.RankRequest(tag=tag, value=1, payload=payload, features=features)
+
+
+def teach(fleet: Fleet, queries: list[Query], rate: float, seconds: float) -> None:
+    """Sends requests, and reports each answer's NDCG as its outcome."""
+
+    def requests() -> Iterator[ranking_pb2.RankRequest]:
+        began = time.monotonic()
+        for tag, query in zip(range(round(rate * seconds)), itertools.cycle(queries)):
+            time.sleep(max(0, began + tag / rate - time.monotonic()))
+            request = request_for(query, tag)
+            request.receipt = True
+            yield request
+
+    batch = ranking_pb2.RankRequest()
+    for response in fleet.rank(requests()):
+        if response.HasField("answer"):
+            quality = ndcg(list(response.answer.items), queries[response.tag % len(queries)].hidden)
+            batch.report.outcomes.add(receipt=response.answer.receipt, quality=quality)
+        if len(batch.report.outcomes) >= rate / 4:
+            fleet.report(batch)
+            batch.Clear()
+
+
 def play(fleet: Fleet, queries: list[Query], rate: float, warm_up: float, seconds: float) -> str:
     """Sends the same requests at the same random times on each call. A refusal scores 0."""
     dues = np.cumsum(np.random.default_rng(0).exponential(1 / rate, round(rate * (warm_up + seconds))))
@@ -102,9 +127,7 @@ def play(fleet: Fleet, queries: list[Query], rate: float, warm_up: float, second
             time.sleep(max(0, began + due - time.monotonic()))
             if tag == first:
                 spent_before = fleet.spent_s()
-            payload = query.seen.astype("<u2").tobytes()
-            features = [len(query.seen), np.log1p(query.seen).mean()]
-            yield ranking_pb2.RankRequest(tag=tag, value=1, payload=payload, features=features)
+            yield request_for(query, tag)
 
     responses = [it for it in fleet.rank(requests()) if it.tag >= first and not it.HasField("pulse")]
     compute_ms = (fleet.spent_s() - spent_before) * 1e3 / len(responses)
@@ -124,6 +147,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=5, help="of each measurement")
     parser.add_argument("--trees", type=int, default=600, help="in the large model")
     parser.add_argument("--no-qualities", action="store_true", help="leave them out of the policy")
+    parser.add_argument("--learn", type=float, default=0, help="seconds of reporting outcomes at each rate")
     parser.add_argument("--ip", default="127.0.0.1", help="a loopback address for the fleet")
     options = parser.parse_args()
     folder = options.folder.resolve()
@@ -138,11 +162,15 @@ def main() -> None:
     calibration = ratings.queries(calibrators, 3, random)
     (folder / "policy.toml").write_text(policy(model, calibration, not options.no_qualities))
     queries = ratings.queries(held_out, 8, random)
+    # The same viewers' earlier requests: other halves of their movies.
+    earlier = ratings.queries(held_out, 200 if options.learn else 0, random)
     with ExitStack() as stack:
         fleet = Fleet(stack, folder, options.ip)
         print(f"{'rate':>6} {'allocator':14} {'NDCG@10':>7} {'ms/request':>10}  depths served")
         for rate, pin in itertools.product(options.rates, [None, *options.pins]):
             fleet.pin(pin)
+            if options.learn and not pin:
+                teach(fleet, earlier, rate, options.learn)
             result = play(fleet, queries, rate, options.warm_up, options.seconds)
             print(f"{rate:6.0f} {f'pin {pin}' if pin else 'Tariff':14} {result}", flush=True)
 

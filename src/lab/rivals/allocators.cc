@@ -56,6 +56,15 @@ Parts AtHome() {
   return parts;
 }
 
+Parts Unlearning(const Settings& /*settings*/) {
+  Parts parts;
+  parts.coordinator = [](CoordinatorConfig config, Network& network, Store& store) {
+    if (config.first_policy) config.first_policy->mutable_learning()->set_off(true);
+    return MakeCoordinator(std::move(config), network, store);
+  };
+  return parts;
+}
+
 Parts Fixed(const Settings& s) {
   return WithMarket([s](uint64_t seed) { return rivals::MakeFixed(seed, s[0]); }, AtHome());
 }
@@ -104,6 +113,7 @@ std::vector<Allocator> Allocators() {
       {"no-routing", "", {}, [](const Settings&) { return AtHome(); }},
       {"no-matching", "", {}, [](const Settings&) { return WithMarket(rivals::MakeUnmatched); }},
       {"no-host-choice", "", {}, [](const Settings&) { return WithMarket(rivals::MakeBinding); }},
+      {"no-learning", "", {}, Unlearning},
       {"stale-prices", "", {}, Stale<rivals::MakeStaleRouter>},
       {"stale-everything", "", {}, Stale<rivals::MakeWhollyStaleRouter>},
   };

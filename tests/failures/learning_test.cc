@@ -1,6 +1,9 @@
 // Learning in a running fleet: from callers' late outcomes, through faults, and under an operator's commands.
+#include <numeric>
+
 #include "absl/strings/str_cat.h"
 #include "failures/trial.h"
+#include "fennel/catalog.h"
 
 namespace tariff::lab {
 namespace {
@@ -12,10 +15,9 @@ Scenario ColdStart(Duration duration, std::string_view fleet, std::string_view e
                 events);
 }
 
-sim::Options Unscored(const std::function<void(wire::Policy::Learning&)>& edit = {}) {
+sim::Options With(const std::function<void(wire::Policy::Learning&)>& edit) {
   sim::Options options;
-  options.score = false;
-  if (edit) options.edit_policy = [edit](wire::Policy& policy) { edit(*policy.mutable_learning()); };
+  options.edit_policy = [edit](wire::Policy& policy) { edit(*policy.mutable_learning()); };
   return options;
 }
 
@@ -36,7 +38,7 @@ TEST(Learning, LateOutcomesAloneBringTheFleetNearTheOptimumAndLosingTheLearnerCo
   Scenario scenario = ColdStart(22s, kThreeRegions, R"({ at_s = 14, do = "kill", role = "control" })");
   scenario.warmup = 12s;
   for (const bool off : {true, false}) {
-    Trial trial(scenario, Unscored([&](wire::Policy::Learning& learning) { learning.set_off(off); }));
+    Trial trial(scenario, With([&](wire::Policy::Learning& learning) { learning.set_off(off); }));
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(), 0);
     EXPECT_EQ(trial.Figure("share_of_optimum") > 0.94, !off) << trial.Figure("share_of_optimum");
@@ -48,8 +50,7 @@ TEST(Learning, LateOutcomesAloneBringTheFleetNearTheOptimumAndLosingTheLearnerCo
 TEST(Learning, AModelSurvivesARestartOfEverythingAndARegionsLoss) {
   Trial trial(ColdStart(18s, kThreeRegions, R"(
     { at_s = 8, do = "kill", role = "all", for_s = 1 },
-    { at_s = 8, do = "kill", role = "all", region = "east", disk = "empty" })"),
-              Unscored());
+    { at_s = 8, do = "kill", role = "all", region = "east", disk = "empty" })"));
   trial.run().RunUntil(7s);
   const auto model = static_cast<uint64_t>(ModelAt(trial, 0, kWest));
   EXPECT_GT(model, 0);
@@ -60,7 +61,7 @@ TEST(Learning, AModelSurvivesARestartOfEverythingAndARegionsLoss) {
 }
 
 TEST(Learning, ARollbackReachesEveryGatewayAndHoldsUntilTheThaw) {
-  Trial trial(ColdStart(30s, kOneRegion), Unscored());
+  Trial trial(ColdStart(30s, kOneRegion));
   trial.run().RunUntil(10s);
   const double newest = ModelAt(trial, 0);
   ASSERT_GT(newest, 1);
@@ -77,9 +78,41 @@ TEST(Learning, ARollbackReachesEveryGatewayAndHoldsUntilTheThaw) {
   EXPECT_GT(ModelAt(trial, 1), newest);
 }
 
+TEST(Learning, AJudgeTeachesAFleetThatKnowsNothingWithinItsShareOfLaneTime) {
+  // Callers ask for receipts, so the ranker keeps its qualities to itself, but they report none.
+  Scenario scenario = ColdStart(40s, kThreeRegions);
+  scenario.outcomes->share = 0;
+  scenario.warmup = 30s;
+  sim::Options options;
+  options.wrap_ranker = [](const Node&, Ranker&) { return std::make_unique<fennel::Ranker>(); };
+  options.edit_policy = [](wire::Policy& policy) {
+    for (wire::Policy::Depth& depth : *policy.mutable_depths()) depth.clear_quality();
+    policy.mutable_learning()->set_judge("rerank");
+    policy.mutable_learning()->set_judge_items(10);
+    policy.mutable_learning()->set_judge_share(0.1);
+  };
+  wire::Policy stated;
+  fennel::FillCatalog(stated);
+  const std::vector<Compute> costs = Catalog(stated).StatedCosts();
+  Compute spent;
+  options.on_response = [&](const Request&, Duration, const v1::RankResponse& response) {
+    spent += costs[fennel::FindDepth(response.answer().depth()).value_or(0)];
+  };
+  Trial trial(scenario, options);
+  trial.run().RunUntil(39s);
+  EXPECT_EQ(trial.Status().learning().blind_source(), wire::LearningStatus::LEARNED);
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(), 0);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.9) << "guessed gains get 0.77";
+  const Compute verdict{10};
+  const Compute judged =
+      std::accumulate(costs.begin(), costs.end(), Compute{}) / fennel::kDepthCount + verdict;
+  EXPECT_NEAR(trial.Metric(Kind::kGateway, "tariff_gateway_explored_total") * (judged / spent), 0.1, 0.01);
+}
+
 TEST(Learning, TheHoldoutGetsItsDepthAndShowsTheLift) {
   Trial trial(Script(12s, absl::StrCat("zipf = 0.5\n", std::string(kThreeRegions))),
-              Unscored([](wire::Policy::Learning& learning) {
+              With([](wire::Policy::Learning& learning) {
                 learning.set_holdout_depth("400_none");
                 learning.set_holdout_share(0.1);
               }));

@@ -6,6 +6,7 @@
 #include "absl/strings/str_replace.h"
 #include "policy/sample_policy.h"
 #include "tariff/economy/random.h"
+#include "tariff/policy/settings.h"
 
 namespace tariff {
 namespace {
@@ -35,6 +36,16 @@ TEST(PolicyFile, KeepsTheFilesOrderAndFillsDefaults) {
 TEST(PolicyFile, ReadsAFileAsWindowsSavesIt) {
   const std::string saved = "\xEF\xBB\xBF" + absl::StrReplaceAll(kSamplePolicy, {{"\n", " \r\n\r\n"}});
   EXPECT_TRUE(MessageDifferencer::Equals(ParsePolicy(saved, "f").value(), SamplePolicy()));
+}
+
+TEST(PolicyFile, WritesLearningsSettingsAsItReadsThem) {
+  for (const std::string table :
+       {"enabled = false\nfrozen_model = 0", "judge = { scorer = 'big', items = 5 }",
+        "explore_share = 0\nholdout = { depth = 'wide', share = 0.01 }"}) {
+    const wire::Policy policy = ParsePolicy(kSamplePolicy + ("[learning]\n" + table), "f").value();
+    EXPECT_TRUE(policy.has_learning());
+    EXPECT_TRUE(MessageDifferencer::Equals(ParsePolicy(FormatPolicy(policy), "f").value(), policy)) << table;
+  }
 }
 
 TEST(PolicyFile, ReadsTheShippedExample) {
@@ -89,6 +100,12 @@ TEST(PolicyFile, RejectsWithFileLineAndCause) {
       {"deadline_ms = 120", "drained = [\"west/old/6\"]", "f:2: drained: there is no region, cell or host"},
       {"deadline_ms = 120", "drained = [\"west/old/05\"]", "f:2: drained: there is no region, cell or host"},
       {"deadline_ms = 120", "retired = [\"west-0\"]", "f:2: retired: west-0 is still among the cells"},
+      {"deadline_ms = 120", "learning.explore_share = 2",
+       "f:2: learning.explore_share: must be from 0 to 0.5"},
+      {"deadline_ms = 120", "learning.holdout = { depth = 'odd', share = 0.1 }",
+       "f:2: learning.holdout.depth: there is no"},
+      {"deadline_ms = 120", "learning.judge = { scorer = 'odd', items = 5 }",
+       "f:2: learning.judge: no depth has a scorer"},
       {"deadline_ms = 120", "shadow = true", "f:2: shadow: needs a pinned depth"},
       {"deadline_ms = 120", "pinned_depth = 'deep'\ndisabled = ['big']", "f:2: pinned_depth: deep needs big"},
       {"deadline_ms = 120", "price_floors = { west = 1 }", "f:2: price_floors.west: the key must be"},

@@ -40,8 +40,6 @@ Catalog::Catalog(const wire::Policy& policy) {
     scorers_.push_back({scorer.name(), static_cast<float>(scorer.item_cost_us())});
     Absorb(layout_, scorer.name());
   }
-  using_.resize(scorers_.size());
-  items_.resize(scorers_.size() * policy.depths_size());
   for (int index = 0; index < policy.depths_size(); ++index) {
     Depth& depth = depths_.emplace_back();
     depth.name = policy.depths(index).name();
@@ -50,26 +48,41 @@ Catalog::Catalog(const wire::Policy& policy) {
     for (const auto& stage : policy.depths(index).stages()) {
       const int scorer = FindScorer(stage.scorer()).value_or(0);
       depth.stages.push_back({scorer, static_cast<int>(stage.items())});
-      using_[scorer] |= DepthSet{1} << index;
-      items_[scorer * policy.depths_size() + index] += static_cast<float>(stage.items());
       enabled = enabled && !policy.scorers(scorer).disabled();
       Absorb(layout_, scorer);
       Absorb(layout_, stage.items());
     }
     if (enabled) enabled_ |= DepthSet{1} << index;
   }
-  CountCalls();
+  CountWork();
   LinkParents();
   SetBlindGains(policy);
 }
 
-void Catalog::CountCalls() {
-  calls_.resize(items_.size());
+Catalog Catalog::Extended(int parent, Stage stage) const {
+  Catalog extended = *this;
+  Depth& depth = extended.depths_.emplace_back(depths_[parent]);
+  depth.name += "+" + scorers_[stage.scorer].name;
+  depth.stages.push_back(stage);
+  depth.parent = parent;
+  extended.parents_first_.push_back(depth_count());
+  extended.CountWork();
+  return extended;
+}
+
+void Catalog::CountWork() {
+  using_.assign(scorers_.size(), 0);
+  items_.assign(scorers_.size() * depths_.size(), 0);
+  calls_ = items_;
   const std::vector<Stage>& baseline = depths_[kBaseline].stages;
   for (size_t depth = 0; depth < depths_.size(); ++depth) {
     const std::vector<Stage>& stages = depths_[depth].stages;
     const auto own = std::ranges::mismatch(stages, baseline);
-    for (const Stage& stage : stages) ++calls_[stage.scorer * depths_.size() + depth];
+    for (const Stage& stage : stages) {
+      using_[stage.scorer] |= DepthSet{1} << depth;
+      items_[stage.scorer * depths_.size() + depth] += static_cast<float>(stage.items);
+      ++calls_[stage.scorer * depths_.size() + depth];
+    }
     for (const Stage& stage : std::span(own.in2, baseline.end()))
       ++calls_[stage.scorer * depths_.size() + depth];
   }

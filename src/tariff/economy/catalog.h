@@ -67,6 +67,9 @@ class Catalog {
   // Every depth, each after its parent.
   const std::vector<int>& parents_first() const { return parents_first_; }
 
+  // A copy with one more depth, the last, which adds `stage` to `parent`. There is room for both.
+  Catalog Extended(int parent, Stage stage) const;
+
   // Fills `costs` with each whole depth's cost, given what one item costs in each scorer.
   void Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const;
   // Likewise, with what a call of each scorer costs. Each stage is a call, and the baseline has its own.
@@ -76,7 +79,7 @@ class Catalog {
   std::vector<Compute> StatedCosts() const;
 
  private:
-  void CountCalls();
+  void CountWork();
   void LinkParents();
   void SetBlindGains(const wire::Policy& policy);
 

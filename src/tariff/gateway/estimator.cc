@@ -193,7 +193,7 @@ void Estimator::Refine(wire::Work& work) {
   if (FellBack(work)) work.set_value(mean_value_);
 
   experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
-  if (observer_.Draw(work.study().has_explored_depth() || work.study().holdout())) {
+  if (work.study().judge() || observer_.Draw(work.study().has_explored_depth() || work.study().holdout())) {
     work.mutable_study()->set_measure(true);
   }
   if (learned_.HasGains(supplied)) work.mutable_study()->set_model(observer_.model().origin());
@@ -223,6 +223,7 @@ void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estim
 
 void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
   if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
+  experiments_.OnAnswer(answer);
   observer_.OnAnswer(work, answer);
 }
 

@@ -1,14 +1,18 @@
 #include "tariff/gateway/experiments.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/learn/sample.h"
 
 namespace tariff {
 namespace {
 
-// The holdout bids this many times the mean value, so that no price that others pay stops it.
-constexpr float kHoldoutBid = 100;
+// The holdout and judged requests bid this many times the mean value, so that no price that others pay stops
+// them.
+constexpr float kHighBid = 100;
+constexpr float kCostMemory = 100;
 // Keeps the holdout apart from any other split of users by the same hash.
 constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
 
@@ -18,33 +22,64 @@ void Experiments::Adopt(const SnapshotPtr& snapshot) {
   snapshot_ = snapshot;
   costs_ = snapshot->catalog().StatedCosts();
   holdout_depth_ = snapshot->catalog().FindDepth(snapshot->policy().learning().holdout_depth());
+  judging_cost_.reset();
+  const wire::Policy::Learning& settings = snapshot->policy().learning();
+  if (const std::optional<int> judge = snapshot->catalog().FindScorer(settings.judge())) {
+    const Compute verdict{snapshot->catalog().scorers()[*judge].item_cost_us * 1e-3F *
+                          static_cast<float>(settings.judge_items())};
+    judging_cost_ =
+        std::accumulate(costs_.begin(), costs_.end(), verdict * static_cast<float>(costs_.size()));
+  }
+}
+
+void Experiments::OnAnswer(const v1::Answer& answer) {
+  if (!judging_cost_) return;
+  const Compute cost = costs_[snapshot_->catalog().FindDepth(answer.depth()).value_or(kBaseline)];
+  mean_cost_ += (cost - mean_cost_) / kCostMemory;
+}
+
+float Experiments::JudgedShare(const wire::Guidance& guidance) const {
+  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  if (settings.has_frozen_model()) return 0;
+  return static_cast<float>(settings.judge_share()) * (mean_cost_ / *judging_cost_) *
+         KeptShare(guidance.answer_share(), true);
 }
 
 void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value,
                          wire::Work& work) {
   if (snapshot_->pinned_depth()) return;
+  const float high_bid = std::min<float>(kHighBid * mean_value, kMaxValue);
   if (holdout_depth_) {
     const uint64_t user = work.request().user_id();
     const uint64_t draw = user != 0 ? Random::Mix(user ^ kHoldoutSalt) : random_.Next();
     if (Random::ToUnit(draw) < snapshot_->policy().learning().holdout_share()) {
       work.mutable_study()->set_holdout(true);
-      work.set_value(std::min<float>(kHoldoutBid * mean_value, kMaxValue));
+      work.set_value(high_bid);
       return Steer(*holdout_depth_, guidance.least_gain(), work);
     }
   }
-  offered &= snapshot_->catalog().enabled();
+  if (!Explore(guidance, offered & snapshot_->catalog().enabled(), work)) return;
+  ++explored_;
+  work.mutable_study()->set_judge(judging_cost_.has_value());
+  work.set_value(judging_cost_ ? high_bid : std::max(work.value(), mean_value));
+  Steer(static_cast<int>(work.study().explored_depth()), guidance.least_gain(), work);
+}
+
+bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work) {
+  const float judged = judging_cost_ ? JudgedShare(guidance) : 0;
+  const int depths = judging_cost_ ? work.gain_size() : guidance.explore_size();
   const double draw = random_.Uniform();
   double sum = 0;
-  for (int depth = 0; depth < guidance.explore_size(); ++depth) {
-    sum += Has(offered, depth) ? guidance.explore(depth) : 0;
-    if (draw >= sum) continue;
-    ++explored_;
+  for (int depth = 0; depth < depths; ++depth) {
+    if (!Has(offered, depth)) continue;
+    const float share = judging_cost_ ? judged : guidance.explore(depth);
+    if (draw >= (sum += share)) continue;
     work.mutable_study()->set_explored_depth(depth);
-    work.mutable_study()->set_propensity(guidance.explore(depth));
-    work.set_value(std::max(work.value(), mean_value));
-    return Steer(depth, guidance.least_gain(), work);
+    work.mutable_study()->set_propensity(share);
+    return true;
   }
   if (sum > 0) work.mutable_study()->set_propensity(static_cast<float>(1 - sum));
+  return false;
 }
 
 void Experiments::Steer(int depth, float least_gain, wire::Work& work) const {

@@ -7,9 +7,9 @@
 
 namespace tariff {
 
-// Takes a few requests' depth out of the market's hands: the holdout's, and those that explore. It does so by
-// rewriting their estimate, so prices still count their cost, and budgets and deadlines bind them as any
-// other.
+// Takes a few requests' depth out of the market's hands: the holdout's, those that explore and those to be
+// judged. It does so by rewriting their estimate, so prices still count their cost, and budgets and deadlines
+// bind them as any other.
 class Experiments {
  public:
   explicit Experiments(uint64_t seed) : random_(seed) {}
@@ -17,9 +17,14 @@ class Experiments {
   void Adopt(const SnapshotPtr& snapshot);
   // `offered` are the depths that the caller's estimate allows.
   void Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value, wire::Work& work);
+  void OnAnswer(const v1::Answer& answer);
   uint64_t explored() const { return explored_; }
 
  private:
+  // Returns whether it has picked the request.
+  bool Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work);
+  // By depth.
+  float JudgedShare(const wire::Guidance& guidance) const;
   // Makes the way to `depth` one step, which gains as much as the best depth would have.
   void Steer(int depth, float least_gain, wire::Work& work) const;
 
@@ -27,6 +32,10 @@ class Experiments {
   SnapshotPtr snapshot_;
   std::vector<Compute> costs_;
   std::optional<int> holdout_depth_;
+  // Under a judge, at the policy's figures: what judging each depth once would cost, and an answer's mean
+  // cost.
+  std::optional<Compute> judging_cost_;
+  Compute mean_cost_;
   uint64_t explored_ = 0;
 };
 

@@ -11,9 +11,6 @@ namespace {
 
 constexpr Duration kGuidanceLapse = std::chrono::seconds(5);
 constexpr Duration kFresh = FromMillis(600);
-constexpr float kRareBoost = 20;
-
-float Keep(float share, bool rare) { return std::min(1.F, rare ? kRareBoost * share : share); }
 
 bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
   const auto by_depth = [&](const auto& list, float least, float most) {
@@ -39,7 +36,7 @@ void Observer::Adopt(const SnapshotPtr& snapshot) {
 }
 
 bool Observer::Draw(bool rare) {
-  return guidance_.answer_share() > 0 && random_.Uniform() < Keep(guidance_.answer_share(), rare);
+  return guidance_.answer_share() > 0 && random_.Uniform() < KeptShare(guidance_.answer_share(), rare);
 }
 
 wire::Sample Observer::Describe(const wire::Work& work, int depth) {
@@ -82,7 +79,7 @@ void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& 
   const wire::Study& study = work.study();
   if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_.answer_share() > 0)) return;
   wire::Sample sample = Describe(work, depth);
-  sample.set_weight(1 / Keep(guidance_.answer_share(), sample.explored()));
+  sample.set_weight(1 / KeptShare(guidance_.answer_share(), sample.explored()));
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const float supplied = study.supplied_cost_us().empty() ? catalog().scorers()[scorer].item_cost_us
                                                             : study.supplied_cost_us(scorer);
@@ -104,6 +101,8 @@ v1::Reported Observer::Report(const v1::Outcomes& report) {
   const float share = guidance_.layout() == 0 ? 1 : guidance_.outcome_share();
   for (const v1::Outcomes::Outcome& outcome : report.outcomes()) {
     absl::StatusOr<wire::Sample> sample = ReadReceipt(catalog(), outcome.receipt());
+    if (!snapshot_->policy().learning().judge().empty())
+      sample = absl::FailedPreconditionError("the policy names a judge");
     if (sample.ok()) sample->set_quality(outcome.quality());
     if (const absl::Status sound = sample.ok() ? CheckSample(catalog(), *sample) : sample.status();
         !sound.ok()) {
@@ -113,7 +112,7 @@ v1::Reported Observer::Report(const v1::Outcomes& report) {
     }
     reported.set_accepted(reported.accepted() + 1);
     // By its id, so that repeating a report does not improve its chance.
-    const float keep = Keep(share, sample->explored());
+    const float keep = KeptShare(share, sample->explored());
     if (!(Random::ToUnit(sample->id()) < keep)) continue;
     sample->set_weight(1 / keep);
     outbox_.Add(*std::move(sample));

@@ -12,6 +12,7 @@ namespace {
 constexpr Compute kLeastCost{1e-4F};
 // How much lane time the estimate of a request's cost counts for against its measured batches.
 constexpr Compute kEstimateWeight{0.2F};
+constexpr float kJudgeBid = 100;
 
 }  // namespace
 
@@ -34,6 +35,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
     worth_[depth] = {work.value() * work.gain(depth)};
   if (work.has_fixed_depth() && work.fixed_depth() < worth_.size())
     FixAt(static_cast<int>(work.fixed_depth()));
+  if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
   for (int scorer = 0; work.study().measure() && scorer < catalog().scorer_count(); ++scorer) {
     first_pace_.push_back(pace.Of(scorer));
   }
@@ -52,6 +54,23 @@ void Job::FixAt(int depth) {
     worth_[depth] = {std::sqrt(costs_[depth] / costs_[kBaseline])};
   }
   allowed_ &= path;
+}
+
+void Job::AddJudge(const wire::Work& work) {
+  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  const std::optional<int> judge = catalog().FindScorer(settings.judge());
+  if (!judge || (catalog().Using(*judge) & allowed_) == 0 || work.study().explored_depth() >= worth_.size())
+    return;
+  const auto depth = static_cast<int>(work.study().explored_depth());
+  if (!Has(allowed_, depth)) return;
+  const int items =
+      std::min(static_cast<int>(settings.judge_items()), catalog().depths()[depth].stages.back().items);
+  with_judge_ = std::make_unique<Catalog>(catalog().Extended(depth, {*judge, items}));
+  allowed_ |= DepthSet{1} << worth_.size();
+  // The gateway has bounded this work, so no price is to stop it.
+  const Worth paid = Price{kJudgeBid * work.price()} * (unit_costs_.item[*judge] * static_cast<float>(items));
+  worth_.push_back(worth_[depth] * 2 + std::max(paid, Worth{1e-20F}));
+  costs_.emplace_back();
 }
 
 void Job::Refresh() {
@@ -189,7 +208,13 @@ void Job::Measure(v1::Measured& measured) const {
     const bool ran = measured_[scorer] != Compute{};
     measured.add_item_cost_us(ran ? unit_costs_.item[scorer].amount * 1e3F / first_pace_[scorer] : 0);
   }
-  if (baseline_ && baseline_->quality) measured.set_baseline_quality(*baseline_->quality);
+  const std::optional<float> baseline =
+      baseline_ ? baseline_->quality : ranking_->Conclude(catalog().depths()[kBaseline]).quality;
+  if (baseline) measured.set_baseline_quality(*baseline);
+  if (!Judged()) return;
+  if (const std::optional<float> score = ranking_->Conclude(catalog().depths().back()).score) {
+    measured.set_verdict(*score);
+  }
 }
 
 // The steps up to the depth that was reached, and those that would have come next.

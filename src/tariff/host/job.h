@@ -42,7 +42,7 @@ class Job {
   void Arrive(Time now) { arrived_ = now; }
   Time arrived() const { return arrived_; }
   bool fixed() const { return fixed_; }
-  const Catalog& catalog() const { return snapshot_->catalog(); }
+  const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
 
   bool has_baseline() const { return has_baseline_; }
   bool on_a_lane() const { return progress_.OnALane(); }
@@ -74,7 +74,7 @@ class Job {
     return estimated_item_costs_[scorer] * static_cast<float>(items);
   }
 
-  int best() const { return best_; }
+  int best() const { return Judged() ? catalog().depths().back().parent : best_; }
   // Fills in the ranking at the baseline or at the best depth so far, and the explanation if the request
   // asked for one.
   void Answer(int depth, v1::Answer& answer);
@@ -84,6 +84,8 @@ class Job {
  private:
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth);
+  void AddJudge(const wire::Work& work);
+  bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
   void Recost();
   // After any change of progress or aim.
   void Refresh();
@@ -94,6 +96,8 @@ class Job {
   Time arrived_;
   Time due_;
   SnapshotPtr snapshot_;
+  // For a request that is to be judged: the catalog with the judge's stage as a last depth.
+  std::unique_ptr<const Catalog> with_judge_;
   std::shared_ptr<Ranking> ranking_;
   Progress progress_;
   DepthSet servable_;

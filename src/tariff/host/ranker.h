@@ -16,7 +16,7 @@ namespace tariff {
 struct Ranked {
   std::vector<uint64_t> items;  // best first
   std::string payload;
-  // In the value model's unit. Where it is reported, matchers learn the model's errors from it.
+  // In the estimates' unit. Where it is reported, the fleet learns from it.
   std::optional<float> quality;
   // The mean of the last stage's scores over `items`. It lets one scorer judge the depths of others.
   std::optional<float> score;

@@ -23,9 +23,9 @@ constexpr double kMostOverOutcomes = 4;
 constexpr double kChange = 5;
 constexpr int kLeastAfterChange = 30;
 
-// How alike two depths' gains are expected to be: the sum of an effect of each scorer, smooth in its number
-// of items, and of their interaction. Rows of the result are gains over the baseline.
-MatrixXd DepthPatterns(const Catalog& catalog) {
+// How alike two depths' gains are expected to be: by an effect of each scorer, smooth in its number of items,
+// and by their interaction. Rows of the result are gains over the baseline.
+std::vector<MatrixXd> DepthPatterns(const Catalog& catalog) {
   const int count = catalog.depth_count();
   MatrixXd items = MatrixXd::Zero(count, catalog.scorer_count());
   for (int depth = 0; depth < count; ++depth) {
@@ -35,16 +35,19 @@ MatrixXd DepthPatterns(const Catalog& catalog) {
     if (a == 0 || b == 0) return a == b ? 1 : 0.5;
     return 0.5 + 0.5 * std::exp(-std::pow(std::log(a / b) / kItemsScale, 2) / 2);
   };
-  MatrixXd covariance(count, count);
-  for (int a = 0; a < count; ++a) {
-    for (int b = 0; b < count; ++b) {
-      const Eigen::VectorXd by_scorer = items.row(a).binaryExpr(items.row(b), alike);
-      covariance(a, b) = by_scorer.sum() + by_scorer.prod();
-    }
+  std::vector<MatrixXd> covariances;
+  MatrixXd interaction = MatrixXd::Ones(count, count);
+  for (const auto& column : items.colwise()) {
+    covariances.emplace_back(
+        column.replicate(1, count).binaryExpr(column.transpose().replicate(count, 1), alike));
+    interaction.array() *= covariances.back().array();
   }
+  covariances.push_back(interaction);
   MatrixXd over_baseline = MatrixXd::Identity(count, count);
   over_baseline.col(kBaseline).array() -= 1;
-  return Patterns(over_baseline * covariance * over_baseline.transpose());
+  for (MatrixXd& covariance : covariances)
+    covariance = over_baseline * covariance * over_baseline.transpose();
+  return Patterns(covariances);
 }
 
 // The samples as rows. Where the baseline's quality is known too, the target is the difference and needs no
@@ -137,7 +140,7 @@ void GainRows::SetPrior() {
 
 void GainRows::SetPatterns() {
   const int depths = catalog_.depth_count();
-  problem_.shared = DepthPatterns(catalog_).replicate(2, 1);
+  for (const MatrixXd& group : DepthPatterns(catalog_)) problem_.shared.emplace_back(group.replicate(2, 1));
   problem_.own = MatrixXd::Identity(depths, depths).rightCols(depths - 1).replicate(2, 1);
   problem_.level = MatrixXd::Zero(2 * depths, 1);
   problem_.level.topRows(depths).setOnes();
@@ -269,7 +272,7 @@ std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedMode
   if (targets.size() < kLeastRows) return std::nullopt;
   problem.targets = VectorXf::Map(targets.data(), std::ssize(targets));
   problem.incumbent = VectorXf::Map(before.data(), std::ssize(before));
-  problem.shared = Patterns(MatrixXd::Ones(scorers, scorers) + MatrixXd::Identity(scorers, scorers));
+  problem.shared = {MatrixXd::Identity(scorers, scorers)};
   problem.own = problem.level = MatrixXd(scorers, 0);
   problem.extras.resize(std::ssize(targets), 0);
   problem.nuisance = MatrixXf(MatrixXf::Identity(scorers, scorers))(problem.cells, Eigen::all);

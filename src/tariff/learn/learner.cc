@@ -171,7 +171,8 @@ wire::Guidance Learner::Guide(Time now) const {
     guidance.set_outcome_share(share(kWantedOutcomes, rates_.reported));
     guidance.set_least_gain(last_.least_gain);
   }
-  if (!settings.off() && !settings.has_frozen_model() && now < outcome_at_ + kOutcomesLapse) {
+  if (!settings.off() && !settings.has_frozen_model() && settings.judge().empty() &&
+      now < outcome_at_ + kOutcomesLapse) {
     const double most = settings.has_explore_share() ? settings.explore_share() : kDefaultExploreShare;
     for (const float part : last_.exploration) guidance.add_explore(static_cast<float>(most * part));
   }

@@ -15,7 +15,7 @@ using Eigen::VectorXd;
 using Eigen::VectorXf;
 using Use = Regression::Use;
 
-constexpr int kMaxPatterns = 12;
+constexpr int kMaxPatterns = 14;
 constexpr int kScreenedPatterns = 3;
 constexpr int kPasses = 4;
 constexpr int kEvidenceSteps = 4;
@@ -33,6 +33,15 @@ struct Parameter {
   double variance = 0;
   bool nuisance = false;
 };
+
+MatrixXd Joined(const std::vector<MatrixXd>& groups) {
+  MatrixXd all(groups.front().rows(), 0);
+  for (const MatrixXd& group : groups) {
+    all.conservativeResize(Eigen::NoChange, all.cols() + group.cols());
+    all.rightCols(group.cols()) = group;
+  }
+  return all;
+}
 
 // The normal equations, for one basis.
 class Equations {
@@ -60,14 +69,14 @@ class Equations {
 };
 
 Equations::Equations(const Regression& problem, const Basis& basis, double variance)
-    : problem_(problem), variance_(variance), fit_rows_(problem.shared.rows()) {
+    : problem_(problem), variance_(variance), fit_rows_(problem.own.rows()) {
   columns_.resize(problem.targets.size(), basis.size() + problem.extras.cols() + problem.nuisance.cols());
   for (int term = 0; term < basis.size(); ++term) columns_.col(term) = basis.column(term);
   columns_.middleCols(basis.size(), problem.extras.cols()) = problem.extras;
   columns_.rightCols(problem.nuisance.cols()) = problem.nuisance;
-  patterns_.resize(problem.shared.rows(),
-                   1 + problem.level.cols() + problem.shared.cols() + problem.own.cols());
-  patterns_ << VectorXd::Ones(patterns_.rows()), problem.level, problem.shared, problem.own;
+  const MatrixXd shared = Joined(problem.shared);
+  patterns_.resize(shared.rows(), 1 + problem.level.cols() + shared.cols() + problem.own.cols());
+  patterns_ << VectorXd::Ones(patterns_.rows()), problem.level, shared, problem.own;
   for (int row = 0; row < columns_.rows(); ++row) {
     if (problem.uses[row] == Use::kFit) fit_rows_[problem.cells[row]].push_back(row);
   }
@@ -100,7 +109,7 @@ void Equations::ListParameters(int terms) {
   for (; column < terms; ++column) {
     int pattern = 1;
     add_group(column, pattern, problem_.level.cols(), true);
-    add_group(column, pattern, problem_.shared.cols(), false);
+    for (const MatrixXd& group : problem_.shared) add_group(column, pattern, group.cols(), false);
     if (column == 0) add_group(column, pattern, problem_.own.cols(), false);
   }
   for (const double deviation : problem_.extra_deviations) {
@@ -180,7 +189,9 @@ VectorXf Equations::Predict(const VectorXd& solution) const {
 // The fitted rows' residuals times each leading pattern, after making those patterns uncorrelated over the
 // rows.
 Eigen::MatrixXf Screened(const Regression& problem, const VectorXf& residuals) {
-  const auto leading = problem.shared.leftCols(std::min<int>(kScreenedPatterns, problem.shared.cols()));
+  const MatrixXd shared = Joined(problem.shared);
+  const MatrixXd all = Patterns({shared * shared.transpose()}).front();
+  const auto leading = all.rightCols(std::min<int>(kScreenedPatterns, all.cols()));
   MatrixXd patterns(leading.rows(), problem.level.cols() + leading.cols());
   patterns << problem.level, leading;
   VectorXd shares = VectorXd::Zero(patterns.rows());
@@ -240,10 +251,20 @@ Fitted Fit(const Regression& problem) {
   return fitted;
 }
 
-MatrixXd Patterns(const MatrixXd& covariance) {
-  const Eigen::SelfAdjointEigenSolver<MatrixXd> eigen(covariance / (covariance.diagonal().mean() + 1e-300));
-  const MatrixXd all = eigen.eigenvectors() * eigen.eigenvalues().cwiseMax(0).cwiseSqrt().asDiagonal();
-  return all.rightCols(std::min<int>(kMaxPatterns, all.cols())).rowwise().reverse();
+std::vector<MatrixXd> Patterns(const std::vector<MatrixXd>& covariances) {
+  std::vector<MatrixXd> groups;
+  std::vector<double> sizes;
+  for (const MatrixXd& covariance : covariances) {
+    const Eigen::SelfAdjointEigenSolver<MatrixXd> eigen(covariance);
+    groups.emplace_back(eigen.eigenvectors() * eigen.eigenvalues().cwiseMax(0).cwiseSqrt().asDiagonal());
+    for (const auto& pattern : groups.back().colwise()) sizes.push_back(pattern.norm());
+  }
+  std::ranges::sort(sizes, std::greater());
+  const double least = std::max(1e-3 * sizes.front(), sizes.size() > kMaxPatterns ? sizes[kMaxPatterns] : 0);
+  // Eigenvalues come in rising order.
+  for (MatrixXd& group : groups)
+    group = group.rightCols((group.colwise().norm().array() > least).count()).eval();
+  return groups;
 }
 
 }  // namespace tariff

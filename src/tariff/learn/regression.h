@@ -19,8 +19,9 @@ struct Regression {
   // What the model in force predicts.
   Eigen::VectorXf incumbent;
 
-  // Patterns that any term may follow, the likeliest first, and those that only the constant may.
-  Eigen::MatrixXd shared;
+  // Groups of patterns that any term may follow, and patterns that only the constant may. How far a term
+  // follows each group is learned.
+  std::vector<Eigen::MatrixXd> shared;
   Eigen::MatrixXd own;
   // Further columns over the rows, and the prior deviation of each one's coefficient.
   Eigen::MatrixXf extras;
@@ -44,7 +45,7 @@ struct Fitted {
 // Bayesian ridge regression. It picks its terms forwards, and each term's prior variance by the evidence.
 Fitted Fit(const Regression& problem);
 
-// The leading patterns of a covariance among cells, scaled so that a cell's variance is about 1.
-Eigen::MatrixXd Patterns(const Eigen::MatrixXd& covariance);
+// For each of these covariances among cells, its patterns that are among the leading ones of all.
+std::vector<Eigen::MatrixXd> Patterns(const std::vector<Eigen::MatrixXd>& covariances);
 
 }  // namespace tariff

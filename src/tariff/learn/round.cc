@@ -9,10 +9,10 @@
 namespace tariff {
 namespace {
 
-// Standard errors by which a fit must win on the held-out samples. The first replaces what the user supplied,
-// and later ones only an older fit, on fewer samples.
-constexpr float kFirstWin = 2;
-constexpr float kLaterWin = 1;
+// Standard errors by which a fit must win on the held-out samples. Any win will do for one that has this many
+// times the samples of the fit that it replaces, since it is expected to be better.
+constexpr float kClearWin = 2;
+constexpr double kMoreSamples = 1.2;
 constexpr size_t kSamplesForRatios = 2000;
 constexpr float kLeastGainOverSpread = 0.2F;
 
@@ -23,6 +23,12 @@ wire::Model::Head& HeadOf(wire::Model& model, bool supplied) {
 template <class Named>
 bool SameNames(const std::vector<Named>& list, const google::protobuf::RepeatedPtrField<std::string>& names) {
   return std::ranges::equal(list, names, {}, &Named::name);
+}
+
+bool Beats(const std::optional<wire::Function>& fit, const wire::Function& before) {
+  if (!fit) return false;
+  const bool more = before.fitted_on() > 0 && fit->fitted_on() >= kMoreSamples * before.fitted_on();
+  return fit->z() > (more ? 0 : kClearWin);
 }
 
 wire::Model EmptyModel(const Catalog& catalog) {
@@ -74,7 +80,7 @@ Round::Result Round::Run() const {
     result.changes[supplied] = std::move(fit.changes);
     if (fit.function) result.least_gain = kLeastGainOverSpread * std::sqrt(fit.function->error());
     if (fit.function && supplied) result.gain_ratios = GainRatios(catalog, *fit.function, outcomes[supplied]);
-    if (fit.function && fit.function->z() >= (in_force.HasGains(supplied) ? kLaterWin : kFirstWin)) {
+    if (Beats(fit.function, head.gain())) {
       *head.mutable_gain() = *std::move(fit.function);
       won = true;
     }
@@ -85,7 +91,7 @@ Round::Result Round::Run() const {
     // A cost alone is not worth the loss of the gains.
     if (!same_names && !won && (in_force.HasGains(false) || in_force.HasGains(true))) break;
     std::optional<wire::Function> fit = FitCosts(catalog, in_force, costs[supplied]);
-    if (fit && fit->z() >= kFirstWin) {
+    if (Beats(fit, head.cost())) {
       *head.mutable_cost() = *std::move(fit);
       won = true;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <string>
@@ -23,6 +24,10 @@ absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample);
 // may come back at any time, to any gateway.
 std::string MakeReceipt(const wire::Sample& sample);
 absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::string& receipt);
+
+// The share of samples to keep. Those whose depth was not the market's are `rare`, and so are kept more
+// often.
+inline float KeptShare(float wanted, bool rare) { return std::min(1.F, rare ? 20 * wanted : wanted); }
 
 // A quarter of all samples are never fitted on, by any learner.
 inline bool IsHeldOut(const wire::Sample& sample) { return sample.id() % 4 == 0; }

@@ -65,6 +65,10 @@ void ListLearning(const Policy::Learning& learning, std::vector<Setting>& out) {
     add("holdout", absl::StrCat("{ depth = ", Quote(learning.holdout_depth()),
                                 ", share = ", FormatNumber(learning.holdout_share()), " }"));
   }
+  if (!learning.judge().empty()) {
+    add("judge", absl::StrCat("{ scorer = ", Quote(learning.judge()), ", items = ", learning.judge_items(),
+                              ", share = ", FormatNumber(learning.judge_share()), " }"));
+  }
   if (learning.has_frozen_model()) add("frozen_model", absl::StrCat(learning.frozen_model()));
 }
 

@@ -10,6 +10,7 @@ namespace tariff {
 inline constexpr int kPolicyFileFormat = 1;
 inline constexpr double kDefaultSampleShare = 0.001;
 inline constexpr double kDefaultExploreShare = 0.02;
+inline constexpr double kDefaultJudgeShare = 0.02;
 
 // One line of a policy file, each part as TOML writes it.
 struct Setting {

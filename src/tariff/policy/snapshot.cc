@@ -221,6 +221,7 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   part.set_fleet_budget(budget_shares_.fleet);
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
+  if (policy().has_learning()) *part.mutable_learning() = policy().learning();
   *part.mutable_classes() = policy().classes();
   for (int index = 0; index < policy().regions_size(); ++index) {
     wire::Policy::Region& region = *part.add_regions() = policy().regions(index);

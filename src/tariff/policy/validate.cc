@@ -246,7 +246,24 @@ class Checker {
       if (learning.off())
         Fail({"learning", "holdout"}, "nothing would measure it, as learning is not enabled");
     }
+    if (!learning.judge().empty() || learning.judge_items() != 0) Judge(learning);
     Within({"learning", "frozen_model"}, static_cast<double>(learning.frozen_model()), 0, UINT32_MAX);
+  }
+
+  void Judge(const Policy::Learning& learning) {
+    const Path path = {"learning", "judge"};
+    Within({"learning", "judge", "items"}, learning.judge_items(), 1, kMaxStageItems);
+    Within({"learning", "judge", "share"}, learning.judge_share(), 0, 0.5);
+    bool used = false;
+    for (const auto& depth : policy_.depths()) {
+      used = used || std::ranges::count(depth.stages(), learning.judge(), &Policy::Stage::scorer) > 0;
+      if (depth.stages_size() == kMaxStages)
+        Fail(path, "it is a stage, and ", depth.name(), " has room for none");
+    }
+    if (!used) Fail(path, "no depth has a scorer ", Quote(learning.judge()));
+    if (policy_.depths_size() == kMaxDepths) Fail(path, "it counts as a depth, and there are ", kMaxDepths);
+    if (!learning.holdout_depth().empty())
+      Fail(path, "a holdout needs real outcomes, so there cannot be both");
   }
 
   void Classes() {

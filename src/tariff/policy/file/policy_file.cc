@@ -175,13 +175,19 @@ void ReadCell(const Value& entry, Policy::Cell& cell) {
 }
 
 void ReadLearning(const Value& table, Policy::Learning& learning) {
-  table.AllowOnly({"enabled", "explore_share", "holdout", "frozen_model"});
+  table.AllowOnly({"enabled", "explore_share", "holdout", "judge", "frozen_model"});
   learning.set_off(!table["enabled"].Flag(true));
   if (const Value share = table["explore_share"]) learning.set_explore_share(share.Number());
   if (const Value holdout = table["holdout"]) {
     holdout.AllowOnly({"depth", "share"});
     learning.set_holdout_depth(holdout["depth"].Text());
     learning.set_holdout_share(holdout["share"].Number());
+  }
+  if (const Value judge = table["judge"]) {
+    judge.AllowOnly({"scorer", "items", "share"});
+    learning.set_judge(judge["scorer"].Text());
+    learning.set_judge_items(judge["items"].Count());
+    learning.set_judge_share(judge["share"].Number(kDefaultJudgeShare));
   }
   if (const Value model = table["frozen_model"]) learning.set_frozen_model(model.Count());
 }

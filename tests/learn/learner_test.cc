@@ -1,9 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <numeric>
-
 #include "learn/paper_loop.h"
-#include "tariff/policy/settings.h"
+#include "tariff/economy/estimate.h"
 
 namespace tariff {
 namespace {
@@ -63,6 +61,63 @@ TEST(Learner, TakesUpNoFitThatTheHeldOutSamplesContradict) {
   });
   EXPECT_EQ(loop.model().number(), 0);
   EXPECT_GT(loop.Guide().status().gain_ratio(fennel::kLarge), 2);
+}
+
+// With equal values, the features alone decide the depth.
+TEST(Learner, TakesNoPartOfTheLevelForAGain) {
+  PaperMarket market(8);
+  PaperLoop loop(market);
+  constexpr int kDeep = 3;
+  loop.supplied = [](const PaperMarket::Request& request) {
+    return std::vector<float>(request.quality.size());
+  };
+  loop.Step(20'000, 0, [&](wire::Sample& sample, auto&) {
+    const float x = sample.features(0);
+    const bool deep = (x > 100) != (market.random().Uniform() < 0.02);
+    sample.set_depth(deep ? kDeep : kBaseline);
+    sample.set_quality(std::sin(x / 10) + x / 100 + (deep ? 0.3F : 0) +
+                       0.1F * static_cast<float>(fennel::Normal(market.random())));
+  });
+  for (const PaperMarket::Request& request : market.Draw(20))
+    EXPECT_NEAR(loop.gains()(request)[kDeep], 0.3, 0.1);
+}
+
+TEST(Learner, GuidesSoundlyWhateverTheSamples) {
+  const std::vector<std::function<void(wire::Sample&)>> spoils = {
+      [](wire::Sample& sample) { sample.set_quality(0); },
+      [](wire::Sample& sample) { sample.set_quality(sample.id() % 2 == 0 ? 1e9F : -1e9F); },
+      [](wire::Sample& sample) { sample.set_quality(sample.quality() * 1e-35F); },
+      [](wire::Sample& sample) { sample.set_baseline_quality(sample.quality()); },
+      [](wire::Sample& sample) { sample.set_depth(kBaseline); },
+      [](wire::Sample& sample) { sample.set_depth(sample.id() % 50); },
+      [](wire::Sample& sample) { sample.set_id(sample.id() * 4); },
+      [](wire::Sample& sample) { sample.mutable_features()->Truncate(static_cast<int>(sample.id() % 3)); },
+      [](wire::Sample& sample) { sample.set_features(0, sample.id() % 3 == 0 ? 1e30F : -1e-40F); },
+      [](wire::Sample& sample) {
+        sample.mutable_supplied_steps()->Resize(4, sample.id() % 3 == 0 ? 1e11F : 0);
+      }};
+  for (const auto& spoil : spoils) {
+    SCOPED_TRACE(&spoil - spoils.data());
+    PaperMarket market(9);
+    PaperLoop loop(market);
+    for (int step = 0; step < 2; ++step)
+      loop.Step(500, 1, [&](wire::Sample& sample, auto&) { spoil(sample); });
+    EXPECT_THAT(loop.Guide().DebugString(), testing::Not(testing::ContainsRegex("nan|inf")));
+    EXPECT_LE(loop.Guide().least_gain(), kMaxQuality);
+    for (const float gain : loop.gains()(market.Draw(1).front())) EXPECT_TRUE(std::isfinite(gain));
+  }
+}
+
+TEST(Learner, MakesNoModelOfCostsThatDoNotVary) {
+  PaperMarket market(10);
+  PaperLoop loop(market);
+  for (int step = 0; step < 5; ++step) {
+    loop.Step(1000, 1, [&](wire::Sample& sample, auto&) {
+      sample.clear_quality();
+      sample.mutable_cost_ratios()->Resize(4, 1.5F + 0.01F * static_cast<float>(market.random().Uniform()));
+    });
+  }
+  EXPECT_EQ(loop.model().number(), 0);
 }
 
 TEST(Learner, ExploresWithinItsBoundUntilEveryDepthIsKnown) {

@@ -123,6 +123,32 @@ bool Basis::Grow(const Eigen::MatrixXf& residuals, bool with_value) {
   return size() > before;
 }
 
+std::vector<std::vector<int>> Basis::Neighbourhoods(std::vector<int> rows, int size) const {
+  std::vector<std::vector<int>> groups = {std::move(rows)};
+  for (size_t next = 0; next < groups.size();) {
+    std::vector<int>& group = groups[next];
+    int widest = 0;
+    double most = 0;
+    double middle = 0;
+    for (const int input : used_) {
+      const Eigen::ArrayXd x = scaled_.col(input)(group).cast<double>();
+      if (const double spread = (x - x.mean()).square().sum(); spread > most) {
+        std::tie(widest, most, middle) = std::tuple(input, spread, x.mean());
+      }
+    }
+    if (most == 0 || std::ssize(group) < size * 3 / 2) {
+      ++next;
+      continue;
+    }
+    const auto above =
+        std::ranges::stable_partition(group, [&](int row) { return scaled_(row, widest) <= middle; });
+    std::vector<int> split(above.begin(), above.end());
+    group.resize(group.size() - split.size());
+    groups.push_back(std::move(split));
+  }
+  return groups;
+}
+
 wire::Function Basis::Describe() const {
   wire::Function function;
   std::vector<int> order = used_;

@@ -20,6 +20,8 @@ class Basis {
 
   int size() const { return static_cast<int>(terms_.size()); }
   const Eigen::VectorXf& column(int term) const { return columns_[term]; }
+  // Divides these rows into groups of about `size` that lie close together in the inputs in use.
+  std::vector<std::vector<int>> Neighbourhoods(std::vector<int> rows, int size) const;
   // Without weights.
   wire::Function Describe() const;
 

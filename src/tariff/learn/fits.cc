@@ -276,6 +276,10 @@ std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedMode
   problem.own = problem.level = MatrixXd(scorers, 0);
   problem.extras.resize(std::ssize(targets), 0);
   problem.nuisance = MatrixXf(MatrixXf::Identity(scorers, scorers))(problem.cells, Eigen::all);
+  const VectorXf counts = problem.nuisance.colwise().sum().cwiseMax(1);
+  for (VectorXf* column : {&problem.targets, &problem.incumbent}) {
+    *column -= problem.nuisance * (problem.nuisance.transpose() * *column).cwiseQuotient(counts).eval();
+  }
 
   Fitted fitted = Fit(problem);
   fitted.weights.row(0) -= (fitted.term_means.transpose() * fitted.weights).eval();

@@ -18,6 +18,7 @@ using Use = Regression::Use;
 constexpr int kMaxPatterns = 14;
 constexpr int kScreenedPatterns = 3;
 constexpr int kPasses = 4;
+constexpr int kNeighbours = 64;
 constexpr int kEvidenceSteps = 4;
 // Variances, as shares of the target's.
 constexpr double kFirstVariance = 0.05;
@@ -48,14 +49,20 @@ class Equations {
  public:
   Equations(const Regression& problem, const Basis& basis, double variance);
 
+  // Gives each neighbourhood of the rows with a level one of its own. The market picks depths by the
+  // features, so whatever of the level the terms miss would pass for a gain. After this, only rows that are
+  // alike are compared.
+  void AddLocalLevels(const Basis& basis);
   // The posterior mean, after this many updates of the variances.
   VectorXd Solve(const VectorXf& targets, int steps, bool only_nuisance) const;
   // By column and cell.
   MatrixXd Weights(const VectorXd& solution, bool with_nuisance) const;
-  VectorXf Predict(const VectorXd& solution) const;
+  VectorXf Residuals(const VectorXf& targets, const VectorXd& solution) const;
 
  private:
   void ListParameters(int terms);
+  // By neighbourhood.
+  VectorXd LocalMeans(const VectorXf& values) const;
   MatrixXd Rows(size_t cell) const { return columns_(fit_rows_[cell], Eigen::all).cast<double>(); }
 
   const Regression& problem_;
@@ -66,6 +73,11 @@ class Equations {
   std::vector<Parameter> parameters_;
   int groups_ = 0;
   MatrixXd gram_;
+  // Local levels are solved for and taken out of the equations. The sums are of each neighbourhood's fitted
+  // rows.
+  std::vector<std::vector<int>> neighbourhoods_;
+  MatrixXd local_sums_;  // by parameter and neighbourhood
+  VectorXd local_counts_;
 };
 
 Equations::Equations(const Regression& problem, const Basis& basis, double variance)
@@ -120,6 +132,37 @@ void Equations::ListParameters(int terms) {
   }
 }
 
+void Equations::AddLocalLevels(const Basis& basis) {
+  std::vector<int> rows;
+  for (int row = 0; row < columns_.rows(); ++row) {
+    if (!problem_.level.row(problem_.cells[row]).isZero()) rows.push_back(row);
+  }
+  if (rows.empty()) return;
+  neighbourhoods_ = basis.Neighbourhoods(std::move(rows), kNeighbours);
+  local_sums_.setZero(std::ssize(parameters_), std::ssize(neighbourhoods_));
+  local_counts_.setConstant(local_sums_.cols(), 1 / kNuisanceVariance);
+  for (int place = 0; place < local_sums_.cols(); ++place) {
+    for (const int row : neighbourhoods_[place]) {
+      if (problem_.uses[row] != Use::kFit) continue;
+      ++local_counts_[place];
+      for (int i = 0; i < local_sums_.rows(); ++i) {
+        local_sums_(i, place) +=
+            patterns_(problem_.cells[row], parameters_[i].pattern) * columns_(row, parameters_[i].column);
+      }
+    }
+  }
+  gram_ -= local_sums_ * local_counts_.cwiseInverse().asDiagonal() * local_sums_.transpose();
+}
+
+VectorXd Equations::LocalMeans(const VectorXf& values) const {
+  VectorXd sums = VectorXd::Zero(local_counts_.size());
+  for (int place = 0; place < sums.size(); ++place) {
+    for (const int row : neighbourhoods_[place])
+      sums[place] += problem_.uses[row] == Use::kFit ? values[row] : 0;
+  }
+  return sums.cwiseQuotient(local_counts_);
+}
+
 VectorXd Equations::Solve(const VectorXf& targets, int steps, bool only_nuisance) const {
   const auto count = std::ssize(parameters_);
   VectorXd moments = VectorXd::Zero(count);
@@ -135,6 +178,12 @@ VectorXd Equations::Solve(const VectorXf& targets, int steps, bool only_nuisance
     for (int i = 0; i < count; ++i) {
       moments[i] += patterns_(cell, parameters_[i].pattern) * sums[parameters_[i].column];
     }
+  }
+  if (!neighbourhoods_.empty()) {
+    const VectorXd means = LocalMeans(targets);
+    moments -= local_sums_ * means;
+    squares -= means.cwiseAbs2().dot(local_counts_);
+    rows -= static_cast<double>(means.size());
   }
   VectorXd variances(count);
   for (int i = 0; i < count; ++i) {
@@ -177,13 +226,17 @@ MatrixXd Equations::Weights(const VectorXd& solution, bool with_nuisance) const 
   return weights;
 }
 
-VectorXf Equations::Predict(const VectorXd& solution) const {
+VectorXf Equations::Residuals(const VectorXf& targets, const VectorXd& solution) const {
   const Eigen::MatrixXf weights = Weights(solution, true).cast<float>();
-  VectorXf predicted(columns_.rows());
-  for (int row = 0; row < predicted.size(); ++row) {
-    predicted[row] = columns_.row(row).dot(weights.col(problem_.cells[row]));
+  VectorXf residuals = targets;
+  for (int row = 0; row < residuals.size(); ++row) {
+    residuals[row] -= columns_.row(row).dot(weights.col(problem_.cells[row]));
   }
-  return predicted;
+  const VectorXd means = LocalMeans(residuals);
+  for (int place = 0; place < means.size(); ++place) {
+    residuals(neighbourhoods_[place]).array() -= static_cast<float>(means[place]);
+  }
+  return residuals;
 }
 
 // The fitted rows' residuals times each leading pattern, after making those patterns uncorrelated over the
@@ -231,22 +284,23 @@ Fitted Fit(const Regression& problem) {
   std::optional<Equations> equations(std::in_place, problem, basis, variance);
   for (int pass = 1; pass <= kPasses; ++pass) {
     const VectorXf residuals =
-        problem.targets - equations->Predict(equations->Solve(problem.targets, 0, false));
+        equations->Residuals(problem.targets, equations->Solve(problem.targets, 0, false));
     const Eigen::MatrixXf screened = Screened(problem, residuals);
     // Value decides the depth, so until the features are in it would seem to explain what they do.
     if (!basis.Grow(screened, pass == kPasses) && (pass == kPasses || !basis.Grow(screened, true))) break;
     equations.emplace(problem, basis, variance);
   }
+  equations->AddLocalLevels(basis);
   const VectorXd solution = equations->Solve(problem.targets, kEvidenceSteps, false);
   const MatrixXd weights = equations->Weights(solution, false);
   Fitted fitted{.function = basis.Describe(),
                 .weights = weights.topRows(basis.size()),
                 .term_means = VectorXd(basis.size()),
                 .extras = weights.col(0).segment(basis.size(), problem.extras.cols()),
-                .residuals = problem.targets - equations->Predict(solution)};
+                .residuals = equations->Residuals(problem.targets, solution)};
   for (int term = 0; term < basis.size(); ++term) fitted.term_means[term] = basis.column(term).mean();
   const VectorXf unexplained = problem.targets - problem.incumbent;
-  Test(problem, fitted.residuals, unexplained - equations->Predict(equations->Solve(unexplained, 0, true)),
+  Test(problem, fitted.residuals, equations->Residuals(unexplained, equations->Solve(unexplained, 0, true)),
        fitted.function);
   return fitted;
 }

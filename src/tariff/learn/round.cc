@@ -13,6 +13,8 @@ namespace {
 // times the samples of the fit that it replaces, since it is expected to be better.
 constexpr float kClearWin = 2;
 constexpr double kMoreSamples = 1.2;
+// Of the error. Less may be certain, and is still of no use.
+constexpr float kLeastSaving = 1e-4F;
 constexpr size_t kSamplesForRatios = 2000;
 constexpr float kLeastGainOverSpread = 0.2F;
 
@@ -26,7 +28,7 @@ bool SameNames(const std::vector<Named>& list, const google::protobuf::RepeatedP
 }
 
 bool Beats(const std::optional<wire::Function>& fit, const wire::Function& before) {
-  if (!fit) return false;
+  if (!fit || fit->error() > (1 - kLeastSaving) * fit->error_before()) return false;
   const bool more = before.fitted_on() > 0 && fit->fitted_on() >= kMoreSamples * before.fitted_on();
   return fit->z() > (more ? 0 : kClearWin);
 }

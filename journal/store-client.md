@@ -60,6 +60,9 @@ Each row adds to those above it, but for the second, which was dropped. They are
 | a periodic read is repeated once; guards poll half as often; upkeep has its own thread | 4.8, 5.3 |
 | `GOGC=100` for etcd, not kept | 4.7, 4.8 |
 
+Timed alternately with release 0.1.0, three runs each, that gave 4.1 to 4.7 s against 17.2 to 19.0 s. The old runs ended only because the load did, after 14 s.
+With 156 emulated hosts on the same cores it still took 14.3 and 14.4 s, until the guards [stopped giving up on a slow election](store-guard.md#time-to-elect).
+
 Upkeep had blocked the guard for 3 s on a call that the lost quorum never answered, and the guard went on reporting a quorum meanwhile.
 
 What is left is mostly etcd's own: 0.8 s for the private etcd that makes the seed, 0.6 s to restore it and start, and 1.5 s to connect, elect and serve,

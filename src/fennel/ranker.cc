@@ -18,7 +18,7 @@ tariff::Ranked Answer(const Candidates& candidates, std::span<const Key> scored)
   ranked.items.resize(best.size());
   std::ranges::transform(best, ranked.items.begin(), Position);
   ranked.quality = static_cast<float>(candidates.Quality(best));
-  const auto add_score = [](float sum, Key key) { return sum + static_cast<float>(key / kMaxCandidates); };
+  const auto add_score = [](float sum, Key key) { return sum + static_cast<float>(key) / kMaxCandidates; };
   ranked.score = std::accumulate(best.begin(), best.end(), 0.F, add_score) / kAnswerItems;
   return ranked;
 }

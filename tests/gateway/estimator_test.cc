@@ -54,11 +54,16 @@ class WithoutQualities : public testing::Test {
   Estimator estimator_{nullptr};
 };
 
-TEST_F(WithoutQualities, AGuessNeverCompetesWithARealEstimate) {
-  EXPECT_FLOAT_EQ(Estimate({}).gain(1), std::log(2.F));
-  EXPECT_NEAR(Estimate({{"200_none", 0.3}, {"400_none", 0.301}}).gain(1), 0.001, 1e-6);
-  Estimate({{"200_none", 0.3}, {"400_none", 0.303}});
-  EXPECT_NEAR(Estimate({}).gain(1), 0.002, 1e-6);
+TEST_F(WithoutQualities, GainsAreGuessedOnlyUntilTheFleetsMeanEstimateIsKnown) {
+  const wire::Work guessed = Estimate({});
+  EXPECT_FLOAT_EQ(guessed.gain(1), std::log(2.F));
+  wire::Learning learning;
+  learning.mutable_guidance()->set_layout(guessed.layout());
+  for (const float gain : {0.F, 0.002F}) learning.mutable_guidance()->add_mean_gain(gain);
+  Peer coordinator;
+  coordinator.hello.set_kind(wire::Hello::COORDINATOR);
+  estimator_.OnLearning({}, coordinator, learning.SerializeAsString());
+  EXPECT_FLOAT_EQ(Estimate({}).gain(1), 0.002);
 }
 
 TEST_F(WithoutQualities, AnUnknownNameDrawsAWarning) {

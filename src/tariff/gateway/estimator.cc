@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/gateway/gateway.h"
+#include "tariff/learn/mean_gains.h"
 
 namespace tariff {
 namespace {
@@ -63,7 +64,6 @@ std::string UnknownName(const Catalog& catalog, const v1::Estimate& estimate) {
 }  // namespace
 
 void Estimator::Adopt(const SnapshotPtr& snapshot) {
-  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) supplied_ = {};
   snapshot_ = snapshot;
   guess_ = GuessGains(snapshot->catalog());
   quality_.resize(snapshot->catalog().depth_count());
@@ -174,8 +174,7 @@ void Estimator::FillBlind(wire::Work& work) const {
   if (catalog().states_quality()) return;
   const auto& fleets = observer_.guidance().mean_gain();
   if (!fleets.empty()) return work.mutable_gain()->CopyFrom(fleets);
-  const std::vector<float> mean = supplied_.Mean();
-  std::ranges::copy(mean.empty() ? guess_ : mean, work.mutable_gain()->begin());
+  std::ranges::copy(guess_, work.mutable_gain()->begin());
 }
 
 void Estimator::Refine(wire::Work& work) {
@@ -210,7 +209,6 @@ void Estimator::Count(const wire::Work& work) {
   counts.set_requests(counts.requests() + 1);
   if (work.blind()) return counts.set_blind(counts.blind() + 1);
   if (catalog().states_quality()) return;
-  supplied_.Add(work.gain(), 1);
   auto& sums = *counts.mutable_gain_sums();
   sums.Resize(work.gain_size(), 0);
   std::ranges::transform(sums, work.gain(), sums.begin(), std::plus());
@@ -237,7 +235,6 @@ void Estimator::LayOutModel() {
 }
 
 void Estimator::Tick(Time now, MeshRole& mesh) {
-  supplied_.Fade(now - std::min(now, std::exchange(ticked_at_, now)));
   if (snapshot_) observer_.Tick(now, mesh);
 }
 

@@ -4,7 +4,6 @@
 #include "tariff/economy/value_model.h"
 #include "tariff/gateway/experiments.h"
 #include "tariff/gateway/observer.h"
-#include "tariff/learn/mean_gains.h"
 #include "tariff/learn/model.h"
 
 namespace tariff {
@@ -61,9 +60,6 @@ class Estimator {
   float mean_value_ = 0;
   float valued_ = 0;
   std::vector<float> guess_;
-  // This gateway's own, for until the fleet's is known.
-  MeanGains supplied_;
-  Time ticked_at_ = kNever;
 
   Observer observer_;
   Experiments experiments_;

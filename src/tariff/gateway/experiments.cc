@@ -73,7 +73,8 @@ bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire
   for (int depth = 0; depth < depths; ++depth) {
     if (!Has(offered, depth)) continue;
     const float share = judging_cost_ ? judged : guidance.explore(depth);
-    if (draw >= (sum += share)) continue;
+    sum += share;
+    if (draw >= sum) continue;
     work.mutable_study()->set_explored_depth(depth);
     work.mutable_study()->set_propensity(share);
     return true;

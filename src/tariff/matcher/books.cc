@@ -10,6 +10,7 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   snapshot_ = snapshot;
   cell_ = cell;
   if (std::exchange(layout_, catalog().layout()) == layout_) return;
+  real_gains_ = {};
   wire::Demand outdated;
   demand_.Flush({}, outdated);
   answers_by_depth_.assign(catalog().depth_count(), 0);
@@ -18,6 +19,7 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
 void Books::OnOrder(Time now, Order& order) {
   wire::Work& work = *order.message.mutable_work();
   Conform(catalog(), work);
+  if (!catalog().states_quality()) KeepToOneUnit(now, work);
   if (config_.on_decision && sampling_.Next() < snapshot_->policy().sample_share()) {
     wire::Study& study = *work.mutable_study();
     study.set_logged(true);
@@ -30,6 +32,14 @@ void Books::OnOrder(Time now, Order& order) {
       std::cmp_equal(work.entry_region(), snapshot_->RegionOf(*cell_))) {
     turnout_.Add(now);
   }
+}
+
+void Books::KeepToOneUnit(Time now, wire::Work& work) {
+  const wire::Study& study = work.study();
+  if (study.holdout() || study.has_explored_depth()) return;
+  real_gains_.Fade(now - std::min(now, std::exchange(faded_at_, now)));
+  if (!work.blind() || study.model() != 0) return real_gains_.Add(work.gain(), 1);
+  std::ranges::copy(real_gains_.Mean(), work.mutable_gain()->begin());
 }
 
 void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {

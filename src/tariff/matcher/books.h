@@ -5,6 +5,7 @@
 
 #include "tariff/economy/demand.h"
 #include "tariff/economy/random.h"
+#include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
 #include "tariff/policy/recall.h"
@@ -35,12 +36,17 @@ class Books {
 
  private:
   const Catalog& catalog() const { return snapshot_->catalog(); }
+  // A gateway that has not heard from the learner can only guess, and its work would compete with the
+  // others'.
+  void KeepToOneUnit(Time now, wire::Work& work);
 
   const MatcherConfig& config_;
   Market& market_;
   SnapshotPtr snapshot_;
   std::optional<int> cell_;
   uint64_t layout_ = 0;
+  MeanGains real_gains_;
+  Time faded_at_ = kNever;
   DemandRecorder demand_;
   TurnoutMeter turnout_;
   EvenSequence sampling_;

@@ -1,0 +1,56 @@
+#include "tariff/matcher/books.h"
+
+#include <gtest/gtest.h>
+
+#include "policy/sample_policy.h"
+#include "tariff/economy/estimate.h"
+
+namespace tariff {
+namespace {
+
+// The sample policy states no qualities.
+class MatchersBooks : public testing::Test {
+ protected:
+  MatchersBooks() { books_.Adopt(snapshot_, 0); }
+
+  Order Take(Duration at, float gain, bool blind, uint64_t model = 0) {
+    Order order;
+    wire::Work& work = *order.message.mutable_work();
+    MakeBlind(snapshot_->catalog(), work);
+    work.set_gain(1, gain);
+    work.set_blind(blind);
+    work.mutable_study()->set_model(model);
+    books_.OnOrder(Time(at), order);
+    return order;
+  }
+  float GainOf(Duration at, float gain, bool blind, uint64_t model = 0) {
+    return Take(at, gain, blind, model).message.work().gain(1);
+  }
+
+  SnapshotPtr snapshot_ = SampleSnapshot();
+  MatcherConfig config_;
+  std::unique_ptr<Market> market_ = MakePricedMarket();
+  Books books_{config_, *market_};
+};
+
+TEST_F(MatchersBooks, AGuessNeverCompetesWithASuppliedOrLearnedEstimate) {
+  EXPECT_EQ(GainOf({}, 2, true), 2);
+  EXPECT_EQ(GainOf({}, 0.001F, false), 0.001F);
+  EXPECT_EQ(GainOf({}, 0.003F, true, 7), 0.003F);
+  EXPECT_FLOAT_EQ(GainOf(std::chrono::seconds(1), 2, true), 0.002F);
+  EXPECT_EQ(GainOf(std::chrono::minutes(5), 2, true), 2);
+}
+
+TEST_F(MatchersBooks, ASampledRefusalIsLoggedWithItsReason) {
+  int logged = 0;
+  config_.on_decision = [&](const Decision& decision) {
+    EXPECT_EQ(decision.refusal, v1::Refusal::NO_TIME);
+    ++logged;
+  };
+  for (int request = 0; request < 10'000; ++request)
+    books_.OnRefusal(Take({}, 1, true), v1::Refusal::NO_TIME);
+  EXPECT_NEAR(logged, 10, 2);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -39,6 +39,13 @@ TEST_F(UnderDelay, AQueueThatLeavesTimeForBaselinesCutsOnlyDepth) {
   EXPECT_EQ(pressure_.Shed(now_), 0);
 }
 
+TEST_F(UnderDelay, MachinesThatAreAlwaysSlowRecoverFromACollapseAsSoon) {
+  Run(10s, [] { return 18ms; });
+  Run(500ms, [] { return 150ms; });
+  Run(1s, [] { return 18ms; });
+  EXPECT_EQ(pressure_.Shed(now_), 0);
+}
+
 // The fleet has the processor time for two fifths of the requests.
 TEST_F(UnderDelay, AShortageShedsWhatDoesNotFitAndEndsWithinASecond) {
   std::deque<Duration> on_the_way(60);

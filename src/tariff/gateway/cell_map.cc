@@ -234,7 +234,7 @@ bool CellMap::Roomy(const Peer& matcher, Duration time_left) const {
   const float ample_ms = std::max(Millis(rhythm_.patience) / 2, kAmpleBaselines * load.baseline_ms());
   // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
   return !load.crowded() && (matcher.region == home_ || !matcher.Doubtful(now_, rhythm_)) &&
-         Millis(time_left - matcher.round_trip()) >= ample_ms;
+         Millis(time_left - matcher.round_trip() - matcher.lag()) >= ample_ms;
 }
 
 bool CellMap::AnyRoom(Duration time_left, Filter eligible) const {

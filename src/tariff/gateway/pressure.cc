@@ -12,8 +12,8 @@ constexpr int kIntervalsADeadline = 8;
 constexpr float kQueueing = 0.11F;
 constexpr float kFull = 0.36F;
 constexpr float kCollapse = 0.5F;
-// What is tolerated just after a collapse, and how long that takes to wear off.
-constexpr float kWary = 0.06F;
+// What is tolerated beyond the usual just after a collapse, and how long that takes to wear off.
+constexpr float kWary = 0.04F;
 constexpr float kWarySeconds = 20;
 // Levels for each deadline of excess: at once, and for each deadline that it lasts. Replies tell of a
 // collapse for a while after it is cured, so only so much of an excess adds up.
@@ -24,6 +24,8 @@ constexpr float kMostExcess = 0.3F;
 // within a second of the shortage's end. In levels a second squared.
 constexpr float kRelease = 7;
 constexpr float kHighest = 4;
+// The usual transit is the mean of about this many intervals outside a collapse.
+constexpr float kUsualIntervals = 100;
 
 }  // namespace
 
@@ -35,9 +37,11 @@ float Pressure::Excess(Time now, float mean) {
     settled_ = std::max(settled_, 1.F);
   }
   const float wary = std::max(1 - static_cast<float>(Seconds(now - collapsed_at_)) / kWarySeconds, 0.F);
-  const float tolerated = std::lerp(std::lerp(kQueueing, kFull, std::min(settled_, 1.F)), kWary, wary);
+  const float tolerated =
+      std::lerp(std::lerp(kQueueing, kFull, std::min(settled_, 1.F)), usual_ + kWary, wary);
   // A stall that comes after depth is back is only a stall.
   if (settled_ == 0) collapsed_at_ = kLongAgo;
+  if (wary == 0) usual_ += (std::min(mean, kFull) - usual_) / kUsualIntervals;
   return (wary > 0 ? mean : standing) - tolerated;
 }
 

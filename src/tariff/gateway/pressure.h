@@ -34,6 +34,7 @@ class Pressure {
   // The level is `settled_`, and more while there is an excess.
   float level_ = 0;
   float settled_ = 0;
+  float usual_ = 0;
   Time updated_at_ = kLongAgo;
   Time calm_since_ = kLongAgo;
   Time collapsed_at_ = kLongAgo;

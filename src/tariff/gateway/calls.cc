@@ -38,7 +38,7 @@ Peer* Calls::ByPlan(Time now, Call& call) {
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Call&>(request);
-  if (call.reason == v1::Refusal::OVER_SHARE) return nullptr;
+  if (call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
   const Duration time_left = call.due - now;
   CellMap& map = cells(now);
   Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;

@@ -78,7 +78,8 @@ class Calls final : private Dispatcher::Hop {
   void Probe(Time now, Upstream& peer) override { parts_.mesh.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time /*now*/, Upstream& /*peer*/) override { parts_.cells.Invalidate(); }
   void Warn(Time now, OpenRequest& request) override {
-    parts_.streams.Warn(now, static_cast<Call&>(request).caller);
+    if (const auto& call = static_cast<Call&>(request); !DeniesCopy(now, call))
+      parts_.streams.Warn(now, call.caller);
   }
   void Finish(Time now, OpenRequest& request) override;
 
@@ -86,6 +87,10 @@ class Calls final : private Dispatcher::Hop {
   Peer* ByPlan(Time now, Call& call);
   bool Admits(Time now, const Call& call, int region) const {
     return call.rank >= pressures_.at(region).Shed(now);
+  }
+  // Where processor time is too short for any depth, it is too short for copies.
+  bool DeniesCopy(Time now, const Call& call) const {
+    return dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;
   }
   bool MayBounceToCaller(Time now, const Call& call);
   void NoteTransit(Time now, int region, Duration transit);

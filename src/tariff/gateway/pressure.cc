@@ -14,6 +14,8 @@ constexpr float kFull = 0.36F;
 constexpr float kCollapse = 0.5F;
 // What is tolerated beyond the usual just after a collapse, and how long that takes to wear off.
 constexpr float kWary = 0.04F;
+// Busy processors are shared in slices of a few milliseconds, however short the deadline is.
+constexpr Duration kLeastTolerated = FromMillis(14);
 constexpr float kWarySeconds = 20;
 // Levels for each deadline of excess: at once, and for each deadline that it lasts. Replies tell of a
 // collapse for a while after it is cured, so only so much of an excess adds up.
@@ -29,7 +31,8 @@ constexpr float kUsualIntervals = 100;
 
 }  // namespace
 
-float Pressure::Excess(Time now, float mean) {
+float Pressure::Excess(Time now, float mean, Duration deadline) {
+  const float slack = std::max(kWary, Millis(kLeastTolerated) / Millis(deadline));
   means_[intervals_++ % means_.size()] = mean;
   const float standing = std::ranges::min(means_);
   if (standing > kCollapse) {
@@ -38,7 +41,7 @@ float Pressure::Excess(Time now, float mean) {
   }
   const float wary = std::max(1 - static_cast<float>(Seconds(now - collapsed_at_)) / kWarySeconds, 0.F);
   const float tolerated =
-      std::lerp(std::lerp(kQueueing, kFull, std::min(settled_, 1.F)), usual_ + kWary, wary);
+      std::lerp(std::lerp(kQueueing, kFull, std::min(settled_, 1.F)), std::min(usual_ + slack, kFull), wary);
   // A stall that comes after depth is back is only a stall.
   if (settled_ == 0) collapsed_at_ = kLongAgo;
   if (wary == 0) usual_ += (std::min(mean, kFull) - usual_) / kUsualIntervals;
@@ -51,7 +54,7 @@ void Pressure::Add(Time now, Duration transit, Duration deadline) {
   if (now - updated_at_ < deadline / kIntervalsADeadline) return;
   if (now - updated_at_ >= kWindow) settled_ = 0;
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now), deadline / 2);
-  const float excess = Excess(now, std::exchange(sum_, 0.F) / std::exchange(count_, 0.F));
+  const float excess = Excess(now, std::exchange(sum_, 0.F) / std::exchange(count_, 0.F), deadline);
   if (excess > 0) {
     calm_since_ = now;
     settled_ += kIntegral * std::min(excess, kMostExcess) * Millis(elapsed) / Millis(deadline);

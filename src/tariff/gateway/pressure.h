@@ -29,7 +29,7 @@ class Pressure {
  private:
   // `mean` is an interval's transit, as a share of the deadline. Returns how far that is above what is
   // tolerated.
-  float Excess(Time now, float mean);
+  float Excess(Time now, float mean, Duration deadline);
 
   // The level is `settled_`, and more while there is an excess.
   float level_ = 0;

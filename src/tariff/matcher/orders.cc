@@ -102,7 +102,7 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
 Upstream* Orders::Choose(Time now, OpenRequest& request) {
   auto& order = static_cast<Order&>(request);
   if (!in_policy_ || order.message.work().layout() != mesh_.snapshot()->catalog().layout()) return nullptr;
-  if (crowded_ && dispatcher_.IsQueued(order)) return nullptr;
+  if ((crowded_ || order.message.work().baseline_only()) && dispatcher_.IsQueued(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) trade = Trade(now, order, roster_.views());
   // Hosts fail together, so those that have just spoken come first.

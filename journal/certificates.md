@@ -30,3 +30,22 @@ The kernel accepts connections for a frozen process, and each peer starts a fres
 hosts that wakes after 10 s therefore has some 4,000 connections queued, nearly all abandoned, with the live ones last. This was
 found by reasoning, not in a run. The listener drops those that have already hung up without a handshake, and starts at most
 four handshakes a turn, so that requests on open links do not wait behind them.
+
+## Renewal
+
+A node looks at its files' stamps at a handshake, at most once a second, and every 5 s for its metrics. That needs no thread or signal, so the client
+library gets it too. Hosts are not scraped, and a link
+outlives the certificate that opened it, so a host tells its matchers when its current one ends.
+
+## Resumption
+
+Processor time for both ends of one handshake, three runs of a hundred each:
+
+| OpenSSL's settings | full | resumed |
+| --- | --- | --- |
+| its defaults, with X25519 | 0.93 to 0.96 ms | 0.28 ms |
+| the test machine's, which prefer P-384 | 4.7 to 4.8 ms | 3.6 to 4.1 ms |
+
+The listener keeps the sessions. A stateless ticket holds the peer's certificate, and decoding that is much of what resumption should save. A resumed
+handshake still exchanges keys, which is nearly all of the second row. We leave the choice of group to the machine's settings, and did not give up
+forward secrecy for it.

@@ -80,8 +80,8 @@ def restart_routers(fleet: Fleet, flags: argparse.Namespace) -> Pids:
         node.command += ["--tls"] if node.kind == "gateway" else []
         node.command += [] if flags.batch_us is None else ["--batch-us", flags.batch_us]
         fleet.start(node)
-    pids = {f"{kind}s": [node.pid for node in fleet.find(kind)] for kind in ("matcher", "host")}
-    return {"gateway": [fleet.find("gateway")[0].pid], **pids}
+    # The client library finds the other gateway too.
+    return {f"{kind}s": [node.pid for node in fleet.find(kind)] for kind in ("gateway", "matcher", "host")}
 
 
 def cpu_us(pids: list[int]) -> float:
@@ -127,9 +127,9 @@ def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack
         print(f"{name:14}", ", ".join(f"{key} {statistics.median(values):.0f} ({max(values):.0f})"
                                       for key, values in columns.items()))
     for name in ("tariff unary", "tariff stream"):
-        ratios = [(row["gateway"] + row["matchers"]) / theirs["haproxy"]
+        ratios = [(row["gateways"] + row["matchers"]) / theirs["haproxy"]
                   for row, theirs in zip(runs[name], runs["haproxy unary"])]
-        print(f"{name:14} gateway and matchers over HAProxy:", ", ".join(f"{ratio:.2f}" for ratio in ratios))
+        print(f"{name:14} gateways and matchers over HAProxy:", ", ".join(f"{ratio:.2f}" for ratio in ratios))
 
 
 def main() -> None:

@@ -51,6 +51,7 @@ double Lift(int rate, const std::string& pinned = "") {
   int requests = 0;
   sim::Options options;
   options.score = false;
+  options.machines = sim::Machines::kSeparate;
   options.edit_policy = [&](wire::Policy& policy) {
     UseLadder(policy);
     policy.set_pinned_depth(pinned);
@@ -80,7 +81,7 @@ TEST(LikeRequests, GetNearlyTheBestMixOfDepthsAtAnyLoad) {
 }
 
 TEST(LikeRequests, LoseNothingToAPinnedDepthThatJustFits) {
-  for (const auto& [rate, depth] : {std::pair{1220, "s150_l20"}, {1150, "s150_l20"}, {600, "s150_l50"}}) {
+  for (const auto& [rate, depth] : {std::pair{1220, "s150_l20"}, {1225, "s150_l20"}, {600, "s150_l50"}}) {
     EXPECT_GT(Lift(rate), Lift(rate, depth) - 0.005 * BestLift(rate)) << rate;
   }
 }

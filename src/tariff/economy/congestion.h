@@ -7,10 +7,10 @@ namespace tariff {
 // A backlog is the time that it takes at the pace of the allowance, over a horizon of about one
 // deadline. Too little and lanes idle between bursts; too much and answers wait, and long work no longer
 // fits.
-inline constexpr float kBacklogTarget = 0.22F;
+inline constexpr float kBacklogTarget = 0.21F;
 inline constexpr float kCongestionSlope = 0.8F;
-inline constexpr float kIdleCurve = 55;
-inline constexpr float kCongestionCurve = 12;
+inline constexpr float kIdleCurve = 65;
+inline constexpr float kCongestionCurve = 18;
 
 inline constexpr float kLeastHorizon = 0.4F;
 inline constexpr float kMostHorizon = 0.9F;

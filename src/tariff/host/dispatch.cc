@@ -33,8 +33,8 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
       items = least / ready.item_cost;
     // Baselines wait for the call.
     const Compute longest{Millis(work.deadline) * kLongestCall};
-    items =
-        std::min(items, static_cast<float>(ready.items) / std::ceil(ready.cost() / std::max(longest, least)));
+    const float calls = job.has_baseline() ? std::ceil(ready.cost() / std::max(longest, least)) : 1;
+    items = std::min(items, static_cast<float>(ready.items) / calls);
   }
   return static_cast<int>(std::clamp(std::ceil(items), 1.F, static_cast<float>(ready.items)));
 }
@@ -56,11 +56,11 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
                                 FromMillis(ready.item_cost.amount) + Duration(1), optional};
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
-  if (!optional) {
+  if (!optional && work.lanes.interruptible()) {
     // A slow baseline shows what it costs while there is still time to serve it elsewhere.
     const Duration patience = Rhythm::For(work.deadline).patience;
     permit.items = std::min(permit.items, patience);
-    if (work.lanes.interruptible()) permit.limit = std::min(permit.limit, patience);
+    permit.limit = std::min(permit.limit, patience);
   }
   if (!work.lanes.interruptible() && permit.items < wish.items) {
     items = std::max(1, static_cast<int>(Compute{Millis(permit.items)} / ready.item_cost));

@@ -82,8 +82,9 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   // Slivers cost a wake-up or a call each, so a call waits for room for a fair run, and always for a slow
   // item.
   const Duration fair = std::min(kItemsForFixed * wish.fixed, Times(kWindow, kSpareShare * allowance_));
-  const Duration least =
-      wish.fixed + std::max(std::min(wish.items, kLeastRun + fair), Times(wish.item, kOverrun));
+  const Duration run = std::min(wish.items, kLeastRun + fair);
+  const Duration least = wish.fixed + std::max(interruptible() ? run : Times(run, kOverrun) + Duration(2),
+                                               Times(wish.item, kOverrun));
   const Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
   const Time start = wish.optional ? state.pacer.WhenReady(now, length) : now;
   if (fits > now || start > now + (interruptible() ? kLongestRest : Duration::zero())) {

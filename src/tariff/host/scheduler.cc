@@ -185,8 +185,6 @@ void Scheduler::Send(Time now) {
     } else if (leaving.refusal) {
       listener_.OnRefusal(now, job, *leaving.refusal);
     } else {
-      // A baseline goes even right before a deeper answer, since matchers learn from the difference.
-      if (!job.answered() && job.best() != kBaseline) listener_.OnAnswer(now, job, true, true);
       listener_.OnAnswer(now, job, !job.answered(), false);
     }
   }

@@ -6,14 +6,14 @@
 namespace tariff {
 namespace {
 
-// In deadlines: a baseline is done this soon after it came, and no call is longer, since baselines wait for
-// it.
-constexpr float kBaselineWithin = 0.25F;
+// In deadlines: a baseline is done this soon after it came, and no call with optional work is longer,
+// since baselines wait for it.
+constexpr float kBaselineWithin = 0.3F;
 constexpr float kLongestShared = 0.17F;
 // A call is thin while its items take less than this many times its fixed part.
-constexpr float kThin = 16;
+constexpr float kThin = 8;
 // Each later stage of a request is left time for this many calls' fixed parts, beside its own items.
-constexpr float kCallsAStage = 3;
+constexpr float kCallsAStage = 4;
 constexpr float kCallOverrun = 1.1F;
 // A shorter wait is not worth a wake-up.
 constexpr Duration kLeastWait{50};
@@ -49,18 +49,21 @@ Time EndBy(const Workload& work, const Job& job, const Job::Ready& ready) {
 
 Queues Survey(const Workload& work) {
   Queues queues;
-  const Compute longest{Millis(work.deadline) * kLongestShared};
   for (const auto& job : work.jobs) {
     const std::optional<Job::Ready>& ready = job->ready();
     if (!ready) continue;
     const Time end_by = EndBy(work, *job, *ready);
-    const auto add_to = [&](Queue& queue) {
-      queue = {ready->scorer, work.pace.Fixed(ready->scorer), std::min(queue.cost + ready->cost(), longest),
-               queue.items + ready->items, std::min(queue.end_by, end_by)};
+    const auto add_to = [&](Queue& queue, Time by) {
+      queue = {ready->scorer, work.pace.Fixed(ready->scorer), queue.cost + ready->cost(),
+               queue.items + ready->items, std::min(queue.end_by, by)};
     };
-    add_to(queues.all[ready->scorer]);
-    if (!job->has_baseline()) add_to(queues.baselines[ready->scorer]);
+    // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
+    add_to(queues.all[ready->scorer], job->has_baseline() ? end_by : job->due());
+    if (!job->has_baseline()) add_to(queues.baselines[ready->scorer], end_by);
   }
+  const Compute longest{Millis(work.deadline) * kLongestShared};
+  for (Queue& queue : queues.all)
+    queue.cost = std::min(queue.cost, std::max(longest, queues.baselines[queue.scorer].cost));
   return queues;
 }
 
@@ -81,7 +84,8 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
       // Half a stage gains its request nothing, unless no call could hold all of it.
       if (fitting < static_cast<float>(ready->items) && !call.parts.empty()) continue;
       // One that is behind already is helped by a short call only as far as its deadline goes.
-      const Duration to_end = std::max(EndBy(work, *job, *ready) - now, (job->due() - now) / 3);
+      const Duration to_end =
+          std::max(EndBy(work, *job, *ready) - now, (job->due() - now) * (optional ? 1 : 2) / 3);
       call.parts.push_back({job, job->Take(items), optional});
       const Duration expected = call.parts.back().batch.expected;
       call.expected += expected;
@@ -114,7 +118,7 @@ Time StartSharedCalls(Time now, const Workload& work) {
     const Queue& baselines = *std::ranges::min_element(queues.baselines, {}, &Queue::start_by);
     if (fullest.items == 0) break;
     const bool thin = fullest.cost < fullest.fixed * kThin && fullest.items < work.lanes.batch_items();
-    const Time wait_until = std::min(work.lanes.RestedAt(now), urgent.start_by());
+    const Time wait_until = std::min({work.lanes.RestedAt(now), urgent.start_by(), baselines.start_by()});
     if (thin && wait_until > now + kLeastWait) return wait_until;
 
     const Queue* next = urgent.start_by() < now + fullest.length() ? &urgent : &fullest;

@@ -13,7 +13,7 @@ constexpr float kLeastSamples = 8;
 constexpr float kDeciding = 0.003F;
 constexpr size_t kLeastArrivals = 96;
 // What chance explains: standard deviations of the rate, and a factor on the price for the mix of requests.
-constexpr float kDeviations = 2;
+constexpr float kDeviations = 2.5F;
 constexpr float kChanceOfMix = 1.2F;
 
 }  // namespace

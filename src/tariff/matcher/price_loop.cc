@@ -11,17 +11,19 @@ namespace {
 
 // In deadlines: how often the loop runs, and the time constants of its drift and of its jump.
 constexpr float kStep = 0.05F;
-constexpr float kSettle = 2.0F;
+constexpr float kSettle = 4;
 constexpr float kJump = 0.1F;
-// In deadlines: the time over which arrivals are counted, and in which a jump aims to restore the backlog.
+// In deadlines: the time over which arrivals are counted.
 constexpr float kRateSpan = 0.5F;
-constexpr float kRestore = 2;
 // In deadlines: the mean wait for a baseline in a swamped cell.
 constexpr float kSwamped = 0.2F;
 // Part of a backlog is only owed to the pacer and delays nothing, so the horizon is this many buckets longer.
 constexpr float kOwedBuckets = 2;
 // In horizons: the mean backlog below which lanes are about to idle.
-constexpr float kStarved = 0.2F;
+constexpr float kStarved = 0.15F;
+// Below this they idle already. That loses for good what a long backlog only delays, so the drift is faster.
+constexpr float kIdling = 0.08F;
+constexpr float kIdlingHaste = 3;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
@@ -76,9 +78,8 @@ void PriceLoop::OnSample(int pool, Compute baseline, const Hull& steps) {
   if (seeded_ && level_ > Price{}) clearing_.OnSample(baseline, steps, pools_[pool].price / level_, starved_);
 }
 
-float PriceLoop::CommonMove(Time now, float lanes, float backlog, float deadlines) const {
-  const float to_sell = lanes * std::max(0.1F, 1 - (backlog - kBacklogTarget) * horizon_ / kRestore);
-  const std::optional<Clearing::Band> likely = clearing_.At(now, to_sell);
+float PriceLoop::CommonMove(Time now, float lanes, float deadlines) const {
+  const std::optional<Clearing::Band> likely = clearing_.At(now, lanes);
   const std::optional<Clearing::Band> range = clearing_.Range();
   if (!likely || !range) return 1;
   const float gap = std::clamp(level_, likely->low, likely->high) / level_;
@@ -106,7 +107,8 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
       // A higher price cannot shorten the backlog of a class that already gets no work, as after a deep cut.
       const bool shunned = now - pools_[index].matched_at > deadline;
       const float excess = Congestion(load.backlog) - 1;
-      if (excess < 0 || !shunned) price = price * std::exp(excess * deadlines / kSettle);
+      if (excess < 0 || !shunned)
+        price = price * std::exp(excess * (load.backlog < kIdling ? kIdlingHaste : 1) * deadlines / kSettle);
     }
     cell.lanes += load.lanes;
     cell.baseline_wait_ms += load.baseline_wait_ms;
@@ -126,7 +128,7 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + owed - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
-  float move = quiet ? kQuietFall : CommonMove(now, cell.lanes, cell.backlog / income, deadlines);
+  float move = quiet ? kQuietFall : CommonMove(now, cell.lanes, deadlines);
   // A matcher that takes over gets the stranded requests all at once, and they are no sign of more traffic.
   if (elapsed > kIdle) took_over_at_ = now;
   if (now - took_over_at_ < deadline) move = std::min(move, 1.F);

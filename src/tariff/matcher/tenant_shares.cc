@@ -6,8 +6,8 @@ namespace tariff {
 namespace {
 
 // The others are taken to want more unless they leave this much idle. Costs are forecasts, so it cannot be
-// none.
-constexpr float kIdleShare = 0.1F;
+// none, and the price falls to where they buy only while lanes idle.
+constexpr float kIdleShare = 0.2F;
 // A tenant may run this many deadlines ahead of its share before all its depth is gone.
 constexpr float kDeadlinesOfDebt = 2;
 // Its last deep requests may take the debt a little past that. Only baselines take it this far.

@@ -12,7 +12,7 @@ constexpr size_t kMaxOpen = 200'000;
 constexpr float kFewBaselines = 5;
 // As shares of the deadline, the longest queues that the least and the most valuable baselines may join.
 constexpr float kShortestQueue = 0.5F;
-constexpr float kLongestQueue = 0.85F;
+constexpr float kLongestQueue = 0.8F;
 
 }  // namespace
 

@@ -145,3 +145,21 @@ had pushed the classes' prices apart for as long as the overload lasted. Simulat
 | prices follow baseline speeds, once baselines wait a fifth of the deadline (chosen) | 0.971 to 0.973 | 0.55 to 0.58 |
 
 What remains is half a second in which the queues drain and the price falls.
+
+## Requests that are all alike
+
+On a real ranker every request has the same steps, so demand is flat between two prices twelve times apart. Where a depth just fitted, the price ran
+from one edge to the other. It bought steps that gained almost nothing, then cut good ones, and lost to that depth pinned. The cause was the band's aim to
+restore the backlog: a backlog a little off its target, plus the noise in the rate, moved the band past an edge. Shares of the best mix, simulated for 30 s:
+
+| requests a second | 1,220 | 1,225 | 1,230 |
+| --- | --- | --- | --- |
+| the pinned depth | 0.999 | 1.000 | 1.003 |
+| before | 0.996 | 0.993 | 0.994 |
+| a band of three standard deviations, and a drift half as fast | 0.999 | 0.997 | 0.999 |
+| a band of 2.5 that ignores the backlog | 0.999 | 0.998 | 0.998 |
+| and a drift half as fast | 1.000 | 0.999 | 1.000 |
+| but three times that while lanes idle (chosen) | 1.000 | 0.999 | 0.999 |
+
+The slower drift alone left 9% of a budget unspent in the second after an overload, where a test allows 7. A pin that is a little too deep keeps a small lead, since it
+uses the whole deadline as its queue. Jumping to the middle of the band whenever lanes idle lost 0.003 here, and added 7 ms to the p99 of `steady`.

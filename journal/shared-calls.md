@@ -1,0 +1,43 @@
+# Calls that cost time, and calls that requests share
+
+## The problem
+
+Behind a socket a call costs about a millisecond, and on an accelerator two, against 0.3 ms for a baseline's items. Hosts took all of
+that for the cost of items, cut stages into several calls, and gave each request its own. The bounds without queueing are 0.989 for
+`costly_calls`, and for `accelerators` 0.82 with one request a call, 0.95 with 8 and 0.98 with 16.
+
+## Learning two figures
+
+A host's filter for each scorer gained a second state: `took = factor x estimate + fixed`. Baselines are all of one size, so they cannot
+tell the two apart, and wider stages must. The first call's excess over the policy is put down to the fixed part, with a variance as large,
+and the filter's slope is taken along the chord: along the tangent it would stop at a third of a large fixed part and be sure of it. A
+jump scales both figures, as a slow machine does. Lanes that can stop between items have no fixed part.
+
+Every tier prices a call at its fixed part over the number of requests that have lately shared one. That is also all the steering there is:
+a scorer whose calls are full is cheap, and draws more requests. `costly_calls` needed nothing more than whole stages in one call, and gives 0.98.
+
+## Which call next
+
+One region of `accelerators` at 5,000 requests a second, simulated for 14 s:
+
+| | share |
+| --- | --- |
+| the scorer with the most work ready, unless another's would be late (28e923b) | 0.945 |
+| and a waiting baseline does not hurry its scorer's optional work | 0.950 |
+| and baselines have 0.3 of the deadline, not 0.25 (chosen) | 0.952 |
+| in place of the most work: each scorer in turn | 0.937 |
+| work times the time since its last call | 0.944 |
+| the earliest deadline | 0.938 |
+| a call priced at its fixed part over the sharers to the power 0.7; 1.5; 2 | 0.938; 0.953; 0.952 |
+
+A busy lane is at its allowance whatever it does, so waiting cannot save lane time, only move it. We wait for a thin call only while the
+pacer can keep the time, which is when it has a price. In one pair of runs, without any waiting the share moved by 0.002 and the median fell by 14 ms, but calls
+wasted 2.7% of all lane time, not 1.6%.
+
+**The first version trapped itself.** A baseline's urgency was reckoned with its scorer's optional work included, so it was always urgent,
+went ahead of the pacer alone, and overdrew it further. No optional work ran at all. Baselines now have a queue of their own for that.
+
+## What is left
+
+On the whole scenario 2.6 points go to calls that are not full, 1.6 to stopping short, mostly of `rerank`, and 1.3 to the wrong class. A
+request needs up to four calls in turn, and `rerank`'s are the thinnest. Hosts that specialise in one model would fill them, and were not tried.

@@ -23,7 +23,7 @@ serving only baselines saved a sixth. The roofline for a baseline is its share o
 - **The least transit misleads.** A process that reads a whole buffer at once always finds one fresh message. The least was 20 ms while the mean was 200.
 - **One target cannot serve stalls and shortages.** Matchers that stand still nine tenths of the time cause 28 ms of transit, and shedding cures none of it. A starved
   machine is at its edge at 20 ms. So the target is high until a collapse has shown which case it is. The target after one is the usual transit plus 14 ms. Without the usual part, machines that are always
-  slow shed for seconds. With 2.4 ms under a 60 ms deadline, one random seed refused 7,900 where 14 ms refuses 3,800.
+  slow shed for seconds. With 3.6 ms under a 60 ms deadline, one random seed refused 7,900 where 14 ms refuses 3,800.
 - **Every late collapse followed a new plan.** We had spent three rounds on gains before we printed the versions beside the delays. Shedding moved the demand, the planner
   answered, and each version woke all 250 hosts at once, which took an eighth of a second of the only core.
 

@@ -176,11 +176,11 @@ class RealLog : public testing::Test {
 TEST_F(RealLog, NoFlippedBitPassesForAnEarlierEnd) {
   ASSERT_EQ(end_.damage, Report::INTACT);
   Random random(1);
-  for (size_t at = 0; at < used_; at += 1 + random.Next() % 3) {
+  // Every bit of the last records, whose loss is the easiest to miss, and a sample of the rest.
+  for (size_t bit = 0; bit < 8 * used_; bit += bit / 8 + 200 < used_ ? 1 + random.Next() % 80 : 1) {
     std::string flipped = bytes_;
-    const uint64_t bit = random.Next() % 8;
-    flipped[at] = static_cast<char>(flipped[at] ^ (1 << bit));
-    ASSERT_FALSE(Misleads(flipped)) << "bit " << bit << " of byte " << at << " of " << used_;
+    flipped[bit / 8] = static_cast<char>(flipped[bit / 8] ^ (1 << bit % 8));
+    ASSERT_FALSE(Misleads(flipped)) << "bit " << bit << " of " << 8 * used_;
   }
 }
 
@@ -203,6 +203,7 @@ TEST_F(RealLog, AWriteThatACrashCutShortIsNoDamage) {
 }
 
 TEST(StoredVersion, NoFlippedBitPassesForAnotherState) {
+  const google::protobuf::LogSilencer of_bad_strings;
   const SnapshotPtr version = MakeVersion(7, "mark");
   const etcd::TxnRequest write = WriteVersion({}, *version, 0);
   etcd::RangeResponse number;

@@ -101,8 +101,8 @@ struct Log {
   void Follow(std::string_view bytes) {
     for (Frame frame; (frame = FrameAt(bytes.substr(size))).record; size += frame.size) {
       if (crc && frame.record->crc() != Checksum(frame.record->data(), *crc)) return;
+      if (!Apply(*frame.record)) return;
       crc = frame.record->crc();
-      Apply(*frame.record);
     }
   }
 
@@ -122,17 +122,23 @@ struct Log {
     return false;
   }
 
-  void Apply(const etcd::WalRecord& record) {
+  // No checksum covers a record's type, so this is false if its contents do not fit that.
+  bool Apply(const etcd::WalRecord& record) {
     const auto is = [&](etcd::WalRecord::Type type, auto& message) {
       return record.type() == type && message.ParseFromString(record.data());
     };
     if (etcd::WalEntry entry; is(etcd::WalRecord::ENTRY, entry)) {
+      if (!etcd::WalEntry::Type_IsValid(entry.type()) || entry.term() == 0) return false;
       last_entry = {entry.term(), entry.index()};
       end_known = true;
     }
     if (etcd::WalSnapshot at; is(etcd::WalRecord::SNAPSHOT, at)) snapshots.push_back({at.term(), at.index()});
     if (etcd::WalMetadata metadata; is(etcd::WalRecord::METADATA, metadata)) member_id = metadata.member_id();
-    is(etcd::WalRecord::STATE, state);
+    if (etcd::WalState next; is(etcd::WalRecord::STATE, next)) {
+      if (next.term() < state.term()) return false;
+      state = next;
+    }
+    return true;
   }
 
   // A snapshot from the leader stands for entries that were never written here, once it is marked committed.

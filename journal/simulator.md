@@ -119,7 +119,8 @@ to the hypervisor, and the worst 14 to 31%. The default takes the medians.
 | simulated, with the round trip and stalls, but hosts beside their matcher | 0.947 |
 | simulated, and every hop crosses the network (**the default**) | 0.932 |
 
-So the default is still three to five points kinder than a cluster with one starved machine. A `stall` event adds such a machine.
+So the default is still three to five points kinder than a cluster with one starved machine. A `stall` event adds such a machine. On nine machines of 4 cores,
+which were not used for fitting, the same code got 0.934 to 0.940. [Further comparisons](stalling-machines.md) agree within a point or so.
 
 ## Agreement with real runs, on free processors
 

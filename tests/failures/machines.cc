@@ -12,20 +12,16 @@ namespace {
 // These keep their limits only while work and the network cost nothing. Take out each one that is mended.
 constexpr std::string_view kNeedFreeProcessors[] = {
     "FullRegion.KeepsItsTenSecondMeanOnATinyAllowance",
-    "FullRegion.SeldomRefusesAsItFills",
     "OnlyCellsCallers.LoseNothingWhenEveryRankerStandsStillForThreePatiences",
     "PlainCaller.IsAnsweredByAGatewayThatWakesWithAllItsLinksClosed",
     "PlainCaller.IsRefusedInTimeWhenAllCellsGoAndAtOnceWhenTheyStayAway",
-    "RandomFaults.BreakNoPromiseAndLeaveNothingBehind/15",
     "Return.ACellWaitsForAsLongAsHostsKeepComing",
-    "Return.AGatewayThatHasYetToLinkAbroadDrawsNoCallersToTheFirstHosts",
     "SecondFault.OnRequestsThatAreAlreadyAbroadCostsNoAnswer",
     "SecondFault.ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer",
     "ShortDeadline.ACellThatReturnsUnderACapHasRoomForItsBaselines",
     "ShortDeadline.RoomFarAwayIsUsed",
     "SlowGateway.CallersSpillToTheNextRegionWhenAllOfTheirOwnLag",
     "SlowGateway.LosesMostOfItsTurnsUntilItRecovers",
-    "SlowMachine.WithHostsMatchersAndAGatewayOnItCostsNoAnswer",
     "Sluggish.APeerThatHasReallyFailedIsStillLeft",
 };
 

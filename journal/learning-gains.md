@@ -1,5 +1,7 @@
 # Finding a scorer that the model understates
 
+The matchers' learner that this entry is about has been [replaced](learning.md).
+
 ## The problem
 
 An overstated scorer is bought, and the answers expose it within a second. An understated one stops being bought, and so

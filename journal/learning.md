@@ -61,6 +61,19 @@ Replayed on the example's table of NDCG, with made-up costs and price noise, 16 
 
 The first form gave those levels a prior worth one sample. That let 2% of the misfit through, as much as the overlap held, and a test with a known answer was off by 1.
 
+On the running example, the first learner got 0.360 and 0.350 at 400 and 800 requests a second, against 0.365 and 0.363 for the best pin, which in that run still fitted at 800.
+[The manual](../docs/learning.md#figures) has today's figures, which also have a later scheduler. With 12,000 outcomes one run in three is still under the best pin. In the replay, more exploration
+did not mend that (worst seed 0.353 against 0.352), and four times the outcomes did (0.366).
+
+## What it cost
+
+A matcher corrected a scorer's gain within a second. The way to the planner, a fit, the store and back takes about four, in which `bad_estimates` gets 0.85, 0.92, 0.94 and 0.98.
+Simulated, that scenario falls from 0.995 to 0.990, of which about 0.002 is the shorter queues that came meanwhile. With no learning it gets 0.856.
+
+## The judge
+
+In a simulated fleet of 18 hosts with no qualities, guessed gains get 0.77. With `rerank` as the judge for a tenth of the lane time, it gets 0.94 after 30 s, that cost included.
+
 ## Exploration
 
 In a first model in Python, each 1% of requests explored cost about 0.25% of the lift, and with shared depths no exploration at all reached 0.994. So it goes only where outcomes are

@@ -67,4 +67,4 @@ that depth 41% of the time, and shorter ones about 80%: a cost is known only to 
 | hosts keep no margin for the way back | within chance: it is already 0 for nine requests in ten |
 | a dozen constants of the host and the market, one at a time | 0.938 to 0.945, which is chance |
 
-What is left is the 10 ms outside the host. Routers no longer batch for requests with under 60 ms left.
+What is left is the 10 ms outside the host. Not batching at all for requests with under 60 ms left gained nothing that we could measure.

@@ -37,6 +37,11 @@ wasted 2.7% of all lane time, not 1.6%.
 **The first version trapped itself.** A baseline's urgency was reckoned with its scorer's optional work included, so it was always urgent,
 went ahead of the pacer alone, and overdrew it further. No optional work ran at all. Baselines now have a queue of their own for that.
 
+**Waiting looked like failing.** A matcher hedges a baseline after a third of the deadline, and ejects the host that it hedged. Accelerators that were
+filling calls were ejected for up to a second, which gave 0.86 to 0.90. In plain overload the same rule fed itself: a host came back idle, so the cell was
+no longer crowded, so queued requests were hedged to it, and their hosts were ejected. Regions then refused at 0.65 of their lanes. No request is now hedged
+before its host's known queue has had its time, and a third of a deadline more where calls cost time. That gives 0.93.
+
 ## What is left
 
 On the whole scenario 2.6 points go to calls that are not full, 1.6 to stopping short, mostly of `rerank`, and 1.3 to the wrong class. A

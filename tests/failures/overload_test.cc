@@ -45,6 +45,17 @@ TEST(Overload, ACappedRegionFinishesTheBaselinesThatItBegins) {
   EXPECT_LT(std::ranges::count_if(trial.records(), expired), 20);
 }
 
+// A baseline that waits for a fuller call must not be taken for a failure.
+TEST(Overload, BusyAcceleratorsAreNotEjected) {
+  Trial trial(Script(4s, R"(
+      classes.cpu = { lanes = 16, speed = { light = 1, medium = 1, large = 1, rerank = 1 }, call_us = 100 }
+      classes.gpu = { speed = { light = 10, medium = 18, large = 30, rerank = 35 }, call_us = 2000, batch_items = 16384 }
+      regions.east = { hosts = { cpu = 1, gpu = 2 }, rate = 4500 })"));
+  trial.FinishAndCheck();
+  EXPECT_GT(Seconds(trial.Sum(1s, 4s).spend), 0.99 * 3 * 18 * 0.9);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.85);
+}
+
 TEST(Overload, AFleetBudgetGoesWhereBaselinesAreCheapest) {
   Trial trial(Script(12s, R"(
       fleet_budget = 0.1

@@ -55,7 +55,7 @@ TEST_F(TurnsTest, RequestsWithTimeToSpareWaitUnlessTheLoopIsQuiet) {
   const Outcome leisurely = Settled(4000, 5000);
   EXPECT_NEAR(leisurely.turns, 250, 5);
   EXPECT_LE(leisurely.longest_wait, kPeriod);
-  EXPECT_NEAR(Settled(4000, 164).turns, 500, 10);
+  EXPECT_NEAR(Settled(4000, 165).turns, 500, 10);
   EXPECT_EQ(Settled(600, 175).longest_wait, Duration::zero());
 }
 

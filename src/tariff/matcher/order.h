@@ -16,6 +16,8 @@ struct Order : OpenRequest {
   bool may_bounce = false;
   Trader::Trade trade;
   Time matched_at;
+  // Until then its host is only working off the queue that it was known to have.
+  Time queued_until = kLongAgo;
   // The gateway has been sent a reply of any kind.
   bool replied = false;
 };

@@ -13,6 +13,8 @@ constexpr float kFewBaselines = 5;
 // As shares of the deadline, the longest queues that the least and the most valuable baselines may join.
 constexpr float kShortestQueue = 0.5F;
 constexpr float kLongestQueue = 0.8F;
+// A hedge ejects its host, so none is sent until a known queue has taken this many times its forecast.
+constexpr float kQueueOverrun = 1.5F;
 
 }  // namespace
 
@@ -102,7 +104,8 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
 Upstream* Orders::Choose(Time now, OpenRequest& request) {
   auto& order = static_cast<Order&>(request);
   if (!in_policy_ || order.message.work().layout() != mesh_.snapshot()->catalog().layout()) return nullptr;
-  if ((crowded_ || order.message.work().baseline_only()) && dispatcher_.IsQueued(order)) return nullptr;
+  const bool stays = crowded_ || order.message.work().baseline_only() || now < order.queued_until;
+  if (stays && dispatcher_.IsQueued(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) trade = Trade(now, order, roster_.views());
   // Hosts fail together, so those that have just spoken come first.
@@ -128,6 +131,11 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const Match& match = order.trade.match;
   order.matched_at = now;
   roster_.Charge(now, match, host.sent);
+  const PoolView& pool = roster_.views()[match.pool];
+  // Where calls cost time, a baseline also waits for one to end or fill.
+  const bool calls = std::ranges::max(pool.call) > Compute{};
+  order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
+                       (calls ? dispatcher_.deadline() / 3 : Duration::zero());
   shares_.Charge(order.message.work().tenant(), match.cost);
 
   wire::Work& work = *order.message.mutable_work();

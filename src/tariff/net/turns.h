@@ -21,8 +21,8 @@ class Turns {
   static constexpr double kFullLoad = 48'000;
   static constexpr double kLeastShare = 0.125;
   // A request spares each of its waits this part of the time that it has beyond the reserve.
-  static constexpr int kSlackParts = 52;
-  static constexpr Duration kReserve = std::chrono::milliseconds(60);
+  static constexpr int kSlackParts = 70;
+  static constexpr Duration kReserve = std::chrono::milliseconds(25);
 
   void CountMessage() { ++messages_; }
   void CountSent(const wire::Message& message) {

@@ -19,11 +19,11 @@ class Unmatched final : public OverPriced {
       total += capacity;
       if (random_.Uniform() * total < capacity) drawn = pool;
     }
-    // The other classes seem unable to fit a baseline. Their prices still follow their backlogs.
+    // The other classes seem to lack every depth. Their prices still follow their backlogs.
     masked_.assign(pools.begin(), pools.end());
     for (size_t pool = 0; pool < pools.size(); ++pool) {
       if (pool == drawn) continue;
-      for (HostView& host : masked_[pool].hosts) host.lanes = 0;
+      for (HostView& host : masked_[pool].hosts) host.depths = 0;
     }
     const std::optional<Match> match = priced().Choose(now, masked_, work, time_left);
     return match ? match : priced().Choose(now, pools, work, time_left);

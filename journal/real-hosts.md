@@ -108,6 +108,7 @@ Below overload such hosts still waste 15% on depth that they cut. Four emulated 
 
 ## Against a pinned depth
 
-Tariff comes within 2% of a pinned depth that just fits, but does not match it: 0.972 to 0.993 against 0.999, with learning on or
-off. The price drifts until the backlog is at its target. Where the next step is worth a twelfth as much, it must cross that whole
-range, so it buys a few such steps and then cuts a few good ones. A pin lets the queue absorb the noise.
+Tariff got 0.972 to 0.993 where a pinned depth that just fits got 0.999, with learning on or off. The price drifted until the backlog
+was at its target. Where the next step is worth a twelfth as much, it crossed that whole range, so it bought a few such steps and then cut a
+few good ones. A pin lets the queue absorb the noise. Since 55d4e3e steadied the price there, four runs gave 0.996 and 1.001 with under
+1% stolen, and 0.991 and 0.978 with 1.5%.

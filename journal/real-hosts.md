@@ -91,6 +91,10 @@ A remote lane still idles for the round trip: 1.3 ms between an accelerator's ca
 covers that on a quiet machine. With a tenth stolen, a host spent only 0.74 of its budget at worst. Keeping a second call in each
 stream would hide the trip, but a baseline would wait behind two calls. It is not built.
 
+On two machines, `accelerators` through streams got 0.901 before 55d4e3e, then 0.860 and 0.880 while hedges ejected queued hosts, and 0.881
+at 18823db. Two runs with a quarter of one machine stolen got 0.54 and 0.51. One region without faults got 0.885 through gRPC and 0.897
+emulated, so on a quiet machine the socket costs about one point. We did not separate the region's loss, whose worst 3 s got 0.20.
+
 ## Lanes that share cores
 
 Two hosts of four lanes on two cores, which could score 667 baselines a second. The host already scaled the clock by its lanes' duty.

@@ -163,3 +163,7 @@ restore the backlog: a backlog a little off its target, plus the noise in the ra
 
 The slower drift alone left 9% of a budget unspent in the second after an overload, where a test allows 7. A pin that is a little too deep keeps a small lead, since it
 uses the whole deadline as its queue. Jumping to the middle of the band whenever lanes idle lost 0.003 here, and added 7 ms to the p99 of `steady`.
+
+**On real threads the pin still wins at that one load.** Six runs at 1,220 a second gave 0.983 to 0.996, where the pin gave 0.999; before, three gave 0.970 to 0.990.
+One to four requests in a hundred are still cut a step short, even in a run that bought no cheap step. The simulator does not show it. The steadier price also lags a burst
+for longer: on real processes the median of `further/bursts` went from 27.6 ms to 29.2, on different seeds.

@@ -46,3 +46,6 @@ before its host's known queue has had its time, and a third of a deadline more w
 
 On the whole scenario 2.6 points go to calls that are not full, 1.6 to stopping short, mostly of `rerank`, and 1.3 to the wrong class. A
 request needs up to four calls in turn, and `rerank`'s are the thinnest. Hosts that specialise in one model would fill them, and were not tried.
+
+The aim of 0.93 is not met. Simulated seeds give 0.928 to 0.932. Three real runs with the whole fleet on one 8-core machine gave 0.913 to 0.920, and each
+refused 1,500 to 3,500 requests, more than a fault may cost. Their worst three seconds were at 0.40 to 0.56. We have not found the cause.

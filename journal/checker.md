@@ -126,7 +126,7 @@ doctoring, most often close to the edge of an event.
 | the checker fails it | 343 | 38 |
 | the checker passes it | 0 | 319 |
 
-The checker also named every figure that the reference named. Of the last 258 runs that the reference failed, the old checker passed 21.
+A hundred more on the rebuilt product, and twelve on real processes, agreed as well. The checker also named every figure that the reference named. Of the last 258 runs that the reference failed, the old checker passed 21.
 
 Reading the two side by side found more than the outages did. The old checker sampled rankings, missed a gap in arrivals that was little
 longer than its 2 ms step, took answers from hosts whose routers were all dead, looked for overlapping grants only where one began, and never
@@ -134,3 +134,19 @@ asked whether optional work had been granted as such. Computing every ranking ag
 
 The generated scenarios found a fault of the checker too. It held a host to a lowered allowance at once, though a call that cannot be
 interrupted was under way.
+
+## Seeds that fail the stricter checker
+
+From `tariff lab simulate scenarios/fleets --seeds 30001..30480 --no-scoring`, at 18823db:
+
+| figure | seeds |
+| --- | --- |
+| `refused_without_cause` | 30015, 30019, 30061, 30075, 30125, 30135, 30179, 30191, 30205, 30221, 30229, 30243, 30277, 30297, 30301, 30307, 30311, 30315, 30317, 30324, 30349, 30357, 30373, 30397, 30405, 30420, 30421 |
+| `refused_by_worst_pressure` | 30015, 30043, 30093, 30125, 30133, 30143, 30221, 30225, 30228, 30284, 30285, 30288, 30293, 30365, 30406, 30413, 30468 |
+| `refused_by_worst_fault` | 30019, 30054, 30061, 30157, 30179, 30197, 30205, 30216, 30225, 30229, 30235, 30247, 30261, 30271, 30277, 30279, 30292, 30301, 30307, 30317, 30335, 30341, 30357, 30365, 30373, 30397, 30415, 30420, 30421 |
+| `refused_by_worst_loss` | 30102, 30201, 30224, 30284, 30307, 30349, 30404 |
+| `answers_with_stale_version` | 30178 |
+| `optional_share_while_refusing` | 30201, 30219, 30277, 30301, 30307, 30357 |
+| `hard_limit_falsely_named` | 30225, 30234, 30285, 30294, 30365 |
+| `refused_in_brief_overload` | 30277 |
+| `goodput` | 30476 |

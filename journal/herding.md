@@ -136,7 +136,7 @@ to 30 ms. Overshoot is the mean over all sets of three among eight seeds, and th
 - **The steadier estimates** let routes move for an error of 3.5%, for 4.5%.
 
 On real processes, alternating on three new seeds at a load average of 40 to 75, the overshoot went from 4.6% to 2.7%, and the plans in that phase from about 20 to none. Three more
-new seeds gave 3.2%. Both sets were of nearly the final code. [The results](../docs/results.md#herding-on-old-prices) have the final one.
+new seeds gave 3.2%. Both sets were of nearly the final code. [The results](results-of-0.1.0.md#herding-on-old-prices) have the final one.
 
 In the simulator, on fifteen scenarios with three new seeds each, the mean share of optimum moved by -0.0002 to +0.0012, and the worst 3 s by -0.007 to +0.004.
 Of 156 new random-fault seeds, 4 broke a promise before and 3 after, with the same mean share.

@@ -63,3 +63,55 @@ a second apart it is calm there, at 0.81. It then leaves 14% of `herding` and 8%
 We expected the herd at second 13 of `herding`, when one region turns cheap. The large one comes at second 50. While half
 of the hosts were on a stale price, the loop drove the other half's price down fivefold, and when the cut healed every
 gateway saw it at once.
+
+## The rival that was missing
+
+The README once led with DCAF's 0.90 and a fixed depth's 0.61. But a review found that 40 lines get 0.996 on `steady`, at half of
+Tariff's median: one price a class that follows its backlog, and the least busy host. Our own first model had said as much, since
+nearly all of the gain over DCAF came from one router knowing each host's queue. We had left that design out of the table because it
+was Tariff's ancestor. It is now `simple`.
+
+It was tuned on seed 101, on the product of release 0.1.0, one setting at a time from the review's. Share of optimum:
+
+| backlog : gain : slope | `steady` | `uneven` | `herding` | `region_loss` | `bursts` | mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.3 : 2 : 1, the review's | 0.997 | 0.980 | 0.970 | 0.967 | 0.895 | 0.962 |
+| 0.2 : 2 : 1 | 0.990 | 0.972 | 0.966 | 0.961 | 0.899 | 0.958 |
+| 0.4 : 2 : 1 | 0.997 | 0.980 | 0.969 | 0.963 | 0.879 | 0.958 |
+| 0.3 : 2 : 0.5 | 0.996 | 0.979 | 0.969 | 0.965 | 0.886 | 0.959 |
+| 0.3 : 2 : 2 | 0.995 | 0.980 | 0.969 | 0.967 | 0.914 | 0.965 |
+| 0.3 : 1 : 1 | 0.997 | 0.980 | 0.968 | 0.958 | 0.826 | 0.946 |
+| 0.3 : 4 : 1 | 0.996 | 0.980 | 0.971 | 0.974 | 0.934 | 0.971 |
+| 0.3 : 8 : 1 | 0.995 | 0.979 | 0.971 | 0.967 | 0.957 | 0.974 |
+| 0.3 : 16 : 1 | 0.993 | 0.977 | 0.969 | 0.970 | 0.964 | 0.974 |
+| 0.3 : 8 : 1.5 | 0.995 | 0.979 | 0.970 | 0.968 | 0.961 | 0.975 |
+| **0.35 : 8 : 1** | 0.996 | 0.980 | 0.971 | 0.974 | 0.956 | 0.975 |
+| the review's, with hosts that choose the depth | 0.997 | 0.981 | 0.972 | 0.947 | 0.938 | 0.967 |
+| Tariff | 0.998 | 0.996 | 0.997 | 0.994 | 0.991 | 0.995 |
+
+Tuning on `steady` alone, as for the other rivals, would have kept a slow price and made Tariff look 6 points better on `bursts`.
+Letting Tariff's hosts choose the depth at `simple`'s price gained no more than a faster price did, and would have lent it a whole tier,
+so its matcher's depth binds. What is left between the two on `uneven`, `herding` and `region_loss` is nearly all routing: `no-routing` gets
+about the same shares.
+
+## Tuned again
+
+The rivals run on Tariff's hosts, so a new scheduler and request path could have moved their best settings. `tools/results --only tuning`
+ran the grids again, with `simple`'s as the mean of the five scenarios. `brownout` had lost two points at 0.9, and went to 0.85. `simple`
+went to 0.3 and 8, which is level with the best and has the shorter queue.
+
+*Simulated. Commit d30b4d9, seed 101.*
+
+| rival | setting: share of optimum, best first |
+| --- | --- |
+| `simple` | `0.35:16` 0.975; `0.3:16` 0.975; `0.3:8` 0.975; `0.35:8` 0.974; `0.4:16` 0.974; `0.25:8` 0.973; `0.25:16` 0.973; `0.4:8` 0.972; `0.3:4` 0.970; `0.35:4` 0.969; `0.25:4` 0.968; `0.4:4` 0.966; `0.25:2` 0.960; `0.3:2` 0.960; `0.35:2` 0.958; `0.4:2` 0.955 |
+| `fixed` | `1.2` 0.571; `1.05` 0.567; `1.1` 0.563; `1` 0.561; `0.95` 0.530; `0.9` 0.511 |
+| `brownout` | `0.85` 0.545; `0.8` 0.543; `0.7` 0.542; `0.5` 0.533; `0.9` 0.522; `0.95` 0.512 |
+| `dcaf` | `1:0.45` 0.897; `1:0.9` 0.897; `1:0.3` 0.897; `1:0.6` 0.896; `0.95:0.3` 0.894; `0.95:0.6` 0.894; `0.95:0.9` 0.893; `0.95:0.45` 0.893; `1.05:0.45` 0.889; `1.05:0.9` 0.888; `1.05:0.6` 0.885; `1.15:0.6` 0.847; `1.15:0.9` 0.846; `1.05:0.3` 0.637; `1.15:0.3` 0.631; `1.15:0.45` 0.628 |
+| `dcaf-mean-cost` | `1.05:0.45` 0.884; `1.05:0.9` 0.884; `1:0.45` 0.879; `1:0.9` 0.879; `0.95:0.45` 0.870; `0.95:0.9` 0.870; `1.15:0.45` 0.869; `1.15:0.9` 0.869 |
+
+One ablation broke unseen in the same way. `no-matching` hid classes by giving their hosts no lanes, and the new price loop divided by that.
+It fell from 0.93 to 0.84, which would have passed for a finding had its median not jumped to 137 ms.
+
+The herd of 4,000 gateways refused every request once the simulator charged for processor time. It sizes machines by traffic, and
+puts hundreds of gateways on each, which we take to be the cause. That table is made on free processors.

@@ -197,7 +197,10 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
-  if (reply.has_answer()) books_.OnAnswer(now, *order, reply);
+  if (reply.has_answer()) {
+    answered_at_ = now;
+    books_.OnAnswer(now, *order, reply);
+  }
   reply.clear_load();
   reply.set_transit_us(transit.count());
   const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);
@@ -205,6 +208,10 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
 }
 
 void Orders::Refuse(Time now, Order& order, bool still_trying) {
+  // Rankers that hang fill their hosts' queues and meters too.
+  if (order.reason == v1::Refusal::OVER_HARD_LIMIT &&
+      now > answered_at_ + std::max(kWindow / 2, dispatcher_.deadline()))
+    order.reason = v1::Refusal::NO_TIME;
   if (!order.replied) books_.OnRefusal(order, order.reason);
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);

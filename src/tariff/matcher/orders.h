@@ -88,6 +88,7 @@ class Orders final : private Dispatcher::Hop {
   // The most that were usable at the last two surveys.
   int usual_hosts_ = 0;
   int surveyed_hosts_ = 0;
+  Time answered_at_ = kLongAgo;
   Lag input_lag_;
   Time pulse_at_ = kNever;
 };

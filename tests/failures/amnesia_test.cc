@@ -150,7 +150,7 @@ class Adversary {
 
   static Scenario Fleet(uint64_t seed, Duration duration) {
     Scenario scenario =
-        Script(duration, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 150, budget = 0.4 }");
+        Script(duration, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 400, budget = 0.4 }");
     scenario.seed = seed;
     return scenario;
   }
@@ -256,6 +256,20 @@ Adversary::Harm ConfirmInTurn(const std::optional<Lie>& lie) {
 TEST(ConfirmingInTurn, ReleasesNothing) {
   EXPECT_FALSE(ConfirmInTurn({}).any());
   EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, ConfirmAlone}).on_lent, 0);
+}
+
+// Allowance is lent without a coordinator, which then meets the silent hosts and a restarted matcher.
+TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
+  Adversary adversary(1, 14s, {});
+  adversary.Wait(2s);
+  adversary.Move(adversary.coordinator(1), true);
+  adversary.Wait(3s);
+  for (const NodeId node : {adversary.cell().hosts[0], adversary.cell().hosts[1], adversary.gateway()})
+    adversary.Move(node, true);
+  adversary.Wait(4s);
+  adversary.Restart(adversary.cell().matchers[0], true, 100ms);
+  adversary.Wait(4s);
+  EXPECT_FALSE(adversary.Finish().any());
 }
 
 }  // namespace

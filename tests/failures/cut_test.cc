@@ -125,7 +125,7 @@ TEST(Cut, BindsWithinItsSecondWhoeverHearsLate) {
       const char* kind = pick(kFaults);
       absl::StrAppendFormat(
           &events, R"({ at_s = 3.99, role = "%s", region = "%s", fraction = 0.99, for_s = %.2f, do = %s },)",
-          role, region, 0.1 + 0.35 * random.Uniform(), kind);
+          role, region, 0.1 + 0.45 * random.Uniform(), kind);
     }
     events += R"({ at_s = 4, do = "budget", value = 0.15 },
                  { at_s = 4.95, do = "kill", role = "control", fraction = 0.99, for_s = 2 })";
@@ -139,6 +139,16 @@ TEST(Cut, BindsWithinItsSecondWhoeverHearsLate) {
 TEST(Cut, StatusShowsItInForceWithinASecond) {
   Trial trial(Script(9s, kBusy, R"({ at_s = 3, do = "budget", value = 0.15 })"));
   trial.run().RunUntil(3900ms);
+  EXPECT_TRUE(trial.Status().in_force());
+}
+
+TEST(Cut, StatusShowsItNotYetInForceWhileItCannotArrive) {
+  Trial trial(Script(9s, kBusy, R"(
+      { at_s = 2.9, for_s = 3, do = "isolate", role = "router", from = "control" },
+      { at_s = 3, do = "budget", value = 0.15 })"));
+  trial.run().RunUntil(5s);
+  EXPECT_FALSE(trial.Status().in_force());
+  trial.run().RunUntil(8s);
   EXPECT_TRUE(trial.Status().in_force());
 }
 

@@ -159,7 +159,8 @@ TEST(DividedBudget, ACutStopsDepthAndBindsBaselinesAtOnce) {
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(0s, 3800ms), 0);
     EXPECT_TRUE(std::ranges::none_of(trial.records(), [](const RecordRow& row) {
-      return row.request.due >= 5s && row.request.due < 6s && (row.candidates > 200 || row.model > 0);
+      return row.request.due >= 5s && row.request.due < 6s &&
+             (row.candidates > 200 || row.model > 0 || row.rerank);
     }));
     EXPECT_LT(Seconds(trial.Sum(4250ms, 5250ms).spend), 1.05 * 0.27 * 6);
   }

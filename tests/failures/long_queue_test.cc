@@ -7,12 +7,12 @@ namespace {
 
 TEST(LongQueue, CostsNoWorth) {
   Trial trial(Script(6s, R"(
-    deadline_ms = 600
-    classes.wide = { lanes = 16, speed = { light = 2, medium = 2, large = 2, rerank = 2 } }
-    regions.east = { hosts = { wide = 1 }, rate = 1600 }
+    deadline_ms = 2000
+    classes.wide = { lanes = 48, speed = { light = 2, medium = 2, large = 2, rerank = 2 } }
+    regions.east = { hosts = { wide = 1 }, rate = 4800 }
   )"));
   trial.run().RunUntil(4s);
-  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_open_requests"), 3 * 16);
+  EXPECT_GT(trial.Metric(Kind::kHost, "tariff_open_requests"), 200);
   trial.FinishAndCheck();
   EXPECT_GT(trial.Figure("share_of_optimum"), 0.99);
 }

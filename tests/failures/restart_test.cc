@@ -60,7 +60,9 @@ TEST(Restart, HostsThatHaveJustWorkedFirstPayForIt) {
   EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
   trial.run().RunUntil(3200ms);
   EXPECT_TRUE(trial.Serving(trial.Find(Kind::kHost)));
-  trial.run().Finish();
+  trial.Finish();
+  EXPECT_LE(trial.Figure("host_spend_peak"), 1.05);
+  EXPECT_LE(trial.Figure("host_allowance_peak"), 1.05);
 }
 
 TEST(Restart, AMatcherThatIsSilentMayHaveFedTheHost) {

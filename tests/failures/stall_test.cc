@@ -93,7 +93,7 @@ TEST(HandOver, ABaselineWhoseFinalAnswerNeverComesLeavesRoomForAFreezeOfTheCalle
     ++held;
     EXPECT_LT(row.received - row.request.due, 171ms);
   }
-  EXPECT_GT(held, 5);
+  EXPECT_GT(held, 10);
 }
 
 }  // namespace

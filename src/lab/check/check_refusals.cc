@@ -18,9 +18,6 @@ using summary::Refusals;
 constexpr double kMostByOneFault = 1e-4;
 // Of the requests that would be lost if each were one packet, sent once.
 constexpr double kMostByPacketLoss = 0.1;
-// However short of processor time, a fleet answers this many a second for each core that one machine has
-// left. That is under half of what it takes at full depth.
-constexpr double kLeastAnswersACore = 1000;
 // A tenth of a second is an outage if this share of a region's users are refused.
 constexpr double kOutageShare = 0.5;
 

@@ -77,14 +77,16 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
   for (int index = 0; index < std::ssize(seconds); ++index) {
     const ScoredSecond& second = seconds[index];
     // A second's capacity is an average, but a request cannot wait out a part in which there is none.
-    bool counts = second.overloaded && !Starved(evidence.scenario, index);
+    bool counts = second.overloaded;
     for (int origin = 0; origin < evidence.fleet.regions() && counts && evidence.scenario.excuse_outages;
          ++origin) {
       counts = second.stranded[origin] || !evidence.outages.CutOffNear(origin, (index + 1) * kSecond);
     }
     if (!counts) continue;
-    answered += second.on_time;
-    fit += second.baselines_that_fit;
+    const double owed = ServedUnderPressure(evidence.scenario, index, second.baselines_that_fit);
+    // What a starved second serves beyond that makes up for no other.
+    answered += owed < second.baselines_that_fit ? std::min<double>(second.on_time, owed) : second.on_time;
+    fit += owed;
   }
   if (fit == 0) return;
   if (answered < kLeastGoodput * fit) return findings.Promise("goodput", answered / fit, false);
@@ -100,10 +102,11 @@ void CheckOptionalWork(const Evidence& evidence, Findings& findings) {
   };
   double optional = 0;
   double total = 0;
-  for (const summary::Region& region : evidence.summary.regions()) {
+  for (int index = 0; index < evidence.summary.regions_size(); ++index) {
+    const summary::Region& region = evidence.summary.regions(index);
     for (int first = 0; first < region.refusals_size(); first += kTenths) {
       const auto tenths = region.refusals().begin() + first;
-      if (std::count(tenths, tenths + kTenths, 0) > 0 || Starved(evidence.scenario, first / kTenths))
+      if (std::count(tenths, tenths + kTenths, 0) > 0 || Starved(evidence.scenario, index, first / kTenths))
         continue;
       optional += sum(region.optional_spend(), first + kEdge, first + kTenths - kEdge);
       total += sum(region.spend(), (first + kEdge) * kSteps, (first + kTenths - kEdge) * kSteps);

@@ -90,7 +90,7 @@ bool Disturbed(const Scenario& scenario, int region, int second, bool during) {
 // What the region spent of a budget that was worth spending.
 std::optional<double> RegionUse(const Evidence& evidence, const ScoredSecond& score, int region, int second) {
   if (score.pools.empty() || Disturbed(evidence.scenario, region, second, false) ||
-      Starved(evidence.scenario, second))
+      Starved(evidence.scenario, region, second))
     return std::nullopt;
   double spent = 0;
   double lanes = 0;
@@ -111,7 +111,7 @@ std::optional<double> HostUse(const Evidence& evidence, Scores seconds, int pool
   if ((first + kStretch) * kSecond > evidence.scenario.duration) return std::nullopt;
   for (int second = first; second < first + kStretch; ++second) {
     if (seconds[second].pools.empty() || !seconds[second].pools[pool].wanted ||
-        Starved(evidence.scenario, second) ||
+        Starved(evidence.scenario, evidence.fleet.RegionOf(pool), second) ||
         Disturbed(evidence.scenario, evidence.fleet.RegionOf(pool), second, true)) {
       return std::nullopt;
     }

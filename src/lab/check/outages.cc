@@ -44,18 +44,31 @@ std::vector<FaultList> FaultsByNode(const Scenario& scenario, const Layout& layo
   return by_node;
 }
 
+bool StarvesIn(const Scenario& scenario, const Event& event, int second) {
+  return Starves(scenario, event) && event.at < (second + 1) * kSecond && (second - 1) * kSecond < event.end;
+}
+
 }  // namespace
 
 bool Starves(const Scenario& scenario, const Event& event) {
+  if (event.role == Event::Role::kControl || event.role == Event::Role::kStore) return false;
   return event.kind == Event::Kind::kSqueeze ||
          (event.kind == Event::Kind::kStall && event.stalls.longest > scenario.deadline / 6);
 }
 
-bool Starved(const Scenario& scenario, int second) {
+bool Starved(const Scenario& scenario, int region, int second) {
   return std::ranges::any_of(scenario.events, [&](const Event& event) {
-    return Starves(scenario, event) && event.at < (second + 1) * kSecond &&
-           (second - 1) * kSecond < event.end;
+    return StarvesIn(scenario, event, second) && event.region.value_or(region) == region;
   });
+}
+
+double ServedUnderPressure(const Scenario& scenario, int second, double requests) {
+  for (const Event& event : scenario.events) {
+    if (!StarvesIn(scenario, event, second)) continue;
+    requests = event.kind == Event::Kind::kSqueeze ? std::min(requests, kLeastAnswersACore * event.cores)
+                                                   : requests * (1 - event.stalls.share);
+  }
+  return requests;
 }
 
 Outages::Outages(const Fleet& fleet) : fleet_(fleet), reach_(fleet), cohort_of_(fleet.hosts()) {

@@ -7,10 +7,16 @@
 
 namespace tariff::lab::check {
 
+// However short of processor time, a fleet answers this many a second for each core that one machine has
+// left. That is under half of what it takes at full depth.
+constexpr double kLeastAnswersACore = 1000;
+
 // Whether the event leaves processes so little time that it can cost answers. Brief stalls must cost none.
 bool Starves(const Scenario& scenario, const Event& event);
-// Whether one such touches the second, or ended in the second before.
-bool Starved(const Scenario& scenario, int second);
+// Whether one such touches the region in the second, or ended in the second before.
+bool Starved(const Scenario& scenario, int region, int second);
+// How many of a second's `requests` must still be answered under those events.
+double ServedUnderPressure(const Scenario& scenario, int second, double requests);
 
 // What a scenario's faults leave of the fleet.
 class Outages {

@@ -128,7 +128,9 @@ void RequestAudit::AddRefusal(const RecordRow& row) {
 // processor time do so for as long as they last, too.
 int RequestAudit::FaultBehind(const RecordRow& row) const {
   const auto rank = [&](const Event& event) {
-    return std::tuple(event.IsPressure(), event.loss < 1, event.at);
+    // Pressure elsewhere must not hide a fault's refusals from the fault's tighter limit.
+    const bool here = event.region.value_or(row.request.origin) == row.request.origin;
+    return std::tuple(event.IsPressure() ? (here ? 1 : -1) : 0, event.loss < 1, event.at);
   };
   int found = -1;
   for (int index = 0; index < std::ssize(scenario_.events); ++index) {

@@ -36,13 +36,39 @@ A change is acknowledged only once it is released. Otherwise a cut could be ackn
 | after | 0.919 | 2,108 | 0 |
 | after, with the store up | 0.918 | 2,098 | 0 |
 
-## What it lost
+On real processes, before partial reads, with three machines of 4 cores for the fleet and three for the callers, seeds 16 to 18 gave 0.903, 0.914 and
+0.902. None of 303,718 requests was late or lost, and none was refused without cause. Up to 5% of a machine's time was stolen. The checker could not
+tie most sampled answers to their grants, which needs clocks within a millisecond, and those machines' were not kept so. An earlier run
+on one machine of 8 cores had 9 late answers, when the mass restart stalled the callers beside it.
 
-With the store down and half of the coordinators too, a matcher that restarts without its partner now waits. Witnesses let it serve
-on one coordinator and a quarter of its hosts. And with over half of the coordinators down, the rest no longer plan.
+## What it lost, and partial reads
 
-Of 400 random-fault seeds at d086cda (`tariff lab simulate scenarios/fleets --seeds 7001..7400 --no-scoring --machines free`), 14 broke a
-promise, all by refusals. Three of the four with over 300 unexcused ones are of one kind: half of every role is down, which takes the store
-too, and a node then restarts without its neighbour (7011, 7110 and 7366, with 32,391). By their faults, witnesses would have served the
-last two. To let exactly half answer a poll, a version would need a majority. A weaker poll for matchers alone would do, since they need
-only the settled version, but then no hold could end while half of the coordinators are down, as when one of two regions is lost.
+With over half of the coordinators down, the rest no longer plan. And with the store down and half of the coordinators too, a matcher that
+restarted without its partner waited, where witnesses had let it serve. Of 400 random-fault seeds at d086cda, three with 32,391 unexcused
+refusals had half of every role down (7011, 7110 and 7366).
+
+**No design lets a host serve then.** Split the coordinators into halves A and B. A change must go through while B is down, so it also does while
+B is only cut off. Let A pass it to one matcher, and that to a host, which then restarts on B's side with the other matcher. That side
+sees just what it would if A, the store and the first matcher had died before the change. To serve in the second history is to let a version fall in the
+first. Weights and grids only choose which half may not take changes, and leases only postpone the choice.
+
+**A matcher can.** It lowers no host's version. It can only feed hosts that missed a cut, after their allowance has gone elsewhere. The same two histories
+show the price: while half of the coordinators are out, either that half serves restarted matchers, or the other frees silent hosts' allowance.
+
+| who wins | when | why |
+| --- | --- | --- |
+| freeing allowance | the missing half is one region's | Its hosts are often lost with it, and the other region needs their budget. |
+| the restarted matcher | any other half | An idle cell is worse than allowance that stays in its cell, where it is still lent. |
+
+Hosts that have the cut enforce it themselves, so a pool whose hosts are all heard waits for no coordinator. No quorum of hosts is needed, and no memo.
+
+| seed (`--machines free`) | refused without cause, before | with partial reads |
+| --- | --- | --- |
+| 7110 | 3,934 | 0 |
+| 7366 | 2,062 | 0 |
+| 7011, where every host restarts as half of all roles die | 26,365 | 26,587 |
+
+The model found two more things once its hosts were put in different pools. A successor that has forgotten a cut can lend the allowance of a pool that
+confirmed it to one that did not, so promises now wait for a read. It was not enough that the owner merely choose planned shares until then: Spin found a
+share that a later version turns into a loan. And a host used to take, from a matcher that lacked its version, as much as the other had last offered. That loan may
+have ended unheard, so the rule is gone.

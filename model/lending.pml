@@ -2,7 +2,8 @@
 // A budget of 2 starts with a cell of two hosts, 1 each. The next version leaves only host 0 its 1, and once that is
 // confirmed another cell gets the other. Time passes in ticks: a lease ends at the next, and a promise lasts two.
 // Any step may wait for ever, and one message may be under way in each direction.
-// A restarted matcher keeps its version, as restart.pml shows.
+// A restarted matcher keeps a settled version, as restart.pml shows, and regains any other by a read. The hosts are in
+// different pools, and host 0 never hears of the next version, which is the worst case.
 #include "rules.inc"
 
 #define A_RESTART_OUTWAITS_ITS_PROMISE 1
@@ -16,6 +17,8 @@
 #define SETTLING_COUNTS_THE_SHARES 9
 #define THE_HOSTS_WORD_IS_NO_USE_WHILE_BOUND 10
 #define THE_PLANNER_AWAITS_CONFIRMATION 11
+#define LENDING_AWAITS_A_READ 12
+#define AN_AGREED_VERSION_NEEDS_THE_HOSTS_WORD 13
 
 #define PROMISE 2
 #define max(x, y) (x > y -> x : y)
@@ -29,6 +32,8 @@ typedef Shares { unsigned a : 2; unsigned b : 2 }
 typedef Matcher {
   unsigned version : 1;
   bool knows_shares = true;
+  // It has lost the next version in a restart, and has made no read since.
+  bool forgot;
   // Ticks left: of its own promise, of its partner's, of the partner's last stamp, and of its predecessor's leases.
   unsigned bound : 2;
   unsigned promised : 2;
@@ -61,8 +66,11 @@ unsigned standby_trail : 2;
 
 // What the hosts may count on, from any life of either matcher.
 Shares spendable;
-bool hosts_have_next, other_cell_has_it;
+bool hosts_have_next, agreed, other_cell_has_it;
+// Whether the standby will know that the next version is firm.
+bool firm;
 byte restarts = 1;
+#define settled (agreed && firm)
 
 #define set(to, x, y) to.a = x; to.b = y
 #define raise(to, x, y) to.a = max(to.a, x); to.b = max(to.b, y)
@@ -88,15 +96,14 @@ inline update(i) {
   fi
 }
 
-// A host that has the next version takes no more from a matcher that lacks it than the plan or the other one gives.
-#define taken(i, host, number) (hosts_have_next && m[i].version == 0 -> \
-  min(m[i].share.host, max(planned(1, number), (m[1 - i].version == 1 -> m[1 - i].share.host : 0))) : m[i].share.host)
+// A host that has the next version takes no more from a matcher that lacks it than the plan gives.
+#define taken(i, host, number) (hosts_have_next && m[i].version == 0 -> min(m[i].share.host, planned(1, number)) : m[i].share.host)
 
 // Both matchers feed both hosts whenever they can, which is the worst case.
 inline feed() {
   update(0); update(1);
-  raise(m[0].leased, m[0].share.a, m[0].share.b); raise(spendable, taken(0, a, 0), taken(0, b, 1));
-  raise(m[1].leased, m[1].share.a, m[1].share.b); raise(spendable, taken(1, a, 0), taken(1, b, 1));
+  raise(m[0].leased, m[0].share.a, m[0].share.b); raise(spendable, m[0].share.a, taken(0, b, 1));
+  raise(m[1].leased, m[1].share.a, m[1].share.b); raise(spendable, m[1].share.a, taken(1, b, 1));
   assert(spendable.a + spendable.b + other_cell_has_it <= 2)
 }
 
@@ -108,6 +115,7 @@ inline age(i) {
 
 inline restart(i) {
   restarts--;
+  m[i].forgot = m[i].version && !settled; m[i].version = m[i].version && settled;
   m[i].knows_shares = false; m[i].promised = 0; m[i].heard = 0; m[i].trail = 0; m[i].young = PROMISE;
   m[i].bound = (keeps(A_RESTART_OUTWAITS_ITS_PROMISE) -> PROMISE : 0);
   set(m[i].share, 0, 0); set(m[i].leased, 0, 0);
@@ -141,17 +149,22 @@ inline send_answer() {
 #define fits(x, y) (held(a, x) + held(b, y) <= total(m[0].version))
 #define cleared min(m[0].trail, standby_trail)
 #define may_raise (m[0].promised > 0 && (cleared > 0 || !keeps(A_RAISE_OUTWAITS_PREDECESSORS)))
+#define lend (!(m[0].forgot || m[1].forgot) || !keeps(LENDING_AWAITS_A_READ))
 #define passes_on_word(i) (m[i].version == 1 && (m[i].bound == 0 || !keeps(THE_HOSTS_WORD_IS_NO_USE_WHILE_BOUND)))
 
 init {
   d_step { read_weakened(); feed() }
+  if
+  :: firm = true
+  :: skip
+  fi;
   do
   :: d_step {
        age(0); age(1); lower(order.stamp); lower(order.promise); lower(answer.stamp); lower(answer.promise);
        set(spendable, 0, 0); feed()
      }
-  :: d_step { m[0].version = 1; feed() }
-  :: d_step { m[1].version = 1; feed() }
+  :: d_step { m[0].version = 1; m[0].forgot = false; feed() }
+  :: d_step { m[1].version = 1; m[1].forgot = false; feed() }
   :: d_step { restarts > 0 -> restart(0); feed() }
   :: d_step { restarts > 0 -> restart(1); feed() }
 
@@ -162,7 +175,7 @@ init {
   :: d_step { may_raise && fits(m[0].share.a, m[0].share.b + 1) -> m[0].share.b++; feed() }
 
   :: d_step {
-       !order.sent && m[0].knows_shares -> send(0, order);
+       lend && !order.sent && m[0].knows_shares -> send(0, order);
        answer_is_overtaken = answer.sent && (answer_is_overtaken || m[0].share.a != ordered.a || m[0].share.b != ordered.b);
        set(ordered, m[0].share.a, m[0].share.b);
        raise(standby_held, m[0].share.a, m[0].share.b)
@@ -171,7 +184,7 @@ init {
        order.sent && !answer.sent -> receive(1, order); set(m[1].share, order.share.a, order.share.b); clear(order);
        feed(); send_answer()
      }
-  :: d_step { !m[0].knows_shares -> set(m[0].share, m[1].share.a, m[1].share.b); m[0].knows_shares = true; feed() }
+  :: d_step { lend && !m[0].knows_shares -> set(m[0].share, m[1].share.a, m[1].share.b); m[0].knows_shares = true; feed() }
   :: d_step {
        answer.sent -> receive(0, answer); standby_trail = answer_trail;
        if
@@ -183,16 +196,20 @@ init {
           fi
        fi;
        clear_answer(); feed();
-       other_cell_has_it = other_cell_has_it ||
-           (cleared == 2 && (fits(m[0].share.a, m[0].share.b) || !keeps(SETTLING_COUNTS_THE_SHARES)));
+       if
+       :: cleared == 2 && (fits(m[0].share.a, m[0].share.b) || !keeps(SETTLING_COUNTS_THE_SHARES)) ->
+          agreed = true; other_cell_has_it = other_cell_has_it || firm
+       :: else
+       fi;
        feed()
      }
 
-  // The hosts apply the next version, and pay for what they ran before.
-  :: d_step { !hosts_have_next && (m[0].version || m[1].version) -> hosts_have_next = true; set(spendable, 0, 0); feed() }
+  // Host 1 applies the next version, and pays for what it ran before.
+  :: d_step { !hosts_have_next && (m[0].version || m[1].version) -> hosts_have_next = true; spendable.b = 0; feed() }
   :: d_step {
        hosts_have_next && (passes_on_word(0) || passes_on_word(1)) -> other_cell_has_it = true; feed()
      }
+  :: d_step { agreed && (hosts_have_next || !keeps(AN_AGREED_VERSION_NEEDS_THE_HOSTS_WORD)) -> other_cell_has_it = true; feed() }
   :: d_step { !keeps(THE_PLANNER_AWAITS_CONFIRMATION) -> other_cell_has_it = true; feed() }
   od
 }

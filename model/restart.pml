@@ -1,5 +1,5 @@
 // No host's version falls, and no matcher feeds hosts on a version older than the one that its cell has settled
-// (docs/protocol.md, "Catching up"). The model follows one version, and takes from release.pml that a read finds it.
+// (docs/protocol.md, "Catching up"). The model follows one version, and takes from release.pml what reads find.
 #include "rules.inc"
 
 #define A_HOST_CATCHES_UP_FROM_BOTH_MATCHERS 1
@@ -8,8 +8,10 @@
 #define ONLY_A_PARTNER_THAT_FEEDS_COUNTS 4
 #define SETTLING_NEEDS_THE_STANDBY 5
 #define ONLY_THE_LATEST_LINK_COUNTS 6
+#define THE_STANDBY_FIRST_KNOWS_IT_FIRM 7
+#define A_PARTIAL_READ_IS_NO_READ 8
 
-bool released;
+bool released, firm;
 
 // The matchers, by seat.
 bool has[2], feeds[2] = true, has_read[2] = true, met_host[2];
@@ -47,6 +49,9 @@ proctype matcher(byte m) {
   do
   :: d_step { has[m] = true; released = true; check() }
   :: d_step { has[m] = has[m] || released; has_read[m] = true; feeds[m] = true; check() }
+  :: d_step {
+       has[m] = has[m] || firm; has_read[m] = has_read[m] || !keeps(A_PARTIAL_READ_IS_NO_READ); feeds[m] = true; check()
+     }
   :: d_step { feeds[1 - m] || !keeps(ONLY_A_PARTNER_THAT_FEEDS_COUNTS) -> meet_partner(m); feeds[m] = true; check() }
   :: d_step {
        has[m] = false; feeds[m] = false; has_read[m] = false; met_host[m] = false;
@@ -71,7 +76,11 @@ init {
   :: d_step {
        (keeps(A_HOST_CATCHES_UP_FROM_BOTH_MATCHERS) -> vouched[0] && vouched[1] : vouched[0]) -> host_works = true; check()
      }
-  :: d_step { has[1] && !word -> word = true }
-  :: d_step { word || (has[0] && !keeps(SETTLING_NEEDS_THE_STANDBY)) -> has[0] = true; word = false; word_is_former = false; settled = true; check() }
+  :: d_step { released -> firm = true }
+  :: d_step { has[1] && !word && (firm || !keeps(THE_STANDBY_FIRST_KNOWS_IT_FIRM)) -> word = true }
+  :: d_step {
+       firm && (word || (has[0] && !keeps(SETTLING_NEEDS_THE_STANDBY))) ->
+       has[0] = true; word = false; word_is_former = false; settled = true; check()
+     }
   od
 }

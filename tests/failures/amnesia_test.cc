@@ -222,6 +222,10 @@ void AlwaysVouch(wire::Message& message) {
   if (message.has_beat()) message.mutable_beat()->set_vouches(true);
 }
 
+void CallAllFirm(wire::Message& message) {
+  if (message.has_beat()) message.mutable_beat()->set_firm(message.beat().version());
+}
+
 void ConfirmAlone(wire::Message& message) {
   if (message.has_cell_report())
     message.mutable_cell_report()->set_settled_version(message.cell_report().version());
@@ -270,6 +274,27 @@ TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
   adversary.Restart(adversary.cell().matchers[0], true, 100ms);
   adversary.Wait(4s);
   EXPECT_FALSE(adversary.Finish().any());
+}
+
+// Both matchers agree to a cut that their hosts and one coordinator never hear of. Then one restarts among
+// those.
+Adversary::Harm RestartAmongHalf(const std::optional<Lie>& lie) {
+  Adversary adversary(1, 16s, lie);
+  adversary.Wait(2s);
+  for (const NodeId host : adversary.cell().hosts) adversary.Move(host, true);
+  adversary.Move(adversary.coordinator(1), true);
+  adversary.Move(adversary.gateway(), true);
+  adversary.Wait(2s);
+  adversary.SetBudget(0.3);
+  adversary.Wait(5s);
+  adversary.Restart(adversary.cell().matchers[0], true, 100ms);
+  adversary.Wait(6s);
+  return adversary.Finish();
+}
+
+TEST(PartialRead, SpendsNothingThatWasGivenAway) {
+  EXPECT_FALSE(RestartAmongHalf({}).any());
+  EXPECT_GT(RestartAmongHalf(Lie{"", Kind::kCoordinator, CallAllFirm}).on_lent, 0);
 }
 
 }  // namespace

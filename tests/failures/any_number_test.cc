@@ -62,6 +62,21 @@ TEST_F(AnyNumber, HostsFillTheCellAndThoseThatWaitReplaceOneThatGoes) {
   EXPECT_EQ(trial_->Unanswered(13s), 0);
 }
 
+TEST_F(AnyNumber, StatusMissesAHostOnlyUntilItsNumberIsVacant) {
+  Begin(40s);
+  trial_->run().RunUntil(13s);
+  const NodeId survivor = Serving().begin()->second;
+  for (const NodeId host : trial_->run().fleet().layout().cells[0].hosts) {
+    if (host != survivor) trial_->engine().Kill(host);
+  }
+  trial_->run().RunUntil(16s);
+  EXPECT_EQ(trial_->Status().laggard_count(), kNumbers - 1);
+  trial_->run().RunUntil(25s);
+  const wire::FleetStatus status = trial_->Status();
+  EXPECT_EQ(status.laggard_count(), 0);
+  EXPECT_EQ(status.regions(0).classes(0).hosts(), 1);
+}
+
 TEST_F(AnyNumber, NoTwoHostsEverServeUnderOne) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Begin(200s, seed);

@@ -74,11 +74,10 @@ TEST(Restart, AMatcherThatIsSilentMayHaveFedTheHost) {
   trial.run().Finish();
 }
 
-TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfTheCoordinators) {
+TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfHalfOfTheCoordinators) {
   Trial trial(Script(14s, "regions.east = { hosts = { gen2 = 6 }, rate = 150, budget = 0.5 }", R"(
       { at_s = 2, do = "kill", role = "store" },
-      { at_s = 3, do = "pause", role = "router", fraction = 0.5 },
-      { at_s = 3, do = "pause", role = "host", fraction = 0.5 },
+      { at_s = 3, do = "pause", role = "all", fraction = 0.5 },
       { at_s = 4, for_s = 5, do = "kill", role = "router" })"));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(9700ms), 0);
@@ -93,6 +92,18 @@ TEST(Restart, ARegionsBudgetMovesThoughItsCoordinatorsFailWithItsHosts) {
       { at_s = 5, do = "kill", role = "control", region = "west" })"));
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(8s), 0);
+}
+
+TEST(Restart, ABudgetMovesWhileOneCoordinatorOfEachRegionIsDown) {
+  Trial trial(Script(14s, R"(fleet_budget = 0.2
+      regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
+                     R"(
+      { at_s = 3, do = "kill", role = "control", fraction = 0.5 },
+      { at_s = 7, do = "budget", region = "west", value = 0.05 })"));
+  trial.run().RunUntil(11s);
+  EXPECT_GT(trial.Metric(trial.Find(Kind::kHost), "tariff_host_allowance"), 0.3);
+  trial.FinishAndCheck();
 }
 
 TEST(Restart, MeanwhileRefusalsSayThatThereIsNoHost) {

@@ -110,6 +110,7 @@ class Pair {
     const size_t version = std::max<size_t>(seat.version, 1);
     seat = {std::make_unique<Lending>(index == 0), 0, Chance(0.5) ? 0.001 : -0.001, Below(100) * 1s};
     seat.lending->Start(Clock(seat));
+    seat.lending->OnRead();
     Adopt(seat, version);
     Reconnect();
   }
@@ -141,7 +142,7 @@ class Pair {
       if (message && !seat.relinks && !partner.relinks) partner.inbox.push_back({seat.version, *message});
       if (message && !seat.relinks && partner.relinks) lending.OnPartnerChange(now);
     }
-    settled_ = std::max<size_t>(settled_, Number(lending.settled()));
+    settled_ = std::max<size_t>(settled_, Number(lending.agreed()));
     Feed(seat, now);
   }
 

@@ -214,11 +214,16 @@ class Surveyor {
     region.in_force = std::min(region.in_force, InForce(state, seats));
     sum.hosts += pool.count();
 
+    const Numbers vacant = state.fullest == nullptr ? Numbers() : Sorted(state.fullest->vacant());
     uint32_t live = 0;
     uint32_t resting = 0;
     double allowed = 0;
     for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
       const bool silent = state.fullest == nullptr || std::ranges::binary_search(state.silent, number);
+      if (silent && std::ranges::binary_search(vacant, number)) {
+        --sum.hosts;
+        continue;
+      }
       if (!silent) {
         const double allowance = snapshot_.Allowance(seat, number);
         allowed += lanes * allowance;

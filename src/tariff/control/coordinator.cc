@@ -67,7 +67,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         config_(std::move(config)),
         store_(store, config_.new_fleet,
                [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
-        quorum_(*this, network, config_.name, config_.peers.size()),
+        quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
         desk_(network, store, store_, quorum_),
 
         learning_(*this, store, config_.name, config_.learning) {}
@@ -124,6 +124,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     beat.set_reaches_control(store_.Reachable(now) ||
                              (!peer.Is(wire::Hello::COORDINATOR) && quorum_.CanPoll(now)));
     beat.set_vouches(quorum_.caught_up());
+    beat.set_firm(Number(quorum_.firm()));
   }
   Time NextTick() const override { return tick_at_; }
   void OnTick(Time now) override;

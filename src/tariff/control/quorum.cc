@@ -38,6 +38,31 @@ void Quorum::OnVersion(Time now) {
   unreleased_.push_back(mesh_.snapshot());
   for (Peer* colleague : mesh_.coordinators()) mesh_.SendBeat(now, *colleague);
   Release(now);
+  RaiseFirm(now);
+}
+
+bool Quorum::AreOneRegion(const std::set<std::string>& names) const {
+  std::map<std::string, std::set<std::string>> regions;
+  for (const auto& [address, member] : members_) regions[member.region].insert(member.name);
+  return std::ranges::any_of(regions, [&](const auto& region) { return region.second == names; });
+}
+
+void Quorum::RaiseFirm(Time now) {
+  if (firm_ >= mesh_.version()) return;
+  std::vector<std::pair<Version, std::string>> held = {{mesh_.version(), name_}};
+  for (const auto& [name, word] : Words(now)) held.emplace_back(Version{word->version()}, name);
+  if (held.size() < Half()) return;
+  std::ranges::sort(held, std::greater());
+  std::set<std::string> rest;
+  for (const auto& [address, member] : members_) rest.insert(member.name);
+  for (size_t index = 0; index < Half(); ++index) rest.erase(held[index].second);
+  // A region's coordinators give no partial read by themselves, so its loss holds nothing up.
+  const bool half_do = members_.size() == size() && rest.size() == size() - Half() && AreOneRegion(rest);
+  const size_t needed = half_do ? Half() : Majority();
+  if (held.size() < needed || held[needed - 1].first <= firm_) return;
+  firm_ = held[needed - 1].first;
+  // Silent hosts' allowance is idle until their matchers hear of this.
+  if (mesh_.snapshot() && !mesh_.snapshot()->plan().holds().empty()) mesh_.SendBeats(now);
 }
 
 void Quorum::Release(Time now) {
@@ -67,8 +92,9 @@ void Quorum::SendAfter(Version version, LinkId link, wire::Message message) {
   if (std::ranges::none_of(waiting_, same)) waiting_.push_back({version, link, std::move(message)});
 }
 
-void Quorum::Answer(LinkId link, uint64_t id, Version found) {
+void Quorum::Answer(LinkId link, uint64_t id, Version found, bool partial) {
   wire::Message message;
+  message.mutable_read_reply()->set_partial(partial);
   message.mutable_read_reply()->set_id(id);
   message.mutable_read_reply()->set_version(Number(found));
   if (mesh_.FindPeer(link) != nullptr) SendAfter(found, link, std::move(message));
@@ -84,7 +110,10 @@ void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Mes
   if (colleague.hello.name() == name_) {
     lists_itself_ = true;
   } else if (message.has_beat()) {
+    if (!colleague.address.empty())
+      members_[colleague.address] = {colleague.hello.name(), colleague.hello.region()};
     Release(now);
+    RaiseFirm(now);
   } else if (message.has_read_request() && caught_up()) {
     wire::Message reply;
     reply.mutable_read_reply()->set_id(message.read_request().id());
@@ -121,14 +150,26 @@ void Quorum::AskColleagues(Time now) {
   }
 }
 
+bool Quorum::IsPartial(Time now) const {
+  if (!caught_up() || answered_.size() + 1 < Half() || CanPoll(now)) return false;
+  // The others may only be slow to link.
+  if (now < started_at_ + kWordLasts) return false;
+  std::set<std::string> half = answered_;
+  half.insert(name_);
+  const auto is_met = [&](const std::string& name) {
+    return std::ranges::any_of(members_, [&](const auto& member) { return member.second.name == name; });
+  };
+  return std::ranges::all_of(half, is_met) && !AreOneRegion(half);
+}
+
 void Quorum::FinishPoll(Time now) {
-  if (answered_.size() + (caught_up() ? 1 : 0) < Majority() || mesh_.version() < found_ || !mesh_.snapshot())
-    return;
+  const bool partial = answered_.size() + (caught_up() ? 1 : 0) < Majority();
+  if ((partial && !IsPartial(now)) || mesh_.version() < found_ || !mesh_.snapshot()) return;
   for (const auto& [link, id] : served_) {
     if (link == LinkId{}) {
-      polled_ = true;
+      polled_ = polled_ || !partial;
     } else {
-      Answer(link, id, mesh_.version());
+      Answer(link, id, mesh_.version(), partial);
     }
   }
   StartPoll(now);

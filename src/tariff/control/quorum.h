@@ -12,15 +12,18 @@ namespace tariff {
 
 // Lets restarted nodes catch up while the store is down. A version is *released* to routers only once half of
 // the coordinators hold it, so a *poll* of over half finds every version that a router or host ever had. Only
-// coordinators that have caught up since their own start answer a poll. docs/protocol.md has the argument.
+// coordinators that have caught up since their own start answer a poll. A poll of just half is *partial*, and
+// finds every *firm* version. docs/protocol.md has the argument.
 class Quorum {
  public:
   // A colleague's word that it holds a version counts for this long, since it may restart and forget.
   static constexpr Duration kWordLasts = std::chrono::seconds(1);
 
   // `mesh` is the coordinator, and `others` how many more the fleet has.
-  Quorum(MeshRole& mesh, Network& network, std::string name, size_t others)
-      : mesh_(mesh), network_(network), name_(std::move(name)), others_(others) {}
+  Quorum(MeshRole& mesh, Network& network, std::string name, std::string region, size_t others)
+      : mesh_(mesh), network_(network), name_(std::move(name)), others_(others) {
+    members_[""] = {name_, std::move(region)};
+  }
 
   void Start(Time now) { started_at_ = now; }
   // The coordinator has a newer version.
@@ -34,6 +37,8 @@ class Quorum {
 
   // The newest version that routers may have, or null.
   const SnapshotPtr& released() const { return released_; }
+  // The newest version whose holders meet every partial poll.
+  Version firm() const { return firm_; }
   // Whether it hears enough colleagues to release a version, and to finish a poll.
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;
@@ -43,7 +48,7 @@ class Quorum {
   // Answers a router's read request by a poll that starts after this call.
   void Poll(Time now, LinkId link, uint64_t id);
   // Answers it with what the store or a poll has found.
-  void Answer(LinkId link, uint64_t id, Version found);
+  void Answer(LinkId link, uint64_t id, Version found, bool partial = false);
   // Sends the message once the version is released, and routers have been sent it.
   void SendAfter(Version version, LinkId link, wire::Message message);
 
@@ -53,6 +58,10 @@ class Quorum {
     LinkId link{};
     wire::Message message;
   };
+  struct Member {
+    std::string name;
+    std::string region;
+  };
   // The latest question of each link. The coordinator itself asks as link 0.
   using Askers = std::map<LinkId, uint64_t>;
 
@@ -61,7 +70,11 @@ class Quorum {
   size_t Majority() const { return size() - Half() + 1; }
   // By name, the latest beat of each colleague whose word still counts.
   std::map<std::string, const wire::Beat*> Words(Time now) const;
+  // Whether `names` are all the coordinators of one region, by those that it has met.
+  bool AreOneRegion(const std::set<std::string>& names) const;
   void Release(Time now);
+  void RaiseFirm(Time now);
+  bool IsPartial(Time now) const;
   void StartPoll(Time now);
   void AskColleagues(Time now);
   void FinishPoll(Time now);
@@ -71,11 +84,14 @@ class Quorum {
   std::string name_;
   size_t others_;
   bool lists_itself_ = false;
+  // By the address that it dials, which is empty for itself.
+  std::map<std::string, Member> members_;
   Time started_at_;
   bool read_store_ = false;
   bool polled_ = false;
 
   SnapshotPtr released_;
+  Version firm_{};
   std::deque<SnapshotPtr> unreleased_;
   std::vector<Waiting> waiting_;
 

@@ -13,6 +13,7 @@ constexpr Duration kForgetAfter = std::chrono::minutes(10);
 void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
   report.set_sent_us(news.sent_us());
   report.set_settled_version(news.settled_version());
+  report.set_agreed_version(news.agreed_version());
   report.set_serving(news.serving());
   report.set_bound(news.bound());
   report.set_paired(news.paired());

@@ -74,6 +74,8 @@ class Gateway final : public RouterRole {
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));
+    for (const Peer* coordinator : coordinators())
+      beat.set_firm(std::max(beat.firm(), coordinator->beat.firm()));
   }
   Time NextTick() const override {
     return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), NextUplinkTick(),

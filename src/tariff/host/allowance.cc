@@ -82,14 +82,10 @@ void Allowance::OnGrant(Time now, const Peer& matcher, const wire::Lease& lease)
 bool Allowance::OnWake(Time now) { return now >= raise_at_ && Follow(now, lessor_, kLongAgo); }
 
 double Allowance::From(size_t seat) const {
-  const auto is_current = [&](const Seat& one) {
-    return one.link != nullptr && one.link->offered >= version_;
-  };
-  const Seat& other = seats_[1 - seat];
+  const Peer* giver = seats_[seat].link;
   double share = seats_[seat].share.value_or(planned_);
   // A cut binds as it arrives, from whichever side.
-  if (!is_current(seats_[seat]))
-    share = std::min(share, std::max(planned_, is_current(other) ? other.share.value_or(0) : 0));
+  if (giver == nullptr || giver->offered < version_) share = std::min(share, planned_);
   return std::min(highest_allowance_, share / lanes_);
 }
 

@@ -35,6 +35,7 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_region(config.region);
   hello.set_hardware(config.hardware);
   hello.set_lanes(lanes.count());
+  hello.set_claims(config.any_number);
   for (const std::string& scorer : ranker.Scorers()) hello.add_scorers(scorer);
   return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
                     config.seed);

@@ -141,13 +141,17 @@ void Lending::OnPartnerMessage(Time now, const wire::Shares& message) {
       (owner_ && (!AreAmounts(message.held(), hosts_.size()) || message.fitness().size() != hosts_.size()))) {
     return;
   }
+  if (!owner_) speak_at_ = now;
+  update_at_ = now;
+  // One of the two may have forgotten a version on which hosts gave their word.
+  if (!has_read_ || !message.has_read()) return;
   // The next message promises as much from the partner's stamp, which is earlier.
   bound_until_ = std::max(bound_until_, now + WithDrift(longest_lease_));
   heard_us_ = message.sent_us();
   promise_ = longest_lease_;
+  OnFirm(Version{message.firm()});
   owner_ ? OnStandbyMessage(now, message) : OnOwnerMessage(now, message);
   knows_shares_ = true;
-  update_at_ = now;
 }
 
 void Lending::OnOwnerMessage(Time now, const wire::Shares& message) {
@@ -155,7 +159,6 @@ void Lending::OnOwnerMessage(Time now, const wire::Shares& message) {
   std::vector<double> shares(message.shares().begin(), message.shares().end());
   FitToPlan(planned_, shares);
   SetShares(now, shares);
-  speak_at_ = now;
 }
 
 void Lending::OnStandbyMessage(Time now, const wire::Shares& message) {
@@ -171,7 +174,9 @@ void Lending::OnStandbyMessage(Time now, const wire::Shares& message) {
     host.standby_fitness = static_cast<Fitness>(std::clamp<int>(message.fitness()[index++], 0, 2));
   }
   const Version cleared = std::min(trail_.At(now), standby_trail_);
-  if (cleared >= regrouped_ && Room(now) > -kRounding) settled_ = std::max(settled_, cleared);
+  if (cleared < regrouped_ || Room(now) <= -kRounding) return;
+  agreed_ = std::max(agreed_, cleared);
+  settled_ = std::max(settled_, std::min(cleared, Version{message.firm()}));
 }
 
 double Lending::Room(Time now) const {
@@ -249,7 +254,8 @@ std::vector<Lending::Place> Lending::Update(Time now) {
   }
   trail_.At(now);
   update_at_ = now + (moving ? kMovingPeriod : divided_ ? kDividedPeriod : kIdlePeriod);
-  if (owner_) speak_at_ = std::min(speak_at_, spoke_at_ + (update_at_ - now));
+  // A new owner waits to hear the standby's shares, which it heeds only after its read.
+  if (owner_ || (divided_ && !heard_us_)) speak_at_ = std::min(speak_at_, spoke_at_ + (update_at_ - now));
   if (owner_ && speak_at_ > now) update_at_ = std::min(update_at_, speak_at_);
   if (divided_ && paired(now)) update_at_ = std::min(update_at_, promised_until_ - WithDrift(lease()));
   if (divided_ && bound(now)) update_at_ = std::min(update_at_, bound_until_);
@@ -284,6 +290,8 @@ std::optional<wire::Shares> Lending::TakeMessage(Time now) {
     }
   }
   message.set_trail(Number(trail_.At(now)));
+  message.set_has_read(has_read_);
+  message.set_firm(Number(firm_));
   message.set_feeding(now < fed_at_ + kFeeding);
   return message;
 }

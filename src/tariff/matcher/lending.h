@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <utility>
@@ -27,6 +28,10 @@ class Lending {
   // `cell` is absent if the cell has left the policy.
   void Adopt(Time now, const Snapshot& snapshot, std::optional<int> cell);
   void SetFitness(Time now, Place place, Fitness fitness);
+  // The matcher has every version that its predecessors had. Nothing is lent until both do.
+  void OnRead() { has_read_ = true; }
+  // Any successor that feeds hosts will find this version.
+  void OnFirm(Version firm) { firm_ = std::max(firm_, firm); }
 
   // Messages come from another link to the partner from now on.
   void OnPartnerChange(Time now);
@@ -53,8 +58,9 @@ class Lending {
   bool bound(Time now) const { return now < bound_until_; }
   // Whether it may lend.
   bool paired(Time now) const { return now + WithDrift(lease()) < promised_until_; }
-  // Neither matcher, nor a successor, lets the cell spend more than this version or a later one allows. Only
-  // the owner knows.
+  // Neither matcher lets the cell spend more than this version or a later one allows. Only the owner knows.
+  Version agreed() const { return agreed_; }
+  // Nor will a successor.
   Version settled() const { return settled_; }
 
  private:
@@ -110,9 +116,12 @@ class Lending {
   Time leases_end_at_ = kLongAgo;
   VersionTrail trail_;
   Version standby_trail_{};
+  Version firm_{};
+  Version agreed_{};
   Version settled_{};
   Time fed_at_ = kLongAgo;
   bool standby_feeds_ = false;
+  bool has_read_ = false;
 
   // A new matcher is bound by whatever its predecessor promised, and knows no share that is safe.
   bool knows_shares_ = false;

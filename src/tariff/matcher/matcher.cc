@@ -76,6 +76,7 @@ class Matcher final : public RouterRole {
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void OnRead(Time now) override;
+  void OnPartialRead(Time now) override { Trust(now); }
   SnapshotPtr StateFor(const Peer& peer) const override {
     return peer.Is(wire::Hello::HOST) ? slice_ : snapshot();
   }
@@ -118,11 +119,11 @@ class Matcher final : public RouterRole {
   // The last version that hosts had to have at once.
   Version matters_{};
 
-  // Its version is as new as any that it passed on before it was restarted.
+  // Its version is as new as any that it had before it was restarted.
   bool vouches_ = false;
   // The hosts of which that is known anyway, since they were no newer when they vouched for themselves.
   absl::flat_hash_set<std::string> overtaken_;
-  // Its version is as new as any that both of the cell's matchers have confirmed, so it may feed hosts.
+  // Its version is as new as any that its cell has settled, so it may feed hosts.
   bool trusted_ = false;
   // As the gateways were last told.
   bool serving_ = false;
@@ -186,6 +187,7 @@ void Matcher::Lend(Time now) {
 
 void Matcher::OnRead(Time now) {
   vouches_ = true;
+  roster_.lending().OnRead();
   Trust(now);
   SendBeats(now);
 }
@@ -270,6 +272,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     return;
   }
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
+  if (!from_host) roster_.lending().OnFirm(Version{peer.beat.firm()});
   if (from_host) {
     if (peer.beat.vouches() && peer.version <= version()) overtaken_.insert(peer.hello.name());
     orders_.OnBeat(now, peer);
@@ -329,6 +332,7 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
   report.set_settled_version(Number(roster_.lending().settled()));
+  report.set_agreed_version(Number(roster_.lending().agreed()));
   report.set_bound(roster_.lending().bound(now));
   report.set_paired(roster_.lending().paired(now));
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
@@ -361,6 +365,7 @@ void Matcher::SendReport(Time now) {
   report.set_period_us(period.count());
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
+  if (cell_) vacancies_.Describe(now, snapshot()->policy().cells(*cell_).region(), report);
   Report(now, message);
 }
 

@@ -15,6 +15,25 @@ constexpr Duration kSuggestionLasts = std::chrono::seconds(2);
 
 void Vacancies::Start(Time now) { opens_at_ = now + WithDrift(kNumberKept); }
 
+void Vacancies::OnJoin(const wire::Hello& host) {
+  numbers_[host.name()].vacant_at = kNever;
+  if (host.claims()) {
+    claiming_.insert(host.hardware());
+  } else {
+    claiming_.erase(host.hardware());
+  }
+}
+
+void Vacancies::Describe(Time now, const std::string& region, wire::CellReport& report) const {
+  for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
+    if (!claiming_.contains(pool.hardware())) continue;
+    for (const uint32_t number : pool.silent()) {
+      const auto known = numbers_.find(HostName(region, pool.hardware(), number));
+      if (known == numbers_.end() || now >= known->second.vacant_at) pool.add_vacant(number);
+    }
+  }
+}
+
 void Vacancies::OnLeave(Time now, const wire::Hello& host) {
   numbers_[host.name()].vacant_at = now + WithDrift(kNumberKept);
 }

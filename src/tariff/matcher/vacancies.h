@@ -1,11 +1,13 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
+#include "tariff/wire/report.pb.h"
 
 namespace tariff {
 
@@ -14,11 +16,13 @@ namespace tariff {
 class Vacancies {
  public:
   void Start(Time now);
-  void OnJoin(const wire::Hello& host) { numbers_[host.name()].vacant_at = kNever; }
+  void OnJoin(const wire::Hello& host);
   void OnLeave(Time now, const wire::Hello& host);
   // Suggests a number to a claim without one. Otherwise grants its number, or nothing.
   std::optional<uint32_t> Answer(Time now, const Snapshot& snapshot, int cell, const wire::Hello& host,
                                  const wire::Claim& claim);
+  // Tells which of the report's silent numbers are vacant, in the pools whose hosts claim theirs.
+  void Describe(Time now, const std::string& region, wire::CellReport& report) const;
 
  private:
   struct Number {
@@ -27,6 +31,8 @@ class Vacancies {
   };
 
   Time opens_at_;
+  // The classes whose latest host claimed its number.
+  std::set<std::string> claiming_;
   // By host name.
   absl::flat_hash_map<std::string, Number> numbers_;
 };

@@ -47,10 +47,10 @@ void RouterRole::Report(Time now, const wire::Message& report) {
 void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& message) {
   if (message.has_read_request()) return Ask(now, {peer.link, message.read_request().id()});
   if (peer.Is(wire::Hello::HOST)) return;
-  if (message.has_cell_report() || message.has_gateway_report()) return SendToCoordinators(now, message);
+  if (message.has_cell_report() || message.has_gateway_report()) SendToCoordinators(now, message);
   if (message.has_read_reply() && !served_.empty() && message.read_reply().id() == read_id_ && snapshot() &&
       Version{message.read_reply().version()} <= version()) {
-    FinishRead(now);
+    message.read_reply().partial() ? OnPartialRead(now) : FinishRead(now);
   }
 }
 
@@ -75,6 +75,10 @@ void RouterRole::StartRead(Time now) {
 void RouterRole::OnUplinkTick(Time now) {
   if (now < retry_at_) return;
   const Peer* uplink = PickUplink(now);
+  // A coordinator that has caught up may at least give a partial read.
+  for (const Peer* peer : coordinators()) {
+    if (uplink == nullptr && peer->beat.vouches() && IsFresh(now, *peer)) uplink = peer;
+  }
   retry_at_ = now + (uplink != nullptr ? kReadRetry : kUplinkRetry);
   if (uplink == nullptr) return;
   wire::Message message;

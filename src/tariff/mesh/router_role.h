@@ -28,6 +28,8 @@ class RouterRole : public MeshRole {
   void Read(Time now);
   // The node's version is now at least any that a router had before Read.
   virtual void OnRead(Time /*now*/) {}
+  // It is at least any that was firm before Read, which goes on.
+  virtual void OnPartialRead(Time /*now*/) {}
 
   // Handles reads, and reports to pass on. Ignores anything else.
   void OnUplinkMessage(Time now, Peer& peer, const wire::Message& message);

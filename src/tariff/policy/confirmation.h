@@ -17,8 +17,9 @@ inline const wire::CellReport::Pool* PoolIn(const wire::CellReport& report, cons
 // Whether the report shows that a hold on its cell has ended: by both matchers' word, or by that of every
 // host.
 inline bool Confirms(const wire::CellReport& report, const wire::Plan::Hold& hold) {
+  const bool may_lend_it = report.bound() && report.agreed_version() < hold.until();
   const wire::CellReport::Pool* pool =
-      hold.left() || report.bound() ? nullptr : PoolIn(report, hold.hosts().hardware());
+      hold.left() || may_lend_it ? nullptr : PoolIn(report, hold.hosts().hardware());
   return std::max(report.settled_version(), pool != nullptr ? pool->acknowledged_version() : 0) >=
          hold.until();
 }

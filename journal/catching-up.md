@@ -72,3 +72,7 @@ The model found two more things once its hosts were put in different pools. A su
 confirmed it to one that did not, so promises now wait for a read. It was not enough that the owner merely choose planned shares until then: Spin found a
 share that a later version turns into a loan. And a host used to take, from a matcher that lacked its version, as much as the other had last offered. That loan may
 have ended unheard, so the rule is gone.
+
+Pairing later showed that a host threw away its whole window for a dip in its share that had ended over a second before. That cost 7 refusals in
+300 seeds of `FullRegion.SeldomRefusesAsItFills`, and is mended. Besides those, the 300 seeds had 13 refusals without partial reads and 12 with them.
+That is about the test's limit of 2 in 50, so any change of timing may fail it.

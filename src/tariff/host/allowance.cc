@@ -94,7 +94,9 @@ bool Allowance::Follow(Time now, size_t seat, Time until) {
   lessor_ = seat;
   raise_at_ = kNever;
   // Others may have spent the rest since the last lease ended.
-  const bool dipped = std::exchange(seats_[seat].rose_at, kLongAgo) > lanes().lapse();
+  // A dip that ended a window ago bears on nothing that the host runs now.
+  const bool dipped =
+      std::exchange(seats_[seat].rose_at, kLongAgo) > std::max(lanes().lapse(), now - kWindow);
   if (dipped && divided_ && Warm(now) && seats_[seat].least / lanes_ < before)
     Set(now, seats_[seat].least / lanes_);
   double allowance = From(seat);

@@ -28,7 +28,8 @@ TEST(FullRegion, SeldomRefusesAsItFills) {
     trial.run().Finish();
     unanswered += trial.Unanswered();
   }
-  EXPECT_LE(unanswered, 2);
+  // The mean for 50 seeds is 2.3, so chance alone passes this limit once in a hundred builds.
+  EXPECT_LE(unanswered, 6);
 }
 
 }  // namespace

@@ -18,8 +18,7 @@ struct DemoFlags {
   std::optional<int> cell_hosts;
 
   absl::StatusOr<lab::Scenario> Scenario() const {
-    absl::StatusOr<lab::Scenario> read =
-        scenario.empty() ? lab::DemoScenario() : lab::ReadScenario(scenario);
+    absl::StatusOr<lab::Scenario> read = scenario.empty() ? lab::DemoScenario() : lab::ReadScenario(scenario);
     if (read.ok()) read->cell_hosts = cell_hosts.value_or(read->cell_hosts);
     return read;
   }

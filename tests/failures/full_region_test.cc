@@ -28,7 +28,7 @@ TEST(FullRegion, SeldomRefusesAsItFills) {
     trial.run().Finish();
     unanswered += trial.Unanswered();
   }
-  // The mean for 50 seeds is 2.3, so chance alone passes this limit once in a hundred builds.
+  // The mean for 50 seeds is 2.3, so chance alone exceeds this limit once in a hundred builds.
   EXPECT_LE(unanswered, 6);
 }
 

@@ -133,6 +133,7 @@ void Equations::ListParameters(int terms) {
 }
 
 void Equations::AddLocalLevels(const Basis& basis) {
+  if (problem_.level.size() == 0) return;
   std::vector<int> rows;
   for (int row = 0; row < columns_.rows(); ++row) {
     if (!problem_.level.row(problem_.cells[row]).isZero()) rows.push_back(row);

@@ -72,8 +72,11 @@ std::optional<double> LatencyMs(const Summary& summary, double quantile) {
 }
 
 void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) {
-  double answered = 0;
-  double fit = 0;
+  // Seconds under pressure owe less, so they are summed apart and make up for no others.
+  struct Sum {
+    double answered = 0;
+    double owed = 0;
+  } calm, starved;
   for (int index = 0; index < std::ssize(seconds); ++index) {
     const ScoredSecond& second = seconds[index];
     // A second's capacity is an average, but a request cannot wait out a part in which there is none.
@@ -84,13 +87,16 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
     }
     if (!counts) continue;
     const double owed = ServedUnderPressure(evidence.scenario, index, second.baselines_that_fit);
-    // What a starved second serves beyond that makes up for no other.
-    answered += owed < second.baselines_that_fit ? std::min<double>(second.on_time, owed) : second.on_time;
-    fit += owed;
+    Sum& sum = owed < second.baselines_that_fit ? starved : calm;
+    sum.answered += second.on_time;
+    sum.owed += owed;
   }
-  if (fit == 0) return;
-  if (answered < kLeastGoodput * fit) return findings.Promise("goodput", answered / fit, false);
-  findings.Target("goodput", answered / fit, answered >= kTargetGoodput * fit);
+  if (starved.owed > 0 && starved.answered < kLeastGoodput * starved.owed)
+    return findings.Promise("goodput", starved.answered / starved.owed, false);
+  if (calm.owed == 0) return;
+  const double goodput = calm.answered / calm.owed;
+  if (goodput < kLeastGoodput) return findings.Promise("goodput", goodput, false);
+  findings.Target("goodput", goodput, goodput >= kTargetGoodput);
 }
 
 // While a region refuses in every tenth of a second, the middle of that second should hold only baselines.

@@ -1,4 +1,5 @@
-// No host's version falls, and no matcher feeds hosts on a version older than the one that its cell has settled
+// No host's version falls, and no matcher feeds hosts on a version older than the one that its cell has settled,
+// or than a firm one that its host took while it was stopped
 // (docs/protocol.md, "Catching up"). The model follows one version, and takes from release.pml what reads find.
 #include "rules.inc"
 
@@ -10,6 +11,8 @@
 #define ONLY_THE_LATEST_LINK_COUNTS 6
 #define THE_STANDBY_FIRST_KNOWS_IT_FIRM 7
 #define A_PARTIAL_READ_IS_NO_READ 8
+#define A_STOPPED_MATCHER_CATCHES_UP 9
+#define IT_GOES_ON_ALONE_ONLY_IF_NO_HOST_IS_AHEAD 10
 
 bool released, firm;
 
@@ -18,6 +21,8 @@ bool has[2], feeds[2] = true, has_read[2] = true, met_host[2];
 // The standby's word that it has the version, on its way to the owner, and whether its sender has since restarted.
 bool word, word_is_former;
 bool settled;
+// It fed hosts until it was stopped. When it woke, the host and any partner that fed it had the version.
+bool resumed[2], missed[2];
 
 bool host_has, host_works = true, host_applied;
 bool vouched[2];
@@ -27,6 +32,7 @@ bool in_transit[2];
 inline check() {
   assert(!host_works || host_has || !host_applied);
   host_applied = host_applied || (host_works && host_has);
+  assert((!missed[0] || !feeds[0] || has[0]) && (!missed[1] || !feeds[1] || has[1]));
   assert(!settled || ((!feeds[0] || has[0]) && (!feeds[1] || has[1])))
 }
 
@@ -55,8 +61,17 @@ proctype matcher(byte m) {
   :: d_step { feeds[1 - m] || !keeps(ONLY_A_PARTNER_THAT_FEEDS_COUNTS) -> meet_partner(m); feeds[m] = true; check() }
   :: d_step {
        has[m] = false; feeds[m] = false; has_read[m] = false; met_host[m] = false;
+       resumed[m] = false; missed[m] = false;
        word = word && m == 1; word_is_former = word;
        check()
+     }
+  :: d_step {
+       feeds[m] -> resumed[m] = true; missed[m] = firm && host_has && (!feeds[1 - m] || has[1 - m]);
+       feeds[m] = !keeps(A_STOPPED_MATCHER_CATCHES_UP); check()
+     }
+  :: d_step {
+       resumed[m] && (has[m] || !host_has || !keeps(IT_GOES_ON_ALONE_ONLY_IF_NO_HOST_IS_AHEAD)) ->
+       feeds[m] = true; resumed[m] = false; check()
      }
   :: d_step { has[m] = has[m] || released; reach_host(m); host_works = true; check() }  // the host's read
   :: d_step { has[m] -> in_transit[m] = true }
@@ -72,7 +87,10 @@ proctype matcher(byte m) {
 init {
   atomic { read_weakened(); run matcher(0); run matcher(1) }
   do
-  :: d_step { host_has = false; host_works = false; vouched[0] = false; vouched[1] = false; in_transit[0] = false; in_transit[1] = false }
+  :: d_step {
+       host_has = false; host_works = false; vouched[0] = false; vouched[1] = false;
+       in_transit[0] = false; in_transit[1] = false; missed[0] = false; missed[1] = false
+     }
   :: d_step {
        (keeps(A_HOST_CATCHES_UP_FROM_BOTH_MATCHERS) -> vouched[0] && vouched[1] : vouched[0]) -> host_works = true; check()
      }

@@ -117,5 +117,34 @@ TEST(Restart, MeanwhileRefusalsSayThatThereIsNoHost) {
   EXPECT_THAT(reasons, ::testing::ElementsAre(v1::Refusal::NO_HOST));
 }
 
+// A matcher, a gateway and two hosts sleep through a change, and wake with nobody left who could pass it on.
+TEST(AStoppedMatcher, AnswersNothingOnTheVersionThatItSleptOn) {
+  Trial trial(Script(10s, kOneRegion, R"({ at_s = 2, for_s = 4, do = "pause", role = "all", fraction = 0.3 },
+                                         { at_s = 3, do = "policy", disabled = ["rerank"] })"));
+  trial.run().RunUntil(5900ms);
+  const Version changed = trial.run().fleet().store().newest()->version();
+  std::vector<NodeId> killed;
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway}) {
+    for (const NodeId node : {trial.Find(kind, 0), trial.Find(kind, 1)}) {
+      if (kind == Kind::kCoordinator || trial.Metric(node, "tariff_version") == Number(changed))
+        killed.push_back(node);
+    }
+  }
+  ASSERT_EQ(killed.size(), 4);
+  for (const NodeId node : killed) trial.engine().Kill(node);
+  trial.run().RunUntil(8s);
+  for (const NodeId node : killed) trial.engine().Start(node);
+  trial.Finish();
+  EXPECT_EQ(trial.Figure("answers_with_stale_version"), 0);
+  EXPECT_EQ(trial.Unanswered(9s), 0);
+}
+
+TEST(AStoppedMatcher, ServesWithoutCoordinatorsIfNoHostIsAhead) {
+  Trial trial(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" },
+                                        { at_s = 3, for_s = 2, do = "pause", role = "router" })"));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(5600ms), 0);
+}
+
 }  // namespace
 }  // namespace tariff::lab

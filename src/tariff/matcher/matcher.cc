@@ -14,6 +14,8 @@ constexpr Duration kNewsPeriod = FromMillis(40);
 // Hosts return one by one, and the first few must not get the whole cell's traffic. The cell waits this long
 // for each next one.
 constexpr Duration kGathering = FromMillis(300);
+// Every peer that runs has dialled again by then.
+constexpr Duration kRelinking = 2 * kSurveyPeriod;
 
 wire::Hello HelloOf(const MatcherConfig& config) {
   wire::Hello hello;
@@ -76,6 +78,7 @@ class Matcher final : public RouterRole {
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void OnRead(Time now) override;
+  void OnResume(Time now) override;
   void OnPartialRead(Time now) override { Trust(now); }
   SnapshotPtr StateFor(const Peer& peer) const override {
     return peer.Is(wire::Hello::HOST) ? slice_ : snapshot();
@@ -125,6 +128,8 @@ class Matcher final : public RouterRole {
   absl::flat_hash_set<std::string> overtaken_;
   // Its version is as new as any that its cell has settled, so it may feed hosts.
   bool trusted_ = false;
+  // It was, until it was stopped. From then on its peers can show whether it has missed a version.
+  Time relinked_at_ = kNever;
   // As the gateways were last told.
   bool serving_ = false;
   bool gathering_ = false;
@@ -192,8 +197,16 @@ void Matcher::OnRead(Time now) {
   SendBeats(now);
 }
 
+// Gateways and hosts that were stopped with it know no more than it does, so it catches up as after a restart.
+void Matcher::OnResume(Time now) {
+  if (std::exchange(trusted_, false) || relinked_at_ != kNever) relinked_at_ = now + kRelinking;
+  Read(now);
+  Announce(now);
+}
+
 void Matcher::Trust(Time now) {
   trusted_ = true;
+  relinked_at_ = kNever;
   Announce(now);
 }
 
@@ -294,7 +307,8 @@ void Matcher::OnClaim(Time now, const Peer& host, wire::Message&& message) {
 }
 
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
-  if (!trusted_ && partner.beat.trusted() && partner.version <= version()) Trust(now);
+  const bool fresh = partner.clock.waited() < kBeatPeriod;
+  if (!trusted_ && fresh && partner.beat.trusted() && partner.version <= version()) Trust(now);
   // Its traffic is about to come here, and it may have stopped because the hosts did.
   if (std::exchange(partner_serving_, partner.beat.serving()) && !partner_serving_) orders_.RollCall(now);
 }
@@ -312,6 +326,8 @@ void Matcher::OnTick(Time now) {
   if (now >= roster_.lending().NextUpdate()) Lend(now);
   orders_.OnWake(now, late);
   OnUplinkTick(now);
+  const auto is_ahead = [&](const Peer* peer) { return peer->version > version(); };
+  if (now >= relinked_at_ && std::ranges::none_of(peers(), is_ahead)) Trust(now);
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     if (snapshot()) {

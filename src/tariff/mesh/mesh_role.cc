@@ -40,7 +40,13 @@ MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
   self_.set_protocol(kProtocol);
 }
 
+// Sweeps keep a node that runs from ever resting this long.
+void MeshRole::NoticeStop(Time now) {
+  if (std::exchange(ran_at_, now) < now - kDeadAfter) OnResume(now);
+}
+
 void MeshRole::OnOpen(Time now, LinkId link, const Credential& peer) {
+  NoticeStop(now);
   if (peer.kind == Credential::Kind::kClient || peer.kind == Credential::Kind::kOperator) {
     callers_.emplace(link, peer);
     return;
@@ -65,7 +71,10 @@ void MeshRole::Greet(Time now, Link& link) {
   if (link.heard) Admit(now, link);
 }
 
-void MeshRole::OnClose(Time now, LinkId link) { Forget(now, link); }
+void MeshRole::OnClose(Time now, LinkId link) {
+  NoticeStop(now);
+  Forget(now, link);
+}
 
 void MeshRole::Drop(Time now, LinkId link) {
   network_.Close(link);
@@ -104,6 +113,7 @@ void MeshRole::Forget(Time now, LinkId link) {
 }
 
 void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
+  NoticeStop(now);
   const auto found = links_.find(link);
   if (found == links_.end()) {
     const auto caller = callers_.find(link);
@@ -169,6 +179,7 @@ void MeshRole::Admit(Time now, Link& link) {
 }
 
 void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
+  NoticeStop(now);
   Peer* peer = FindPeer(link);
   // Only a host can live on a slice.
   if (peer == nullptr || !PassesVersions(peer->hello.kind(), self_.kind()) ||
@@ -284,6 +295,7 @@ void MeshRole::OnCallerGone(Time /*now*/, LinkId /*link*/) {}
 Time MeshRole::NextWake() const { return std::min({sweep_at_, dialer_.NextWake(), NextTick()}); }
 
 void MeshRole::OnWake(Time now) {
+  NoticeStop(now);
   // A host sweeps early, to save waking for it.
   if (now + (self_.kind() == wire::Hello::HOST ? kBeatPeriod : Duration{}) >= sweep_at_) Sweep(now);
   dialer_.OnWake(now);

@@ -97,6 +97,8 @@ class MeshRole : public virtual Role {
   // Whether a host that is behind may wait for the version until its next work or beat.
   virtual bool CanWait(const Peer& /*host*/) const { return false; }
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
+  // The process was stopped for so long that its peers gave it up. Comes before anything that it missed.
+  virtual void OnResume(Time /*now*/) {}
   // The role's own timer.
   virtual Time NextTick() const = 0;
   virtual void OnTick(Time now) = 0;
@@ -132,6 +134,7 @@ class MeshRole : public virtual Role {
   void Offer(Peer& peer);
   void Forget(Time now, LinkId link);
   void Sweep(Time now);
+  void NoticeStop(Time now);
 
   Network& network_;
   wire::Hello self_;
@@ -144,6 +147,7 @@ class MeshRole : public virtual Role {
   std::vector<Peer*> coordinators_;
   std::vector<LinkId> greeting_;  // open, and not yet up
   Time sweep_at_ = kNever;
+  Time ran_at_ = kNever;
 };
 
 }  // namespace tariff

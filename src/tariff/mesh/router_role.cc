@@ -54,7 +54,12 @@ void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& mess
   }
 }
 
-void RouterRole::Read(Time now) { Ask(now, {}); }
+void RouterRole::Read(Time now) {
+  // The answer to a read that is under way may be as old as the node's own version.
+  waiting_.insert(waiting_.begin(), served_.begin(), served_.end());
+  served_.clear();
+  Ask(now, {});
+}
 
 void RouterRole::Ask(Time now, Asker asker) {
   // A link's latest question replaces its earlier ones, which bounds the list.

@@ -119,7 +119,7 @@ TEST(Restart, MeanwhileRefusalsSayThatThereIsNoHost) {
 
 // A matcher, a gateway and two hosts sleep through a change, and wake with nobody left who could pass it on.
 TEST(AStoppedMatcher, AnswersNothingOnTheVersionThatItSleptOn) {
-  Trial trial(Script(10s, kOneRegion, R"({ at_s = 2, for_s = 4, do = "pause", role = "all", fraction = 0.3 },
+  Trial trial(Script(10s, kOneRegion, R"({ at_s = 1, for_s = 5, do = "pause", role = "all", fraction = 0.3 },
                                          { at_s = 3, do = "policy", disabled = ["rerank"] })"));
   trial.run().RunUntil(5900ms);
   const Version changed = trial.run().fleet().store().newest()->version();

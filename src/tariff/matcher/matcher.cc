@@ -197,7 +197,8 @@ void Matcher::OnRead(Time now) {
   SendBeats(now);
 }
 
-// Gateways and hosts that were stopped with it know no more than it does, so it catches up as after a restart.
+// Gateways and hosts that were stopped with it know no more than it does, so it catches up as after a
+// restart.
 void Matcher::OnResume(Time now) {
   if (std::exchange(trusted_, false) || relinked_at_ != kNever) relinked_at_ = now + kRelinking;
   Read(now);

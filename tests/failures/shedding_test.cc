@@ -69,7 +69,7 @@ class Squeeze : public ::testing::Test {
 TEST_F(Squeeze, AMildOneCostsDepthAndFewAnswers) {
   Run(0.8);
   const std::vector rows = Between(*trial_, 4s, 9s);
-  EXPECT_LT(ShareOf(rows, Refused), 0.2);
+  EXPECT_LT(ShareOf(rows, Refused), 0.1);
   EXPECT_LT(ShareOf(rows, Deep), 0.8 * ShareOf(Between(*trial_, 2s, 3s), Deep));
 }
 

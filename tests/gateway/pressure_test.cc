@@ -46,6 +46,37 @@ TEST_F(UnderDelay, MachinesThatAreAlwaysSlowRecoverFromACollapseAsSoon) {
   EXPECT_EQ(pressure_.Shed(now_), 0);
 }
 
+TEST_F(UnderDelay, AfterACollapseALittleDelayTakesAllDepthAndRefusesNothing) {
+  Run(2s, [] { return 2ms; });
+  Run(300ms, [] { return 150ms; });
+  Run(5s, [] { return 40ms; });
+  EXPECT_NEAR(pressure_.Level(now_), 1, 0.01);
+  Run(3s, [] { return 2ms; });
+  Run(1s, [] { return 15ms; });
+  EXPECT_EQ(pressure_.Level(now_), 0);
+}
+
+TEST_F(UnderDelay, DepthReturnsIfACollapseLeavesTheMachinesSlowerForGood) {
+  Run(2s, [] { return 2ms; });
+  Run(300ms, [] { return 150ms; });
+  Run(25s, [] { return 18ms; });
+  EXPECT_LT(pressure_.Level(now_), 0.01);
+}
+
+TEST(Pressure, GatewaysThatSeeTheSameDelayAgreeWhateverTheySawBefore) {
+  std::array<Pressure, 2> gateways;
+  Time now{1s};
+  for (; now < Time(4s); now += 1ms) {
+    gateways[0].Add(now, 170ms, 180ms);
+    gateways[1].Add(now, now < Time(3800ms) ? 10ms : 100ms, 180ms);
+  }
+  for (; now < Time(7s); now += 1ms) {
+    for (Pressure& gateway : gateways) gateway.Add(now, 70ms, 180ms);
+  }
+  EXPECT_GT(gateways[0].Shed(now), 0.05);
+  EXPECT_NEAR(gateways[0].Shed(now), gateways[1].Shed(now), 0.02);
+}
+
 // The fleet has the processor time for two fifths of the requests.
 TEST_F(UnderDelay, AShortageShedsWhatDoesNotFitAndEndsWithinASecond) {
   std::deque<Duration> on_the_way(60);

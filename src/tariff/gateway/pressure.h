@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "tariff/economy/units.h"
@@ -12,10 +13,13 @@ namespace tariff {
 // is a level, which requests pay by the rank of their value. Up to 1 it is the share that gets no depth,
 // which saves a reply and most wake-ups. Only beyond that are any refused.
 //
+// Each interval's transit gives a target. The level is that target or its recent mean, whichever is higher.
+// Nothing adds up, so gateways that see the same delay agree.
+//
 // Stalls cause transit too, and shedding does not cure them. So only delay that stands for three intervals
 // counts, and much is tolerated. But once it has reached half the deadline, the processors are known to be
-// short. There delay leaps within a tenth of a second, so for a while every interval counts, and little is
-// tolerated.
+// short. There delay leaps within a tenth of a second, so until depth has been back for a second, every
+// interval counts and a little delay takes all depth. Refusals always wait for a long delay.
 class Pressure {
  public:
   void Add(Time now, Duration transit, Duration deadline);
@@ -24,20 +28,19 @@ class Pressure {
   float Level(Time now) const { return now - updated_at_ < kWindow ? level_ : 0; }
   // The share of requests to refuse. The client library keeps back as many before they come. Some always
   // pass, to show when the shortage is over.
-  float Shed(Time now) const;
+  float Shed(Time now) const { return std::clamp((Level(now) - 1) / 2, 0.F, 0.95F); }
 
  private:
-  // `mean` is an interval's transit, as a share of the deadline. Returns how far that is above what is
-  // tolerated.
-  float Excess(Time now, float mean, Duration deadline);
+  // `mean` is an interval's transit, as a share of the deadline. Below 0 in a calm, which hastens the fall.
+  float Target(Time now, float mean, Duration deadline);
 
-  // The level is `settled_`, and more while there is an excess.
   float level_ = 0;
-  float settled_ = 0;
+  // The mean target, lately.
+  float recent_ = 0;
   float usual_ = 0;
   Time updated_at_ = kLongAgo;
-  Time calm_since_ = kLongAgo;
   Time collapsed_at_ = kLongAgo;
+  Time raised_at_ = kLongAgo;
   float sum_ = 0;
   float count_ = 0;
   std::array<float, 3> means_{};

@@ -16,8 +16,6 @@ void Calls::Start(Time now, Call& call, const std::string& caller) {
   call.rank = standings_.Add(tenant, work.value(), now < pressed_until_ || cells(now).AnyUnsteady());
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
   call.waits = call.waits && !cells(now).LongEmpty(now);
-  // No reply will tell of so long a wait.
-  if (call.waited > deadline() / 2) NoteTransit(now, cells(now).home(), call.waited);
   dispatcher_.Start(now, call);
 }
 
@@ -48,8 +46,6 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   bool shed = false;
   Peer* best = map.Best(time_left, [&](const Peer& matcher) {
     if (!dispatcher_.MayTry(now, call, matcher)) return false;
-    // One full cell has refused it, and the next would too.
-    if (IsFull(call.reason) && CellMap::Wait(matcher) > deadline() / 2) return false;
     shed = shed || !Admits(now, call, matcher.region);
     return Admits(now, call, matcher.region);
   });

@@ -135,7 +135,6 @@ class Matcher final : public RouterRole {
   bool gathering_ = false;
   Duration wait_{};
   Duration lag_{};
-  bool partner_serving_ = false;
   // When the most hosts that it has had since it had none were there.
   Time hosts_since_ = kNever;
   int most_hosts_ = 0;
@@ -310,8 +309,6 @@ void Matcher::OnClaim(Time now, const Peer& host, wire::Message&& message) {
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
   const bool fresh = partner.clock.waited() < kBeatPeriod;
   if (!trusted_ && fresh && partner.beat.trusted() && partner.version <= version()) Trust(now);
-  // Its traffic is about to come here, and it may have stopped because the hosts did.
-  if (std::exchange(partner_serving_, partner.beat.serving()) && !partner_serving_) orders_.RollCall(now);
 }
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {

@@ -45,8 +45,6 @@ class Orders final : private Dispatcher::Hop {
   void OnReply(Time now, Peer& host, wire::Message&& message);
   // A host's or a gateway's.
   void OnBeat(Time now, Peer& peer);
-  // Asks every host that has not just spoken for a sign of life.
-  void RollCall(Time now) { dispatcher_.Probe(now, 0, now - rhythm().patience); }
 
   Time NextWake() const { return std::min(dispatcher_.NextWake(), pulse_at_); }
   void OnWake(Time now, Duration late_by);

@@ -35,12 +35,11 @@ Upstream* Dispatcher::Find(LinkId link) const {
 void Dispatcher::Remove(Time now, Upstream& peer) {
   if (by_link_.erase(peer.link) == 0) return;
   std::erase(peers_, &peer);
-  budget_.Refund(static_cast<float>(peer.resends));
   survey_at_ = now;
   const std::vector<uint64_t> ids = requests_.On(peer.link);
   if (ids.empty()) return;
   trouble_at_ = now;
-  Probe(now, peer.zone, now - 2 * rhythm_.pulse);
+  Probe(now, peer.zone);
   for (const uint64_t id : ids) OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally);
 }
 
@@ -59,12 +58,7 @@ void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration trans
 
   const bool doubted = std::exchange(peer.probed_at, kNever) != kNever;
   const bool back = peer.silent() && read >= peer.sent;
-  if (back) {
-    const int resends = std::exchange(peer.resends, 0);
-    if (now - std::exchange(peer.silent_since, kNever) > deadline_)
-      budget_.Refund(static_cast<float>(resends));
-    survey_at_ = now;
-  }
+  if (back) std::tie(peer.silent_since, survey_at_) = std::pair(kNever, now);
   if (back || doubted) hop_.OnHealth(now, peer);
 }
 
@@ -78,7 +72,8 @@ void Dispatcher::OnFailure(Time now, Upstream& peer) {
   hop_.OnHealth(now, peer);
 }
 
-void Dispatcher::Probe(Time now, int zone, Time quiet_since) {
+void Dispatcher::Probe(Time now, int zone) {
+  const Time quiet_since = now - 2 * rhythm_.pulse;
   for (Upstream* peer : peers_) {
     if (peer->zone != zone || peer->silent() || peer->probed_at != kNever || peer->heard_at >= quiet_since ||
         now < peer->spared_until)
@@ -167,9 +162,7 @@ Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt, con
   for (const Duration way : {peer.elsewhere, peer.way()}) {
     if (way <= last - overdue) return std::max(overdue, last - way - rhythm_.patience * 3 / 2);
   }
-  // From afar, there may be no time to see whether the peer has gone quiet.
-  const bool late = last - peer.way() >= attempt.at + peer.way() + usual_.get();
-  return late && peer.way() > rhythm_.patience ? last - peer.way() - rhythm_.pulse / 5 : kNever;
+  return kNever;
 }
 
 void Dispatcher::Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer) {
@@ -251,12 +244,11 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (!urgent && !(peer.silent() && now >= sent_at + Timeout())) return Arm(request, *attempt, peer);
 
   const bool quiet = now >= OverdueAt(*attempt, peer);
-  if (quiet) Probe(now, peer.zone, now - 2 * rhythm_.pulse);
+  if (quiet) Probe(now, peer.zone);
   const bool affords =
       budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   const bool sent = affords && Send(now, request);
   if (sent) budget_.Spend();
-  if (sent && peer.silent()) ++peer.resends;
   if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.

@@ -18,8 +18,7 @@ namespace tariff {
 // 2. Probe. Its quiet neighbours are asked for a sign of life, and are doubtful until they give it.
 // 3. Resend. A request without an answer goes to another peer when its own has timed out, or as a hedge when
 //    it is later than usual and the last useful moment for another way has come.
-// 4. Budget. Those resends are paid from a RetryBudget. A peer that stays away ran nothing twice, and is
-// free.
+// 4. Budget. Those resends are paid from a RetryBudget. Those after a closed link are free.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
 class Dispatcher {
@@ -61,8 +60,6 @@ class Dispatcher {
   void OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit = {});
   // Ejects a host that has failed or been late, for longer each time, as long as half remain.
   void OnFailure(Time now, Upstream& peer);
-  // Asks those for a sign of life that have not spoken since then.
-  void Probe(Time now, int zone, Time quiet_since);
 
   // Start, Finish or Close must follow.
   template <class Request>
@@ -118,6 +115,8 @@ class Dispatcher {
   bool Send(Time now, OpenRequest& request);
   // For a request that awaits no attempt.
   void MoveOn(Time now, OpenRequest& request);
+  // Asks those that have been quiet for a sign of life.
+  void Probe(Time now, int zone);
   void Eject(Time now, Upstream& peer);
   void Review(Time now);
   void Survey(Time now);

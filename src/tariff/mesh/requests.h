@@ -24,11 +24,6 @@ constexpr uint64_t Unique(uint64_t seed, Time started) {
   return Random::Mix(Random::Mix(seed) + static_cast<uint64_t>(Stamp(started)));
 }
 
-// Whether the refusal is for lack of room.
-constexpr bool IsFull(v1::Refusal::Reason reason) {
-  return reason == v1::Refusal::OVER_HARD_LIMIT || reason == v1::Refusal::OVERLOADED;
-}
-
 // Whether the same way may work a moment later.
 constexpr bool MayPass(v1::Refusal::Reason reason) {
   return reason == v1::Refusal::NO_TIME || reason == v1::Refusal::NO_HOST;

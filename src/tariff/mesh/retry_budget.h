@@ -20,13 +20,12 @@ class RetryBudget {
       before_ = std::exchange(requests_, 0);
     }
     ++requests_;
-    Refund(kShare);
+    debt_ = std::max(debt_ - kShare, 0.F);
   }
   bool Affords(Need need) const {
     return debt_ + 1 <= std::max({kLeastBurst, requests_, before_}) * static_cast<float>(need) / 4;
   }
   void Spend() { debt_ += 1; }
-  void Refund(float resends) { debt_ = std::max(debt_ - resends, 0.F); }
 
  private:
   static constexpr float kShare = 0.03F;

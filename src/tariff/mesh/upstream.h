@@ -50,8 +50,6 @@ struct Upstream {
   // When it timed out. It is ejected until it has read all that it was sent.
   Time silent_since = kNever;
   Time timed_out_at = kLongAgo;  // the last time
-  // What the retry budget has paid for that silence.
-  int resends = 0;
   // It has failed or been late this often in a row, so it is ejected until then.
   int failures = 0;
   Time ejected_until = kLongAgo;

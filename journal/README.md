@@ -14,3 +14,4 @@ what was true when it was measured. `docs/` describes the product as it is.
 | hosts | [wake-ups](host-wake-ups.md), [long queues](long-queues.md), [real lanes](real-lanes.md), [real hosts](real-hosts.md), [the order of work](order-of-work.md), [shared calls](shared-calls.md), [overruns](overruns.md) |
 | the lab | [the simulator](simulator.md), [the checker](checker.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md) |
 | building | [packaging and CI](packaging.md) |
+| from earlier manuals | [figures](earlier-figures.md), [thresholds](thresholds.md), [details of the lab](lab-details.md) |

@@ -6,7 +6,7 @@ A gateway is one thread, and its loop read up to a megabyte from every ready soc
 Thirty connections that sent small requests as fast as they could left a bystander with no answer at all. Each connection could
 hold 64 MiB, so thirty with unfinished uploads took 1.5 GB. libnghttp2 sent a caller away after a thousand cancels.
 
-`bench/forwarding/neighbours.py` measures a bystander's 200 calls a second beside such callers. [The manual](../docs/request-cost.md#beside-other-callers)
+`bench/forwarding/neighbours.py` measures a bystander's 200 calls a second beside such callers. [A table](earlier-figures.md#beside-other-callers)
 has the result. In runs that alternated with those, 0.1.0 answered none of the calls beside flooders, read or unread, and 9 to 20% beside the
 uploads. With 15,000 connections closing, its p99 was 18 to 45 ms.
 

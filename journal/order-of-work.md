@@ -24,7 +24,7 @@ An emulated lane has no thread. Its host sleeps until it expects something to se
 times. A process that wakes over 5 ms late was paused, and its lanes stood still too; plans used to run on through 50 ms.
 
 Waiting final answers went with the plans. That is the price of this work: an emulated host wakes and writes more often.
- [What a host costs](../docs/host-cost.md) has the processor time.
+ [What a host costs](earlier-figures.md#what-a-host-costs) has the processor time.
 
 ## What each change gains
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A payload crosses three TLS hops. A caller at 2,500 requests a second of 256 KiB got nothing in time. The target was a gateway and a matcher at half of
-HAProxy's processor time, with 2 and 32 KiB, and at most 2 ms added. **It is missed**: [the manual](../docs/request-cost.md#payloads) has 0.54 to 0.76 at that latency.
+HAProxy's processor time, with 2 and 32 KiB, and at most 2 ms added. **It is missed**: [the table](earlier-figures.md#payloads) has 0.54 to 0.76 at that latency.
 
 ## The roofline
 

@@ -1,6 +1,6 @@
 # From one machine to 236
 
-`docs/scaling.md` has the final runs. This is how we got there.
+[Another entry](earlier-figures.md#scaling) has the final runs. This is how we got there.
 
 ## The steps
 

@@ -3,7 +3,6 @@
 import argparse
 import os
 import re
-import subprocess
 from pathlib import Path
 
 from runs import ROOT, Run, Runner
@@ -22,26 +21,25 @@ def part(text: str) -> slice:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="tools/results", description=__doc__)
     usual = [section.__name__ for section in USUAL]
-    parser.add_argument("--only", nargs="+", choices=SECTIONS, default=usual, help="default: the first five")
+    parser.add_argument("--only", nargs="+", choices=SECTIONS, default=usual, help="default: the first four")
     parser.add_argument("--real", action="store_true", help="run real processes, one run at a time")
     parser.add_argument("--seeds", type=int, choices=range(1, 11), default=3, help="for tables with ranges")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="simulations at once")
     parser.add_argument("--page", type=Path, default=ROOT / "docs/results.md")
     parser.add_argument("--program", type=Path, default=ROOT / "build/bin/tariff")
-    parser.add_argument("--commit", default="HEAD", help="the one that the program was built from")
     parser.add_argument("--keep", type=Path, default=ROOT / "build/results", help="where results are kept")
     parser.add_argument("--part", type=part, help="I/N: only make that part of the runs, and write no page")
     return parser.parse_args()
 
 
-def provenance(runs: list[Run], runner: Runner, commit: str) -> str:
+def provenance(runs: list[Run], runner: Runner) -> str:
     seeds = sorted({run.seed for run in runs})
     kind = "Simulated"
     if real := [runner[run] for run in runs if run.real]:
         machines = " or ".join(sorted({result.machine for result in real}))
         stolen = max(result.stolen for result in real)
-        kind = f"Real processes with emulated lanes, on {machines}, of which at most {stolen:.1%} was stolen"
-    return f"*{kind}. Commit {commit}, seed{'s' * (len(seeds) > 1)} {', '.join(map(str, seeds))}.*"
+        kind = f"Real processes and emulated lanes on {machines}, at most {stolen:.1%} stolen"
+    return f"*{kind}, with seed{'s' * (len(seeds) > 1)} {', '.join(map(str, seeds))}.*"
 
 
 def main() -> None:
@@ -56,11 +54,9 @@ def main() -> None:
     if arguments.part:
         return
     bench.figures.mkdir(exist_ok=True)
-    describe = ["git", "-C", str(ROOT), "log", "-1", "--format=%h", arguments.commit]
-    commit = subprocess.run(describe, capture_output=True, text=True, check=False).stdout.strip() or "unknown"
     for name, section in sections.items():
         start, end = f"<!-- {name} -->", f"<!-- end of {name} -->"
-        body = f"{provenance(section.runs, runner, commit)}\n\n{section.write()}"
+        body = f"{provenance(section.runs, runner)}\n\n{section.write()}"
         before, _, rest = page.read_text().partition(start)
         page.write_text(f"{before}{start}\n{body}\n{end}{rest.partition(end)[2] or os.linesep}")
 

@@ -74,7 +74,7 @@ def table(header: Iterable[str], rows: Iterable[Iterable[str]]) -> str:
 def _span(results: list[Result], figure: str, digits: int = 3) -> str:
     values = [result.verdict[figure] for result in results if result.verdict.get(figure) is not None]
     ends = dict.fromkeys(f"{end(values):.{digits}f}" for end in (min, max) if values)
-    return " to ".join(ends)
+    return "–".join(ends)
 
 
 def _broken(results: list[Result]) -> str:
@@ -127,11 +127,7 @@ def _comparison(bench: Bench, allocators: list[str]) -> Section:
 
 
 def rivals(bench: Bench) -> Section:
-    return _comparison(bench, ["tariff", *RIVALS, "naive"])
-
-
-def tiers(bench: Bench) -> Section:
-    return _comparison(bench, ["tariff", *ABLATIONS])
+    return _comparison(bench, ["tariff", *RIVALS, "naive", *ABLATIONS])
 
 
 def hosts_needed(lifts: dict[float, float], wanted: float) -> str:
@@ -254,5 +250,5 @@ def real(bench: Bench) -> Section:
     return _summary(bench, cases)
 
 
-USUAL: list[Callable[[Bench], Section]] = [rivals, scenarios, compute, tiers, failures]
+USUAL: list[Callable[[Bench], Section]] = [rivals, scenarios, compute, failures]
 SECTIONS = {section.__name__: section for section in [*USUAL, real, herd, real_herd, tuning]}

@@ -9,7 +9,7 @@
 
 namespace tariff::lab::check {
 
-// docs/checker.md says what each figure means.
+// README.md in this folder says what each figure means.
 struct Verdict {
   struct Finding {
     std::string name;

@@ -100,7 +100,7 @@ struct Allocator {
   Parts (*make)(const Settings&);
 };
 
-// docs/results.md says how the defaults were tuned.
+// journal/rival-allocators.md says how the defaults were tuned.
 std::vector<Allocator> Allocators() {
   return {
       {kOwnAllocator, "", {}, [](const Settings&) { return Parts{}; }},

@@ -14,7 +14,7 @@ constexpr int kLargeMachine = 8;
 constexpr int64_t kLanesPerBuilding = 2000;
 constexpr Duration kBetweenBuildings{500};
 
-// These are of the machines in docs/scaling.md.
+// These are of the machines in journal/earlier-figures.md, "On separate machines".
 constexpr Duration kBetweenMachines{750};
 constexpr Duration kJitterBetweenMachines{500};
 constexpr StallPattern kStolen{Duration(1000), Duration(8000), 0.03};

@@ -9,7 +9,7 @@
 
 namespace tariff::lab::whatif {
 
-// Requests that were really made. docs/what-if.md lists the columns.
+// Requests that were really made. docs/lab.md lists the columns.
 struct RequestLog {
   // In order of time, from 0. Their origins index the list below.
   std::vector<Request> requests;

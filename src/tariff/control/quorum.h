@@ -13,7 +13,7 @@ namespace tariff {
 // Lets restarted nodes catch up while the store is down. A version is *released* to routers only once half of
 // the coordinators hold it, so a *poll* of over half finds every version that a router or host ever had. Only
 // coordinators that have caught up since their own start answer a poll. A poll of just half is *partial*, and
-// finds every *firm* version. docs/protocol.md has the argument.
+// finds every *firm* version. model/README.md has the argument.
 class Quorum {
  public:
   // A colleague's word that it holds a version counts for this long, since it may restart and forget.

@@ -16,7 +16,7 @@ namespace tariff {
 // Each host's share of its cell's allowance, in lanes. Alone, a matcher gives each what the plan does. While
 // the two matchers keep promising each other to, they give what the owner chooses, and so lend the shares of
 // hosts that are out or slow. The owner raises a share only while the most that either may have let each host
-// count on sums to within the plan's total. docs/protocol.md has the argument.
+// count on sums to within the plan's total. model/README.md has the argument.
 class Lending {
  public:
   // A pool of the cell, and a host's offset in it.

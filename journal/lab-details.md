@@ -1,19 +1,71 @@
-# The checker
+# What the lab emulates, and what the checker tolerates
 
-`tariff lab check` judges a run, real or simulated, from its files. It prints one line of JSON.
+The details behind `docs/lab.md` and `src/lab/check/README.md`, as they were at aee707e.
 
-    tariff lab check scenarios/steady.toml runs/steady [--explain] [--strict]
+## A real run
 
-| exit code | meaning |
+A run lives in user, network and mount namespaces of its own, so it needs no root, and runs do not disturb each
+other's network. It needs Linux 6.1 or later with unprivileged user namespaces.
+
+| what | how |
 | --- | --- |
-| 0 | every promise was kept |
-| 1 | one was broken; with `--strict`, also if a target was missed |
-| 2 | a file is missing or malformed; the message names the file and line |
+| addresses | Each node has its own, in 10.REGION.0.0/16. Each store member also has its own namespace. |
+| round trips | Netfilter queues each packet between regions, and one of the lab's workers, a process for each core, releases it after half the round trip. The run ends by saying how punctual that was. |
+| cuts and loss | nftables drops the packets. |
+| kills and pauses | SIGKILL and SIGSTOP. |
+| skewed clocks | A time namespace for each process. |
+| slow hosts, biased estimates | A file that Fennel's stand-ins read again on SIGHUP. Tariff's roles never see it. |
 
-`broken` and `missed` list figures by name, and `examples` names one offender for each broken figure. A run with
-random faults is checked against the `scenario.toml` in its own folder.
+A run needs idle processors. A machine that stalls processes for tens of milliseconds makes answers late, and the
+checker says so. To reach a node of a running fleet, enter its namespaces: `nsenter -U -n --preserve-credentials -t PID`.
 
-## Quality
+## Simulated machines
+
+| `--machines` | the fleet runs on | one way, ms |
+| --- | --- | --- |
+| `separate`, the default | A machine for each cell, and two a region at least. Each has a cell's hosts and owner, another cell's standby and its share of the gateways. It stands still for 1 to 8 ms at a time, 3% of the time. | 0.75 to 1.25 |
+| `one` | One machine, as in `lab run`. It cannot use threads. | 0.1 to 0.2 |
+| `free` | Processors that cost nothing. Nothing is batched, and nothing can be squeezed. | 0.1 to 0.2; 0.5 to 0.6 outside a cell, in a fleet of over 2,000 lanes |
+
+A machine has a core for each 1,000 requests a second of its share of the peak, and two at least. Callers and coordinators
+have a core each. Cores are shared as under Linux's fair scheduler, in slices of 2.8 ms, from one queue.
+
+Each process takes turns as the real loop does: it reads what waits, wakes its role, writes once to each link, and naps if
+it batches. The JSON's `cpu_us` is what a request cost each role.
+
+| work | µs |
+| --- | --- |
+| waking an idle core; taking a busy one | 45; 22 |
+| cold caches, after a sleep of 4 ms or more | 60 |
+| a read; a write | 18; 22 |
+| a message in or out; at a host, with the stand-in's scoring | 1; 9 |
+| a version | 100 |
+| one end of a TLS handshake | 1,200 |
+
+The first four rows are [fitted](simulator.md#processor-time) to real processes, and the last two are estimates.
+They do not grow with a message's size, nor with a role's own computing.
+
+## The simulated network and store
+
+| part | behaviour |
+| --- | --- |
+| delay | As above, or half of the regions' round trip. |
+| connecting | TCP's and TLS 1.3's handshakes: the dialler's end opens after two round trips. A dead process resets; a paused one's kernel accepts, and then nothing happens. |
+| kill | Links close after what was already sent. Behind a cut, the peer finds out from the reset to its next packet. |
+| cut | Silence. What was sent waits for a retransmission, after 200 ms plus the round trip and doubling, so an old link stays silent for a while after healing. |
+| one-way cut | The open direction carries ten packets or 200 ms, and then stalls for want of acknowledgements. |
+| loss | A lost packet comes late, and so does everything behind it. |
+| slow link | Only in tests: `Paths::SetDelay` holds packets back by a rule. |
+| pause, stall | Input waits, and is delivered before the role's alarm. Stalls last 1 to 20 ms. |
+| clocks | Each machine has its own offset, and a drift of up to 50 ppm plus the scenario's. Alarms are 50 to 100 µs late. |
+| store | A leader, a majority and the members' distances. An election takes 0.6 to 1.2 s. A write may land though its caller hears an error. A member that lost its disk has no vote until it has caught up. |
+| operators | They ask one coordinator after another, with the same change id, and read the policy twice a second. |
+
+It leaves out bandwidth and memory. It runs none of the
+daemons' sockets, TLS, gRPC or frame encoding, nor etcd and its guard: the simulated store never loses a write.
+Results has the same scenarios on real processes.
+
+## The optimum
 
 | figure | meaning |
 | --- | --- |
@@ -39,48 +91,6 @@ optimum's, the mix of depths, and the lost points split into causes that add up:
 | class, region | would have gained more on another class, or in another region |
 | wasted | bought no stated depth; negative when jitter made the finished work cheaper than its mean |
 | idle | was left unspent |
-
-## Promises
-
-Each figure must be 0 unless a limit is given.
-
-| promise | figure | limit, or what it counts |
-| --- | --- | --- |
-| the record is whole | `requests` | arrivals follow the scenario's rates, without gaps |
-| | `repeated_request_ids`, `malformed_rows` | |
-| a reply in time | `lost`, `late` | |
-| | `late_by_client_stall`, `refused_by_client_stall` | 0.1% of requests each |
-| answers are true | `wrong_rankings_in_sample` | each is computed again |
-| | `answers_not_covered_by_grants` | the host granted the depth's work while the request was open |
-| | `optional_work_called_baseline` | 0.5% of answers |
-| | `work_shorter_than_a_call` | 0.5%: an unbroken run of one request's grants, or of any where calls are shared, that is shorter than `call_us` |
-| | `answers_in_overfull_calls` | 0.5%: the request paid less of `call_us` than its part of a full call |
-| | `answers_from_dead_hosts`, `answers_faster_than_round_trip` | |
-| depth is cut first | `cuts_out_of_order` | a step was cut while one of lower worth per cost stood in the same way |
-| | `optional_share_while_refusing` | 2%, or 50 ms in all |
-| refusals have a [cause](#refusals-and-outages) | `refused_without_cause`, `refused_by_worst_fault`, `refused_by_worst_loss`, `refused_by_worst_pressure`, `refused_in_brief_overload` | below |
-| | `hard_limit_falsely_named` | `over_hard_limit` from a region that spent under 0.7 of what its live hosts may, away from its faults' starts and ends |
-| | `refusals_under_hard_limit` | a host's own account, or its grants, show room for the baseline |
-| | `goodput` | at least 0.9 of the baselines that fit, in overloaded seconds |
-| changes are kept | `unacknowledged_changes`, `lost_changes`, `changes_submitted_early` | |
-| | `slowly_acknowledged_changes` | 3 s, or 15 s after a fault of the control plane or the store |
-| | `operations_not_linearizable` | versions contradict real time, or a read contradicts the changes up to its version |
-| versions only rise | `host_version_reversions`, `answers_with_reverted_version` | by the hosts' ledgers, across restarts, and by what clients saw |
-| | `answers_with_stale_version`, `answers_at_disabled_depth` | from 1 s after a change is acknowledged. That second waits while the whole store, or all of the region's coordinators or routers, are down or cut off |
-| budgets hold | `host_spend_peak`, `region_spend_peak`, `fleet_spend_peak` | 1.05, in every sliding second |
-| | `host_allowance_peak` | 1.05; a lowered allowance binds the windows that start afterwards, or half a deadline later where calls cannot be interrupted |
-| | `spend_peak_over_10s` | 1.01, outside overload, unless optional work took under 1% of the budget |
-| | `lane_use_peak` | 1.02: grants do not overlap on a lane |
-
-| target | figure |
-| --- | --- |
-| a region spends 0.95 of a budget that is worth spending, each second | `region_spend_low` |
-| each host with work worth doing spends 0.95 of its allowance over ten seconds | `host_spend_low` |
-| goodput of 0.97 | `goodput` |
-| at most 5% of the work runs twice | `work_run_twice_10s` |
-| within 2 s of overload, a second reaches 0.9 of the run's own share | `depth_back_after_overload_s` |
-
-`cuts_checked`, `operations_checked`, `hosts_without_ledger` and the like say how much evidence there was.
 
 ## Refusals and outages
 
@@ -120,7 +130,7 @@ host's service. Random faults can together take away more than any fleet survive
 
 Where such nodes only lose packets, that second runs at the chance that eight packets in a row pass.
 
-## Several machines
+## Checking several machines
 
 Each machine checks its own requests and its own hosts, and one of them merges the summaries:
 
@@ -138,17 +148,7 @@ the same code with one summary, and the simulator feeds it rows in memory (`chec
 | answers tied to grants, repeated ids, versions seen by clients, work run twice | up to 2 million requests | 1,000 a machine, by a hash of the id |
 | rankings computed again | up to 2 million | 4,000 a machine |
 
-## Speed
-
-In processor time, from one run of commit a184000 on a shared 32-core AMD EPYC virtual machine:
-
-| what | time | command |
-| --- | --- | --- |
-| a run of 200,000 requests, from files | 4.4 s, or 2.2 s of waiting on 3 cores | `time tariff lab check scenarios/steady.toml DIR` |
-| one of 100 machines at full size: 2.25 million made-up requests, and a summary of 373 kB | 3.2 s | `tariff-bench --benchmark_filter=Hundred` |
-| merging and judging 100 such summaries | 17 s | the same |
-
-## Limits
+## The checker's tolerances
 
 - A host's ledger is its own account. Its grants are tied to answers, but the cost that it states for a refused
   baseline, and the estimates in its cuts, are taken on trust. Real hosts record only a sample of their cuts.
@@ -166,3 +166,41 @@ In processor time, from one run of commit a184000 on a shared 32-core AMD EPYC v
 - Stale versions and forbidden depths are detected exactly, but counted by whole seconds.
 - The optimum charges a slow host its normal cost and takes the loss out of its capacity. Under a region's or the
   fleet's cap, that flatters the optimum.
+
+## Reading a log of requests
+
+Any input but a `.toml` file is read as CSV, in UTF-8. A run's `record.csv` will do.
+
+| column | meaning | if absent |
+| --- | --- | --- |
+| `time_s`, `time_ms`, `time_us` or `sent_us`; or `timestamp` or `time`, like `2030-01-31 23:59:59.125` | when it was sent; rows may be in any order | an error |
+| `value` | what a unit of quality is worth | an error |
+| `origin`, or else `region` | the user's region | one region |
+| `breadth`, `ambiguity` | 0 to 255 | drawn evenly |
+| `history` | 0.4 to 3 | 1 |
+
+Other columns, the case and spacing of names, a byte-order mark, titles above the header and empty rows make no
+difference. Commas, semicolons, tabs or bars may separate cells; with semicolons, the decimal mark may be a comma. A
+cell that cannot be read stops the command, with its line. The log is held in memory.
+
+Times that were rounded, to whole seconds for one, are spread at random over their unit, and the report says so.
+
+The log must hold all of the traffic, not a sample. A long one is cut to its busiest stretch, and a short one is
+repeated. `--fleet` names a scenario whose hosts, budgets and round trips serve it. Without one, the
+fleet is like Fennel's: a host for every 50 requests a second, and 60 ms between regions.
+
+## The rivals' settings
+
+`--allocator NAME[:SETTING...]` takes them in this order. All but `naive` serve each request in its nearest live region, and all but `simple` on the
+less busy of two hosts. `naive` is not tuned for worth: its loop is set to be calm on `steady`, so that its failures come from the faults.
+
+| name | how it decides | settings, with their defaults |
+| --- | --- | --- |
+| `simple` | One price for each class, which follows that class's mean backlog. Each class offers its least busy host, priced up by its own backlog, and the depth with the most surplus that fits wins. | the backlog to hold, in deadlines, 0.3; the price's gain a second, 8; its slope on a host, 1 |
+| `fixed` | One depth for each class: the best set that fits the logged load, chosen again every two minutes. | the share of the budget to plan for, 1.2 |
+| `brownout` | One dial for all requests, blind to value, turned twice a second by the 95th percentile of latency. | that latency, in deadlines, 0.85 |
+| `dcaf` | One price, found by bisection on logged requests and rescaled by load. A PID loop caps a request's cost. | the share of the budget to plan for, 1; mean latency in deadlines plus failure rate, 0.9 |
+| `dcaf-mean-cost` | The same with one cost for each depth, as in the paper. `dcaf` has Tariff's estimate for the request and its host. | the same; 1.05 and 0.9 |
+| `naive` | Regional prices that move every 5 s. Gateways chase the cheapest region. Hosts have a plain queue and no meter. | the share of traffic that a gateway shifts, 0.2 |
+
+No fault can hold a gateway's plan back, because versions ride with the requests. That is why `stale-prices` and `stale-everything` are allocators.

@@ -54,6 +54,21 @@ them because the tests of a second fault need them.
 Probes looked useless here, so we deleted them. By then the tests ran on separate machines, and three failed, with 57 and 13 refusals among them: a standby that takes
 over must find its dead hosts at once, and not one timeout at a time. They are back.
 
+## A second pass, over 31 rules
+
+The four folders had grown instead of shrinking, so we put a switch on each of 31 smaller rules, and ran the fault tests, the scenarios and random seeds with each off.
+Five changed nothing beyond noise, and went (eafd064): a hedge for far requests that could not wait for a silence, refunds to the retry budget, a standby's roll call,
+skipping full cells after one refusal, and counting a caller's backlog as transit. Most of the others are each held by a fault test. The lean between cells is
+worth 0.0008 of the optimum and the surge rule 0.0017.
+
+Two larger cuts failed:
+
+- **No warnings, and one last-chance hedge in their place.** Refusals in random seeds were the same, and a third as much work ran twice. But the tests of sluggish regions, of
+  takeovers and of wide faults failed.
+- **Always leave the region on a late resend.** The tests of sluggish regions and wide faults failed.
+
+So the folders did not end below their 6,900 lines. Of the growth to about 8,500, learning is 680 lines, lending 810 and subsets 310. The rest is about the size that it was.
+
 ## What was not done
 
 Links are still dialled again four times a second, with no backoff. With pressure, links no longer close in a shortage, and handshakes are resumed. A backoff

@@ -50,6 +50,27 @@ pressure, and 65,000 with pressure off. Two thirds of the difference were two se
 
 The first half second of a sudden shortage is mostly lost, because replies bring the news as late as the delay itself.
 
+## Taking the integrator out
+
+Everything above had a controller that added up its error. Random faults showed what that costs. After a link had been cut or lossy, its backlog arrived at once and wound
+every gateway up, and they went on refusing for a second or two with nothing wrong. Gateways that saw the same delay also drifted apart, so one refused while another still bought depth.
+
+The measure is the mean share served in ten simulated squeezes: three of `pressure/one_region`, and the rest on the small fleets of `scenarios/fleets`.
+
+| design | mean served | note |
+| --- | --- | --- |
+| the integrator | 64% | 79, 74 and 30% on 3, 2 and 1 cores |
+| the same, with a slope term, or wiped when the delay is gone | 73 to 76% | one more rule for each case |
+| proportional only, with one target | 78% | but 57% on two cores: it finds the edge again and again |
+| two levels, one for depth and one for refusals | 80 to 82% | |
+| the higher of a proportional target and its mean over 0.7 s, and wary after a collapse (01f7163) | 83% | 95, 93 and 38% |
+
+The gain is largest where gateways are many: `many_cells` on 0.05 cores a machine went from 18 to 71%. What we had wrong was that a queue needs a controller with memory to settle.
+Depth is so much of the cost that a steep proportional rule takes it all within a few milliseconds of delay, and refusals need only begin where waiting longer is useless.
+
+What is left in the hardest squeezes is the cost of idle links, about 0.03 cores a machine. We tried having one end of each link beat and the other answer while it is awake anyway.
+One squeeze of `four_regions` went from 65 to 94%. Three fault tests then failed, at least one of them by chance, and we did not keep it.
+
 ## Shares
 
 A tenant's values could have been scaled until its spend met its share, as in an auction with budgets. But then only the ratios of the scales matter, so a cell's price drifts with them,

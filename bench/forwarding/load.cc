@@ -55,8 +55,9 @@ class Load {
     };
     std::cout
         << absl::StrFormat(
-               R"({"all": %d, "sent": %d, "answered": %d, "p50_us": %d, "p99_us": %d, "p999_us": %d, "cpu_us": %d})",
-               last_id_, sent_, latencies_.size(), quantile(0.5), quantile(0.99), quantile(0.999),
+               R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, "p50_us": %d, )"
+               R"("p99_us": %d, "p999_us": %d, "cpu_us": %d})",
+               last_id_, sent_, latencies_.size(), refused_, late_, quantile(0.5), quantile(0.99), quantile(0.999),
                std::clock())
         << '\n';
   }
@@ -82,13 +83,22 @@ class Load {
     fennel::WriteFeatures({static_cast<int>(random_() % 256), static_cast<int>(random_() % 256), 1}, request);
     request.set_payload(payload_);
     sent_ += due >= count_from_ ? 1 : 0;
-    const auto done = [this, due](Time now, v1::RankResponse&& response) {
-      if (due >= count_from_ && response.has_answer()) latencies_.push_back(now - due);
-    };
     const Time deadline = due + FromMillis(flags_.deadline_ms);
+    const auto done = [this, due, deadline](Time now, v1::RankResponse&& response) {
+      if (due < count_from_) return;
+      if (!response.has_answer()) {
+        ++refused_;
+      } else if (now > deadline) {
+        ++late_;
+      } else {
+        latencies_.push_back(now - due);
+      }
+    };
     const size_t connection = random_() % flags_.connections;
     if (channels_.empty()) return clients_[connection]->Rank(std::move(request), deadline, done);
-    channels_[connection]->Call(kRankMethod, request, deadline,
+    // The call outlasts its deadline, so that a late answer is seen.
+    request.set_time_left_us((deadline - Now()).count());
+    channels_[connection]->Call(kRankMethod, request, deadline + FromMillis(flags_.deadline_ms),
                                 [done](Time now, const absl::StatusOr<std::string>& bytes) {
                                   v1::RankResponse response;
                                   if (bytes.ok() && response.ParseFromString(*bytes))
@@ -107,6 +117,8 @@ class Load {
   Time count_from_;
   uint64_t last_id_ = 0;
   uint64_t sent_ = 0;
+  uint64_t refused_ = 0;
+  uint64_t late_ = 0;
   std::vector<Duration> latencies_;
 };
 

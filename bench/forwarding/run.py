@@ -99,6 +99,7 @@ def measure(command: list[object], groups: Pids) -> dict[str, float]:
     row = {name: (cpu_us(pids) - before[name]) / result["all"] for name, pids in groups.items()}
     row["caller"] = result["cpu_us"] / result["all"]
     row["unanswered"] = result["sent"] - result["answered"]
+    row |= {key: result[key] for key in ("refused", "late")}
     return row | {key: result[f"{key}_us"] for key in ("p50", "p99", "p999")}
 
 

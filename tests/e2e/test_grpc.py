@@ -6,6 +6,7 @@ import math
 import signal
 import subprocess
 import threading
+import time
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -218,6 +219,19 @@ def test_behind_the_proxy_every_call_is_answered_in_time_while_a_gateway_is_paus
             gateway.send_signal(signal.SIGCONT)
         assert sorted(one.request_id for one in responses if one.HasField("answer")) == list(range(1, 31))
         assert Api(protos, gateway.address).rank(api.request(), timeout=30).HasField("answer")
+
+
+def test_calls_that_expired_during_a_pause_are_refused_and_later_ones_answered(api, fleet, proxy):
+    node = next(node for node in [*fleet.find("gateway"), proxy] if node.address == api.address)
+    assert api.rank(api.request(), timeout=30).HasField("answer")
+    node.send_signal(signal.SIGSTOP)
+    try:
+        calls = [api.rank.future(api.request(number, time_left_us=300_000)) for number in range(1, 21)]
+        time.sleep(1)
+    finally:
+        node.send_signal(signal.SIGCONT)
+    assert all(call.result(timeout=30).HasField("refusal") for call in calls)
+    assert api.rank(api.request(), timeout=30).HasField("answer")
 
 
 def test_a_ping_gets_a_pulse_with_the_policys_deadline(api):

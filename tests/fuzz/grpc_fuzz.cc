@@ -18,6 +18,7 @@ class FedStream final : public Stream {
   size_t Unsent() const override { return 0; }
   bool Blocked() const override { return false; }
   void Finish() override {}
+  Time arrived() const override { return Now(); }
   const std::string& address() const override { return address_; }
   bool secure() const override { return false; }
 

@@ -1,4 +1,5 @@
 #include <random>
+#include <thread>
 
 #include "net/calls.h"
 #include "net/harness.h"
@@ -62,6 +63,20 @@ TEST_F(GrpcTest, TheTimeoutOnlyShortensTheTimeLeft) {
   ASSERT_TRUE(Rank(request, Now() + FromSeconds(50)).ok());
   EXPECT_NEAR(gateway_.messages[0].call().time_left_us(), 25e6, 25e6);
   EXPECT_EQ(gateway_.messages[1].call().time_left_us(), 123);
+}
+
+TEST_F(GrpcTest, ACallIsAsOldAsTheStallThatItWaitedThroughButNotAsTheQuietBefore) {
+  Echo();
+  ASSERT_TRUE(Rank(Request(1)).ok());
+  const Time quiet_until = Now() + 100ms;
+  RunUntil([&] { return Now() > quiet_until; });
+  const Time sent = Now();
+  // The call is in the socket by the time that this runs.
+  channel_->Call(kRankMethod, Request(2), kNever, [](Time, const auto&) {});
+  loop_.Defer([] { std::this_thread::sleep_for(50ms); });
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 2; }));
+  EXPECT_GE(Duration(gateway_.messages[1].waited_us()), 50ms);
+  EXPECT_LT(Duration(gateway_.messages[1].waited_us()), Now() - sent + 100ms);
 }
 
 TEST_F(GrpcTest, FailuresHaveTheirCodesAndSpareTheConnection) {

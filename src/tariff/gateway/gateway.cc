@@ -83,7 +83,7 @@ class Gateway final : public RouterRole {
   }
   void OnTick(Time now) override;
 
-  void OnRequest(Time now, LinkId link, const std::string& caller, std::unique_ptr<v1::RankRequest> request);
+  void OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message);
   void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
   void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
   void Relink(Time now);
@@ -170,17 +170,16 @@ void Gateway::Announce(Time now) {
 void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) {
   if (!message.has_call()) return Drop(now, link);
   const v1::RankRequest& request = message.call();
-  if (!request.ping())
-    return OnRequest(now, link, caller.name, std::unique_ptr<v1::RankRequest>(message.release_call()));
+  if (!request.ping()) return OnRequest(now, link, caller.name, std::move(message));
   if (!request.cancel()) return OnPing(now, link, request);
   if (const std::optional<uint64_t> call = streams_.CallOf(link, request.tag())) calls_.Cancel(now, *call);
 }
 
-void Gateway::OnRequest(Time now, LinkId link, const std::string& caller,
-                        std::unique_ptr<v1::RankRequest> request) {
+void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message) {
+  std::unique_ptr<v1::RankRequest> request(message.release_call());
   const Duration given =
       request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline_;
-  const Duration waited = streams_.OnRequest(now, link, *request);
+  const Duration waited = streams_.OnRequest(now, link, *request, Duration(message.waited_us()));
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
   const bool keeps_time = request->provisional() && given < deadline_;

@@ -51,10 +51,10 @@ void Streams::OnPing(Time now, LinkId link, const v1::RankRequest& ping, v1::Pul
   Pulse(now, stream, ping.tag(), std::move(pulse));
 }
 
-Duration Streams::OnRequest(Time now, LinkId link, const v1::RankRequest& request) {
+Duration Streams::OnRequest(Time now, LinkId link, const v1::RankRequest& request, Duration unread) {
   Stream& stream = Open(link, request.provisional());
   ++stream.received;
-  const Duration waited = Waited(now, stream, request);
+  const Duration waited = request.has_sent_us() ? Waited(now, stream, request) : unread;
   if (request.provisional()) {
     stream.pulser.Owe(now - waited);
     pulse_at_ = std::min(pulse_at_, stream.pulser.PulseAt(rhythm_));

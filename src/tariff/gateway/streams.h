@@ -40,7 +40,7 @@ class Streams {
   // Replies with `pulse` and the news.
   void OnPing(Time now, LinkId link, const v1::RankRequest& ping, v1::Pulse pulse);
   // Returns how long the request waited in buffers.
-  Duration OnRequest(Time now, LinkId link, const v1::RankRequest& request);
+  Duration OnRequest(Time now, LinkId link, const v1::RankRequest& request, Duration unread);
   // Notes the call that a cancel with this tag would mean.
   void OnOpen(const Addressee& caller, uint64_t call);
   std::optional<uint64_t> CallOf(LinkId link, uint64_t tag) const;

@@ -313,7 +313,7 @@ void GrpcConnection::Accept(int32_t id) {
   call.deframer_ = Deframer(kMaxGrpcRequestBytes);
   call.encoding_ = ParseGrpcEncoding(headers_.encoding);
   Account(call);
-  if (timeout) call.deadline_ = now_ + *timeout;
+  if (timeout) call.deadline_ = stream_->arrived() + *timeout;
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
   if (!timeout && !headers_.timeout.empty())
     return call.Finish(absl::InvalidArgumentError("malformed grpc-timeout"));
@@ -333,6 +333,8 @@ void GrpcConnection::OnResponseHeaders(GrpcCall& call) const {
 void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
   const auto listening = [&] { return !call.deaf_ && !(serves_ && call.finished_); };
   if (!listening()) return;
+  const Time arrived = stream_->arrived();
+  if (call.deframer_.held() == 0) call.arrived_ = arrived;
   const absl::Status status = call.deframer_.Feed(bytes, [&](uint8_t type, std::string_view message) {
     if (type == kUncompressed) {
       call.OnMessage(now_, message);
@@ -341,6 +343,7 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
           Decompress(call.encoding_, message, serves_ ? kMaxGrpcRequestBytes : kMaxGrpcResponseBytes);
       plain.ok() ? call.OnMessage(now_, *plain) : Fail(call, plain.status());
     }
+    call.arrived_ = arrived;
     return listening();
   });
   if (!status.ok()) Fail(call, status);

@@ -50,6 +50,8 @@ class GrpcCall {
 
   // At a server: when the client gives up, by its grpc-timeout.
   Time deadline() const { return deadline_; }
+  // At a server, in OnMessage: the earliest that the message can have begun to arrive.
+  Time arrived() const { return arrived_; }
 
  private:
   friend class GrpcConnection;
@@ -57,6 +59,7 @@ class GrpcCall {
   GrpcConnection* connection_ = nullptr;
   int32_t id_ = 0;
   Time deadline_ = kNever;
+  Time arrived_;
   Deframer deframer_{0};
   GrpcEncoding encoding_ = GrpcEncoding::kIdentity;
   ByteQueue output_;

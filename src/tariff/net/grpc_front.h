@@ -51,6 +51,7 @@ class GrpcFront {
   std::string address_;
   absl::flat_hash_map<GrpcConnection*, std::shared_ptr<GrpcConnection>> connections_;
   std::unique_ptr<Listener> listener_;
+  Timer heartbeat_;
 };
 
 }  // namespace tariff

@@ -56,8 +56,9 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
   }
 
   void Forward(Time now, wire::Message&& message) {
+    message.set_waited_us(std::max(now - arrived(), Duration::zero()).count());
     if (deadline() != kNever) {
-      const int64_t left = std::max<int64_t>((deadline() - now).count(), 1);
+      const int64_t left = std::max<int64_t>((deadline() - arrived()).count(), 1);
       v1::RankRequest& request = *message.mutable_call();
       request.set_time_left_us(request.has_time_left_us() ? std::min(left, request.time_left_us()) : left);
     }

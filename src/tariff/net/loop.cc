@@ -145,9 +145,12 @@ Time Loop::DeliverInput(Time until) {
   const int count =
       epoll_pwait2(epoll_.get(), events_.data(), kMaxEvents, until == kNever ? nullptr : &wait, nullptr);
   if (count < 0 && errno == EINTR) return kLongAgo;
-  if (Checked(count, "epoll_pwait2") == 0) return std::max(start, until);
+  // All was quiet while it slept. Time past `until` may have been a stall.
+  const Time woke = Checked(count, "epoll_pwait2") == 0 ? until : Now();
+  for (Queue& queue : queues_) queue.clear_at += std::max(std::min(woke, until), start) - start;
+  if (count == 0) return NoteClear(std::max(start, until));
 
-  busy_since_ = Now();
+  busy_since_ = woke;
   expire_at_ = busy_since_ + kInputFirst;
   flush_at_ = busy_since_ + kLookTime;
   quantum_ = kLookTime / count;
@@ -161,26 +164,42 @@ Time Loop::DeliverInput(Time until) {
     if (watch != nullptr) watch->Deliver(event.events);
     KeepDeadlines();
   }
+  if (count < static_cast<int>(kMaxEvents)) NoteClear(start);
   return hurried_ ? kLongAgo : start;
 }
 
+Time Loop::NoteClear(Time looked_at) {
+  for (Queue& queue : queues_) {
+    if (!queue.ready) queue.clear_at = std::max(queue.clear_at, looked_at);
+  }
+  return looked_at;
+}
+
 void Loop::Serve(Rank rank) {
-  if (!std::exchange(queues_[static_cast<size_t>(rank)].ready, false)) return;
+  Queue& queue = QueueOf(rank);
+  if (!std::exchange(queue.ready, false)) return;
   const Time start = Now();
   const Time until = start + std::clamp(start - busy_since_, kLeastService, kMostService);
   quantum_ = kLeastService;
-  for (epoll_event event{}; epoll_wait(EpollOf(rank), &event, 1, 0) == 1;) {
-    static_cast<const Watch*>(event.data.ptr)->Deliver(event.events);
+  Time looked_at = start;
+  for (epoll_event event{}; looked_at < until && epoll_wait(EpollOf(rank), &event, 1, 0) == 1;) {
+    Watch& watch = *static_cast<Watch*>(event.data.ptr);
+    // It joined the rotation no sooner than its last turn, and all that were ahead of it have had theirs.
+    queue.clear_at = std::max(queue.clear_at, std::exchange(watch.served_at_, looked_at));
+    watch.Deliver(event.events);
     KeepDeadlines();
-    if (Now() < until) continue;
+    looked_at = Now();
+  }
+  if (looked_at < until) {
+    queue.clear_at = looked_at;
+  } else {
     Hurry();
-    break;
   }
   RunDeferred();
 }
 
 int Loop::EpollOf(Rank rank) {
-  return rank == Rank::kPrompt ? epoll_.get() : queues_[static_cast<size_t>(rank)].epoll->number();
+  return rank == Rank::kPrompt ? epoll_.get() : QueueOf(rank).epoll->number();
 }
 
 void Loop::KeepDeadlines() {

@@ -84,11 +84,20 @@ class Loop {
   friend class Watch;
   friend class Timer;
   using Timers = std::multimap<Time, Timer*>;
+  // Each later rank has an epoll inside the first. It names ready descriptors in rotation.
+  struct Queue {
+    std::unique_ptr<Watch> epoll;
+    bool ready = false;
+    // Whatever was ready before this has been served.
+    Time clear_at = Now();
+  };
 
   void Nap();
   Time DeliverInput(Time until);
+  Time NoteClear(Time looked_at);
   void LookAgain(Time looked_at);
   void Serve(Rank rank);
+  Queue& QueueOf(Rank rank) { return queues_[static_cast<size_t>(rank)]; }
   int EpollOf(Rank rank);
   void Expire();
   void ExpireAt(Time now);
@@ -99,11 +108,6 @@ class Loop {
   const Descriptor epoll_;
   std::vector<epoll_event> events_;
   std::span<epoll_event> undelivered_;
-  // Each later rank has an epoll inside the first. It names ready descriptors in rotation.
-  struct Queue {
-    std::unique_ptr<Watch> epoll;
-    bool ready = false;
-  };
   std::array<Queue, static_cast<size_t>(Rank::kSlow) + 1> queues_;
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Watch> doorbell_;
@@ -137,6 +141,9 @@ class Watch {
   // kPrompt at first.
   void SetRank(Rank rank);
   Rank rank() const { return rank_; }
+  // In its callback, and below kPrompt: it was not ready before this, unless its last callback left it so. A
+  // pause of the process or its machine counts from the loop's last wake.
+  Time ready_since() const { return loop_.QueueOf(rank_).clear_at; }
 
  private:
   friend class Loop;
@@ -146,6 +153,7 @@ class Watch {
   Loop& loop_;
   const Descriptor descriptor_;
   Rank rank_ = Rank::kPrompt;
+  Time served_at_ = kLongAgo;
   uint32_t awaited_ = EPOLLIN;
   std::function<void(uint32_t)> on_ready_;
 };

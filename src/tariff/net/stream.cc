@@ -84,6 +84,7 @@ class TcpStream final : public Stream {
     FlushSoon();
   }
 
+  Time arrived() const override { return empty_at_; }
   const std::string& address() const override { return address_; }
   bool secure() const override { return options_.tls != nullptr; }
 
@@ -118,7 +119,10 @@ class TcpStream final : public Stream {
   void Read(const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
     for (size_t most = kFirstReadBytes; !alive.expired(); most = buffer.size()) {
+      if (emptied_at_) empty_at_ = std::max(*emptied_at_, socket_->ready_since());
+      emptied_at_ = Now();
       const ssize_t size = recv(socket_->number(), buffer.data(), most, 0);
+      if (size == static_cast<ssize_t>(most)) emptied_at_.reset();
       if (size < 0 && errno == EAGAIN) return;
       if (size <= 0) return End(size == 0 ? "" : LastError());
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
@@ -270,6 +274,11 @@ class TcpStream final : public Stream {
   Time read_until_;
   size_t slice_ = 0;
   std::string undelivered_;
+  // The socket was empty at some time after this, and before the bytes that are being read. Behind a full
+  // socket more wait with the sender, so it stands still for as long as a backlog does.
+  Time empty_at_ = Now();
+  // When the last read began, if it left nothing.
+  std::optional<Time> emptied_at_ = empty_at_;
   std::string plaintext_;
   ByteQueue wire_;
   // Why sending failed. The handler hears of it at the next flush.

@@ -66,6 +66,8 @@ class Stream {
   virtual bool Blocked() const = 0;
   // Ends the stream, with OnEnd, once everything is written.
   virtual void Finish() = 0;
+  // In OnBytes, from a caller: the earliest that the bytes can have been sent, but for the way here.
+  virtual Time arrived() const = 0;
   // The other end, for logs.
   virtual const std::string& address() const = 0;
   virtual bool secure() const = 0;

@@ -77,7 +77,7 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
                              : Deadline();
   // What a gateway leaves a plain caller for the way back.
   const Duration margin = std::min(Rhythm::For(Deadline()).pulse, given / 8);
-  client_.Rank(std::move(request), now + given - margin,
+  client_.Rank(std::move(request), now + given - margin - Duration(message.waited_us()),
                [this, link, pulses](Time at, v1::RankResponse&& response) {
                  Respond(at, link, pulses, std::move(response));
                });

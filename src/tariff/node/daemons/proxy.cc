@@ -14,6 +14,14 @@ constexpr Duration kDefaultDeadline = std::chrono::seconds(1);
 // Calls that were on their way when the drain began arrive within this.
 constexpr Duration kLinger = std::chrono::milliseconds(250);
 
+v1::RankResponse TooLate(const v1::RankRequest& request) {
+  v1::RankResponse response;
+  response.set_request_id(request.request_id());
+  response.set_tag(request.tag());
+  response.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
+  return response;
+}
+
 // Each link is one gRPC call, as at a gateway.
 class Proxy final : public Role {
  public:
@@ -77,7 +85,9 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
                              : Deadline();
   // What a gateway leaves a plain caller for the way back.
   const Duration margin = std::min(Rhythm::For(Deadline()).pulse, given / 8);
-  client_.Rank(std::move(request), now + given - margin - Duration(message.waited_us()),
+  const Time due = now + given - margin - Duration(message.waited_us());
+  if (given > Duration::zero() && due <= now) return Respond(now, link, pulses, TooLate(request));
+  client_.Rank(std::move(request), due,
                [this, link, pulses](Time at, v1::RankResponse&& response) {
                  Respond(at, link, pulses, std::move(response));
                });

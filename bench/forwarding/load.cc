@@ -53,13 +53,12 @@ class Load {
                  ? 0
                  : latencies_[static_cast<size_t>(share * static_cast<double>(latencies_.size()))].count();
     };
-    std::cout
-        << absl::StrFormat(
-               R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, "p50_us": %d, )"
-               R"("p99_us": %d, "p999_us": %d, "cpu_us": %d})",
-               last_id_, sent_, latencies_.size(), refused_, late_, quantile(0.5), quantile(0.99), quantile(0.999),
-               std::clock())
-        << '\n';
+    std::cout << absl::StrFormat(
+                     R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, "p50_us": %d, )"
+                     R"("p99_us": %d, "p999_us": %d, "cpu_us": %d})",
+                     last_id_, sent_, latencies_.size(), refused_, late_, quantile(0.5), quantile(0.99),
+                     quantile(0.999), std::clock())
+              << '\n';
   }
 
  private:

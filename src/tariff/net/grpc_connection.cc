@@ -313,7 +313,8 @@ void GrpcConnection::Accept(int32_t id) {
   call.deframer_ = Deframer(kMaxGrpcRequestBytes);
   call.encoding_ = ParseGrpcEncoding(headers_.encoding);
   Account(call);
-  if (timeout) call.deadline_ = stream_->arrived() + *timeout;
+  call.arrived_ = stream_->arrived();
+  if (timeout) call.deadline_ = call.arrived_ + *timeout;
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
   if (!timeout && !headers_.timeout.empty())
     return call.Finish(absl::InvalidArgumentError("malformed grpc-timeout"));

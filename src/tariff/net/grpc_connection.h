@@ -50,7 +50,8 @@ class GrpcCall {
 
   // At a server: when the client gives up, by its grpc-timeout.
   Time deadline() const { return deadline_; }
-  // At a server, in OnMessage: the earliest that the message can have begun to arrive.
+  // At a server, in OnStart and OnMessage: the earliest that the call or the message can have begun to
+  // arrive.
   Time arrived() const { return arrived_; }
 
  private:

@@ -9,8 +9,6 @@ namespace {
 
 // An idle connection takes 44 KiB with TLS, and 17 without.
 constexpr size_t kConnectionBytes = 48 << 10;
-// Calls that came during a pause count as old as the loop's last wake before it.
-constexpr Duration kLongestSleep = std::chrono::milliseconds(20);
 
 }  // namespace
 
@@ -18,10 +16,7 @@ GrpcFront::GrpcFront(Switchboard& board, size_t memory_mb)
     : board_(board),
       max_buffered_((memory_mb << 20) / 4),
       requests_((memory_mb << 20) / 4),
-      services_(board.loop(), [&board] { return board.attached() && board.role().Serving(); }),
-      heartbeat_(board.loop(), [this](Time now) {
-        if (!connections_.empty()) heartbeat_.Set(now + kLongestSleep);
-      }) {}
+      services_(board.loop(), [&board] { return board.attached() && board.role().Serving(); }) {}
 
 absl::StatusOr<std::unique_ptr<GrpcFront>> GrpcFront::Open(Switchboard& board, const std::string& address,
                                                            TlsPtr tls, size_t memory_mb) {
@@ -50,7 +45,6 @@ void GrpcFront::Accept(std::unique_ptr<Stream> stream) {
       std::move(stream),
       GrpcConnection::Server{route, [this](ptrdiff_t change) { OnHeld(change); },
                              [this](GrpcConnection* ended) { connections_.erase(ended); }});
-  if (connections_.empty()) heartbeat_.Set(Now());
   connections_.emplace(connection.get(), connection);
 }
 

@@ -51,7 +51,6 @@ class GrpcFront {
   std::string address_;
   absl::flat_hash_map<GrpcConnection*, std::shared_ptr<GrpcConnection>> connections_;
   std::unique_ptr<Listener> listener_;
-  Timer heartbeat_;
 };
 
 }  // namespace tariff

@@ -55,10 +55,12 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
     board_.role().OnOpen(now, id_, caller_);
   }
 
-  void Forward(Time now, wire::Message&& message) {
-    message.set_waited_us(std::max(now - arrived(), Duration::zero()).count());
+  // The request's time counts from `since`.
+  void Forward(Time now, Time since, wire::Message&& message) {
+    if (!message.call().has_sent_us()) board_.loop().SleepLightly();
+    message.set_waited_us(std::max(now - since, Duration::zero()).count());
     if (deadline() != kNever) {
-      const int64_t left = std::max<int64_t>((deadline() - arrived()).count(), 1);
+      const int64_t left = std::max<int64_t>((deadline() - since).count(), 1);
       v1::RankRequest& request = *message.mutable_call();
       request.set_time_left_us(request.has_time_left_us() ? std::min(left, request.time_left_us()) : left);
     }
@@ -99,6 +101,9 @@ class UnaryCall final : public ServedCall {
   }
 
  private:
+  // A busy client sends a call's headers long before its message.
+  void OnStart(Time /*now*/) override { started_ = arrived(); }
+
   void OnMessage(Time now, std::string_view bytes) override {
     if (open()) return Finish(absl::InvalidArgumentError("Rank takes one request"));
     wire::Message message;
@@ -113,12 +118,14 @@ class UnaryCall final : public ServedCall {
     request.clear_ping();
     request.clear_sent_us();
     Open(now);
-    Forward(now, std::move(message));
+    Forward(now, started_, std::move(message));
   }
 
   void OnHalfClose(Time /*now*/) override {
     if (!open()) Finish(absl::InvalidArgumentError("Rank takes one request"));
   }
+
+  Time started_;
 };
 
 class StreamCall final : public ServedCall {
@@ -151,7 +158,7 @@ class StreamCall final : public ServedCall {
       ++owed.requests;
       owed.bytes += bytes.size();
     }
-    Forward(now, std::move(message));
+    Forward(now, arrived(), std::move(message));
   }
 
   // For a request that the role does not see.

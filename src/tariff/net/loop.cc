@@ -27,6 +27,8 @@ constexpr Duration kLongOverdue = std::chrono::milliseconds(5);
 // The least and the most that a later rank gets in a turn. The first is also its descriptors' quantum.
 constexpr Duration kLeastService = std::chrono::milliseconds(1);
 constexpr Duration kMostService = std::chrono::milliseconds(10);
+// No longer than the margin that a plain caller is usually left.
+constexpr Duration kLightSleep = std::chrono::milliseconds(8);
 
 Duration ProcessorTime() {
   timespec used{};
@@ -100,7 +102,7 @@ void Loop::Run() {
   RunDeferred();
   while (!stopped_) {
     if (!std::exchange(hurried_, false)) Nap();
-    LookAgain(DeliverInput(NextWake()));
+    LookAgain(DeliverInput(std::min(NextWake(), sleeps_lightly_ ? Now() + kLightSleep : kNever)));
     WakeDue();
     RunDeferred();
     for (const Rank rank : {Rank::kLight, Rank::kHeavy, Rank::kSlow}) Serve(rank);
@@ -198,9 +200,7 @@ void Loop::Serve(Rank rank) {
   RunDeferred();
 }
 
-int Loop::EpollOf(Rank rank) {
-  return rank == Rank::kPrompt ? epoll_.get() : QueueOf(rank).epoll->number();
-}
+int Loop::EpollOf(Rank rank) { return rank == Rank::kPrompt ? epoll_.get() : QueueOf(rank).epoll->number(); }
 
 void Loop::KeepDeadlines() {
   const Time now = Now();

@@ -71,6 +71,10 @@ class Loop {
   // The next turn follows at once, however the loop batches.
   void Hurry() { hurried_ = true; }
 
+  // From now on it sleeps only briefly. It cannot tell a stall from sleep, so this bounds how much longer
+  // than Watch::ready_since() input may have waited.
+  void SleepLightly() { sleeps_lightly_ = true; }
+
   // A busy loop keeps input waiting, for the least of its roles' BatchPeriod() at most. A quiet loop, and
   // every timer, is not delayed. This replaces the roles' period.
   void Batch(Duration period) { batch_ = period; }
@@ -123,6 +127,7 @@ class Loop {
   Time flush_at_ = kNever;
   Duration quantum_{};
   bool hurried_ = false;
+  bool sleeps_lightly_ = false;
   bool stopped_ = false;
 };
 
@@ -141,8 +146,7 @@ class Watch {
   // kPrompt at first.
   void SetRank(Rank rank);
   Rank rank() const { return rank_; }
-  // In its callback, and below kPrompt: it was not ready before this, unless its last callback left it so. A
-  // pause of the process or its machine counts from the loop's last wake.
+  // In its callback, and below kPrompt: it was not ready before this, unless its last callback left it so.
   Time ready_since() const { return loop_.QueueOf(rank_).clear_at; }
 
  private:

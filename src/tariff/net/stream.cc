@@ -119,15 +119,21 @@ class TcpStream final : public Stream {
   void Read(const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
     for (size_t most = kFirstReadBytes; !alive.expired(); most = buffer.size()) {
-      if (emptied_at_) empty_at_ = std::max(*emptied_at_, socket_->ready_since());
-      emptied_at_ = Now();
+      if (options_.caller) {
+        if (emptied_at_) empty_at_ = std::max(*emptied_at_, socket_->ready_since());
+        emptied_at_ = Now();
+      }
       const ssize_t size = recv(socket_->number(), buffer.data(), most, 0);
       if (size == static_cast<ssize_t>(most)) emptied_at_.reset();
       if (size < 0 && errno == EAGAIN) return;
       if (size <= 0) return End(size == 0 ? "" : LastError());
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
       if (size < static_cast<ssize_t>(most) || alive.expired()) return;
-      if (Now() >= read_until_) return loop_.Hurry();
+      if (Now() >= read_until_) {
+        // If that was all, a quiet spell may follow, which is no backlog.
+        if (options_.caller && recv(socket_->number(), buffer.data(), 1, MSG_PEEK) < 0) emptied_at_ = Now();
+        return loop_.Hurry();
+      }
       loop_.KeepDeadlines();
     }
   }

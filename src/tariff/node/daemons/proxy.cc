@@ -87,10 +87,9 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const Duration margin = std::min(Rhythm::For(Deadline()).pulse, given / 8);
   const Time due = now + given - margin - Duration(message.waited_us());
   if (given > Duration::zero() && due <= now) return Respond(now, link, pulses, TooLate(request));
-  client_.Rank(std::move(request), due,
-               [this, link, pulses](Time at, v1::RankResponse&& response) {
-                 Respond(at, link, pulses, std::move(response));
-               });
+  client_.Rank(std::move(request), due, [this, link, pulses](Time at, v1::RankResponse&& response) {
+    Respond(at, link, pulses, std::move(response));
+  });
 }
 
 void Proxy::Pulse(Time now, LinkId link, uint64_t tag) {

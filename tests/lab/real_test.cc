@@ -38,6 +38,23 @@ TEST(Placement, SpreadsTheWholeFleetEvenlyAndKeepsMatchersApart) {
   }
 }
 
+TEST(Placement, KeepsCellsOfUnequalSizeWithTheirOwners) {
+  Scenario scenario = PublicScenario("fennel");
+  scenario.cell_hosts = 114;
+  const Layout layout(scenario);
+  std::vector<Machine> machines(132);
+  for (int m = 0; m < 132; ++m) machines[m] = {"192.0.2." + std::to_string(m), 8, m % 4};
+  const Placement placement = Place(scenario, layout, machines, 0);
+
+  std::vector<int> hosts(machines.size());
+  for (const Cell& cell : layout.cells) {
+    const int owner = placement.sites[cell.matchers[0]].machine;
+    for (const NodeId host : cell.hosts) ASSERT_EQ(placement.sites[host].machine, owner);
+    hosts[owner] += static_cast<int>(cell.hosts.size());
+  }
+  EXPECT_GE(std::ranges::min(hosts), 226);
+}
+
 TEST(Placement, NamesWhatIsWrongWithAListOfMachines) {
   const auto error = [](const std::string& text) {
     return std::string(ParseMachines(Small(), text, "m.csv").status().message());

@@ -132,10 +132,16 @@ void PlaceCells(const Layout& layout, int region, const Rack& rack, std::vector<
   size_t placed = 0;
   for (const Cell& cell : layout.cells) {
     if (cell.region != region) continue;
-    int machine = rack.At(placed + cell.hosts.size() / 2, hosts);
+    const size_t size = cell.hosts.size();
+    const int owner = rack.At(placed + size / 2, hosts);
+    int machine = owner;
     for (const NodeId matcher : cell.matchers)
       sites[matcher].machine = std::exchange(machine, rack.After(machine));
-    for (const NodeId host : cell.hosts) sites[host].machine = rack.At(placed++, hosts);
+    // Hosts apart from their owner cost far more, so a cell that nearly fits stays whole.
+    const bool whole = rack.At(placed + size / 4, hosts) == rack.At(placed + size * 3 / 4, hosts);
+    for (size_t index = 0; index < size; ++index)
+      sites[cell.hosts[index]].machine = whole ? owner : rack.At(placed + index, hosts);
+    placed += size;
   }
 }
 

@@ -65,6 +65,9 @@ The measure is the mean share served in ten simulated squeezes: three of `pressu
 | two levels, one for depth and one for refusals | 80 to 82% | |
 | the higher of a proportional target and its mean over 0.7 s, and wary after a collapse (01f7163) | 83% | 95, 93 and 38% |
 
+Real processes agreed. Three alternating runs on a quiet machine (under 0.1% stolen) served 93 to 96, 80 to 85 and 48 to 54% with the integrator, and 98 to 99.5, 96 to 97 and
+56 to 60% without.
+
 The gain is largest where gateways are many: `many_cells` on 0.05 cores a machine went from 18 to 71%. What we had wrong was that a queue needs a controller with memory to settle.
 Depth is so much of the cost that a steep proportional rule takes it all within a few milliseconds of delay, and refusals need only begin where waiting longer is useless.
 

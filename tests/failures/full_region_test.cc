@@ -28,8 +28,7 @@ TEST(FullRegion, SeldomRefusesAsItFills) {
     trial.run().Finish();
     unanswered += trial.Unanswered();
   }
-  // The mean for 50 seeds is 2.3, so chance alone exceeds this limit once in a hundred builds.
-  EXPECT_LE(unanswered, 6);
+  EXPECT_LE(unanswered, 2);
 }
 
 }  // namespace

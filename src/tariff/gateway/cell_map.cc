@@ -92,11 +92,12 @@ CellMap& CellMap::Refreshed(Time now) {
   desperate_ = serving_ == 0;
   if (desperate_) serving_ = Weigh(true);
   cut_off_ = false;
-  nearest_ = Duration::max();
+  nearest_ = calm_ = Duration::max();
   for (int index = 0; index < std::ssize(regions_); ++index) {
     const Region& region = regions_[index];
     turnouts_[index] = TurnoutOf(region);
     nearest_ = std::min(nearest_, region.round_trip);
+    if (now >= strained_until_[index]) calm_ = std::min(calm_, region.round_trip);
     const bool heard = region.best != nullptr && (index == home_ || !region.best->Doubtful(now, rhythm_));
     cut_off_ = cut_off_ || (!heard && !region.cells.empty() && !snapshot_->plan().regions(index).lost());
   }
@@ -216,9 +217,6 @@ Peer* CellMap::Best(Duration time_left, Filter eligible) {
       // Both have the same hosts, so the second helps only if the first was itself at fault.
       if (partner != nullptr && !partner->Ejected(now_) && !eligible(*partner)) extra += 2 * rhythm_.patience;
       if (matcher->round_trip() >= time_left) continue;
-      // Room that comes and goes may be gone on arrival, and the trip may put the rest out of reach.
-      if (matcher->region != home_ && now_ < strained_until_[matcher->region])
-        extra += matcher->round_trip() * 3;
       const std::tuple rank(!Roomy(*matcher, time_left), matcher->round_trip() + Wait(*matcher) >= time_left,
                             Score(*matcher) + Wait(*matcher) + extra);
       if (best != nullptr && rank >= best_rank) continue;
@@ -232,9 +230,13 @@ Peer* CellMap::Best(Duration time_left, Filter eligible) {
 bool CellMap::Roomy(const Peer& matcher, Duration time_left) const {
   const wire::CellLoad& load = matcher.beat.cell();
   const float ample_ms = std::max(Millis(rhythm_.patience) / 2, kAmpleBaselines * load.baseline_ms());
+  const Duration longest_trip = time_left - matcher.lag() - FromMillis(std::min(ample_ms, 1e6F));
+  if (load.crowded() || matcher.round_trip() > longest_trip) return false;
+  // Room that comes and goes may be gone on arrival, so the trip must not put lasting room out of reach.
+  const bool gamble = now_ < strained_until_[matcher.region] && calm_ <= longest_trip &&
+                      calm_ > longest_trip - matcher.round_trip();
   // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
-  return !load.crowded() && (matcher.region == home_ || !matcher.Doubtful(now_, rhythm_)) &&
-         Millis(time_left - matcher.round_trip() - matcher.lag()) >= ample_ms;
+  return matcher.region == home_ || (!gamble && !matcher.Doubtful(now_, rhythm_));
 }
 
 bool CellMap::AnyRoom(Duration time_left, Filter eligible) const {

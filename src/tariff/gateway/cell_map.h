@@ -112,6 +112,7 @@ class CellMap {
   int home_ = 0;
   RegionSet serving_ = 0;
   Duration nearest_ = Duration::max();
+  Duration calm_ = Duration::max();  // the nearest that is not strained
   Rhythm rhythm_ = Rhythm::For({});
   // When it was last worked out.
   Time now_;

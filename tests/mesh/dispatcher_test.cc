@@ -237,6 +237,15 @@ TEST_F(Rule, ABounceTriesTheNextPeerAndComesBackAsALastResort) {
   EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "0 send 1 b", "0 send 1 a", "0 finish 1 OVER_HARD_LIMIT"));
 }
 
+TEST_F(Rule, ARequestThatRunsOutOfTimeAtItsNextPeerNamesNoHardLimit) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request();
+  Refuse(a, 1, Refused::kFinally);
+  Wait(180ms);
+  EXPECT_EQ(Sent().back(), "175 finish 1 NO_TIME");
+}
+
 TEST_F(Rule, AWarningSendsACopyAndTheFirstMayStillWin) {
   Upstream& a = AddPeer();
   AddPeer();

@@ -302,8 +302,13 @@ std::unique_ptr<OpenRequest> Dispatcher::Close(OpenRequest& request) {
 bool Dispatcher::Expire(Time now) {
   const bool any = requests_.NextDue() <= now;
   // The peers know the deadline, and need no cancel.
-  while (const OpenRequest* request = requests_.FirstDue(now))
+  while (OpenRequest* request = requests_.FirstDue(now)) {
+    // One peer was full, but the one that then took it was not.
+    if (request->reason == v1::Refusal::OVER_HARD_LIMIT &&
+        std::ranges::any_of(request->attempts, &Attempt::open))
+      request->reason = v1::Refusal::NO_TIME;
     hop_.Finish(now, *requests_.Close(request->id));
+  }
   return any;
 }
 

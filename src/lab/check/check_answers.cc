@@ -75,7 +75,13 @@ void CheckGrants(const Evidence& evidence, const std::vector<int>& rows, Finding
     const auto describe = [&] { return Describe(evidence, row); };
     const Granted& granted = sums[row];
     const double least = replies.least_work(row) + replies.least_calls(row);
-    if (granted.while_open < LeastCover(least)) findings.Offend("answers_not_covered_by_grants", describe);
+    if (granted.while_open < LeastCover(least)) {
+      const bool mistimed = granted.baseline + granted.optional >= LeastCover(least);
+      findings.Offend("answers_not_covered_by_grants", [&] {
+        return describe() +
+               (mistimed ? ": it was not open when its work ran, or the machines' clocks differ" : "");
+      });
+    }
     if (granted.baseline > replies.most_baseline_work(row) ||
         granted.optional < LeastCover(replies.least_optional_work(row))) {
       findings.Offend("optional_work_called_baseline", describe);

@@ -21,10 +21,11 @@ constexpr int kHosts = 10;
 constexpr int kCell = 2;
 
 // Two matchers of ten hosts, a link that stalls and breaks, clocks that drift, and a planner that moves the
-// allowance about. It keeps every lease, in true time.
+// allowance about. It keeps every lease, in true time. If matchers `forget`, a restarted one has only a firm
+// version until its read, so the planner may count only on what is settled, and not on all that is agreed.
 class Pair {
  public:
-  explicit Pair(uint64_t seed) : random_(Random::Mix(seed)) {
+  Pair(uint64_t seed, bool forget) : random_(Random::Mix(seed)), forget_(forget) {
     Plan();
     for (const int seat : {0, 1}) Restart(seat);
   }
@@ -32,6 +33,7 @@ class Pair {
   void Step() {
     now_ += 5ms;
     if (Chance(0.004)) Plan();
+    if (forget_ && Chance(0.02)) firm_ = versions_.size();
     if (Chance(0.002)) Restart(Below(2));
     if (Chance(0.003)) Reconnect();
     for (const int index : {0, 1}) {
@@ -104,13 +106,12 @@ class Pair {
   void Reconnect() {
     for (Seat& seat : seats_) seat.relinks = true;
   }
-  // It catches up, as far as its predecessor had come.
   void Restart(int index) {
     Seat& seat = seats_[index];
-    const size_t version = std::max<size_t>(seat.version, 1);
+    const size_t version = forget_ ? firm_ : std::max<size_t>(seat.version, 1);
     seat = {std::make_unique<Lending>(index == 0), 0, Chance(0.5) ? 0.001 : -0.001, Below(100) * 1s};
     seat.lending->Start(Clock(seat));
-    seat.lending->OnRead();
+    if (!forget_) seat.lending->OnRead();
     Adopt(seat, version);
     Reconnect();
   }
@@ -128,7 +129,11 @@ class Pair {
       seat.inbox.clear();
       lending.OnPartnerChange(now);
     }
-    if (Chance(0.02)) Adopt(seat, versions_.size());
+    if (Chance(0.02)) {
+      Adopt(seat, versions_.size());
+      lending.OnRead();
+    }
+    if (forget_ && Chance(0.1)) lending.OnFirm(Version{firm_});
     if (Chance(0.1))
       lending.SetFitness(now, {0, Below(kHosts)},
                          Chance(0.7) ? Fitness::kFit : static_cast<Fitness>(Below(2)));
@@ -142,7 +147,7 @@ class Pair {
       if (message && !seat.relinks && !partner.relinks) partner.inbox.push_back({seat.version, *message});
       if (message && !seat.relinks && partner.relinks) lending.OnPartnerChange(now);
     }
-    settled_ = std::max<size_t>(settled_, Number(lending.agreed()));
+    settled_ = std::max<size_t>(settled_, Number(forget_ ? lending.settled() : lending.agreed()));
     Feed(seat, now);
   }
 
@@ -162,19 +167,21 @@ class Pair {
   }
 
   Random random_;
+  bool forget_;
   Duration now_{};
   std::vector<SnapshotPtr> versions_;
+  size_t firm_ = 1;
   size_t settled_ = 1;
   std::array<Seat, 2> seats_;
   std::vector<Lease> leases_;
   int loans_ = 0;
 };
 
-TEST(Lending, NeverLeasesMoreThanThePlanCounts) {
+void ExpectNoExcess(bool forget) {
   int loans = 0;
   size_t settled = 0;
   for (uint64_t seed = 0; seed < 60; ++seed) {
-    Pair pair(seed);
+    Pair pair(seed, forget);
     for (int step = 0; step < 6000; ++step) {
       pair.Step();
       ASSERT_LE(pair.Leased(), pair.Counted() + 1e-6) << "seed " << seed << ", step " << step;
@@ -185,6 +192,9 @@ TEST(Lending, NeverLeasesMoreThanThePlanCounts) {
   EXPECT_GT(loans, 5000);
   EXPECT_GT(settled, 60 * 15);
 }
+
+TEST(Lending, NeverLeasesMoreThanThePlanCounts) { ExpectNoExcess(/*forget=*/false); }
+TEST(Lending, KeepsASettledVersionThoughRestartsForgetOthers) { ExpectNoExcess(/*forget=*/true); }
 
 Candidate Host(int pool, double planned, Fitness fitness) { return {pool, planned, planned, 0.9, fitness}; }
 

@@ -245,6 +245,16 @@ TEST(Overload, ExcusesRefusalsButNotLowGoodput) {
   const Verdict worse = run.Judged();
   EXPECT_THAT(worse.broken, Contains("goodput"));
   EXPECT_THAT(worse.missed, Contains("depth_back_after_overload_s"));
+
+  Event& squeeze = run.scenario.events.emplace_back();
+  squeeze.kind = Event::Kind::kSqueeze;
+  squeeze.role = Event::Role::kMachine;
+  squeeze.at = 2s;
+  squeeze.end = 7s;
+  squeeze.cores = 0.1;
+  EXPECT_THAT(run.Judged().broken, Not(Contains("goodput")));
+  squeeze.region = 1;
+  EXPECT_THAT(run.Judged().broken, Contains("goodput")) << "the other regions still owe theirs";
 }
 
 TEST_F(Doctored, WrongRankings) {

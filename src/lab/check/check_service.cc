@@ -71,6 +71,20 @@ std::optional<double> LatencyMs(const Summary& summary, double quantile) {
   return std::nullopt;
 }
 
+// Of the second's requests or of its live lanes, whichever is more.
+double PartOf(const Evidence& evidence, int region, int second) {
+  const auto& requests = evidence.summary.seconds(second).requests();
+  double own = 0;
+  double all = 0;
+  for (int pool = 0; pool < evidence.fleet.pools(); ++pool) {
+    const double lanes = evidence.outages.Capacity(pool, second) * evidence.fleet.LanesOf(pool);
+    own += evidence.fleet.RegionOf(pool) == region ? lanes : 0;
+    all += lanes;
+  }
+  return std::max(all > 0 ? own / all : 0, static_cast<double>(requests[region]) /
+                                               std::accumulate(requests.begin(), requests.end(), 0.0));
+}
+
 void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) {
   // Seconds under pressure owe less, so they are summed apart and make up for no others.
   struct Sum {
@@ -86,7 +100,8 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
       counts = second.stranded[origin] || !evidence.outages.CutOffNear(origin, (index + 1) * kSecond);
     }
     if (!counts) continue;
-    const double owed = ServedUnderPressure(evidence.scenario, index, second.baselines_that_fit);
+    const double owed = ServedUnderPressure(evidence.scenario, index, second.baselines_that_fit,
+                                            [&](int region) { return PartOf(evidence, region, index); });
     Sum& sum = owed < second.baselines_that_fit ? starved : calm;
     sum.answered += second.on_time;
     sum.owed += owed;

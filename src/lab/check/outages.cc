@@ -62,11 +62,13 @@ bool Starved(const Scenario& scenario, int region, int second) {
   });
 }
 
-double ServedUnderPressure(const Scenario& scenario, int second, double requests) {
+double ServedUnderPressure(const Scenario& scenario, int second, double requests,
+                           absl::FunctionRef<double(int region)> part_of) {
   for (const Event& event : scenario.events) {
     if (!StarvesIn(scenario, event, second)) continue;
-    requests = event.kind == Event::Kind::kSqueeze ? std::min(requests, kLeastAnswersACore * event.cores)
-                                                   : requests * (1 - event.stalls.share);
+    const double struck = requests * (event.region ? part_of(*event.region) : 1);
+    requests -= event.kind == Event::Kind::kSqueeze ? std::max(0.0, struck - kLeastAnswersACore * event.cores)
+                                                    : struck * event.stalls.share;
   }
   return requests;
 }

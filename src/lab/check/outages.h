@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "lab/check/reach.h"
 #include "lab/layout.h"
 
@@ -15,8 +16,10 @@ constexpr double kLeastAnswersACore = 1000;
 bool Starves(const Scenario& scenario, const Event& event);
 // Whether one such touches the region in the second, or ended in the second before.
 bool Starved(const Scenario& scenario, int region, int second);
-// How many of a second's `requests` must still be answered under those events.
-double ServedUnderPressure(const Scenario& scenario, int second, double requests);
+// How many of a second's `requests` must still be answered under those events. One in a region excuses only
+// that region's part of them.
+double ServedUnderPressure(const Scenario& scenario, int second, double requests,
+                           absl::FunctionRef<double(int region)> part_of);
 
 // What a scenario's faults leave of the fleet.
 class Outages {

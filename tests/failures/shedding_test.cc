@@ -66,8 +66,16 @@ class Squeeze : public ::testing::Test {
   std::map<v1::Refusal::Reason, int> reasons_;
 };
 
-TEST_F(Squeeze, AMildOneCostsDepthAndFewAnswers) {
+// Hosts hold their answers to share writes, which saves enough.
+TEST_F(Squeeze, ASlightOneCostsOnlyLatency) {
   Run(0.8);
+  const std::vector rows = Between(*trial_, 4s, 9s);
+  EXPECT_LT(ShareOf(rows, Refused), 0.001);
+  EXPECT_GT(ShareOf(rows, Deep), 0.9 * ShareOf(Between(*trial_, 2s, 3s), Deep));
+}
+
+TEST_F(Squeeze, AMildOneCostsDepthAndFewAnswers) {
+  Run(0.65);
   const std::vector rows = Between(*trial_, 4s, 9s);
   EXPECT_LT(ShareOf(rows, Refused), 0.1);
   EXPECT_LT(ShareOf(rows, Deep), 0.8 * ShareOf(Between(*trial_, 2s, 3s), Deep));

@@ -20,6 +20,8 @@ constexpr float kReserve = 0.5F;
 constexpr float kLongestCall = 0.25F;
 // Work that takes this much longer than expected is still over when an emulated lane wakes.
 constexpr float kOverrun = 1.1F;
+// In deadlines: an answer is held no nearer to when it is due.
+constexpr float kHeldAnswersLeave = 0.375F;
 
 int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
   const Compute fixed = work.pace.Fixed(ready.scorer);
@@ -43,7 +45,8 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
 Time QuietUntil(Time ends, const Workload& work, const Job& job) {
   const Time latest = job.has_baseline() ? job.due() - 2 * Rhythm::For(work.deadline).pulse
                                          : BaselineMayWaitUntil(job, work.deadline);
-  return std::max(ends, std::min(ends + FromMillis(job.Left().amount * kOverrun), latest));
+  const Time ready = ends + FromMillis(job.Left().amount * kOverrun);
+  return std::max(ends, std::min(AnswerMayWaitUntil(ready, job, work.deadline), latest));
 }
 
 // Returns `now` if it has started a call, and otherwise when to try again.
@@ -112,6 +115,14 @@ Time BaselineMayWaitUntil(const Job& job, Duration deadline) {
   // With less time it came from afar or is a retry, and someone may be about to give up on it.
   const bool young = job.due() - job.arrived() >= deadline * 3 / 5;
   return job.arrived() + (young ? Rhythm::For(deadline).pulse : Duration::zero());
+}
+
+Time AnswerMayWaitUntil(Time ready, const Job& job, Duration deadline) {
+  if (!job.hold_after() || ready - job.arrived() < *job.hold_after()) return ready;
+  const Time baseline_by = BaselineMayWaitUntil(job, deadline);
+  // Will it be the request's first answer?
+  const bool first = !job.answered() && (ready <= baseline_by || job.done());
+  return std::max(ready, first ? baseline_by : job.due() - FromMillis(Millis(deadline) * kHeldAnswersLeave));
 }
 
 Time StartCalls(Time now, const Workload& work) {

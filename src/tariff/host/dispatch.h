@@ -28,5 +28,7 @@ Time StartSharedCalls(Time now, const Workload& work);
 // Until then a request's baseline need not be sent: its final answer may be ready by then, or another answer
 // whose write it can share.
 Time BaselineMayWaitUntil(const Job& job, Duration deadline);
+// The same for a final answer that is `ready` then, if the matcher lets it wait.
+Time AnswerMayWaitUntil(Time ready, const Job& job, Duration deadline);
 
 }  // namespace tariff

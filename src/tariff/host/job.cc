@@ -39,6 +39,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   for (int scorer = 0; work.study().measure() && scorer < catalog().scorer_count(); ++scorer) {
     first_pace_.push_back(pace.Of(scorer));
   }
+  if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
   Refresh();
 }

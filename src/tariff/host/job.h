@@ -41,6 +41,7 @@ class Job {
   Time due() const { return due_; }
   void Arrive(Time now) { arrived_ = now; }
   Time arrived() const { return arrived_; }
+  std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
   const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
 
@@ -95,6 +96,7 @@ class Job {
   Origin origin_;
   Time arrived_;
   Time due_;
+  std::optional<Duration> hold_after_;
   SnapshotPtr snapshot_;
   // For a request that is to be judged: the catalog with the judge's stage as a last depth.
   std::unique_ptr<const Catalog> with_judge_;

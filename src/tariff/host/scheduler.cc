@@ -172,8 +172,9 @@ void Scheduler::Retire(Time now) {
 void Scheduler::Leave(Time now, Leaving leaving) {
   lanes_.Interrupt(now, *leaving.job);
   jobs_.erase(std::ranges::find(jobs_, leaving.job));
+  const bool answer = !leaving.refusal && leaving.malformed.empty();
+  send_at_ = std::min(send_at_, answer ? AnswerMayWaitUntil(now, *leaving.job, deadline_) : now);
   leaving_.push_back(std::move(leaving));
-  send_at_ = std::min(send_at_, now);
 }
 
 void Scheduler::Send(Time now) {

@@ -148,6 +148,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
   work.clear_fixed_depth();
   if (match.fixed) work.set_fixed_depth(match.depth);
+  work.clear_hold_after_us();
+  if (const auto after = holding_.After(dispatcher_.deadline())) work.set_hold_after_us(after->count());
   mesh_.SendCopy(host, order.message);
   mesh_.BeatAlong(now, host);
   return work.may_bounce();
@@ -199,6 +201,7 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   if (order == nullptr) return;
   if (reply.has_answer()) {
     answered_at_ = now;
+    if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
     books_.OnAnswer(now, *order, reply);
   }
   reply.clear_load();

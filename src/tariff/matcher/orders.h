@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "tariff/matcher/answer_holding.h"
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/roster.h"
@@ -88,6 +89,7 @@ class Orders final : private Dispatcher::Hop {
   int surveyed_hosts_ = 0;
   Time answered_at_ = kLongAgo;
   Lag input_lag_;
+  AnswerHolding holding_;
   Time pulse_at_ = kNever;
 };
 

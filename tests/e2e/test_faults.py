@@ -1,6 +1,8 @@
 """The promises, on real processes with real signals and dropped packets. The checker judges each run."""
 
 import json
+import platform
+import re
 
 import pytest
 
@@ -65,6 +67,20 @@ def judge(folder, events="", flags=(), rate=250, duration_s=20, top=""):
 @pytest.mark.parametrize("name", FAULTS)
 def test_promises_hold(tmp_path, name):
     assert judge(tmp_path, FAULTS[name])["broken"] == []
+
+
+@pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (6, 15),
+                    reason="a socket can choose its least retransmission timeout only from Linux 6.15")
+def test_a_region_whose_routers_lose_packets_still_serves(tmp_path):
+    run = play(tmp_path, """
+        seed = 11
+        duration_s = 12
+        warmup_s = 2
+        regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }
+        events = [{ at_s = 2, for_s = 8, do = "isolate", role = "router", from = "everyone", loss = 0.05 }]
+        """)
+    # Of the 4,000 requests meanwhile, TCP's usual timeout costs over 1,000.
+    assert json.loads(lab("check", run / "scenario.toml", run).stdout)["refused"] < 100
 
 
 def test_overload_is_refused_only_after_depth_is_gone(tmp_path):

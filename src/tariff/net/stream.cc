@@ -14,6 +14,10 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr std::string_view kReno = "reno";
+// TCP_RTO_MIN_US of Linux 6.15, which Debian's headers lack.
+constexpr int kTcpRtoMinUs = 45;
+// Just above a delayed acknowledgement. Less would cost packets: see journal/packet-loss.md.
+constexpr int kLeastRetransmitUs = 44'000;
 constexpr uint32_t kInput = EPOLLIN | EPOLLRDHUP;
 constexpr size_t kReadBytes = 64 << 10;
 constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
@@ -165,6 +169,9 @@ class TcpStream final : public Stream {
     // BBR paces a link at the rate that it has seen, and all but stops it every ten seconds. On a long link
     // either costs a request a round trip. Reno does neither, and any user may choose it.
     setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
+    // A packet that is lost twice otherwise holds up its link for 200 ms, which is more than a request has.
+    SetSocketOption(number, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmitUs);
+    SetSocketOption(number, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
     // Callers' connections have no beats, and one whose machine died must not be kept for ever.
     SetSocketOption(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);

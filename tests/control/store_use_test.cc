@@ -134,6 +134,23 @@ TEST_F(LoneCoordinator, ProbesOnlyWhereNobodyWillVouchForTheAnswer) {
   EXPECT_EQ(probes_, 1);
 }
 
+TEST_F(LoneCoordinator, KeepsAskingWhileReadsHang) {
+  coordinator_->Start(now_);
+  FinishRead(At(4));
+  ConnectMatcher();
+  const Time until = now_ + std::chrono::seconds(2);
+  Time asked_at = now_;
+  while (now_ < until) {
+    const size_t before = reads_.size();
+    wire::Message message;
+    message.mutable_read_request();
+    coordinator_->OnMessage(now_, kLink, std::move(message));
+    Tick();
+    if (reads_.size() > before) asked_at = now_;
+    ASSERT_LE(now_ - asked_at, FromMillis(500));
+  }
+}
+
 TEST_F(LoneCoordinator, AcknowledgesAChangeOnlyOnceItIsStored) {
   coordinator_->Start(now_);
   FinishRead(At(4));

@@ -12,9 +12,10 @@ using std::chrono_literals::operator""ms;
 
 constexpr Duration kProbePeriod = 500ms;
 constexpr Duration kUnreachableAfter = 1500ms;
-// Reads overlap, so that one that hangs holds up no other.
+// Reads overlap, so that one that hangs holds up no other. Each that does spaces the next this much further,
+// or all would hang together and none see the store return.
 constexpr Duration kReadSpacing = 100ms;
-constexpr int kMaxReads = 4;
+constexpr int kMaxReads = 8;
 constexpr size_t kMaxWaiting = 1 << 16;
 
 }  // namespace
@@ -34,7 +35,7 @@ void StoreLink::Read(Time now, Reader done) {
 
 void StoreLink::Tick(Time now) {
   const Duration since = now - read_at_;
-  const bool wanted = !waiting_.empty() && (reading_ == 0 || since >= kReadSpacing);
+  const bool wanted = !waiting_.empty() && since >= reading_ * kReadSpacing;
   if (reading_ < kMaxReads && (wanted || since >= kProbePeriod)) StartRead(now);
 }
 

@@ -166,6 +166,18 @@ TEST(DividedBudget, ACutStopsDepthAndBindsBaselinesAtOnce) {
   }
 }
 
+// Work that the owner hands back goes to the standby, which must not renew the silent hosts' leases with it.
+TEST(DividedBudget, GoodputHoldsThoughHalfOfTheHostsFailEverySecond) {
+  std::string events;
+  for (int turn = 0; turn < 20; ++turn) {
+    events += "{ at_s = " + std::to_string(2 + turn) + ", pick = " + std::to_string(turn) +
+              R"(, for_s = 0.5, fraction = 0.5, do = "pause" },)";
+  }
+  Trial trial(Script(22s, "regions.east = { hosts = { gen2 = 8 }, budget = 0.2, rate = 570 }", events));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Figure("goodput"), 0.95);
+}
+
 // Silences of about the time that lending takes, so that hosts return at every stage of it.
 TEST(DividedBudget, HoldsInEveryWindowWhileFullHostsComeAndGo) {
   std::string events;

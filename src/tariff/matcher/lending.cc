@@ -28,6 +28,10 @@ bool AreAmounts(const google::protobuf::RepeatedField<double>& amounts, size_t c
          std::ranges::all_of(amounts, [](double amount) { return std::isfinite(amount) && amount >= 0; });
 }
 
+Fitness FitnessIn(const wire::Shares& message, size_t host) {
+  return static_cast<Fitness>(std::clamp<int>(message.fitness()[host], 0, 2));
+}
+
 // The echo is a reading of this matcher's own clock.
 Time PromiseIn(Time now, const wire::Shares& message) {
   const Duration length = std::clamp(Duration(message.promise_us()), {}, LongestLease(kWindow));
@@ -42,6 +46,7 @@ void Lending::Regroup(const Snapshot& snapshot, std::optional<int> cell) {
   const std::vector<Host> old_hosts = std::exchange(hosts_, {});
   const std::vector<std::string> old_classes = std::exchange(classes_, {});
   const std::vector<size_t> old_firsts = std::exchange(firsts_, {});
+  suspects_.clear();
   uint64_t layout = 1;
   for (int pool = 0; cell && pool < snapshot.policy().cells(*cell).pools_size(); ++pool) {
     const wire::Policy::Pool& stated = snapshot.policy().cells(*cell).pools(pool);
@@ -108,8 +113,9 @@ void Lending::SetShares(Time now, const std::vector<double>& shares) {
 
 void Lending::SetFitness(Time now, Place place, Fitness fitness) {
   Host& host = At(place);
-  if (std::exchange(host.fitness, fitness) != fitness && divided_)
-    update_at_ = std::min(update_at_, now + kMovingPeriod);
+  if (std::exchange(host.fitness, fitness) == fitness || !divided_) return;
+  update_at_ = std::min(update_at_, now + kMovingPeriod);
+  if (owner_ && fitness == Fitness::kOut) speak_at_ = update_at_ = now;
 }
 
 void Lending::OnWork(Time now, Place place) {
@@ -138,7 +144,7 @@ void Lending::OnPartnerChange(Time now) {
 
 void Lending::OnPartnerMessage(Time now, const wire::Shares& message) {
   if (message.layout() != layout_ || !AreAmounts(message.shares(), hosts_.size()) ||
-      (owner_ && (!AreAmounts(message.held(), hosts_.size()) || message.fitness().size() != hosts_.size()))) {
+      message.fitness().size() != hosts_.size() || (owner_ && !AreAmounts(message.held(), hosts_.size()))) {
     return;
   }
   if (!owner_) speak_at_ = now;
@@ -159,6 +165,12 @@ void Lending::OnOwnerMessage(Time now, const wire::Shares& message) {
   std::vector<double> shares(message.shares().begin(), message.shares().end());
   FitToPlan(planned_, shares);
   SetShares(now, shares);
+  for (size_t index = 0; index < hosts_.size(); ++index) {
+    Host& host = hosts_[index];
+    const Fitness before = std::exchange(host.partner_fitness, FitnessIn(message, index));
+    if (divided_ && before != Fitness::kOut && host.partner_fitness == Fitness::kOut)
+      suspects_.push_back(PlaceOf(index));
+  }
 }
 
 void Lending::OnStandbyMessage(Time now, const wire::Shares& message) {
@@ -171,7 +183,7 @@ void Lending::OnStandbyMessage(Time now, const wire::Shares& message) {
   for (int index = 0; Host & host : hosts_) {
     host.standby_held =
         std::max(message.held(index), message.echo_us() >= changed_us_ ? host.ordered : host.standby_held);
-    host.standby_fitness = static_cast<Fitness>(std::clamp<int>(message.fitness()[index++], 0, 2));
+    host.partner_fitness = FitnessIn(message, index++);
   }
   const Version cleared = std::min(trail_.At(now), standby_trail_);
   if (cleared < regrouped_ || Room(now) <= -kRounding) return;
@@ -191,7 +203,7 @@ std::vector<double> Lending::Wanted(Time now) {
   candidates.reserve(hosts_.size());
   for (Host& host : hosts_) {
     Fitness fitness = host.fitness;
-    if (standby_feeds_) fitness = feeds ? std::max(fitness, host.standby_fitness) : host.standby_fitness;
+    if (standby_feeds_) fitness = feeds ? std::max(fitness, host.partner_fitness) : host.partner_fitness;
     if (fitness == Fitness::kOut && host.leases.paid_at() != kLongAgo) host.out_at = now;
     candidates.push_back({host.pool, planned_[candidates.size()], host.leases.share(), host.most, fitness,
                           now < host.out_at + kProbation, now < host.leases.paid_at()});
@@ -261,8 +273,7 @@ std::vector<Lending::Place> Lending::Update(Time now) {
   if (divided_ && bound(now)) update_at_ = std::min(update_at_, bound_until_);
   std::vector<Place> changed;
   for (size_t index = 0; index < hosts_.size(); ++index) {
-    if (std::exchange(hosts_[index].changed, false))
-      changed.emplace_back(hosts_[index].pool, index - firsts_[hosts_[index].pool]);
+    if (std::exchange(hosts_[index].changed, false)) changed.push_back(PlaceOf(index));
   }
   return changed;
 }
@@ -281,9 +292,9 @@ std::optional<wire::Shares> Lending::TakeMessage(Time now) {
   message.set_layout(layout_);
   for (Host& host : hosts_) {
     message.add_shares(host.leases.share());
+    message.mutable_fitness()->push_back(static_cast<char>(host.fitness));
     if (!owner_) {
       message.add_held(host.leases.Held(now));
-      message.mutable_fitness()->push_back(static_cast<char>(host.fitness));
     } else {
       host.standby_held = std::max(host.standby_held, host.leases.share());
       if (std::exchange(host.ordered, host.leases.share()) != host.leases.share()) changed_us_ = sent_us_;

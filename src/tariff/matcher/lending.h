@@ -36,6 +36,8 @@ class Lending {
   // Messages come from another link to the partner from now on.
   void OnPartnerChange(Time now);
   void OnPartnerMessage(Time now, const wire::Shares& message);
+  // The hosts that the owner has just found to be out. Work from the standby would renew their leases.
+  std::vector<Place> TakeSuspects() { return std::exchange(suspects_, {}); }
   // No lease may be given after this time, or after any call above, until Update has been called.
   Time NextUpdate() const { return update_at_; }
   // Returns the hosts whose terms have changed. They must be told before they get another lease.
@@ -74,13 +76,14 @@ class Lending {
     // The share that the standby was last sent.
     double ordered = 0;
     Fitness fitness = Fitness::kOut;
-    Fitness standby_fitness = Fitness::kOut;
+    Fitness partner_fitness = Fitness::kOut;
     Time out_at = kLongAgo;
     bool changed = true;
   };
 
   Host& At(Place place) { return hosts_[firsts_[place.first] + place.second]; }
   const Host& At(Place place) const { return hosts_[firsts_[place.first] + place.second]; }
+  Place PlaceOf(size_t index) const { return {hosts_[index].pool, index - firsts_[hosts_[index].pool]}; }
   Time PredecessorEnds() const { return started_at_ + WithDrift(longest_lease_); }
   void Regroup(const Snapshot& snapshot, std::optional<int> cell);
   std::vector<double> Shares() const;
@@ -105,6 +108,7 @@ class Lending {
   Duration longest_lease_{};
   std::vector<Host> hosts_;
   std::vector<double> planned_;  // by host
+  std::vector<Place> suspects_;
   // By pool.
   std::vector<std::string> classes_;
   std::vector<size_t> firsts_;

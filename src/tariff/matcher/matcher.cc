@@ -94,6 +94,7 @@ class Matcher final : public RouterRole {
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void OnClaim(Time now, const Peer& host, wire::Message&& message);
   void OnPartnerBeat(Time now, const Peer& partner);
+  void OnShares(Time now, const wire::Shares& shares);
   void Trust(Time now);
   void Announce(Time now);
   void SendReport(Time now);
@@ -270,7 +271,7 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
 }
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
-  if (message.has_shares() && &peer == partner_) roster_.lending().OnPartnerMessage(now, message.shares());
+  if (message.has_shares() && &peer == partner_) OnShares(now, message.shares());
   if (now >= roster_.lending().NextUpdate()) Lend(now);
   const bool from_host = peer.Is(wire::Hello::HOST);
   if (from_host && peer.hello.unnumbered()) return OnClaim(now, peer, std::move(message));
@@ -309,6 +310,13 @@ void Matcher::OnClaim(Time now, const Peer& host, wire::Message&& message) {
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
   const bool fresh = partner.clock.waited() < kBeatPeriod;
   if (!trusted_ && fresh && partner.beat.trusted() && partner.version <= version()) Trust(now);
+}
+
+void Matcher::OnShares(Time now, const wire::Shares& shares) {
+  roster_.lending().OnPartnerMessage(now, shares);
+  for (const Lending::Place& place : roster_.lending().TakeSuspects()) {
+    if (Peer* host = roster_.HostAt(place)) orders_.dispatcher().Eject(now, *host);
+  }
 }
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {

@@ -33,6 +33,8 @@ class Roster {
   void Refresh(Time now, const Peer& peer);
 
   Peer& HostOf(const Match& match) { return *pools_[match.pool].hosts[match.host].peer; }
+  // Null if it has no link.
+  Peer* HostAt(Lending::Place place) { return At(place).peer; }
   // Counts work against a host from the moment that it is picked.
   void Charge(Time now, const Match& match, uint64_t ticket);
   // The lease that the host gets when it asks for this long, or zero.

@@ -58,6 +58,8 @@ class Dispatcher {
   // Comes with every message, after the peer's clock has observed it. `read` counts the requests that it has
   // read, and `transit` is how long the message and its cause lay unread further down.
   void OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit = {});
+  // Until it answers a probe, and has read all that it was sent.
+  void Eject(Time now, Upstream& peer);
   // Ejects a host that has failed or been late, for longer each time, as long as half remain.
   void OnFailure(Time now, Upstream& peer);
 
@@ -117,7 +119,6 @@ class Dispatcher {
   void MoveOn(Time now, OpenRequest& request);
   // Asks those that have been quiet for a sign of life.
   void Probe(Time now, int zone);
-  void Eject(Time now, Upstream& peer);
   void Review(Time now);
   void Survey(Time now);
 

@@ -13,9 +13,11 @@ std::filesystem::path Scratch() {
 }
 
 void LedgerMapped(benchmark::State& state) {
-  const auto writer = LedgerWriter::Open(Scratch(), 64 << 20);
+  auto writer = LedgerWriter::Open(Scratch(), 64 << 20);
   if (!writer.ok()) return state.SkipWithError("cannot open a ledger");
-  while (state.KeepRunning()) (*writer)->OnGrant({});
+  // Time moves on, so that a writer which has outrun the disk tries again.
+  for (Time now; state.KeepRunning(); now += std::chrono::minutes(1)) (*writer)->OnGrant({.start = now});
+  writer->reset();
   std::filesystem::remove_all(Scratch());
 }
 BENCHMARK(LedgerMapped);

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -66,7 +67,15 @@ bool CountUp(const std::vector<uint64_t>& ids) {
 
 class LedgerFileTest : public testing::Test {
  protected:
-  ~LedgerFileTest() override { fs::remove_all(folder_); }
+  ~LedgerFileTest() override {
+    ledger_format::RemoveRecent(folder_);
+    fs::remove_all(folder_);
+  }
+
+  void AwaitSaved(uint64_t segment) const {
+    while (!fs::exists(ledger_format::SegmentPath(folder_, segment)))
+      std::this_thread::sleep_for(FromMillis(1));
+  }
 
   // GoogleTest's forked death tests keep this name.
   fs::path folder_ = testing::TempDir() + "ledger" + std::to_string(getpid());
@@ -141,13 +150,39 @@ TEST_F(LedgerFileTest, SamplesCuts) {
 
 TEST_F(LedgerFileTest, CarriesOnWhenTheDiskFailsAndResumes) {
   const auto writer = *LedgerWriter::Open(folder_, kRoomy);
+  AwaitSaved(1);
   fs::create_directory(folder_ / "next");
-  WriteGrants(*writer, 10'000);
+  WriteGrants(*writer, 300'000);
   fs::remove(folder_ / "next");
-  writer->OnGrant({12'345, kNow + std::chrono::minutes(1), Duration(1), false});
+  if (fs::exists(ledger_format::RecentPath(folder_))) AwaitSaved(8);
+  writer->OnGrant({1'234'567, kNow + std::chrono::minutes(1), Duration(1), false});
   ASSERT_TRUE(reader_.ReadNew(read_).ok());
-  EXPECT_LT(read_.ids.size(), 10'000U);
-  EXPECT_EQ(read_.ids.back(), 12'345U);
+  EXPECT_LT(read_.ids.size(), 300'000U);
+  EXPECT_EQ(read_.ids.back(), 1'234'567U);
+}
+
+TEST_F(LedgerFileTest, NeverWaitsForAStalledDisk) {
+  auto writer = *LedgerWriter::Open(folder_, kRoomy);
+  if (!fs::exists(ledger_format::RecentPath(folder_))) GTEST_SKIP() << "the folder is not on a disk";
+  AwaitSaved(1);
+  // Whoever opens a file waits for the end of its lease.
+  std::ofstream(folder_ / "next").close();
+  const auto handler = signal(SIGIO, SIG_IGN);
+  Descriptor stall(open((folder_ / "next").c_str(), O_RDONLY));
+  ASSERT_EQ(fcntl(stall.get(), F_SETLEASE, F_RDLCK), 0);
+  WriteGrants(*writer, 100'000);
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_EQ(read_.ids.size(), 100'000U);
+  EXPECT_EQ(ledger_format::ListSegments(folder_)->size(), 1U);
+
+  stall = Descriptor();
+  signal(SIGIO, handler);
+  const fs::path memory = fs::read_symlink(ledger_format::RecentPath(folder_));
+  writer.reset();
+  EXPECT_FALSE(fs::exists(memory));
+  Transcript saved;
+  ASSERT_TRUE(LedgerReader(folder_).ReadNew(saved).ok());
+  EXPECT_EQ(saved.ids, read_.ids);
 }
 
 TEST_F(LedgerFileTest, RefusesASecondWriter) {

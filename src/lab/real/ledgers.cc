@@ -81,6 +81,7 @@ absl::Status CollectLedgers(const Fleet& fleet, const Faults& faults, Time zero,
     NotingLedger ledger(sink, HostOf(node), zero + launch.placement.sites[id].surroundings.clock_offset,
                         hosts[id]);
     status.Update(LedgerReader(launch.Ledger(id)).ReadNew(ledger));
+    ledger_format::RemoveRecent(launch.Ledger(id));
     std::error_code ignored;
     std::filesystem::remove_all(launch.Ledger(id), ignored);
   }

@@ -1,11 +1,16 @@
 #include "tariff/node/host/ledger_format.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
+#include <optional>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
@@ -15,6 +20,21 @@ namespace tariff::ledger_format {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr const char* kMemory = "/dev/shm";
+constexpr const char* kRecentPrefix = "tariff-ledger-";
+constexpr uint64_t kLeastFreeMemory = 64 * kSegmentBytes;
+
+// Anyone can make a folder in shared memory, so only this user's own is written to or removed.
+std::optional<fs::path> OwnRecent(const fs::path& folder) {
+  std::error_code error;
+  fs::path recent = fs::read_symlink(RecentPath(folder), error);
+  struct stat found {};
+  if (error || recent.parent_path() != kMemory || !recent.filename().string().starts_with(kRecentPrefix) ||
+      lstat(recent.c_str(), &found) != 0 || !S_ISDIR(found.st_mode) || found.st_uid != geteuid())
+    return std::nullopt;
+  return recent;
+}
 
 absl::StatusOr<Segment> Map(int file, int protection, const fs::path& path) {
   void* bytes = mmap(nullptr, kSegmentBytes, protection, MAP_SHARED, file, 0);
@@ -28,6 +48,31 @@ void Unmap::operator()(std::byte* bytes) const { munmap(bytes, kSegmentBytes); }
 
 fs::path SegmentPath(const fs::path& folder, uint64_t number) {
   return folder / absl::StrFormat("%08d.ledger", number);
+}
+
+fs::path RecentPath(const fs::path& folder) { return folder / "recent"; }
+
+fs::path ClaimRecent(const fs::path& folder) {
+  if (std::optional<fs::path> recent = OwnRecent(folder)) return *std::move(recent);
+  unlink(RecentPath(folder).c_str());
+  struct statfs system {};
+  if (statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC) return folder;
+  if (statfs(kMemory, &system) != 0 || system.f_bavail * system.f_bsize < kLeastFreeMemory) return folder;
+  std::string recent = absl::StrFormat("%s/%sXXXXXX", kMemory, kRecentPrefix);
+  if (mkdtemp(recent.data()) == nullptr) return folder;
+  // Whoever may read the folder may read these.
+  struct stat found {};
+  if (stat(folder.c_str(), &found) == 0 && chmod(recent.c_str(), (found.st_mode & 0055) | 0700) == 0 &&
+      symlink(recent.c_str(), RecentPath(folder).c_str()) == 0)
+    return recent;
+  rmdir(recent.c_str());
+  return folder;
+}
+
+void RemoveRecent(const fs::path& folder) {
+  std::error_code ignored;
+  if (const std::optional<fs::path> recent = OwnRecent(folder)) fs::remove_all(*recent, ignored);
+  unlink(RecentPath(folder).c_str());
 }
 
 absl::StatusOr<std::vector<uint64_t>> ListSegments(const fs::path& folder) {
@@ -74,6 +119,18 @@ absl::StatusOr<Segment> OpenSegment(const fs::path& path) {
   if (lseek(file.get(), 0, SEEK_END) != kSegmentBytes)
     return absl::DataLossError(path.string() + " has the wrong size");
   return Map(file.get(), PROT_READ, path);
+}
+
+Frame LoadFrame(const Segment& segment, size_t at) {
+  return std::atomic_ref(*reinterpret_cast<Frame*>(segment.get() + at)).load(std::memory_order_acquire);
+}
+
+size_t StoreRecord(const Segment& segment, size_t at, Kind kind, std::span<const std::byte> body) {
+  std::byte* record = segment.get() + at;
+  std::memcpy(record + sizeof(Frame), body.data(), body.size());
+  std::atomic_ref(*reinterpret_cast<Frame*>(record))
+      .store({kind, static_cast<uint32_t>(body.size())}, std::memory_order_release);
+  return at + sizeof(Frame) + body.size();
 }
 
 }  // namespace tariff::ledger_format

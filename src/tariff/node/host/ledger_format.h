@@ -3,12 +3,15 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
 
 // A ledger is a folder of numbered segments. A segment is a Header and then records, in the machine's byte
 // order. A record is a Frame and a body; the Frame is stored last, so a record is either whole or absent.
+// Its newest segments are in a folder in shared memory, which the link `recent` names, and count before their
+// copies.
 namespace tariff::ledger_format {
 
 inline constexpr uint64_t kMagic = 0x52'45'47'44'45'4C'46'54;  // "TFLEDGER"
@@ -72,11 +75,20 @@ struct Unmap {
 using Segment = std::unique_ptr<std::byte, Unmap>;
 
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t number);
+std::filesystem::path RecentPath(const std::filesystem::path& folder);
+// The folder in memory that an earlier process left, or a new one. Where memory is not needed or not to be
+// had, `folder` itself.
+std::filesystem::path ClaimRecent(const std::filesystem::path& folder);
+void RemoveRecent(const std::filesystem::path& folder);
 // In rising order.
 absl::StatusOr<std::vector<uint64_t>> ListSegments(const std::filesystem::path& folder);
 // The segment gets its name only once it has its header and all its disk space.
 absl::StatusOr<Segment> CreateSegment(const std::filesystem::path& path, const Header& header);
 // For reading. Checks the size and the header.
 absl::StatusOr<Segment> OpenSegment(const std::filesystem::path& path);
+
+Frame LoadFrame(const Segment& segment, size_t at);
+// Returns where the record ends.
+size_t StoreRecord(const Segment& segment, size_t at, Kind kind, std::span<const std::byte> body);
 
 }  // namespace tariff::ledger_format

@@ -1,6 +1,6 @@
 #include "tariff/node/host/ledger_reader.h"
 
-#include <atomic>
+#include <algorithm>
 #include <cstring>
 
 #include "absl/strings/str_format.h"
@@ -64,8 +64,13 @@ bool Replay(Kind kind, Bytes bytes, Ledger& ledger) {
 
 absl::Status LedgerReader::ReadNew(Ledger& ledger, const std::function<void()>& on_start) {
   // Listed before any is read: a segment that has a successor by now gets no more records.
-  const auto numbers = format::ListSegments(folder_);
+  // A segment leaves memory only after its copy is whole, so memory is looked at first.
+  const auto recent = format::ListSegments(format::RecentPath(folder_));
+  auto numbers = format::ListSegments(folder_);
   if (!numbers.ok()) return absl::IsNotFound(numbers.status()) ? absl::OkStatus() : numbers.status();
+  if (recent.ok()) numbers->insert(numbers->end(), recent->begin(), recent->end());
+  std::ranges::sort(*numbers);
+  numbers->erase(std::unique(numbers->begin(), numbers->end()), numbers->end());
   for (const uint64_t number : *numbers) {
     if (number < number_) continue;
     if (number > number_) {
@@ -85,7 +90,9 @@ absl::Status LedgerReader::ReadNew(Ledger& ledger, const std::function<void()>& 
 
 absl::Status LedgerReader::ReadSegment(Ledger& ledger, const std::function<void()>& on_start) {
   const std::filesystem::path path = format::SegmentPath(folder_, number_);
-  const absl::StatusOr<format::Segment> segment = format::OpenSegment(path);
+  absl::StatusOr<format::Segment> segment =
+      format::OpenSegment(format::SegmentPath(format::RecentPath(folder_), number_));
+  if (absl::IsNotFound(segment.status())) segment = format::OpenSegment(path);
   if (!segment.ok()) return segment.status();
   const Bytes whole(segment->get(), format::kSegmentBytes);
   if (offset_ == 0) {
@@ -95,8 +102,7 @@ absl::Status LedgerReader::ReadSegment(Ledger& ledger, const std::function<void(
     offset_ = sizeof header;
   }
   while (offset_ < whole.size()) {
-    const Frame frame =
-        std::atomic_ref(*reinterpret_cast<Frame*>(segment->get() + offset_)).load(std::memory_order_acquire);
+    const Frame frame = format::LoadFrame(*segment, offset_);
     if (frame.kind == Kind::kNothing) break;
     const Bytes rest = whole.subspan(offset_ + sizeof frame);
     if (frame.body_bytes > rest.size() || frame.body_bytes % sizeof frame != 0 ||

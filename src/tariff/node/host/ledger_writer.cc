@@ -5,8 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <atomic>
-#include <cstring>
+#include <algorithm>
 
 namespace tariff {
 namespace {
@@ -16,6 +15,8 @@ using format::Frame;
 using format::Kind;
 
 constexpr Duration kRetryAfter = std::chrono::seconds(10);
+// Segments that may wait in memory for the disk: 8 MB.
+constexpr uint64_t kMostUnsaved = 32;
 constexpr Duration kCutBurst = std::chrono::seconds(4);
 
 template <class Body>
@@ -32,25 +33,23 @@ absl::StatusOr<std::unique_ptr<LedgerWriter>> LedgerWriter::Open(const std::file
   const int lock = error ? -1 : open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (lock < 0)
     return absl::ErrnoToStatus(error ? error.value() : errno, "cannot keep a ledger in " + folder.string());
-  std::unique_ptr<LedgerWriter> writer(
-      new LedgerWriter(folder, lock, std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2)));
+  std::unique_ptr<LedgerWriter> writer(new LedgerWriter(Descriptor(lock)));
   if (flock(lock, LOCK_EX | LOCK_NB) != 0) {
     return absl::FailedPreconditionError("another host keeps its ledger in " + folder.string());
   }
-  const auto numbers = format::ListSegments(folder);
-  if (!numbers.ok()) return numbers.status();
-  if (!numbers->empty()) {
-    writer->oldest_ = numbers->front();
-    writer->newest_ = numbers->back();
-  }
+  if (access(folder.c_str(), W_OK) != 0)
+    return absl::ErrnoToStatus(errno, "cannot keep a ledger in " + folder.string());
+  writer->recent_ = format::ClaimRecent(folder);
+  const auto saved = format::ListSegments(folder);
+  const auto recent = format::ListSegments(writer->recent_);
+  if (!saved.ok() || !recent.ok()) return (saved.ok() ? recent : saved).status();
+  writer->newest_ = std::max(saved->empty() ? 0 : saved->back(), recent->empty() ? 0 : recent->back());
+  const uint64_t first = recent->empty() || writer->recent_ == folder ? writer->newest_ + 1 : recent->front();
+  writer->saver_.emplace(folder, writer->recent_, saved->empty() ? first : saved->front(), first,
+                         std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2));
   if (absl::Status status = writer->NextSegment(true); !status.ok()) return status;
   return writer;
 }
-
-LedgerWriter::LedgerWriter(std::filesystem::path folder, int lock, uint64_t most_segments)
-    : folder_(std::move(folder)), lock_(lock), most_segments_(most_segments) {}
-
-LedgerWriter::~LedgerWriter() { close(lock_); }
 
 void LedgerWriter::OnGrant(const Grant& grant) {
   const format::GrantBody body{grant.request_id, Stamp(grant.start), grant.duration.count(), grant.optional};
@@ -88,7 +87,7 @@ void LedgerWriter::OnCut(Time now, std::span<const Compute> rooms, std::span<con
 }
 
 void LedgerWriter::Collect(MetricSink& sink) const {
-  sink.Counter("tariff_host_ledger_lost_total", "Ledger records dropped because the disk failed",
+  sink.Counter("tariff_host_ledger_lost_total", "Ledger records dropped because the disk failed or stalled",
                static_cast<double>(lost_));
 }
 
@@ -105,22 +104,18 @@ void LedgerWriter::Append(Time now, Kind kind, std::span<const std::byte> body) 
       return;
     }
   }
-  std::byte* record = segment_.get() + used_;
-  std::memcpy(record + sizeof(Frame), body.data(), body.size());
-  std::atomic_ref(*reinterpret_cast<Frame*>(record))
-      .store({kind, static_cast<uint32_t>(body.size())}, std::memory_order_release);
-  used_ += sizeof(Frame) + body.size();
+  used_ = format::StoreRecord(segment_, used_, kind, body);
 }
 
 absl::Status LedgerWriter::NextSegment(bool starts_process) {
-  for (; newest_ + 1 - oldest_ >= most_segments_; ++oldest_)
-    unlink(format::SegmentPath(folder_, oldest_).c_str());
+  if (!starts_process && newest_ + 1 - saver_->unsaved() >= kMostUnsaved)
+    return absl::UnavailableError("the disk does not keep up");
   auto segment =
-      format::CreateSegment(format::SegmentPath(folder_, newest_ + 1), {.starts_process = starts_process});
+      format::CreateSegment(format::SegmentPath(recent_, newest_ + 1), {.starts_process = starts_process});
   if (!segment.ok()) return segment.status();
   segment_ = *std::move(segment);
   used_ = sizeof(format::Header);
-  ++newest_;
+  saver_->OnNewSegment(++newest_);
   return absl::OkStatus();
 }
 

@@ -2,17 +2,19 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "tariff/disk/descriptor.h"
 #include "tariff/host/ledger.h"
 #include "tariff/mesh/role.h"
-#include "tariff/node/host/ledger_format.h"
+#include "tariff/node/host/ledger_saver.h"
 
 namespace tariff {
 
-// Keeps a host's ledger in memory-mapped files. A record costs no system call, and outlives the process
-// however that ends, though not a power cut. Times are CLOCK_MONOTONIC's. Trouble with the disk costs
-// records, never answers.
+// Keeps a host's ledger in files in shared memory, from where a LedgerSaver takes it to the disk. A record
+// costs no system call, and outlives the process however that ends, though not a power cut. Times are
+// CLOCK_MONOTONIC's. A disk that fails or stalls costs records, never answers.
 class LedgerWriter final : public Ledger {
  public:
   // Cuts are bulky, so only a sample of this many bytes a second is kept.
@@ -24,7 +26,6 @@ class LedgerWriter final : public Ledger {
                                                             uint64_t most_bytes);
   LedgerWriter(const LedgerWriter&) = delete;
   LedgerWriter& operator=(const LedgerWriter&) = delete;
-  ~LedgerWriter() override;
 
   void OnGrant(const Grant& grant) override;
   void OnVersion(Time now, Version version, double allowance) override;
@@ -34,15 +35,14 @@ class LedgerWriter final : public Ledger {
   void Collect(MetricSink& sink) const;
 
  private:
-  LedgerWriter(std::filesystem::path folder, int lock, uint64_t most_segments);
+  explicit LedgerWriter(Descriptor lock) : lock_(std::move(lock)) {}
 
   void Append(Time now, ledger_format::Kind kind, std::span<const std::byte> body);
   absl::Status NextSegment(bool starts_process);
 
-  std::filesystem::path folder_;
-  int lock_;
-  uint64_t most_segments_;
-  uint64_t oldest_ = 1;
+  Descriptor lock_;
+  std::filesystem::path recent_;
+  std::optional<LedgerSaver> saver_;
   uint64_t newest_ = 0;
   ledger_format::Segment segment_;
   size_t used_ = 0;

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <filesystem>
+#include <mutex>
+#include <thread>
+
+#include "tariff/node/host/ledger_format.h"
+
+namespace tariff {
+
+// Copies a ledger's recent segments from memory to its folder, and deletes the oldest there. It has a thread
+// of its own, so that only it ever waits for the disk.
+class LedgerSaver {
+ public:
+  // `recent` holds the segments from `first` on. If it is `folder` itself, there is nothing to copy.
+  LedgerSaver(std::filesystem::path folder, std::filesystem::path recent, uint64_t oldest, uint64_t first,
+              uint64_t most_segments);
+  // Saves what is left, and if that succeeds gives the memory back.
+  ~LedgerSaver();
+
+  // Those before it are complete.
+  void OnNewSegment(uint64_t number);
+  // The first segment that is not wholly on the disk.
+  uint64_t unsaved() const { return unsaved_; }
+
+ private:
+  void Run();
+  absl::Status Save(uint64_t newest);
+  absl::Status CopyNewRecords();
+
+  const std::filesystem::path folder_;
+  const std::filesystem::path recent_;
+  const uint64_t most_segments_;
+  uint64_t oldest_;
+  std::atomic<uint64_t> unsaved_;
+  // That segment in memory and on the disk, and how far the two agree.
+  ledger_format::Segment from_;
+  ledger_format::Segment to_;
+  size_t copied_ = 0;
+
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  uint64_t newest_ = 0;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+}  // namespace tariff

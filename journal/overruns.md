@@ -26,3 +26,37 @@ Four 8-lane hosts, slowed 33-fold twice, with items of up to 340 ms; the highest
 
 With items of 100 ms it holds, which `Overrun` tests. The first rule costs nothing at an allowance of 0.8 and 0.0007 of the optimum at 0.4. The two
 were not measured apart. A tenfold slowdown of an uninterruptible 30 ms call on one lane still gave 1.14, as the argument says it must.
+
+## Calls that cannot be stopped
+
+That 1.14 was the mild case. With calls of up to 45 ms, twelve one-lane hosts were slowed tenfold for 0.3 s, fifteen times a run. The highest second
+of any host was 1.05 to 1.08 of an allowance of 0.9, 1.33 to 1.44 of 0.5, and 1.65 to 1.79 of 0.3 (simulated, five seeds).
+
+A call of `L` that takes ten times as long needs `10 L (1 - a)` of room. The room is budget left unspent, and a shorter call wastes more on its fixed
+part, so both losses are least near `L = sqrt(fixed x a / (13 (1 - a)))` seconds. We reckon with 13, since a request's cost is known only to 20%.
+`Headroom` holds calls to that: 35 ms at 0.9, where the hard limit leaves the room anyway, 9 ms at 0.5 and 6 ms at 0.3.
+
+| each row on top of the last; calls cost 1 ms | share at 0.3, 0.5, 0.9, without faults | highest second at 0.3, 0.5, 0.9 |
+| --- | --- | --- |
+| no room | 0.874, 0.953, 0.983 | 1.79, 1.44, 1.08 |
+| an optional call starts only if its window could hold it twelve times | 0.694, 0.763, 0.974 | 1.14, 1.07, 1.05 (one seed) |
+| calls are held to `L`, the pacer is slower by the room, and a call that ran over is expected again | 0.756, 0.883, 0.976 | 1.09, 1.08, 1.045 |
+| a baseline waits for the room too, for 100 ms after an optional call (chosen) | 0.754, 0.871, 0.978 | 1.043, 1.044, 1.045 |
+
+The second row's window stopped the lane in lumps that neither the pacer nor the knapsack knew of, so plans were cut. Baselines cannot always wait
+for room: they may not be refused under the hard limit. So in overload, and below an allowance of about 0.25, a slowed call can still pass 1.05.
+
+Wide hosts need less room, since their idle lanes make up for the busy ones. They then passed 1.05 by a burst of baselines on those idle lanes (1.07),
+so beside optional work only one further lane may run. Expecting every running call to slow down once one is overdue gained nothing beyond that.
+
+**The price is high where budgets are low:** 8 points at 0.5 and 12 at 0.3 on one lane, 2 and 3 on eight lanes, and 6 and 20 on accelerators. At 0.9
+`costly_calls` went from 0.984 to 0.981, and `accelerators` lost nothing. Lanes that can stop between items held 1.046 in the same runs, and keep no room.
+
+The checker used to give such calls half a deadline after a cut. It now gives none. If the rest of a running call is more than a whole window of the
+new allowance, the host's ledger says so: the allowance falls to that rest, and the whole way when the call ends.
+
+## A ledger on a stalled disk
+
+A store to a mapped file waits for the disk whenever the kernel has cleaned that page, so preparing segments ahead would not be enough. A queue in the
+host's own memory would lose its last records to SIGKILL, and a grant must be recorded before its answer leaves. So the host writes to files in shared memory,
+which outlive it, and a thread copies them to the disk. Neither alternative was built.

@@ -438,14 +438,12 @@ TEST_F(Doctored, ALowerAllowanceBindsOnlyWindowsThatStartAfterIt) {
   EXPECT_THAT(Broken(), Not(Contains("host_allowance_peak")));
 }
 
-TEST_F(Doctored, OnlyACallThatCannotBeStoppedMayRunOnAfterACut) {
+TEST_F(Doctored, NotEvenACallThatCannotBeStoppedMayRunOnAfterACut) {
   SetAllowance(8s, 0.02);
   std::erase_if(run_.grants, [](const GrantRow& row) { return row.host == kHost && row.start > 7900ms; });
   run_.grants.push_back({kHost, 1, 8040ms, 60ms, true});
   EXPECT_THAT(Broken(), Contains("host_allowance_peak"));
   run_.scenario.classes[1].call_us = 1;
-  EXPECT_THAT(Broken(), Not(Contains("host_allowance_peak")));
-  run_.grants.push_back({kHost, 2, 8150ms, 60ms, true});
   EXPECT_THAT(Broken(), Contains("host_allowance_peak"));
 }
 

@@ -132,16 +132,13 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
     }
   } of_budget, of_allowance, of_lanes;
   const int lanes = fleet_.LanesOf(pool_);
-  // A call that is under way cannot be stopped, and may take half a deadline.
-  const Duration grace = hardware().call_us > 0 ? fleet_.scenario().deadline / 2 : Duration{};
   const auto is_due = [&](Duration start) { return start >= settled_ && start < until; };
   const auto check = [&](Duration start) {
     if (!is_due(start)) return;
     const double share = Share(curve.Between(start, start + kWindow), lanes, kWindow);
     of_budget.Raise(share / fleet_.scenario().host_budget, start);
     if (terms_.empty()) return;
-    of_allowance.Raise(share / std::max(kLeastAllowance, Allowances(start - grace, start + kWindow).second),
-                       start);
+    of_allowance.Raise(share / std::max(kLeastAllowance, Allowances(start, start + kWindow).second), start);
   };
   for (const Run& run : runs_) {
     check(run.start);
@@ -152,7 +149,7 @@ void HostAccount::CheckWindows(const SpendCurve& curve, Duration until) {
     }
   }
   for (const Term& term : terms_) {
-    check(term.at + grace);
+    check(term.at);
     check(term.at - kWindow);
   }
   Peak(summary_, "host_spend_peak", of_budget.share, [&] { return Where(of_budget.at); });

@@ -79,7 +79,10 @@ void Allowance::OnGrant(Time now, const Peer& matcher, const wire::Lease& lease)
     scheduler_.Advance(now);
 }
 
-bool Allowance::OnWake(Time now) { return now >= raise_at_ && Follow(now, lessor_, kLongAgo); }
+bool Allowance::OnWake(Time now) {
+  if (now >= record_at_) Record(now);
+  return now >= raise_at_ && Follow(now, lessor_, kLongAgo);
+}
 
 double Allowance::From(size_t seat) const {
   const Peer* giver = seats_[seat].link;
@@ -120,8 +123,18 @@ void Allowance::Set(Time now, double allowance) {
   if (ledger_ != nullptr && Warm(now) && lanes().Lapsed(now) && allowance < lanes().allowance())
     ledger_->OnVersion(std::max(lanes().lapse(), recorded_at_), before, allowance);
   if (before != version_ || allowance != lanes().allowance()) recorded_at_ = now;
-  if (ledger_ != nullptr) ledger_->OnVersion(now, version_, allowance);
   lanes().SetAllowance(now, allowance);
+  if (ledger_ != nullptr) Record(now);
+}
+
+// The rest of a call that cannot be stopped may be more than a whole window now holds. The allowance then
+// falls in two steps: at once to that rest, and the whole way when the call is over.
+void Allowance::Record(Time now) {
+  const Duration rest = lanes().Unstoppable(now);
+  recorded_allowance_ =
+      std::max(lanes().allowance(), std::min(recorded_allowance_, Seconds(rest) / Seconds(kWindow)));
+  record_at_ = recorded_allowance_ > lanes().allowance() ? now + rest : kNever;
+  ledger_->OnVersion(now, recorded_, recorded_allowance_);
 }
 
 }  // namespace tariff

@@ -27,7 +27,7 @@ class Allowance {
   // For work that would outlast its lease.
   wire::Lease Ask(Time now);
 
-  Time NextWake() const { return raise_at_; }
+  Time NextWake() const { return std::min(raise_at_, record_at_); }
   // Returns whether the allowance has changed.
   bool OnWake(Time now);
   // Until the first version, when a predecessor's work is paid for at the latest.
@@ -55,6 +55,7 @@ class Allowance {
   // Makes the seat its lessor, with a lease until then. Returns whether the allowance has changed.
   bool Follow(Time now, size_t seat, Time until);
   void Set(Time now, double allowance);
+  void Record(Time now);
 
   Scheduler& scheduler_;
   Ledger* ledger_;
@@ -73,6 +74,9 @@ class Allowance {
   // Of the ledger's last entry.
   Version recorded_{};
   Time recorded_at_;
+  double recorded_allowance_ = 0;
+  // When a fall that a running call holds up is complete.
+  Time record_at_ = kNever;
 };
 
 }  // namespace tariff

@@ -34,8 +34,9 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
     if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)
       items = least / ready.item_cost;
     // Baselines wait for the call.
-    const Compute longest{Millis(work.deadline) * kLongestCall};
-    const float calls = job.has_baseline() ? std::ceil(ready.cost() / std::max(longest, least)) : 1;
+    const Compute longest = std::min(std::max(Compute{Millis(work.deadline) * kLongestCall}, least),
+                                     Compute{Millis(work.lanes.headroom().longest_call())});
+    const float calls = job.has_baseline() ? std::ceil(ready.cost() / longest) : 1;
     items = std::min(items, static_cast<float>(ready.items) / calls);
   }
   return static_cast<int>(std::clamp(std::ceil(items), 1.F, static_cast<float>(ready.items)));

@@ -41,6 +41,7 @@ class Ledger {
   virtual void OnGrant(const Grant& grant) = 0;
   // The host began to serve under this version and allowance, a share of its lane time. A host that hears of
   // a fall only after its lease has ended first adds an entry for when that was, under its old version.
+  // A fall below the rest of a call that cannot be stopped takes two entries.
   virtual void OnVersion(Time now, Version version, double allowance) = 0;
   virtual void OnRefusal(Time now, const Refusal& refusal) = 0;
   // A solution that cut a step bought earlier. Jobs are in deadline order, and the kept steps of jobs 0

@@ -54,8 +54,19 @@ void MeteredLanes::SetAllowance(Time now, double allowance) {
     // What still runs after the lapse is the end of a call that a pause held up.
     if (!state.running || Lapsed(now) || allowance > state.window.allowance())
       state.window.SetAllowance(now, allowance, now, lapse_);
-    state.pacer.SetAllowance(now, allowance);
   }
+  Repace(now);
+}
+
+void MeteredLanes::SetFixed(Time now, Duration fixed) {
+  if (std::chrono::abs(fixed - fixed_) <= fixed_ / 8) return;
+  fixed_ = fixed;
+  Repace(now);
+}
+
+void MeteredLanes::Repace(Time now) {
+  if (!interruptible()) headroom_.Plan(allowance_, count(), std::min(Width(now) + 1, count()), fixed_);
+  for (State& state : states_) state.pacer.SetAllowance(now, paced());
 }
 
 void MeteredLanes::SetDeadline(Duration deadline) {
@@ -85,7 +96,14 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   const Duration run = std::min(wish.items, kLeastRun + fair);
   const Duration least = wish.fixed + std::max(interruptible() ? run : Times(run, kOverrun) + Duration(2),
                                                Times(wish.item, kOverrun));
-  const Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
+  Time fits = state.window.WhenFits(now, Limit(wish.optional), least);
+  const double slowdown = headroom_.Slowdown(now, wish.optional);
+  const Duration shortest =
+      std::max(std::min(wish.optional ? Times(run, 1 / kOverrun) : run, headroom_.longest_call()), wish.item);
+  if (slowdown > 1) {
+    const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
+    fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
+  }
   const Time start = wish.optional ? state.pacer.WhenReady(now, length) : now;
   if (fits > now || start > now + (interruptible() ? kLongestRest : Duration::zero())) {
     return {.start = std::max(fits, start)};
@@ -102,7 +120,13 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
     wanted = interruptible() ? paced : std::min(wanted, Times(paced, kOverrun));
   }
   const Duration limit = std::min(leased, state.window.Longest(now, Limit(wish.optional), wanted));
-  const Duration items = interruptible() ? limit : Times(limit - wish.fixed, 1 / kOverrun);
+  Duration items = interruptible() ? limit : Times(limit - wish.fixed, 1 / kOverrun);
+  if (slowdown > 1) {
+    const Duration room = state.window.Longest(now, kWindowLimit, Times(length, slowdown) + kLeastRun);
+    // A shared call can leave requests for the next.
+    const Duration fewest = batch_items() > 0 ? std::min(shortest, kLeastRun) : shortest;
+    items = std::min(items, std::max(fewest, Times(room, 1 / slowdown) - wish.fixed));
+  }
   return {lane, start, std::min(wish.items, items), limit};
 }
 
@@ -129,6 +153,9 @@ int MeteredLanes::Width(Time now) const {
 
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   if (wish.optional && !MayAddOptional(now)) return {};
+  // The headroom covers one lane more than optional work may have.
+  const auto optional = [](const State& state) { return state.running && state.running->optional(); };
+  if (!interruptible() && Busy(now) > Width(now) && std::ranges::any_of(states_, optional)) return {};
   // The lane with the most in hand, so that the lanes spend alike. One that is awake has a head start.
   int best = latest_;
   Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);
@@ -152,6 +179,7 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
 void MeteredLanes::Run(Time now, int lane, Running running) {
   Call call{running.scorer, {}, running.start, running.limit};
   for (const Part& part : running.parts) call.batches.push_back(part.batch);
+  if (running.parts.back().optional) headroom_.OnOptionalCall(now);
   states_[lane].running = std::move(running);
   ++running_;
   lanes_.Run(now, lane, std::move(call));
@@ -168,6 +196,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
+    if (!interruptible()) headroom_.OnCallEnd(now, state.running->expected, took);
   }
   state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
   --running_;
@@ -235,6 +264,15 @@ Compute MeteredLanes::Committed(Time now, bool unyielding_only) const {
   return {Millis(left)};
 }
 
+Duration MeteredLanes::Unstoppable(Time now) const {
+  Duration left{};
+  for (const State& state : states_) {
+    if (state.running && !interruptible())
+      left = std::max(left, state.running->start + state.running->limit - now);
+  }
+  return left;
+}
+
 Duration MeteredLanes::Occupied(Time now) const {
   if (interruptible() || AnyIdle()) return {};
   Time free_at = kNever;
@@ -277,7 +315,7 @@ Time MeteredLanes::RestedAt(Time now) const {
   Time rested_at = kNever;
   for (const State& state : states_) {
     if (state.running || allowance_ <= 0) continue;
-    rested_at = std::min(rested_at, now + FromMillis(state.pacer.Deficit(now).amount / allowance_));
+    rested_at = std::min(rested_at, now + FromMillis(state.pacer.Deficit(now).amount / paced()));
   }
   return rested_at;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tariff/economy/meter.h"
+#include "tariff/host/headroom.h"
 #include "tariff/host/job.h"
 #include "tariff/host/lanes.h"
 
@@ -13,7 +14,7 @@ namespace tariff {
 // prices and estimates say. Each lane has an equal part of it, and the parts' limits add up to the host's.
 // An item may take far longer than expected and cannot be stopped, so the host as a whole leaves room for
 // that: optional work has only as many lanes at once as the allowance needs, and all lanes make up for an
-// overrun.
+// overrun. Where whole calls cannot be stopped, each lane also keeps Headroom.
 class MeteredLanes {
  public:
   // A call that the host would like to make. Its length is `fixed` plus `items`, and it can be cut to one
@@ -67,7 +68,12 @@ class MeteredLanes {
   bool Lapsed(Time now) const { return now >= lapse_; }
   Time lapse() const { return lapse_; }
   void SetDeadline(Duration deadline);
+  // What a call costs beyond its items.
+  void SetFixed(Time now, Duration fixed);
   double allowance() const { return allowance_; }
+  const Headroom& headroom() const { return headroom_; }
+  // The part of the allowance that optional work may use.
+  double paced() const { return allowance_ * headroom_.paced(); }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   // From then on, no lane accrues more than the allowance.
@@ -78,7 +84,7 @@ class MeteredLanes {
   bool AnyIdle() const { return running_ < count(); }
   // The most lanes that are busy when optional work starts, that one included and hung ones aside.
   int Width(Time now) const;
-  bool MayAddOptional(Time now) const { return running_ - (count() - Working(now)) < Width(now); }
+  bool MayAddOptional(Time now) const { return Busy(now) < Width(now); }
 
   Permit Ask(Time now, const Wish& wish);
   // `running` keeps to what Ask has just permitted.
@@ -94,6 +100,8 @@ class MeteredLanes {
 
   // Lane time that running calls still need, and the part of it that a baseline cannot push aside.
   Compute Committed(Time now, bool unyielding_only = false) const;
+  // How long a call that cannot be stopped may still run, unless it passes its limit.
+  Duration Unstoppable(Time now) const;
   // How long until a lane could begin a baseline, as far as its running call goes.
   Duration Occupied(Time now) const;
   // What baselines could spend in the coming `span`: under the hard limit, or by the clock alone. The first
@@ -126,6 +134,9 @@ class MeteredLanes {
     Time Metered(Time now) const { return running ? std::min(now, running->start) : now; }
   };
 
+  // Hung lanes aside.
+  int Busy(Time now) const { return running_ - (count() - Working(now)); }
+  void Repace(Time now);
   Permit Ask(Time now, int lane, const Wish& wish);
   // Whether the lanes' windows together have room for a call, if one has overrun and this one may too.
   bool RoomAfterOverrun(Time now, Duration length) const;
@@ -137,6 +148,8 @@ class MeteredLanes {
   Lanes& lanes_;
   std::vector<State> states_;
   double allowance_ = 0;
+  Duration fixed_{};
+  Headroom headroom_;
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;

@@ -63,6 +63,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     if (part.failed) OnFailure(now, job, part);
   }
   if (telling) pace_.Observe(now, call.scorer, estimated, took, static_cast<int>(call.parts.size()));
+  if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace_.Fixed(call.scorer).amount));
   ++totals_.calls;
   const MeteredLanes::Part& front = call.parts.front();
   const bool slow = result.front().scored < front.batch.size() ||
@@ -124,7 +125,7 @@ void Scheduler::Solve(Time now) {
   for (const JobPtr& job : jobs_) committed += job->BaselineLeft();
   const auto working = static_cast<float>(lanes_.Working(now));
   const auto width = static_cast<float>(lanes_.Width(now));
-  const auto allowance = static_cast<float>(lanes_.allowance());
+  const auto allowance = static_cast<float>(lanes_.paced());
   const float duty = lanes_.Duty(now);
   const Compute balance = lanes_.Balance(now);
   knapsack_.Clear();
@@ -222,7 +223,7 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   Compute baselines{Millis(lanes_.Occupied(now)) * static_cast<float>(lanes_.count() * lanes_.allowance())};
   for (const JobPtr& job : jobs_) baselines += job->BaselineLeft();
   load.set_short_of_cores(stretch > kShortOfCores);
-  load.set_backlog_ms(Backlog(now).amount * stretch);
+  load.set_backlog_ms(Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced()));
   load.set_baseline_ms(baselines.amount * stretch);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));
   load.set_settles_in_us(std::max(lanes_.SettledAt(now) - now, Duration::zero()).count());

@@ -61,7 +61,8 @@ Queues Survey(const Workload& work) {
     add_to(queues.all[ready->scorer], job->has_baseline() ? end_by : job->due());
     if (!job->has_baseline()) add_to(queues.baselines[ready->scorer], end_by);
   }
-  const Compute longest{Millis(work.deadline) * kLongestShared};
+  const Compute longest{
+      std::min(Millis(work.deadline) * kLongestShared, Millis(work.lanes.headroom().longest_call()))};
   for (Queue& queue : queues.all)
     queue.cost = std::min(queue.cost, std::max(longest, queues.baselines[queue.scorer].cost));
   return queues;

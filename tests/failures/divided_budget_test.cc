@@ -178,6 +178,19 @@ TEST(DividedBudget, GoodputHoldsThoughHalfOfTheHostsFailEverySecond) {
   EXPECT_GT(trial.Figure("goodput"), 0.95);
 }
 
+// They run for too little of the time to spend their shares, and their queues are long for that reason.
+TEST(DividedBudget, HostsThatStallAreSeldomSaidToBeAtTheirLimit) {
+  Trial trial(Script(8s,
+                     R"(
+      deadline_ms = 60
+      cell_hosts = 4
+      regions.east = { hosts = { gen1 = 4, gen2 = 8, gen3 = 4 }, budget = 0.4, rate = 1000 })",
+                     R"({ at_s = 3, do = "stall", length_ms = [10, 40], share = 0.7 })"));
+  trial.Finish();
+  EXPECT_GT(trial.Figure("refused"), 200);
+  EXPECT_LT(trial.Figure("hard_limit_falsely_named"), 0.05 * trial.Figure("refused"));
+}
+
 // Silences of about the time that lending takes, so that hosts return at every stage of it.
 TEST(DividedBudget, HoldsInEveryWindowWhileFullHostsComeAndGo) {
   std::string events;

@@ -219,7 +219,8 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
   message.mutable_reply()->mutable_refusal()->set_reason(order.reason);
-  message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F);
+  const bool stalled = order.reason == v1::Refusal::OVER_HARD_LIMIT && roster_.Stalls(now);
+  message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);
   message.mutable_reply()->set_transit_us(dispatcher_.lag().count());
   Forward(now, order, std::move(message));
 }

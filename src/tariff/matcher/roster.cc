@@ -11,6 +11,7 @@ constexpr Duration kBehind = std::chrono::seconds(1);
 constexpr Duration kDebtRepaid = FromMillis(90);
 // Reported spend covers four usual periods, or more of the short ones that follow a leap in demand.
 constexpr Duration kSpendWindow = FromMillis(1900);
+constexpr Duration kStallsRepeat = FromMillis(1000);
 
 // Hosts' figures cross a socket.
 float Sane(float figure, float most) { return figure >= 0 ? std::min(figure, most) : 0; }
@@ -277,6 +278,17 @@ bool Roster::Crowded(Time now, Duration wait) const {
       return host.usable && host.baselines_done_at < now + wait && !(host.overdrawn && host.free_at > now);
     });
   });
+}
+
+bool Roster::Stalls(Time now) const {
+  int balance = 0;
+  for (const Pool& pool : pools_) {
+    for (const Member& member : pool.hosts) {
+      if (member.peer != nullptr && member.permitted && !member.attendance.Silent(now))
+        balance += now < member.peer->timed_out_at + kStallsRepeat ? 1 : -1;
+    }
+  }
+  return balance > 0;
 }
 
 Duration Roster::ShortestWait(Time now) const {

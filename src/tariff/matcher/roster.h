@@ -59,6 +59,8 @@ class Roster {
   bool AwaitsAllowance() const;
   // Whether a baseline would wait this long on every host.
   bool Crowded(Time now, Duration wait) const;
+  // Whether most of the hosts that work have timed out of late and come back, as on machines that stall.
+  bool Stalls(Time now) const;
   // Of a baseline, on any usable host. At most a second.
   Duration ShortestWait(Time now) const;
   void Describe(const Market& market, wire::CellLoad& load) const;

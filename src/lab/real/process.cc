@@ -5,7 +5,6 @@
 #include <sys/mman.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -45,7 +44,9 @@ bool ShiftClock(const std::string& offsets) {
 // may refuse any of it.
 void BlendIn() {
   personality(ADDR_NO_RANDOMIZE);
-  setpriority(PRIO_PROCESS, 0, 5);
+  // Anything else that wakes then takes its core at once. Niceness would leave it the rest of its slice.
+  const sched_param no_priority{};
+  sched_setscheduler(0, SCHED_IDLE, &no_priority);
   const int group = open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC);
   if (group >= 0) std::ignore = write(group, "5", 1);
 }

@@ -43,6 +43,8 @@ void ScenarioFlags::AddTo(CLI::App& command) {
       ->check(seeds);
   command.add_option("--gateways", gateways, "At least this many in the fleet")
       ->check(CLI::Range(1, 100'000));
+  command.add_option("--gateway-rate", gateway_rate, "A gateway for each so many requests a second")
+      ->check(CLI::Range(1000, 1'000'000));
   AddCellHostsFlag(command, cell_hosts);
   command.add_option("--traffic", traffic, "Multiply the traffic")->check(factor);
   command.add_option("--budget", budget, "Multiply the budgets")->check(factor);
@@ -65,6 +67,7 @@ absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
   if (!read.ok()) return read;
   lab::Scenario& scenario = *read;
   scenario.seed = seed.value_or(scenario.seed);
+  scenario.gateway_rate = gateway_rate.value_or(scenario.gateway_rate);
   scenario.cell_hosts = cell_hosts.value_or(scenario.cell_hosts);
   lab::ScaleTraffic(scenario, traffic);
   lab::ScaleBudgets(scenario, budget);

@@ -13,8 +13,6 @@ namespace {
 
 constexpr int kCoordinatorsPerRegion = 2;
 constexpr int kMatchersPerCell = 2;
-// At a region's own peak. A gateway carries several times this when a neighbour is lost.
-constexpr double kGatewayRate = 10'000;
 constexpr int kLeastGateways = 2;
 constexpr int kLeastStoreMembers = 3;
 constexpr int kMostStoreMembers = 7;
@@ -91,7 +89,7 @@ Layout::Layout(const Scenario& scenario) {
   }
   for (int r = 0; r < regions; ++r) AddCells(scenario, r, *this);
   for (int r = 0; r < regions; ++r) {
-    const auto by_rate = static_cast<int>(std::ceil(scenario.regions[r].PeakRate() / kGatewayRate));
+    const auto by_rate = static_cast<int>(std::ceil(scenario.regions[r].PeakRate() / scenario.gateway_rate));
     const int gateways = std::max({kLeastGateways, scenario.min_entry_routers, by_rate});
     for (int n = 0; n < gateways; ++n) AddNode(scenario, *this, Node::Kind::kGateway, r, n);
   }

@@ -125,6 +125,8 @@ struct Scenario {
   double fleet_budget = 1;
   std::vector<std::string> disabled;
   int min_entry_routers = 2;
+  // At a region's own peak. A gateway carries several times this when a neighbour is lost.
+  int gateway_rate = 10'000;
   int cell_hosts = 100;  // at most
   double cost_jitter = fennel::kDefaultCostJitter;
   uint64_t users = 10'000'000;

@@ -369,6 +369,8 @@ Scenario ReadTop(const toml::table& root) {
   if (const toml::node* disabled = table.Find("disabled")) scenario.disabled = ReadDisabled(*disabled);
   scenario.min_entry_routers =
       static_cast<int>(table.Integer("min_entry_routers", 0, 10'000, scenario.min_entry_routers));
+  scenario.gateway_rate =
+      static_cast<int>(table.Integer("gateway_rate", 1000, 1'000'000, scenario.gateway_rate));
   scenario.cell_hosts = static_cast<int>(table.Integer("cell_hosts", 1, 10'000, scenario.cell_hosts));
   scenario.cost_jitter = table.Number("cost_jitter", {0, 1}, scenario.cost_jitter);
   scenario.users = table.Integer("users", 1, int64_t{1} << 50, static_cast<int64_t>(scenario.users));

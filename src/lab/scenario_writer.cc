@@ -96,6 +96,7 @@ std::string FormatScenario(const Scenario& scenario) {
   lines.Disabled(scenario.disabled);
   lines.Add("min_entry_routers = {}\ncost_jitter = {}", scenario.min_entry_routers, scenario.cost_jitter);
   lines.Add("users = {}\nzipf = {}", scenario.users, scenario.zipf);
+  if (scenario.gateway_rate != Scenario{}.gateway_rate) lines.Add("gateway_rate = {}", scenario.gateway_rate);
   if (scenario.cell_hosts != Scenario{}.cell_hosts) lines.Add("cell_hosts = {}", scenario.cell_hosts);
   if (scenario.clock_skew != Duration::zero()) lines.Time("clock_skew_s", scenario.clock_skew);
   if (scenario.clock_drift != 0) lines.Add("clock_drift = {}", scenario.clock_drift);

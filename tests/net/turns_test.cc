@@ -50,6 +50,15 @@ TEST_F(TurnsTest, WaitsOfHurriedRequestsGrowWithTheLoadUpToThePeriodAndEndWithIt
   EXPECT_EQ(Settled(600, 20).longest_wait, Duration::zero());
 }
 
+TEST_F(TurnsTest, TimersWaitForTheNextTurnOnlyUnderAHeavyLoad) {
+  Settled(20'000, 165);
+  EXPECT_EQ(turns_.Postpone(turns_.next_at() - FromMillis(1)), turns_.next_at() - FromMillis(1));
+  Settled(100'000, 165);
+  EXPECT_EQ(turns_.Postpone(turns_.next_at() - kPeriod), turns_.next_at());
+  EXPECT_EQ(turns_.Postpone(turns_.next_at() + kPeriod), turns_.next_at() + kPeriod);
+  EXPECT_EQ(turns_.Postpone(kNever), kNever);
+}
+
 TEST_F(TurnsTest, RequestsWithTimeToSpareWaitUnlessTheLoopIsQuiet) {
   EXPECT_EQ(Settled(600, 175).longest_wait, Duration::zero());
   const Outcome leisurely = Settled(4000, 5000);

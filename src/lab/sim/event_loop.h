@@ -32,6 +32,8 @@ class EventLoop {
   Instant busy_until() const { return busy_until_; }
   // When it next wants a core, timers aside.
   Instant NextTurn() const;
+  // When its role's timer fires.
+  Time NextWake() const { return std::min(tcp_.turns().Postpone(role_.NextWake()), role_.NextExactWake()); }
 
  private:
   // A coroutine that yields between any two steps, because its core may then go to another process.

@@ -148,7 +148,7 @@ void Machine::Proceed() {
   behind_ = false;
   if (loop_) {
     if (runnable_) return;
-    runnable_ = loop_->NextTurn() <= now() || (loop_->busy_until() <= now() && role_->NextWake() <= local);
+    runnable_ = loop_->NextTurn() <= now() || (loop_->busy_until() <= now() && loop_->NextWake() <= local);
     return runnable_ ? spec_.cpu->Wake(*this, now()) : Arm();
   }
   for (Input& input : std::exchange(waiting_, {})) Deliver(std::move(input));
@@ -165,7 +165,7 @@ void Machine::PlanStall() {
 
 void Machine::Arm() {
   if (role_ == nullptr || behind_ || runnable_) return;
-  const Time wake = role_->NextWake();
+  const Time wake = loop_ ? loop_->NextWake() : role_->NextWake();
   Instant due = wake == kNever ? kEndOfTime : wake <= ToLocal(now()) ? now() : ToTrue(wake);
   if (loop_) due = std::clamp(due, loop_->busy_until(), loop_->NextTurn());
   // An alarm that has become too early stays: Proceed sets the next one.

@@ -6,6 +6,7 @@ Call& Calls::Open(Time now, Time due, const Addressee& caller) {
   Call& call = dispatcher_.Open<Call>(due);
   call.arrived = now;
   call.caller = caller;
+  if (!caller.provisional) plain_until_ = std::max(plain_until_, due);
   parts_.streams.OnOpen(caller, call.id);
   return call;
 }

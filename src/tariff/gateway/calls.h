@@ -54,6 +54,11 @@ class Calls final : private Dispatcher::Hop {
   Dispatcher& dispatcher() { return dispatcher_; }
   const Dispatcher& dispatcher() const { return dispatcher_; }
   size_t size() const { return dispatcher_.requests().size(); }
+  // No call of a plain caller, who has no timer of its own, is due sooner.
+  Time NextPlainDue() const {
+    const Time due = dispatcher_.requests().NextDue();
+    return due <= plain_until_ ? due : kNever;
+  }
 
   // Start, Reject or the dispatcher's Finish must follow.
   Call& Open(Time now, Time due, const Addressee& caller);
@@ -104,6 +109,7 @@ class Calls final : private Dispatcher::Hop {
   Standings standings_;
   std::array<Pressure, kMaxRegions> pressures_;
   Time pressed_until_ = kLongAgo;
+  Time plain_until_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -44,6 +44,7 @@ class Gateway final : public RouterRole {
     keys_ = Random(Unique(config_.seed, now));
   }
   bool Expire(Time now) override { return calls_.dispatcher().Expire(now); }
+  Time NextExactWake() const override { return calls_.NextPlainDue(); }
   bool Serving() const override { return streams_.news().serving; }
   void Drain(Time now) override {
     drain_at_ = std::min(drain_at_, now);

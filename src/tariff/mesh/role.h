@@ -75,6 +75,8 @@ class Role {
   virtual bool Expire(Time /*now*/) { return false; }
   // How long input may wait while the node is busy, so that many messages share a wake-up and a write.
   virtual Duration BatchPeriod() const { return Duration::zero(); }
+  // Wakes before this one may wait for a very busy node's next turn, as input does.
+  virtual Time NextExactWake() const { return NextWake(); }
 
   // Whether the node takes work.
   virtual bool Serving() const = 0;

@@ -15,6 +15,7 @@ class RouterRole : public MeshRole {
   Duration BatchPeriod() const final {
     return snapshot() ? Rhythm::For(snapshot()->deadline()).batch : Duration::zero();
   }
+  Time NextExactWake() const override { return kNever; }
 
  protected:
   // Long enough for its peers to hear that it drains, and for their last requests to arrive.

@@ -134,7 +134,9 @@ void Loop::Nap() {
   for (const Role* role : roles_) period = std::min(period, role->BatchPeriod());
   turns_.Take(now, batch_.value_or(period));
   if (turns_.next_at() <= now) return;
-  const Time until = std::min(turns_.next_at(), NextWake());
+  Time until = std::min(turns_.next_at(), timers_.empty() ? kNever : timers_.begin()->first);
+  for (const Role* role : roles_)
+    until = std::min({until, turns_.Postpone(role->NextWake()), role->NextExactWake()});
   if (until <= now) return;
   const timespec wait = ToTimespec(until - now);
   nanosleep(&wait, nullptr);

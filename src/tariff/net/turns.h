@@ -44,6 +44,7 @@ class Turns {
     const auto needed = std::chrono::duration_cast<Duration>(period * share);
     const Duration slack = std::max(std::min(least_left_, least_left_before_), kReserve) - kReserve;
     gap_ = load_ < kQuietLoad ? needed : std::max(needed, std::min(slack / kSlackParts, period));
+    timer_slack_ = std::chrono::duration_cast<Duration>(period * std::max(2 * share - 1, 0.0));
     next_at_ = After(now);
   }
 
@@ -51,12 +52,16 @@ class Turns {
   Time next_at() const { return next_at_; }
   // The same, during a turn.
   Time After(Time now) const { return std::clamp(next_at_ + gap_, now - kBurst * gap_, now + gap_); }
+  // When a timer for `at` fires, if it can wait. Trouble sets a timer for every request, and a turn for each
+  // would multiply a busy loop's packets just when its peers are behind.
+  Time Postpone(Time at) const { return at < next_at_ ? std::min(at + timer_slack_, next_at_) : at; }
 
  private:
   static constexpr Duration kCountFor = std::chrono::milliseconds(100);
 
   Time next_at_ = kLongAgo;
   Duration gap_{};
+  Duration timer_slack_{};
   // The count that is under way, and the one before.
   Time counted_from_ = kLongAgo;
   int messages_ = 0;

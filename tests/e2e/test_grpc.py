@@ -127,12 +127,13 @@ def test_the_timeout_limits_the_time_that_a_host_gets(api):
 
 
 def test_a_stream_answers_each_request_once_and_outlives_malformed_ones(api, fleet):
-    requests = [api.request(number, provisional=True) for number in range(1, 11)]
+    requests = [api.request(number, provisional=True, receipt=True) for number in range(1, 11)]
     requests[3:3] = [api.request(50, value=math.nan), b"\xff\xff"]
     responses = [one for one in api.stream(iter(requests), timeout=30) if not one.HasField("pulse")]
     final = [one for one in responses if not one.provisional]
     assert sorted(one.tag for one in final if one.HasField("answer")) == list(range(1, 11))
     assert sorted(one.tag for one in final if one.error) == [0, 50]
+    assert all(one.answer.receipt for one in responses if one.HasField("answer"))
     baselines = [one.answer.depth for one in responses if one.provisional]
     # The proxy holds the baselines itself.
     assert set(baselines) == ({"200_none"} if api.address in fleet.addresses("gateway") else set())

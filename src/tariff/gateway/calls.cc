@@ -183,7 +183,9 @@ void Calls::Cancel(Time now, uint64_t id) {
 }
 
 void Calls::Respond(Time now, Call& call, wire::Message&& message) {
-  if (v1::RankResponse& response = *message.mutable_response(); !response.provisional()) {
+  if (v1::RankResponse& response = *message.mutable_response(); response.provisional()) {
+    parts_.estimator.Complete(call.message.work(), *response.mutable_answer());
+  } else {
     if (response.has_answer()) parts_.estimator.OnAnswer(call.message.work(), *response.mutable_answer());
     parts_.tally.OnResponse(response, now - call.arrived, deadline());
   }

@@ -220,9 +220,14 @@ void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estim
 }
 
 void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
-  if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
   experiments_.OnAnswer(answer);
   observer_.OnAnswer(work, answer);
+  Complete(work, answer);
+}
+
+void Estimator::Complete(const wire::Work& work, v1::Answer& answer) {
+  if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
+  observer_.Complete(work, answer);
 }
 
 void Estimator::OnLearning(Time now, const Peer& from, const std::string& bytes) {

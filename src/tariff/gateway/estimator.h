@@ -21,8 +21,10 @@ class Estimator {
   absl::Status Estimate(wire::Work& work);
   // Whether the model failed on that work. Without a model, blind work is no fault.
   bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind(); }
-  // Completes the final answer to `work`, just before it goes to the caller.
+  // Learns from the final answer to `work`, and completes it.
   void OnAnswer(const wire::Work& work, v1::Answer& answer);
+  // For every answer that goes to the caller, since it may have to make do with a provisional one.
+  void Complete(const wire::Work& work, v1::Answer& answer);
   v1::Reported Report(const v1::Outcomes& report) { return observer_.Report(report); }
 
   // Takes a message's `learning`.

@@ -65,13 +65,20 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
   return sample;
 }
 
-void Observer::OnAnswer(const wire::Work& work, v1::Answer& answer) {
-  const bool wanted = work.request().receipt() || work.study().measure();
-  const std::optional<int> depth =
-      wanted && work.layout() == catalog().layout() ? catalog().FindDepth(answer.depth()) : std::nullopt;
-  if (depth && work.request().receipt()) answer.set_receipt(MakeReceipt(Describe(work, *depth)));
-  if (depth && work.study().measure()) AddMeasured(work, *depth, answer);
+std::optional<int> Observer::DepthOf(const wire::Work& work, const v1::Answer& answer) const {
+  return work.layout() == catalog().layout() ? catalog().FindDepth(answer.depth()) : std::nullopt;
+}
+
+void Observer::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
+  if (!work.study().measure()) return;
+  if (const std::optional<int> depth = DepthOf(work, answer)) AddMeasured(work, *depth, answer);
+}
+
+void Observer::Complete(const wire::Work& work, v1::Answer& answer) {
   answer.clear_measured();
+  if (!work.request().receipt()) return;
+  if (const std::optional<int> depth = DepthOf(work, answer))
+    answer.set_receipt(MakeReceipt(Describe(work, *depth)));
 }
 
 void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer) {

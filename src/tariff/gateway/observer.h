@@ -23,8 +23,10 @@ class Observer {
   // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
   // be.
   bool Draw(bool rare);
-  // Takes out what the host measured, and adds the receipt if one was asked for.
-  void OnAnswer(const wire::Work& work, v1::Answer& answer);
+  // Samples what the host measured.
+  void OnAnswer(const wire::Work& work, const v1::Answer& answer);
+  // Takes that out, and adds the receipt if one was asked for.
+  void Complete(const wire::Work& work, v1::Answer& answer);
   v1::Reported Report(const v1::Outcomes& report);
 
   // Returns whether the model has changed.
@@ -34,6 +36,7 @@ class Observer {
 
  private:
   const Catalog& catalog() const { return snapshot_->catalog(); }
+  std::optional<int> DepthOf(const wire::Work& work, const v1::Answer& answer) const;
   wire::Sample Describe(const wire::Work& work, int depth);
   void AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer);
 

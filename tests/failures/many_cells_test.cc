@@ -32,6 +32,16 @@ TEST(ManyCells, WithoutCoordinatorsTheyStillReachMostOfBoth) {
   EXPECT_GT(SpendShare(trial, 6s, 12s), 0.85);
 }
 
+TEST(ManyCells, GatewaysThatRunShortDoNotWaitForCellsWithNoHosts) {
+  Trial trial(Script(7s, R"(
+      cell_hosts = 4
+      min_entry_routers = 16
+      regions.east = { hosts = { gen1 = 16, gen2 = 32, gen3 = 16 }, budget = 0.54, rate = 3600 })",
+                     R"({ at_s = 4, do = "kill", fraction = 0.5 })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(4500ms), 0);
+}
+
 TEST(ManyCells, GatewaysReplaceTheCellsThatTheyLose) {
   Trial trial(Wide());
   trial.run().RunUntil(4s);

@@ -23,6 +23,9 @@ class CellLinks {
   void Adopt(const SnapshotPtr& snapshot, int home, RingPlace place);
   // Call it after Adopt, and a few times a second. Returns whether links() may have changed.
   bool Update(Time now, Subset::Works cell_works);
+  void GiveUp(Subset::Works is_lost) {
+    for (auto& [name, region] : regions_) region.subset.GiveUp(is_lost);
+  }
   std::vector<Link> links() const;
 
  private:

@@ -52,6 +52,18 @@ bool CellMap::Works(const std::string& cell) const {
                              [this](const Peer* matcher) { return Takes(matcher, /*desperate=*/true); });
 }
 
+bool CellMap::Declines(const std::string& cell) const {
+  const auto found = by_name_.find(cell);
+  if (found == by_name_.end()) return false;
+  bool linked = false;
+  for (const Peer* matcher : regions_[found->second.first].cells[found->second.second].matchers) {
+    if (matcher == nullptr) continue;
+    if (matcher->beat.serving() || matcher->beat.cell().gathering()) return false;
+    linked = true;
+  }
+  return linked;
+}
+
 void CellMap::Seat() {
   for (Region& region : regions_) {
     for (Cell& cell : region.cells) cell.matchers = {};

@@ -38,6 +38,8 @@ class CellMap {
   int home() const { return home_; }
   // Whether a matcher of the cell of that name takes work, or is gathering its hosts.
   bool Works(const std::string& cell) const;
+  // Whether all its matchers that are linked, at least one, say that they do neither.
+  bool Declines(const std::string& cell) const;
   RegionSet serving() const { return serving_; }
   RegionSet lost() const { return static_cast<RegionSet>((uint64_t{1} << regions_.size()) - 1) & ~serving_; }
   // Whether none has for longer than its links take to return, as after a pause of this gateway.

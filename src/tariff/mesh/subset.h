@@ -34,6 +34,12 @@ class Subset {
   // Call it a few times a second. `order` has no member twice. Work that was sent ends within `deadline`.
   // Returns whether any member or place has changed.
   bool Update(Time now, const std::vector<std::string>& order, size_t size, Duration deadline, Works works);
+  // A regular for which this holds is lost at the next Update, without the wait.
+  void GiveUp(Works is_lost) {
+    for (auto& [name, member] : members_) {
+      if (member.place == Place::kRegular && is_lost(name)) member.seen_at = kLongAgo;
+    }
+  }
   const Members& members() const { return members_; }
   // Whether it is to get no more work, because it is leaving and a chosen member works.
   bool Retired(const std::string& name) const {

@@ -132,3 +132,17 @@ half of its budget for a lease and the time to notice. It scores the same withou
 the shorter lease leaves it short, and makes more work wait for a matcher's word, so the lease stayed at 0.12 s.
 
 The workload that 41b5b7f had taken out of the crew's test went from 0.845 to 0.977 of the optimum, and is a test again.
+
+## The standby renewed the leases
+
+We had put the fleet that stayed under 0.95 down to the lease. Its spend, averaged over its faults, showed half of the budget idle for 0.25 s, where the lease and the time to notice come to 0.15.
+Wrong guess: that busy hosts had asked for longer leases. The owner found the hosts silent after 30 ms and handed their work back. Gateways took it to the standby, which sent it to the same hosts for another 90 ms.
+Its timeout was that long because it feeds hosts only in trouble, and had learned their usual silence then.
+
+The owner now tells the standby at once, which ejects those hosts until they answer a probe. We did not have it order their shares to zero: a standby that can still reach them would then feed nobody for a lease.
+
+| 24 new fleets, drawn as above | lowest goodput | next two | highest second, in budgets |
+| --- | --- | --- | --- |
+| before | 0.923 | 0.951, 0.969 | 1.046 |
+| after | 0.966 | 0.986, 0.993 | 1.046 |
+| after, on 24 more | 0.973 | 0.989, 0.993 | 1.046 |

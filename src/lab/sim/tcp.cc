@@ -10,13 +10,15 @@ using Kind = Packet::Kind;
 
 // Linux's defaults.
 constexpr Duration kLeastTimeout = 200ms;
-constexpr Duration kSynTimeout = 1000ms;
 constexpr Duration kLongestTimeout = 120'000ms;
 constexpr int kCongestionWindow = 10;
 constexpr int kMaxRetries = 15;
 
 // The two ends' names for a link differ in the last bit.
 LinkId OtherEnd(LinkId link) { return LinkId{static_cast<uint64_t>(link) ^ 1}; }
+
+// A dialler that hears nothing takes a fresh socket, so these do not back off.
+bool Knocks(const Packet& packet) { return packet.kind == Kind::kSyn || packet.kind == Kind::kSynAck; }
 
 }  // namespace
 
@@ -189,7 +191,8 @@ void Tcp::Transmit(End& end, PacketPtr packet) {
 }
 
 void Tcp::AwaitRetransmission(LinkId link, End& end) {
-  const Duration wait = std::min(Timeout(end, *end.held.front()) * (1 << end.retries), kLongestTimeout);
+  const Packet& first = *end.held.front();
+  const Duration wait = std::min(Timeout(end, first) * (Knocks(first) ? 1 : 1 << end.retries), kLongestTimeout);
   port_.Emit(port_.now() + wait, port_.id(), MakePacket(Kind::kRetransmit, link));
 }
 
@@ -206,7 +209,7 @@ void Tcp::Retransmit(LinkId link, End& end) {
 }
 
 Duration Tcp::Timeout(const End& end, const Packet& packet) const {
-  if (packet.kind == Kind::kSyn || packet.kind == Kind::kSynAck) return kSynTimeout;
+  if (Knocks(packet)) return kRedialPeriod;
   return kLeastTimeout + 2 * port_.paths().OneWay(port_.id(), end.peer);
 }
 

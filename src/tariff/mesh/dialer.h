@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,8 +9,8 @@
 
 namespace tariff {
 
-// Keeps one open link to each of a set of addresses. While one is missing it starts a fresh attempt a few
-// times a second, because TCP's own retries back off for far longer than a healed link may wait.
+// Keeps one open link to each of a set of addresses. It makes one attempt at a time, since a handshake is
+// dear, and more of them only slow a peer that is slow already.
 class Dialer {
  public:
   Dialer(Network& network, uint64_t seed) : network_(network), random_(seed) {}
@@ -28,12 +27,12 @@ class Dialer {
  private:
   struct Target {
     std::string address;
-    std::optional<LinkId> open;
-    std::deque<LinkId> attempts;
     Time dial_at;
-  };
+    std::optional<LinkId> link{};
+    bool open = false;
 
-  void Abandon(Target& target);
+    Time DueAt() const;
+  };
 
   Network& network_;
   Random random_;

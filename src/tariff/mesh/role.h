@@ -15,6 +15,9 @@ namespace tariff {
 // Names one connection. Never 0, and never used twice by one process.
 enum class LinkId : uint64_t {};
 
+// TCP's own retries back off for far longer than a healed link may wait.
+inline constexpr Duration kRedialPeriod = FromMillis(250);
+
 // What the other end's certificate says.
 struct Credential {
   enum class Kind { kClient, kHost, kRouter, kCoordinator, kOperator };
@@ -28,7 +31,8 @@ class Network {
  public:
   virtual ~Network() = default;
 
-  // Makes one attempt to connect to HOST:PORT. OnOpen or OnClose follows, unless packets vanish.
+  // Connects to HOST:PORT. OnOpen or OnClose follows, unless packets vanish. While they do, it asks again
+  // every kRedialPeriod.
   virtual LinkId Dial(const std::string& address) = 0;
   // May take the message's contents. Only after OnOpen.
   virtual void Send(LinkId link, wire::Message&& message) = 0;

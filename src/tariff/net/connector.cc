@@ -36,13 +36,18 @@ Connector::Connector(Loop& loop, std::vector<Endpoint> targets, Options options,
   next_.Set(kLongAgo);
 }
 
+void Connector::OnSilence() {
+  if (tried_ == targets_.size()) tried_ = 0;
+  TryNext();
+}
+
 void Connector::TryNext() {
   while (tried_ < targets_.size()) {
     const absl::Status started = Try(targets_[tried_++]);
-    if (started.ok()) return next_.Set(Now() + kHeadStart);
+    if (started.ok()) return next_.Set(Now() + (tried_ < targets_.size() ? kHeadStart : kRedialPeriod));
     failure_.Update(started);
   }
-  if (!attempts_.empty()) return;
+  if (!attempts_.empty()) return next_.Set(Now() + kRedialPeriod);
   next_.Cancel();
   const Done done = done_;
   done(failure_);

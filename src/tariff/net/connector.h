@@ -11,7 +11,8 @@
 namespace tariff {
 
 // Makes one connection. Like a stock client it tries every address of a name: the next one as soon as an
-// attempt fails or has been silent for a moment, and the first to connect wins (RFC 8305).
+// attempt fails or has been silent for a moment, and the first to connect wins (RFC 8305). While all are
+// silent it starts over every kRedialPeriod. Only the winner is handed over, so only it costs a handshake.
 class Connector {
  public:
   struct Options {
@@ -30,6 +31,7 @@ class Connector {
  private:
   using Attempt = std::list<std::unique_ptr<Watch>>::iterator;
 
+  void OnSilence();
   void TryNext();
   absl::Status Try(const Endpoint& target);
   absl::Status TryPath(const std::string& path);
@@ -44,7 +46,7 @@ class Connector {
   std::list<std::unique_ptr<Watch>> attempts_;
   // The first, which is about the address that was preferred.
   absl::Status failure_;
-  Timer next_{loop_, [this](Time) { TryNext(); }};
+  Timer next_{loop_, [this](Time) { OnSilence(); }};
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
 

@@ -9,7 +9,7 @@
 namespace tariff {
 namespace {
 
-// Each starts a handshake of about a millisecond, and requests must not wait behind many of those.
+// So that handshakes that have begun get most of the turns.
 constexpr int kAcceptsPerTurn = 4;
 constexpr int kTriesPerTurn = 256;
 constexpr Duration kPauseOnError = std::chrono::milliseconds(50);

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <ctime>
 #include <mutex>
 #include <system_error>
@@ -29,6 +31,8 @@ constexpr Duration kLeastService = std::chrono::milliseconds(1);
 constexpr Duration kMostService = std::chrono::milliseconds(10);
 // No longer than the margin that a plain caller is usually left.
 constexpr Duration kLightSleep = std::chrono::milliseconds(8);
+// Enough to keep the side thread busy while the loop naps.
+constexpr int kMostAside = 16;
 
 Duration ProcessorTime() {
   timespec used{};
@@ -74,6 +78,11 @@ class Mailbox {
   std::vector<Loop::Task> tasks_;
 };
 
+class SideThread : public asio::thread_pool {
+ public:
+  SideThread() : asio::thread_pool(1) {}
+};
+
 Loop::Loop() : epoll_(Checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")), events_(kMaxEvents) {
   const int doorbell = Checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
   mailbox_ = std::make_shared<Mailbox>(doorbell);
@@ -91,6 +100,7 @@ Loop::Loop() : epoll_(Checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")), e
 }
 
 Loop::~Loop() {
+  side_thread_.reset();
   mailbox_->Close();
   deferred_.clear();
   doorbell_.reset();
@@ -262,6 +272,19 @@ void Loop::Post(Task task) { mailbox_->Put(std::move(task)); }
 
 std::function<void(Loop::Task)> Loop::Poster() const {
   return [mailbox = mailbox_](Task task) { mailbox->Put(std::move(task)); };
+}
+
+void Loop::RunAside(Task work, Task then) {
+  if (!side_thread_) side_thread_ = std::make_unique<SideThread>();
+  Watch& slow = *queues_.back().epoll;
+  if (++aside_ >= kMostAside) slow.Await(0);
+  asio::post(*side_thread_, [this, &slow, work = std::move(work), then = std::move(then)]() mutable {
+    work();
+    Post([this, &slow, then = std::move(then)] {
+      if (--aside_ < kMostAside) slow.Await(EPOLLIN);
+      then();
+    });
+  });
 }
 
 void Loop::Drive(Role& role) { roles_.push_back(&role); }

@@ -23,6 +23,7 @@ inline timespec ToTimespec(Duration time) {
 }
 
 class Mailbox;
+class SideThread;
 class Timer;
 class Watch;
 
@@ -62,6 +63,10 @@ class Loop {
   void Release(Role& role);
   // Runs `task` at the end of this turn.
   void Defer(Task task) { deferred_.push_back(std::move(task)); }
+
+  // Runs `work` on another thread, and `then` on this one afterwards. It is for the slow rank's long jobs, and
+  // that rank waits while many are unfinished.
+  void RunAside(Task work, Task then);
 
   // Lets roles end the requests that are due, if the loop has been busy for long. A descriptor's callback
   // calls it between the parts of a long job, outside any role. It may run deferred tasks.
@@ -115,6 +120,8 @@ class Loop {
   std::array<Queue, static_cast<size_t>(Rank::kSlow) + 1> queues_;
   std::shared_ptr<Mailbox> mailbox_;
   std::unique_ptr<Watch> doorbell_;
+  std::unique_ptr<SideThread> side_thread_;
+  int aside_ = 0;
   std::vector<Role*> roles_;
   Timers timers_;
   std::vector<Task> deferred_;

@@ -28,6 +28,15 @@ constexpr size_t kFirstSliceBytes = 1 << 10;
 constexpr size_t kSendEarlyBytes = 128 << 10;
 constexpr size_t kKeptBufferBytes = 4 << 10;
 
+// One step of a handshake. It takes milliseconds, which is all that a request has to spare at its deadline, so
+// it runs aside, and holds all that it touches.
+struct HandshakeStep {
+  std::string input;
+  ByteQueue output{};
+  std::unique_ptr<TlsSession> tls{};
+  absl::StatusOr<bool> done{};
+};
+
 class TcpStream final : public Stream {
  public:
   TcpStream(Loop& loop, std::string address, StreamOptions options, Descriptor accepted = Descriptor(),
@@ -101,6 +110,7 @@ class TcpStream final : public Stream {
 
   void OnEvents(uint32_t events) {
     if (!connected_) return OnConnected();
+    if (Stepping()) return;
     // Thousands of callers may leave at once, and tearing each down takes longer than a request.
     const bool gone = (events & EPOLLRDHUP) != 0;
     if (gone && options_.caller && socket_->rank() != Rank::kSlow) return socket_->SetRank(Rank::kSlow);
@@ -132,7 +142,7 @@ class TcpStream final : public Stream {
       if (size < 0 && errno == EAGAIN) return;
       if (size <= 0) return End(size == 0 ? "" : LastError());
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
-      if (size < static_cast<ssize_t>(most) || alive.expired()) return;
+      if (size < static_cast<ssize_t>(most) || alive.expired() || Stepping()) return;
       if (Now() >= read_until_) {
         // If that was all, a quiet spell may follow, which is no backlog.
         if (options_.caller && recv(socket_->number(), buffer.data(), 1, MSG_PEEK) < 0) emptied_at_ = Now();
@@ -159,12 +169,17 @@ class TcpStream final : public Stream {
   }
 
   // Bytes that wait here have their turn through the socket's being writable.
-  void Await() { socket_->Await(blocked_ || !undelivered_.empty() ? kInput | EPOLLOUT : kInput); }
+  void Await() {
+    // Epoll always tells of a reset, so during a step it may do that only once.
+    if (Stepping()) return socket_->Await(EPOLLONESHOT);
+    socket_->Await(blocked_ || !undelivered_.empty() ? kInput | EPOLLOUT : kInput);
+  }
+
+  bool Stepping() const { return secure() && !tls_; }
 
   void OnConnected() {
     const int number = socket_->number();
     connected_ = true;
-    Await();
     SetSocketOption(number, IPPROTO_TCP, TCP_NODELAY, 1);
     // BBR paces a link at the rate that it has seen, and all but stops it every ten seconds. On a long link
     // either costs a request a round trip. Reno does neither, and any user may choose it.
@@ -176,18 +191,26 @@ class TcpStream final : public Stream {
     SetSocketOption(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-    if (secure())
-      tls_.emplace(options_.tls, TlsSession::Options{dialled_ ? address_ : "", options_.protocol}, wire_);
-    Greet(loop_.Tick());
+    if (secure()) {
+      tls_ = std::make_unique<TlsSession>(
+          options_.tls, TlsSession::Options{dialled_ ? address_ : "", options_.protocol}, wire_);
+    }
+    Await();
+    if (!secure()) return Greet(loop_.Tick(), {});
+    if (dialled_) BeginStep({});
   }
 
   void OnInput(std::string_view bytes, const std::weak_ptr<bool>& alive) {
+    if (!ready_) return BeginStep(bytes);
     const Time now = loop_.Tick();
-    if (!tls_) return Deliver(now, bytes, alive);
+    if (!secure()) return Deliver(now, bytes, alive);
     tls_->Feed(bytes);
-    if (!ready_) Greet(now);
+    Decrypt(now, alive);
+  }
+
+  void Decrypt(Time now, const std::weak_ptr<bool>& alive) {
     std::array<char, kRecordBytes> buffer;
-    while (!alive.expired() && ready_) {
+    while (!alive.expired()) {
       const absl::StatusOr<std::string_view> plaintext = tls_->Decrypt(buffer);
       if (!plaintext.ok()) return End(std::string(plaintext.status().message()));
       if (plaintext->empty()) return;
@@ -195,25 +218,49 @@ class TcpStream final : public Stream {
     }
   }
 
-  void Greet(Time now) {
-    std::optional<Credential> peer = Credential{};
-    if (tls_) {
-      const absl::StatusOr<bool> done = tls_->Handshake();
-      Send();  // also the alert that tells the peer why it failed
-      if (!done.ok()) return End(std::string(done.status().message()));
-      if (!*done) return;
-      peer = tls_->Peer();
-      if (!peer) return End("bad certificate: it names no kind");
-      if (std::ranges::count(options_.peers, peer->kind) == 0) {
-        return End(
-            absl::StrCat("bad certificate: kind ", std::string(KindName(peer->kind)), " is refused here"));
-      }
+  void BeginStep(std::string_view input) {
+    const auto step = std::make_shared<HandshakeStep>(HandshakeStep{std::string(input)});
+    step->tls = std::move(tls_);
+    step->tls->Feed(step->input);
+    step->tls->WriteTo(step->output);
+    Await();
+    const std::weak_ptr alive = alive_;
+    loop_.RunAside(
+        [step, alive] {
+          if (!alive.expired()) step->done = step->tls->Handshake();
+        },
+        [this, step, alive] {
+          if (!alive.expired()) FinishStep(*step, alive);
+        });
+  }
+
+  void FinishStep(HandshakeStep& step, const std::weak_ptr<bool>& alive) {
+    tls_ = std::move(step.tls);
+    tls_->WriteTo(wire_);
+    std::string output(step.output.size(), 0);
+    step.output.Take(output);
+    wire_.Append(output);
+    Send();  // also the alert that tells the peer why it failed
+    if (!step.done.ok()) return End(std::string(step.done.status().message()));
+    if (!*step.done) return;
+    const std::optional<Credential> peer = tls_->Peer();
+    if (!peer) return End("bad certificate: it names no kind");
+    if (std::ranges::count(options_.peers, peer->kind) == 0) {
+      return End(
+          absl::StrCat("bad certificate: kind ", std::string(KindName(peer->kind)), " is refused here"));
     }
+    const Time now = loop_.Tick();
+    Greet(now, *peer);
+    Decrypt(now, alive);
+    if (!alive.expired()) Await();
+  }
+
+  void Greet(Time now, const Credential& peer) {
     ready_ = true;
     socket_->SetRank(options_.caller ? Rank::kLight : Rank::kPrompt);
     timeout_.Cancel();
     unverified_.reset();
-    handler_->OnReady(now, *peer);
+    handler_->OnReady(now, peer);
   }
 
   void FlushSoon() {
@@ -241,7 +288,7 @@ class TcpStream final : public Stream {
   }
 
   void Seal(std::string_view plaintext) {
-    if (!tls_ || plaintext.empty()) return wire_.Append(plaintext);
+    if (!secure() || plaintext.empty()) return wire_.Append(plaintext);
     if (const absl::Status status = tls_->Encrypt(plaintext); !status.ok())
       failure_ = std::string(status.message());
   }
@@ -296,7 +343,8 @@ class TcpStream final : public Stream {
   ByteQueue wire_;
   // Why sending failed. The handler hears of it at the next flush.
   std::string failure_;
-  std::optional<TlsSession> tls_;
+  // Null during a step of the handshake.
+  std::unique_ptr<TlsSession> tls_;
   bool connected_ = false;
   bool ready_ = false;
   bool blocked_ = false;

@@ -36,7 +36,7 @@ const BIO_METHOD* TlsSession::Method() {
       return *count > 0 ? 1 : 0;
     });
     BIO_meth_set_write_ex(made, [](BIO* bio, const char* from, size_t size, size_t* count) {
-      static_cast<TlsSession*>(BIO_get_data(bio))->wire_.Append({from, size});
+      static_cast<TlsSession*>(BIO_get_data(bio))->wire_->Append({from, size});
       *count = size;
       return 1;
     });
@@ -71,7 +71,7 @@ void TlsSession::SetCallbacks(SSL_CTX* context) {
 }
 
 TlsSession::TlsSession(TlsPtr tls, Options options, ByteQueue& wire)
-    : tls_(std::move(tls)), options_(std::move(options)), ssl_(NewConnection(*tls_)), wire_(wire) {
+    : tls_(std::move(tls)), options_(std::move(options)), ssl_(NewConnection(*tls_)), wire_(&wire) {
   BIO* bio = BIO_new(Method());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);

@@ -34,6 +34,8 @@ class TlsSession {
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
 
+  // From now on records go there.
+  void WriteTo(ByteQueue& wire) { wire_ = &wire; }
   // `records` must stay valid until Handshake() says no or Decrypt() gives nothing.
   void Feed(std::string_view records) { input_ = records; }
   // Goes as far as the input allows, and says whether the handshake is complete.
@@ -58,7 +60,7 @@ class TlsSession {
   const Options options_;
   SSL* const ssl_;
   std::string_view input_;
-  ByteQueue& wire_;
+  ByteQueue* wire_;
   uint64_t records_ = 0;
   bool failed_ = false;
 };

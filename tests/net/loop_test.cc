@@ -1,6 +1,7 @@
 #include <sys/eventfd.h>
 
 #include <deque>
+#include <future>
 #include <list>
 #include <thread>
 
@@ -46,6 +47,27 @@ TEST_F(LoopTest, TimersFireInOrderAndNeverEarly) {
   cancelled.Cancel();
   ASSERT_TRUE(RunUntil([&] { return fired.size() == 2; }));
   EXPECT_THAT(fired, testing::ElementsAre(1, 2));
+}
+
+TEST_F(LoopTest, WorkThatIsSetAsideHoldsUpOnlyTheSlowRank) {
+  constexpr int kJobs = 40;
+  std::promise<void> release;
+  const std::shared_future<void> released = release.get_future();
+  int begun = 0;
+  int finished = 0;
+  Flood(kJobs, /*slow=*/true, [&] {
+    ++begun;
+    loop_.RunAside([released] { released.wait(); }, [&] { ++finished; });
+  });
+  EXPECT_TRUE(RunUntil([&] { return begun >= 16; }));
+  int prompt = 0;
+  Flood(1, /*slow=*/false, [&] { ++prompt; });
+  const Time later = Now() + 20ms;
+  EXPECT_TRUE(RunUntil([&] { return prompt == 1 && Now() > later; }));
+  EXPECT_EQ(begun, 16);
+  EXPECT_EQ(finished, 0);
+  release.set_value();
+  EXPECT_TRUE(RunUntil([&] { return finished == kJobs; }));
 }
 
 TEST_F(LoopTest, WakesARoleWhoseTimeIsLongPast) {

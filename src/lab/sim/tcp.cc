@@ -192,7 +192,8 @@ void Tcp::Transmit(End& end, PacketPtr packet) {
 
 void Tcp::AwaitRetransmission(LinkId link, End& end) {
   const Packet& first = *end.held.front();
-  const Duration wait = std::min(Timeout(end, first) * (Knocks(first) ? 1 : 1 << end.retries), kLongestTimeout);
+  const Duration wait =
+      std::min(Timeout(end, first) * (Knocks(first) ? 1 : 1 << end.retries), kLongestTimeout);
   port_.Emit(port_.now() + wait, port_.id(), MakePacket(Kind::kRetransmit, link));
 }
 

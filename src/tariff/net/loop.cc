@@ -202,6 +202,7 @@ void Loop::Serve(Rank rank) {
     queue.clear_at = std::max(queue.clear_at, std::exchange(watch.served_at_, looked_at));
     watch.Deliver(event.events);
     KeepDeadlines();
+    if (rank == Rank::kSlow && aside_ >= kMostAside) return RunDeferred();
     looked_at = Now();
   }
   if (looked_at < until) {

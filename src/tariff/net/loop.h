@@ -64,8 +64,8 @@ class Loop {
   // Runs `task` at the end of this turn.
   void Defer(Task task) { deferred_.push_back(std::move(task)); }
 
-  // Runs `work` on another thread, and `then` on this one afterwards. It is for the slow rank's long jobs, and
-  // that rank waits while many are unfinished.
+  // Runs `work` on another thread, and `then` on this one afterwards. It is for the slow rank's long jobs,
+  // and that rank waits while many are unfinished.
   void RunAside(Task work, Task then);
 
   // Lets roles end the requests that are due, if the loop has been busy for long. A descriptor's callback

@@ -28,8 +28,8 @@ constexpr size_t kFirstSliceBytes = 1 << 10;
 constexpr size_t kSendEarlyBytes = 128 << 10;
 constexpr size_t kKeptBufferBytes = 4 << 10;
 
-// One step of a handshake. It takes milliseconds, which is all that a request has to spare at its deadline, so
-// it runs aside, and holds all that it touches.
+// One step of a handshake. It takes milliseconds, which is all that a request has to spare at its deadline,
+// so it runs aside, and holds all that it touches.
 struct HandshakeStep {
   std::string input;
   ByteQueue output{};

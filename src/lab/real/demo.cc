@@ -263,6 +263,7 @@ absl::Status LoadDemo(const Scenario& scenario, const DemoOptions& options,
   for (const std::unique_ptr<Load>& load : *loads) load->Quiet();
   std::this_thread::sleep_for(scenario.deadline + 1s);
   recorder.Finish();
+  for (const std::unique_ptr<Load>& load : *loads) LAB_TRY(load->CheckAlive());
   return writer.Close();
 }
 

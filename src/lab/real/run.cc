@@ -202,7 +202,7 @@ absl::Status Run::Play() {
   if (sandbox_) {
     for (const Process& worker : sandbox_->delay_line().workers()) usage.Watch("delay", worker);
   }
-  for (const std::unique_ptr<Load>& load : loads_) usage.Watch("client", load->thread());
+  for (const std::unique_ptr<Load>& load : loads_) usage.Watch("client", load->process());
   Recorder recorder(loads_, writer);
   LAB_TRY(PlayTimeline(recorder, usage));
   recorder.Finish();
@@ -217,6 +217,7 @@ absl::Status Run::Play() {
   operators_->Finish(writer);
   WriteVictims(writer);
   absl::Status status = first_death_;
+  for (const std::unique_ptr<Load>& load : loads_) status.Update(load->CheckAlive());
   status.Update(CollectLedgers(*fleet_, faults_, zero_, writer, options_.out));
   status.Update(writer.Close());
   const absl::StatusOr<std::string> costs = usage.Close(recorder.requests(), scoring);

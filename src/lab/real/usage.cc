@@ -1,6 +1,5 @@
 #include "lab/real/usage.h"
 
-#include <pthread.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -53,14 +52,9 @@ Usage::Usage(const Fleet& fleet, const std::filesystem::path& folder)
   sched_getaffinity(0, sizeof cores_, &cores_);
 }
 
-void Usage::Watch(std::string role, pthread_t thread) {
-  clockid_t clock{};
-  if (pthread_getcpuclockid(thread, &clock) == 0) threads_.emplace_back(std::move(role), clock);
-}
-
 void Usage::Watch(std::string role, const Process& helper) {
   clockid_t clock{};
-  if (clock_getcpuclockid(helper.pid(), &clock) == 0) threads_.emplace_back(std::move(role), clock);
+  if (clock_getcpuclockid(helper.pid(), &clock) == 0) helpers_.emplace_back(std::move(role), clock);
 }
 
 void Usage::CountCpu(clockid_t clock, Role& role, std::map<clockid_t, Duration>& readings) const {
@@ -73,7 +67,7 @@ void Usage::CountCpu(clockid_t clock, Role& role, std::map<clockid_t, Duration>&
 void Usage::Sample(Duration at) {
   std::map<clockid_t, Duration> readings;
   for (auto& [name, role] : roles_) role = {.cpu = role.cpu};
-  for (const auto& [name, clock] : threads_) CountCpu(clock, roles_[name], readings);
+  for (const auto& [name, clock] : helpers_) CountCpu(clock, roles_[name], readings);
   for (const NodeId node : fleet_.nodes()) {
     if (clockid_t clock{};
         fleet_.ranker_pid(node) != 0 && clock_getcpuclockid(fleet_.ranker_pid(node), &clock) == 0) {

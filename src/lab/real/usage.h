@@ -20,8 +20,7 @@ class Usage {
  public:
   Usage(const Fleet& fleet, const std::filesystem::path& folder);
 
-  // Counts one of the lab's own threads or processes as a role. It must outlive the last sample.
-  void Watch(std::string role, pthread_t thread);
+  // Counts one of the lab's own processes as a role. It must outlive the last sample.
   void Watch(std::string role, const Process& helper);
   // The first sample sets the origin.
   void Sample(Duration at);
@@ -45,7 +44,7 @@ class Usage {
   const Fleet& fleet_;
   std::filesystem::path folder_;
   CsvWriter samples_;
-  std::vector<std::pair<std::string, clockid_t>> threads_;
+  std::vector<std::pair<std::string, clockid_t>> helpers_;
   std::map<std::string, Role> roles_;
   std::optional<std::map<clockid_t, Duration>> readings_;
   cpu_set_t cores_{};

@@ -46,6 +46,11 @@ TEST_F(Stalls, ThatKeepComingMakeNoResponseLate) {
   for (int request = 0; request < 20; ++request) EXPECT_LT(Latency(15ms), 180ms);
 }
 
+TEST_F(Stalls, OfAStarvedMachineMakeNoResponseLateEither) {
+  Run(1s, 45ms);
+  for (int request = 0; request < 20; ++request) EXPECT_LT(Latency(45ms), 180ms);
+}
+
 TEST_F(Stalls, OneLongPauseCostsLaterRequestsLittleTime) {
   Wake(3s);
   EXPECT_GT(Latency(0ms), 174ms);

@@ -87,6 +87,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   HandOver hand_over_;
   std::optional<Duration> policy_deadline_;
   Time ping_at_ = kNever;
+  Time ran_at_ = kLongAgo;
 };
 
 void CallerRole::Start(Time now) {
@@ -138,7 +139,7 @@ void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
 
 void CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
   const Duration allowed = deadline - now;
-  auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(allowed));
+  auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));
   open.deadline = deadline;
   open.allowed = allowed;
   open.waits = true;
@@ -211,7 +212,11 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr || !message.has_response()) return;
   v1::RankResponse& response = *message.mutable_response();
-  if (response.has_sent_us()) gateway->clock.Observe(now, response.sent_us());
+  if (response.has_sent_us()) {
+    // A busy caller's timers are seldom due, but its messages show each stall. Batching is none.
+    const Duration waited = gateway->clock.Observe(now, response.sent_us());
+    hand_over_.OnStall(now, std::min(waited, now - std::exchange(ran_at_, now)) - rhythm().batch);
+  }
   dispatcher_.OnHeard(now, *gateway, response.received(), gateway->stated_lag);
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
 }
@@ -282,7 +287,9 @@ void CallerRole::Finish(Time now, OpenRequest& open) {
 
 void CallerRole::OnWake(Time now) {
   const Duration late_by = now - std::min(now, NextWake());
+  ran_at_ = now;
   hand_over_.OnTimer(late_by);
+  hand_over_.OnStall(now, late_by - rhythm().batch);
   dispatcher_.OnWake(now, late_by);
   if (now >= ping_at_) PingAll(now);
   dialer_.OnWake(now);

@@ -10,15 +10,25 @@ namespace tariff {
 class HandOver {
  public:
   void OnTimer(Duration late_by) { timers_.Add(late_by); }
+  // The loop was kept from a timer or a message for this long.
+  void OnStall(Time now, Duration length) {
+    const Duration known = LongestStall(now);
+    if (length <= known) return;
+    // One pause is a failure, and no guide to the next moment.
+    stall_ = std::min(length, 2 * known + kLeast);
+    stalled_at_ = now;
+  }
   // A request's first attempt takes this long to a host and back.
   void OnWay(Duration way) { way_ = way; }
 
-  Duration For(Duration allowed) const {
-    const Duration usual = std::clamp(allowed / 40, kLeast, kMost) + kStallsAllowedFor * timers_.get();
+  Duration For(Time now, Duration allowed) const {
+    const Duration usual = std::clamp(allowed / 40, kLeast, kMost) + kLateTimersAllowedFor * timers_.get();
     // What is kept back against lateness is taken from the baseline's time, of which a long way leaves
     // little.
     const Duration most = std::min(allowed / 8, std::max(kLeast, (allowed - way_) / 6));
-    return std::min(usual, most);
+    // But on a starved machine a refusal is better than a late answer.
+    return std::max(std::min(usual, most),
+                    std::min(kStallsAllowedFor * LongestStall(now), (allowed - way_) / 3));
   }
 
   // A machine can freeze for some milliseconds without warning. A request that has its baseline loses only
@@ -29,10 +39,19 @@ class HandOver {
   static constexpr Duration kLeast = FromMillis(1.5);
   static constexpr Duration kMost = FromMillis(20);
   static constexpr Duration kScarce = FromMillis(60);
-  // On a machine that stalls, one response can meet several late timers' worth of delay.
-  static constexpr int kStallsAllowedFor = 3;
+  // On a machine that stalls, one response can meet several delays.
+  static constexpr int kLateTimersAllowedFor = 3;
+  static constexpr int kStallsAllowedFor = 2;
+  static constexpr double kStallMemorySeconds = 2;
+
+  // Stalls come in spells, which would be over before a quantile had risen.
+  Duration LongestStall(Time now) const {
+    return FromSeconds(Seconds(stall_) * std::max(0., 1 - Seconds(now - stalled_at_) / kStallMemorySeconds));
+  }
 
   Lateness timers_;
+  Duration stall_{};
+  Time stalled_at_ = kLongAgo;
   Duration way_{};
 };
 

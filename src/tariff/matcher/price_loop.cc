@@ -78,11 +78,13 @@ void PriceLoop::OnSample(int pool, Compute baseline, const Hull& steps) {
   if (seeded_ && level_ > Price{}) clearing_.OnSample(baseline, steps, pools_[pool].price / level_, starved_);
 }
 
-float PriceLoop::CommonMove(Time now, float lanes, float deadlines) const {
+float PriceLoop::CommonMove(Time now, float lanes, float deadlines, bool recovering) const {
   const std::optional<Clearing::Band> likely = clearing_.At(now, lanes);
   const std::optional<Clearing::Band> range = clearing_.Range();
   if (!likely || !range) return 1;
-  const float gap = std::clamp(level_, likely->low, likely->high) / level_;
+  // After an overload, lanes that run dry show that the price is not merely high by chance.
+  const Price high = recovering ? likely->low * std::sqrt(likely->high / likely->low) : likely->high;
+  const float gap = std::clamp(level_, likely->low, high) / level_;
   const Price wanted = level_ * std::pow(gap, std::min(1.F, deadlines / kJump));
   return std::clamp(wanted, range->low / 2, range->high * 2) / level_;
 }
@@ -128,7 +130,8 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + owed - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
-  float move = quiet ? kQuietFall : CommonMove(now, cell.lanes, deadlines);
+  float move =
+      quiet ? kQuietFall : CommonMove(now, cell.lanes, deadlines, now < swamped_at_ + kWindow && starved_);
   // A matcher that takes over gets the stranded requests all at once, and they are no sign of more traffic.
   if (elapsed > kIdle) took_over_at_ = now;
   if (now - took_over_at_ < deadline) move = std::min(move, 1.F);
@@ -136,6 +139,7 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   // In a swamped cell no price can even out the backlogs, so drift would wind the classes' prices far apart.
   // A lane is then worth the baselines that it serves.
   const bool swamped = cell.baseline_wait_ms > kSwamped * Millis(deadline) * cell.lanes;
+  if (swamped) swamped_at_ = now;
   for (size_t index = 0; index < pools_.size(); ++index) {
     Price& price = pools_[index].price;
     price = swamped ? level_ * (cell.lanes / baseline_speed / pools[index].pace[baseline_scorer_])

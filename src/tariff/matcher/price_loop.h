@@ -37,7 +37,7 @@ class PriceLoop {
   };
 
   // The factor by which to move every price.
-  float CommonMove(Time now, float lanes, float deadlines) const;
+  float CommonMove(Time now, float lanes, float deadlines, bool recovering) const;
 
   std::vector<Pool> pools_;
   Clearing clearing_;
@@ -50,6 +50,7 @@ class PriceLoop {
   bool seeded_ = false;
   Time at_ = kLongAgo;
   Time took_over_at_ = kLongAgo;
+  Time swamped_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -163,8 +163,9 @@ void Gateway::Announce(Time now) {
   const bool at_home = home_ && ((regions >> *home_) & 1) != 0;
   // A new gateway's links abroad take longer than its first hosts, which must not draw all its callers back.
   const bool ready = at_home && !(cells(now).desperate() && cells(now).CutOff());
+  const Duration wait = at_home ? Reopening::kWait : kHomeWait;
   const bool serving =
-      drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + kHomeWait);
+      drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + wait);
   streams_.Announce(now, {.serving = serving,
                           .onward = regions == 0 || at_home ? Duration{} : cells(now).Nearest(),
                           .lag = calls_.dispatcher().lag(),

@@ -10,6 +10,8 @@ namespace tariff {
 // That cell would otherwise get the whole region's traffic.
 class Reopening {
  public:
+  static constexpr Duration kWait = std::chrono::seconds(1);
+
   // `present` is the share of the region that serves now.
   bool Open(Time now, float present) {
     if (present == 0) {
@@ -23,7 +25,6 @@ class Reopening {
   }
 
  private:
-  static constexpr Duration kWait = std::chrono::seconds(1);
   static constexpr float kEnough = 0.65F;
 
   Time first_back_at_ = kNever;

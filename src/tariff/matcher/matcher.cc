@@ -12,8 +12,8 @@ constexpr Duration kSurveyPeriod = FromMillis(250);
 constexpr Duration kReportPeriod = FromMillis(500);
 constexpr Duration kNewsPeriod = FromMillis(40);
 // Hosts return one by one, and the first few must not get the whole cell's traffic. The cell waits this long
-// for each next one.
-constexpr Duration kGathering = FromMillis(300);
+// for each next one, which may need a whole round of dialling and then its handshake.
+constexpr Duration kGathering = kRedialPeriod * 8 / 5;
 // Every peer that runs has dialled again by then.
 constexpr Duration kRelinking = 2 * kSurveyPeriod;
 

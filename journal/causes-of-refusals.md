@@ -80,6 +80,9 @@ A cell whose hosts stall has long queues, and said `OVER_HARD_LIMIT` for them. W
 
 In the first design's remaining cases the cell was at its limit, and only its region was not.
 
+Two of the seeds 40001 to 40300 still name one falsely, with processors that cost time. In 40099 it is 6 refusals in a squeeze. In 40091 it is 516, in the half-second after a squeeze that had left
+nothing running for six. We think that those hosts were short of allowance as after a pause, for which the checker makes an exception, but did not trace it.
+
 ## Rules that we tried to do without
 
 Each was turned off for the fault tests. Without the wait for a region's cells, the standby's takeover by capacity, or the penalty on a failed matcher's partner, one to three tests fail.

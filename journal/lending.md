@@ -132,6 +132,7 @@ half of its budget for a lease and the time to notice. It scores the same withou
 the shorter lease leaves it short, and makes more work wait for a matcher's word, so the lease stayed at 0.12 s.
 
 The workload that 41b5b7f had taken out of the crew's test went from 0.845 to 0.977 of the optimum, and is a test again.
+It now scores 0.956 there, and 0.947 and 0.954 on two other seeds. With free processors each is 0.006 to 0.009 higher.
 
 ## The standby renewed the leases
 

@@ -73,6 +73,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   v1::Refusal::Reason Lacking(Time now, const Request& request) const;
   void Ping(Time now, LinkId link, std::optional<double> place);
   void PingAll(Time now);
+  double PlaceIn(const Directory& directory) const;
   void Relink(Time now);
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
 
@@ -308,6 +309,13 @@ void CallerRole::PingAll(Time now) {
   Relink(now);
 }
 
+// Only the first region deals a place, which holds in all. Callers from elsewhere that took turns in a deal
+// would leave that region's own as uneven as chance.
+double CallerRole::PlaceIn(const Directory& directory) const {
+  const Directory& first = directories_.front();
+  return &directory == &first || first.place() > 0 ? first.place() : Random(config_.seed + 4).Uniform();
+}
+
 void CallerRole::Relink(Time now) {
   const auto works = [this](const std::string& address) {
     const Gateway* gateway = gateways_.Find(address);
@@ -321,7 +329,7 @@ void CallerRole::Relink(Time now) {
     changed |= directory.Update(now, deadline, works);
     for (const auto& [address, member] : directory.subset().members()) addresses.push_back(address);
     const std::optional<std::string> asked = directory.Ask(now, works);
-    if (asked) Ping(now, gateways_.Find(*asked)->link, directory.place());
+    if (asked) Ping(now, gateways_.Find(*asked)->link, PlaceIn(directory));
   }
   if (!changed) return;
   for (const LinkId unwanted : dialer_.Want(now, addresses)) {

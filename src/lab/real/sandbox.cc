@@ -20,6 +20,7 @@ constexpr int kHostsPerBlock = 250;
 constexpr int kStoreBlock = 255;
 // In packets, as docs/deployment.md asks of the routes between regions.
 constexpr int kFirstWindow = 1000;
+constexpr const char* kReceiveBuffers = "4096 4194304 33554432";
 // The members' next hop.
 constexpr std::string_view kRouter = "10.255.0.1";
 
@@ -81,9 +82,12 @@ absl::Status Sandbox::KeepInMemory(const std::filesystem::path& folder) {
 
 absl::Status Sandbox::Wire(const Layout& layout, Placement& placement) {
   LAB_TRY(WriteSetting("/proc/sys/net/ipv4/ip_forward", "1"));
-  std::string script =
-      fmt::format("link set lo up\naddress add {}/32 dev lo\nroute add local 10.0.0.0/9 dev lo initcwnd {}\n",
-                  kRouter, kFirstWindow);
+  // Only large payloads need it, and not every kernel lets a namespace have its own.
+  WriteSetting("/proc/sys/net/ipv4/tcp_rmem", kReceiveBuffers).IgnoreError();
+  std::string script = fmt::format(
+      "link set lo up\naddress add {0}/32 dev lo\nroute add local 10.0.0.0/9 dev lo initcwnd {1} initrwnd "
+      "{1}\n",
+      kRouter, kFirstWindow);
   const std::vector<NodeId> members = layout.Find(Node::Kind::kStore);
   for (const NodeId id : members) {
     absl::StatusOr<Descriptor> network = NewNetwork();

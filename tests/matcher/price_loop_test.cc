@@ -83,32 +83,5 @@ TEST_F(OneLane, AClassWithoutHostsKeepsItsRatioToTheOthers) {
   EXPECT_NEAR(loop_.price(1) / loop_.price(0), 2, 0.01);
 }
 
-// The price after ten seconds, for requests that take 3 ms with a step that yields 8, and 7 ms with a second
-// that yields 0.5.
-float PriceBetweenSteps(Duration between_requests, Duration backlog) {
-  std::vector<PoolView> pools{{.hardware = "any",
-                               .hosts = {{.rate = 1, .usable = true}},
-                               .pace = {1},
-                               .published = {1},
-                               .floor = {}}};
-  PriceLoop loop;
-  loop.Adopt(pools, 0, false);
-  loop.Seed(pools, {1});
-  for (Time now{}; now < Time(FromSeconds(10)); now += between_requests) {
-    pools[0].hosts[0].free_at = now + backlog;
-    loop.Advance(now, pools, FromMillis(180));
-    loop.OnMatch(now, 0);
-    loop.OnSample(0, {1}, {{1, Worth{16}, Compute{2}}, {2, Worth{2}, Compute{4}}});
-  }
-  return loop.price(0).amount;
-}
-
-TEST(PriceLoop, StaysBetweenADepthThatJustFitsAndTheNextUnlessTheBacklogIsLong) {
-  EXPECT_NEAR(PriceBetweenSteps(FromMillis(3), FromMillis(20)), 2, 0.5);
-  EXPECT_NEAR(PriceBetweenSteps(FromMillis(3), FromMillis(90)), 2, 0.5);
-  EXPECT_GT(PriceBetweenSteps(FromMillis(3), FromMillis(170)), 7);
-  EXPECT_GT(PriceBetweenSteps(FromMillis(2.7), FromMillis(90)), 7);
-}
-
 }  // namespace
 }  // namespace tariff

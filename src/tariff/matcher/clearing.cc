@@ -15,9 +15,6 @@ constexpr size_t kLeastArrivals = 96;
 // What chance explains: standard deviations of the rate, and a factor on the price for the mix of requests.
 constexpr float kDeviations = 2.5F;
 constexpr float kChanceOfMix = 1.2F;
-// There is a gap if this share more or less of traffic would move the price by such a factor.
-constexpr float kJustFits = 0.03F;
-constexpr float kLeastGap = 4;
 
 }  // namespace
 
@@ -67,33 +64,21 @@ std::optional<Clearing::Band> Clearing::Range() const {
   return Band{PriceFor(optional_), PriceFor(0)};
 }
 
-std::optional<Price> Clearing::Gap(Time now, float capacity) const {
-  if (!Knows() || arrived_ < kArrivals) return std::nullopt;
-  const float room = MsARequest(now, capacity, kArrivals) * samples_;
-  const float least = room * (1 - kJustFits) - baseline_;
-  const float most = room * (1 + kJustFits) - baseline_;
-  // The ends of the demand are thin anyway.
-  if (least < kJustFits * optional_ || most > (1 - kJustFits) * optional_) return std::nullopt;
-  const Price low = PriceFor(most);
-  const float width = PriceFor(least) / low;
-  return width > kLeastGap ? std::optional(low * std::sqrt(width)) : std::nullopt;
-}
-
-float Clearing::MsARequest(Time now, float capacity, size_t arrivals) const {
-  return capacity * Millis(now - arrivals_[(arrived_ - arrivals) % kArrivals]) / static_cast<float>(arrivals);
+float Clearing::MsARequest(Time now, float capacity) const {
+  return capacity * Millis(now - arrivals_[(arrived_ - counted_) % kArrivals]) / static_cast<float>(counted_);
 }
 
 std::optional<Clearing::Band> Clearing::At(Time now, float capacity) const {
   if (!Knows()) return std::nullopt;
   // Where baselines take most of the lanes, a small error in the rate is a large one in the price.
-  const float room = MsARequest(now, capacity, counted_) * samples_;
+  const float room = MsARequest(now, capacity) * samples_;
   const float error = room * kDeviations / std::sqrt(static_cast<float>(counted_));
   return Band{PriceFor(room + error - baseline_) / kChanceOfMix,
               PriceFor(room - error - baseline_) * kChanceOfMix};
 }
 
 float Clearing::BaselineShare(Time now, float capacity) const {
-  return baseline_ > 0 ? baseline_ / std::max(baseline_, MsARequest(now, capacity, counted_) * samples_) : 0;
+  return baseline_ > 0 ? baseline_ / std::max(baseline_, MsARequest(now, capacity) * samples_) : 0;
 }
 
 }  // namespace tariff

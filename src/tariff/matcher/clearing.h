@@ -31,8 +31,6 @@ class Clearing {
   float BaselineShare(Time now, float capacity) const;
   // The prices that decide something: all of the demand is bought below them, and only baselines above.
   std::optional<Band> Range() const;
-  // If some depth just fits at the long-run rate, and the next is worth far less: a price between the two.
-  std::optional<Price> Gap(Time now, float capacity) const;
 
  private:
   // Quarter octaves, over all the prices that a float can hold with room to spare.
@@ -41,8 +39,8 @@ class Clearing {
   static constexpr size_t kArrivals = 1024;
 
   bool Knows() const;
-  // Lane time for each request, at the rate of that many of the latest arrivals.
-  float MsARequest(Time now, float capacity, size_t arrivals) const;
+  // Lane time for each request, at the latest rate of arrivals.
+  float MsARequest(Time now, float capacity) const;
   Price PriceFor(float optional_cost) const;
 
   // Sums in which later samples weigh more.

@@ -24,7 +24,6 @@ constexpr float kStarved = 0.15F;
 // Below this they idle already. That loses for good what a long backlog only delays, so the drift is faster.
 constexpr float kIdling = 0.08F;
 constexpr float kIdlingHaste = 3;
-constexpr float kLongestInGap = 0.6F;
 constexpr float kQuietFall = 0.01F;
 constexpr float kWidestSpread = 300;
 constexpr Duration kIdle = std::chrono::seconds(2);
@@ -79,16 +78,13 @@ void PriceLoop::OnSample(int pool, Compute baseline, const Hull& steps) {
   if (seeded_ && level_ > Price{}) clearing_.OnSample(baseline, steps, pools_[pool].price / level_, starved_);
 }
 
-float PriceLoop::CommonMove(Time now, float lanes, float backlog, float deadlines, bool recovering) const {
+float PriceLoop::CommonMove(Time now, float lanes, float deadlines, bool recovering) const {
   const std::optional<Clearing::Band> likely = clearing_.At(now, lanes);
   const std::optional<Clearing::Band> range = clearing_.Range();
   if (!likely || !range) return 1;
   // After an overload, lanes that run dry show that the price is not merely high by chance.
   const Price high = recovering ? likely->low * std::sqrt(likely->high / likely->low) : likely->high;
-  Price aim = std::clamp(level_, likely->low, high);
-  // In a gap of the demand, a queue is left to absorb chance.
-  if (backlog < kLongestInGap) aim = clearing_.Gap(now, lanes).value_or(aim);
-  const float gap = aim / level_;
+  const float gap = std::clamp(level_, likely->low, high) / level_;
   const Price wanted = level_ * std::pow(gap, std::min(1.F, deadlines / kJump));
   return std::clamp(wanted, range->low / 2, range->high * 2) / level_;
 }
@@ -134,9 +130,8 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + owed - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
-  float move = quiet ? kQuietFall
-                     : CommonMove(now, cell.lanes, cell.backlog / income, deadlines,
-                                  now < swamped_at_ + kWindow && starved_);
+  float move =
+      quiet ? kQuietFall : CommonMove(now, cell.lanes, deadlines, now < swamped_at_ + kWindow && starved_);
   // A matcher that takes over gets the stranded requests all at once, and they are no sign of more traffic.
   if (elapsed > kIdle) took_over_at_ = now;
   if (now - took_over_at_ < deadline) move = std::min(move, 1.F);

@@ -37,7 +37,7 @@ class PriceLoop {
   };
 
   // The factor by which to move every price.
-  float CommonMove(Time now, float lanes, float backlog, float deadlines, bool recovering) const;
+  float CommonMove(Time now, float lanes, float deadlines, bool recovering) const;
 
   std::vector<Pool> pools_;
   Clearing clearing_;

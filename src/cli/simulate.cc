@@ -16,6 +16,7 @@
 #include "lab/check/audit.h"
 #include "lab/check/verdict.h"
 #include "lab/rivals/allocators.h"
+#include "lab/sim/control_load.h"
 #include "lab/sim/outcome.h"
 #include "lab/sim/parallel.h"
 #include "lab/sim/processor_time.h"
@@ -56,8 +57,11 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
   if (flags.check)
     sinks.push_back(
         &audit.emplace(scenario, lab::check::AuditOptions{.recompute_rankings = !flags.no_scoring}));
+  std::optional<lab::sim::ControlLoad> control;
+  if (flags.options.meter_control) sinks.push_back(&control.emplace());
 
   lab::sim::Simulation run(scenario, flags.options, sinks);
+  if (control) control->Begin(run.fleet());
   const auto began = std::chrono::steady_clock::now();
   const std::clock_t cpu_before = std::clock();
   lab::sim::ProcessorTime processor_time(run.fleet());
@@ -72,6 +76,7 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
   const double cpu = static_cast<double>(std::clock() - cpu_before) / CLOCKS_PER_SEC;
   const Json costs = processor_time.ToJson(run.series().Sum({}, scenario.duration).offered, flags.metrics);
+  if (control) control->End(scenario, run.fleet());
   run.Finish();
   absl::Status written = writer ? writer->Close() : absl::OkStatus();
   if (!flags.series.empty()) {
@@ -97,6 +102,7 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
     result["wall_seconds_per_second"] = took.count() / Seconds(scenario.duration);
     result["cpu_seconds_per_second"] = cpu / Seconds(scenario.duration);
   }
+  if (control) result["control"] = control->ToJson();
   if (flags.metrics) result["metrics"] = run.fleet().Scrape().all();
   return result;
 }
@@ -207,6 +213,8 @@ void AddSimulate(CLI::App& lab) {
                    "Faster: lanes take their time, but answers have no items");
   command.add_flag("--metrics", flags->metrics,
                    "Also print the roles' metrics at the end, summed over the fleet");
+  command.add_flag("--control", flags->options.meter_control,
+                   "Also print what the control plane costs: bytes, cores, records and delays");
   command.add_flag("--quiet", flags->quiet, "Show no progress");
   OnRun(command, [flags] { return Run(*flags); });
 }

@@ -11,7 +11,8 @@ Engine::Engine(uint64_t seed, const Noise& noise, int threads)
       scheduler_(threads, noise.between_racks, [this](Delivery&& delivery) {
         const Credential& sender = machine(delivery.from).spec().credential;
         Machine& receiver = machine(delivery.to);
-        receiver.Handle(std::move(delivery), sender);
+        const auto handle = [&] { receiver.Handle(std::move(delivery), sender); };
+        receiver.meter() != nullptr ? receiver.meter()->Time(handle) : handle();
       }) {}
 
 MachineId Engine::Add(MachineSpec spec) {

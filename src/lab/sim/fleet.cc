@@ -41,6 +41,8 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
   for (NodeId node = 0; node < layout_.size(); ++node) {
     MachineSpec spec = SpecOf(layout_.nodes[node]);
     room_.Equip(layout_.nodes[node], spec);
+    if (const Node& it = layout_.nodes[node]; options_.meter_control && it.kind < Node::Kind::kHost)
+      spec.meter = std::make_shared<ControlMeter>(/*timed=*/!it.IsRouter());
     AddBeside(node, std::move(spec));
     const std::optional<Stalls> stolen = room_.StolenFrom(layout_.nodes[node], scenario.seed);
     if (stolen && options_.noise.stalls_per_second > 0) engine_.machine(node).Add(*stolen);

@@ -27,6 +27,8 @@ struct FleetOptions {
   std::function<void(wire::Policy&)> edit_policy{};
   // Without scoring, answers have no items. Everything else is the same, and runs are faster.
   bool score = true;
+  // For ControlLoad. Runs are a little slower.
+  bool meter_control = false;
   // If set, these stand between each process and Fennel's own, which they are given. Lanes need the
   // rankings to be fennel::Rankings. Returning null keeps Fennel's.
   std::function<std::unique_ptr<Ranker>(const Node&, Ranker& fennel)> wrap_ranker{};

@@ -41,6 +41,7 @@ struct MachineSpec {
   Cpu* cpu = nullptr;
   double weight = 1;  // its claim on them
   ByChore costs = kRouterCosts;
+  std::shared_ptr<ControlMeter> meter{};
   // Makes the process, at each start. If empty, the machine only runs tasks.
   std::function<std::shared_ptr<Role>(Machine&)> boot{};
 };
@@ -77,6 +78,8 @@ class Machine final : private Cpu::Process {
   Role* role() const { return role_.get(); }
   // What its processes have done so far, if it has cores.
   const ByChore& chores() const { return chores_; }
+  ControlMeter* meter() const { return spec_.meter.get(); }
+  size_t links() const { return tcp_.links(); }
 
   // For the engine.
 

@@ -31,6 +31,8 @@ struct Packet {
   LinkId link{};  // the receiver's name for it
   wire::Message message;
   SnapshotPtr state;
+  // For ControlMeter: the cells that a hello's sender has, or that a state's takes the receiver to have.
+  uint64_t cells = 0;
   std::function<void(Time)> task;
   std::vector<PacketPtr> rest;  // of the same write
 };

@@ -41,6 +41,10 @@ void Tcp::Send(LinkId link, wire::Message&& message) {
   if (found == ends_.end() || !found->second.open) return;
   PacketPtr packet = MakePacket(Kind::kMessage);
   turns_.CountSent(message);
+  if (found->second.metered) {
+    meter_->Count(message, /*received=*/false);
+    packet->cells = meter_->own_cells();
+  }
   packet->message = std::move(message);
   Put(link, found->second, std::move(packet));
 }
@@ -50,6 +54,8 @@ void Tcp::SendState(LinkId link, const SnapshotPtr& snapshot) {
   if (found == ends_.end() || !found->second.open) return;
   PacketPtr packet = MakePacket(Kind::kState);
   packet->state = snapshot;
+  packet->cells = found->second.peer_cells;
+  if (found->second.metered) meter_->Count(snapshot, found->second.peer_cells);
   Put(link, found->second, std::move(packet));
 }
 
@@ -71,6 +77,7 @@ void Tcp::CloseAll() {
     end.unwritten = nullptr;
   }
   turns_ = {};
+  if (meter_ != nullptr) meter_->OnKill();
   std::ranges::sort(links);
   for (const LinkId link : links) Close(link);
 }
@@ -110,10 +117,15 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
       [[fallthrough]];
     case Kind::kFinished:
       end.open = end.known = true;
+      end.metered = meter_ != nullptr && peer.kind != Credential::Kind::kHost;
       return role.OnOpen(now, link, peer);
     case Kind::kMessage:
+      if (end.metered) meter_->Count(packet.message, /*received=*/true);
+      if (packet.message.has_hello()) end.peer_cells = packet.cells;
       return role.OnMessage(now, link, std::move(packet.message));
     case Kind::kState:
+      if (end.metered) meter_->Count(packet.state, packet.cells);
+      end.peer_cells = packet.cells;
       return role.OnState(now, link, std::move(packet.state));
     default:
       if (ends_.extract(found).mapped().known) role.OnClose(now, link);

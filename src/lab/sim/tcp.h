@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "lab/sim/control_meter.h"
 #include "lab/sim/packet.h"
 #include "lab/sim/paths.h"
 #include "tariff/economy/random.h"
@@ -41,8 +42,8 @@ class Port {
 // what was sent waits for a retransmission, and these back off. A lost packet delays all behind it.
 class Tcp final : public Network {
  public:
-  // Each packet takes up to `jitter` longer than its path.
-  Tcp(Port& port, Duration jitter) : port_(port), jitter_(jitter) {}
+  // Each packet takes up to `jitter` longer than its path. `meter` may be null.
+  Tcp(Port& port, Duration jitter, ControlMeter* meter) : port_(port), jitter_(jitter), meter_(meter) {}
 
   LinkId Dial(const std::string& address) override;
   void Send(LinkId link, wire::Message&& message) override;
@@ -57,6 +58,7 @@ class Tcp final : public Network {
   // Whether nothing has been read from `link` in this look for input yet.
   bool IsFirstRead(LinkId link, uint32_t look);
   Turns& turns() { return turns_; }
+  size_t links() const { return ends_.size(); }
 
   // The kernel's part, on arrival. True if the packet now waits for the process.
   bool Accept(MachineId from, const Packet& packet, bool listening);
@@ -69,6 +71,7 @@ class Tcp final : public Network {
   struct End {
     MachineId peer = 0;
     bool open = false;
+    bool metered = false;
     bool known = false;   // to the role
     bool closed = false;  // by the role; the end stays until `held` is out
     // Packets sent while no acknowledgement could come back, and when the first went.
@@ -80,6 +83,7 @@ class Tcp final : public Network {
     std::vector<PacketPtr> held;
     PacketPtr unwritten;
     uint32_t read_in_look = 0;
+    uint64_t peer_cells = 0;
   };
 
   void Put(LinkId link, End& end, PacketPtr packet);
@@ -92,6 +96,7 @@ class Tcp final : public Network {
 
   Port& port_;
   Duration jitter_;
+  ControlMeter* meter_;
   absl::flat_hash_map<LinkId, End> ends_;
   uint32_t dialled_ = 0;
   bool corked_ = false;

@@ -97,7 +97,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
   if (stored_fleet_ != next.fleet() && (stored_fleet_ != 0 || expected != Version{})) {
     return done(now, absl::AbortedError("the store is not known to be this fleet's"));
   }
-  const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next));
+  const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
   behind_.reset();
   store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {

@@ -30,8 +30,10 @@ std::map<std::string, float> Parts(const Aperture& aperture, const Subset& subse
 }  // namespace
 
 void CellLinks::Adopt(const SnapshotPtr& snapshot, int home, RingPlace place) {
-  snapshot_ = snapshot;
+  const SnapshotPtr before = std::exchange(snapshot_, snapshot);
   adopted_ = true;
+  if (std::exchange(place_, place) == place && before && before->packing().HasPolicyOf(snapshot->packing()))
+    return;
   const wire::Policy& policy = snapshot->policy();
   std::erase_if(regions_, [&](const auto& region) { return !snapshot->FindRegion(region.first); });
   for (int region = 0; region < policy.regions_size(); ++region) {

@@ -36,6 +36,7 @@ class CellLinks {
 
   uint64_t seed_;
   SnapshotPtr snapshot_;
+  RingPlace place_;
   std::map<std::string, Region> regions_;
   bool adopted_ = false;
 };

@@ -1,7 +1,6 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 pkg_check_modules(nghttp2 REQUIRED IMPORTED_TARGET libnghttp2)
 find_library(HTTP_PARSER http_parser REQUIRED)
-find_library(LIBZ z REQUIRED)
 
 add_library(tariff_grpc_proto STATIC)
 # Reflection shows each under its standard path.

@@ -40,7 +40,7 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void SendState(const SnapshotPtr& snapshot) override {
-    if (open_) AppendState(stream_->Output(), snapshot);
+    if (open_) board_.states().Append(stream_->Output(), snapshot, peer_cells_);
   }
 
   void Close() override {
@@ -79,7 +79,7 @@ class FrameLink final : public Link, Stream::Handler {
     }
     ++frames_read_;
     if (type == kStateFrame || type == kSliceFrame) {
-      absl::StatusOr<SnapshotPtr> snapshot = ReadState(type, body, kMaxFrameBytes);
+      absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_cells_);
       if (!snapshot.ok()) return OnEnd(now, absl::StrCat("bad state: ", snapshot.status().message()));
       return board_.role().OnState(now, id_, *std::move(snapshot));
     }
@@ -103,6 +103,7 @@ class FrameLink final : public Link, Stream::Handler {
   void OnNotice(Time now, std::string_view body) {
     if (!notice_.ParseFromArray(body.data(), static_cast<int>(body.size())))
       return OnEnd(now, "malformed notice");
+    if (peer_cells_ == 0) peer_cells_ = notice_.cells();
     if (!notice_.namesake().empty()) board_.roll().OnNamesake(now, notice_.namesake());
   }
 
@@ -122,6 +123,7 @@ class FrameLink final : public Link, Stream::Handler {
     notice.set_instance(board_.roll().instance());
     notice.set_expires_at(told_expiry_ = OwnExpiry());
     notice.set_namesake(namesake);
+    notice.set_cells(board_.states().own_cells());
     AppendFrame(stream_->Output(), kNoticeFrame, notice);
   }
 
@@ -156,6 +158,7 @@ class FrameLink final : public Link, Stream::Handler {
   Deframer deframer_{kMaxFrameBytes};
   std::string payload_;
   uint64_t frames_read_ = 0;
+  uint64_t peer_cells_ = 0;
   // The name in the peer's hello.
   std::string greeted_;
   // Its latest, and its entry once it has said hello.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <string_view>
 
@@ -9,14 +10,28 @@
 
 namespace tariff {
 
-// Each version crosses every link between routers, ahead of the requests that wait there. So a whole state
-// travels compressed, and each thread packs or parses it only once. A host's slice is small enough as it is.
-
 inline constexpr uint8_t kSliceFrame = 0x11;
 inline constexpr uint8_t kStateFrame = 0x12;
 
-void AppendState(std::string& out, const SnapshotPtr& snapshot);
-// `type` is one of the two above. A state of over `max_bytes` is refused.
-absl::StatusOr<SnapshotPtr> ReadState(uint8_t type, std::string_view body, size_t max_bytes);
+// Each version crosses every link between routers, ahead of the requests that wait there. So a whole state
+// travels packed, without the cells if the peer has those, and a node unpacks it only once. A host's slice is
+// small enough as it is.
+class StateFrames {
+ public:
+  // `peer_cells` is the digest of the cells that the link's other end has, or 0. These keep it up to date.
+  void Append(std::string& out, const SnapshotPtr& snapshot, uint64_t& peer_cells);
+  // `type` is one of the two above. It fails if the cells are missing here after all, which takes several
+  // changes of them that the link missed. A new link then starts afresh.
+  absl::StatusOr<SnapshotPtr> Read(uint8_t type, std::string_view body, uint64_t& peer_cells);
+  // What to tell a new peer.
+  uint64_t own_cells() const { return recent_.empty() ? 0 : recent_.front()->packing().cells_digest(); }
+
+ private:
+  void Remember(const SnapshotPtr& snapshot);
+
+  // The latest first: two versions, since copies of one keep coming while the next follows, and then only
+  // those with other cells.
+  std::deque<SnapshotPtr> recent_;
+};
 
 }  // namespace tariff

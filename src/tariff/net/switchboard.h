@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "tariff/net/loop.h"
 #include "tariff/net/roll.h"
+#include "tariff/net/state_frames.h"
 
 namespace tariff {
 
@@ -54,12 +55,14 @@ class Switchboard final : public Network {
   Role& role() { return *role_; }
   Loop& loop() { return loop_; }
   Roll& roll() { return roll_; }
+  StateFrames& states() { return states_; }
   size_t size() const { return links_.size(); }
 
  private:
   Loop& loop_;
   Dialler dialler_;
   Roll roll_;
+  StateFrames states_;
   Role* role_ = nullptr;
   uint64_t last_id_ = 0;
   absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;

@@ -1,2 +1,3 @@
-tariff_library(tariff_policy tariff_economy absl::flat_hash_set)
+find_library(LIBZ z REQUIRED)
+tariff_library(tariff_policy tariff_economy ${LIBZ} absl::flat_hash_set)
 add_subdirectory(file)

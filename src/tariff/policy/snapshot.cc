@@ -1,8 +1,5 @@
 #include "tariff/policy/snapshot.h"
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -57,21 +54,22 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   return true;
 }
 
+absl::Status Check(const wire::State& state, const Packing& packing, const SnapshotPtr& earlier) {
+  if (state.format() != kStateFormat) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the state has format ", state.format(), ", and this release reads ", kStateFormat));
+  }
+  if (!earlier || !packing.HasPolicyOf(earlier->packing())) {
+    if (absl::Status valid = ValidatePolicy(state.policy()); !valid.ok()) return valid;
+  }
+  if (PlanFitsPolicy(state.plan(), state.policy())) return absl::OkStatus();
+  return absl::InvalidArgumentError("the plan does not fit the policy");
+}
+
 // Debian's Abseil has a string_view of its own.
 absl::string_view View(std::string_view text) { return {text.data(), text.size()}; }
 
 }  // namespace
-
-std::string SerializeInOrder(const google::protobuf::Message& message) {
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream sink(&bytes);
-    google::protobuf::io::CodedOutputStream stream(&sink);
-    stream.SetSerializationDeterministic(true);
-    message.SerializeToCodedStream(&stream);
-  }
-  return bytes;
-}
 
 void EnterInHistory(wire::State& state, const std::string& author, const std::string& summary) {
   wire::Change& change = *state.mutable_change();
@@ -87,16 +85,20 @@ std::string HostName(std::string_view region, std::string_view hardware, uint32_
   return absl::StrCat(View(region), "/", View(hardware), "/", number);
 }
 
-absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state) {
-  if (state.format() != kStateFormat) {
-    return absl::FailedPreconditionError(
-        absl::StrCat("the state has format ", state.format(), ", and this release reads ", kStateFormat));
-  }
-  if (absl::Status valid = ValidatePolicy(state.policy()); !valid.ok()) return valid;
-  if (!PlanFitsPolicy(state.plan(), state.policy())) {
-    return absl::InvalidArgumentError("the plan does not fit the policy");
-  }
-  return SnapshotPtr(new Snapshot(std::move(state)));
+absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr& earlier) {
+  const bool fits = PlanFitsPolicy(state.plan(), state.policy());
+  Packing packing = fits && !state.slice() ? Packing(state, earlier ? &earlier->packing_ : nullptr) : Packing();
+  if (absl::Status valid = Check(state, packing, earlier); !valid.ok()) return valid;
+  return SnapshotPtr(new Snapshot(std::move(state), std::move(packing)));
+}
+
+absl::StatusOr<SnapshotPtr> Snapshot::Unpack(std::string_view packed, const SnapshotPtr& earlier) {
+  wire::State state;
+  absl::StatusOr<Packing> packing = earlier ? Packing::Unpack(packed, &earlier->packing_, &earlier->policy(), state)
+                                            : Packing::Unpack(packed, nullptr, nullptr, state);
+  if (!packing.ok()) return packing.status();
+  if (absl::Status valid = Check(state, *packing, earlier); !valid.ok()) return valid;
+  return SnapshotPtr(new Snapshot(std::move(state), *std::move(packing)));
 }
 
 absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
@@ -107,10 +109,10 @@ absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
   return Make(std::move(state));
 }
 
-Snapshot::Snapshot(wire::State state)
+Snapshot::Snapshot(wire::State state, Packing packing)
     : state_(std::move(state)),
       catalog_(state_.policy()),
-      bytes_(SerializeInOrder(state_)),
+      packing_(std::move(packing)),
       budget_shares_(BudgetShares(policy())),
       pinned_depth_(catalog_.FindDepth(policy().pinned_depth())),
       drained_(policy().drained().begin(), policy().drained().end()),
@@ -126,6 +128,11 @@ Snapshot::Snapshot(wire::State state)
       speeds_.push_back(speed == hardware.speed().end() ? 1 : static_cast<float>(speed->second));
     }
   }
+}
+
+std::string Snapshot::Record() const {
+  constexpr size_t kMostPlainBytes = 128 << 10;
+  return state_.ByteSizeLong() <= kMostPlainBytes ? bytes() : packing_.abridged() + packing_.cells();
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
@@ -234,7 +241,7 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
     *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
-  return SnapshotPtr(new Snapshot(std::move(slice)));
+  return SnapshotPtr(new Snapshot(std::move(slice), {}));
 }
 
 }  // namespace tariff

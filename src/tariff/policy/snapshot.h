@@ -11,6 +11,7 @@
 #include "absl/status/statusor.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/packing.h"
 #include "tariff/wire/state.pb.h"
 
 namespace tariff {
@@ -19,9 +20,6 @@ inline constexpr uint32_t kStateFormat = 1;
 
 class Snapshot;
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
-
-// Writes maps in key order, so that equal messages have equal bytes.
-std::string SerializeInOrder(const google::protobuf::Message& message);
 
 // Makes a version that no operator asked for an entry of the history.
 void EnterInHistory(wire::State& state, const std::string& author, const std::string& summary);
@@ -40,7 +38,9 @@ class Snapshot {
     int pool = 0;
   };
 
-  static absl::StatusOr<SnapshotPtr> Make(wire::State state);
+  // An earlier version saves work, and is needed for packed bytes that are abridged.
+  static absl::StatusOr<SnapshotPtr> Make(wire::State state, const SnapshotPtr& earlier = nullptr);
+  static absl::StatusOr<SnapshotPtr> Unpack(std::string_view packed, const SnapshotPtr& earlier);
   static absl::StatusOr<SnapshotPtr> Parse(std::string_view bytes);
 
   Version version() const { return Version{state_.version()}; }
@@ -48,8 +48,11 @@ class Snapshot {
   const wire::Policy& policy() const { return state_.policy(); }
   const wire::Plan& plan() const { return state_.plan(); }
   const Catalog& catalog() const { return catalog_; }
-  // The state as stored and sent.
-  const std::string& bytes() const { return bytes_; }
+  std::string bytes() const { return SerializeInOrder(state_); }
+  // Neither is for a slice. The store's record is packed only if it is large, so that release 0.1.0 reads
+  // the others.
+  std::string Record() const;
+  const Packing& packing() const { return packing_; }
 
   Duration deadline() const { return FromMillis(policy().deadline_ms()); }
   // Of this version and all before it.
@@ -86,11 +89,11 @@ class Snapshot {
   SnapshotPtr SliceFor(int cell) const;
 
  private:
-  explicit Snapshot(wire::State state);
+  Snapshot(wire::State state, Packing packing);
 
   wire::State state_;
   Catalog catalog_;
-  std::string bytes_;
+  Packing packing_;
   LaneTotals budget_shares_;
   std::optional<int> pinned_depth_;
   absl::flat_hash_map<std::string, int> cells_;

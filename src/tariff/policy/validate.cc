@@ -12,6 +12,7 @@
 #include "absl/strings/str_split.h"
 #include "tariff/economy/catalog.h"
 #include "tariff/policy/named.h"
+#include "tariff/policy/packing.h"
 #include "tariff/policy/routing.h"
 #include "tariff/policy/settings.h"
 
@@ -157,6 +158,9 @@ class Checker {
     NamedList("cells", policy_.cells(), 0, kMaxCells);
     if (const size_t size = policy_.ByteSizeLong(); size > kMaxPolicyBytes) {
       Fail({}, "the policy takes ", size, " bytes, and the most is ", kMaxPolicyBytes);
+    } else if (size > kMaxDeflatedPolicyBytes &&
+               Deflate(SerializeInOrder(policy_)).size() > kMaxDeflatedPolicyBytes) {
+      Fail({}, "compressed, the policy takes over ", kMaxDeflatedPolicyBytes, " bytes");
     }
   }
 

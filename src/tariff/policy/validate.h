@@ -12,13 +12,14 @@ namespace tariff {
 // Limits beside those of catalog.h and routing.h.
 inline constexpr int kMaxNameLength = 63;
 inline constexpr int kMaxClasses = 32;
-inline constexpr int kMaxCells = 4096;
+inline constexpr int kMaxCells = 16384;
 inline constexpr uint32_t kMaxCellHosts = 4096;
 inline constexpr uint32_t kMaxHostNumber = 999'999'999;
 inline constexpr uint32_t kMaxLanes = 1024;
 inline constexpr uint32_t kMaxStageItems = 1'000'000;
+inline constexpr size_t kMaxPolicyBytes = size_t{4} << 20;
 // Leaves room for the plan in one write to the store.
-inline constexpr size_t kMaxPolicyBytes = size_t{512} << 10;
+inline constexpr size_t kMaxDeflatedPolicyBytes = size_t{512} << 10;
 
 // The first thing wrong with a policy.
 struct PolicyFault {

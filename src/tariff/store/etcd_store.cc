@@ -136,7 +136,7 @@ class EtcdStore final : public MeteredStore {
 
   void OnState(const std::string& bytes) {
     if (newest_ && Stores(bytes, *newest_)) return;
-    const absl::StatusOr<SnapshotPtr> snapshot = ParseStored(bytes);
+    const absl::StatusOr<SnapshotPtr> snapshot = ParseStored(bytes, newest_);
     if (snapshot.ok()) return Learn(*snapshot);
     spdlog::error("the store holds a version that cannot be used: {}", snapshot.status().ToString());
   }
@@ -155,7 +155,7 @@ class EtcdStore final : public MeteredStore {
     return [this, finish, known = newest_](const auto& response) {
       if (!response.ok()) return finish(response.status());
       if (known && !response->kvs().empty() && Stores(response->kvs(0).value(), *known)) return finish(known);
-      const absl::StatusOr<SnapshotPtr> stored = StateIn(*response);
+      const absl::StatusOr<SnapshotPtr> stored = StateIn(*response, known);
       if (stored.ok()) Learn(*stored);
       finish(stored);
     };
@@ -163,9 +163,11 @@ class EtcdStore final : public MeteredStore {
 
   void Write(Version expected, const SnapshotPtr& next, const Finish<absl::Status>& finish) {
     if (VersionOf(next) <= expected) return finish(absl::InvalidArgumentError("versions must rise"));
-    if (next->bytes().size() > kMaxStateBytes) {
-      return finish(absl::InvalidArgumentError(absl::StrCat("a version of ", next->bytes().size(),
-                                                            " bytes is over the limit of ", kMaxStateBytes)));
+    for (const auto& [size, limit] : {std::pair(next->Record().size(), kMaxStateBytes),
+                                      std::pair(next->state().ByteSizeLong(), kMaxUnpackedBytes)}) {
+      if (size <= limit) continue;
+      return finish(
+          absl::InvalidArgumentError(absl::StrCat("a version of ", size, " bytes is over the limit of ", limit)));
     }
     const auto token = absl::Uniform<uint64_t>(random_);
     pool_.Ask(kTxn, WriteVersion(expected, *next, token), [=, this](const auto& response) {

@@ -38,6 +38,7 @@ std::string SealOf(std::string_view bytes, Version version) {
   return absl::StrCat(std::string(kSealTag), Digits(version), absl::Hex(Checksum(bytes), absl::kZeroPad8));
 }
 
+// Of a packed state, only the format and the version can be read.
 absl::StatusOr<wire::State> Unseal(std::string_view bytes) {
   std::string_view seal = bytes.substr(bytes.size() - std::min(bytes.size(), kSealSize));
   if (!seal.starts_with(kSealTag) || !std::ranges::all_of(seal.substr(kSealTag.size()), absl::ascii_isxdigit))
@@ -88,13 +89,18 @@ Version VersionIn(const etcd::RangeResponse& response) {
 
 etcd::RangeRequest ReadState() { return Read(kStateKey); }
 
-absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value) {
+absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPtr& earlier) {
   absl::StatusOr<wire::State> state = Unseal(value);
-  return state.ok() ? Snapshot::Make(*std::move(state)) : state.status();
+  if (!state.ok()) return state.status();
+  if (state->format() != kPackedFormat) return Snapshot::Make(*std::move(state), earlier);
+  return Snapshot::Unpack(value.substr(0, value.size() - kSealSize), earlier);
 }
 
 bool Stores(std::string_view value, const Snapshot& snapshot) {
-  return value.size() == snapshot.bytes().size() + kSealSize && value.starts_with(snapshot.bytes());
+  const auto is = [&](const std::string& bytes) {
+    return value.size() == bytes.size() + kSealSize && value.starts_with(bytes);
+  };
+  return is(snapshot.packing().abridged() + snapshot.packing().cells()) || is(snapshot.Record());
 }
 
 absl::Status CheckNewest(const etcd::RangeResponse& version, const etcd::RangeResponse& state) {
@@ -114,9 +120,9 @@ absl::Status CheckHistory(const etcd::RangeResponse& response) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response) {
+absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const SnapshotPtr& earlier) {
   if (response.kvs().empty()) return SnapshotPtr();
-  return ParseStored(response.kvs(0).value());
+  return ParseStored(response.kvs(0).value(), earlier);
 }
 
 etcd::RangeRequest ReadHistory(Version at_most, int limit) {
@@ -130,7 +136,7 @@ etcd::RangeRequest ReadHistory(Version at_most, int limit) {
 absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response) {
   std::vector<SnapshotPtr> history;
   for (const etcd::KeyValue& entry : response.kvs()) {
-    absl::StatusOr<SnapshotPtr> snapshot = ParseStored(entry.value());
+    absl::StatusOr<SnapshotPtr> snapshot = ParseStored(entry.value(), history.empty() ? nullptr : history.back());
     if (!snapshot.ok()) return snapshot.status();
     history.push_back(*std::move(snapshot));
   }
@@ -163,7 +169,8 @@ etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t t
     compare.set_value(Digits(expected));
   }
   Put(txn, kVersionKey, Digits(next.version()));
-  const std::string sealed = next.bytes() + SealOf(next.bytes(), next.version());
+  std::string sealed = next.Record();
+  sealed += SealOf(sealed, next.version());
   Put(txn, kStateKey, sealed);
   Put(txn, ReceiptKey(next.version()), Receipt(next.version(), token));
   if (Version{next.state().change().version()} == next.version()) {

@@ -25,8 +25,8 @@ absl::StatusOr<etcd::RangeResponse> RangeIn(const absl::StatusOr<etcd::TxnRespon
 etcd::RangeRequest ReadVersion();
 Version VersionIn(const etcd::RangeResponse& response);
 
-// A version as it is stored, with its checksum.
-absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value);
+// A version as it is stored, with its checksum. An earlier one saves work.
+absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPtr& earlier = nullptr);
 bool Stores(std::string_view value, const Snapshot& snapshot);
 // These find damage, given the replies to ReadVersion(), ReadState() and ReadHistory().
 absl::Status CheckNewest(const etcd::RangeResponse& version, const etcd::RangeResponse& state);
@@ -34,7 +34,7 @@ absl::Status CheckHistory(const etcd::RangeResponse& response);
 
 etcd::RangeRequest ReadState();
 // Null before the first version.
-absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response);
+absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const SnapshotPtr& earlier = nullptr);
 
 etcd::RangeRequest ReadHistory(Version at_most, int limit);
 absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response);

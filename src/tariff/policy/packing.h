@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "absl/status/statusor.h"
+#include "tariff/wire/state.pb.h"
+
+// Only two parts of a state grow with the fleet. The policy's cells seldom change, so they are packed apart,
+// and left out for a node that has them. The pools' allowances and holds repeat a few grants, so each is a
+// number in a column, which deflates to next to nothing.
+namespace tariff {
+
+inline constexpr uint32_t kPackedFormat = 2;
+// Of a state that is not packed.
+inline constexpr size_t kMaxUnpackedBytes = 15 << 20;
+
+// Writes maps in key order, so that equal messages have equal bytes.
+std::string SerializeInOrder(const google::protobuf::Message& message);
+std::string Deflate(std::string_view bytes);
+
+class Packing {
+ public:
+  Packing() = default;
+  // The plan fits the policy. `state` ends as it began. `before` may be null, and only saves work.
+  Packing(wire::State& state, const Packing* before);
+
+  // Fails if the bytes are not a packed state.
+  static absl::StatusOr<uint64_t> CellsDigestIn(std::string_view bytes);
+  // Fills an empty `state`, which is yet to be validated. Bytes that are abridged need a `base`, with the
+  // `policy` that it was made from. Otherwise both may be null.
+  static absl::StatusOr<Packing> Unpack(std::string_view bytes, const Packing* base,
+                                        const wire::Policy* policy, wire::State& state);
+
+  // 0 only if it is empty.
+  uint64_t cells_digest() const { return cells_digest_; }
+  bool HasPolicyOf(const Packing& other) const {
+    return cells_digest_ != 0 && cells_digest_ == other.cells_digest_ && settings_ == other.settings_;
+  }
+  // The whole is the first followed by the second.
+  const std::string& abridged() const { return abridged_; }
+  const std::string& cells() const { return *cells_; }
+
+ private:
+  uint64_t cells_digest_ = 0;
+  // The policy, but for its cells.
+  std::string settings_;
+  std::string abridged_;
+  std::shared_ptr<const std::string> cells_;
+};
+
+}  // namespace tariff

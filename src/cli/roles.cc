@@ -8,6 +8,7 @@
 #include "tariff/node/daemons/coordinator.h"
 #include "tariff/node/daemons/matcher.h"
 #include "tariff/node/daemons/proxy.h"
+#include "tariff/node/daemons/relay.h"
 #include "tariff/node/flags.h"
 #include "tariff/node/gateway/run_gateway.h"
 
@@ -123,6 +124,17 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
   command.add_option("--policy", flags->policy, "Becomes version 1 if the store is empty")->type_name("FILE");
 }
 
+void AddRelay(CLI::App& app) {
+  const auto flags = std::make_shared<RelayOptions>();
+  CLI::App& command =
+      AddRole(app, "relay", "Stand in for the coordinators towards part of a large region",
+              Kind::kCoordinator, [flags](Node& node, const NodeOptions&) { return RunRelay(node, *flags); });
+  command.add_option("--name", flags->role.name, "A name that no other node has")->required();
+  command.add_option("--region", flags->role.region, "Its region in the policy")->required();
+  AddAddress(command, "--listen", flags->listen, "Where routers reach it")->required();
+  AddAddresses(command, "--coordinators", flags->role.coordinators, "Its region's coordinators")->required();
+}
+
 }  // namespace
 
 void AddRoles(CLI::App& app) {
@@ -135,6 +147,7 @@ void AddRoles(CLI::App& app, const lab::Parts& parts) {
   AddGateway(app, parts);
   AddMatcher(app, parts);
   AddCoordinator(app, parts);
+  AddRelay(app);
 }
 
 }  // namespace tariff::cli

@@ -36,10 +36,18 @@ void AddStore(const Scenario& scenario, Layout& layout) {
   for (int m = 0; m < members; ++m) AddNode(scenario, layout, Node::Kind::kStore, m % regions, m / regions);
 }
 
-void AddCells(const Scenario& scenario, int region, Layout& layout) {
+int CellCount(const Scenario& scenario, int region) {
   const std::vector<int>& hosts = scenario.regions[region].hosts;
-  const int cells = (std::reduce(hosts.begin(), hosts.end()) + scenario.cell_hosts - 1) / scenario.cell_hosts;
-  for (int c = 0; c < cells; ++c) {
+  return (std::reduce(hosts.begin(), hosts.end()) + scenario.cell_hosts - 1) / scenario.cell_hosts;
+}
+
+void AddRelays(const Scenario& scenario, int region, Layout& layout) {
+  const int pairs = (CellCount(scenario, region) + scenario.relay_cells - 1) / scenario.relay_cells;
+  for (int n = 0; pairs > 1 && n < 2 * pairs; ++n) AddNode(scenario, layout, Node::Kind::kRelay, region, n);
+}
+
+void AddCells(const Scenario& scenario, int region, Layout& layout) {
+  for (int c = 0; c < CellCount(scenario, region); ++c) {
     Cell cell{fmt::format("{}-{}", scenario.regions[region].name, c), region, {}, {}};
     for (int seat = 0; seat < kMatchersPerCell; ++seat) {
       cell.matchers.push_back(layout.size());
@@ -76,8 +84,8 @@ void AddHosts(const Scenario& scenario, int region, Layout& layout) {
 }  // namespace
 
 std::string_view KindName(Node::Kind kind) {
-  constexpr std::array<std::string_view, 7> kNames = {"store", "coordinator", "matcher",  "gateway",
-                                                      "host",  "users",       "operators"};
+  constexpr std::array<std::string_view, 8> kNames = {"store",   "coordinator", "relay", "matcher",
+                                                      "gateway", "host",        "users", "operators"};
   return kNames[static_cast<size_t>(kind)];
 }
 
@@ -87,6 +95,7 @@ Layout::Layout(const Scenario& scenario) {
   for (int r = 0; r < regions; ++r) {
     for (int n = 0; n < kCoordinatorsPerRegion; ++n) AddNode(scenario, *this, Node::Kind::kCoordinator, r, n);
   }
+  for (int r = 0; r < regions; ++r) AddRelays(scenario, r, *this);
   for (int r = 0; r < regions; ++r) AddCells(scenario, r, *this);
   for (int r = 0; r < regions; ++r) {
     const auto by_rate = static_cast<int>(std::ceil(scenario.regions[r].PeakRate() / scenario.gateway_rate));
@@ -131,6 +140,14 @@ std::vector<std::string> Layout::PeersOf(NodeId coordinator) const {
   std::vector<NodeId> peers = Find(Node::Kind::kCoordinator);
   std::erase(peers, coordinator);
   return Addresses(peers);
+}
+
+std::vector<std::string> Layout::UplinksOf(NodeId id) const {
+  const Node& node = nodes[id];
+  const std::vector<NodeId> relays = Find(Node::Kind::kRelay, node.region);
+  if (relays.empty() || !node.IsRouter()) return Addresses(Find(Node::Kind::kCoordinator, node.region));
+  const size_t first = 2 * static_cast<size_t>(node.cell >= 0 ? node.cell : node.number) % relays.size();
+  return Addresses({relays[first], relays[first + 1]});
 }
 
 std::vector<std::string> Layout::SeedsOf(NodeId gateway) const {

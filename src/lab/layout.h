@@ -15,7 +15,7 @@ using NodeId = int;
 
 struct Node {
   // Users and operators are the lab's own, but have a place in the network like any process.
-  enum class Kind { kStore, kCoordinator, kMatcher, kGateway, kHost, kUsers, kOperators };
+  enum class Kind { kStore, kCoordinator, kRelay, kMatcher, kGateway, kHost, kUsers, kOperators };
 
   Kind kind = Kind::kHost;
   // east/gen1/3 for a host; else east-gateway-0, east-0-matcher-1, east-users and so on.
@@ -36,7 +36,7 @@ struct Node {
 
   bool IsProcess() const { return kind <= Kind::kHost; }
   bool IsRouter() const { return kind == Kind::kMatcher || kind == Kind::kGateway; }
-  bool IsControlOrStore() const { return kind == Kind::kCoordinator || kind == Kind::kStore; }
+  bool IsControlOrStore() const { return kind <= Kind::kRelay; }
 };
 
 std::string_view KindName(Node::Kind kind);
@@ -57,6 +57,8 @@ struct Layout {
   std::vector<std::string> Addresses(const std::vector<NodeId>& ids) const;
   // The other coordinators of the fleet.
   std::vector<std::string> PeersOf(NodeId coordinator) const;
+  // What a router or a relay is given as its coordinators.
+  std::vector<std::string> UplinksOf(NodeId id) const;
   // A few matchers from which a gateway can learn its first version.
   std::vector<std::string> SeedsOf(NodeId gateway) const;
   // The gateways that callers are given: the first few of each region, nearest to `origin` first.

@@ -128,6 +128,8 @@ struct Scenario {
   // At a region's own peak. A gateway carries several times this when a neighbour is lost.
   int gateway_rate = 10'000;
   int cell_hosts = 100;  // at most
+  // A region of more cells has two relays for each so many.
+  int relay_cells = 125;
   double cost_jitter = fennel::kDefaultCostJitter;
   uint64_t users = 10'000'000;
   double zipf = 1;

@@ -372,6 +372,7 @@ Scenario ReadTop(const toml::table& root) {
   scenario.gateway_rate =
       static_cast<int>(table.Integer("gateway_rate", 1000, 1'000'000, scenario.gateway_rate));
   scenario.cell_hosts = static_cast<int>(table.Integer("cell_hosts", 1, 10'000, scenario.cell_hosts));
+  scenario.relay_cells = static_cast<int>(table.Integer("relay_cells", 1, 100'000, scenario.relay_cells));
   scenario.cost_jitter = table.Number("cost_jitter", {0, 1}, scenario.cost_jitter);
   scenario.users = table.Integer("users", 1, int64_t{1} << 50, static_cast<int64_t>(scenario.users));
   scenario.zipf = table.Number("zipf", {0, 50}, scenario.zipf);

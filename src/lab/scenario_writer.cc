@@ -98,6 +98,7 @@ std::string FormatScenario(const Scenario& scenario) {
   lines.Add("users = {}\nzipf = {}", scenario.users, scenario.zipf);
   if (scenario.gateway_rate != Scenario{}.gateway_rate) lines.Add("gateway_rate = {}", scenario.gateway_rate);
   if (scenario.cell_hosts != Scenario{}.cell_hosts) lines.Add("cell_hosts = {}", scenario.cell_hosts);
+  if (scenario.relay_cells != Scenario{}.relay_cells) lines.Add("relay_cells = {}", scenario.relay_cells);
   if (scenario.clock_skew != Duration::zero()) lines.Time("clock_skew_s", scenario.clock_skew);
   if (scenario.clock_drift != 0) lines.Add("clock_drift = {}", scenario.clock_drift);
   if (scenario.excuse_outages) lines.Add("excuse_outages = true");

@@ -19,7 +19,7 @@ bool HasRole(const Node& node, Event::Role role) {
     case Event::Role::kRouter:
       return node.IsRouter();
     case Event::Role::kControl:
-      return node.kind == Node::Kind::kCoordinator;
+      return node.kind == Node::Kind::kCoordinator || node.kind == Node::Kind::kRelay;
     case Event::Role::kStore:
       return node.kind == Node::Kind::kStore;
     case Event::Role::kAll:

@@ -30,7 +30,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   if (!bytes.starts_with(whole) || Reframe(bytes, 1 + size % 11) != whole) std::abort();
 
   for (const uint8_t type : {tariff::kSliceFrame, tariff::kStateFrame}) {
-    tariff::ReadState(type, bytes, 1 << 16).IgnoreError();
+    uint64_t cells = 0;
+    tariff::StateFrames().Read(type, bytes, cells).IgnoreError();
   }
   tariff::ParseGrpcTimeout(bytes);
   const absl::Status status = tariff::ParseGrpcStatus("2", bytes.substr(0, 1000));

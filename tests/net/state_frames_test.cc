@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <future>
-
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
@@ -12,11 +10,10 @@ namespace tariff {
 namespace {
 
 constexpr size_t kHeaderBytes = 5;
-constexpr size_t kNoLimit = SIZE_MAX;
 
-SnapshotPtr ManyCells(uint64_t version) {
+SnapshotPtr ManyCells(uint64_t version, int cells = 300) {
   wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
-  for (int index = 1; index <= 300; ++index) {
+  for (int index = 1; index <= cells; ++index) {
     wire::Policy::Cell& cell = *policy.add_cells() = policy.cells(0);
     cell.set_name(absl::StrCat("more-", index));
     for (std::string& matcher : *cell.mutable_matchers()) matcher = absl::StrCat("m", index, "-", matcher);
@@ -27,43 +24,69 @@ SnapshotPtr ManyCells(uint64_t version) {
   return Snapshot::Make(state).value();
 }
 
-// On another thread, so that this one has not seen it.
-std::string BodyOf(const SnapshotPtr& snapshot) {
-  std::string frame;
-  std::async(std::launch::async, [&] { AppendState(frame, snapshot); }).get();
-  return frame.substr(kHeaderBytes);
-}
+// One end of a link.
+struct End {
+  std::string Write(const SnapshotPtr& snapshot) {
+    std::string frame;
+    frames.Append(frame, snapshot, peer_cells);
+    return frame.substr(kHeaderBytes);
+  }
+  absl::StatusOr<SnapshotPtr> Read(std::string_view body, uint8_t type = kStateFrame) {
+    return frames.Read(type, body, peer_cells);
+  }
+
+  StateFrames frames;
+  uint64_t peer_cells = 0;
+};
 
 TEST(StateFrames, AWholeStateShrinksAndArrivesIntact) {
   const SnapshotPtr sent = ManyCells(1);
-  const std::string body = BodyOf(sent);
+  const std::string body = End().Write(sent);
   EXPECT_LT(4 * body.size(), sent->bytes().size());
-  EXPECT_EQ(ReadState(kStateFrame, body, kNoLimit).value()->bytes(), sent->bytes());
+  EXPECT_EQ(End().Read(body).value()->bytes(), sent->bytes());
+}
+
+TEST(StateFrames, CellsCrossALinkOnlyWhenTheyChange) {
+  End one;
+  End other;
+  const std::string first = one.Write(ManyCells(1));
+  ASSERT_TRUE(other.Read(first).ok());
+  const std::string second = other.Write(ManyCells(2));
+  EXPECT_LT(5 * second.size(), first.size());
+  EXPECT_EQ(one.Read(second).value()->bytes(), ManyCells(2)->bytes());
+  EXPECT_TRUE(absl::IsFailedPrecondition(End().Read(second).status()));
+
+  // These two cross.
+  const std::string older = other.Write(ManyCells(3));
+  for (uint64_t version = 4; version < 20; ++version)
+    EXPECT_EQ(other.Read(one.Write(ManyCells(version, 299))).value()->bytes(),
+              ManyCells(version, 299)->bytes());
+  EXPECT_EQ(one.Read(older).value()->bytes(), ManyCells(3)->bytes());
 }
 
 TEST(StateFrames, CopiesOfTheLastTwoVersionsAreNotParsedAgain) {
-  const std::string older = BodyOf(ManyCells(2));
-  const std::weak_ptr<const Snapshot> first = ReadState(kStateFrame, older, kNoLimit).value();
-  ASSERT_TRUE(ReadState(kStateFrame, BodyOf(ManyCells(3)), kNoLimit).ok());
-  EXPECT_EQ(ReadState(kStateFrame, older, kNoLimit).value(), first.lock());
+  End end;
+  const std::string older = End().Write(ManyCells(2));
+  const std::weak_ptr<const Snapshot> first = end.Read(older).value();
+  ASSERT_TRUE(end.Read(End().Write(ManyCells(3))).ok());
+  EXPECT_EQ(end.Read(older).value(), first.lock());
 }
 
 TEST(StateFrames, OneThatIsCutShortOrTooLargeIsRefused) {
-  const SnapshotPtr sent = ManyCells(4);
-  const std::string body = BodyOf(sent);
+  const std::string body = End().Write(ManyCells(4));
   for (size_t size = 0; size < body.size(); size += size + 100 < body.size() ? 97 : 1) {
-    EXPECT_FALSE(ReadState(kStateFrame, body.substr(0, size), kNoLimit).ok()) << size;
+    EXPECT_FALSE(End().Read(body.substr(0, size)).ok()) << size;
   }
-  EXPECT_TRUE(absl::IsResourceExhausted(ReadState(kStateFrame, body, sent->bytes().size() - 1).status()));
-  EXPECT_TRUE(ReadState(kStateFrame, body, sent->bytes().size()).ok());
+  wire::State large = ManyCells(4)->state();
+  large.mutable_change()->set_reason(std::string(kMaxUnpackedBytes, 'x'));
+  EXPECT_FALSE(End().Read(End().Write(Snapshot::Make(large).value())).ok());
 }
 
 TEST(StateFrames, AWholeStateInASliceFrameIsRefusedAndSpoilsNoLaterCopy) {
   const SnapshotPtr sent = ManyCells(5);
-  EXPECT_TRUE(absl::IsDataLoss(ReadState(kSliceFrame, sent->bytes(), kNoLimit).status()));
-  std::string passed_on;
-  AppendState(passed_on, ReadState(kStateFrame, BodyOf(sent), kNoLimit).value());
-  EXPECT_EQ(passed_on.substr(kHeaderBytes), BodyOf(sent));
+  End end;
+  EXPECT_TRUE(absl::IsDataLoss(end.Read(sent->bytes(), kSliceFrame).status()));
+  EXPECT_EQ(End().Write(end.Read(End().Write(sent)).value()), End().Write(sent));
 }
 
 }  // namespace

@@ -217,6 +217,26 @@ TEST(StoredVersion, NoFlippedBitPassesForAnotherState) {
   }
 }
 
+TEST(StoredVersion, ALargeOneIsPackedAndAsWellSealed) {
+  const google::protobuf::LogSilencer of_bad_strings;
+  const SnapshotPtr version = MakeVersion(7, std::string(200'000, 'x'));
+  const etcd::TxnRequest write = WriteVersion({}, *version, 0);
+  const std::string value = write.success(1).put().value();
+  ASSERT_LT(value.size(), 2000);
+  EXPECT_TRUE(Stores(value, *version));
+  EXPECT_EQ(ParseStored(value).value()->bytes(), version->bytes());
+  etcd::RangeResponse number;
+  number.add_kvs()->set_value(write.success(0).put().value());
+  etcd::RangeResponse state;
+  std::string& stored = *state.add_kvs()->mutable_value() = value;
+  EXPECT_TRUE(CheckNewest(number, state).ok());
+  for (size_t bit = 0; bit < 8 * version->Record().size(); ++bit) {
+    stored = value;
+    stored[bit / 8] = static_cast<char>(stored[bit / 8] ^ (1 << bit % 8));
+    ASSERT_FALSE(CheckNewest(number, state).ok()) << bit;
+  }
+}
+
 TEST(StoredVersion, OneThatTheFirstReleaseWroteAfterASealedOneIsRead) {
   wire::State state;
   ASSERT_TRUE(state.ParseFromString(WriteVersion({}, *MakeVersion(7), 0).success(1).put().value()));

@@ -59,8 +59,7 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   const Layout& layout = launch.layout;
   const Node& node = layout.nodes[id];
   if (node.kind != Node::Kind::kMatcher) words.Add("--region", launch.scenario.regions[node.region].name);
-  if (node.IsRouter())
-    words.Add("--coordinators", layout.Addresses(layout.Find(Node::Kind::kCoordinator, node.region)));
+  if (node.IsRouter() || node.kind == Node::Kind::kRelay) words.Add("--coordinators", layout.UplinksOf(id));
   if (node.kind == Node::Kind::kHost) {
     AddHost(launch, id, words);
   } else if (node.kind == Node::Kind::kMatcher) {
@@ -74,6 +73,8 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
     words.Add("--estimate-noise", launch.scenario.estimate_noise);
     words.Add("--world", launch.World(id));
     if (!launch.options.plaintext) words.Add("--tls");
+  } else if (node.kind == Node::Kind::kRelay) {
+    words.Add("--name", node.name);
   } else {
     words.Add("--name", node.name);
     words.Add("--peers", layout.PeersOf(id));

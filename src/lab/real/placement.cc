@@ -188,8 +188,8 @@ Placement Place(const Scenario& scenario, const Layout& layout, std::vector<Mach
     const std::vector<NodeId> gateways = layout.Find(Node::Kind::kGateway, r);
     for (size_t g = 0; g < gateways.size(); ++g) sites[gateways[g]].machine = rack.At(g, gateways.size());
     int machine = rack.At(0, 1);
-    for (const Node::Kind kind :
-         {Node::Kind::kStore, Node::Kind::kCoordinator, Node::Kind::kOperators, Node::Kind::kUsers}) {
+    for (const Node::Kind kind : {Node::Kind::kStore, Node::Kind::kCoordinator, Node::Kind::kRelay,
+                                  Node::Kind::kOperators, Node::Kind::kUsers}) {
       for (const NodeId id : layout.Find(kind, r))
         sites[id].machine = std::exchange(machine, rack.After(machine));
     }

@@ -53,7 +53,7 @@ void ControlLoad::End(const Scenario& scenario, Fleet& fleet) {
     rates_[std::string(KindName(kind)) + "_bytes_per_s"] = {
         {"mean", std::lround(all)}, {"of_versions", std::lround(of_versions)}, {"most", std::lround(most)}};
   }
-  for (const Node::Kind kind : {kCoordinator}) {
+  for (const Node::Kind kind : {kCoordinator, kRelay}) {
     double busiest = 0;
     for (const Machine* machine : fleet.MachinesOf(kind)) {
       const ControlMeter::Reading& reading = machine->meter()->reading();
@@ -80,7 +80,8 @@ Duration ControlLoad::ToLastHost(const ChangeRow& change) const {
   for (const auto& [host, applied] : applied_) {
     const auto [from, to] = struck_.equal_range(host);
     if (std::any_of(from, to, covers)) continue;
-    const auto first = std::ranges::find_if(applied, [&](const auto& row) { return row.second >= change.version; });
+    const auto first =
+        std::ranges::find_if(applied, [&](const auto& row) { return row.second >= change.version; });
     if (first == applied.end()) return Duration::max();
     longest = std::max(longest, first->first - change.submitted);
   }
@@ -89,7 +90,8 @@ Duration ControlLoad::ToLastHost(const ChangeRow& change) const {
 
 nlohmann::ordered_json ControlLoad::ToJson() const {
   nlohmann::ordered_json json = rates_;
-  for (const ChangeRow& change : changes_) json["change_to_last_host_ms"].push_back(Millis(ToLastHost(change)));
+  for (const ChangeRow& change : changes_)
+    json["change_to_last_host_ms"].push_back(Millis(ToLastHost(change)));
   return json;
 }
 

@@ -3,6 +3,7 @@
 #include "fennel/emulated_host.h"
 #include "lab/host_ledger.h"
 #include "lab/sim/operators.h"
+#include "tariff/control/relay.h"
 
 namespace tariff::lab::sim {
 namespace {
@@ -31,7 +32,6 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
       engine_(scenario.seed, room_.Adjust(options_.noise), options_.threads) {
   if (options_.edit_policy) options_.edit_policy(first_policy_);
   for (int region = 0; region < scenario.region_count(); ++region) {
-    coordinators_.push_back(layout_.Addresses(layout_.Find(Node::Kind::kCoordinator, region)));
     for (int other = 0; other < region; ++other) {
       engine_.paths().SetRoundTrip(region, other, room_.BetweenSites(scenario.RoundTrip(region, other)));
     }
@@ -73,6 +73,8 @@ MachineSpec Fleet::SpecOf(const Node& node) {
   switch (node.kind) {
     case Node::Kind::kCoordinator:
       return process(Kind::kCoordinator, &Fleet::BootCoordinator);
+    case Node::Kind::kRelay:
+      return process(Kind::kCoordinator, &Fleet::BootRelay);
     case Node::Kind::kMatcher:
       return process(Kind::kRouter, &Fleet::BootMatcher);
     case Node::Kind::kGateway:
@@ -102,12 +104,19 @@ std::shared_ptr<Role> Fleet::BootCoordinator(NodeId id, Machine& machine) {
   return Owning(std::move(role), std::move(store));
 }
 
+std::shared_ptr<Role> Fleet::BootRelay(NodeId id, Machine& machine) {
+  const Node& node = layout_.nodes[id];
+  return MakeRelay(
+      {node.name, scenario_.regions[node.region].name, layout_.UplinksOf(id), machine.random().Next()},
+      machine.network());
+}
+
 std::shared_ptr<Role> Fleet::BootMatcher(NodeId id, Machine& machine) {
   const Node& node = layout_.nodes[id];
   MatcherConfig config;
   config.cell = layout_.cells[node.cell].name;
   config.seat = node.number;
-  config.coordinators = coordinators_[node.region];
+  config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
   return parts().matcher(std::move(config), machine.network());
 }
@@ -117,7 +126,7 @@ std::shared_ptr<Role> Fleet::BootGateway(NodeId id, Machine& machine) {
   GatewayConfig config;
   config.region = scenario_.regions[node.region].name;
   config.number = node.number;
-  config.coordinators = coordinators_[node.region];
+  config.coordinators = layout_.UplinksOf(id);
   config.advertise = node.address;
   config.seeds = layout_.SeedsOf(id);
   config.seed = machine.random().Next();

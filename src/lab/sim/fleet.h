@@ -70,6 +70,7 @@ class Fleet {
  private:
   MachineSpec SpecOf(const Node& node);
   std::shared_ptr<Role> BootCoordinator(NodeId id, Machine& machine);
+  std::shared_ptr<Role> BootRelay(NodeId id, Machine& machine);
   std::shared_ptr<Role> BootMatcher(NodeId id, Machine& machine);
   std::shared_ptr<Role> BootGateway(NodeId id, Machine& machine);
   std::shared_ptr<Role> BootHost(NodeId id, Machine& machine);
@@ -82,7 +83,6 @@ class Fleet {
   MachineRoom room_;
   Faults faults_;
   wire::Policy first_policy_;
-  std::vector<std::vector<std::string>> coordinators_;  // by region
   fennel::Ranker ranker_;
   std::map<NodeId, fennel::ValueModel> models_;
   std::deque<RowBuffer> rows_;  // by machine

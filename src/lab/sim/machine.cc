@@ -15,7 +15,11 @@ Duration Scale(Duration duration, double factor) {
 }  // namespace
 
 Machine::Machine(Port port, MachineSpec spec, const Noise& noise)
-    : Process(spec.weight), port_(port), tcp_(port_, noise.jitter, spec.meter.get()), noise_(noise), spec_(std::move(spec)) {
+    : Process(spec.weight),
+      port_(port),
+      tcp_(port_, noise.jitter, spec.meter.get()),
+      noise_(noise),
+      spec_(std::move(spec)) {
   if (spec_.cpu != nullptr) spec_.cpu->Join(port_);
   if (!spec_.noisy) return;
   clock_base_ += FromSeconds(kLongestUptimeSeconds * random().Uniform());

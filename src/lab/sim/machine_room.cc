@@ -87,7 +87,7 @@ Duration MachineRoom::BetweenSites(Duration round_trip) const {
 
 void MachineRoom::Equip(const Node& node, MachineSpec& spec) {
   if (machines_ == Machines::kFree) return;
-  if (node.kind == Node::Kind::kCoordinator) spec.cpu = OwnCore();
+  if (node.kind == Node::Kind::kCoordinator || node.kind == Node::Kind::kRelay) spec.cpu = OwnCore();
   if (node.IsRouter() || node.kind == Node::Kind::kHost) spec.cpu = &cpus_[node.machine];
   if (node.kind != Node::Kind::kHost) return;
   spec.costs = kHostCosts;

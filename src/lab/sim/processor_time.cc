@@ -6,7 +6,7 @@ namespace tariff::lab::sim {
 namespace {
 
 using enum Node::Kind;
-constexpr std::array kRoles = {kUsers, kGateway, kMatcher, kHost, kCoordinator};
+constexpr std::array kRoles = {kUsers, kGateway, kMatcher, kHost, kCoordinator, kRelay};
 
 }  // namespace
 

@@ -13,6 +13,7 @@
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
+#include "tariff/control/report_batch.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
@@ -25,8 +26,7 @@ using std::chrono_literals::operator""ms;
 
 constexpr Duration kTick = 125ms;
 constexpr Duration kSharePeriod = 250ms;
-// A matcher reports early when its demand jumps. That news travels at once, with any like it.
-constexpr Duration kEarlyReport = 450ms;
+// An urgent report waits this long for others like it.
 constexpr Duration kHurry = 30ms;
 // Beats and shared reports come every 250 ms.
 constexpr Duration kHeardWithin = 700ms;
@@ -40,7 +40,6 @@ constexpr Duration kWarmUp = 1500ms;
 constexpr Duration kStoreFirst = 500ms;
 // More versions than can be written while some node is out of touch.
 constexpr uint64_t kLostVersions = 1 << 20;
-constexpr int kMaxShared = 4096;
 
 // Whether a region's hosts have no allowance, and only holds stand in the way.
 bool AwaitsAllowances(const Snapshot& snapshot) {
@@ -50,6 +49,12 @@ bool AwaitsAllowances(const Snapshot& snapshot) {
     if (granted.regions[region] == 0 && ceilings.regions[region] > 0) return true;
   }
   return false;
+}
+
+// Summing demand takes longer in a large fleet, so it is rarer there.
+Duration SumGap(const Snapshot& snapshot) {
+  const Duration gap = Duration(70) * snapshot.policy().cells_size();
+  return gap > kHurry ? gap : Duration::zero();
 }
 
 wire::Hello HelloOf(const CoordinatorConfig& config) {
@@ -131,6 +136,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
 
   void OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message);
   void OnCellReport(Time now, wire::CellReport& report);
+  void OnGatewayReport(Time now, wire::GatewayReport& report);
+  void OnRelayed(Time now, wire::Control& batch);
   void OnReadRequest(Time now, LinkId link, uint64_t id);
   // Returns whether the report is news.
   bool File(Time now, const wire::CellReport& report);
@@ -163,9 +170,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   std::map<std::string, Colleague> colleagues_;
   DemandTracker demand_;
   Planner planner_;
-  // What routers have reported since the last share. The curves are by region.
-  wire::Control unshared_;
-  std::map<std::string, DemandCurves> unshared_curves_;
+  ReportBatch unshared_;
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   Time started_at_;
@@ -173,6 +178,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time tick_at_ = kNever;
   Time ticked_at_;
   Time share_at_ = kLongAgo;
+  Time summed_at_ = kLongAgo;
   Time published_at_ = kLongAgo;
   Time unopposed_at_ = kLongAgo;
   uint64_t change_version_ = 0;
@@ -206,12 +212,22 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   }
   if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request().id());
   if (message.has_cell_report()) return OnCellReport(now, *message.mutable_cell_report());
-  if (message.has_gateway_report()) {
-    reports_.Add(now, message.gateway_report());
-    if (unshared_.gateways_size() < kMaxShared) {
-      *unshared_.add_gateways() = std::move(*message.mutable_gateway_report());
-    }
-  }
+  if (message.has_gateway_report()) return OnGatewayReport(now, *message.mutable_gateway_report());
+  if (!peer.Is(wire::Hello::RELAY)) return;
+  if (message.has_control()) OnRelayed(now, *message.mutable_control());
+  if (message.has_gateway_list()) gateway_lists_.OnRelayList(peer, message.gateway_list());
+}
+
+void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
+  for (wire::CellReport& report : *batch.mutable_cells()) OnCellReport(now, report);
+  for (wire::GatewayReport& report : *batch.mutable_gateways()) OnGatewayReport(now, report);
+  if (!snapshot()) return;
+  for (const auto& part : batch.demand()) unshared_.Sum(*snapshot(), part.region(), part.demand());
+}
+
+void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
+  reports_.Add(now, report);
+  unshared_.Add(std::move(report));
 }
 
 void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message) {
@@ -234,7 +250,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire:
 
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
   if (!reports_.Add(now, report)) return false;
-  if (Duration(report.period_us()) < kEarlyReport) {
+  if (ReportBatch::IsUrgent(report)) {
     share_at_ = std::min(share_at_, now + kHurry);
     tick_at_ = std::min(tick_at_, share_at_);
   }
@@ -242,15 +258,8 @@ bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
 }
 
 void MeshCoordinator::OnCellReport(Time now, wire::CellReport& report) {
-  if (const std::optional<int> cell = snapshot() ? snapshot()->FindCell(report.cell()) : std::nullopt) {
-    DemandCurves& curves = unshared_curves_[snapshot()->policy().cells(*cell).region()];
-    curves.Follow(snapshot()->catalog());
-    curves.Add(report.demand());
-  }
-  report.mutable_demand()->clear_keys();
-  report.mutable_demand()->clear_rows();
-  if (!File(now, report)) return;
-  if (unshared_.cells_size() < kMaxShared) *unshared_.add_cells() = std::move(report);
+  unshared_.Sum(snapshot().get(), report);
+  if (File(now, report)) unshared_.Add(std::move(report));
 }
 
 void MeshCoordinator::OnReadRequest(Time now, LinkId link, uint64_t id) {
@@ -314,33 +323,27 @@ void MeshCoordinator::OnTick(Time now) {
 
 void MeshCoordinator::Share(Time now) {
   share_at_ = now + kSharePeriod - kTick / 2;
-  wire::Control sums;
-  if (snapshot()) {
+  if (snapshot() && now - summed_at_ >= SumGap(*snapshot())) {
+    summed_at_ = now;
     reports_.Prune(now, *snapshot());
     demand_.Update(now, *snapshot(), reports_);
   }
-  for (auto& [region, curves] : unshared_curves_) {
-    if (curves.size() == 0) continue;
-    wire::Control::RegionDemand& part = *sums.add_demand();
-    part.set_region(region);
-    curves.MoveTo(*part.mutable_demand());
-    demand_.AddCurves(*snapshot(), region, part.demand());
-  }
+  wire::Message message;
+  wire::Control& control = *message.mutable_control() = unshared_.Take();
+  for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part.region(), part.demand());
+  google::protobuf::RepeatedPtrField<wire::Control::RegionDemand> sums;
+  sums.Swap(control.mutable_demand());
   const std::string planner = HearsPlanner(now) ? snapshot()->plan().planner() : "";
-  unshared_.set_heard_planner(planner);
-  unshared_.set_changing(desk_.changing());
+  control.set_heard_planner(planner);
+  control.set_changing(desk_.changing());
   std::vector<std::string> told = {config_.name};
-  for (const Peer* peer : peers()) {
-    if (!peer->Is(wire::Hello::COORDINATOR) || std::ranges::count(told, peer->hello.name()) > 0) continue;
+  for (const Peer* peer : coordinators()) {
+    if (std::ranges::count(told, peer->hello.name()) > 0) continue;
     told.push_back(peer->hello.name());
-    wire::Message message;
-    *message.mutable_control() = unshared_;
-    if (planner.empty() ? !IsPlanner() : peer->hello.name() == planner) {
-      *message.mutable_control()->mutable_demand() = sums.demand();
-    }
-    Send(*peer, std::move(message));
+    control.clear_demand();
+    if (planner.empty() ? !IsPlanner() : peer->hello.name() == planner) *control.mutable_demand() = sums;
+    SendCopy(*peer, message);
   }
-  unshared_.Clear();
 }
 
 // The store is new, or has lost versions that it once gave to the coordinators.

@@ -54,8 +54,14 @@ void LearningDesk::Tick(Time now, bool reaches_store) {
   const auto found = std::ranges::find_if(mesh_.peers(), [&](const Peer* peer) {
     return peer->Is(wire::Hello::COORDINATOR) && peer->hello.name() == planner;
   });
+  PassUp(now, found != mesh_.peers().end() ? *found : nullptr);
+}
+
+void LearningDesk::PassUp(Time now, const Peer* to) {
+  if (!mesh_.snapshot()) return;
+  outbox_.Follow(mesh_.snapshot()->catalog().layout());
   outbox_.pending().set_highest_model(highest_);
-  if (found != mesh_.peers().end()) outbox_.Send(now, mesh_, **found, model_.number());
+  if (to != nullptr) outbox_.Send(now, mesh_, *to, model_.number());
 }
 
 void LearningDesk::Lead(Time now, bool reaches_store) {
@@ -85,7 +91,7 @@ void LearningDesk::Lead(Time now, bool reaches_store) {
 
 void LearningDesk::Load() {
   store_free_at_ = kNever;
-  store_.ReadModels([this](Time at, const absl::StatusOr<std::vector<std::string>>& read) {
+  store_->ReadModels([this](Time at, const absl::StatusOr<std::vector<std::string>>& read) {
     store_free_at_ = read.ok() ? at : at + kStoreRetry;
     if (!read.ok()) return;
     stored_.emplace();
@@ -101,15 +107,15 @@ void LearningDesk::Load() {
 void LearningDesk::Publish(wire::Model model) {
   model.set_number(highest_ + 1);
   store_free_at_ = kNever;
-  store_.SaveModel(model.number(), model.SerializeAsString(),
-                   [this, model](Time at, const absl::Status& status) {
-                     store_free_at_ = status.ok() ? at : at + kStoreRetry;
-                     if (!status.ok()) return stored_.reset();
-                     TakeUp(model);
-                     if (!stored_) return;
-                     stored_->insert(stored_->begin(), model);
-                     if (stored_->size() > kKeptModels) stored_->pop_back();
-                   });
+  store_->SaveModel(model.number(), model.SerializeAsString(),
+                    [this, model](Time at, const absl::Status& status) {
+                      store_free_at_ = status.ok() ? at : at + kStoreRetry;
+                      if (!status.ok()) return stored_.reset();
+                      TakeUp(model);
+                      if (!stored_) return;
+                      stored_->insert(stored_->begin(), model);
+                      if (stored_->size() > kKeptModels) stored_->pop_back();
+                    });
 }
 
 void LearningDesk::Describe(Time now, wire::FleetStatus& status) const {

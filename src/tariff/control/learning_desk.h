@@ -17,12 +17,16 @@ class LearningDesk {
  public:
   // The references outlive it.
   LearningDesk(MeshRole& mesh, Store& store, std::string name, std::launch launch)
-      : mesh_(mesh), store_(store), name_(std::move(name)), launch_(launch) {}
+      : mesh_(mesh), store_(&store), name_(std::move(name)), launch_(launch) {}
+  // A relay's, which has PassUp in place of Tick.
+  explicit LearningDesk(MeshRole& mesh) : mesh_(mesh) {}
 
   // Takes a message's `learning`.
   void OnMessage(Time now, const Peer& from, const std::string& bytes);
   // Another fleet's store does not count as reached.
   void Tick(Time now, bool reaches_store);
+  // `to` may be null.
+  void PassUp(Time now, const Peer* to);
   void Describe(Time now, wire::FleetStatus& status) const;
 
  private:
@@ -32,9 +36,9 @@ class LearningDesk {
   void TakeUp(const wire::Model& model);
 
   MeshRole& mesh_;
-  Store& store_;
+  Store* store_ = nullptr;
   std::string name_;
-  std::launch launch_;
+  std::launch launch_{};
   wire::Model model_;
   wire::Guidance guidance_;
   Time guided_at_ = kLongAgo;

@@ -15,6 +15,8 @@ using std::chrono_literals::operator""ms;
 constexpr Duration kShortestGap = 100ms;
 // After news of hosts, for which lane time lies idle.
 constexpr Duration kNewsGap = 50ms;
+// A census takes longer in a larger fleet, so it is rarer there.
+constexpr Duration kGapPerCell{130};
 // Between the steps towards one solution.
 constexpr Duration kStepGap = 600ms;
 // Changes in the mix of requests show only in a solution.
@@ -120,10 +122,12 @@ bool Planner::HasMoved(const std::vector<double>& inputs) const {
 
 std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
                                            const DemandTracker& demand, bool due) {
+  const bool was_changed = snapshot.state().change().version() > Number(version_);
+  if (!due && !was_changed && now - counted_at_ < kGapPerCell * snapshot.policy().cells_size())
+    return std::nullopt;
   wire::Plan plan = snapshot.plan();
   const int released = ReleaseHolds(snapshot.policy(), reports, plan);
   const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
-  const bool was_changed = snapshot.state().change().version() > Number(version_);
   const bool news = freed || reports.news_at() > counted_at_;
   if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
   const bool urgent = due || was_changed || freed;

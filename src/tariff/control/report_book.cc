@@ -29,9 +29,8 @@ void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
 }  // namespace
 
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
-  const std::pair key(report.cell(), report.seat());
-  if (cells_.size() >= kMaxEntries && !cells_.contains(key)) return false;
-  Entry<wire::CellReport>& entry = cells_[key];
+  if (report.seat() > 1 || (cells_.size() >= kMaxEntries && !cells_.contains(report.cell()))) return false;
+  Entry<wire::CellReport>& entry = cells_[report.cell()][report.seat()];
   const bool recent = now - entry.at < kClockTrusted;
   if (report.period_us() == 0 && entry.at != kLongAgo) {
     if (recent && report.sent_us() <= entry.report.sent_us()) return false;
@@ -40,9 +39,11 @@ bool ReportBook::Add(Time now, const wire::CellReport& report) {
     return true;
   }
   if (recent && report.sent_us() <= entry.full_sent_us) return false;
-  const wire::CellReport before = std::exchange(entry.report, report);
   // News that was sent later may have come by a quicker way.
-  if (recent && before.sent_us() > report.sent_us()) TakeHeadcount(before, entry.report);
+  std::optional<wire::CellReport> news;
+  if (recent && entry.report.sent_us() > report.sent_us()) news = entry.report;
+  entry.report = report;
+  if (news) TakeHeadcount(*news, entry.report);
   entry.full_sent_us = report.sent_us();
   entry.at = now;
   return true;
@@ -58,14 +59,17 @@ void ReportBook::Add(Time now, const wire::GatewayReport& report) {
 
 void ReportBook::Prune(Time now, const Snapshot& snapshot) {
   std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });
-  std::erase_if(cells_, [&](const auto& item) {
-    return now - item.second.at > kForgetAfter && !snapshot.FindCell(item.first.first);
+  absl::erase_if(cells_, [&](const auto& item) {
+    return now - std::max(item.second[0].at, item.second[1].at) > kForgetAfter &&
+           !snapshot.FindCell(item.first);
   });
 }
 
 const wire::CellReport* ReportBook::Find(const std::string& cell, uint32_t seat, Time since) const {
-  const auto found = cells_.find({cell, seat});
-  return found == cells_.end() || found->second.at < since ? nullptr : &found->second.report;
+  const auto found = cells_.find(cell);
+  if (found == cells_.end() || seat > 1) return nullptr;
+  const Entry<wire::CellReport>& entry = found->second[seat];
+  return entry.at == kLongAgo || entry.at < since ? nullptr : &entry.report;
 }
 
 bool ReportBook::Lends(const std::string& cell, Time since) const {
@@ -81,7 +85,11 @@ bool ReportBook::Hears(const wire::Policy::Cell& cell, Time since) const {
 }
 
 void ReportBook::Fill(Time now, FleetView& view) const {
-  for (const auto& [key, entry] : cells_) view.cells.push_back({&entry.report, now - entry.at});
+  for (const auto& [cell, seats] : cells_) {
+    for (const auto& entry : seats) {
+      if (entry.at != kLongAgo) view.cells.push_back({&entry.report, now - entry.at});
+    }
+  }
   for (const auto& [key, entry] : gateways_) view.gateways.push_back({&entry.report, now - entry.at});
 }
 

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <string>
 #include <utility>
 
+#include "absl/container/node_hash_map.h"
 #include "tariff/admin/status.h"
 #include "tariff/wire/report.pb.h"
 
@@ -41,7 +43,8 @@ class ReportBook {
     int64_t full_sent_us = 0;
   };
 
-  std::map<std::pair<std::string, uint32_t>, Entry<wire::CellReport>> cells_;
+  // By cell, and then by seat.
+  absl::node_hash_map<std::string, std::array<Entry<wire::CellReport>, 2>> cells_;
   std::map<std::pair<std::string, std::string>, Entry<wire::GatewayReport>> gateways_;
   Time news_at_ = kLongAgo;
 };

@@ -228,8 +228,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
 }
 
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
-  if (message.has_gateway_list() && peer.Is(wire::Hello::COORDINATOR))
-    return OnGatewayList(now, peer, message.gateway_list());
+  if (message.has_gateway_list() && peer.IsControl()) return OnGatewayList(now, peer, message.gateway_list());
   if (message.has_learning()) return estimator_.OnLearning(now, peer, message.learning());
   if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
     return OnUplinkMessage(now, peer, message);

@@ -148,7 +148,7 @@ void Observer::Tick(Time now, MeshRole& mesh) {
   if (now >= guided_at_ + kGuidanceLapse) guidance_.Clear();
   std::vector<const Peer*> coordinators;
   for (const Peer* peer : mesh.peers()) {
-    if (peer->Is(wire::Hello::COORDINATOR) && now - peer->heard_at < kFresh) coordinators.push_back(peer);
+    if (peer->IsControl() && now - peer->heard_at < kFresh) coordinators.push_back(peer);
   }
   if (coordinators.empty()) return;
   outbox_.Send(now, mesh, *coordinators[random_.Next() % coordinators.size()], model_.number());

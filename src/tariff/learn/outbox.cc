@@ -53,8 +53,7 @@ void Outbox::Send(Time now, MeshRole& mesh, const Peer& to, uint64_t model) {
 std::optional<wire::Learning> ReadLearning(const Peer& from, const std::string& bytes) {
   wire::Learning learning;
   if (!learning.ParseFromString(bytes)) return std::nullopt;
-  const bool entitled =
-      from.Is(wire::Hello::COORDINATOR) || (from.Is(wire::Hello::GATEWAY) && !learning.has_guidance());
+  const bool entitled = from.IsControl() || (from.Is(wire::Hello::GATEWAY) && !learning.has_guidance());
   return entitled ? std::optional(std::move(learning)) : std::nullopt;
 }
 

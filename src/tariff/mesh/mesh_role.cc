@@ -20,6 +20,7 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
     case wire::Hello::GATEWAY:
       return credential == Credential::Kind::kRouter;
     case wire::Hello::COORDINATOR:
+    case wire::Hello::RELAY:
       return credential == Credential::Kind::kCoordinator;
     default:
       return false;
@@ -28,7 +29,8 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
 
 // Hosts do not speak for the store, and routers' word must not reach it through a coordinator.
 bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
-  return to == wire::Hello::COORDINATOR ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
+  const bool upwards = to == wire::Hello::COORDINATOR || to == wire::Hello::RELAY;
+  return upwards ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
 }
 
 }  // namespace
@@ -173,7 +175,8 @@ void MeshRole::Admit(Time now, Link& link) {
   peer.heard_at = now;
   std::erase(greeting_, peer.link);
   peers_.push_back(&peer);
-  if (peer.Is(wire::Hello::COORDINATOR)) coordinators_.push_back(&peer);
+  if (self_.kind() == wire::Hello::COORDINATOR ? peer.Is(wire::Hello::COORDINATOR) : peer.IsControl())
+    coordinators_.push_back(&peer);
   Offer(peer);
   SendBeat(now, peer);
 }

@@ -34,6 +34,7 @@ struct Peer : Upstream {
   Pulser pulser;
 
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }
+  bool IsControl() const { return Is(wire::Hello::COORDINATOR) || Is(wire::Hello::RELAY); }
 };
 
 // What every node does with its links: hello, beats, closing silent links, dialling again, and passing
@@ -68,6 +69,7 @@ class MeshRole : public virtual Role {
   Peer* FindPeer(LinkId link);
   // In the order that they came up.
   const std::vector<Peer*>& peers() const { return peers_; }
+  // To a router, a relay is one of these.
   const std::vector<Peer*>& coordinators() const { return coordinators_; }
   // Sends the version to the peers that lack it, as happens anyway once OnVersion returns.
   void OfferVersion();

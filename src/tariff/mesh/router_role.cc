@@ -91,7 +91,7 @@ void RouterRole::OnUplinkTick(Time now) {
   Send(*uplink, std::move(message));
 }
 
-void RouterRole::FinishRead(Time now) {
+void RouterRole::FinishRead(Time now, bool partial) {
   for (const Asker& asker : std::exchange(served_, {})) {
     if (asker.link == LinkId{}) {
       OnRead(now);
@@ -99,6 +99,7 @@ void RouterRole::FinishRead(Time now) {
       wire::Message message;
       message.mutable_read_reply()->set_id(asker.id);
       message.mutable_read_reply()->set_version(Number(version()));
+      message.mutable_read_reply()->set_partial(partial);
       Send(*peer, std::move(message));
     }
   }

@@ -8,8 +8,8 @@
 
 namespace tariff {
 
-// What gateways and matchers share: a path to the control plane for reports and for reads of the store,
-// through a neighbour if they have none of their own.
+// What gateways, matchers and relays share: a path to the control plane for reports and for reads of the
+// store, through a neighbour if they have none of their own.
 class RouterRole : public MeshRole {
  public:
   Duration BatchPeriod() const final {
@@ -32,6 +32,10 @@ class RouterRole : public MeshRole {
   // It is at least any that was firm before Read, which goes on.
   virtual void OnPartialRead(Time /*now*/) {}
 
+  // Answers those who asked, and starts the next read.
+  void FinishRead(Time now, bool partial = false);
+  void SendToCoordinators(Time now, const wire::Message& report);
+
   // Handles reads, and reports to pass on. Ignores anything else.
   void OnUplinkMessage(Time now, Peer& peer, const wire::Message& message);
   Time NextUplinkTick() const { return retry_at_; }
@@ -45,8 +49,6 @@ class RouterRole : public MeshRole {
 
   void Ask(Time now, Asker asker);
   void StartRead(Time now);
-  void FinishRead(Time now);
-  void SendToCoordinators(Time now, const wire::Message& report);
   // Takes turns among coordinators that reach the store, or else among neighbours that reach one.
   Peer* PickUplink(Time now);
 

@@ -256,7 +256,7 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
   wire::Remainder remainder;
   const std::optional<std::string> inflated = Inflate(packed.remainder());
   if (!inflated || !Parse(*inflated, remainder)) return Damaged();
-  state.Swap(remainder.mutable_state());
+  state = remainder.state();
   if (state.version() != packed.version() || state.slice() || state.policy().cells_size() > 0 ||
       state.plan().cells_size() > 0 || state.plan().holds_size() > 0)
     return Damaged();
@@ -266,10 +266,14 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
   packing.settings_ = SerializeInOrder(state.policy());
   if (base != nullptr && base->cells_digest_ == packed.cells_digest()) {
     packing.cells_ = base->cells_;
-    *state.mutable_policy()->mutable_cells() = policy->cells();
+    if (packing.HasPolicyOf(*base)) {
+      state.unsafe_arena_set_allocated_policy(const_cast<wire::Policy*>(policy));
+    } else {
+      *state.mutable_policy()->mutable_cells() = policy->cells();
+    }
   } else {
     if (!packed.has_cells()) return absl::FailedPreconditionError("it lacks cells that this node lacks too");
-    wire::Policy only_cells;
+    auto& only_cells = *google::protobuf::Arena::CreateMessage<wire::Policy>(state.GetArena());
     const std::optional<std::string> cells = Inflate(packed.cells());
     if (!cells || DigestOf(*cells) != packed.cells_digest() || !Parse(*cells, only_cells)) return Damaged();
     state.mutable_policy()->mutable_cells()->Swap(only_cells.mutable_cells());

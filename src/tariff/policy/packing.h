@@ -28,8 +28,9 @@ class Packing {
 
   // Fails if the bytes are not a packed state.
   static absl::StatusOr<uint64_t> CellsDigestIn(std::string_view bytes);
-  // Fills an empty `state`, which is yet to be validated. Bytes that are abridged need a `base`, with the
-  // `policy` that it was made from. Otherwise both may be null.
+  // Fills an empty `state` on an arena, which is yet to be validated. Bytes that are abridged need a `base`,
+  // with the `policy` that it was made from. Otherwise both may be null. If the result HasPolicyOf the base,
+  // `state` only borrows that `policy`.
   static absl::StatusOr<Packing> Unpack(std::string_view bytes, const Packing* base,
                                         const wire::Policy* policy, wire::State& state);
 

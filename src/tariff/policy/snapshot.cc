@@ -87,18 +87,25 @@ std::string HostName(std::string_view region, std::string_view hardware, uint32_
 
 absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr& earlier) {
   const bool fits = PlanFitsPolicy(state.plan(), state.policy());
-  Packing packing = fits && !state.slice() ? Packing(state, earlier ? &earlier->packing_ : nullptr) : Packing();
+  Packing packing =
+      fits && !state.slice() ? Packing(state, earlier ? &earlier->packing_ : nullptr) : Packing();
   if (absl::Status valid = Check(state, packing, earlier); !valid.ok()) return valid;
-  return SnapshotPtr(new Snapshot(std::move(state), std::move(packing)));
+  return SnapshotPtr(
+      new Snapshot(std::make_shared<wire::State>(std::move(state)), std::move(packing), earlier));
 }
 
+// Routers do this between requests. An arena makes it quick to make and to free, and can borrow a policy.
 absl::StatusOr<SnapshotPtr> Snapshot::Unpack(std::string_view packed, const SnapshotPtr& earlier) {
-  wire::State state;
-  absl::StatusOr<Packing> packing = earlier ? Packing::Unpack(packed, &earlier->packing_, &earlier->policy(), state)
-                                            : Packing::Unpack(packed, nullptr, nullptr, state);
+  google::protobuf::ArenaOptions options;
+  options.max_block_size = 64 << 10;
+  const auto arena = std::make_shared<google::protobuf::Arena>(options);
+  wire::State& state = *google::protobuf::Arena::CreateMessage<wire::State>(arena.get());
+  absl::StatusOr<Packing> packing =
+      earlier ? Packing::Unpack(packed, &earlier->packing_, earlier->index_->policy.get(), state)
+              : Packing::Unpack(packed, nullptr, nullptr, state);
   if (!packing.ok()) return packing.status();
   if (absl::Status valid = Check(state, *packing, earlier); !valid.ok()) return valid;
-  return SnapshotPtr(new Snapshot(std::move(state), *std::move(packing)));
+  return SnapshotPtr(new Snapshot({arena, &state}, *std::move(packing), earlier));
 }
 
 absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
@@ -109,30 +116,36 @@ absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
   return Make(std::move(state));
 }
 
-Snapshot::Snapshot(wire::State state, Packing packing)
+Snapshot::Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier)
     : state_(std::move(state)),
-      catalog_(state_.policy()),
       packing_(std::move(packing)),
-      budget_shares_(BudgetShares(policy())),
-      pinned_depth_(catalog_.FindDepth(policy().pinned_depth())),
-      drained_(policy().drained().begin(), policy().drained().end()),
-      region_cells_(policy().regions_size()) {
-  for (int cell = 0; cell < policy().cells_size(); ++cell) {
-    cells_[policy().cells(cell).name()] = cell;
-    cell_regions_.push_back(FindRegion(policy().cells(cell).region()).value_or(0));
-    region_cells_[cell_regions_.back()].push_back(cell);
+      index_(earlier && packing_.HasPolicyOf(earlier->packing_)
+                 ? earlier->index_
+                 : std::make_shared<Index>(std::shared_ptr<const wire::Policy>(state_, &state_->policy()))) {}
+
+Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of)
+    : policy(std::move(of)),
+      catalog(*policy),
+      budget_shares(BudgetShares(*policy)),
+      pinned_depth(catalog.FindDepth(policy->pinned_depth())),
+      drained(policy->drained().begin(), policy->drained().end()),
+      region_cells(policy->regions_size()) {
+  for (int cell = 0; cell < policy->cells_size(); ++cell) {
+    cells[policy->cells(cell).name()] = cell;
+    cell_regions.push_back(FindNamed(policy->regions(), policy->cells(cell).region()).value_or(0));
+    region_cells[cell_regions.back()].push_back(cell);
   }
-  for (const auto& hardware : policy().classes()) {
-    for (const Scorer& scorer : catalog_.scorers()) {
+  for (const auto& hardware : policy->classes()) {
+    for (const Scorer& scorer : catalog.scorers()) {
       const auto speed = hardware.speed().find(scorer.name);
-      speeds_.push_back(speed == hardware.speed().end() ? 1 : static_cast<float>(speed->second));
+      speeds.push_back(speed == hardware.speed().end() ? 1 : static_cast<float>(speed->second));
     }
   }
 }
 
 std::string Snapshot::Record() const {
   constexpr size_t kMostPlainBytes = 128 << 10;
-  return state_.ByteSizeLong() <= kMostPlainBytes ? bytes() : packing_.abridged() + packing_.cells();
+  return state_->ByteSizeLong() <= kMostPlainBytes ? bytes() : packing_.abridged() + packing_.cells();
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
@@ -144,8 +157,8 @@ std::optional<int> Snapshot::FindClass(std::string_view name) const {
 }
 
 std::optional<int> Snapshot::FindCell(std::string_view name) const {
-  const auto found = cells_.find(View(name));
-  if (found == cells_.end()) return std::nullopt;
+  const auto found = index_->cells.find(View(name));
+  if (found == index_->cells.end()) return std::nullopt;
   return found->second;
 }
 
@@ -175,7 +188,7 @@ Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_reg
 }
 
 float Snapshot::MeanSpeed(int hardware) const {
-  const int scorers = catalog_.scorer_count();
+  const int scorers = index_->catalog.scorer_count();
   float mean = 0;
   for (int scorer = 0; scorer < scorers; ++scorer) {
     mean += std::log(Speed(hardware, scorer)) / static_cast<float>(scorers);
@@ -207,10 +220,11 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
 }
 
 bool Snapshot::DividesBudgets() const {
-  return std::min(budget_shares_.fleet, std::ranges::min(budget_shares_.regions)) < policy().host_budget();
+  return std::min(index_->budget_shares.fleet, std::ranges::min(index_->budget_shares.regions)) <
+         policy().host_budget();
 }
 
-bool Snapshot::IsDrained(std::string_view name) const { return drained_.contains(View(name)); }
+bool Snapshot::IsDrained(std::string_view name) const { return index_->drained.contains(View(name)); }
 
 bool Snapshot::IsCellDrained(int cell) const {
   return IsDrained(policy().cells(cell).name()) || IsDrained(policy().cells(cell).region());
@@ -219,20 +233,20 @@ bool Snapshot::IsCellDrained(int cell) const {
 SnapshotPtr Snapshot::SliceFor(int cell) const {
   wire::State slice;
   slice.set_format(kStateFormat);
-  slice.set_version(state_.version());
-  slice.set_fleet(state_.fleet());
+  slice.set_version(state_->version());
+  slice.set_fleet(state_->fleet());
   slice.set_slice(true);
   wire::Policy& part = *slice.mutable_policy();
   part.set_deadline_ms(policy().deadline_ms());
   part.set_host_budget(policy().host_budget());
-  part.set_fleet_budget(budget_shares_.fleet);
+  part.set_fleet_budget(index_->budget_shares.fleet);
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   if (policy().has_learning()) *part.mutable_learning() = policy().learning();
   *part.mutable_classes() = policy().classes();
   for (int index = 0; index < policy().regions_size(); ++index) {
     wire::Policy::Region& region = *part.add_regions() = policy().regions(index);
-    region.set_budget(budget_shares_.regions[index]);
+    region.set_budget(index_->budget_shares.regions[index]);
     region.clear_budget_lanes();
   }
   *part.mutable_price_floors() = policy().price_floors();
@@ -241,7 +255,7 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
     *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
-  return SnapshotPtr(new Snapshot(std::move(slice), {}));
+  return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr));
 }
 
 }  // namespace tariff

@@ -43,12 +43,12 @@ class Snapshot {
   static absl::StatusOr<SnapshotPtr> Unpack(std::string_view packed, const SnapshotPtr& earlier);
   static absl::StatusOr<SnapshotPtr> Parse(std::string_view bytes);
 
-  Version version() const { return Version{state_.version()}; }
-  const wire::State& state() const { return state_; }
-  const wire::Policy& policy() const { return state_.policy(); }
-  const wire::Plan& plan() const { return state_.plan(); }
-  const Catalog& catalog() const { return catalog_; }
-  std::string bytes() const { return SerializeInOrder(state_); }
+  Version version() const { return Version{state_->version()}; }
+  const wire::State& state() const { return *state_; }
+  const wire::Policy& policy() const { return state_->policy(); }
+  const wire::Plan& plan() const { return state_->plan(); }
+  const Catalog& catalog() const { return index_->catalog; }
+  std::string bytes() const { return SerializeInOrder(*state_); }
   // Neither is for a slice. The store's record is packed only if it is large, so that release 0.1.0 reads
   // the others.
   std::string Record() const;
@@ -57,27 +57,29 @@ class Snapshot {
   Duration deadline() const { return FromMillis(policy().deadline_ms()); }
   // Of this version and all before it.
   Duration longest_deadline() const { return std::max(deadline(), FromMillis(plan().former_deadline_ms())); }
-  std::optional<int> pinned_depth() const { return pinned_depth_; }
+  std::optional<int> pinned_depth() const { return index_->pinned_depth; }
 
   std::optional<int> FindRegion(std::string_view name) const;
   std::optional<int> FindClass(std::string_view name) const;
   std::optional<int> FindCell(std::string_view name) const;
   std::optional<Seat> FindHost(std::string_view region, std::string_view hardware, uint32_t number) const;
-  int RegionOf(int cell) const { return cell_regions_[cell]; }
-  const std::vector<int>& CellsOf(int region) const { return region_cells_[region]; }
+  int RegionOf(int cell) const { return index_->cell_regions[cell]; }
+  const std::vector<int>& CellsOf(int region) const { return index_->region_cells[region]; }
 
   Duration RoundTrip(int from_region, int to_region) const {
     return StatedRoundTrip(policy(), from_region, to_region);
   }
   // The class's stated speed for a scorer.
-  float Speed(int hardware, int scorer) const { return speeds_[hardware * catalog_.scorer_count() + scorer]; }
+  float Speed(int hardware, int scorer) const {
+    return index_->speeds[hardware * index_->catalog.scorer_count() + scorer];
+  }
   // The geometric mean of those.
   float MeanSpeed(int hardware) const;
   float SurfaceWeight(const std::string& surface) const;
   Price Floor(std::string_view region, std::string_view hardware) const;
   // The share of its lane time that a host may spend.
   double Allowance(Seat seat, uint32_t number) const;
-  const LaneTotals& budget_shares() const { return budget_shares_; }
+  const LaneTotals& budget_shares() const { return index_->budget_shares; }
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
   // Whether the policy drains this name itself.
@@ -89,18 +91,26 @@ class Snapshot {
   SnapshotPtr SliceFor(int cell) const;
 
  private:
-  Snapshot(wire::State state, Packing packing);
+  // What follows from the policy alone. Versions with the same policy share it.
+  struct Index {
+    explicit Index(std::shared_ptr<const wire::Policy> of);
 
-  wire::State state_;
-  Catalog catalog_;
+    std::shared_ptr<const wire::Policy> policy;
+    Catalog catalog;
+    LaneTotals budget_shares;
+    std::optional<int> pinned_depth;
+    absl::flat_hash_map<std::string, int> cells;
+    absl::flat_hash_set<std::string> drained;
+    std::vector<int> cell_regions;
+    std::vector<std::vector<int>> region_cells;
+    std::vector<float> speeds;
+  };
+
+  Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier);
+
+  std::shared_ptr<const wire::State> state_;
   Packing packing_;
-  LaneTotals budget_shares_;
-  std::optional<int> pinned_depth_;
-  absl::flat_hash_map<std::string, int> cells_;
-  absl::flat_hash_set<std::string> drained_;
-  std::vector<int> cell_regions_;
-  std::vector<std::vector<int>> region_cells_;
-  std::vector<float> speeds_;
+  std::shared_ptr<const Index> index_;
 };
 
 }  // namespace tariff

@@ -166,8 +166,8 @@ class EtcdStore final : public MeteredStore {
     for (const auto& [size, limit] : {std::pair(next->Record().size(), kMaxStateBytes),
                                       std::pair(next->state().ByteSizeLong(), kMaxUnpackedBytes)}) {
       if (size <= limit) continue;
-      return finish(
-          absl::InvalidArgumentError(absl::StrCat("a version of ", size, " bytes is over the limit of ", limit)));
+      return finish(absl::InvalidArgumentError(
+          absl::StrCat("a version of ", size, " bytes is over the limit of ", limit)));
     }
     const auto token = absl::Uniform<uint64_t>(random_);
     pool_.Ask(kTxn, WriteVersion(expected, *next, token), [=, this](const auto& response) {

@@ -136,7 +136,8 @@ etcd::RangeRequest ReadHistory(Version at_most, int limit) {
 absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response) {
   std::vector<SnapshotPtr> history;
   for (const etcd::KeyValue& entry : response.kvs()) {
-    absl::StatusOr<SnapshotPtr> snapshot = ParseStored(entry.value(), history.empty() ? nullptr : history.back());
+    absl::StatusOr<SnapshotPtr> snapshot =
+        ParseStored(entry.value(), history.empty() ? nullptr : history.back());
     if (!snapshot.ok()) return snapshot.status();
     history.push_back(*std::move(snapshot));
   }

@@ -34,7 +34,8 @@ absl::Status CheckHistory(const etcd::RangeResponse& response);
 
 etcd::RangeRequest ReadState();
 // Null before the first version.
-absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const SnapshotPtr& earlier = nullptr);
+absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response,
+                                    const SnapshotPtr& earlier = nullptr);
 
 etcd::RangeRequest ReadHistory(Version at_most, int limit);
 absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response);

@@ -1,0 +1,120 @@
+#include "tariff/control/relay.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "tariff/control/gateway_lists.h"
+#include "tariff/control/learning_desk.h"
+#include "tariff/control/report_batch.h"
+#include "tariff/mesh/router_role.h"
+
+namespace tariff {
+namespace {
+
+constexpr Duration kTick = FromMillis(125);
+constexpr Duration kHurry = FromMillis(20);
+
+wire::Hello HelloOf(const RelayConfig& config) {
+  wire::Hello hello;
+  hello.set_kind(wire::Hello::RELAY);
+  hello.set_name(config.name);
+  hello.set_region(config.region);
+  return hello;
+}
+
+class Relay final : public RouterRole {
+ public:
+  Relay(RelayConfig config, Network& network)
+      : RouterRole(network, HelloOf(config), config.seed), config_(std::move(config)), learning_(*this) {}
+
+  void Start(Time now) override {
+    tick_at_ = now;
+    KeepLinks(now, config_.coordinators);
+  }
+  bool Serving() const override { return snapshot() && !draining_; }
+  void Drain(Time now) override {
+    draining_ = true;
+    SendBeats(now);
+  }
+  bool Drained() const override { return draining_; }
+  void Collect(MetricSink& sink) const override { CollectBasics(sink, 0); }
+
+ private:
+  bool OnPeerUp(Time /*now*/, Peer& peer) override {
+    gateway_lists_.OnPeerUpOrDown(peer);
+    return !peer.Is(wire::Hello::HOST) && !peer.Is(wire::Hello::RELAY);
+  }
+  void OnPeerDown(Time /*now*/, Peer& peer) override { gateway_lists_.OnPeerUpOrDown(peer); }
+  void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
+  void OnVersion(Time /*now*/) override {}
+  // Those who asked will ask again.
+  void OnPartialRead(Time now) override { FinishRead(now, /*partial=*/true); }
+  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
+    beat.set_reaches_control(!draining_ && ReachesControl(now));
+    beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));
+    beat.set_firm(firm_);
+  }
+  Time NextTick() const override { return std::min(tick_at_, NextUplinkTick()); }
+  void OnTick(Time now) override;
+
+  void OnCoordinatorBeat(Time now, const wire::Beat& beat);
+
+  RelayConfig config_;
+  LearningDesk learning_;
+  GatewayLists gateway_lists_;
+  ReportBatch batch_;
+  uint64_t firm_ = 0;
+  bool reached_control_ = false;
+  Time tick_at_ = kNever;
+  bool draining_ = false;
+};
+
+void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
+  if (peer.Is(wire::Hello::COORDINATOR)) {
+    if (message.has_beat()) OnCoordinatorBeat(now, peer.beat);
+    if (message.has_gateway_list()) gateway_lists_.PassDown(*this, peer, message);
+    if (message.has_read_reply()) OnUplinkMessage(now, peer, message);
+    return;
+  }
+  // If the store has lost that version, what the router confirms would be taken for another of that number.
+  if (snapshot() && Version{peer.hello.version()} > version()) return;
+  if (message.has_read_request()) return OnUplinkMessage(now, peer, message);
+  if (!snapshot()) return;
+  if (message.has_gateway_report()) return batch_.Add(std::move(*message.mutable_gateway_report()));
+  if (!message.has_cell_report()) return;
+  wire::CellReport& report = *message.mutable_cell_report();
+  if (ReportBatch::IsUrgent(report)) tick_at_ = std::min(tick_at_, now + kHurry);
+  batch_.Sum(snapshot().get(), report);
+  batch_.Add(std::move(report));
+}
+
+void Relay::OnCoordinatorBeat(Time now, const wire::Beat& beat) {
+  const bool is_firmer = std::exchange(firm_, std::max(firm_, beat.firm())) < beat.firm();
+  const bool reaches_control = ReachesControl(now);
+  // Allowance is idle until matchers hear of the first, and restarted ones wait for the second.
+  if (std::exchange(reached_control_, reaches_control) != reaches_control ||
+      (is_firmer && snapshot() && !snapshot()->plan().holds().empty()))
+    SendBeats(now);
+}
+
+void Relay::OnTick(Time now) {
+  OnUplinkTick(now);
+  if (now < tick_at_) return;
+  tick_at_ = now + kTick;
+  gateway_lists_.Tick(now, *this);
+  const auto freshest = std::ranges::max_element(coordinators(), {}, &Peer::heard_at);
+  if (freshest != coordinators().end()) learning_.PassUp(now, *freshest);
+  if (batch_.empty()) return;
+  wire::Message message;
+  *message.mutable_control() = batch_.Take();
+  SendToCoordinators(now, message);
+}
+
+}  // namespace
+
+std::unique_ptr<Role> MakeRelay(RelayConfig config, Network& network) {
+  return std::make_unique<Relay>(std::move(config), network);
+}
+
+}  // namespace tariff

@@ -141,6 +141,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnReadRequest(Time now, LinkId link, uint64_t id);
   // Returns whether the report is news.
   bool File(Time now, const wire::CellReport& report);
+  bool FileEncoded(Time now, const std::string& report);
   void Restart(Time now) {
     election_.Restart(now);
     warm_at_ = now + kWarmUp;
@@ -171,6 +172,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   DemandTracker demand_;
   Planner planner_;
   ReportBatch unshared_;
+  absl::flat_hash_set<size_t> filed_;
+  Time filed_since_ = kLongAgo;
+  wire::CellReport parsed_;  // kept for its memory
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   Time started_at_;
@@ -219,7 +223,9 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
 }
 
 void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
-  for (wire::CellReport& report : *batch.mutable_cells()) OnCellReport(now, report);
+  for (std::string& report : *batch.mutable_cells()) {
+    if (FileEncoded(now, report)) unshared_.AddEncoded(std::move(report));
+  }
   for (wire::GatewayReport& report : *batch.mutable_gateways()) OnGatewayReport(now, report);
   if (!snapshot()) return;
   for (const auto& part : batch.demand()) unshared_.Sum(*snapshot(), part.region(), part.demand());
@@ -243,7 +249,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire:
   colleague.heard_planner = control.heard_planner();
   colleague.changing = control.changing();
   for (const wire::GatewayReport& report : control.gateways()) reports_.Add(now, report);
-  for (const wire::CellReport& report : control.cells()) File(now, report);
+  for (const std::string& report : control.cells()) FileEncoded(now, report);
   if (!snapshot()) return;
   for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part.region(), part.demand());
 }
@@ -257,9 +263,19 @@ bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
   return true;
 }
 
+// Most come twice, and the second copy need not be parsed.
+bool MeshCoordinator::FileEncoded(Time now, const std::string& report) {
+  const size_t hash = std::hash<std::string>()(report);
+  if (now - filed_since_ > kHeardWithin) {
+    filed_since_ = now;
+    filed_.clear();
+  }
+  return filed_.insert(hash).second && parsed_.ParseFromString(report) && File(now, parsed_);
+}
+
 void MeshCoordinator::OnCellReport(Time now, wire::CellReport& report) {
   unshared_.Sum(snapshot().get(), report);
-  if (File(now, report)) unshared_.Add(std::move(report));
+  if (File(now, report)) unshared_.Add(report);
 }
 
 void MeshCoordinator::OnReadRequest(Time now, LinkId link, uint64_t id) {

@@ -64,14 +64,11 @@ std::vector<wire::Plan::Cell> FormCrews(const wire::State& state, const Census& 
     const bool busy = load >= kBusyLoad;
     // The present crew comes first.
     std::vector<uint32_t> hosts = place.Included(pool);
-    const auto rests = [&](uint32_t number) {
-      return std::ranges::binary_search(present.excluded(), number);
-    };
-    std::ranges::sort(hosts, {},
-                      [&](uint32_t number) { return std::pair(rests(number), place.Turn(number)); });
+    std::ranges::sort(hosts, {}, [&](uint32_t number) { return place.Turn(number); });
+    const auto resting = std::ranges::stable_partition(
+        hosts, [&](uint32_t number) { return !std::ranges::binary_search(present.excluded(), number); });
     const auto all = static_cast<double>(hosts.size());
-    const Crew crew{pool.allowance() * all, all - static_cast<double>(std::ranges::count_if(hosts, rests)),
-                    present.allowance()};
+    const Crew crew{pool.allowance() * all, all - static_cast<double>(resting.size()), present.allowance()};
     const double best = std::min(most, BestAllowance(lot, load, capacities[place.region] / place.lanes));
     double size = crew.size;
     if (crew.total > 0) size = best > 0 ? std::min(all, NextSize(crew, best, most, busy)) : all;

@@ -86,7 +86,7 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   wire::CellReport& report = *message.mutable_cell_report();
   if (ReportBatch::IsUrgent(report)) tick_at_ = std::min(tick_at_, now + kHurry);
   batch_.Sum(snapshot().get(), report);
-  batch_.Add(std::move(report));
+  batch_.Add(report);
 }
 
 void Relay::OnCoordinatorBeat(Time now, const wire::Beat& beat) {

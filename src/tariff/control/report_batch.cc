@@ -29,8 +29,8 @@ void ReportBatch::Sum(const Snapshot& snapshot, const std::string& region, const
   curves.Add(demand);
 }
 
-void ReportBatch::Add(wire::CellReport&& report) {
-  if (reports_.cells_size() < kMostReports) *reports_.add_cells() = std::move(report);
+void ReportBatch::AddEncoded(std::string cell_report) {
+  if (reports_.cells_size() < kMostReports) reports_.add_cells(std::move(cell_report));
 }
 
 void ReportBatch::Add(wire::GatewayReport&& report) {

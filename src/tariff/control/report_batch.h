@@ -18,7 +18,8 @@ class ReportBatch {
   // Moves the report's rows of demand into the sums. `snapshot` may be null.
   void Sum(const Snapshot* snapshot, wire::CellReport& report);
   void Sum(const Snapshot& snapshot, const std::string& region, const wire::Demand& demand);
-  void Add(wire::CellReport&& report);
+  void Add(const wire::CellReport& report) { AddEncoded(SerializeInOrder(report)); }
+  void AddEncoded(std::string cell_report);
   void Add(wire::GatewayReport&& report);
   bool empty() const { return reports_.cells().empty() && reports_.gateways().empty(); }
   // Leaves it empty.

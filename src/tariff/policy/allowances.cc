@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
-#include <tuple>
+#include <string_view>
 
 #include "tariff/policy/host_ranges.h"
 #include "tariff/policy/places.h"
@@ -39,35 +41,48 @@ LaneTotals Sum(const wire::Policy& policy, LanesOf lanes_of) {
 // The highest of overlapping claims on one class's hosts in one region.
 class Claims {
  public:
+  // The references outlive it.
   void Add(const wire::Policy::Pool& hosts, uint32_t lanes, const Pool& granted) {
-    const double each = granted.allowance() * lanes;
-    edges_.emplace_back(hosts.first(), false, each);
-    for (const uint64_t number : granted.excluded()) {
-      edges_.emplace_back(number, true, each);
-      edges_.emplace_back(number + 1, false, each);
-    }
-    edges_.emplace_back(End(hosts), true, each);
+    claims_.push_back({hosts.first(), End(hosts), granted.allowance() * lanes, &granted});
   }
 
   double Total() {
-    std::ranges::sort(edges_);
-    std::multiset<double> open;
+    std::ranges::stable_sort(claims_, {}, &Claim::first);
     double total = 0;
-    uint64_t from = 0;
-    for (const auto& [number, closes, each] : edges_) {
-      if (!open.empty()) total += *open.rbegin() * static_cast<double>(number - from);
-      from = number;
-      if (!closes) {
-        open.insert(each);
-      } else if (const auto claim = open.find(each); claim != open.end()) {
-        open.erase(claim);
-      }
+    for (auto from = claims_.begin(), to = from; from != claims_.end(); from = to) {
+      uint64_t end = from->end;
+      for (++to; to != claims_.end() && to->first < end; ++to) end = std::max(end, to->end);
+      most_.assign(end - from->first, 0);
+      for (const Claim& claim : std::span(from, to)) Raise(claim, from->first);
+      total += std::accumulate(most_.begin(), most_.end(), 0.0);
     }
     return total;
   }
 
  private:
-  std::vector<std::tuple<uint64_t, bool, double>> edges_;
+  struct Claim {
+    uint64_t first;
+    uint64_t end;
+    double each;
+    const Pool* granted;
+  };
+
+  void Raise(const Claim& claim, uint64_t base) {
+    uint64_t number = claim.first;
+    const auto up_to = [&](uint64_t end) {
+      for (; number < std::min(end, claim.end); ++number)
+        most_[number - base] = std::max(most_[number - base], claim.each);
+    };
+    for (const uint64_t excluded : claim.granted->excluded()) {
+      up_to(excluded);
+      number = std::max(number, excluded + 1);
+    }
+    up_to(claim.end);
+  }
+
+  std::vector<Claim> claims_;
+  // By host, for one run of claims that overlap.
+  std::vector<double> most_;
 };
 
 // A plan of the policy's shape, with no allowances and no prices.
@@ -287,7 +302,7 @@ LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan) {
 }
 
 LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan) {
-  std::map<std::pair<std::string, std::string>, Claims> claims;
+  std::map<std::pair<std::string_view, std::string_view>, Claims> claims;
   for (const Place& place : Places(policy)) {
     claims[{place.home->region(), place.hosts->hardware()}].Add(*place.hosts, place.lanes, place.In(plan));
   }
@@ -297,7 +312,7 @@ LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan) {
   LaneTotals totals{std::vector<double>(policy.regions_size())};
   for (auto& [where, on_hosts] : claims) {
     const double lanes = on_hosts.Total();
-    const int region = IndexOf(policy.regions(), where.first);
+    const int region = IndexOf(policy.regions(), std::string(where.first));
     if (region < policy.regions_size()) totals.regions[region] += lanes;
     totals.fleet += lanes;
   }

@@ -39,17 +39,18 @@ std::vector<uint32_t> Place::Included(const Pool& granted) const {
 }
 
 double Place::Turn(uint32_t number) const {
-  return std::fmod(0.5 + (number - hosts->first()) * std::numbers::phi, 1.0);
+  const double turns = 0.5 + (number - hosts->first()) * std::numbers::phi;
+  return turns - static_cast<double>(static_cast<int64_t>(turns));
 }
 
 std::vector<Place> Places(const wire::Policy& policy) {
   std::vector<Place> places;
   for (int cell = 0; cell < policy.cells_size(); ++cell) {
     const wire::Policy::Cell& home = policy.cells(cell);
+    const int region = IndexOf(policy.regions(), home.region());
     for (int pool = 0; pool < home.pools_size(); ++pool) {
       const uint32_t lanes = policy.classes(IndexOf(policy.classes(), home.pools(pool).hardware())).lanes();
-      places.push_back(
-          {cell, pool, IndexOf(policy.regions(), home.region()), lanes, &home, &home.pools(pool)});
+      places.push_back({cell, pool, region, lanes, &home, &home.pools(pool)});
     }
   }
   return places;

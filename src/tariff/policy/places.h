@@ -37,8 +37,9 @@ struct Place {
 
 template <class List>
 int IndexOf(const List& list, const std::string& name) {
-  return static_cast<int>(std::ranges::find(list, name, [](const auto& item) { return item.name(); }) -
-                          list.begin());
+  return static_cast<int>(
+      std::ranges::find(list, name, [](const auto& item) -> const std::string& { return item.name(); }) -
+      list.begin());
 }
 
 inline uint64_t End(const wire::Policy::Pool& hosts) { return uint64_t{hosts.first()} + hosts.count(); }

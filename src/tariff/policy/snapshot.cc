@@ -51,7 +51,8 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
       if (!(pool.allowance() >= 0 && pool.allowance() <= policy.host_budget())) return false;
     }
   }
-  return true;
+  return std::ranges::all_of(plan.holds(),
+                             [](const auto& hold) { return hold.hosts().count() <= kMaxCellHosts; });
 }
 
 absl::Status Check(const wire::State& state, const Packing& packing, const SnapshotPtr& earlier) {

@@ -65,8 +65,11 @@ class Load {
   static constexpr Duration kWarmUp = std::chrono::seconds(1);
 
   void Arrive(Time now) {
-    for (; next_at_ <= now; next_at_ += FromSeconds(std::exponential_distribution(flags_.rate)(random_)))
+    for (; next_at_ <= now; next_at_ += FromSeconds(std::exponential_distribution(flags_.rate)(random_))) {
       Send(next_at_);
+      // As the library does between requests from a user's threads.
+      loop_.KeepDeadlines();
+    }
     // Requests that a user's threads hand to a busy client library wait for its next turn too.
     if (next_at_ < count_from_ + FromSeconds(flags_.seconds))
       arrivals_.Set(std::max(next_at_, loop_.turns().After(now)));

@@ -17,6 +17,7 @@ class FedStream final : public Stream {
   void Write(std::string_view /*bytes*/) override {}
   size_t Unsent() const override { return 0; }
   bool Blocked() const override { return false; }
+  bool Sated() const override { return false; }
   void Finish() override {}
   Time arrived() const override { return Now(); }
   const std::string& address() const override { return address_; }

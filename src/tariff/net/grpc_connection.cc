@@ -258,7 +258,7 @@ void GrpcConnection::OnFlush(Time now) {
   const uint8_t* bytes = nullptr;
   ssize_t size = 0;
   // Behind a full socket messages stay with their calls, where each is charged for its own.
-  while (!stream_->Blocked() && (size = nghttp2_session_mem_send(session_, &bytes)) > 0) {
+  while (!stream_->Sated() && (size = nghttp2_session_mem_send(session_, &bytes)) > 0) {
     stream_->Write(Text(bytes, size));
   }
   if (size < 0) return OnEnd(now, absl::StrCat("HTTP/2: ", nghttp2_strerror(static_cast<int>(size))));

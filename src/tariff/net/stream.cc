@@ -26,6 +26,8 @@ constexpr size_t kFirstReadBytes = kRecordBytes + 256;
 constexpr size_t kFirstSliceBytes = 1 << 10;
 // This much is sent at once, while it is still in the processor's cache.
 constexpr size_t kSendEarlyBytes = 128 << 10;
+// A peer that reads as fast as this end writes never fills the socket, and deadlines must not wait for it to.
+constexpr size_t kFlushBytes = 512 << 10;
 constexpr size_t kKeptBufferBytes = 4 << 10;
 
 // One step of a handshake. It takes milliseconds, which is all that a request has to spare at its deadline,
@@ -75,6 +77,7 @@ class TcpStream final : public Stream {
 
   void Write(std::string_view bytes) override {
     FlushSoon();
+    written_ += bytes.size();
     if (plaintext_.size() + bytes.size() >= kRecordBytes) {
       // Only what does not fill a record is copied.
       const size_t lacking = (kRecordBytes - plaintext_.size() % kRecordBytes) % kRecordBytes;
@@ -91,6 +94,7 @@ class TcpStream final : public Stream {
 
   size_t Unsent() const override { return plaintext_.size() + wire_.size(); }
   bool Blocked() const override { return blocked_; }
+  bool Sated() const override { return blocked_ || written_ >= kFlushBytes; }
 
   void Finish() override {
     finishing_ = true;
@@ -114,7 +118,8 @@ class TcpStream final : public Stream {
     // Thousands of callers may leave at once, and tearing each down takes longer than a request.
     const bool gone = (events & EPOLLRDHUP) != 0;
     if (gone && options_.caller && socket_->rank() != Rank::kSlow) return socket_->SetRank(Rank::kSlow);
-    if ((events & EPOLLOUT) != 0 && std::exchange(blocked_, false)) {
+    if ((events & EPOLLOUT) != 0 && Sated()) {
+      blocked_ = false;
       Send();
       FlushSoon();
     }
@@ -172,7 +177,7 @@ class TcpStream final : public Stream {
   void Await() {
     // Epoll always tells of a reset, so during a step it may do that only once.
     if (Stepping()) return socket_->Await(EPOLLONESHOT);
-    socket_->Await(blocked_ || !undelivered_.empty() ? kInput | EPOLLOUT : kInput);
+    socket_->Await(Sated() || !undelivered_.empty() ? kInput | EPOLLOUT : kInput);
   }
 
   bool Stepping() const { return secure() && !tls_; }
@@ -271,8 +276,10 @@ class TcpStream final : public Stream {
   }
 
   void Flush(const std::weak_ptr<bool>& alive) {
+    written_ = 0;
     if (ready_) handler_->OnFlush(loop_.Tick());
     if (alive.expired()) return;
+    if (written_ >= kFlushBytes) loop_.Hurry();
     flush_due_ = false;
     Seal();
     if (plaintext_.capacity() > kKeptBufferBytes) plaintext_.shrink_to_fit();
@@ -341,6 +348,8 @@ class TcpStream final : public Stream {
   std::optional<Time> emptied_at_ = empty_at_;
   std::string plaintext_;
   ByteQueue wire_;
+  // Since the last flush began.
+  size_t written_ = 0;
   // Why sending failed. The handler hears of it at the next flush.
   std::string failure_;
   // Null during a step of the handshake.

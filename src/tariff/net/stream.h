@@ -62,8 +62,11 @@ class Stream {
   virtual void Write(std::string_view bytes) = 0;
   // Bytes that the socket has yet to take.
   virtual size_t Unsent() const = 0;
-  // Whether the socket is full. OnFlush is called again when it has room.
+  // Whether the socket is full.
   virtual bool Blocked() const = 0;
+  // In OnFlush: whether to write no more, because the socket is full or others must have their turn. OnFlush
+  // is then called again.
+  virtual bool Sated() const = 0;
   // Ends the stream, with OnEnd, once everything is written.
   virtual void Finish() = 0;
   // In OnBytes, from a caller: the earliest that the bytes can have been sent, but for the way here.

@@ -15,6 +15,8 @@ class FedStream final : public Stream {
   void Start(Handler& handler) override { handler_ = &handler; }
   std::string& Output() override { return output_; }
   void Write(std::string_view /*bytes*/) override {}
+  void WriteBeside(std::string_view /*bytes*/) override {}
+  void ReadBeside(size_t /*size*/, std::string& /*into*/) override {}
   size_t Unsent() const override { return 0; }
   bool Blocked() const override { return false; }
   bool Sated() const override { return false; }

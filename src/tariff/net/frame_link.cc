@@ -1,8 +1,10 @@
 #include "tariff/net/frame_link.h"
 
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
+#include "tariff/net/payload_cipher.h"
 #include "tariff/net/state_frames.h"
 #include "tariff/wire/notice.pb.h"
 
@@ -11,6 +13,8 @@ namespace {
 
 // A payload of this size travels in a frame of its own, so that no node parses or serializes it.
 constexpr size_t kDetachedBytes = 4 << 10;
+// From this size, it is encrypted only once on its way.
+constexpr size_t kEncryptedBytes = 16 << 10;
 constexpr Duration kNewsPeriod = std::chrono::seconds(1);
 
 class FrameLink final : public Link, Stream::Handler {
@@ -24,18 +28,20 @@ class FrameLink final : public Link, Stream::Handler {
     if (!open_) return;
     if (message.has_hello()) {
       board_.roll().SetOwnName(message.hello().name());
+      at_host_ = message.hello().kind() == wire::Hello::HOST;
       SendNotice("");
     }
     if (message.work().request().payload().size() < kDetachedBytes) {
       return AppendFrame(stream_->Output(), kMessageFrame, message);
     }
-    // The payload is sealed from where it lies, and is back in the message before anyone looks.
-    std::string& held =
-        *const_cast<wire::Message&>(message).mutable_work()->mutable_request()->mutable_payload();
+    // The payload is sealed from where it lies, and the message is as it was before anyone looks.
+    wire::Work& work = *const_cast<wire::Message&>(message).mutable_work();
+    std::string& held = *work.mutable_request()->mutable_payload();
     std::string payload = std::exchange(held, {});
-    AppendFrameHeader(stream_->Output(), kPayloadFrame, payload.size());
-    stream_->Write(payload);
+    const bool plain = work.payload_key().empty();
+    SendPayload(payload, *work.mutable_payload_key());
     AppendFrame(stream_->Output(), kMessageFrame, message);
+    if (plain) work.clear_payload_key();
     held = std::move(payload);
   }
 
@@ -57,6 +63,29 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
  private:
+  // `key` is empty unless the payload is encrypted, or is here.
+  void SendPayload(std::string_view payload, std::string& key) {
+    std::string encrypted;
+    if (tls_ && key.empty() && payload.size() >= kEncryptedBytes) key = EncryptPayload(payload, encrypted);
+    if (tls_ && !key.empty()) {
+      AppendFrame(stream_->Output(), kBesideFrame, std::to_string(payload.size()));
+      return stream_->WriteBeside(encrypted.empty() ? payload : encrypted);
+    }
+    AppendFrameHeader(stream_->Output(), kPayloadFrame, payload.size());
+    stream_->Write(payload);
+  }
+
+  void AttachPayload(wire::Work& work) {
+    std::string payload = std::exchange(payload_, {});
+    if (at_host_ && !work.payload_key().empty() &&
+        !DecryptPayload(payload, std::exchange(*work.mutable_payload_key(), {}))) {
+      // The harm may have been done on the link before, so this one stays. Without time, it is refused.
+      Warn("a payload was changed on its way from the gateway");
+      return work.set_time_left_us(0);
+    }
+    work.mutable_request()->set_payload(std::move(payload));
+  }
+
   void OnReady(Time now, const Credential& peer) override {
     open_ = true;
     from_host_ = peer.kind == Credential::Kind::kHost;
@@ -77,6 +106,13 @@ class FrameLink final : public Link, Stream::Handler {
       payload_ = deframer_.Take(body);
       return;
     }
+    if (type == kBesideFrame) {
+      size_t size = 0;
+      if (!tls_ || !absl::SimpleAtoi(std::string(body), &size) || size > kMaxFrameBytes)
+        return OnEnd(now, "malformed size of a payload");
+      payload_.clear();
+      return stream_->ReadBeside(size, payload_);
+    }
     ++frames_read_;
     if (type == kStateFrame || type == kSliceFrame) {
       absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_cells_);
@@ -90,7 +126,7 @@ class FrameLink final : public Link, Stream::Handler {
     }
     if (!payload_.empty()) {
       if (!message.has_work()) return OnEnd(now, "a payload without a request");
-      message.mutable_work()->mutable_request()->set_payload(std::exchange(payload_, {}));
+      AttachPayload(*message.mutable_work());
     }
     if (message.has_hello()) {
       greeted_ = message.hello().name().substr(0, 100);
@@ -154,6 +190,7 @@ class FrameLink final : public Link, Stream::Handler {
   const TlsPtr tls_;
   const bool dialled_;
   bool from_host_ = false;
+  bool at_host_ = false;
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
   std::string payload_;

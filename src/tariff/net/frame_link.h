@@ -17,6 +17,8 @@ inline constexpr uint8_t kMessageFrame = 0x10;
 inline constexpr uint8_t kNoticeFrame = 0x13;
 // The payload of the request in the next message.
 inline constexpr uint8_t kPayloadFrame = 0x14;
+// The size of an encrypted one, in decimal. It ends its TLS record, and the payload follows outside TLS.
+inline constexpr uint8_t kBesideFrame = 0x1a;
 
 Switchboard::Dialler FrameDialler(StreamOptions options);
 

@@ -92,6 +92,19 @@ class TcpStream final : public Stream {
     plaintext_.append(bytes);
   }
 
+  void WriteBeside(std::string_view bytes) override {
+    FlushSoon();
+    Seal();
+    wire_.Append(bytes);
+    if (wire_.size() >= kSendEarlyBytes) Send();
+  }
+
+  void ReadBeside(size_t size, std::string& into) override {
+    into.reserve(size);
+    beside_left_ = size;
+    beside_ = &into;
+  }
+
   size_t Unsent() const override { return plaintext_.size() + wire_.size(); }
   bool Blocked() const override { return blocked_; }
   bool Sated() const override { return blocked_ || written_ >= kFlushBytes; }
@@ -216,6 +229,10 @@ class TcpStream final : public Stream {
   void Decrypt(Time now, const std::weak_ptr<bool>& alive) {
     std::array<char, kRecordBytes> buffer;
     while (!alive.expired()) {
+      if (const std::string_view some = tls_->Skip(beside_left_); !some.empty()) {
+        beside_->append(some);
+        beside_left_ -= some.size();
+      }
       const absl::StatusOr<std::string_view> plaintext = tls_->Decrypt(buffer);
       if (!plaintext.ok()) return End(std::string(plaintext.status().message()));
       if (plaintext->empty()) return;
@@ -341,6 +358,8 @@ class TcpStream final : public Stream {
   Time read_until_;
   size_t slice_ = 0;
   std::string undelivered_;
+  std::string* beside_ = nullptr;
+  size_t beside_left_ = 0;
   // The socket was empty at some time after this, and before the bytes that are being read. Behind a full
   // socket more wait with the sender, so it stands still for as long as a backlog does.
   Time empty_at_ = Now();

@@ -60,6 +60,12 @@ class Stream {
   virtual std::string& Output() = 0;
   // The same for what may be large: it is sealed where it lies, and may be sent at once.
   virtual void Write(std::string_view bytes) = 0;
+  // Sends bytes that need no protection between two TLS records. What was written just before must make the
+  // other end's handler call ReadBeside.
+  virtual void WriteBeside(std::string_view bytes) = 0;
+  // In OnBytes, at the end of its bytes: appends the next `size` of the socket to `into`, before any more
+  // OnBytes. Only with TLS.
+  virtual void ReadBeside(size_t size, std::string& into) = 0;
   // Bytes that the socket has yet to take.
   virtual size_t Unsent() const = 0;
   // Whether the socket is full.

@@ -43,6 +43,12 @@ class TlsSession {
   std::optional<Credential> Peer() const;
   // The next plaintext, in `buffer`; empty when more input is needed. OutOfRange if the peer has closed.
   absl::StatusOr<std::string_view> Decrypt(std::span<char> buffer);
+  // Between two records: removes up to `most` bytes of input that are no part of TLS.
+  std::string_view Skip(size_t most) {
+    const std::string_view first = input_.substr(0, most);
+    input_.remove_prefix(first.size());
+    return first;
+  }
   absl::Status Encrypt(std::string_view plaintext);
 
   bool resumed() const { return SSL_session_reused(ssl_) == 1; }

@@ -44,6 +44,15 @@ class LinkTest : public NetTest {
     return link;
   }
 
+  // From then on, that end of the link decrypts payloads.
+  void GreetAsHost(End& from, LinkId link, End& to) {
+    wire::Message message;
+    message.mutable_hello()->set_kind(wire::Hello::HOST);
+    from.board.Send(link, std::move(message));
+    ASSERT_TRUE(RunUntil([&] { return to.messages.size() == 1; }));
+    to.messages.clear();
+  }
+
   // Why a connection with these options ends.
   std::string Refusal(const std::string& address, const StreamOptions& options,
                       const std::string& bytes = "") {
@@ -63,6 +72,7 @@ TEST_F(LinkTest, CarriesMessagesOfAnySizeInOrderBothWays) {
   const LinkId link = Connect();
   EXPECT_EQ(server_.peers[0].kind, Kind::kHost);
   EXPECT_EQ(host_.peers[0].kind, Kind::kRouter);
+  GreetAsHost(host_, link, server_);
   server_.on_message = [&](LinkId from, wire::Message message) {
     server_.board.Send(from, std::move(message));
   };
@@ -76,6 +86,7 @@ TEST_F(LinkTest, CarriesMessagesOfAnySizeInOrderBothWays) {
 
 TEST_F(LinkTest, AHeldRequestKeepsItsPayloadAndCanBeSentAgain) {
   const LinkId link = Connect();
+  GreetAsHost(server_, server_.opened[0], host_);
   std::mt19937 random(1);
   std::vector<wire::Message> held;
   for (uint64_t id = 0; id < 100; ++id) {
@@ -88,6 +99,24 @@ TEST_F(LinkTest, AHeldRequestKeepsItsPayloadAndCanBeSentAgain) {
     ASSERT_EQ(server_.messages[at].SerializeAsString(), held[at / 2].SerializeAsString()) << at;
   }
   EXPECT_GT(held[1].work().request().payload().size() + held[3].work().request().payload().size(), 8000);
+}
+
+TEST_F(LinkTest, ALargePayloadPassesARouterEncryptedAndCannotBeChangedThere) {
+  const LinkId link = Connect();
+  GreetAsHost(host_, link, server_);
+  wire::Message sent = Work(1, 50'000);
+  sent.mutable_work()->set_time_left_us(1000);
+  for (int copy = 0; copy < 2; ++copy) host_.board.SendCopy(link, sent);
+  ASSERT_TRUE(RunUntil([&] { return server_.messages.size() == 2; }));
+  EXPECT_EQ(server_.messages[0].work().request().payload().find("xxxxxxxx"), std::string::npos);
+  EXPECT_NE(server_.messages[0].work().payload_key(), server_.messages[1].work().payload_key());
+
+  server_.messages[0].mutable_work()->mutable_request()->mutable_payload()->at(777) ^= 1;
+  for (const wire::Message& message : server_.messages) server_.board.SendCopy(server_.opened[0], message);
+  ASSERT_TRUE(RunUntil([&] { return host_.messages.size() == 2; }));
+  EXPECT_EQ(host_.messages[0].work().request().payload(), "");
+  EXPECT_EQ(host_.messages[0].work().time_left_us(), 0);
+  EXPECT_EQ(host_.messages[1].SerializeAsString(), sent.SerializeAsString());
 }
 
 TEST_F(LinkTest, CloseSendsWhatWasWrittenAndTellsOnlyTheOtherEnd) {

@@ -79,6 +79,21 @@ TEST_F(GrpcTest, ACallIsAsOldAsTheStallThatItWaitedThroughButNotAsTheQuietBefore
   EXPECT_LT(Duration(gateway_.messages[1].waited_us()), Now() - sent + 100ms);
 }
 
+TEST_F(GrpcTest, AnUploadLeavesTimersTheirTurns) {
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto call = Start(*connection, kRankStreamMethod);
+  call->Write(Request(0));
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 1; }));
+  for (uint64_t id = 1; id <= 40; ++id) call->Write(Request(id, 200'000));
+  size_t queued = call->queued();
+  Timer turn(loop_, [&](Time now) {
+    EXPECT_LT(std::exchange(queued, call->queued()) - call->queued(), 3 * (520 << 10));
+    turn.Set(now);
+  });
+  turn.Set(Now());
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 41; }));
+}
+
 TEST_F(GrpcTest, FailuresHaveTheirCodesAndSpareTheConnection) {
   gateway_.on_message = [&](LinkId link, const wire::Message&) {
     wire::Message message;

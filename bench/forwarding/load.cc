@@ -26,6 +26,11 @@ struct Flags {
   size_t payload_bytes = 0;
 };
 
+int64_t Quantile(std::vector<Duration> times, double share) {
+  std::ranges::sort(times);
+  return times.empty() ? 0 : times[static_cast<size_t>(share * static_cast<double>(times.size()))].count();
+}
+
 class Load {
  public:
   explicit Load(Flags flags) : flags_(std::move(flags)) {
@@ -47,17 +52,12 @@ class Load {
     Timer stop(loop_, [this](Time) { loop_.Stop(); });
     stop.Set(count_from_ + FromSeconds(flags_.seconds) + FromMillis(2 * flags_.deadline_ms));
     loop_.Run();
-    std::ranges::sort(latencies_);
-    const auto quantile = [&](double share) {
-      return latencies_.empty()
-                 ? 0
-                 : latencies_[static_cast<size_t>(share * static_cast<double>(latencies_.size()))].count();
-    };
-    std::cout << absl::StrFormat(
-                     R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, "p50_us": %d, )"
-                     R"("p99_us": %d, "p999_us": %d, "cpu_us": %d})",
-                     last_id_, sent_, latencies_.size(), refused_, late_, quantile(0.5), quantile(0.99),
-                     quantile(0.999), std::clock())
+    std::cout << absl::StrFormat(R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, )"
+                                 R"("p50_us": %d, "p99_us": %d, "p999_us": %d, "refusal_p50_us": %d, )"
+                                 R"("refusal_p99_us": %d, "cpu_us": %d})",
+                                 last_id_, sent_, answers_.size(), refusals_.size(), late_,
+                                 Quantile(answers_, 0.5), Quantile(answers_, 0.99), Quantile(answers_, 0.999),
+                                 Quantile(refusals_, 0.5), Quantile(refusals_, 0.99), std::clock())
               << '\n';
   }
 
@@ -89,11 +89,11 @@ class Load {
     const auto done = [this, due, deadline](Time now, v1::RankResponse&& response) {
       if (due < count_from_) return;
       if (!response.has_answer()) {
-        ++refused_;
+        refusals_.push_back(now - due);
       } else if (now > deadline) {
         ++late_;
       } else {
-        latencies_.push_back(now - due);
+        answers_.push_back(now - due);
       }
     };
     const size_t connection = random_() % flags_.connections;
@@ -119,9 +119,9 @@ class Load {
   Time count_from_;
   uint64_t last_id_ = 0;
   uint64_t sent_ = 0;
-  uint64_t refused_ = 0;
   uint64_t late_ = 0;
-  std::vector<Duration> latencies_;
+  std::vector<Duration> answers_;
+  std::vector<Duration> refusals_;
 };
 
 }  // namespace

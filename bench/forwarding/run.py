@@ -100,7 +100,7 @@ def measure(command: list[object], groups: Pids) -> dict[str, float]:
     row["caller"] = result["cpu_us"] / result["all"]
     row["unanswered"] = result["sent"] - result["answered"]
     row |= {key: result[key] for key in ("refused", "late")}
-    return row | {key: result[f"{key}_us"] for key in ("p50", "p99", "p999")}
+    return row | {key: result[f"{key}_us"] for key in ("p50", "p99", "p999", "refusal_p50", "refusal_p99")}
 
 
 def compare(fleet: Fleet, flags: argparse.Namespace, stack: contextlib.ExitStack) -> None:

@@ -84,14 +84,14 @@ TEST_F(GrpcTest, AnUploadLeavesTimersTheirTurns) {
   const auto call = Start(*connection, kRankStreamMethod);
   call->Write(Request(0));
   ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 1; }));
-  for (uint64_t id = 1; id <= 40; ++id) call->Write(Request(id, 200'000));
+  for (uint64_t id = 1; id <= 100; ++id) call->Write(Request(id, 200'000));
   size_t queued = call->queued();
   Timer turn(loop_, [&](Time now) {
-    EXPECT_LT(std::exchange(queued, call->queued()) - call->queued(), 3 * (520 << 10));
+    EXPECT_LT(std::exchange(queued, call->queued()) - call->queued(), 3 * (2100 << 10));
     turn.Set(now);
   });
   turn.Set(Now());
-  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 41; }));
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 101; }));
 }
 
 TEST_F(GrpcTest, FailuresHaveTheirCodesAndSpareTheConnection) {

@@ -27,7 +27,7 @@ constexpr size_t kFirstSliceBytes = 1 << 10;
 // This much is sent at once, while it is still in the processor's cache.
 constexpr size_t kSendEarlyBytes = 128 << 10;
 // A peer that reads as fast as this end writes never fills the socket, and deadlines must not wait for it to.
-constexpr size_t kFlushBytes = 512 << 10;
+constexpr size_t kFlushBytes = 2 << 20;
 constexpr size_t kKeptBufferBytes = 4 << 10;
 
 // One step of a handshake. It takes milliseconds, which is all that a request has to spare at its deadline,

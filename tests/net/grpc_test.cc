@@ -79,6 +79,15 @@ TEST_F(GrpcTest, ACallIsAsOldAsTheStallThatItWaitedThroughButNotAsTheQuietBefore
   EXPECT_LT(Duration(gateway_.messages[1].waited_us()), Now() - sent + 100ms);
 }
 
+TEST_F(GrpcTest, ACallThatMayHaveOutwaitedItsTimeoutIsLeftToTheGatewayToRefuse) {
+  Echo();
+  ASSERT_TRUE(Rank(Request(1)).ok());
+  channel_->Call(kRankMethod, Request(2), Now() + 40ms, [](Time, const auto&) {});
+  loop_.Defer([] { std::this_thread::sleep_for(50ms); });
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 2; }));
+  EXPECT_GT(gateway_.messages[1].waited_us(), gateway_.messages[1].call().time_left_us());
+}
+
 TEST_F(GrpcTest, AnUploadLeavesTimersTheirTurns) {
   const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
   const auto call = Start(*connection, kRankStreamMethod);

@@ -108,7 +108,6 @@ class UnaryCall final : public ServedCall {
     if (open()) return Finish(absl::InvalidArgumentError("Rank takes one request"));
     wire::Message message;
     if (!Parse(bytes, message)) return Finish(absl::InvalidArgumentError(kUnparsable));
-    if (now >= deadline()) return Finish(absl::DeadlineExceededError("the call's timeout has passed"));
     v1::RankRequest& request = *message.mutable_call();
     if (!account().Take(bytes.size())) {
       Write(TooMany(request));

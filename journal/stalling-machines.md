@@ -64,3 +64,26 @@ alone loses 1.3 points, which leaves 0.956. So the target needs a better allocat
 | no batching; twice the period | 0.943; 0.943 |
 | hosts keep no margin for late replies; 3, 5 or 7 ms more | 0.943; 0.944, 0.941, 0.933 |
 | the library keeps back 0.4 of its margin | 0.945 |
+
+None of these gained either. The means are of three seeds, against 0.945:
+
+| change | share of optimum |
+| --- | --- |
+| the matcher counts on all of the time left; on 0.9 of it | 0.943; 0.944 |
+| that, and hosts plan with no slack at all | 0.940 |
+| 1.5 ms of slack; more room for baselines to come | 0.946; 0.944 |
+| a plan is tight with room for one baseline; for four | 0.944; 0.937 |
+| a horizon 6 ms shorter; longer | 0.940; 0.942 |
+
+## Measured again
+
+The lab now runs emulated hosts only on idle cores, and [each sender in a process](late-callers.md). Hosts hold their answers in busy cells. Runs marked * had the kernel's automatic groups off, so that the hosts' low priority counts in full.
+
+| scenario | share of optimum | refused | late | work run twice | stolen: median, worst machine |
+| --- | --- | --- | --- | --- | --- |
+| `stalled_machines` | 0.967, 0.980*, 0.967 | 14, 24, 40 of 4.03 million | 1, 0, 0 | 2.0, 1.2, 1.8% | 0.8, 2.1, 0.7%; 34, 18, 27% |
+| `short_deadline` | 0.964, 0.965*, 0.948 | 0 | 0 | 0.1, 0.1, 0.2% | 1.1, 0.4, 0.8%; 4.9, 3.4, 9.8% |
+
+Of those 78 refusals, 31 came in the first 0.6 s. Most were in `central`, whose callers' machine had 16% stolen in the first run, and 10 had been sent to `europe`, 95 ms away. The two machines that we sampled there were
+80% busy then, and resent up to 37 packets in a tenth of a second. The routes had Linux's first window of ten packets, not [the one that long links need](long-links.md). That is the likely cause, but we did not
+run this scenario with the larger window. The other 47 came at three moments, each in one region.

@@ -1,0 +1,39 @@
+# Late answers on a saturated machine
+
+## The problem
+
+Real `herding` puts 221 processes on one machine, and fills 75 to 90% of eight cores. Up to 40 answers were late, and up to 2,376 more by the callers' stalls. It was no regression: ca59129 had 0 and 8 late on
+the same machines, and 608 and 1,250 by stalls.
+
+We suspected a busy loop: handshakes, or a thousand resends at once. So we printed the wall and processor time of the twelve turns before each late answer. In those that we read, no turn computed for 3 ms.
+The sender had used half a millisecond, and then waited 30 to 80 ms for a core. There were two causes.
+
+- **The lab.** Each node has a session, and so a scheduler group, of its own. The four senders were threads of the lab, and shared one group's weight with each other and with the recorder.
+- **The library.** It sized its margin by how late its timers fired. A busy caller's timers are seldom due, because answers come first, so it saw few of its stalls. A quantile also rose too slowly for
+  a spell of half a second, and the margin stopped at an eighth of the deadline.
+
+## Options
+
+Each cell has one run on each of two virtual machines with 8 cores, where at most 2% was stolen. A run has 405,000 requests. Each row adds to the second, and the last to the one above it.
+
+| | late | late by the caller's stall | refused |
+| --- | --- | --- | --- |
+| before | 0, 13 | 10, 611 | 0, 617 |
+| [one handshake a link, on a side thread](handshakes.md#one-handshake-a-link-off-the-loop), and 32 resends a wake-up at most | 1, 0 | 138, 76 | 75, 97 |
+| senders ask the kernel for slices of 0.1 ms | 0, 0 | 629, 17 | 819, 11 |
+| the lab's group gets four times the weight | 8, 0 | 250, 8 | 1,031, 418 |
+| both | 9, 34 | 302, 439 | 1,366, 3,075 |
+| **a process for each sender, and a margin of twice the longest recent stall** | 0, 0 | 71, 3 | 1,569, 1 |
+| and short slices for senders and routers | 0, 0 | 29, 12 | 2,864, 2,721 |
+
+The weight alone shortened stalls to 10 to 40 ms, but they came in a row, so the margin had to follow too. We did not run the new margin with senders as threads. We dropped short slices, and the bound on resends.
+
+The library now takes a stall from each message too: the lesser of its wait, and the time since the loop last ran. The longest counts, and fades over 2 s. It can at most double in a step, so that one pause
+costs nothing. The margin may reach a third of what the way to a host leaves. That turns some answers that might have been in time into refusals.
+
+Refusals follow the machine. A request cost 1.07 ms in all in the run that refused one, and 1.24 ms in the one that refused 1,569.
+
+## What is left
+
+No margin covers a first freeze. In `pressure/stalled_machines`, one caller's machine lost 16% of its time to the hypervisor. Five answers in 12 million came up to 3.5 ms late there, all at one
+moment, and the measured stall excused four.

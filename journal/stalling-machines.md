@@ -84,6 +84,6 @@ The lab now runs emulated hosts only on idle cores, and [each sender in a proces
 | `stalled_machines` | 0.967, 0.980*, 0.967 | 14, 24, 40 of 4.03 million | 1, 0, 0 | 2.0, 1.2, 1.8% | 0.8, 2.1, 0.7%; 34, 18, 27% |
 | `short_deadline` | 0.964, 0.965*, 0.948 | 0 | 0 | 0.1, 0.1, 0.2% | 1.1, 0.4, 0.8%; 4.9, 3.4, 9.8% |
 
-Of those 78 refusals, 31 came in the first 0.6 s. Most were in `central`, whose callers' machine had 16% stolen in the first run, and 10 had been sent to `europe`, 95 ms away. The two machines that we sampled there were
+Of those 78 refusals, 31 came in the first 0.6 s. Most were in `central`, whose callers' machine had 16% stolen in the first run, and 9 had been sent to `europe`, 95 ms away. The two machines that we sampled there were
 80% busy then, and resent up to 37 packets in a tenth of a second. The routes had Linux's first window of ten packets, not [the one that long links need](long-links.md). That is the likely cause, but we did not
 run this scenario with the larger window. The other 47 came at three moments, each in one region.

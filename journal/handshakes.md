@@ -41,7 +41,7 @@ The change shifted the simulator's runs, and two tests failed. Both had failed o
 | test | cause | seeds that failed: before; after the mend |
 | --- | --- | --- |
 | `Return.AGatewayThatHasYetToLinkAbroad*` | A cell waited 300 ms for its next host, which is less than a round of dialling and a handshake. A gateway that was cut off waited only 0.5 s for that cell. They now wait 0.4 and 1 s. | 10 of 30; 0 of 30 |
-| `Overload.DepthIsBought*` | After an overload the price fell only to the top of the band that chance explains, and lanes idled for 0.3 s. It now falls to the middle. | 5 of 30; 0 of 24 with a form that acted on any idle cell |
+| `Overload.DepthIsBought*` | After an overload the price fell only to the top of the band that chance explains, and lanes idled for 0.3 s. It now falls to the middle. | 5 of 30; 0 of 30 |
 
 Aiming at the middle whenever lanes run dry cost `steady` 7 ms of median, so it is done only in the second after an overload.
 

@@ -62,5 +62,24 @@ TEST_F(Stalls, AreForgotten) {
   EXPECT_GT(Latency(0ms), 175ms);
 }
 
+TEST(Deadline, OfThePolicyOutlastsAGatewayThatHasNone) {
+  VanishingNetwork network;
+  const auto caller = MakeCaller({.gateways = {{"127.0.0.1:1"}}, .seed = 1}, network);
+  const Time now{1s};
+  caller->Start(now);
+  caller->OnWake(now);
+  caller->OnOpen(now, LinkId{1}, {});
+  const auto hear = [&](Duration deadline, bool without_policy) {
+    wire::Message message;
+    message.mutable_response()->mutable_pulse()->set_deadline_us(deadline.count());
+    message.mutable_response()->mutable_pulse()->set_without_policy(without_policy);
+    caller->OnMessage(now, LinkId{1}, std::move(message));
+    return caller->PolicyDeadline();
+  };
+  EXPECT_EQ(hear(1s, true), std::nullopt);
+  EXPECT_EQ(hear(180ms, false), 180ms);
+  EXPECT_EQ(hear(1s, true), 180ms);
+}
+
 }  // namespace
 }  // namespace tariff

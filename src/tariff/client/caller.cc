@@ -229,8 +229,10 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   gateway.onward = std::chrono::milliseconds(pulse.onward_ms());
   gateway.stated_lag = StatedLag(pulse.lag_ms());
   gateway.shed_share = pulse.shed_share();
-  policy_deadline_ = Duration(pulse.deadline_us());
-  dispatcher_.SetDeadline(*policy_deadline_);
+  if (!pulse.without_policy()) {
+    policy_deadline_ = Duration(pulse.deadline_us());
+    dispatcher_.SetDeadline(*policy_deadline_);
+  }
   if ((response.tag() & kPingBit) != 0)
     gateway.clock.OnEcho(now, static_cast<int64_t>(response.tag() << 1) >> 1);
   Directory& directory = directories_[gateway.region];

@@ -13,6 +13,7 @@ constexpr float kShedStep = 0.05F;
 
 void Streams::SetDeadline(Duration deadline) {
   deadline_ = deadline;
+  told_deadline_ = true;
   rhythm_ = Rhythm::For(deadline);
 }
 
@@ -119,6 +120,7 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse) {
   pulse.set_lag_ms(Millis(news_.lag));
   pulse.set_shed_share(news_.shed_share);
   pulse.set_deadline_us(deadline_.count());
+  pulse.set_without_policy(!told_deadline_);
   *response.mutable_pulse() = std::move(pulse);
   stream.pulser.Spoke(now);
   network_.Send(stream.link, std::move(message));

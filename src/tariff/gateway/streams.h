@@ -75,6 +75,7 @@ class Streams {
   // The streams that want pulses.
   std::vector<Stream*> pulsed_;
   Duration deadline_ = std::chrono::seconds(1);
+  bool told_deadline_ = false;
   Rhythm rhythm_ = Rhythm::For({});
   Lag input_lag_;
   // The latest, and as every caller last heard it.

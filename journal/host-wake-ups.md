@@ -225,6 +225,47 @@ on average by 0 and -0.001. Larger shares for baselines too saved nothing more.
 A deadline of 60 ms gains only 8% from all of this. Its pulse is no longer than a baseline, so little can wait, and we did not
 trade share for more.
 
+## Holding answers where it pays
+
+[Prompt answers](order-of-work.md) halved the median and made a host cost 30 to 67% more than in 0.1.0. Machines with 250 hosts then tipped over in a failover. The profile had no hot spot, as before:
+a host read 0.65 times a request, wrote 1.54 times, and woke for nearly each. Simulated, in one cell of 100 hosts at 5,000 requests a second:
+
+| a final answer waits for the next write | wake-ups | writes | host, µs | median ms | share |
+| --- | --- | --- | --- | --- | --- |
+| never | 2.13 | 1.54 | 280 | 37 | 0.9987 |
+| up to 10 ms, if another is coming | 2.09 | 1.35 | 273 | 39 | 0.9986 |
+| up to 10 ms | 2.01 | 1.17 | 263 | 44 | 0.9989 |
+| up to 20 ms | 1.82 | 0.97 | 242 | 49 | 0.9986 |
+| until 0.35 of the deadline is left | 1.68 | 0.82 | 227 | 53 | 0.9985 |
+| the same, if it took over 25 ms | 1.88 | 1.20 | 251 | 37 | 0.9986 |
+| and an emulated lane sleeps past such an answer: **chosen** | 1.78 | 1.21 | 243 | 37.5 | 0.9986 |
+| never, and [sharing a write](shared-writes.md) counts twice | 2.01 | 1.52 | 266 | 41 | 0.9978 |
+
+Short waits buy almost nothing, because a wait that meets no other write only moves its wake-up. Holding slow answers leaves the median and the p99 alone, but it is not free: the answers between them come later.
+So only a cell with 3,000 requests a second does it. Quicker answers are held as the mean time that requests lie unread at hosts goes from 0.5 to 1 ms. That was 0.2 to 0.35 ms on calm machines, and 1.3 to 1.7 on those that tipped.
+The matcher decides, since it hears from a hundred hosts while one sees a request.
+
+Real processes on 8 cores, with at most 0.2% stolen. One run each, with fixed settings:
+
+| | 200 hosts: host, µs | median ms | 300 hosts: host, µs | median ms | refused of 210,000 |
+| --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 193 | 84 | 189 | 84 | 0 |
+| none held | 323 | 32 | 301 | 47 | 2,369 |
+| slow ones | 263 | 30 | 280 | 48 | 1,738 |
+| all | 245 | 47 | 238 | 52 | 0 |
+| none, with 0.5 ms of timer slack | 289 | 31 | 282 | 42 | 984 |
+
+The machine's speed drifted by a tenth, which is as much as the slack gained, so we left that out. The rule as it landed, in three alternating runs on a faster machine, with none stolen. Other changes lie between the two commits too:
+
+| | 200 hosts: host, µs | median ms | 400 hosts: host, µs | median ms | p99 ms | refused of 280,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 88c758d | 194, 218, 211 | 30, 31, 30 | 215, 197, 218 | 40, 36, 39 | 154, 111, 151 | 668, 0, 637 |
+| holding | 190, 179, 184 | 31, 31, 30 | 188, 182, 184 | 37, 36, 38 | 111, 112, 111 | 0, 0, 0 |
+
+That wins back an eighth of a host, which is under half of the rise. Small cells on calm machines gain nothing. The rest is the price of the median.
+
+`Squeeze.AMildOne*` left the fleet 0.8 cores and expected depth to go. Holding now absorbs that, so it leaves 0.65 at the same limits, and a new test checks that 0.8 costs only latency.
+
 ## Starting
 
 A region's return starts 187 hosts on each machine at once. With 100 returning on four busy cores, each had used 45 ms of processor

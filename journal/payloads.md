@@ -3,7 +3,7 @@
 ## The problem
 
 A payload crosses three TLS hops. A caller at 2,500 requests a second of 256 KiB got nothing in time. The target was a gateway and a matcher at half of
-HAProxy's processor time, with 2 and 32 KiB, and at most 2 ms added. **It is missed**: [the table](earlier-figures.md#payloads) has 0.54 to 0.76 at that latency.
+HAProxy's processor time, with 2 and 32 KiB, and at most 2 ms added. **It is missed**: [the table](../docs/results.md#the-cost-of-a-request) has 0.52 to 0.71 at that latency.
 
 ## The roofline
 
@@ -47,10 +47,42 @@ and a larger thread cache in jemalloc changed nothing.
 `perf` of a matcher at 32 KiB: 36% kernel, 32% OpenSSL, 13% our code, 7% jemalloc and 6% `memmove`. At 2 KiB no function of ours has over 2%. The kernel's share is several times the
 roofline's, because real peers are on other cores and must be woken.
 
-Not built:
+Not built: **gateways that send payloads straight to hosts.** It needs a link from every gateway to every host of its cells.
 
-- **Sealing once, from gateway to host,** so that matchers pass ciphertext outside TLS. It would save 28 of the 200 µs, and needs keys and a record layer [of our own](tls-records.md).
-- **Gateways that send payloads straight to hosts.** It would save a matcher about 55 µs, which gives 0.58, for a link from every gateway to every host of its cells.
+## Encrypting once
+
+We had put this off, because it seemed to need keys and a record layer [of our own](tls-records.md). It needs neither. The gateway draws a key for each payload, and the key
+rides in the request, inside TLS. A frame at the end of a TLS record says how many bytes follow outside it, so nothing unauthenticated is parsed. The matcher passes those
+bytes on, and the host checks the tag. A host refuses a changed payload and keeps its link, since the harm may have been done a hop earlier.
+
+Three alternating runs on an 8-core machine, with at most 0.7% stolen. 32 KiB is unary at 6,400 a second, with `--idle --batch-us 700`. 256 KiB is through the library at 2,500.
+
+| | 32 KiB: gateways, µs | matchers, µs | over HAProxy | 256 KiB: matchers, µs | refused of 7,500 |
+| --- | --- | --- | --- | --- | --- |
+| TLS at every hop | 93, 94, 93 | 82, 83, 79 | 0.73, 0.74, 0.74 | 559, 506, 564 | 323, 281, 327 |
+| encrypted once, from 16 KiB: **chosen** | 99, 94, 92 | 55, 55, 51 | 0.63, 0.60, 0.60 | 189, 195, 188 | 0, 0, 0 |
+
+A matcher at 32 KiB is now half kernel and a tenth OpenSSL, and costs little more than at 2 KiB. The gateway must still decrypt and encrypt, which is 21 µs on the roofline and
+a third of its profile. The rest is what a request without a payload costs: at 2 KiB, a quarter of a matcher is waking hosts and being woken. Longer turns would share that, but 0.7 ms
+already adds 1.8 ms to the median.
+
+## Late answers
+
+**A plain caller's wait was not counted.** The library stamps its requests, and a plain gRPC client does not. So a gateway that was behind, or woke from a pause, took each call
+for new: 214 were late at 800 a second of 256 KiB. A call is now as old as the last moment at which its socket is known to have been empty, and a unary call counts from its headers,
+which a busy client sends first. Behind a full socket that moment stands still, so a backlog is refused until it is gone. A loop cannot tell a stall from sleep, so once it has had
+a plain caller it sleeps 8 ms at most. The age is an upper bound, so such a call is refused; `DEADLINE_EXCEEDED` came before the deadline.
+
+**The library stayed in one flush.** A gateway that reads as fast as its caller writes never fills the socket. With up to 8 MiB queued for each link, 4 to 60 of 2,400 responses were late at 800 a second,
+and up to 126 with four clients on a thread. A flush now writes 2 MiB at most. Half a megabyte also left none late, but a loop that is short of time would read several times what it writes.
+The benchmark also keeps deadlines between requests now, as the library does. We did not measure those two apart.
+
+After both, 12 runs at 800 and 2,500 a second had none late, where HAProxy had up to 928. At 2,500 one gateway answers 33 to 67% of unary calls, because it must decrypt even those that it refuses.
+Refusals took 28 to 57 ms at the median, and at most 108 ms at the p99. In two runs of three, 1,100 and 1,600 calls more got neither answer nor refusal. We suspect the benchmark's own client, which closes a connection that has
+too much unsent, as it did in other runs.
+
+**Dropped: a margin for plain callers that grows with the lateness of the gateway's timers.** With 20 or 60 busy loops on the gateway's core, three pairs of 2,400 calls had none late
+either way, and it refused 0, 396 and 910 against 0, 207 and 687. A gateway that is kept off its core for longer than the margin, while it holds an answer, is still late.
 
 ## Wrong guesses
 

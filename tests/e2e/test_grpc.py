@@ -235,6 +235,13 @@ def test_calls_that_expired_during_a_pause_are_refused_and_later_ones_answered(a
     assert api.rank(api.request(), timeout=30).HasField("answer")
 
 
+def test_a_large_payload_reaches_the_ranker_as_it_was_sent(api):
+    # The stand-in returns a hash, and each copy is encrypted under a key of its own.
+    payloads = [bytes(50_000), bytes(50_000), b"x" * 50_000]
+    hashes = [api.rank(api.request(payload=payload), timeout=30).answer.payload for payload in payloads]
+    assert hashes[0] == hashes[1] != hashes[2]
+
+
 def test_a_ping_gets_a_pulse_with_the_policys_deadline(api):
     [response] = api.stream(iter([api.request(5, ping=True)]), timeout=30)
     assert response.tag == 5 and response.pulse.serving and response.pulse.deadline_us == 2_000_000

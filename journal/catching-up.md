@@ -41,6 +41,9 @@ On real processes, before partial reads, with three machines of 4 cores for the 
 tie most sampled answers to their grants, which needs clocks within a millisecond, and those machines' were not kept so. An earlier run
 on one machine of 8 cores had 9 late answers, when the mass restart stalled the callers beside it.
 
+On one machine of 5 cores, with each sender in a process of its own, the same seeds gave 0.894, 0.896 and 0.888, and 0.880, 0.900 and 0.889 with the store up. Nothing was broken.
+Starting 57 processes there takes half a second, which the simulator does not charge. While the senders shared one process, that start made 318 to 441 answers late by their stalls, store or no store.
+
 ## What it lost, and partial reads
 
 With over half of the coordinators down, the rest no longer plan. And with the store down and half of the coordinators too, a matcher that

@@ -82,6 +82,7 @@ In the first design's remaining cases the cell was at its limit, and only its re
 
 Two of the seeds 40001 to 40300 still name one falsely, with processors that cost time. In 40099 it is 6 refusals in a squeeze. In 40091 it is 516, in the half-second after a squeeze that had left
 nothing running for six. We think that those hosts were short of allowance as after a pause, for which the checker makes an exception, but did not trace it.
+Which seeds do so changes with any change of timing: a few commits later they were 40101 and 40285, with 18 and 10.
 
 ## Rules that we tried to do without
 

@@ -147,3 +147,5 @@ The owner now tells the standby at once, which ejects those hosts until they ans
 | before | 0.923 | 0.951, 0.969 | 1.046 |
 | after | 0.966 | 0.986, 0.993 | 1.046 |
 | after, on 24 more | 0.973 | 0.989, 0.993 | 1.046 |
+
+A few commits later, none of them to lending, the lowest of the 48 was 0.949 and the next 0.966. That one is the fleet of 0.973 above: it has a deadline of 2 s, and half of its hosts are cut off every 1.5 s. We did not trace the change.

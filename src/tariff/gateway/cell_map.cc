@@ -90,7 +90,7 @@ Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) cons
   if (!Takes(standby, desperate)) return Takes(owner, desperate) ? owner : nullptr;
   if (!Takes(owner, desperate)) return standby;
   // Two matchers that feed one host cost quality, so the work does not go by chance.
-  if (owner->Excess(now_, *standby, rhythm_) > rhythm_.pulse / 5) return standby;
+  if (owner->Excess(now_, *standby, rhythm_) > rhythm_.pulse) return standby;
   if (standby->Excess(now_, *owner, rhythm_) > rhythm_.pulse / 5) return owner;
   return standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ? standby : owner;
 }

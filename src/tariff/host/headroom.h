@@ -16,6 +16,9 @@ class Headroom {
   void OnCallEnd(Time now, Duration expected, Duration took);
 
   Duration longest_call() const { return longest_call_; }
+  // Baselines that have waited for the room must not then share a call too long for it. In lasting overload
+  // there is no room anyway.
+  Duration LongestShared(Time now) const { return now < optional_at_ + kWindow ? longest_call_ : kWindow; }
   // The share of its allowance at which a lane is paced, so that the room is usually there.
   double paced() const { return paced_; }
   // A call is cut to what its window could hold this many times over.

@@ -127,6 +127,7 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
     const Duration fewest = batch_items() > 0 ? std::min(shortest, kLeastRun) : shortest;
     items = std::min(items, std::max(fewest, Times(room, 1 / slowdown) - wish.fixed));
   }
+  if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now));
   return {lane, start, std::min(wish.items, items), limit};
 }
 

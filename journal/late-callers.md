@@ -33,6 +33,9 @@ costs nothing. The margin may reach a third of what the way to a host leaves. Th
 
 Refusals follow the machine. A request cost 1.07 ms in all in the run that refused one, and 1.24 ms in the one that refused 1,569.
 
+At 03d543e, where hosts also hold their answers, four runs on two further machines had none late, 0 to 15 late by stalls, and 0, 0, 0 and 117 refused. ca59129 ran once on each: none late, 121 and 0 by stalls, and 592
+and 0 refused. `accelerators`, which had had up to 14 late, had none in two runs there.
+
 ## What is left
 
 No margin covers a first freeze. In `pressure/stalled_machines`, one caller's machine lost 16% of its time to the hypervisor. Five answers in 12 million came up to 3.5 ms late there, all at one

@@ -186,3 +186,18 @@ Half an hour is too short to show a bound, so we drove each suspected cause alon
 
 So the queues are all resident after five broken links, and the heap stops growing once the log has its 5,000 entries. We did not find where the last row's further 6 MB went; the database is mapped.
 One thing has no bound: the leader gains 20 lines of metrics for each identity, and never drops them. That fits the 3 MB that the last 145 rejoins added.
+
+### Leaving it more of the cores
+
+The aim was 5 s and no refusal. Twelve lanes want nearly four times the cores, so every process waits for one, and most refusals come in the seconds in which etcd starts. We tried two ways to make room, on two virtual
+machines with nothing stolen. A run has 7,200 requests. Each machine ran two fleets at a time, on three cores each, which slows both.
+
+| | seconds, on the slower machine; the faster | refused | share of optimum |
+| --- | --- | --- | --- |
+| as it is | 8.3, 7.2; 6.7, 5.7 | 121, 83; 10, 16 | 0.22, 0.25; 0.26, 0.31 |
+| pressure takes depth from a transit of 0.02 of the deadline, not 0.11 | 8.8; 5.4 | 90; 2 | 0.22; 0.34 |
+| all hosts share one scheduler group, as under a low CPU weight | 4.4; 3.8 | 976; 488 | -0.09; 0.14 |
+
+The first change does little. The second meets the time, but starves baselines along with depth. We kept neither. Only optional work should yield, and a thread's priority counts only within its group.
+
+With one fleet on a machine it took 6.6, 5.7; 4.6, 4.5 s, and refused 145, 94; 24, 24. eafd064 took 5.7, 6.2; 3.6, 4.8 s in between, and refused 135, 95; 1, 21. Work run twice was 2.3 to 3.6%.

@@ -151,3 +151,73 @@ that machine's network. We did not prove it. Twelve machines are enough to show 
 machines to 55 Mbit/s for 2 s cost 110 refusals, and adding 20 to 50 ms to its packets cost 10. That is [since mended](slow-links.md#on-separate-machines).
 
 A request costs 210 µs against a target of 180. Hosts that were 15 to 20% cheaper on one machine showed no gain at full size, where the machines differ from run to run by more than that.
+
+## The rebuilt request path on 148 machines
+
+With callers apart, 150 machines mean 227 hosts on each, where the last runs had 174. We rehearsed at that density: `--hosts 0.09 --traffic 0.09`
+on 12 machines of 8 cores, with 4 of 4 cores for callers. The machines' round trips were emulated at the scenario's. A probe on each steered its clock, and
+logged stalls of its cores and of the way to its neighbour. Their network is a tunnel that uses the machine's own cores, and from about 20,000 packets a second it
+delays them by 20 to 300 ms.
+
+### What each change gave
+
+These runs are `fennel.toml` cut to 36 s, with the region away for 13. The median machine lost 0.2 to 1.3% of its time. The first two rows are 50 s, at 250 hosts a machine.
+
+| | share of optimum | worst 3 s | refused, of about 5 million |
+| --- | --- | --- | --- |
+| ca59129 | 0.965 | 0.877 | 3,743 of 7.5 million |
+| the rebuilt path | 0.921 | 0.730 | 27,952 of 7.5 million, and 1 late |
+| at 225 hosts a machine, `make tuned` | 0.962 | 0.904 | 2,718 |
+| and no scheduler group for each process | 0.975 | 0.933 | 222 |
+| and hosts under `SCHED_BATCH` | 0.984 | 0.934 | 16 |
+| or under `SCHED_IDLE`: **chosen** | 0.988 | 0.939 | 0, but 2,584 in a run of 150 s |
+| that, with cells of 75 hosts, not 113 | 0.941 | 0.803 | 14,023 |
+| cells of 113, held answers and the side thread for handshakes | 0.933; not judged | 0.769 | 27,522; 21,768 |
+| held answers, and **timers that wait for the next turn** | 0.986, 0.978, 0.989 | 0.940, 0.920, 0.938 | 13, 451, 0 |
+| and **a first window of 1,000** | 0.987, 0.990 | 0.938, 0.943 | 0, 0 |
+| without that, but **one gateway a machine**, not four on three | 0.989 | 0.946 | 0 |
+| and cells of 225 hosts | 0.991 | 0.952 | 7 |
+
+**Hosts yield outright.** At a niceness of 5, a host kept the rest of its slice while a router or the tunnel waited. Real hosts have their own machines, so this
+changes only the lab.
+
+**Timers broke the batching.** We expected the collapse to be one of processor time, but the machines were under 85% busy. `ss` showed a gateway writing to each
+caller 300 times a second in a calm, and 1,300 times once it had a lost region's users. Every slow request sets a timer, each timer cut the loop's nap short, and each such turn
+read and wrote every link. So delay made packets, and packets made delay. Above 24,000 messages a second, a router's timers now wait for its next turn, and it writes 260 to 280
+times a second throughout. A plain caller's deadline stays exact, and so do all the library's timers. We did not build two other ways: rounding each timer up to a grid, which would delay a quiet
+fleet's failovers too, and holding back only an early turn's output, which would still pay for its reads.
+
+**Refusals as the load begins** were [TCP's first window](long-links.md), which the deployment guide asks to raise and our machines had not. At 0.36 s, links to Europe had a window of 11 packets and
+10 KB unsent. That may also explain the earlier runs' refusals in their first half second; we cannot tell now.
+
+**Cells of 225** cost 237 µs a request against 266, but their owners took up to 0.88 of a core, and the median was 51 ms against 43. We kept 113.
+
+**A standby took over too readily.** An owner's lag includes its own batching and its hosts' waits, and an idle standby's has neither. So 2 ms of excess moved cells that gained nothing
+by it, and every message to their hosts then crossed the network. The limit is now a pulse. At 250 hosts a machine, alternately:
+
+| excess | share of optimum | refused; late | worst machine's stolen time |
+| --- | --- | --- | --- |
+| 2 ms | 0.985, 0.970 | 1 and 7,120; 0 and 9 | 3%, 17% |
+| 10 ms: **chosen** | 0.989, 0.986 | none | 3%, 3% |
+
+The second pair is not like for like, so this is thin evidence. Simulated `stalled_region_loss` gave 0.984 to 0.987 either way on three seeds. We did not keep the rows of those 9 late answers, and do not know their cause.
+
+**Places were dealt to callers from abroad too.** We found this by reading, since it needs more than 8 gateways in a region. A gateway deals [places](subsets.md) that spread evenly, but callers of all
+regions took turns in one deal, so a region's own were spread by chance. By calculation, 20 callers of 33 gateways give each from 2 to 8 that way, and from 4 to 6 if only a caller's first region deals. It now does.
+
+### A tenth of the size, against ca59129
+
+The whole 150 s, alternately on the same machines, 20.25 million requests each. All have cells of 113, four gateways a region and untuned hosts, but the last row, which has three and `make tuned`.
+
+| code; seed | share of optimum; worst 3 s | median ms | refused | late; by the caller's own stall | µs a request | stolen: median, worst machine |
+| --- | --- | --- | --- | --- | --- | --- |
+| be68b10; 9501 | 0.989; 0.910 | 41 | 139 | 0; 2 | 261 | 0.5%, 17% |
+| ca59129, hosts under `SCHED_IDLE`; 9501 | 0.611; below 0 | 91 | 1,660,784 | 40; 124 | 247 | 1.1%, 18% |
+| be68b10; 9502 | 0.981; 0.911 | 41 | 0 | 0; 0 | 253 | 0.7%, 35% |
+| ca59129, hosts under `SCHED_IDLE`; 9502 | 0.675; below 0 | 89 | 1,214,888 | 46; 126 | 248 | 1.1%, 44% |
+| be68b10; 9503 | 0.973; 0.911 | 40 | 0 | 0; 0 | 259 | 0.8%, 44% |
+| ca59129, scheduled as its own lab does; 9503 | 0.982; 0.887 | 80 | 1,072 | 0; 0 | 223 | 0.6%, 5% |
+| with the standby's new limit and the new deal; 9504 | 0.988; 0.922 | 42 | 0 | 0; 0 | 242 | 0.9%, 23% |
+
+We first gave ca59129 the new lab's scheduling, to be fair to it. It collapsed both times once the region was lost, so the third run left its own. That run also had the quietest machines, and we cannot say which
+of the two saved it. The new code's share follows the worst machine, which is a twelfth of this fleet. Its 139 refusals came within 0.3 s in which a standby took over a cell.

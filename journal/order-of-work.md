@@ -68,3 +68,28 @@ that depth 41% of the time, and shorter ones about 80%: a cost is known only to 
 | a dozen constants of the host and the market, one at a time | 0.938 to 0.945, which is chance |
 
 What is left is the 10 ms outside the host. Not batching at all for requests with under 60 ms left gained nothing that we could measure.
+
+## The median against `simple`: a miss
+
+| simulated; share, median, p99 | `uneven`, 30 s | `further/bursts` | `steady`, 22 s |
+| --- | --- | --- | --- |
+| `simple` | 0.982, 29.3, 123 | 0.953, 30.2, 154 | |
+| a reserve of 0.5 (kept) | 0.994, 32.2, 136 | 0.989, 34.7, 142 | 0.997, 32.4, 115 |
+| 0.3 | 0.994, 29.9, 137 | 0.989, 32.3, 140 | 0.997, 30.3, 121 |
+| 0.15 | 0.994, 29.3, 144 | 0.989, 31.2, 150 | 0.997, 30.1, 136 |
+| 0.3, and a backlog target of 0.19 for 0.21 | 0.994, 29.2, 135 | 0.988, 31.2, 137 | 0.996, 29.7, 122 |
+| 0.4 and 0.17 | 0.993, 29.3, 134 | 0.990, 31.2, 133 | 0.994, 30.4, 113 |
+
+None is level on `bursts`, and each gives up one of `steady`'s aims. On real processes a reserve of 0.3 took its p99 from 110 ms to 116 and 118, over the aim of 115.
+
+## What each of the host's rules still gains
+
+| turned off; simulated | `steady`: share, median, p99 | `short_deadline`, two seeds |
+| --- | --- | --- |
+| nothing | 0.996, 32.4, 114 | 0.941, 0.945 |
+| the matcher avoids a host whose plan is tight | 0.996, 31.5, 115 | 0.936, 0.931 |
+| a baseline lets a call that is nearly done finish | 0.996, 34.1, 118 | 0.941, 0.945 |
+| plans leave room for baselines to come | 0.996, 31.5, 117 | 0.942, 0.944 |
+| plans leave 1% | 0.996, 32.1, 113 | 0.943, 0.945 |
+
+The last gains nothing in the simulator. It is there for real lanes' late wake-ups, and we did not measure it on them.

@@ -116,3 +116,29 @@ Tariff got 0.972 to 0.993 where a pinned depth that just fits got 0.999, with le
 was at its target. Where the next step is worth a twelfth as much, it crossed that whole range, so it bought a few such steps and then cut a
 few good ones. A pin lets the queue absorb the noise. Since 55d4e3e steadied the price there, four runs gave 0.996 and 1.001 with under
 1% stolen, and 0.991 and 0.978 with 1.5%.
+
+## A gap in the demand
+
+The loss at the knee is still there. Four real lanes at 1,220 requests a second, on 8 cores; the pin got 0.999 in four runs, at a median of 13 to 15 ms. A trace
+showed the price crossing the gap every few seconds, by drift and by the prediction's false alarms. Under 0.3% was stolen but in the last row (up to 3.7%).
+
+| design | share of the best lift, run by run | median ms |
+| --- | --- | --- |
+| as it is (**kept**) | 0.998, 0.986, 0.985, 0.991 | 13 to 15 |
+| in a gap the price rises ten times slower | 0.986, 0.992, 0.995, 0.998, 0.984, 0.987 | 12 to 17 |
+| and jumps up only at a backlog of 0.7 | 0.991, 1.002, 1.001, 0.993, 0.992 | 33 to 107 |
+| slower both ways, and every jump needs the backlog to agree | 0.980 to 0.999, mean 0.991 of eight | 13 to 95 |
+| held in the middle while the long-run rate just fits (b8bd380) | 0.969 to 1.000, mean 0.990 of eight | 13 to 75 |
+| the same, entered only with a short queue | 0.966 to 1.000, mean 0.988 of seven | 14 to 76 |
+
+Only the third gained, by 0.006 and at several times the latency. At a load of 0.994 nothing drains a queue but cutting, so whatever builds up as the traffic rises is paid
+for sooner or later. A pin starts empty, and its own median was 15 to 106 ms in four other runs.
+
+In those four, on a machine that ran two more fleets, the knee got 0.987 to 1.000, and 4,500 requests a second only 0.954 to 0.993. Alone on 8 cores that
+rate got 0.985 and 0.991, with a goodput of 1.00.
+
+## What is left of a remote host's time
+
+A profile of `hosts/remote` gave the kernel 40%, half of that for waking threads, the host's own code 40%, libc 10% (mostly the allocator), TLS 6% and HTTP/2 3%. No
+function of ours passed 1%. The host took 1.3 to 1.4 times the bare program beside it, which itself took over 300 µs, so only fewer calls for each request could reach 200 there.
+One machine gave 257 to 266 while it ran other fleets, and the bare program 111 just afterwards. Chaining stages in one call would change the rankers' protocol, and was not built.

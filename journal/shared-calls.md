@@ -49,3 +49,21 @@ request needs up to four calls in turn, and `rerank`'s are the thinnest. Hosts t
 
 The aim of 0.93 is not met. Simulated seeds give 0.928 to 0.932. Three real runs with the whole fleet on one 8-core machine gave 0.913 to 0.920, and each
 refused 1,500 to 3,500 requests, more than a fault may cost. Their worst three seconds were at 0.40 to 0.56. We have not found the cause.
+
+## The refusals were the receive window
+
+When a region is lost, its callers send 36 MB a second over links that were idle. The first congestion window was large already, but the receiver's starts small
+and takes several round trips to grow, so they heard nothing for 0.3 s. With `initrwnd` and a first receive buffer of 4 MB (not measured apart), 1,607 and 6,604
+refusals became none in eight runs, and the share went from 0.897 and 0.916 to 0.914 to 0.926.
+
+Calm seconds get 0.947. The ten in which one region carries both get 0.83: calls are then thinner for all but `light`, and the price swings by a third. Simulated, one region at 9,500 a second, two seeds:
+
+| | share |
+| --- | --- |
+| as it is | 0.888, 0.880 |
+| the price jumps only if the backlog agrees | 0.903, 0.880; the whole scenario gains 0.001 to 0.004 |
+| and a scorer that nobody uses is priced as if it shared its calls a tenth as well as baselines do | 0.891, 0.861 |
+| and calls of up to 0.22 deadlines | 0.893, 0.884 |
+| or a backlog target of 0.26 | 0.911, 0.883, at 2 to 5 ms more |
+
+The second was dropped with two other changes that together failed six fault tests. Never waiting for a thin call now costs 13 to 26 points.

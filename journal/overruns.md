@@ -51,6 +51,7 @@ so beside optional work only one further lane may run. Expecting every running c
 
 Baselines that had waited out their 100 ms then shared one long call (1.07, once in five seeds at 0.3), so for a second after optional work shared calls
 are held to `L` too. After that, one of 165 such runs passed 1.05: seven baselines on a wide host at 0.3 began just after its optional calls had ended (1.055).
+So the limit on lanes now lasts for those 100 ms too, and 60 runs of wide hosts stayed under 1.041.
 
 **The price is high where budgets are low:** 7 points at 0.5 and 12 at 0.3 on one lane, 2 and 3 on eight lanes, and 6 and 18 on accelerators. At 0.9
 `costly_calls` went from 0.984 to 0.981, and `accelerators` lost nothing. Lanes that can stop between items held 1.046 in the same runs, and keep no room.

@@ -44,9 +44,10 @@ void Headroom::OnCallEnd(Time now, Duration expected, Duration took) {
            std::max(seen_.length, 2 * took)};
 }
 
-// Baselines alone may fill a window, so they wait for the room only just after optional work.
+Time Headroom::BaselinesWaitUntil() const { return optional_at_ + kMemory; }
+
 double Headroom::Feared(Time now, bool optional) const {
-  return optional || now < optional_at_ + kMemory ? feared_ : 1;
+  return optional || now < BaselinesWaitUntil() ? feared_ : 1;
 }
 
 double Headroom::Slowdown(Time now, bool optional) const {

@@ -15,6 +15,8 @@ class Headroom {
   void OnOptionalCall(Time now) { optional_at_ = now; }
   void OnCallEnd(Time now, Duration expected, Duration took);
 
+  // Baselines alone may fill a window, so they wait for the room only until then, just after optional work.
+  Time BaselinesWaitUntil() const;
   Duration longest_call() const { return longest_call_; }
   // Baselines that have waited for the room must not then share a call too long for it. In lasting overload
   // there is no room anyway.

@@ -155,8 +155,8 @@ int MeteredLanes::Width(Time now) const {
 MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   if (wish.optional && !MayAddOptional(now)) return {};
   // The headroom covers one lane more than optional work may have.
-  const auto optional = [](const State& state) { return state.running && state.running->optional(); };
-  if (!interruptible() && Busy(now) > Width(now) && std::ranges::any_of(states_, optional)) return {};
+  if (!interruptible() && Busy(now) > Width(now) && now < headroom_.BaselinesWaitUntil())
+    return {.start = headroom_.BaselinesWaitUntil()};
   // The lane with the most in hand, so that the lanes spend alike. One that is awake has a head start.
   int best = latest_;
   Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);

@@ -227,6 +227,23 @@ TEST_F(Doctored, OptionalWorkWhileRefusing) {
   EXPECT_THAT(Broken(), Contains("optional_share_while_refusing"));
 }
 
+TEST(Overload, TheSecondAfterASqueezeMakesUpForNoOther) {
+  Scenario scenario = SmallScenario();
+  for (Region& region : scenario.regions) region.rate = {{3, 400}, {3.001, 1600}, {9, 1600}, {9.001, 400}};
+  HonestRun run(scenario);
+  Event& squeeze = run.scenario.events.emplace_back();
+  squeeze.kind = Event::Kind::kSqueeze;
+  squeeze.role = Event::Role::kMachine;
+  squeeze.at = 3s;
+  squeeze.end = 8s;
+  squeeze.cores = 0.3;
+  EXPECT_THAT(run.Judged().broken, Not(Contains("goodput")));
+  for (auto& row : run.record) {
+    if (row.request.due >= 3s && row.request.due < 8s) run.Refuse(row, v1::Refusal::OVER_HARD_LIMIT);
+  }
+  EXPECT_THAT(run.Judged().broken, Contains("goodput"));
+}
+
 TEST(Overload, ExcusesRefusalsButNotLowGoodput) {
   Scenario scenario = SmallScenario();
   for (Region& region : scenario.regions) region.rate = {{3, 400}, {3.001, 1600}, {6, 1600}, {6.001, 400}};

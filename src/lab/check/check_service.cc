@@ -86,7 +86,7 @@ double PartOf(const Evidence& evidence, int region, int second) {
 }
 
 void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) {
-  // Seconds under pressure owe less, so they are summed apart and make up for no others.
+  // Seconds under pressure owe less, so they are summed apart, and none makes up for another.
   struct Sum {
     double answered = 0;
     double owed = 0;
@@ -102,8 +102,9 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
     if (!counts) continue;
     const double owed = ServedUnderPressure(evidence.scenario, index, second.baselines_that_fit,
                                             [&](int region) { return PartOf(evidence, region, index); });
-    Sum& sum = owed < second.baselines_that_fit ? starved : calm;
-    sum.answered += second.on_time;
+    const bool pressed = owed < second.baselines_that_fit;
+    Sum& sum = pressed ? starved : calm;
+    sum.answered += pressed ? std::min<double>(second.on_time, owed) : second.on_time;
     sum.owed += owed;
   }
   if (starved.owed > 0 && starved.answered < kLeastGoodput * starved.owed)

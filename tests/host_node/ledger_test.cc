@@ -185,6 +185,19 @@ TEST_F(LedgerFileTest, NeverWaitsForAStalledDisk) {
   EXPECT_EQ(saved.ids, read_.ids);
 }
 
+TEST_F(LedgerFileTest, KeepsItsMemoryPrivateAndOutlastsItsRemoval) {
+  auto writer = *LedgerWriter::Open(folder_, kRoomy);
+  if (!fs::exists(ledger_format::RecentPath(folder_))) GTEST_SKIP() << "the folder is not on a disk";
+  const fs::path memory = fs::read_symlink(ledger_format::RecentPath(folder_));
+  EXPECT_EQ(fs::status(memory).permissions(), fs::perms::owner_all);
+  AwaitSaved(1);
+  fs::remove_all(memory);
+  WriteGrants(*writer, 100'000);
+  writer.reset();
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_EQ(read_.ids.size(), 100'000U);
+}
+
 TEST_F(LedgerFileTest, RefusesASecondWriter) {
   const auto first = LedgerWriter::Open(folder_, kRoomy);
   EXPECT_THAT(LedgerWriter::Open(folder_, kRoomy).status().ToString(), HasSubstr("another host"));

@@ -26,12 +26,16 @@ constexpr const char* kRecentPrefix = "tariff-ledger-";
 constexpr uint64_t kLeastFreeMemory = 64 * kSegmentBytes;
 
 // Anyone can make a folder in shared memory, so only this user's own is written to or removed.
+bool IsOwn(const fs::path& recent) {
+  struct stat found {};
+  return lstat(recent.c_str(), &found) == 0 && S_ISDIR(found.st_mode) && found.st_uid == geteuid();
+}
+
 std::optional<fs::path> OwnRecent(const fs::path& folder) {
   std::error_code error;
   fs::path recent = fs::read_symlink(RecentPath(folder), error);
-  struct stat found {};
   if (error || recent.parent_path() != kMemory || !recent.filename().string().starts_with(kRecentPrefix) ||
-      lstat(recent.c_str(), &found) != 0 || !S_ISDIR(found.st_mode) || found.st_uid != geteuid())
+      !IsOwn(recent))
     return std::nullopt;
   return recent;
 }
@@ -60,13 +64,14 @@ fs::path ClaimRecent(const fs::path& folder) {
   if (statfs(kMemory, &system) != 0 || system.f_bavail * system.f_bsize < kLeastFreeMemory) return folder;
   std::string recent = absl::StrFormat("%s/%sXXXXXX", kMemory, kRecentPrefix);
   if (mkdtemp(recent.data()) == nullptr) return folder;
-  // Whoever may read the folder may read these.
-  struct stat found {};
-  if (stat(folder.c_str(), &found) == 0 && chmod(recent.c_str(), (found.st_mode & 0055) | 0700) == 0 &&
-      symlink(recent.c_str(), RecentPath(folder).c_str()) == 0)
-    return recent;
+  if (symlink(recent.c_str(), RecentPath(folder).c_str()) == 0) return recent;
   rmdir(recent.c_str());
   return folder;
+}
+
+absl::Status KeepRecent(const fs::path& recent) {
+  if (mkdir(recent.c_str(), S_IRWXU) == 0 || IsOwn(recent)) return absl::OkStatus();
+  return absl::FailedPreconditionError(recent.string() + " is gone, or another user's");
 }
 
 void RemoveRecent(const fs::path& folder) {

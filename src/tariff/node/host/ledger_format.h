@@ -79,6 +79,8 @@ std::filesystem::path RecentPath(const std::filesystem::path& folder);
 // The folder in memory that an earlier process left, or a new one. Where memory is not needed or not to be
 // had, `folder` itself.
 std::filesystem::path ClaimRecent(const std::filesystem::path& folder);
+// Makes that folder again if the memory was cleared, as it may be when its user logs out.
+absl::Status KeepRecent(const std::filesystem::path& recent);
 void RemoveRecent(const std::filesystem::path& folder);
 // In rising order.
 absl::StatusOr<std::vector<uint64_t>> ListSegments(const std::filesystem::path& folder);

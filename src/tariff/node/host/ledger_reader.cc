@@ -92,7 +92,9 @@ absl::Status LedgerReader::ReadSegment(Ledger& ledger, const std::function<void(
   const std::filesystem::path path = format::SegmentPath(folder_, number_);
   absl::StatusOr<format::Segment> segment =
       format::OpenSegment(format::SegmentPath(format::RecentPath(folder_), number_));
-  if (absl::IsNotFound(segment.status())) segment = format::OpenSegment(path);
+  // Other users see only what has been saved.
+  if (absl::IsNotFound(segment.status()) || absl::IsPermissionDenied(segment.status()))
+    segment = format::OpenSegment(path);
   if (!segment.ok()) return segment.status();
   const Bytes whole(segment->get(), format::kSegmentBytes);
   if (offset_ == 0) {

@@ -66,14 +66,13 @@ absl::Status LedgerSaver::Save(uint64_t newest) {
   for (; unsaved_ <= newest; ++unsaved_) {
     for (; oldest_ + most_segments_ <= unsaved_; ++oldest_)
       unlink(format::SegmentPath(folder_, oldest_).c_str());
-    const bool copies = recent_ != folder_;
-    absl::Status status = copies ? CopyNewRecords() : absl::OkStatus();
+    absl::Status status = copies() ? CopyNewRecords() : absl::OkStatus();
     // Someone may have cleared the memory, and waiting would not bring it back.
     if (!status.ok() && (from_ || unsaved_ == newest)) return status;
     if (unsaved_ == newest) break;
     from_.reset();
     to_.reset();
-    if (copies) unlink(format::SegmentPath(recent_, unsaved_).c_str());
+    if (copies()) unlink(format::SegmentPath(recent_, unsaved_).c_str());
   }
   return absl::OkStatus();
 }

@@ -20,6 +20,8 @@ class LedgerSaver {
   // Saves what is left, and if that succeeds gives the memory back.
   ~LedgerSaver();
 
+  // Whether the writer's segments are in shared memory, and not in the folder itself.
+  bool copies() const { return recent_ != folder_; }
   // Those before it are complete.
   void OnNewSegment(uint64_t number);
   // The first segment that is not wholly on the disk.

@@ -110,6 +110,9 @@ void LedgerWriter::Append(Time now, Kind kind, std::span<const std::byte> body) 
 absl::Status LedgerWriter::NextSegment(bool starts_process) {
   if (!starts_process && newest_ + 1 - saver_->unsaved() >= kMostUnsaved)
     return absl::UnavailableError("the disk does not keep up");
+  if (saver_->copies()) {
+    if (absl::Status kept = format::KeepRecent(recent_); !kept.ok()) return kept;
+  }
   auto segment =
       format::CreateSegment(format::SegmentPath(recent_, newest_ + 1), {.starts_process = starts_process});
   if (!segment.ok()) return segment.status();

@@ -46,9 +46,11 @@ Cores of the busiest coordinator, in single runs with seed 9, on a machine at a 
 | a shared policy; a census at most every 0.13 ms for each cell | | | 1.18 |
 | reports passed on encoded and parsed once; ceilings summed by host, not by sorting edges; no copied names in `IndexOf` | 0.27 | 0.35 | 0.63 |
 
+With seed 4711 and that day's final code, the last row was 0.33 and 0.88. So the ratio is 2.4 and 2.6, and **the target of 2 is missed**.
+
 The last row's changes were not measured apart. Its profile is flat: planning, filing reports, unpacking, and page faults that are the simulator's own. The
 planner still looks at every cell and every resting host. To stop growing, it would have to plan by region and class, and leave crews to the relays or matchers. A longer gap between
-censuses would meet the target of twice Fennel's, but would only make plans later, so it was left. The planner's longest step was 0.46 s, which is near the 0.7 s after which its colleagues miss it.
+censuses might meet the target, but would make plans later, so it was not tried. The planner's longest step was 0.46 s, which is near the 0.7 s after which its colleagues miss it.
 
 ## Also seen
 

@@ -59,6 +59,11 @@ TEST_F(TurnsTest, TimersWaitForTheNextTurnOnlyUnderAHeavyLoad) {
   EXPECT_EQ(turns_.Postpone(kNever), kNever);
 }
 
+TEST_F(TurnsTest, ASurgeIsBatchedAtOnce) {
+  Settled(100, 165);
+  EXPECT_LT(Play(turns_, start_ + FromSeconds(1.01), 50'000, FromMillis(165)).turns, 310);
+}
+
 TEST_F(TurnsTest, RequestsWithTimeToSpareWaitUnlessTheLoopIsQuiet) {
   EXPECT_EQ(Settled(600, 175).longest_wait, Duration::zero());
   const Outcome leisurely = Settled(4000, 5000);

@@ -35,7 +35,9 @@ class Turns {
 
   // A turn has ended. `period` is the most that input may wait.
   void Take(Time now, Duration period) {
-    if (now - counted_from_ >= kCountFor) {
+    // A surge ends the count early, since a quiet loop's turns would flood the network until then.
+    const bool surge = messages_ >= std::max(kQuietLoad, 1.5 * load_) * Seconds(kCountFor);
+    if (now - counted_from_ >= (surge ? period : kCountFor) && now > counted_from_) {
       load_ = std::exchange(messages_, 0) / Seconds(now - counted_from_);
       least_left_before_ = std::exchange(least_left_, Duration::max());
       counted_from_ = now;

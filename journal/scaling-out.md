@@ -1,6 +1,6 @@
 # From one machine to 236
 
-[Another entry](earlier-figures.md#scaling) has the final runs. This is how we got there.
+[Another entry](earlier-figures.md#scaling) has the final runs of 0.1.0, and this is how we got there. [The last section](#the-rebuilt-request-path-on-148-machines) is about the present code.
 
 ## The steps
 
@@ -221,3 +221,49 @@ The whole 150 s, alternately on the same machines, 20.25 million requests each. 
 
 We first gave ca59129 the new lab's scheduling, to be fair to it. It collapsed both times once the region was lost, so the third run left its own. That run also had the quietest machines, and we cannot say which
 of the two saved it. The new code's share follows the worst machine, which is a twelfth of this fleet. Its 139 refusals came within 0.3 s in which a standby took over a cell.
+
+### The full runs
+
+`fennel.toml --cell-hosts 114 --gateway-rate 11400`, on 33 machines a region with two cells and a gateway each, and 4 a region with five senders each. All have 8 cores, and hosts are from `make tuned`.
+Before the third run we replaced three starved machines. One of the new ones then lost 19%.
+
+| | 8ed654d; seed 9601 | with 4a5947c's fix; 9602 | the same; 9603 | target |
+| --- | --- | --- | --- | --- |
+| requests | 224,998,320 | 224,989,431 | 224,973,735 | |
+| share of optimum | 0.9902 | 0.9881 | 0.9900 | 0.99 |
+| worst 3 s | 0.898 | 0.910 | 0.912 | 0.95 |
+| median; p99, ms | 45.1; 134 | 45.3; 134 | 46.0; 135 | 45 |
+| late; by the caller's own stall | 41; 43 | 2; 399 | 0; 1 | 0; any |
+| refused | 33,501 | 7,614 | 422 | 225 |
+| of those: in the first second; until the return; in its 3 s; later | 32,600; 207; 41; 653 | 0; 257; 24; 7,333 | 0; 19; 403; 0 | |
+| lost requests; lost changes; versions that fell; answers without grants | none | none | none | |
+| spend peak of a host; of a region | 1.046; 1.017 | 1.046; 1.014 | 1.046; 1.013 | |
+| from the cut's acknowledgement to the last host, ms | 132 | 113 | 144 | |
+| µs a request: client, gateway, matchers, host; in all | 14, 22, 60, 160; 257 | 14, 22, 60, 159; 255 | 14, 22, 60, 161; 258 | |
+| stolen: median machine; worst; worst second | 0.8%; 11%; 54% | 1.3%; 34%; 67% | 1.4%; 25%; 61% | |
+| machines that lost over 5% | 15 | 18 | 14 | |
+| machines whose clock was ever measured over 1 ms off | 5 | 5 | 2 | |
+
+No run is clean, and none meets every target. All three also miss the checker's target for a host's least spend, and two that for a region's. The earlier runs on 172 machines had a better share and fewer refusals, at a median of 81 ms.
+
+**The first second.** A loop measured its load every 100 ms. Going from idle to 19,000 requests a second, a sender wrote to eight links every half millisecond until then, and five of them delayed their machine's
+packets by up to 119 ms. All 41 late answers were in that second too. The rehearsals had a fifth of the links on a machine, and did not show it. A surge now ends the count early: the delay was at most 38 ms, and
+nothing was refused.
+
+**A caller's machine.** In the second run, one lost 15 to 44% of each second for over 20 s, and all the later refusals were its own. The 2 late answers, by 7 and 9 ms with a longest stall of 5, came as that began. The library keeps
+back more once it has seen stalls, and these were the first. The same machine's network was held up for 55 ms when the first run's later refusals came.
+
+**While the region is away,** its neighbour's machines are 70 to 89% busy. Refusals there come a few at a time, mostly while some machine's probe shows 25 to 170 ms of delay. In the second run, most were of central's
+users, and coincide with the stalls of a European machine that lost a third of its time. A request that has gone 95 ms away leaves little time for another way. We matched these by time, and did not follow single requests.
+
+**The return** is the worst 3 s. The optimum counts the region's hosts at once, and each second without them costs 9 points, so 0.95 needs them back in about 1.2 s. Machines that start 227 hosts are over 90% busy for 1.3 s in
+the rehearsals, and nearly 2 s here. We did not find what the rest is. In a rehearsal's profile, 45% of that time was in OpenSSL's cryptography. These machines' own settings prefer P-384, at 1.2 ms an operation
+and eight for a host, which by calculation is a quarter of the whole; we left those settings alone.
+
+| for the return, at a tenth of the size | worst 3 s |
+| --- | --- |
+| cells of 113 | 0.938 to 0.946 on quiet machines |
+| and one handshake a link, on a side thread | 0.928 to 0.944, at 250 hosts a machine |
+| cells of 225 | 0.952, in one run, but a median of 51 ms |
+
+Not built: hosts that dial their standby later, which would leave a returning cell without one, only to suit machines that stand in for 227.

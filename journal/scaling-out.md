@@ -253,7 +253,7 @@ nothing was refused.
 **A caller's machine.** In the second run, one lost 15 to 44% of each second for over 20 s, and all the later refusals were its own. The 2 late answers, by 7 and 9 ms with a longest stall of 5, came as that began. The library keeps
 back more once it has seen stalls, and these were the first. The same machine's network was held up for 55 ms when the first run's later refusals came.
 
-**While the region is away,** its neighbour's machines are 70 to 89% busy. Refusals there come a few at a time, mostly while some machine's probe shows 25 to 170 ms of delay. In the second run, most were of central's
+**While the region is away,** its neighbour's machines are up to 89% busy. Refusals there come a few at a time, mostly while some machine's probe shows 25 to 170 ms of delay. In the second run, most were of central's
 users, and coincide with the stalls of a European machine that lost a third of its time. A request that has gone 95 ms away leaves little time for another way. We matched these by time, and did not follow single requests.
 
 **The return** is the worst 3 s. The optimum counts the region's hosts at once, and each second without them costs 9 points, so 0.95 needs them back in about 1.2 s. Machines that start 227 hosts are over 90% busy for 1.3 s in

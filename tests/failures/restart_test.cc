@@ -139,6 +139,22 @@ TEST(AStoppedMatcher, AnswersNothingOnTheVersionThatItSleptOn) {
   EXPECT_EQ(trial.Unanswered(9s), 0);
 }
 
+// In this run a plan, which idle hosts could wait for, comes between their hello and the end of their read.
+TEST(Restart, HostsGetTheVersionThatTheirReadNames) {
+  Scenario scenario =
+      Script(10s, "regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }", R"(
+      { at_s = 2.36, for_s = 1.191, do = "kill", role = "host" },
+      { at_s = 2.38, for_s = 4.567, do = "pause", role = "router", fraction = 0.5, pick = 4218345176 })");
+  scenario.seed = 60572;
+  sim::Options options;
+  options.machines = sim::Machines::kFree;
+  options.noise.stalls_per_second = 0.05;
+  Trial trial(scenario, options);
+  trial.Finish();
+  EXPECT_EQ(trial.Figure("host_version_reversions"), 0);
+  EXPECT_EQ(trial.Unanswered(4s), 0);
+}
+
 TEST(AStoppedMatcher, ServesWithoutCoordinatorsIfNoHostIsAhead) {
   Trial trial(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" },
                                         { at_s = 3, for_s = 2, do = "pause", role = "router" })"));

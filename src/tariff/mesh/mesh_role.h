@@ -96,6 +96,8 @@ class MeshRole : public virtual Role {
   virtual void OnPeerState(Time now, SnapshotPtr snapshot) { Adopt(now, std::move(snapshot)); }
   // What to send a peer that is behind, or null. By default, the whole state to all but hosts.
   virtual SnapshotPtr StateFor(const Peer& peer) const;
+  // Sends that now.
+  void Offer(Peer& peer);
   // Whether a host that is behind may wait for the version until its next work or beat.
   virtual bool CanWait(const Peer& /*host*/) const { return false; }
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
@@ -133,7 +135,6 @@ class MeshRole : public virtual Role {
   void Admit(Time now, Link& link);
   // Closes the link if `fleet` is known, and is not this node's.
   bool RefuseStranger(Time now, LinkId link, uint64_t fleet);
-  void Offer(Peer& peer);
   void Forget(Time now, LinkId link);
   void Sweep(Time now);
   void NoticeStop(Time now);

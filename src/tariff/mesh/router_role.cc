@@ -95,7 +95,9 @@ void RouterRole::FinishRead(Time now, bool partial) {
   for (const Asker& asker : std::exchange(served_, {})) {
     if (asker.link == LinkId{}) {
       OnRead(now);
-    } else if (const Peer* peer = FindPeer(asker.link)) {
+    } else if (Peer* peer = FindPeer(asker.link)) {
+      // A host asks only once, and cannot use a reply whose version it lacks.
+      Offer(*peer);
       wire::Message message;
       message.mutable_read_reply()->set_id(asker.id);
       message.mutable_read_reply()->set_version(Number(version()));

@@ -135,3 +135,59 @@ same figures as before.
 
 Planning did not change. The simulator is 5 to 12% faster pair for pair, which is less than the machine's noise, and both
 commits met its target only in the cleanest pair. One earlier run, of four simulated seconds at 381d043, took 7.2 s for each.
+
+## The tag, 0.1.0 and the rebuilt request path
+
+We ran `first-working` (2b4d135), 0.1.0 (ca59129) and 8ed654d in turn, three times, with seeds 9401 to 9403, on a 32-core AMD EPYC
+virtual machine. Each turn ran three fleets of 100 hosts at once, on 10 or 11 cores each, and each commit's own checker judged them:
+
+    tariff lab run scenarios/NAME.toml --duration 40 --seed SEED --out run     # steady, uneven and region_loss
+    tariff-bench --benchmark_filter='^EstimateAndMatch/100|^Plan/300'
+
+Forty seconds is all of `steady`, and holds the cut of `region_loss` but not its kill. Cells list the runs in order. The hypervisor stole
+much, and unevenly: the third turn is the only clean one for the last two commits, and the tag's cleanest is its first.
+
+| | the tag | 0.1.0 | 8ed654d |
+| --- | --- | --- | --- |
+| stolen, % | 2.0, 31.7, 6.4 | 12.7, 10.8, 0.03 | 26.5, 1.0, 0.2 |
+| `steady`: share of optimum | 0.9954, 0.9858, 0.9959 | 0.9943, 0.9965, 0.9979 | 0.9964, 0.9961, 0.9969 |
+| median, ms | 45, 74, 45 | 75, 72, 73 | 29, 25, 25 |
+| p99, ms | 125, 152, 137 | 149, 148, 148 | 110, 107, 107 |
+| client library, µs of CPU a request | 131, 93, 130 | 40, 41, 29 | 79, 56, 54 |
+| gateways, µs | 213, 188, 222 | 94, 105, 68 | 170, 135, 136 |
+| matchers, µs | 210, 189, 218 | 105, 111, 78 | 166, 138, 132 |
+| hosts without scoring, µs | 319, 400, 344 | 198, 199, 157 | 340, 259, 250 |
+| coordinators and store, µs | 148, 170, 158 | 87, 88, 67 | 112, 85, 81 |
+| all of these, µs | 1,021, 1,040, 1,072 | 524, 544, 399 | 867, 673, 653 |
+| `uneven`: share | 0.9923, 0.9600, 0.9933 | 0.9924, 0.9942, 0.9958 | 0.9941, 0.9942, 0.9953 |
+| median, ms | 49, 81, 46 | 76, 76, 72 | 31, 26, 25 |
+| `region_loss`: share | 0.9879, 0.9036, 0.9844 | 0.9781, 0.9915, 0.9935 | 0.9912, 0.9926, 0.9942 |
+| worst 3 s | 0.962, 0.667, 0.946 | 0.841, 0.966, 0.974 | 0.969, 0.974, 0.977 |
+| refused, of 240,000 | 0, 1,171, 17 | 175, 0, 0 | 0, 0, 0 |
+| all three: late beyond the caller's own stall | 0, 80, 0 | 0, 0, 0 | 0, 0, 0 |
+| late within it | 0, 1,194, 109 | 96, 3, 1 | 0, 0, 0 |
+| estimate and match among 100 hosts, µs | 0.91, 1.13, 0.90 | 1.03, 1.36, 0.85 | 1.14, 1.01, 0.96 |
+| a plan for 30,000 hosts, ms | 12.1, 18.8, 12.3 | 31.7, 26.1, 19.5 | 14.8, 13.8, 13.4 |
+
+The median is a third of 0.1.0's, and p99 is 41 ms lower. **That costs 64% more processor time** in the clean pair, and 0.001 of the share on
+`steady`. These cells are small and lightly loaded, so nearly every message is a wake-up of its own. With a quarter of the machine stolen,
+8ed654d refused nothing and broke no rule, while both older commits refused requests in `region_loss` with less stolen.
+
+### Short of processors
+
+After each turn, 0.1.0 and 8ed654d ran the fleet of `scenarios/pressure/one_region.toml` with seeds 1 to 3, three at once. A script held
+gateways, matchers and hosts to fewer cores from second 20 to 30, and kept the callers on others. *Served* counts requests sent from second 21 to 29.5.
+
+| | 0.1.0 | 8ed654d |
+| --- | --- | --- |
+| stolen, % | 6.3, 1.2, 0.04 | 11.0, 3.9, 0.06 |
+| cores used before | 3.0, 2.5, 2.5 | 4.4, 3.6, 3.7 |
+| served on 3 cores, % | 42.7, 54.7, 83.6 | 96.3, 96.3, 97.4 |
+| on 2 | 15.1, 24.8, 23.8 | 84.4, 89.8, 94.1 |
+| on 1 | 2.8, 4.2, 5.7 | 28.2, 44.7, 47.9 |
+| late | 20, 0, 0 | 0, 0, 0 |
+
+Both served everything from second 31. The new code uses half as much again when it can, and gives that back when it must: on the same two
+cores it serves about four times as many requests.
+
+A later commit, 4a5947c, makes a loop begin to batch sooner in a surge. It was not timed here.

@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "store/harness.h"
-#include "tariff/economy/random.h"
 #include "tariff/net/loop.h"
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/upkeep.h"
@@ -36,11 +35,7 @@ TEST(EtcdStore, SwapsOnlyFromTheNewestVersionAndKeepsOperatorsChanges) {
   EXPECT_TRUE(client.Swap(1, MakeVersion(2, "plan", false)).ok());
   EXPECT_TRUE(client.Swap(2, MakeVersion(10, "c")).ok());
   EXPECT_TRUE(absl::IsInvalidArgument(client.Swap(10, MakeVersion(10))));
-  // It must not compress to within the limit.
-  std::string noise(2 * kMaxStateBytes, 0);
-  std::ranges::generate(
-      noise, [random = Random(1)]() mutable { return static_cast<char>(' ' + random.Next() % 90); });
-  EXPECT_THAT(client.Swap(10, MakeVersion(11, noise)).ToString(), HasSubstr("limit"));
+  EXPECT_THAT(client.Swap(10, MakeVersion(11, Noise(2 * kMaxStateBytes))).ToString(), HasSubstr("limit"));
 
   const auto marks = [&](uint64_t at_most, int limit) {
     std::string all;

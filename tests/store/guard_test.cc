@@ -113,7 +113,8 @@ TEST(Guard, ReadsALogOfSeveralFilesWithATornEnd) {
   members.Create();
   {
     Client client(members.access());
-    for (int i = 0; i < 150; ++i) client.Append(std::to_string(i) + std::string(1'000'000, '.'), false);
+    const std::string noise = Noise(1'200'000);
+    for (int i = 0; i < 150; ++i) client.Append(std::to_string(i) + noise, false);
     client.Append("last");
   }
   members.Kill(0);

@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/economy/random.h"
 #include "tariff/net/certificates.h"
 #include "tariff/net/loop.h"
 #include "tariff/policy/allowances.h"
@@ -48,6 +49,13 @@ SnapshotPtr MakeVersion(uint64_t number, const std::string& mark, bool by_operat
   state.mutable_change()->set_version(by_operator ? number : 0);
   state.mutable_change()->set_summary(mark);
   return Snapshot::Make(state).value();
+}
+
+std::string Noise(size_t size) {
+  std::string noise(size, 0);
+  std::ranges::generate(
+      noise, [random = Random(1)]() mutable { return static_cast<char>(' ' + random.Next() % 90); });
+  return noise;
 }
 
 std::string MarkOf(const SnapshotPtr& snapshot) {

@@ -23,6 +23,8 @@ bool Eventually(const std::function<bool()>& holds);
 // An operator's version, which `mark` tells from others of that number.
 SnapshotPtr MakeVersion(uint64_t number, const std::string& mark = "", bool by_operator = true);
 std::string MarkOf(const SnapshotPtr& snapshot);
+// Text that the store can compress by no more than a fifth.
+std::string Noise(size_t size);
 
 // The store's calls, made blocking.
 class Client {

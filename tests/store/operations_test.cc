@@ -91,7 +91,7 @@ TEST(Upkeep, OutlastsASpaceAlarmAndShrinksTheDatabase) {
   members.Create();
   Client client(members.access());
   // Ten times the quota, far faster than it is compacted.
-  for (int i = 0; i < 40; ++i) client.Append(std::to_string(i) + std::string(300'000, '.'), false);
+  for (int i = 0; i < 40; ++i) client.Append(std::to_string(i) + Noise(370'000), false);
   EXPECT_EQ(client.Newest()->version(), Version{40});
   Rpc rpc(members.access());
   for (const std::string& member : members.access().members) {

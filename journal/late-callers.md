@@ -40,3 +40,13 @@ and 0 refused. `accelerators`, which had had up to 14 late, had none in two runs
 
 No margin covers a first freeze. In `pressure/stalled_machines`, one caller's machine lost 16% of its time to the hypervisor. Five answers in 12 million came up to 3.5 ms late there, all at one
 moment, and the measured stall excused four.
+
+## Freezes that count as work
+
+The whole fleet's second run had two answers late by 7 and 9 ms, with a measured stall of 5. One had held its baseline, so it was due 19 ms before the caller got it. The library looks at its deadlines after each
+millisecond of work, so those 19 ms were one gap, and the kernel had charged 14 of them to the thread. The lab takes that for a busy loop, which has no excuse.
+
+We then ran a loop that only reads the clock and its own processor time, for two minutes on each of 24 machines of that kind, with about 1% stolen or less. On 16 of them a single pass was charged over 5 ms, and on two over 20.
+Beside it, a loop that also touched a fresh page 5,000 times a second was charged over 5 ms on all 24, and once 43. So these machines freeze a thread in ways that it cannot tell from work.
+
+That fits both late cases, but does not prove them, since we have no trace of either moment. We left the meter as it is: one that excused such time would excuse a slow library too.

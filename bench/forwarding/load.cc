@@ -1,9 +1,11 @@
-// Open-loop Poisson load on any server of tariff.v1.Ranking. Prints one line of JSON.
+// Open-loop Poisson load on any server of tariff.v1.Ranking. Prints one line of JSON, and on standard
+// error why calls failed.
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <ctime>
 #include <iostream>
+#include <map>
 #include <random>
 
 #include "absl/strings/str_format.h"
@@ -52,10 +54,17 @@ class Load {
     Timer stop(loop_, [this](Time) { loop_.Stop(); });
     stop.Set(count_from_ + FromSeconds(flags_.seconds) + FromMillis(2 * flags_.deadline_ms));
     loop_.Run();
+    size_t failed = 0;
+    for (const auto& [why, times] : failures_) {
+      failed += times.size();
+      std::cerr << absl::StrFormat("%d calls failed, after %d us at the median and %d at the p99: %s\n",
+                                   times.size(), Quantile(times, 0.5), Quantile(times, 0.99), why);
+    }
     std::cout << absl::StrFormat(R"({"all": %d, "sent": %d, "answered": %d, "refused": %d, "late": %d, )"
+                                 R"("failed": %d, )"
                                  R"("p50_us": %d, "p99_us": %d, "p999_us": %d, "refusal_p50_us": %d, )"
                                  R"("refusal_p99_us": %d, "cpu_us": %d})",
-                                 last_id_, sent_, answers_.size(), refusals_.size(), late_,
+                                 last_id_, sent_, answers_.size(), refusals_.size(), late_, failed,
                                  Quantile(answers_, 0.5), Quantile(answers_, 0.99), Quantile(answers_, 0.999),
                                  Quantile(refusals_, 0.5), Quantile(refusals_, 0.99), std::clock())
               << '\n';
@@ -101,10 +110,12 @@ class Load {
     // The call outlasts its deadline, so that a late answer is seen.
     request.set_time_left_us((deadline - Now()).count());
     channels_[connection]->Call(kRankMethod, request, deadline + FromMillis(flags_.deadline_ms),
-                                [done](Time now, const absl::StatusOr<std::string>& bytes) {
+                                [this, due, done](Time now, const absl::StatusOr<std::string>& bytes) {
                                   v1::RankResponse response;
                                   if (bytes.ok() && response.ParseFromString(*bytes))
-                                    done(now, std::move(response));
+                                    return done(now, std::move(response));
+                                  if (due >= count_from_)
+                                    failures_[bytes.status().ToString()].push_back(now - due);
                                 });
   }
 
@@ -122,6 +133,8 @@ class Load {
   uint64_t late_ = 0;
   std::vector<Duration> answers_;
   std::vector<Duration> refusals_;
+  // By gRPC status, which may be this end's own.
+  std::map<std::string, std::vector<Duration>> failures_;
 };
 
 }  // namespace

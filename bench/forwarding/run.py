@@ -98,8 +98,8 @@ def measure(command: list[object], groups: Pids) -> dict[str, float]:
     result = json.loads(subprocess.check_output([str(word) for word in command]))
     row = {name: (cpu_us(pids) - before[name]) / result["all"] for name, pids in groups.items()}
     row["caller"] = result["cpu_us"] / result["all"]
-    row["unanswered"] = result["sent"] - result["answered"]
-    row |= {key: result[key] for key in ("refused", "late")}
+    outcomes = {key: result[key] for key in ("answered", "refused", "late", "failed")}
+    row |= outcomes | {"unended": result["sent"] - sum(outcomes.values())}
     return row | {key: result[f"{key}_us"] for key in ("p50", "p99", "p999", "refusal_p50", "refusal_p99")}
 
 

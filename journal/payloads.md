@@ -78,8 +78,19 @@ and up to 126 with four clients on a thread. A flush now writes 2 MiB at most. H
 The benchmark also keeps deadlines between requests now, as the library does. We did not measure those two apart.
 
 After both, 12 runs at 800 and 2,500 a second had none late, where HAProxy had up to 928. At 2,500 one gateway answers 33 to 67% of unary calls, because it must decrypt even those that it refuses.
-Refusals took 28 to 57 ms at the median, and at most 108 ms at the p99. In two runs of three, 1,100 and 1,600 calls more got neither answer nor refusal. We suspect the benchmark's own client, which closes a connection that has
-too much unsent, as it did in other runs.
+Refusals took 28 to 57 ms at the median, and at most 108 ms at the p99. In two runs of three, 1,100 and 1,600 calls more got neither answer nor refusal.
+
+**The benchmark's client ended those calls, but its limit hid a fault.** It now counts failures by status: in six runs of eight it closed its own connection at 64 MiB unsent, failing 285 to 5,101 calls,
+and in two of them it also stalled for seconds. Patched to have no such limit and to cancel at the deadline, it showed calls timing out while their uploads queued, since a gateway refused only what it had
+read. Now a unary call whose message is missing after seven eighths of its gRPC timeout is refused unread, which stops the upload. Six alternating runs of the patched client on 8-core machines, with under 1% stolen:
+
+| | 2,500 a second: answered | 2,900: answered | median refusal, ms | calls that timed out |
+| --- | --- | --- | --- | --- |
+| read, then refuse | 34 to 45% | 5 to 25% | 45 to 171 | 1,442, 1,797 and, with a stalled caller, 6,839; none in three runs |
+| refuse unread: **chosen** | 50 to 60% | 29 to 55% | 10 to 30 | none |
+
+At 3,500 one machine had no timeouts in three runs. On the other the caller's thread was full, 82 to 5,202 timed out, up to 7 were late, and refusals took up to seconds. A timeout longer than the
+deadline puts this refusal off, so the unpatched benchmark, which doubles it to see late answers, gains nothing.
 
 **Dropped: a margin for plain callers that grows with the lateness of the gateway's timers.** With 20 or 60 busy loops on the gateway's core, three pairs of 2,400 calls had none late
 either way, and it refused 0, 396 and 910 against 0, 207 and 687. A gateway that is kept off its core for longer than the margin, while it holds an answer, is still late.

@@ -88,6 +88,18 @@ TEST_F(GrpcTest, ACallThatMayHaveOutwaitedItsTimeoutIsLeftToTheGatewayToRefuse) 
   EXPECT_GT(gateway_.messages[1].waited_us(), gateway_.messages[1].call().time_left_us());
 }
 
+TEST_F(GrpcTest, ACallWhoseMessageIsHeldUpIsRefusedBeforeItsTimeout) {
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto call = std::make_shared<ClientCall>();
+  const Time deadline = Now() + FromSeconds(2);
+  connection->Call(kRankMethod, deadline, call);
+  ASSERT_TRUE(RunUntil([&] { return call->status.has_value() || Now() > deadline; }));
+  EXPECT_EQ(call->status, absl::OkStatus());
+  EXPECT_EQ(call->responses, 1);
+  EXPECT_EQ(call->last.refusal().reason(), v1::Refusal::NO_TIME);
+  EXPECT_THAT(gateway_.messages, IsEmpty());
+}
+
 TEST_F(GrpcTest, AnUploadLeavesTimersTheirTurns) {
   const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
   const auto call = Start(*connection, kRankStreamMethod);

@@ -90,7 +90,9 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
 
 class UnaryCall final : public ServedCall {
  public:
-  using ServedCall::ServedCall;
+  UnaryCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
+      : ServedCall(board, peer, std::move(account)),
+        overdue_(board.loop(), [this](Time) { RefuseUnread(); }) {}
 
   void Send(const wire::Message& message) override {
     const v1::RankResponse& response = message.response();
@@ -102,9 +104,22 @@ class UnaryCall final : public ServedCall {
 
  private:
   // A busy client sends a call's headers long before its message.
-  void OnStart(Time /*now*/) override { started_ = arrived(); }
+  void OnStart(Time now) override {
+    started_ = arrived();
+    // An eighth of its time is the most that a gateway keeps for responding.
+    if (deadline() != kNever) overdue_.Set(std::max(now, deadline() - (deadline() - started_) / 8));
+  }
+
+  // This also stops the upload, so a backlog need not be read to be refused.
+  void RefuseUnread() {
+    v1::RankResponse response;
+    response.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
+    Write(response);
+    Finish();
+  }
 
   void OnMessage(Time now, std::string_view bytes) override {
+    overdue_.Cancel();
     if (open()) return Finish(absl::InvalidArgumentError("Rank takes one request"));
     wire::Message message;
     if (!Parse(bytes, message)) return Finish(absl::InvalidArgumentError(kUnparsable));
@@ -125,6 +140,7 @@ class UnaryCall final : public ServedCall {
   }
 
   Time started_;
+  Timer overdue_;
 };
 
 class StreamCall final : public ServedCall {

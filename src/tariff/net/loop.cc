@@ -170,7 +170,7 @@ Time Loop::DeliverInput(Time until) {
   quantum_ = kLookTime / count;
   hurried_ = count == kMaxEvents;
   undelivered_ = std::span(events_).first(count);
-  if (busy_since_ - kLongOverdue > now_) ExpireAt(busy_since_ - kLongOverdue);
+  if (EndLongOverdue(busy_since_)) RunDeferred();
   while (!undelivered_.empty()) {
     const epoll_event event = undelivered_.front();
     undelivered_ = undelivered_.subspan(1);
@@ -226,15 +226,18 @@ void Loop::KeepDeadlines() {
 void Loop::Expire() {
   const Time now = Now();
   expire_at_ = now + kInputFirst;
-  ExpireAt(now);
+  if (ExpireAt(now)) RunDeferred();
 }
 
-void Loop::ExpireAt(Time now) {
+// Any step may have met a stall, and on a busy machine the next write is likely to bring another.
+bool Loop::EndLongOverdue(Time now) { return now - kLongOverdue > now_ && ExpireAt(now - kLongOverdue); }
+
+bool Loop::ExpireAt(Time now) {
   now_ = now;
   bool any = false;
   // By index, because a callback may drive or release a role.
   for (size_t next = 0; next < roles_.size();) any |= roles_[next++]->Expire(now_);
-  if (any) RunDeferred();
+  return any;
 }
 
 void Loop::WakeDue() {
@@ -248,13 +251,17 @@ void Loop::WakeDue() {
     timer.Cancel();
     const auto on_due = timer.on_due_;  // which may destroy the timer
     on_due(now_);
+    EndLongOverdue(Now());
   }
 }
 
 void Loop::RunDeferred() {
   while (!deferred_.empty()) {
     running_.swap(deferred_);
-    for (const Task& task : running_) task();
+    for (const Task& task : running_) {
+      task();
+      EndLongOverdue(Now());
+    }
     running_.clear();
   }
 }

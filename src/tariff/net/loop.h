@@ -109,7 +109,9 @@ class Loop {
   Queue& QueueOf(Rank rank) { return queues_[static_cast<size_t>(rank)]; }
   int EpollOf(Rank rank);
   void Expire();
-  void ExpireAt(Time now);
+  // Both say whether any request was ended.
+  bool ExpireAt(Time now);
+  bool EndLongOverdue(Time now);
   void WakeDue();
   void RunDeferred();
   Time NextWake() const;

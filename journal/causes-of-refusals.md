@@ -88,3 +88,20 @@ Which seeds do so changes with any change of timing: a few commits later they we
 
 Each was turned off for the fault tests. Without the wait for a region's cells, the standby's takeover by capacity, or the penalty on a failed matcher's partner, one to three tests fail.
 None fails if the owner ignores which hosts the standby finds out. That stays: an owner that feeds nobody notices a paused host only after 0.8 s.
+
+## Against 0.1.0, on 1,000 new seeds
+
+`tools/compare-seeds 60001 61000` at 8ed654d gave 43,153 refusals outside overload and outage, where ca59129 has 28,313. The aim was a tenth of that. We read the worst runs.
+
+| seed | ca59129 | 8ed654d | cause |
+| --- | --- | --- | --- |
+| 60615, 60735 | 24 | 13,923 | One of two regions is gone with its coordinators, and the other's routers restart. By our reading this is [the half that may not serve](catching-up.md#what-it-lost-and-partial-reads), where witnesses used to let it. |
+| 60955 | 8,052 | 7,631 | Routers restart while no coordinator runs, as above. |
+| 60557, 60037 | 880 | 4,420 | The only room is 45 to 50 ms away under a deadline of 60. That region refuses at two thirds of its budget. **Avoidable, and not mended.** |
+| 60877 | 0 | 2,474 | A cut-off region's routers restart. Not traced further. |
+| 60572 | 0 | 1,186 | A bug, now mended. |
+
+In 60572 all hosts restarted while one matcher was paused. A plan that idle hosts could wait for came between a host's hello and the reply to its read, so the reply named a version that the host lacked.
+A host asks only once, and then waits for both matchers. The matcher now sends the version before the reply.
+
+Seed 70991, with processors that cost time, has a ten-second mean of 1.014. Its hosts slow threefold while half of the other region is paused under a divided budget, which looks like the case above.

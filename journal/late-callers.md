@@ -50,3 +50,20 @@ We then ran a loop that only reads the clock and its own processor time, for two
 Beside it, a loop that also touched a fresh page 5,000 times a second was charged over 5 ms on all 24, and once 43. So these machines freeze a thread in ways that it cannot tell from work.
 
 That fits both late cases, but does not prove them, since we have no trace of either moment. We left the meter as it is: one that excused such time would excuse a slow library too.
+
+## Two stalls in a row
+
+Real `herding` was late again, in 3 of 11 runs, on machines that it filled. So we ran its first 11 s on 4 and 6 cores, which is far too few, and had each sender note the time, its processor time and its
+context switches at every step. Of 317 moments with a response later than the longest stall, 309 had two or more stalls in a row, and half were in a run's first two seconds. The stalls were tens of milliseconds each,
+and the thread had been charged 1.4 ms across them at the median, and never over 5.8.
+
+Some of that was ours. After a stall inside a timer or a write, the loop went on to its other writes before it looked at its deadlines. Each write wakes a gateway, which may take the core.
+It now ends what is long overdue after every timer and write.
+
+| 48 alternating runs each, on 16 machines | requests | late | runs with any | late by the longest stall | refused |
+| --- | --- | --- | --- | --- | --- |
+| before | 3,196,150 | 1,684 | 19 | 81,717 | 1,029,365 |
+| after | 3,196,150 | 474 | 14 | 71,624 | 1,111,673 |
+
+The new code ran first in each pair, and we did not note the stolen share. In about half of the moments that remain, the second stall came between two responses that were being handed over, which no library can prevent.
+The checker excuses only the longest stall and not their sum, so it counts those as late. We have not shown that the other half cannot be avoided.

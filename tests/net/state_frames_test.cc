@@ -78,6 +78,8 @@ TEST(StateFrames, OneThatIsCutShortOrTooLargeIsRefused) {
     EXPECT_FALSE(End().Read(body.substr(0, size)).ok()) << size;
   }
   wire::State large = ManyCells(4)->state();
+  large.mutable_change()->set_reason(std::string(kMaxUnpackedBytes - large.ByteSizeLong() - 16, 'x'));
+  EXPECT_TRUE(End().Read(End().Write(Snapshot::Make(large).value())).ok());
   large.mutable_change()->set_reason(std::string(kMaxUnpackedBytes, 'x'));
   EXPECT_FALSE(End().Read(End().Write(Snapshot::Make(large).value())).ok());
 }

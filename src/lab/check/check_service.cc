@@ -109,9 +109,10 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
   }
   if (starved.owed > 0 && starved.answered < kLeastGoodput * starved.owed)
     return findings.Promise("goodput", starved.answered / starved.owed, false);
-  if (calm.owed == 0) return;
-  const double goodput = calm.answered / calm.owed;
-  if (goodput < kLeastGoodput) return findings.Promise("goodput", goodput, false);
+  if (calm.owed > 0 && calm.answered < kLeastGoodput * calm.owed)
+    return findings.Promise("goodput", calm.answered / calm.owed, false);
+  if (calm.owed + starved.owed == 0) return;
+  const double goodput = (calm.answered + starved.answered) / (calm.owed + starved.owed);
   findings.Target("goodput", goodput, goodput >= kTargetGoodput);
 }
 

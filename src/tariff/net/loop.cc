@@ -246,7 +246,9 @@ void Loop::WakeDue() {
     Role& role = *roles_[next++];
     if (role.NextWake() <= now_) role.OnWake(now_);
   }
-  for (size_t left = timers_.size(); left > 0 && !timers_.empty() && timers_.begin()->first <= now_; --left) {
+  // Timers that fall due during a stall here must wait for a fresh look.
+  const Time due = now_;
+  for (size_t left = timers_.size(); left > 0 && !timers_.empty() && timers_.begin()->first <= due; --left) {
     Timer& timer = *timers_.begin()->second;
     timer.Cancel();
     const auto on_due = timer.on_due_;  // which may destroy the timer

@@ -78,6 +78,12 @@ after two partitions of its gateway 1.8 s apart. That fits TCP's backoff, but no
 The check's own first drafts gave two false alarms. A floor does not apply to a pinned depth. And an answer states the version that its host
 had at the end, so work that was done before a pin arrived can carry the pin's version.
 
+## After the last changes to the loop
+
+The same programs ran again on twelve machines, with 0.3 to 1.9% stolen: 437,294 requests and 100 faults at 06dfa06, and 214,119 and 36 at 9c21ce3. Nothing was wrong, lost, doubled, reverted or overspent,
+and nothing through the library or the proxy was late. Single and overlapping faults without surges, run only at the first, refused none. Direct calls were late 519 times while their gateway waited for a core,
+7 times by the caller's stall, and 30 times, by up to 2.5 ms, for no cause that was shown.
+
 ## Not covered
 
 Clock drift, power cuts, full disks, tenants' shares, relays, certificates' renewal, the judge and the holdout, and fleets of more than 24 hosts.

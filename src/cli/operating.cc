@@ -162,7 +162,7 @@ void OnChange(CLI::App& command, ChangeMaker make) {
                   "Fail if an operator has changed anything since this version")
       ->type_name("VERSION")
       ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
-  command.add_option("-m,--reason", flags->reason, "Why, for the history");
+  command.add_option("-m,--reason", flags->reason, "Why, for the history")->check(Utf8Text());
   CLI::Option* dry_run =
       command.add_flag("--dry-run", flags->dry_run, "Show what would change, and store nothing");
   CLI::Option* wait =

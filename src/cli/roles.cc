@@ -93,7 +93,7 @@ void AddMatcher(CLI::App& app, const lab::Parts& parts) {
   flags->make = std::cref(parts.matcher);
   CLI::App& command = AddRole(app, "matcher", "Feed one cell's hosts", Kind::kRouter,
                               [flags](Node& node, const NodeOptions&) { return RunMatcher(node, *flags); });
-  command.add_option("--cell", flags->role.cell, "Its cell in the policy")->required();
+  command.add_option("--cell", flags->role.cell, "Its cell in the policy")->check(Utf8Text())->required();
   command.add_option("--seat", flags->role.seat, "0 for the cell's owner, 1 for its standby")
       ->check(CLI::Range(0, 1))
       ->required();
@@ -115,8 +115,12 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
                                 flags->store.bind = common.bind;
                                 return RunCoordinator(node, *flags);
                               });
-  command.add_option("--name", flags->role.name, "A name that no other coordinator has")->required();
-  command.add_option("--region", flags->role.region, "Its region in the policy")->required();
+  command.add_option("--name", flags->role.name, "A name that no other coordinator has")
+      ->check(Utf8Text())
+      ->required();
+  command.add_option("--region", flags->role.region, "Its region in the policy")
+      ->check(Utf8Text())
+      ->required();
   AddAddress(command, "--listen", flags->listen, "Where routers, operators and coordinators reach it")
       ->required();
   AddAddresses(command, "--peers", flags->role.peers, "The fleet's other coordinators");
@@ -129,8 +133,12 @@ void AddRelay(CLI::App& app) {
   CLI::App& command =
       AddRole(app, "relay", "Stand in for the coordinators towards part of a large region",
               Kind::kCoordinator, [flags](Node& node, const NodeOptions&) { return RunRelay(node, *flags); });
-  command.add_option("--name", flags->role.name, "A name that no other node has")->required();
-  command.add_option("--region", flags->role.region, "Its region in the policy")->required();
+  command.add_option("--name", flags->role.name, "A name that no other node has")
+      ->check(Utf8Text())
+      ->required();
+  command.add_option("--region", flags->role.region, "Its region in the policy")
+      ->check(Utf8Text())
+      ->required();
   AddAddress(command, "--listen", flags->listen, "Where routers reach it")->required();
   AddAddresses(command, "--coordinators", flags->role.coordinators, "Its region's coordinators")->required();
 }

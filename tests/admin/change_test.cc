@@ -241,6 +241,15 @@ TEST_F(ChangeTest, ADrainGoesWithItsHostButAPinDoesNotGoWithItsDepth) {
   EXPECT_EQ(Submit(Apply(file)).status().message(), R"(pinned_depth: there is no depth "wide")");
 }
 
+TEST(Summarize, CutsBetweenLetters) {
+  wire::Difference difference;
+  for (int letter = 0; letter < 200; ++letter) *difference.mutable_after() += "語";
+  for (const char* path : {"a", "ab", "abc"}) {
+    difference.set_path(path);
+    EXPECT_THAT(Summarize({difference}), testing::EndsWith("語"));
+  }
+}
+
 TEST(Summarize, StaysShort) {
   wire::Policy many = SamplePolicy();
   many.mutable_cells(2)->mutable_pools(0)->set_count(4000);

@@ -43,3 +43,9 @@ def test_both_host_programs_exit_with_2_on_bad_input(flags, cause):
     for program in ([TARIFF, "host"], [f"{TARIFF}-host"]):
         result = subprocess.run(program + flags.split(), capture_output=True, text=True, env={}, timeout=60)
         assert result.returncode == 2 and cause in result.stderr
+
+
+@pytest.mark.parametrize("words", [["coordinator", "--name"], ["relay", "--name"], ["budget", "0.5", "-m"]])
+def test_text_that_is_not_utf_8_is_bad_input(words):
+    result = run(*words, "Zoë".encode("latin-1"), "--certs", "absent")
+    assert result.returncode == 2 and "not UTF-8" in result.stderr

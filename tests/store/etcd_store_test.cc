@@ -48,6 +48,17 @@ TEST(EtcdStore, SwapsOnlyFromTheNewestVersionAndKeepsOperatorsChanges) {
   EXPECT_EQ(marks(10, 0), "");
 }
 
+TEST(EtcdStore, RefusesAVersionThatCouldNotBeReadAgain) {
+  const google::protobuf::LogSilencer of_bad_strings;
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  client.Append("readable");
+  for (const std::string& padding : {std::string(), std::string(200'000, '.')})
+    EXPECT_THAT(client.Swap(1, MakeVersion(2, "Zo\xEB" + padding)).ToString(), HasSubstr("not UTF-8"));
+  EXPECT_EQ(MarkOf(Client(members.access()).Read().value_or(nullptr)), "readable");
+}
+
 TEST(EtcdStore, KeepsTheLatestModelsAndNeverReplacesOne) {
   Members members(1);
   members.Create();

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/settings.h"
+#include "tariff/policy/utf8.h"
 
 namespace tariff {
 namespace {
@@ -50,7 +51,7 @@ std::string Describe(const wire::Difference& difference) {
 
 std::string Summarize(const std::vector<wire::Difference>& differences) {
   if (differences.empty()) return kNoDifference;
-  std::string summary = Describe(differences.front()).substr(0, kSummaryLength);
+  std::string summary = WholeLetters(Describe(differences.front()).substr(0, kSummaryLength));
   for (size_t shown = 1; shown < differences.size(); ++shown) {
     const std::string next = Describe(differences[shown]);
     if (summary.size() + next.size() > kSummaryLength) {

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/policy/utf8.h"
 
 namespace tariff {
 namespace {
@@ -79,6 +80,11 @@ CLI::Validator Address() {
 }
 
 }  // namespace
+
+CLI::Validator Utf8Text() {
+  return {[](const std::string& text) { return std::string(IsUtf8(text) ? "" : "the text is not UTF-8"); },
+          ""};
+}
 
 void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& options) {
   command

@@ -16,6 +16,9 @@ void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& optio
 void AddBatchFlag(CLI::App& command, NodeOptions& options);
 void AddMemoryFlag(CLI::App& command, size_t& memory_mb);
 
+// For a flag whose value goes into messages or into the store.
+CLI::Validator Utf8Text();
+
 // Adds a flag that takes HOST:PORT, or a list of them with commas between.
 CLI::Option* AddAddress(CLI::App& command, const std::string& flag, std::string& address,
                         const std::string& help);

@@ -1,5 +1,6 @@
 #include <fstream>
 
+#include <thread>
 #include "store/harness.h"
 #include "tariff/disk/files.h"
 #include "tariff/store/schema.h"
@@ -38,6 +39,19 @@ TEST(Restore, VersionsRiseAboveAllThatFollowedTheBackup) {
     EXPECT_THAT(MarkOf(history[0]), HasSubstr("restored from version 1"));
     EXPECT_EQ(MarkOf(history[1]), "saved");
   }
+}
+
+TEST(Restore, LandsAboveARefillThatFollowedAnEarlierRestore) {
+  Members members(1);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  Client(members.access()).Append("saved");
+  ASSERT_TRUE(Backup(members.access(), file).ok());
+  StartEmpty(members);
+  const Version refilled{Number(Restore(members.access(), file, {}).value()) + (1 << 20)};
+  std::this_thread::sleep_for(std::chrono::seconds(1));
+  StartEmpty(members);
+  EXPECT_GT(Restore(members.access(), file, {}).value(), refilled);
 }
 
 TEST(Restore, RefusesADamagedFile) {

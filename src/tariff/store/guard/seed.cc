@@ -70,17 +70,17 @@ absl::StatusOr<etcd::RangeResponse> AwaitState(Rpc& rpc, const std::string& url,
   return ended;
 }
 
-// The store makes far fewer than a thousand versions a second, so the clock in milliseconds is above them
-// all, also above those that followed an earlier restore of the same backup.
+// The clock in microseconds is above every version, also those that followed an earlier restore of the same
+// backup: it passes even a refill's leap of 2^20 within about a second.
 absl::Status Supersede(Rpc& rpc, const std::string& url, const Snapshot& last, const SeedSource& source) {
-  const int64_t unix_ms = absl::ToUnixMillis(absl::Now());
-  const Version version{
-      1 + std::max({Number(last.version()), Number(*source.above), static_cast<uint64_t>(unix_ms)})};
+  const absl::Time now = absl::Now();
+  const Version version{1 + std::max({Number(last.version()), Number(*source.above),
+                                      static_cast<uint64_t>(absl::ToUnixMicros(now))})};
   wire::State state = RestoredState(last.state(), version);
   EnterInHistory(state, "store",
                  absl::StrCat(source.copy ? "recovered" : "restored", " from version ",
                               Number(last.version()), "; later changes may be lost"));
-  state.mutable_change()->set_unix_ms(unix_ms);
+  state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));
   const absl::StatusOr<SnapshotPtr> next = Snapshot::Make(std::move(state));
   if (!next.ok()) return next.status();
   const auto response = rpc.Await(url, kTxn, WriteVersion(last.version(), **next, 0));

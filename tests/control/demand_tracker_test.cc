@@ -30,6 +30,7 @@ class Tracker : public testing::Test {
   void Report(int index, int seat, int requests) {
     const wire::Policy::Cell& cell = fleet_.snapshot().policy().cells(index);
     DemandRecorder recorder;
+    recorder.FollowRegions(RegionNames(fleet_.snapshot().policy()));
     work_.set_segment((age_ << 14) + 1 + index);
     for (int request = 0; request < requests; ++request) recorder.Add(fleet_.snapshot().catalog(), work_);
     wire::CellReport report;
@@ -38,6 +39,9 @@ class Tracker : public testing::Test {
     report.set_serving(true);
     report.set_sent_us(Stamp(now_));
     report.set_period_us(PaperFleet::kStep.count());
+    wire::CellReport::Pool& pool = *report.add_pools();
+    pool.set_hardware(cell.pools(0).hardware());
+    pool.set_live_hosts(cell.pools(0).count());
     recorder.Flush(PaperFleet::kStep, *report.mutable_demand());
     reports_.Add(now_, report);
     tracker_.AddCurves(fleet_.snapshot(), cell.region(), report.demand());
@@ -84,6 +88,41 @@ TEST_F(Tracker, ACellThatIsWhollySilentHasNoDemand) {
 TEST_F(Tracker, NorHasAMatcherThatStaysSilent) {
   Run(6, std::nullopt, 0);
   EXPECT_NEAR(tracker_.Rates()[0], 1000, 10);
+}
+
+SnapshotPtr Edited(const Snapshot& before, const std::function<void(wire::Policy&)>& edit) {
+  wire::Policy policy = before.policy();
+  edit(policy);
+  return Snapshot::Make(WithPolicy(before.state(), policy)).value();
+}
+
+TEST_F(Tracker, DemandStaysWithItsRegionWhenRegionsChangePlaces) {
+  const SnapshotPtr next =
+      Edited(fleet_.snapshot(), [](wire::Policy& policy) { policy.mutable_regions()->SwapElements(0, 3); });
+  const wire::Plan plan = Planner().Replan(now_, *next, reports_, tracker_, true).value().plan();
+  EXPECT_EQ(plan.regions(0).demand(), 0);
+  EXPECT_NEAR(plan.regions(3).demand(), 2000, 20);
+  // The reports are still those of matchers on the older version.
+  tracker_.Update(now_ + PaperFleet::kStep, *next, reports_);
+  EXPECT_EQ(tracker_.Rates()[0], 0);
+  EXPECT_NEAR(tracker_.Rates()[3], 2000, 20);
+}
+
+TEST_F(Tracker, APlanJustAfterARegionIsRemovedKnowsNoDemandThere) {
+  work_.set_entry_region(3);
+  Run(10, 500, 0);
+  work_.set_entry_region(0);
+  Report(2, 0, 10);
+  tracker_.Update(now_ + PaperFleet::kStep, fleet_.snapshot(), reports_);
+  const SnapshotPtr next = Edited(fleet_.snapshot(), [](wire::Policy& policy) {
+    const std::string gone = policy.regions(3).name();
+    policy.mutable_regions()->RemoveLast();
+    policy.mutable_cells()->RemoveLast();
+    for (wire::Policy::Region& region : *policy.mutable_regions()) region.mutable_rtt_ms()->erase(gone);
+  });
+  const wire::Plan plan = Planner().Replan(now_, *next, reports_, tracker_, true).value().plan();
+  for (const wire::Plan::Region& region : plan.regions()) EXPECT_LT(region.demand(), 30);
+  EXPECT_GT(plan.regions(0).demand(), 0);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tariff {
 namespace {
@@ -51,16 +52,28 @@ std::vector<const wire::CellReport*> DemandReports(Time now, const wire::Policy:
   return 2 * RateOf(*fresh.front()) < RateOf(*overdue) ? std::vector{overdue} : fresh;
 }
 
+template <class Item>
+void CarryOver(const Renumbering& renumbering, size_t regions, std::vector<Item>& by_region) {
+  std::vector<Item> before = std::exchange(by_region, std::vector<Item>(regions));
+  for (size_t old = 0; old < before.size(); ++old) {
+    if (const std::optional<uint32_t> place = renumbering.Region(old))
+      by_region[*place] = std::move(before[old]);
+  }
+}
+
 }  // namespace
 
 void DemandTracker::Follow(const Snapshot& snapshot) {
-  const auto& regions = snapshot.policy().regions();
-  if (!std::ranges::equal(regions, regions_, {}, &wire::Policy::Region::name)) {
-    *this = {};
-    for (const auto& region : regions) regions_.push_back(region.name());
-    served_.resize(regions_.size());
-    levels_.resize(regions_.size());
-    filters_.resize(regions_.size());
+  if (!std::ranges::equal(snapshot.policy().regions(), regions_, {}, &wire::Policy::Region::name)) {
+    const std::vector<std::string> before = std::exchange(regions_, RegionNames(snapshot.policy()));
+    const Renumbering renumbering(before, regions_);
+    CarryOver(renumbering, regions_.size(), served_);
+    CarryOver(renumbering, regions_.size(), levels_);
+    CarryOver(renumbering, regions_.size(), filters_);
+    for (Served& served : served_) served.curves.FollowRegions(regions_);
+    for (const auto& [source, rate] : std::exchange(rates_, {})) {
+      if (const auto key = renumbering.Key(DemandKey::OfSource(source))) rates_[key->source()] = rate;
+    }
   }
   for (Served& served : served_) served.curves.Follow(snapshot.catalog());
 }
@@ -72,11 +85,11 @@ void DemandTracker::AddCurves(const Snapshot& snapshot, const std::string& regio
   if (!index) return;
   DemandCurves added;
   added.Follow(snapshot.catalog());
+  added.FollowRegions(regions_);
   added.Add(demand);
   served_[*index].curves.Add(added, 1);
   for (int at = 0; at < added.size(); ++at) {
     const DemandCurves::Row row = added.row(at);
-    if (row.key.entry_region() >= std::ssize(levels_)) continue;
     Levels& levels = levels_[row.key.entry_region()];
     for (Mean* mean : {&levels.latest, &levels.kept}) {
       mean->count += row.count;
@@ -113,10 +126,12 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
     for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports)) {
       const double period = PeriodOf(*report);
       served_[snapshot.RegionOf(index)].requests += RateOf(*report) * std::min(seconds, kCurveSeconds);
+      const Renumbering renumbering(report->demand().regions(), regions_);
       for (const auto& [source, count] : report->demand().requests()) {
-        if (DemandKey::EntryOf(source) >= std::ssize(regions_)) continue;
-        counted[source] += count / period;
-        readings[DemandKey::EntryOf(source)].Add(count, period);
+        const std::optional<DemandKey> key = renumbering.Key(DemandKey::OfSource(source));
+        if (!key) continue;
+        counted[key->source()] += count / period;
+        readings[key->entry_region()].Add(count, period);
       }
     }
   }

@@ -20,6 +20,9 @@ class DemandTracker {
   // Called a few times a second.
   void Update(Time now, const Snapshot& snapshot, const ReportBook& reports);
 
+  // The figures below number regions as the last snapshot that it was given does. What it knows of a region
+  // goes with its name.
+  void Follow(const Snapshot& snapshot);
   // Requests a second, by the region where they enter.
   std::vector<double> Rates() const;
   // Their mean `DemandKey::level`.
@@ -44,7 +47,6 @@ class DemandTracker {
     Mean kept;
   };
 
-  void Follow(const Snapshot& snapshot);
   void Fade(double seconds);
 
   std::vector<std::string> regions_;

@@ -121,7 +121,8 @@ bool Planner::HasMoved(const std::vector<double>& inputs) const {
 }
 
 std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
-                                           const DemandTracker& demand, bool due) {
+                                           DemandTracker& demand, bool due) {
+  demand.Follow(snapshot);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
   if (!due && !was_changed && now - counted_at_ < kGapPerCell * snapshot.policy().cells_size())
     return std::nullopt;

@@ -19,7 +19,7 @@ class Planner {
   // The version after `snapshot`, if the plan should change or one is `due`. Called a few times a second;
   // it solves only when its inputs have moved.
   std::optional<wire::State> Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
-                                    const DemandTracker& demand, bool due);
+                                    DemandTracker& demand, bool due);
 
   uint64_t solves() const { return solves_; }
 

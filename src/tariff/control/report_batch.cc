@@ -26,6 +26,7 @@ void ReportBatch::Sum(const Snapshot& snapshot, const std::string& region, const
   if (!snapshot.FindRegion(region)) return;
   DemandCurves& curves = curves_[region];
   curves.Follow(snapshot.catalog());
+  curves.FollowRegions(RegionNames(snapshot.policy()));
   curves.Add(demand);
 }
 

@@ -66,9 +66,35 @@ uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration dead
   return (age << 14) | ((Level(work.value() * chord) & 0xFF) << 6) | knee;
 }
 
+std::vector<std::string> RegionNames(const wire::Policy& policy) {
+  std::vector<std::string> names;
+  for (const wire::Policy::Region& region : policy.regions()) names.push_back(region.name());
+  return names;
+}
+
+std::optional<uint32_t> Renumbering::PlaceIn(const std::vector<std::string>& names, const std::string& name) {
+  const auto found = std::ranges::find(names, name);
+  return found == names.end() ? std::nullopt : std::optional<uint32_t>(found - names.begin());
+}
+
+std::optional<DemandKey> Renumbering::Key(DemandKey key) const {
+  const std::optional<uint32_t> region = Region(key.entry_region());
+  return region ? std::optional(DemandKey::Of(*region, key.segment())) : std::nullopt;
+}
+
+void DemandCurves::FollowRegions(const std::vector<std::string>& regions) {
+  if (regions_ == regions) return;
+  wire::Demand rows;
+  MoveTo(rows);
+  regions_ = regions;
+  Add(rows);
+}
+
 void DemandCurves::Follow(const Catalog& catalog) {
   if (layout_ == catalog.layout()) return;
-  *this = {};
+  keys_.clear();
+  sums_.clear();
+  places_.clear();
   layout_ = catalog.layout();
   scorers_ = catalog.scorer_count();
   depths_ = catalog.depth_count();
@@ -105,12 +131,15 @@ void DemandCurves::AddRow(uint32_t key, std::span<const float> row, float weight
 void DemandCurves::Add(const wire::Demand& demand) {
   const std::span<const float> rows(demand.rows().data(), demand.rows_size());
   if (demand.layout() != layout_ || rows.size() != demand.keys_size() * width()) return;
+  const Renumbering renumbering(demand.regions(), regions_);
   for (int index = 0; index < demand.keys_size(); ++index) {
+    const DemandKey given{demand.keys(index)};
+    const std::optional<DemandKey> key = regions_.empty() ? given : renumbering.Key(given);
     const std::span<const float> row = rows.subspan(index * width(), width());
     // The bound leaves room to add many of them.
-    if (row[0] > 0 && std::ranges::all_of(row, [](float sum) { return std::abs(sum) < 1e30F; }) &&
+    if (key && row[0] > 0 && std::ranges::all_of(row, [](float sum) { return std::abs(sum) < 1e30F; }) &&
         std::ranges::all_of(row.subspan(2, scorers_), [](float cost) { return cost >= 0; })) {
-      AddRow(demand.keys(index), row, 1);
+      AddRow(key->bits, row, 1);
     }
   }
 }
@@ -141,6 +170,7 @@ void DemandCurves::Fade(float factor) {
 
 void DemandCurves::MoveTo(wire::Demand& demand) {
   demand.set_layout(layout_);
+  demand.mutable_regions()->Assign(regions_.begin(), regions_.end());
   demand.mutable_keys()->Assign(keys_.begin(), keys_.end());
   demand.mutable_rows()->Assign(sums_.begin(), sums_.end());
   keys_.clear();

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -36,7 +38,32 @@ struct DemandKey {
   }
   // Shared by the segments that enter at one region with about the same time left.
   uint32_t source() const { return bits >> 14; }
+  static DemandKey OfSource(uint32_t source) { return {source << 14}; }
   static int EntryOf(uint32_t source) { return static_cast<int>(source >> 2); }
+};
+
+// Keys number regions by their place in a policy, which another policy may change.
+std::vector<std::string> RegionNames(const wire::Policy& policy);
+
+// Takes keys from one list of regions to another, by name. An empty `from` stands for `to`.
+class Renumbering {
+ public:
+  template <class Names>
+  Renumbering(const Names& from, const std::vector<std::string>& to) {
+    for (const std::string& name : from) places_.push_back(PlaceIn(to, name));
+    for (uint32_t place = 0; from.empty() && place < to.size(); ++place) places_.emplace_back(place);
+  }
+
+  // Nothing if the region is not in both lists.
+  std::optional<uint32_t> Region(size_t place) const {
+    return place < places_.size() ? places_[place] : std::nullopt;
+  }
+  std::optional<DemandKey> Key(DemandKey key) const;
+
+ private:
+  static std::optional<uint32_t> PlaceIn(const std::vector<std::string>& names, const std::string& name);
+
+  std::vector<std::optional<uint32_t>> places_;
 };
 
 // Sums of requests by key. Those of different cells and times add up.
@@ -53,10 +80,13 @@ class DemandCurves {
 
   // Forgets everything unless it already follows this catalog's layout.
   void Follow(const Catalog& catalog);
+  // Numbers its keys by these regions from now on, and drops the rows of any other.
+  void FollowRegions(const std::vector<std::string>& regions);
   // `work` follows the layout.
   void Add(DemandKey key, const wire::Work& work);
   // Ignores demand of another layout, and rows that make no sense.
   void Add(const wire::Demand& demand);
+  // `other` numbers the regions alike.
   void Add(const DemandCurves& other, float weight);
   // Scales every sum, and drops the rows that have all but vanished.
   void Fade(float factor);
@@ -75,6 +105,8 @@ class DemandCurves {
   uint64_t layout_ = 0;
   size_t scorers_ = 0;
   size_t depths_ = 0;
+  // Until it has any, keys are taken as they come.
+  std::vector<std::string> regions_;
   std::vector<uint32_t> keys_;
   std::vector<float> sums_;
   absl::flat_hash_map<uint32_t, size_t> places_;
@@ -83,6 +115,7 @@ class DemandCurves {
 // Gathers a matcher's demand curves between reports.
 class DemandRecorder {
  public:
+  void FollowRegions(const std::vector<std::string>& regions) { curves_.FollowRegions(regions); }
   // `work` follows `catalog`'s layout, and its gains are already corrected.
   void Add(const Catalog& catalog, const wire::Work& work);
   // Whether requests have come so much faster or slower over this `period` than over the last that the

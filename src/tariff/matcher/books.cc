@@ -9,6 +9,7 @@ namespace tariff {
 void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   snapshot_ = snapshot;
   cell_ = cell;
+  demand_.FollowRegions(RegionNames(snapshot->policy()));
   if (std::exchange(layout_, catalog().layout()) == layout_) return;
   real_gains_ = {};
   wire::Demand outdated;

@@ -52,6 +52,43 @@ TEST(Learner, RepeatedAndAbsurdOutcomesDoNoHarm) {
   EXPECT_NEAR(loop.Guide().status().outcomes(), 29'700, 100);
 }
 
+TEST(Learner, AFewWildEstimatesDoNoHarm) {
+  PaperMarket market(3);
+  PaperLoop loop(market);
+  loop.supplied = PaperMarket::TrueGains;
+  Run30Thousand(loop, [&](wire::Sample& sample, auto&) {
+    if (market.random().Uniform() < 0.01) sample.set_supplied_steps(fennel::kLight, 1e6F);
+  });
+  EXPECT_GT(market.ShareOfOptimum(loop.gains()), 0.997);
+  EXPECT_NEAR(loop.Guide().status().gain_ratio(fennel::kLight), 1, 0.2);
+}
+
+TEST(Learner, ANewJudgeEndsTheOutcomesInTheOldUnit) {
+  PaperMarket market(3);
+  Learner learner(std::launch::deferred);
+  const auto held_after_100 = [&](const std::string& judge, uint32_t reported_by) {
+    wire::Policy policy = market.snapshot()->policy();
+    policy.mutable_learning()->set_judge(judge);
+    policy.mutable_learning()->set_judge_items(judge.empty() ? 0 : 5);
+    policy.mutable_learning()->set_judge_share(judge.empty() ? 0 : 0.02);
+    learner.Adopt(Snapshot::Make(FirstState(policy)).value());
+    wire::Observations batch;
+    batch.set_layout(market.catalog().layout());
+    for (const PaperMarket::Request& request : market.Draw(100)) {
+      (*batch.add_samples() = market.Observe(request, 1, 1))
+          .set_judge_key(reported_by * JudgeKey(policy.learning()));
+    }
+    learner.Add({}, batch);
+    return learner.Guide({}).status().outcomes();
+  };
+  EXPECT_EQ(held_after_100("", 0), 100);
+  EXPECT_EQ(held_after_100("", 0), 200);
+  EXPECT_EQ(held_after_100("large", 0), 0) << "those were on their way as the judge was named";
+  EXPECT_EQ(held_after_100("large", 1), 100);
+  EXPECT_EQ(held_after_100("medium", 1), 100);
+  EXPECT_EQ(held_after_100("", 0), 100);
+}
+
 TEST(Learner, TakesUpNoFitThatTheHeldOutSamplesContradict) {
   PaperMarket market(5);
   PaperLoop loop(market);

@@ -27,7 +27,7 @@ void LearningDesk::OnMessage(Time now, const Peer& from, const std::string& byte
   const uint64_t theirs = observations.model();
   const uint64_t heard = std::max(theirs, observations.highest_model());
   if (heard < kMostNumber) highest_ = std::max(highest_, heard);
-  learner_ ? learner_->Add(now, std::move(observations)) : outbox_.Add(std::move(observations));
+  learner_ ? learner_->Add(now, std::move(observations)) : outbox_.Add(observations);
 
   wire::Guidance& guidance = *learning->mutable_guidance();
   if (now < guided_at_ + kGuidanceLapse) guidance = guidance_;

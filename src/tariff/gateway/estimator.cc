@@ -187,7 +187,8 @@ void Estimator::Refine(wire::Work& work) {
   for (const int depth : ~offered_ != 0 ? std::span(catalog().parents_first()) : std::span<const int>()) {
     if (!Has(offered_, depth)) gains[depth] = gains[catalog().depths()[depth].parent];
   }
-  Count(work);
+  if (~offered_ != 0) work.mutable_study()->set_partial(true);
+  observer_.Count(work, offered_);
   // With no model at all, the caller's value is the only guide there will be.
   if (FellBack(work)) work.set_value(mean_value_);
 
@@ -202,16 +203,6 @@ void Estimator::Refine(wire::Work& work) {
     study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
     study.set_supplied_baseline(quality_[kBaseline]);
   }
-}
-
-void Estimator::Count(const wire::Work& work) {
-  wire::Observations& counts = observer_.counts();
-  counts.set_requests(counts.requests() + 1);
-  if (work.blind()) return counts.set_blind(counts.blind() + 1);
-  if (catalog().states_quality()) return;
-  auto& sums = *counts.mutable_gain_sums();
-  sums.Resize(work.gain_size(), 0);
-  std::ranges::transform(sums, work.gain(), sums.begin(), std::plus());
 }
 
 void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {

@@ -50,7 +50,6 @@ class Estimator {
   void FillBlind(wire::Work& work) const;
   // Applies the learned model, and any experiment.
   void Refine(wire::Work& work);
-  void Count(const wire::Work& work);
   void LayOutModel();
 
   ValueModel* model_;

@@ -49,20 +49,23 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
                          wire::Work& work) {
   if (snapshot_->pinned_depth()) return;
   const float high_bid = std::min<float>(kHighBid * mean_value, kMaxValue);
-  if (holdout_depth_) {
+  offered &= snapshot_->catalog().enabled();
+  if (holdout_depth_ && !Has(offered, *holdout_depth_)) {
+    work.mutable_study()->set_outside_holdout(true);
+  } else if (holdout_depth_) {
     const uint64_t user = work.request().user_id();
     const uint64_t draw = user != 0 ? Random::Mix(user ^ kHoldoutSalt) : random_.Next();
     if (Random::ToUnit(draw) < snapshot_->policy().learning().holdout_share()) {
       work.mutable_study()->set_holdout(true);
       work.set_value(high_bid);
-      return Steer(*holdout_depth_, guidance.least_gain(), work);
+      return Steer(*holdout_depth_, offered, guidance.least_gain(), work);
     }
   }
-  if (!Explore(guidance, offered & snapshot_->catalog().enabled(), work)) return;
+  if (!Explore(guidance, offered, work)) return;
   ++explored_;
   work.mutable_study()->set_judge(judging_cost_.has_value());
   work.set_value(judging_cost_ ? high_bid : std::max(work.value(), mean_value));
-  Steer(static_cast<int>(work.study().explored_depth()), guidance.least_gain(), work);
+  Steer(static_cast<int>(work.study().explored_depth()), offered, guidance.least_gain(), work);
 }
 
 bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work) {
@@ -83,11 +86,12 @@ bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire
   return false;
 }
 
-void Experiments::Steer(int depth, float least_gain, wire::Work& work) const {
+void Experiments::Steer(int depth, DepthSet offered, float least_gain, wire::Work& work) const {
   const float gain = std::max({std::ranges::max(work.gain()), least_gain, 1 / kMaxQuality});
   std::ranges::fill(*work.mutable_gain(), 0);
   const Compute whole = costs_[depth] - costs_[kBaseline];
   for (; depth != kBaseline; depth = snapshot_->catalog().depths()[depth].parent) {
+    if (!Has(offered, depth)) continue;
     // Convex, so that a depth on the way is only where a cut stops.
     const float part = (costs_[depth] - costs_[kBaseline]) / whole;
     work.set_gain(depth, gain * part * part);

@@ -26,7 +26,7 @@ class Experiments {
   // By depth.
   float JudgedShare(const wire::Guidance& guidance) const;
   // Makes the way to `depth` one step, which gains as much as the best depth would have.
-  void Steer(int depth, float least_gain, wire::Work& work) const;
+  void Steer(int depth, DepthSet offered, float least_gain, wire::Work& work) const;
 
   Random random_;
   SnapshotPtr snapshot_;

@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "tariff/economy/estimate.h"
-#include "tariff/learn/holdout.h"
 #include "tariff/learn/model.h"
+#include "tariff/learn/sample.h"
 
 namespace tariff {
 namespace {
@@ -31,8 +31,23 @@ float WeightedValue(const Snapshot& snapshot, const v1::RankRequest& request) {
 void Observer::Adopt(const SnapshotPtr& snapshot) {
   snapshot_ = snapshot;
   holdout_key_ = snapshot->pinned_depth() ? 0 : HoldoutKey(snapshot->policy().learning());
+  if (counts().layout() != catalog().layout()) supplied_ = {};
   outbox_.Follow(catalog().layout());
   if (guidance_.layout() != catalog().layout()) guidance_.Clear();
+}
+
+void Observer::Count(const wire::Work& work, DepthSet offered) {
+  counts().set_requests(counts().requests() + 1);
+  if (work.blind()) return counts().set_blind(counts().blind() + 1);
+  if (!catalog().states_quality()) supplied_.Add(work.gain(), offered);
+}
+
+void Observer::AddMeanGains(Time now) {
+  supplied_.Update(now, catalog());
+  counts().set_gain_count(supplied_.Mean().empty() ? 0 : counts().requests() - counts().blind());
+  counts().clear_gain_sums();
+  for (const float gain : supplied_.Mean())
+    counts().add_gain_sums(gain * static_cast<float>(counts().gain_count()));
 }
 
 bool Observer::Draw(bool rare) {
@@ -56,7 +71,7 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
     sample.set_supplied_baseline(study.supplied_baseline());
   }
   sample.set_explored(study.has_explored_depth() || study.holdout());
-  if (holdout_key_ != 0) {
+  if (holdout_key_ != 0 && !study.outside_holdout()) {
     sample.set_holdout_key(holdout_key_);
     sample.set_holdout(study.holdout());
     const uint64_t user = request.user_id() != 0 ? request.user_id() : random_.Next();
@@ -95,11 +110,12 @@ void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& 
   // Outcomes of two kinds would be in two units, so only the likeliest to be true counts.
   if (!snapshot_->policy().learning().judge().empty()) {
     if (measured.has_verdict()) sample.set_quality(measured.verdict());
+    sample.set_judge_key(JudgeKey(snapshot_->policy().learning()));
   } else if (answer.has_quality() && !work.request().receipt()) {
     sample.set_quality(answer.quality());
     if (measured.has_baseline_quality()) sample.set_baseline_quality(measured.baseline_quality());
   }
-  outbox_.Add(std::move(sample));
+  outbox_.Add(sample);
 }
 
 v1::Reported Observer::Report(const v1::Outcomes& report) {
@@ -122,7 +138,7 @@ v1::Reported Observer::Report(const v1::Outcomes& report) {
     const float keep = KeptShare(share, sample->explored());
     if (!(Random::ToUnit(sample->id()) < keep)) continue;
     sample->set_weight(1 / keep);
-    outbox_.Add(*std::move(sample));
+    outbox_.Add(*sample);
   }
   counts().set_reported(counts().reported() + reported.accepted());
   accepted_ += reported.accepted();
@@ -146,6 +162,7 @@ bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) 
 
 void Observer::Tick(Time now, MeshRole& mesh) {
   if (now >= guided_at_ + kGuidanceLapse) guidance_.Clear();
+  AddMeanGains(now);
   std::vector<const Peer*> coordinators;
   for (const Peer* peer : mesh.peers()) {
     if (peer->IsControl() && now - peer->heard_at < kFresh) coordinators.push_back(peer);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "tariff/economy/random.h"
+#include "tariff/learn/mean_gains.h"
 #include "tariff/learn/outbox.h"
 
 namespace tariff {
@@ -20,6 +21,8 @@ class Observer {
   const wire::Model& model() const { return model_; }
   wire::Observations& counts() { return outbox_.pending(); }
 
+  // Counts a request, and its estimate of the `offered` depths towards the fleet's mean.
+  void Count(const wire::Work& work, DepthSet offered);
   // Whether the answer is to be measured. A `rare` one, whose depth is not the market's, is more likely to
   // be.
   bool Draw(bool rare);
@@ -39,11 +42,13 @@ class Observer {
   std::optional<int> DepthOf(const wire::Work& work, const v1::Answer& answer) const;
   wire::Sample Describe(const wire::Work& work, int depth);
   void AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer);
+  void AddMeanGains(Time now);
 
   Random random_;
   SnapshotPtr snapshot_;
   uint32_t holdout_key_ = 0;
   Outbox outbox_;
+  MeanGains supplied_;
   wire::Guidance guidance_;
   Time guided_at_ = kLongAgo;
   wire::Model model_;

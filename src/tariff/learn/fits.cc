@@ -95,12 +95,13 @@ GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Sample
   for (const SamplePtr& sample : samples)
     outcomes[sample->has_baseline_quality()].push_back(Outcome(*sample));
   const std::array fences{Fence(std::move(outcomes[0])), Fence(std::move(outcomes[1]))};
+  const EstimateFence estimates(samples, std::max(fences[0].Reach(), fences[1].Reach()));
   std::vector<float> targets;
   for (size_t place = 0; place < samples.size(); ++place) {
     const wire::Sample& sample = *samples[place];
     const bool paired = sample.has_baseline_quality();
     const std::optional<float> outcome = fences[paired].Admit(Outcome(sample));
-    if (!outcome || (paired && sample.depth() == kBaseline)) continue;
+    if (!outcome || !estimates.Admits(sample) || (paired && sample.depth() == kBaseline)) continue;
     places_.push_back(place);
     targets.push_back(*outcome);
     problem_.rows.push_back(&sample);
@@ -151,10 +152,13 @@ void GainRows::SetNuisance() {
   MatrixXf& nuisance = problem_.nuisance;
   nuisance.setZero(rows, kSpans + 1);
   VectorXf unpaired(rows);
+  std::vector<float> baselines(rows);
+  std::ranges::transform(problem_.rows, baselines.begin(), &wire::Sample::supplied_baseline);
+  const Fence fence(baselines);
   for (int row = 0; row < rows; ++row) {
     unpaired[row] = Paired(row) ? 0 : 1;
     nuisance(row, row * kSpans / rows) = unpaired[row];
-    nuisance(row, kSpans) = problem_.rows[row]->supplied_baseline();
+    nuisance(row, kSpans) = fence.DrawIn(baselines[row]);
   }
   if (unpaired.sum() == 0) {
     nuisance.resize(rows, 0);

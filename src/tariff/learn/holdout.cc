@@ -1,10 +1,7 @@
 #include "tariff/learn/holdout.h"
 
 #include <array>
-#include <bit>
 #include <cmath>
-
-#include "tariff/economy/random.h"
 
 namespace tariff {
 namespace {
@@ -40,13 +37,6 @@ struct Side {
 };
 
 }  // namespace
-
-uint32_t HoldoutKey(const wire::Policy::Learning& settings) {
-  if (settings.holdout_share() <= 0) return 0;
-  auto hash = std::bit_cast<uint64_t>(settings.holdout_share());
-  for (const char letter : settings.holdout_depth()) hash = Random::Mix(hash + static_cast<uint8_t>(letter));
-  return static_cast<uint32_t>(hash) | 1;
-}
 
 std::optional<wire::LearningStatus::Holdout> MeasureLift(const Catalog& catalog,
                                                          const wire::Policy::Learning& settings,

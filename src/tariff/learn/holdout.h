@@ -7,9 +7,6 @@
 
 namespace tariff {
 
-// Names a policy's holdout, so that samples of one are never counted for another. 0 if it has none.
-uint32_t HoldoutKey(const wire::Policy::Learning& settings);
-
 // Compares the mean quality, weighted by value, inside and outside the holdout. Users are what is drawn, and
 // one may send a tenth of all requests, so the interval comes from the spread among buckets of users. Nothing
 // until each side has outcomes in enough of them.

@@ -77,14 +77,22 @@ void Learner::Window::SetChanges(const std::vector<size_t>& changes) {
 }
 
 void Learner::Adopt(const SnapshotPtr& snapshot) {
-  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) Forget();
+  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) {
+    Forget();
+  } else if (JudgeKey(snapshot_->policy().learning()) != JudgeKey(snapshot->policy().learning())) {
+    ForgetOutcomes();
+  }
   snapshot_ = snapshot;
 }
 
 void Learner::Forget() {
-  outcomes_.assign(2, Window(kMostOutcomes));
+  ForgetOutcomes();
   costs_.assign(2, Window(kMostCosts));
   supplied_ = {};
+}
+
+void Learner::ForgetOutcomes() {
+  outcomes_.assign(2, Window(kMostOutcomes));
   last_ = {};
   round_layout_ = 0;
 }
@@ -95,22 +103,24 @@ void Learner::Add(Time now, wire::Observations observations) {
   rates_.requests += static_cast<double>(observations.requests()) / kRateSeconds;
   rates_.blind += static_cast<double>(observations.blind()) / kRateSeconds;
   rates_.reported += static_cast<double>(observations.reported()) / kRateSeconds;
-  if (observations.gain_sums_size() == catalog.depth_count() &&
+  if (observations.gain_count() > 0 && observations.gain_sums_size() == catalog.depth_count() &&
       std::ranges::all_of(observations.gain_sums(), [](float sum) { return std::isfinite(sum); })) {
-    supplied_.Add(observations.gain_sums(),
-                  static_cast<double>(observations.requests() - observations.blind()));
+    const auto count = static_cast<float>(observations.gain_count());
+    for (float& sum : *observations.mutable_gain_sums()) sum /= count;
+    supplied_.Add(observations.gain_sums(), ~DepthSet{0}, count);
   }
   if (!observations.unknown_name().empty()) {
     unknown_name_ = observations.unknown_name();
     unknown_at_ = now;
   }
+  const uint32_t judge = JudgeKey(snapshot_->policy().learning());
   for (wire::Sample& received : *observations.mutable_samples()) {
     if (!CheckSample(catalog, received).ok()) continue;
     const auto sample = std::make_shared<const wire::Sample>(std::move(received));
     const bool supplied = !sample->supplied_steps().empty();
     sample_bytes_ += (static_cast<double>(Footprint(*sample)) - sample_bytes_) / 100;
     if (!sample->cost_ratios().empty()) costs_[supplied].Add(sample);
-    if (!sample->has_quality()) continue;
+    if (!sample->has_quality() || sample->judge_key() != judge) continue;
     outcomes_[supplied].Add(sample);
     outcome_at_ = now;
     rates_.outcomes += 1 / kRateSeconds;
@@ -120,7 +130,7 @@ void Learner::Add(Time now, wire::Observations observations) {
 
 std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent) {
   const Duration elapsed = now - std::min(now, std::exchange(ticked_at_, now));
-  supplied_.Fade(elapsed);
+  supplied_.Update(now, snapshot_->catalog());
   for (double* rate : {&rates_.requests, &rates_.blind, &rates_.reported, &rates_.outcomes, &rates_.ranked}) {
     *rate *= std::exp(-Seconds(elapsed) / kRateSeconds);
   }

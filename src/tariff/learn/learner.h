@@ -15,7 +15,7 @@ class Learner {
   // With `deferred`, a round runs inside the Tick after the one that starts it, so that a simulation repeats.
   explicit Learner(std::launch launch) : launch_(launch) {}
 
-  // Comes first. A change of the depths drops the samples.
+  // Comes first. A change of the depths drops the samples, and one of the judge the outcomes.
   void Adopt(const SnapshotPtr& snapshot);
   void Add(Time now, wire::Observations observations);
   // Returns a model that has beaten `incumbent`, when a round has found one. It has no number.
@@ -64,6 +64,7 @@ class Learner {
   };
 
   void Forget();
+  void ForgetOutcomes();
   void StartRound(Time now, const wire::Model& incumbent);
   void Describe(Time now, wire::Guidance& guidance) const;
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <map>
 #include <vector>
 
 #include "absl/types/span.h"
@@ -9,17 +11,39 @@ namespace tariff {
 
 // The mean of the estimates of the last half minute or so. A request without an estimate competes with those
 // that have one, so under a policy that states no qualities it borrows their gains, and with them their unit.
+// A few estimates lend only their unit, and those far larger than most are left out. It serves one layout.
 class MeanGains {
  public:
-  // `sums` are by depth, over `count` estimates. A list of another length than the last starts afresh.
-  void Add(absl::Span<const float> sums, double count);
-  void Fade(Duration elapsed);
-  // Empty if no estimate has been seen for some minutes.
-  std::vector<float> Mean() const;
+  // Adds `count` estimates of `gains`, which say something only of the `offered` depths.
+  void Add(absl::Span<const float> gains, DepthSet offered, double count = 1);
+  // Brings Mean up to date. It is cheap to call often.
+  void Update(Time now, const Catalog& catalog);
+  // Empty if no depth has been expected to gain for some minutes. One that too few estimates offer is
+  // guessed, in the others' unit.
+  const std::vector<float>& Mean() const { return mean_; }
 
  private:
-  std::vector<double> sums_;
-  double count_ = 0;
+  struct Sum {
+    double gain = 0;
+    double count = 0;
+  };
+  struct Bin {
+    std::vector<Sum> depths;
+    double count = 0;
+  };
+  struct Known {
+    float gain = 0;
+    Time at = kLongAgo;
+  };
+
+  void Fade(Duration elapsed);
+  std::array<Sum, kMaxDepths> SumWithinFence() const;
+
+  // By the binary exponent of an estimate's largest gain or loss.
+  std::map<int, Bin> bins_;
+  std::array<Known, kMaxDepths> known_;
+  std::vector<float> mean_;
+  Time updated_at_ = kLongAgo;
 };
 
 // Gains in no unit at all: each doubling of the cost adds the same. They may compete only with each other.

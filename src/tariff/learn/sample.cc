@@ -3,9 +3,11 @@
 #include <zlib.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/random.h"
 #include "tariff/learn/terms.h"
 
 namespace tariff {
@@ -31,7 +33,21 @@ float Quantile(std::vector<float>& numbers, float share) {
   return *at;
 }
 
+uint32_t Key(std::string_view name, uint64_t hash) {
+  for (const char letter : name) hash = Random::Mix(hash + static_cast<uint8_t>(letter));
+  return static_cast<uint32_t>(hash) | 1;
+}
+
 }  // namespace
+
+uint32_t JudgeKey(const wire::Policy::Learning& settings) {
+  return settings.judge().empty() ? 0 : Key(settings.judge(), settings.judge_items());
+}
+
+uint32_t HoldoutKey(const wire::Policy::Learning& settings) {
+  if (settings.holdout_share() <= 0) return 0;
+  return Key(settings.holdout_depth(), std::bit_cast<uint64_t>(settings.holdout_share()));
+}
 
 absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample) {
   if (sample.layout() != catalog.layout()) {
@@ -72,6 +88,10 @@ absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::stri
     return absl::InvalidArgumentError("the receipt is damaged");
   }
   sample.DiscardUnknownFields();
+  // Only a host measures these.
+  sample.clear_baseline_quality();
+  sample.clear_cost_ratios();
+  sample.clear_judge_key();
   if (absl::Status sound = CheckSample(catalog, sample); !sound.ok()) return sound;
   return sample;
 }
@@ -84,7 +104,23 @@ Fence::Fence(std::vector<float> outcomes) : median_(Quantile(outcomes, 0.5F)) {
 
 std::optional<float> Fence::Admit(float outcome) const {
   if (std::abs(outcome - median_) > kAbsurd * spread_) return std::nullopt;
-  return std::clamp(outcome, median_ - kFarOut * spread_, median_ + kFarOut * spread_);
+  return DrawIn(outcome);
+}
+
+float Fence::Reach() const { return kFarOut * spread_; }
+
+EstimateFence::EstimateFence(Samples samples, float outcomes_reach) {
+  std::vector<float> sizes;
+  for (const SamplePtr& sample : samples) {
+    if (const float size = Size(*sample); size > 0) sizes.push_back(size);
+  }
+  most_ = std::max(outcomes_reach, kFarOut * Quantile(sizes, kSpreadQuantile));
+}
+
+float EstimateFence::Size(const wire::Sample& sample) {
+  float size = 0;
+  for (const float step : sample.supplied_steps()) size += std::abs(step);
+  return size;
 }
 
 }  // namespace tariff

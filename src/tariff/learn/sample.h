@@ -25,6 +25,11 @@ absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample);
 std::string MakeReceipt(const wire::Sample& sample);
 absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::string& receipt);
 
+// Names a policy's judge, whose unit is its own. 0 if it has none.
+uint32_t JudgeKey(const wire::Policy::Learning& settings);
+// Names a policy's holdout, so that samples of one are never counted for another. 0 if it has none.
+uint32_t HoldoutKey(const wire::Policy::Learning& settings);
+
 // The share of samples to keep. Those whose depth was not the market's are `rare`, and so are kept more
 // often.
 inline float KeptShare(float wanted, bool rare) { return std::min(1.F, rare ? 20 * wanted : wanted); }
@@ -40,10 +45,27 @@ class Fence {
 
   // Nothing for an absurd outcome. One that is merely far out is drawn in.
   std::optional<float> Admit(float outcome) const;
+  float DrawIn(float outcome) const { return std::clamp(outcome, median_ - Reach(), median_ + Reach()); }
+  // The furthest from the median that Admit leaves an outcome.
+  float Reach() const;
 
  private:
   float median_ = 0;
   float spread_ = 0;
+};
+
+// Keeps out of a fit the supplied gains that are far beyond both the others and anything that an outcome
+// could bear out. By their size alone, a few of them would decide it.
+class EstimateFence {
+ public:
+  EstimateFence(Samples samples, float outcomes_reach);
+
+  bool Admits(const wire::Sample& sample) const { return Size(sample) <= most_; }
+
+ private:
+  static float Size(const wire::Sample& sample);
+
+  float most_ = 0;
 };
 
 }  // namespace tariff

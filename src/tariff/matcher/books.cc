@@ -38,8 +38,11 @@ void Books::OnOrder(Time now, Order& order) {
 void Books::KeepToOneUnit(Time now, wire::Work& work) {
   const wire::Study& study = work.study();
   if (study.holdout() || study.has_explored_depth()) return;
-  real_gains_.Fade(now - std::min(now, std::exchange(faded_at_, now)));
-  if (!work.blind() || study.model() != 0) return real_gains_.Add(work.gain(), 1);
+  real_gains_.Update(now, catalog());
+  if (!work.blind() || study.model() != 0) {
+    if (!study.partial()) real_gains_.Add(work.gain(), ~DepthSet{0});
+    return;
+  }
   std::ranges::copy(real_gains_.Mean(), work.mutable_gain()->begin());
 }
 

@@ -46,7 +46,6 @@ class Books {
   std::optional<int> cell_;
   uint64_t layout_ = 0;
   MeanGains real_gains_;
-  Time faded_at_ = kNever;
   DemandRecorder demand_;
   TurnoutMeter turnout_;
   EvenSequence sampling_;

@@ -1,27 +1,49 @@
-"""What release 0.1.0 wrote opens whole. tests/released/record.sh made the files."""
+"""What each release wrote opens whole. tests/released/record.sh made the files."""
 
+import fcntl
 import json
-import random
+import lzma
+import os
 import tarfile
+import tempfile
 import tomllib
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
 from by_hand import ByHand
 from harness import ROOT, wait_for
 
-RELEASED = ROOT / "tests/released/0.1.0"
 RECORDED_IP = "127.177.159.129"
-HISTORY = [entry["change"] for entry in json.loads((RELEASED / "history.json").read_text())["entries"]]
+
+
+class Release:
+    def __init__(self, name):
+        self.folder = ROOT / "tests/released" / name
+        self.history = [entry["change"] for entry in self.json("history.json")["entries"]]
+
+    def json(self, name):
+        return json.loads((self.folder / name).read_text())
+
+    def policy(self, version):
+        [path] = self.folder.glob(f"version-{version}.toml*")
+        with (lzma.open if path.suffix == ".xz" else open)(path, "rb") as file:
+            return tomllib.load(file)
+
+
+@pytest.fixture(params=["0.1.0", "0.2.0"])
+def release(request):
+    return Release(request.param)
 
 
 @pytest.fixture
 def fleet(tmp_path):
-    # As long as the recorded address, so that it can take its place in the member's label.
-    ip = ".".join(["127", *(str(random.SystemRandom().randint(100, 254)) for _ in range(3))])
-    with closing(ByHand(tmp_path, ip)) as started:
-        yield started
+    # A member's folder names its address, so test runs on one machine take turns at it.
+    with open(Path(tempfile.gettempdir()) / f"tariff-{RECORDED_IP}-{os.getuid()}.lock", "w") as turn:
+        fcntl.flock(turn, fcntl.LOCK_EX)
+        with closing(ByHand(tmp_path, RECORDED_IP)) as started:
+            yield started
 
 
 def assert_holds(new, old):
@@ -33,27 +55,28 @@ def assert_holds(new, old):
         assert_holds(new[key], value)
 
 
-def assert_policy(fleet, recorded, *version):
+def assert_policy(fleet, release, recorded, *version):
     shown = tomllib.loads(fleet.tariff("policy", "show", *version))
-    expected = tomllib.loads((RELEASED / f"version-{recorded}.toml").read_text())
+    expected = release.policy(recorded)
     assert_holds(shown, expected)
     assert list(shown["depths"]) == list(expected["depths"])
 
 
-def assert_whole(fleet):
-    assert_policy(fleet, HISTORY[0]["version"])
+def assert_whole(fleet, release):
+    assert_policy(fleet, release, release.history[0]["version"])
     history = {change["version"]: change for change in fleet.history()}
-    for change in HISTORY:
+    for change in release.history:
         assert_holds(history[change["version"]], change)
-        assert_policy(fleet, change["version"], change["version"])
+        assert_policy(fleet, release, change["version"], change["version"])
+    if (release.folder / "models.json").exists():
+        assert_holds(json.loads(fleet.tariff("model", "show", 1, "--json")), release.json("model.json"))
+        kept = json.loads(fleet.tariff("model", "list", "--json"))["models"]
+        assert kept[-len(release.json("models.json")["models"]):] == release.json("models.json")["models"]
 
 
 def assert_serves(fleet):
     """The store was left in the middle of a cut, which must not hold up what follows."""
-    policy = fleet.folder / "moved.toml"
-    policy.write_text(fleet.tariff("policy", "show").replace(RECORDED_IP, fleet.ip))
-    fleet.tariff("policy", "apply", policy)
-    fleet.tariff("budget", 0.8)  # with room for all that the absent region may be spending
+    fleet.tariff("budget", 1)  # with room for all that the absent region may be spending
     matchers = [f"{fleet.ip}:{port}" for port in (7410, 7411)]
     for seat, address in enumerate(matchers):
         place = ["--cell", "local-0", "--seat", seat, "--listen", address]
@@ -65,30 +88,28 @@ def assert_serves(fleet):
     wait_for(lambda: fleet.run("rank", "--features", "200,90,1").returncode == 0, "an answer")
 
 
-def test_a_members_folder_opens_with_its_history(fleet):
-    with tarfile.open(RELEASED / "member.tar.xz") as archive:
+def test_a_members_folder_opens_with_its_history(fleet, release):
+    with tarfile.open(release.folder / "member.tar.xz") as archive:
         archive.extractall(fleet.folder / "store")
-    for label in (fleet.folder / "store").glob("*/label"):
-        label.write_bytes(label.read_bytes().replace(RECORDED_IP.encode(), fleet.ip.encode()))
     fleet.start_store()
     fleet.start_coordinator()
-    assert_whole(fleet)
-    assert len(fleet.history()) == len(HISTORY)
-    fleet.tariff("policy", "rollback", HISTORY[2]["version"], "--exact")
-    assert_policy(fleet, HISTORY[2]["version"])
+    assert_whole(fleet, release)
+    assert len(fleet.history()) == len(release.history)
+    fleet.tariff("policy", "rollback", release.history[2]["version"], "--exact")
+    assert_policy(fleet, release, release.history[2]["version"])
     assert_serves(fleet)
 
 
-def test_a_backup_restores_with_its_history(fleet):
+def test_a_backup_restores_with_its_history(fleet, release):
     fleet.start_store()
     fleet.await_log("store", "every disk is empty")
-    fleet.tariff("store", "restore", RELEASED / "backup.db")
+    fleet.tariff("store", "restore", release.folder / "backup.db")
     fleet.start_coordinator()
-    assert_whole(fleet)
+    assert_whole(fleet, release)
     assert_serves(fleet)
 
 
-def test_a_policy_file_means_what_it_meant(fleet):
+def test_a_policy_file_means_what_it_meant(fleet, release):
     fleet.start_store("--new")
-    fleet.start_coordinator("--policy", RELEASED / "policy.toml")
-    assert_policy(fleet, 1)
+    fleet.start_coordinator("--policy", release.folder / "policy.toml")
+    assert_policy(fleet, release, 1)

@@ -83,15 +83,28 @@ class LedgerFileTest : public testing::Test {
   Transcript read_;
 };
 
+struct Totals : Transcript {
+  void OnGrant(const Grant& grant) override {
+    Transcript::OnGrant(grant);
+    (grant.optional ? optional : baseline) += grant.duration;
+  }
+  Duration baseline{};
+  Duration optional{};
+};
+
+// The figures are those that the release's own reader finds.
+TEST(ReleasedLedger, OfTheSecondReleaseOpensWhole) {
+  Totals read;
+  ASSERT_TRUE(LedgerReader(TARIFF_SOURCE_DIR "/tests/released/0.2.0/ledger").ReadNew(read).ok());
+  EXPECT_EQ(read.ids.size(), 369);
+  EXPECT_EQ(std::reduce(read.ids.begin(), read.ids.end()), 246'143);
+  EXPECT_EQ(read.baseline, Duration(726'275));
+  EXPECT_EQ(read.optional, Duration(1'558'646));
+  EXPECT_EQ(read.cuts, 26);
+}
+
 TEST(ReleasedLedger, OpensWhole) {
-  struct Totals : Transcript {
-    void OnGrant(const Grant& grant) override {
-      Transcript::OnGrant(grant);
-      (grant.optional ? optional : baseline) += grant.duration;
-    }
-    Duration baseline{};
-    Duration optional{};
-  } read;
+  Totals read;
   ASSERT_TRUE(LedgerReader(TARIFF_SOURCE_DIR "/tests/released/0.1.0/ledger").ReadNew(read).ok());
   EXPECT_EQ(read.ids.size(), 95);
   EXPECT_EQ(std::reduce(read.ids.begin(), read.ids.end()), 200'336);

@@ -27,9 +27,23 @@ tariff budget 0.3 --region local
 for round in 1 2 3 4; do
   seq 40 | xargs -P 40 -I N tariff rank --id "${round}0N" --value N --features 200,90,3 >/dev/null 2>&1 || true
 done
+# Outcomes that the policy's qualities do not foresee, until a model is stored.
+until tariff model list | grep -q 'gain without'; do
+  seq 100 | xargs -P 4 -I N tariff rank --id N --user N --features N,90,1 --fields '{"receipt":true}' --json >answers || true
+  outcomes=$(sed -nE 's/.*"depth":"base".*("receipt":"[^"]*").*/{\1,"quality":1}/p; t; s/.*("receipt":"[^"]*").*/{\1,"quality":9}/p' answers)
+  tariff rank --fields "{\"report\":{\"outcomes\":[$(paste -sd, <<<"$outcomes")]}}" >/dev/null 2>&1 || true
+done
+tariff model freeze
 tariff price set 0.01 --region local
 tariff drain far
 tariff budget 0.75 --region local
+# So many cells that the versions from here on are stored packed.
+tariff policy show >wide.toml
+for cell in $(seq 1000 2299); do
+  printf '[cells.far-%059d]\nregion = "far"\nmatchers = ["%s:1%s", "%s:2%s"]\nhosts = { fast = { first = %s, count = 1 } }\n' \
+    "$cell" $ip "$cell" $ip "$cell" "$cell"
+done >>wide.toml
+tariff policy apply wide.toml --exact
 sleep 3
 # The store is left in the middle of this cut.
 tariff budget 0.1 --as ann -m "power cap, zone été"
@@ -42,5 +56,8 @@ tariff policy history --json >"$out/history.json"
 grep -oP '"version":"?\K[0-9]+' "$out/history.json" | while read -r version; do
   tariff policy show "$version" >"$out/version-$version.toml"
 done
+find "$out" -name 'version-*.toml' -size +100k -exec xz {} +
+tariff model list --json >"$out/models.json"
+tariff model show --json >"$out/model.json"
 tar -C kept --sparse --owner=0 --group=0 -cJf "$out/member.tar.xz" .
 cp -r ledger0 "$out/ledger"

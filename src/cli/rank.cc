@@ -71,7 +71,7 @@ absl::Status Rank(const Flags& flags, bool explain, const Printer& print) {
   const absl::StatusOr<v1::RankResponse> response = Send(flags, *std::move(request));
   if (!response.ok()) return response.status();
   print(*response, response->has_answer() ? FormatAnswer(response->answer()) : "");
-  if (response->has_answer()) return absl::OkStatus();
+  if (response->has_answer() || response->has_reported()) return absl::OkStatus();
   if (!response->has_refusal()) {
     // Only the fleet knows whether its ranker wants features, and it does not know this command's flags.
     const bool lacks_features = flags.features.empty() && absl::StrContains(response->error(), "features");

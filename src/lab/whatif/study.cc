@@ -1,6 +1,7 @@
 #include "lab/whatif/study.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
@@ -116,25 +117,55 @@ absl::StatusOr<std::vector<Purchase>> PurchasesFor(const Scenario& today,
 }
 
 // A new host brings its share of the budgets with it, and the price says what that lane time is worth.
-// Returns the world in which some were bought.
-Case Appraise(const Case& today, int hardware, Purchase& purchase) {
+Purchase InRegion(const Case& today, int hardware, int region, Purchase purchase) {
   const Scenario& scenario = today.scenario;
-  const int lanes = scenario.classes[hardware].lanes;
-  int best = 0;
-  for (int region = 0; region < scenario.region_count(); ++region) {
-    const double share =
-        std::min({scenario.host_budget, scenario.regions[region].budget, scenario.fleet_budget});
-    const double worth = today.prices[region][hardware] * 1000 * lanes * share;
-    if (worth <= purchase.worth_by_price) continue;
-    best = region;
-    purchase.worth_by_price = worth;
+  const double share =
+      std::min({scenario.host_budget, scenario.regions[region].budget, scenario.fleet_budget});
+  purchase.region = scenario.regions[region].name;
+  purchase.price = today.prices[region][hardware];
+  purchase.worth_by_price = purchase.price * 1000 * scenario.classes[hardware].lanes * share;
+  return purchase;
+}
+
+struct Place {
+  int hardware = 0;
+  // None for the region where the class's price is highest.
+  std::optional<int> region;
+};
+
+// A class has no price in a region that lacks it, so only a trial tells what it is worth there.
+std::vector<Place> PlacesToTry(const Scenario& today) {
+  std::vector<Place> places;
+  for (int hardware = 0; hardware < today.class_count(); ++hardware) {
+    int lacking = 0;
+    for (int region = 0; region < today.region_count(); ++region) {
+      if (today.regions[region].hosts[hardware] > 0) continue;
+      places.push_back({hardware, region});
+      ++lacking;
+    }
+    if (lacking < today.region_count()) places.push_back({hardware});
   }
-  purchase.region = scenario.regions[best].name;
-  purchase.price = today.prices[best][hardware];
+  return places;
+}
+
+Purchase Appraise(const Subject& subject, const Case& today, const Place& place, const Purchase& blank,
+                  sim::Progress& progress) {
+  const Scenario& scenario = today.scenario;
+  std::vector<int> regions(scenario.region_count());
+  std::iota(regions.begin(), regions.end(), 0);
+  const int region = place.region.value_or(std::ranges::max(regions, {}, [&](int each) {
+    return std::pair(InRegion(today, place.hardware, each, blank).worth_by_price,
+                     scenario.regions[each].hosts[place.hardware] > 0);
+  }));
+  const int hosts = std::max(1, static_cast<int>(kTrialShare * static_cast<double>(scenario.Lanes(region)) /
+                                                 scenario.classes[place.hardware].lanes));
   Case bought{"", scenario};
-  bought.scenario.regions[best].hosts[hardware] +=
-      std::max(1, static_cast<int>(kTrialShare * static_cast<double>(scenario.Lanes(best)) / lanes));
-  return bought;
+  bought.scenario.regions[region].hosts[place.hardware] += hosts;
+  Try(subject, bought, progress);
+  Purchase purchase = InRegion(today, place.hardware, region, blank);
+  purchase.worth_by_trial = (bought.outcome.worth - today.outcome.worth) * today.outcome.requests /
+                            Seconds(scenario.duration - scenario.warmup) / hosts;
+  return purchase;
 }
 
 }  // namespace
@@ -147,20 +178,19 @@ absl::StatusOr<Study> Conduct(const Subject& subject, Questions questions, int t
   if (!cases.ok()) return cases.status();
   Study study{subject.assumptions, *std::move(cases), *std::move(purchases)};
 
-  sim::Progress progress(scenario.duration * (std::ssize(study.cases) + scenario.class_count()), quiet);
+  const std::vector<Place> places = PlacesToTry(scenario);
+  sim::Progress progress(scenario.duration * (std::ssize(study.cases) + std::ssize(places)), quiet);
   sim::InParallel(study.cases.size(), threads,
                   [&](size_t index) { Try(subject, study.cases[index], progress); });
-  const Case& today = study.cases.front();
-  sim::InParallel(study.purchases.size(), threads, [&](size_t hardware) {
-    Purchase& purchase = study.purchases[hardware];
-    Case bought = Appraise(today, static_cast<int>(hardware), purchase);
-    Try(subject, bought, progress);
-    const auto hosts =
-        static_cast<double>(bought.scenario.Lanes(std::nullopt) - scenario.Lanes(std::nullopt)) /
-        scenario.classes[hardware].lanes;
-    purchase.worth_by_trial = (bought.outcome.worth - today.outcome.worth) * today.outcome.requests /
-                              Seconds(scenario.duration - scenario.warmup) / hosts;
+  std::vector<Purchase> tried(places.size());
+  sim::InParallel(places.size(), threads, [&](size_t index) {
+    const Place& place = places[index];
+    tried[index] = Appraise(subject, study.cases.front(), place, study.purchases[place.hardware], progress);
   });
+  for (size_t index = 0; index < places.size(); ++index) {
+    Purchase& best = study.purchases[places[index].hardware];
+    if (best.region.empty() || tried[index].worth_by_trial > best.worth_by_trial) best = tried[index];
+  }
   std::ranges::stable_sort(study.purchases, std::greater(), &Purchase::WorthPerCost);
   return study;
 }

@@ -36,14 +36,14 @@ struct Case {
 // One more host of a class. Worth is for a second.
 struct Purchase {
   std::string hardware;
-  std::string region;  // where its price is highest
+  std::string region;  // where it is worth most
   double price = 0;
   double worth_by_price = 0;
   // From a run with more of them in that region.
   double worth_by_trial = 0;
   double cost = 1;
 
-  // A class that the fleet lacks has no price, and its trial stands in.
+  // A class has no price where it is lacking, and its trial stands in.
   double WorthPerCost() const { return (price > 0 ? worth_by_price : worth_by_trial) / cost; }
 };
 

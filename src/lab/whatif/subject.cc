@@ -17,6 +17,8 @@ constexpr Duration kWarmup = std::chrono::seconds(10);
 constexpr Duration kLeastMeasured = std::chrono::seconds(10);
 constexpr double kRatePerHost = 50;
 constexpr double kRoundTripMs = 60;
+// Chance leaves no gap of this many mean gaps between requests.
+constexpr size_t kStrayGaps = 20;
 
 void Shrink(Subject& subject) {
   Scenario& scenario = subject.scenario;
@@ -34,18 +36,42 @@ void Shrink(Subject& subject) {
       fmt::format("{:.3g}% of the hosts and of the requests were simulated.", 100 * subject.sample));
 }
 
+void KeepOnly(RequestLog& log, std::span<const Request> kept) {
+  const Duration start = kept.front().due;
+  log.requests = std::vector(kept.begin(), kept.end());
+  for (Request& request : log.requests) request.due -= start;
+}
+
+// A few rows long before or after the rest would stretch the log, and so lower its rate.
+void DropStrays(RequestLog& log) {
+  const std::span<const Request> all = log.requests;
+  const size_t few = std::max<size_t>(1, all.size() / 100);
+  if (all.size() < kStrayGaps) return;
+  const Duration most = all[all.size() - 1 - few].due - all[few].due;
+  if (most == Duration::zero()) return;
+  const Duration far = std::max(most / 20, most * int64_t{kStrayGaps} / std::ssize(all));
+  size_t first = 0;
+  size_t end = all.size();
+  for (size_t rows = 1; rows <= few; ++rows) {
+    if (all[rows].due - all[rows - 1].due > far) first = rows;
+    if (all[all.size() - rows].due - all[all.size() - rows - 1].due > far) end = all.size() - rows;
+  }
+  if (end - first == all.size()) return;
+  log.assumptions.push_back(
+      fmt::format("Rows far in time from the rest were left out: {}.", all.size() - (end - first)));
+  KeepOnly(log, all.subspan(first, end - first));
+}
+
 void KeepBusiest(RequestLog& log, Duration length) {
-  std::vector<Request>& requests = log.requests;
+  const std::vector<Request>& requests = log.requests;
   std::span<const Request> busiest;
   for (auto first = requests.begin(), last = first; first != requests.end(); ++first) {
     while (last != requests.end() && last->due - first->due < length) ++last;
     if (last - first > std::ssize(busiest)) busiest = {first, last};
   }
-  const Duration start = busiest.front().due;
   log.assumptions.push_back(fmt::format("The log's busiest {:g} s were replayed, from second {:.0f}.",
-                                        Seconds(length), Seconds(start)));
-  requests = std::vector(busiest.begin(), busiest.end());
-  for (Request& request : requests) request.due -= start;
+                                        Seconds(length), Seconds(busiest.front().due)));
+  KeepOnly(log, busiest);
 }
 
 absl::StatusOr<Scenario> FleetFor(RequestLog& log, const std::vector<double>& rates) {
@@ -128,8 +154,13 @@ Subject FromScenario(Scenario scenario, Duration longest) {
 absl::StatusOr<Subject> FromLog(RequestLog log, std::optional<Scenario> fleet, Duration longest) {
   const Duration warmup = std::min(kWarmup, longest / 2);
   Subject subject;
+  DropStrays(log);
   subject.period = std::min(log.Span(), longest - warmup);
-  if (subject.period < log.Span()) KeepBusiest(log, subject.period);
+  if (subject.period < log.Span()) {
+    KeepBusiest(log, subject.period);
+    // That stretch may end early, with the log or at a gap in it.
+    if (log.requests.back().due > Duration::zero()) subject.period = std::min(subject.period, log.Span());
+  }
   std::vector<double> rates(log.origins.size());
   for (const Request& request : log.requests) rates[request.origin] += 1 / Seconds(subject.period);
 

@@ -43,5 +43,5 @@ int main(int argc, char** argv) {
 
   // Last, because subcommands inherit a footer.
   app.footer(tariff::kExitCodes);
-  return tariff::ParseOrExitCode(app, argc, argv).value_or(0);
+  return tariff::ExitCodeAfterOutput(app, tariff::ParseOrExitCode(app, argc, argv).value_or(0));
 }

@@ -12,10 +12,10 @@
 namespace tariff::cli {
 namespace {
 
-// Runs until it is interrupted, because an outage is when it is wanted most.
-[[noreturn]] void Watch(const Operator& fleet, const Printer& print) {
+// Runs until it is interrupted or cannot print, because an outage is when it is wanted most.
+void Watch(const Operator& fleet, const Printer& print) {
   const std::string separator = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n";
-  while (true) {
+  while (std::cout) {
     const absl::StatusOr<wire::FleetStatus> status = fleet.Status();
     if (status.ok()) {
       print(*status, separator + FormatStatus(*status));
@@ -40,7 +40,10 @@ void AddStatus(CLI::App& app) {
     const absl::StatusOr<Operator> fleet = connect();
     if (!fleet.ok()) return fleet.status();
     const absl::StatusOr<wire::FleetStatus> status = fleet->Status();
-    if (watch->count() > 0 && !absl::IsPermissionDenied(status.status())) Watch(*fleet, print);
+    if (watch->count() > 0 && !absl::IsPermissionDenied(status.status())) {
+      Watch(*fleet, print);
+      return absl::OkStatus();
+    }
     if (status.ok()) print(*status, FormatStatus(*status));
     return status.status();
   });

@@ -1,6 +1,7 @@
 #include "tariff/node/exit_code.h"
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <filesystem>
 #include <iostream>
 
@@ -22,6 +23,8 @@ void ListChoices(const CLI::App& app) {
   for (const CLI::App* choice : command->get_subcommands(nullptr)) std::cerr << ' ' << choice->get_name();
   std::cerr << '\n';
 }
+
+std::string ProgramName(const CLI::App& app) { return std::filesystem::path(app.get_name()).filename(); }
 
 }  // namespace
 
@@ -48,6 +51,12 @@ int ExitCode(const absl::Status& failure) {
   }
 }
 
+int ExitCodeAfterOutput(const CLI::App& app, int code) {
+  if (std::cout.flush() && std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return code;
+  std::cerr << ProgramName(app) << ": cannot write to standard output\n";
+  return code == 0 ? 1 : code;
+}
+
 std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
   try {
     app.parse(argc, argv);
@@ -66,10 +75,11 @@ std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
 }
 
 int ParseAndRun(CLI::App& app, int argc, char** argv, const std::function<absl::Status()>& run) {
-  if (const std::optional<int> code = ParseOrExitCode(app, argc, argv)) return *code;
+  if (const std::optional<int> code = ParseOrExitCode(app, argc, argv))
+    return ExitCodeAfterOutput(app, *code);
   const absl::Status status = run();
   if (status.ok()) return 0;
-  std::cerr << std::filesystem::path(app.get_name()).filename().string() << ": " << status.message() << '\n';
+  std::cerr << ProgramName(app) << ": " << status.message() << '\n';
   return ExitCode(status);
 }
 

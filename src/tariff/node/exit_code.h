@@ -22,6 +22,9 @@ inline constexpr const char* kExitCodes = R"(Exit codes:
 
 int ExitCode(const absl::Status& failure);
 
+// `code`, unless that is 0 and some of the standard output could not be written. It then says so.
+int ExitCodeAfterOutput(const CLI::App& app, int code);
+
 // Parses the command line and runs its callbacks. Returns the exit code if that ends the program, as help
 // and errors do.
 std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv);

@@ -8,7 +8,7 @@ groups:
       - alert: TariffRefusing
         expr: >-
           max by (region) (tariff_region_refusals_per_second)
-          > 0.01 * max by (region) (tariff_region_answers_per_second)
+          > 0.01 * max by (region) (tariff_region_answers_per_second + tariff_region_refusals_per_second)
         for: 2m
         labels: {severity: page}
         annotations:
@@ -95,7 +95,7 @@ groups:
       - alert: TariffValueModelFailing
         expr: >-
           max by (region) (tariff_region_fallbacks_per_second)
-          > 0.05 * max by (region) (tariff_region_answers_per_second)
+          > 0.05 * max by (region) (tariff_region_answers_per_second + tariff_region_refusals_per_second)
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -132,9 +132,9 @@ groups:
           summary: "A {{ $labels.of }} certificate, or its authority's, ends in {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#tariffcertificateexpiring
       - alert: TariffDuplicateIdentity
-        expr: tariff_duplicate_identity == 1
+        expr: tariff_duplicate_identity == 1 or tariff_duplicate_hosts == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Another node runs under the name of {{ $labels.instance }}."
+          summary: "Two nodes run under one name: that of {{ $labels.instance }}, or of a host that it feeds."
           runbook: docs/runbook.md#tariffduplicateidentity

@@ -51,6 +51,7 @@ tests:
       - {series: 'tariff_region_answers_per_second{region="east"}', values: 0x90}
       - {series: 'tariff_region_refusals_per_second{region="east"}', values: 50x90}
       - {series: 'tariff_region_answers_per_second{region="west"}', values: 1000x90}
+      - {series: 'tariff_region_refusals_per_second{region="west"}', values: 0x90}
       - {series: 'tariff_region_fallbacks_per_second{region="west"}', values: 60x90}
       - {series: 'tariff_region_spend_lanes{region="east"}', values: 106x90}
       - {series: 'tariff_region_budget_lanes{region="east"}', values: 100x90}
@@ -82,6 +83,33 @@ tests:
           - {labels: '{alertname="TariffEstimatesOff"}', value: 1}
           - {labels: '{alertname="TariffBudgetStranded", region="east"}', value: 1}
           - {labels: '{alertname="TariffPinned"}', value: 1}
+
+  - name: shares are of all requests, answered or not
+    interval: 1m
+    input_series:
+      - {series: tariff_planner_elected, values: 1x20}
+      - {series: 'tariff_region_answers_per_second{region="east"}', values: 100x20}
+      - {series: 'tariff_region_refusals_per_second{region="east"}', values: 900x20}
+      - {series: 'tariff_region_fallbacks_per_second{region="east"}', values: 10x20}
+      - {series: 'tariff_region_answers_per_second{region="west"}', values: 9901x20}
+      - {series: 'tariff_region_refusals_per_second{region="west"}', values: 100x20}
+    promql_expr_test:
+      - expr: count by (alertname, region) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TariffRefusing", region="east"}', value: 1}
+
+  - name: two hosts of one name are noticed though no host is scraped
+    interval: 1m
+    input_series:
+      - {series: tariff_planner_elected, values: 1x20}
+      - {series: 'tariff_duplicate_identity{instance="matcher"}', values: 0x20}
+      - {series: 'tariff_duplicate_hosts{instance="matcher"}', values: 1x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TariffDuplicateIdentity"}', value: 1}
 
   - name: the loss of every coordinator is noticed
     interval: 1m

@@ -47,6 +47,7 @@ std::optional<std::string> Roll::NamesakeOf(Time now, const Process& process) {
     const Time both_until = std::min(process.last_heard, other->last_heard);
     if (other.get() != &process && now < both_until + kRecent &&
         both_until > std::max(process.first_heard, other->first_heard) + kOverlap) {
+      if (process.expires_at) hosts_clashed_at_ = now;
       return other->address;
     }
   }
@@ -62,6 +63,9 @@ void Roll::OnNamesake(Time now, const std::string& address) {
 void Roll::Collect(Time now, MetricSink& sink) const {
   sink.Gauge("tariff_duplicate_identity", "1 if another node has run under this one's name within a minute.",
              now < told_at_ + kRemembered ? 1 : 0);
+  sink.Gauge("tariff_duplicate_hosts",
+             "1 if two hosts have linked to this node under one name within a minute.",
+             now < hosts_clashed_at_ + kRemembered ? 1 : 0);
   std::optional<int64_t> first_end;
   for (const auto& [name, processes] : by_name_) {
     for (const auto& process : processes) {

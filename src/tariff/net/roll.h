@@ -44,6 +44,7 @@ class Roll {
   absl::flat_hash_map<std::string, std::vector<std::shared_ptr<Process>>> by_name_;
   Time tidied_at_ = kLongAgo;
   Time told_at_ = kLongAgo;
+  Time hosts_clashed_at_ = kLongAgo;
 };
 
 }  // namespace tariff

@@ -7,6 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/shortfall.h"
 #include "tariff/admin/text.h"
@@ -78,20 +79,31 @@ absl::Status DryRun(const wire::ChangeRequest& request, const Snapshot& current,
   return absl::OkStatus();
 }
 
-// It asks nothing and fails nothing, since the cut may be an emergency.
-void WarnOfRefusals(const wire::ChangeRequest& request, const Snapshot& current) {
+// A cut only draws a warning, since it may be an emergency.
+absl::Status ForeseeRefusals(const wire::ChangeRequest& request, const Snapshot& current,
+                             const std::vector<std::string>& absent) {
   const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
-  if (!proposal.ok() || !proposal->policy) return;
-  for (const Shortfall& shortfall : Shortfalls(current.state(), *proposal->policy))
+  if (!proposal.ok() || !proposal->policy) return absl::OkStatus();
+  if (absl::Status left = CheckHostIsLeft(current.policy(), *proposal->policy, absent); !left.ok())
+    return left;
+  for (const Shortfall& shortfall : Shortfalls(current.state(), *proposal->policy, absent))
     std::cerr << "tariff: warning: " << FormatShortfall(shortfall);
+  return absl::OkStatus();
 }
 
 absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const ChangeFlags& flags,
                     const Printer& print) {
-  const absl::StatusOr<wire::State> current = fleet.Read();
+  std::vector<std::string> absent;
+  const absl::StatusOr<wire::State> current = fleet.Read(&absent);
   if (!current.ok()) return current.status();
   absl::StatusOr<wire::ChangeRequest> request = make(fleet, *current);
   if (!request.ok()) return request.status();
+  if (request->has_apply()) {
+    for (const wire::Policy* policy : {&current->policy(), &request->apply().policy()}) {
+      if (absl::Status known = CheckSettingsKnown(*policy); !known.ok()) return known;
+    }
+    request->mutable_apply()->set_knows_settings(true);
+  }
   request->set_sent_after(current->version());
   if (flags.if_version)
     request->set_if_version(
@@ -99,7 +111,9 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
   if (!flags.reason.empty())
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
-  if (snapshot.ok()) WarnOfRefusals(*request, **snapshot);
+  if (snapshot.ok()) {
+    if (absl::Status served = ForeseeRefusals(*request, **snapshot, absent); !served.ok()) return served;
+  }
   if (flags.dry_run) return snapshot.ok() ? DryRun(*request, **snapshot, print) : snapshot.status();
 
   const absl::StatusOr<wire::ChangeResult> result = fleet.Change(*request);

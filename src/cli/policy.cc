@@ -7,6 +7,7 @@
 #include "cli/commands.h"
 #include "cli/operating.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/file/policy_file.h"
@@ -67,10 +68,12 @@ absl::StatusOr<wire::ChangeHistory::Entry> Fetch(const Connector& connect, std::
   const absl::StatusOr<wire::State> current = fleet->Read();
   if (!current.ok()) return current.status();
   if (absl::Status stored = CheckStored(version, *current); !stored.ok()) return stored;
-  if (version) return fleet->PolicyAt(Version{*version});
-  wire::ChangeHistory::Entry entry;
-  *entry.mutable_change() = WithoutReceipts(current->change());
-  *entry.mutable_policy() = current->policy();
+  wire::ChangeHistory::Entry newest;
+  *newest.mutable_change() = WithoutReceipts(current->change());
+  *newest.mutable_policy() = current->policy();
+  absl::StatusOr<wire::ChangeHistory::Entry> entry = version ? fleet->PolicyAt(Version{*version}) : newest;
+  if (!entry.ok()) return entry;
+  if (absl::Status known = CheckSettingsKnown(entry->policy()); !known.ok()) return known;
   return entry;
 }
 

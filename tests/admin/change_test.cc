@@ -7,6 +7,7 @@
 
 #include "policy/sample_policy.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/releases.h"
 #include "tariff/policy/named.h"
 
 namespace tariff {
@@ -27,6 +28,7 @@ wire::ChangeRequest Apply(const wire::Policy& policy, bool exact = false) {
   wire::ChangeRequest request;
   *request.mutable_apply()->mutable_policy() = policy;
   request.mutable_apply()->set_exact(exact);
+  request.mutable_apply()->set_knows_settings(true);
   return request;
 }
 
@@ -265,6 +267,76 @@ TEST_F(ChangeTest, ADrainOfAnUnknownNameShowsNamesThatWouldDo) {
     EXPECT_THAT(std::string(Submit(edit + " { names: 'west/old' }").status().message()),
                 HasSubstr("such as west, west-0 or west/"));
   }
+}
+
+TEST_F(ChangeTest, AnOldCommandDropsNoSettingThatItMayNotKnow) {
+  const auto from_old_command = [](const wire::Policy& wanted) {
+    wire::ChangeRequest request = Apply(wanted);
+    request.mutable_apply()->clear_knows_settings();
+    return request;
+  };
+  wire::Policy plain = policy();
+  plain.set_deadline_ms(170);
+  ASSERT_TRUE(Submit("budget { lanes: 9 }").ok());
+  EXPECT_TRUE(Submit(from_old_command(plain)).ok()) << "the lanes are kept";
+
+  wire::Policy later = plain;
+  (*later.mutable_shares())["caller/batch"] = 0.2;
+  later.mutable_learning()->set_off(true);
+  ASSERT_TRUE(Submit(Apply(later)).ok());
+  EXPECT_EQ(Submit(from_old_command(plain)).status().code(), StatusCode::kFailedPrecondition);
+  EXPECT_EQ(policy().shares_size(), 1);
+
+  later.clear_learning();
+  EXPECT_TRUE(Submit(from_old_command(later)).ok()) << "it knows of shares";
+  EXPECT_TRUE(Submit(Apply(plain)).ok());
+}
+
+TEST(Releases, ASettingOfALaterOneIsNoticedAtAnyDepth) {
+  wire::Policy policy = SamplePolicy();
+  EXPECT_TRUE(CheckSettingsKnown(policy).ok());
+  wire::Policy::Pool::GetReflection()
+      ->MutableUnknownFields(policy.mutable_cells(1)->mutable_pools(0))
+      ->AddVarint(999, 1);
+  EXPECT_EQ(CheckSettingsKnown(policy).code(), StatusCode::kFailedPrecondition);
+}
+
+TEST_F(ChangeTest, AnotherOrderOfScorersOrDepthsIsADifference) {
+  wire::Policy sorted = policy();
+  sorted.mutable_scorers()->SwapElements(0, 1);
+  ASSERT_NE(Catalog(sorted).layout(), Catalog(policy()).layout());
+  EXPECT_THAT(Diff(policy(), sorted),
+              ElementsAre(testing::Property(&wire::Difference::path, "the order of scorers")));
+  sorted = policy();
+  sorted.mutable_depths()->SwapElements(1, 2);
+  EXPECT_THAT(Diff(policy(), sorted),
+              ElementsAre(testing::Property(&wire::Difference::path, "the order of depths")));
+}
+
+TEST_F(ChangeTest, AnApplyThatCutsABudgetInLanesDoesNotSayThatItKeepsIt) {
+  const wire::Policy file = policy();
+  ASSERT_TRUE(Submit("budget { region: 'east' lanes: 8 }").ok());
+  EXPECT_THAT(Submit(Apply(file))->kept(), ElementsAre(HasSubstr("CUTS its budget from 8 to 5 lanes")));
+}
+
+TEST(Drains, AnUnknownNameIsRejectedInAPolicyWithoutCells) {
+  wire::Policy policy = SamplePolicy();
+  policy.clear_cells();
+  for (const char* text : {"drain { names: 'typo' }", "undrain { names: 'typo' }"})
+    EXPECT_THAT(Edit(Request(text), policy).status().ToString(),
+                HasSubstr("there is no region, cell or host"));
+}
+
+TEST(Drains, HostsThatAreNotRunningAreNotLeftToServe) {
+  const wire::Policy before = SamplePolicy();
+  wire::Policy after = before;
+  after.add_drained("west");
+  after.add_drained("east/old/0");
+  std::vector<std::string> absent;
+  for (uint32_t number = 2; number < 10; ++number) absent.push_back(HostName("east", "old", number));
+  EXPECT_TRUE(CheckHostIsLeft(before, after, absent).ok());
+  absent.emplace_back("east/old/1");
+  EXPECT_EQ(CheckHostIsLeft(before, after, absent).code(), StatusCode::kInvalidArgument);
 }
 
 }  // namespace

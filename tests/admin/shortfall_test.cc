@@ -75,5 +75,14 @@ TEST_F(ShortfallTest, CountsNothingOnALostRegion) {
   EXPECT_THAT(Warnings(), testing::HasSubstr("about 500 baselines"));
 }
 
+TEST_F(ShortfallTest, CountsOnlyTheHostsThatRun) {
+  // Five of east's ten run, and the plan's yield is a mean over all ten.
+  std::vector<std::string> absent;
+  for (uint32_t number = 5; number < 10; ++number) absent.push_back(HostName("east", "old", number));
+  state_.mutable_plan()->mutable_regions(1)->set_baseline_yields(0, 50);
+  policy_.add_drained("west");
+  EXPECT_NEAR(Shortfalls(state_, policy_, absent).at(0).room, 450, 1);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -206,7 +206,7 @@ TEST_F(StatusTest, DoesNotClaimThatASilentRegionSpendsNothing) {
   state_.mutable_plan()->mutable_regions(kEast)->set_stranded(0.04);
   const std::string text = FormatStatus(Make());
   EXPECT_THAT(text, testing::ContainsRegex("Stranded +0.04 lanes, which silent hosts in east"));
-  EXPECT_THAT(text, testing::ContainsRegex("0/10 +[?] +5.00 +[?] "));
+  EXPECT_THAT(text, testing::ContainsRegex("[?]/10 +[?] +5.00 +[?] "));
 }
 
 TEST_F(StatusTest, ASilentRegionsFiguresAreAbsentFromMetrics) {
@@ -378,6 +378,46 @@ TEST_F(StatusTest, CountsMoreLaggardsThanItNames) {
 TEST_F(StatusTest, TextFromTheFleetCannotDriveTheTerminal) {
   state_.mutable_change()->set_author("eve\033[2J");
   EXPECT_THAT(FormatStatus(Make()), HasSubstr("eve?[2J"));
+}
+
+TEST_F(StatusTest, ARemovalIsInForceOnlyOnceTheCellHasConfirmedIt) {
+  wire::Policy policy = state_.policy();
+  policy.mutable_cells()->DeleteSubrange(1, 1);
+  state_.set_version(kChange - 1);
+  state_ = WithPolicy(state_, policy);
+  EXPECT_THAT(Lacking(), HasSubstr("west-1 has not confirmed its removal"));
+  cells_[{"west-1", 0}].set_settled_version(kChange);
+  EXPECT_EQ(Lacking(), "");
+}
+
+TEST_F(StatusTest, AFleetThatNeverHadAsManyGatewaysAsItsPolicyLacksNone) {
+  state_.mutable_policy()->mutable_regions(kEast)->set_gateways(2);
+  gateways_.emplace_back().set_region("east");
+  gateways_[0].set_name("east/gateway/1");
+  gateways_[0].set_version(kChange);
+  wire::GatewayCount& count = *state_.add_gateway_counts();
+  count.set_region("east");
+  count.set_gateways(1);
+  EXPECT_EQ(Make().laggard_count(), 0);
+  count.set_gateways(2);
+  EXPECT_EQ(Make().laggard_count(), 1);
+  state_.mutable_policy()->mutable_regions(kEast)->set_gateways(1);
+  EXPECT_EQ(Make().laggard_count(), 0);
+}
+
+TEST_F(StatusTest, WhatWasSpentBeforeACutIsNotShownAsOverspend) {
+  EastPool(0).set_spend(8);
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("160%"));
+  change_age_ = 1s;
+  EXPECT_THAT(FormatStatus(Make()), testing::Not(HasSubstr("160%")));
+}
+
+TEST_F(StatusTest, ARegionIsDrainedByWhateverNames) {
+  for (uint32_t number = 0; number < 10; ++number) {
+    EXPECT_NE(EastLimit(0), Status::DRAINED);
+    state_.mutable_policy()->add_drained(HostName("east", "old", number));
+  }
+  EXPECT_EQ(EastLimit(0), Status::DRAINED);
 }
 
 }  // namespace

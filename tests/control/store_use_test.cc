@@ -201,6 +201,17 @@ TEST_F(LoneCoordinator, FillsAWipedStoreFromAColleagueAndSaysSoInTheHistory) {
   EXPECT_EQ(refill.change().summary(), "refilled from the coordinator's version 40; the store had none");
 }
 
+TEST_F(LoneCoordinator, RefillsOverAFirstPolicyThatARestartedColleagueWroteAlone) {
+  coordinator_->Start(now_);
+  wire::State planned = At(40)->state();
+  planned.mutable_plan()->set_planner("only");
+  FinishRead(Snapshot::Make(planned).value());
+  RunWith(At(1, kOtherFleet), FromSeconds(1));
+  ASSERT_FALSE(writes_.empty());
+  EXPECT_EQ(writes_[0].expected, Version{1});
+  EXPECT_EQ(writes_[0].next->state().fleet(), kFleet);
+}
+
 TEST_F(LoneCoordinator, BuildsOnNoStateFromARouter) {
   coordinator_->Start(now_);
   FinishRead(At(4));

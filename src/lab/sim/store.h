@@ -28,6 +28,12 @@ class StoreCluster {
   void LoseDisk(MachineId member);
   // While the members are down: they will return with this as their newest version.
   void Restore(SnapshotPtr restored) { versions_.push_back(std::move(restored)); }
+  // All return with only the first `kept` versions, and no models.
+  void Rewind(size_t kept) {
+    versions_.resize(kept);
+    models_.clear();
+    in_doubt_.clear();
+  }
   std::optional<MachineId> leader() const;
   // Every version that was committed, in order.
   const std::vector<SnapshotPtr>& versions() const { return versions_; }

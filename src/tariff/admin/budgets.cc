@@ -1,5 +1,7 @@
 #include "tariff/admin/budgets.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/named.h"
@@ -77,8 +79,13 @@ std::vector<std::string> KeepCuts(const Policy& old, Policy& policy) {
     if (asked || (!grows && !was->stated_lanes)) continue;
     const double lanes = grows ? was->lanes : was->stated_lanes.value_or(0);
     SetLanes(budget.name, lanes, policy);
-    kept.push_back(absl::StrCat("the budget of ", budget.name.empty() ? "the fleet" : budget.name, " at ",
-                                lanes, " lanes; `tariff budget` changes it"));
+    const std::string whose = budget.name.empty() ? "the fleet" : budget.name;
+    kept.push_back(budget.lanes * allowances::kRounding < std::min(lanes, was->lanes)
+                       ? absl::StrCat("the limit in lanes of ", whose, ", but the file CUTS its budget from ",
+                                      was->lanes, " to ", budget.lanes, " lanes")
+                       : absl::StrCat("the budget of ", whose, " at ",
+                                      budget.lanes < lanes ? "no more than " : "", lanes,
+                                      " lanes; `tariff budget` changes it"));
   }
   return kept;
 }

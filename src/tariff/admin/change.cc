@@ -7,6 +7,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/releases.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
 #include "tariff/policy/validate.h"
@@ -31,7 +32,10 @@ absl::Status CheckPlaces(const Policy& policy, const Names& names) {
   const absl::flat_hash_set<std::string> known(found.begin(), found.end());
   for (const std::string& name : names) {
     if (known.contains(name)) continue;
-    const Policy::Cell& cell = policy.cells(0);
+    const auto has_hosts = [](const Policy::Cell& cell) { return !cell.pools().empty(); };
+    const auto example = std::ranges::find_if(policy.cells(), has_hosts);
+    if (example == policy.cells().end()) return Unknown("region, cell or host", name);
+    const Policy::Cell& cell = *example;
     return absl::InvalidArgumentError(absl::StrCat(
         "there is no region, cell or host ", Quote(name), "; give names such as ", cell.region(), ", ",
         cell.name(), " or ", HostName(cell.region(), cell.pools(0).hardware(), cell.pools(0).first()),
@@ -82,8 +86,9 @@ void KeepOverrides(const Policy& old, Policy& policy, Names& kept) {
   }
 }
 
-bool HasOpenHost(const Policy& policy) {
-  const absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
+bool HasOpenHost(const Policy& policy, const std::vector<std::string>& absent) {
+  absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
+  drained.insert(absent.begin(), absent.end());
   for (const auto& cell : policy.cells()) {
     if (drained.contains(cell.name()) || drained.contains(cell.region())) continue;
     for (const auto& pool : cell.pools()) {
@@ -205,9 +210,8 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
   Policy next = policy;
   absl::Status status = EditUnchecked(request, policy, next, *result.mutable_kept());
   if (status.ok()) status = ValidatePolicy(next);
+  if (status.ok()) status = CheckHostIsLeft(policy, next);
   if (!status.ok()) return status;
-  if (HasOpenHost(policy) && !HasOpenHost(next))
-    return absl::InvalidArgumentError("no host would be left to serve");
   for (wire::Difference& difference : Diff(policy, next))
     result.mutable_differences()->Add(std::move(difference));
   policy = std::move(next);
@@ -226,6 +230,8 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   absl::StatusOr<wire::ChangeResult> result = Edit(request, proposal.policy.emplace(current.policy()));
   if (!result.ok()) return result.status();
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
+  if (absl::Status meant = CheckSenderKnows(request, current.policy(), *proposal.policy); !meant.ok())
+    return meant;
 
   change.set_previous_version(change.version());
   change.set_version(Number(current.version()) + 1);
@@ -241,6 +247,13 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (static_cast<size_t>(differences.size()) > kMaxReported)
     differences.erase(differences.begin() + kMaxReported, differences.end());
   return proposal;
+}
+
+absl::Status CheckHostIsLeft(const Policy& before, const Policy& after,
+                             const std::vector<std::string>& absent) {
+  if (!HasOpenHost(before, absent) || HasOpenHost(after, absent)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrCat("no host would be left to serve", absent.empty() ? "" : ": the others are not running"));
 }
 
 void ClearOverrides(Policy& policy) {

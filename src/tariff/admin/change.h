@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "absl/status/statusor.h"
 #include "tariff/policy/snapshot.h"
@@ -30,6 +31,10 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const wire::ChangeRequ
 
 // Makes the request's edit and validates the outcome. Returns what it changed and kept, without a version.
 absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire::Policy& policy);
+
+// Fails if `before` leaves a host to serve and `after` does not. `absent` names hosts that are not running.
+absl::Status CheckHostIsLeft(const wire::Policy& before, const wire::Policy& after,
+                             const std::vector<std::string>& absent = {});
 
 // Removes the drains, the floors and the pin.
 void ClearOverrides(wire::Policy& policy);

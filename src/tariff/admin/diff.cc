@@ -3,6 +3,8 @@
 #include <map>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
 #include "tariff/policy/utf8.h"
 
@@ -28,6 +30,24 @@ wire::Difference MakeDifference(const std::string& path, const std::string& befo
   return difference;
 }
 
+// The names in `list` that `other` has too.
+template <class List>
+std::string SharedOrder(const List& list, const List& other) {
+  std::vector<std::string> names;
+  for (const auto& entry : list) {
+    if (Named(other, entry.name()) != nullptr) names.push_back(entry.name());
+  }
+  return absl::StrJoin(names, ", ");
+}
+
+template <class List>
+void DiffOrder(const std::string& table, const List& before, const List& after,
+               std::vector<wire::Difference>& out) {
+  const std::string was = SharedOrder(before, after);
+  const std::string is = SharedOrder(after, before);
+  if (was != is) out.push_back(MakeDifference("the order of " + table, was, is));
+}
+
 }  // namespace
 
 std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Policy& after) {
@@ -40,6 +60,8 @@ std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Polic
     differences.push_back(MakeDifference(line.Path(), was ? was.mapped() : "", line.value));
   }
   for (const auto& [path, value] : old) differences.push_back(MakeDifference(path, value, ""));
+  DiffOrder("scorers", before.scorers(), after.scorers(), differences);
+  DiffOrder("depths", before.depths(), after.depths(), differences);
   return differences;
 }
 
@@ -50,7 +72,7 @@ std::string Describe(const wire::Difference& difference) {
 }
 
 std::string Summarize(const std::vector<wire::Difference>& differences) {
-  if (differences.empty()) return kNoDifference;
+  if (differences.empty()) return "no difference";
   std::string summary = WholeLetters(Describe(differences.front()).substr(0, kSummaryLength));
   for (size_t shown = 1; shown < differences.size(); ++shown) {
     const std::string next = Describe(differences[shown]);

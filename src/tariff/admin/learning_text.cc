@@ -80,6 +80,10 @@ std::vector<Row> LearningRows(const Status& status) {
     rows.push_back(
         {"GUESSING", "gains follow cost: give qualities or estimates, report outcomes, or name a judge"});
   }
+  if (status.missing_model() != 0) {
+    rows.push_back({"MISSING", absl::StrCat("model ", status.missing_model(),
+                                            ", which the policy is frozen at: the store lacks it")});
+  }
   if (!status.unknown_name().empty()) {
     rows.push_back({"IGNORING", status.unknown_name() + " in callers' estimates: the policy lacks it"});
   }

@@ -13,10 +13,10 @@ void CollectClass(const std::string& region, const Status::HardwareClass& hardwa
   sink.Gauge("tariff_class_live_hosts", "Hosts that a matcher hears.", hardware.live_hosts(), labels);
   sink.Gauge("tariff_class_resting_hosts", "Live hosts without an allowance.", hardware.resting_hosts(),
              labels);
-  sink.Gauge("tariff_class_allowance_lanes", "The live hosts' allowances.", hardware.allowance(), labels);
   sink.Gauge("tariff_class_plan_price", "The plan's price.", hardware.plan_price(), labels);
   sink.Gauge("tariff_class_floor_price", "The operator's floor.", hardware.floor(), labels);
   if (!hardware.has_spend()) return;
+  sink.Gauge("tariff_class_allowance_lanes", "The live hosts' allowances.", hardware.allowance(), labels);
   sink.Gauge("tariff_class_spend_lanes", "Lanes kept busy.", hardware.spend(), labels);
   sink.Gauge("tariff_class_cell_price", "The cells' mean price.", hardware.cell_price(), labels);
   sink.Gauge("tariff_class_backlog_seconds", "Mean work planned on a working host.",

@@ -28,6 +28,13 @@ constexpr double kReach = 0.875;
 
 ByClass::key_type ClassOf(const Place& place) { return {place.home->region(), place.hosts->hardware()}; }
 
+// A host that is not running is as good as drained.
+Names Closed(const wire::Policy& policy, const std::vector<std::string>& absent) {
+  Names closed(policy.drained().begin(), policy.drained().end());
+  closed.insert(absent.begin(), absent.end());
+  return closed;
+}
+
 // The lanes of the hosts that `pool` includes and that are not drained.
 double OpenLanes(const Place& place, const wire::Plan::Pool& pool, const Names& drained) {
   if (drained.contains(place.home->name()) || drained.contains(place.home->region())) return 0;
@@ -40,8 +47,8 @@ double OpenLanes(const Place& place, const wire::Plan::Pool& pool, const Names& 
 
 // The baselines a second that an open lane answers. The plan's figure is a mean that also takes in drained
 // hosts, for as long as they keep an allowance.
-ByClass Yields(const wire::State& state) {
-  const Names drained(state.policy().drained().begin(), state.policy().drained().end());
+ByClass Yields(const wire::State& state, const std::vector<std::string>& absent) {
+  const Names drained = Closed(state.policy(), absent);
   ByClass yields;
   ByClass open;
   for (const Place& place : Places(state.policy())) {
@@ -74,9 +81,10 @@ double BaselineCost(const wire::Policy& policy, const wire::Policy& priced) {
 class Capacity {
  public:
   // With `granted`, each host keeps to its allowance. Otherwise the planner has moved them for the best.
-  Capacity(const wire::State& state, const ByClass& yields, bool granted)
+  Capacity(const wire::State& state, const ByClass& yields, bool granted,
+           const std::vector<std::string>& absent)
       : policy_(state.policy()), budgets_(Budgets(policy_)) {
-    const Names drained(policy_.drained().begin(), policy_.drained().end());
+    const Names drained = Closed(policy_, absent);
     double best = 0;
     for (const auto& [key, yield] : yields) best = std::max(best, yield);
     wire::Plan::Pool whole;
@@ -138,14 +146,16 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
 
 }  // namespace
 
-std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy) {
-  const ByClass yields = Yields(current);
+std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
+                                  const std::vector<std::string>& absent) {
+  const ByClass yields = Yields(current, absent);
   ByClass next_yields = yields;
   const double dearer = BaselineCost(policy, policy) / BaselineCost(current.policy(), policy);
   for (auto& [key, yield] : next_yields) yield /= dearer;
   const auto compare = [&](const wire::Policy& wanted, bool granted) {
     const wire::State next = WithPolicy(current, wanted);
-    return Compare(current, Capacity(current, yields, granted), Capacity(next, next_yields, granted), policy);
+    return Compare(current, Capacity(current, yields, granted, absent),
+                   Capacity(next, next_yields, granted, absent), policy);
   };
   std::vector<Shortfall> shortfalls = compare(policy, /*granted=*/false);
   if (!shortfalls.empty()) return shortfalls;

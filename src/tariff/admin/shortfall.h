@@ -21,6 +21,8 @@ struct Shortfall {
 
 // What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names
 // only what the change makes worse: the fleet, or else regions that are too far from the room that is left.
-std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy);
+// `absent` names hosts that are not running.
+std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
+                                  const std::vector<std::string>& absent = {});
 
 }  // namespace tariff

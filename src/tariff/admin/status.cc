@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_cat.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
@@ -63,13 +64,14 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
     out.set_hosts(pool.hosts);
     out.set_live_hosts(pool.live_hosts);
     out.set_resting_hosts(pool.resting_hosts);
-    out.set_allowance(pool.allowance);
+    out.set_unknown_hosts(pool.unknown_hosts);
     out.set_plan_price(snapshot.plan().regions(index).class_prices(hardware));
     out.set_floor(snapshot.Floor(region.name(), out.name()).amount);
     region.set_hosts(region.hosts() + pool.hosts);
     region.set_live_hosts(region.live_hosts() + pool.live_hosts);
     region.set_unknown_hosts(region.unknown_hosts() + pool.unknown_hosts);
     if (pool.unknown_hosts == pool.hosts) continue;
+    out.set_allowance(pool.allowance);
     out.set_spend(pool.spend);
     const uint32_t working = pool.live_hosts - pool.resting_hosts;
     out.set_cell_price(pool.price_sum / std::max(working, 1U));
@@ -104,10 +106,25 @@ Status::Limit RefusedFor(const RegionSurvey::Traffic& traffic) {
   }
 }
 
+bool IsAllDrained(const Snapshot& snapshot, int region) {
+  const auto is_drained = [&](int cell) {
+    if (snapshot.IsCellDrained(cell)) return true;
+    for (const wire::Policy::Pool& pool : snapshot.policy().cells(cell).pools()) {
+      for (uint32_t place = 0; place < pool.count(); ++place) {
+        if (!snapshot.IsDrained(
+                HostName(snapshot.policy().cells(cell).region(), pool.hardware(), pool.first() + place)))
+          return false;
+      }
+    }
+    return true;
+  };
+  return !snapshot.policy().drained().empty() && std::ranges::all_of(snapshot.CellsOf(region), is_drained);
+}
+
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
                            bool fleet_granted, bool fleet_spent) {
   if (!seen.heard) return Status::UNKNOWN;
-  if (snapshot.IsDrained(region.name())) return Status::DRAINED;
+  if (IsAllDrained(snapshot, *snapshot.FindRegion(region.name()))) return Status::DRAINED;
   if (region.live_hosts() == 0) return Status::NO_HOSTS;
   if (seen.pressure >= 1) return Status::PROCESSOR_TIME;
   double allowed = 0;
@@ -145,6 +162,7 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   region.set_stranded(snapshot.plan().regions(index).stranded());
   region.set_price(snapshot.plan().regions(index).price());
   region.set_pressure(seen.pressure);
+  region.set_silent_gateways(seen.silent_gateways);
   AddClasses(snapshot, index, seen, region);
   if (seen.live_gateways > 0 || (seen.heard && seen.silent_gateways == 0))
     *region.mutable_traffic() = SumTraffic({&seen, 1}, policy.deadline_ms());
@@ -188,6 +206,15 @@ void AddOverrides(const wire::Policy& policy, Status& status) {
 
 }  // namespace
 
+std::string MatcherName(const std::string& cell, uint32_t seat) {
+  return absl::StrCat(cell, "/matcher/", seat);
+}
+
+uint32_t CountedGateways(const wire::State& state, const std::string& region) {
+  const auto found = std::ranges::find(state.gateway_counts(), region, &wire::GatewayCount::region);
+  return found == state.gateway_counts().end() ? 0 : found->gateways();
+}
+
 wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   const wire::Policy& policy = snapshot.policy();
   const std::vector<RegionSurvey> surveys = Survey(snapshot, view);
@@ -201,8 +228,8 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   *status.mutable_change() = WithoutReceipts(snapshot.state().change());
   status.set_deadline_ms(policy.deadline_ms());
   status.set_budget(budgets.fleet);
+  status.set_spend_predates_change(view.change_age < kSettling);
   status.set_price(snapshot.plan().fleet_price());
-  *status.mutable_traffic() = SumTraffic(surveys, policy.deadline_ms());
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.add_regions() = MakeRegion(snapshot, index, surveys[index]);
     region.set_budget(budgets.regions[index]);
@@ -210,6 +237,11 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
     status.set_laggard_count(status.laggard_count() + surveys[index].laggard_count);
     status.mutable_laggards()->Add(surveys[index].laggards.begin(), surveys[index].laggards.end());
   }
+  // A region without gateways has no traffic, which says nothing of the others'.
+  const auto is_silent = [](const Status::Region& region) { return !region.has_traffic(); };
+  if (std::ranges::any_of(surveys, &RegionSurvey::live_gateways) ||
+      std::ranges::none_of(status.regions(), is_silent))
+    *status.mutable_traffic() = SumTraffic(surveys, policy.deadline_ms());
   const bool fleet_spent = status.spend() >= kSpent * budgets.fleet;
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.mutable_regions(index);

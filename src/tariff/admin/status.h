@@ -26,18 +26,30 @@ struct FleetView {
     Duration age{};
   };
 
+  struct Router {
+    std::string name;
+    // May be empty for a matcher.
+    std::string region;
+    Version version{};
+  };
+
   std::string coordinator;
   bool reaches_store = false;
   // How long the coordinator has known of the last operator's change.
   Duration change_age{};
   // The latest from each matcher. Their demand is not read.
   std::vector<Heard<wire::CellReport>> cells;
-  // The latest from each gateway. One without a name is a sum over some of a region's gateways, with their
-  // lowest version.
+  // The latest from each gateway.
   std::vector<Heard<wire::GatewayReport>> gateways;
   // The others.
   std::vector<Coordinator> coordinators;
+  // Those that hold a version which the store has lost.
+  std::vector<Router> ahead;
 };
+
+std::string MatcherName(const std::string& cell, uint32_t seat);
+// The region's entry in `State.gateway_counts`, or 0.
+uint32_t CountedGateways(const wire::State& state, const std::string& region);
 
 wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view);
 

@@ -5,8 +5,10 @@
 #include <iterator>
 #include <numeric>
 #include <optional>
+#include <set>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/policy/confirmation.h"
 
 namespace tariff {
 namespace {
@@ -82,6 +84,15 @@ PoolState Combine(const Seats& seats, const wire::Policy::Pool& hosts) {
   return state;
 }
 
+std::vector<Seats> SeatsByCell(const Snapshot& snapshot, const FleetView& view) {
+  std::vector<Seats> cells(snapshot.policy().cells_size());
+  for (const CellHeard& heard : view.cells) {
+    const std::optional<int> cell = snapshot.FindCell(heard.report->cell());
+    if (cell && heard.report->seat() < 2) cells[*cell][heard.report->seat()] = &heard;
+  }
+  return cells;
+}
+
 class Surveyor {
  public:
   Surveyor(const Snapshot& snapshot, const FleetView& view)
@@ -95,20 +106,23 @@ class Surveyor {
     }
     for (const auto& gateway : view.gateways)
       oldest_gateway_ = std::min(oldest_gateway_, gateway.report->version());
+    for (const FleetView::Router& router : view.ahead) ahead_.emplace(router.name, &router);
   }
 
   std::vector<RegionSurvey> Run() {
-    std::vector<Seats> cells(policy_.cells_size());
-    for (const CellHeard& heard : view_.cells) {
-      const std::optional<int> cell = snapshot_.FindCell(heard.report->cell());
-      if (cell && heard.report->seat() < 2) cells[*cell][heard.report->seat()] = &heard;
-    }
+    const std::vector<Seats> cells = SeatsByCell(snapshot_, view_);
     for (const FleetView::Coordinator& peer : view_.coordinators) {
-      const std::optional<int> region = snapshot_.FindRegion(peer.region);
-      if (region) NameIfLagging(*region, peer.name, IsFresh(&peer), Number(peer.version));
+      NameIfLagging(snapshot_.FindRegion(peer.region).value_or(0), peer.name, IsFresh(&peer),
+                    Number(peer.version));
     }
+    for (int region = 0; region < policy_.regions_size(); ++region) AddMissingGateways(region);
+    AddRemovedCells();
     for (int cell = 0; cell < policy_.cells_size(); ++cell) AddMatchers(cell, cells[cell]);
     for (const auto& gateway : view_.gateways) AddGateway(gateway);
+    while (!ahead_.empty()) {
+      const FleetView::Router& router = *ahead_.begin()->second;
+      NameIfLagging(snapshot_.FindRegion(router.region).value_or(0), router.name, false, 0);
+    }
     for (int cell = 0; cell < policy_.cells_size(); ++cell) {
       for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) AddPool({cell, pool}, cells[cell]);
     }
@@ -118,21 +132,66 @@ class Surveyor {
  private:
   // Builds a name only if it is kept, since a dead region has thousands.
   template <class MakeName>
-  void AddLaggard(int index, const MakeName& name, bool silent, uint64_t version) {
+  wire::FleetStatus::Laggard* AddLaggard(int index, const MakeName& name, bool silent, uint64_t version) {
     RegionSurvey& region = regions_[index];
-    if (++region.laggard_count > kNamedLaggards) return;
+    if (++region.laggard_count > kNamedLaggards) return nullptr;
     wire::FleetStatus::Laggard& laggard = region.laggards.emplace_back();
     laggard.set_name(name());
     laggard.set_region(policy_.regions(index).name());
     laggard.set_silent(silent);
     laggard.set_version(version);
+    return &laggard;
   }
 
   // A node is not behind while its report may be older than the change.
   void NameIfLagging(int region, const std::string& name, bool fresh, uint64_t version) {
-    if (!fresh || (version < snapshot_.state().change().version() && view_.change_age >= kReportLife)) {
+    if (const auto ahead = ahead_.extract(name)) {
+      if (auto* named = AddLaggard(
+              region, [&] { return name; }, false, Number(ahead.mapped()->version)))
+        named->set_ahead(true);
+    } else if (!fresh ||
+               (version < snapshot_.state().change().version() && view_.change_age >= kReportLife)) {
       AddLaggard(
           region, [&] { return name; }, !fresh, version);
+    }
+  }
+
+  // Whoever removes a cell must not stop it before it has confirmed that, or its allowance stays held. Later
+  // changes wait for it only while a gateway may still send it work.
+  void AddRemovedCells() {
+    std::multimap<std::string, const wire::CellReport*> reports;
+    for (const CellHeard& heard : view_.cells) {
+      if (!snapshot_.FindCell(heard.report->cell())) reports.emplace(heard.report->cell(), heard.report);
+    }
+    std::set<std::string> named;
+    for (const wire::Plan::Hold& hold : snapshot_.plan().holds()) {
+      if (snapshot_.FindCell(hold.cell()) || std::ranges::count(policy_.retired(), hold.cell()) > 0) continue;
+      const auto [first, last] = reports.equal_range(hold.cell());
+      if (std::any_of(first, last, [&](const auto& seat) { return Confirms(*seat.second, hold); })) continue;
+      const int index = snapshot_.FindRegion(hold.region()).value_or(0);
+      if (hold.until() >= snapshot_.state().change().version() || oldest_gateway_ < hold.until())
+        regions_[index].in_force = std::min(regions_[index].in_force, hold.until() - 1);
+      if (!named.insert(hold.cell()).second) continue;
+      if (auto* cell = AddLaggard(
+              index, [&] { return hold.cell(); }, false, 0))
+        cell->set_removed(true);
+    }
+  }
+
+  // Those that this coordinator has never heard, or has forgotten, may have any version.
+  void AddMissingGateways(int index) {
+    const wire::Policy::Region& region = policy_.regions(index);
+    std::set<std::string> known;
+    for (const auto& gateway : view_.gateways) {
+      if (gateway.report->region() == region.name()) known.insert(gateway.report->name());
+    }
+    const uint32_t expected = std::min(region.gateways(), CountedGateways(snapshot_.state(), region.name()));
+    for (uint32_t number = 0; known.size() < expected; ++number) {
+      const auto [name, missing] = known.insert(absl::StrCat(region.name(), "/gateway/", number));
+      if (!missing) continue;
+      NameIfLagging(index, *name, false, 0);
+      ++regions_[index].silent_gateways;
+      oldest_gateway_ = 0;
     }
   }
 
@@ -140,8 +199,10 @@ class Surveyor {
     RegionSurvey& region = regions_[snapshot_.RegionOf(cell)];
     for (size_t seat = 0; seat < seats.size(); ++seat) {
       const uint64_t version = seats[seat] == nullptr ? 0 : seats[seat]->report->version();
-      NameIfLagging(snapshot_.RegionOf(cell), absl::StrCat(policy_.cells(cell).name(), "/matcher/", seat),
-                    IsFresh(seats[seat]), version);
+      const std::string name = MatcherName(policy_.cells(cell).name(), seat);
+      // It takes no version up to its own.
+      if (ahead_.contains(name)) region.in_force = 0;
+      NameIfLagging(snapshot_.RegionOf(cell), name, IsFresh(seats[seat]), version);
       // Drains and pins act in the matcher, and a silent one may only be cut off. But it gets its work from
       // gateways, each of which first hands it its own version.
       const bool fresh = IsFresh(seats[seat]);
@@ -170,7 +231,7 @@ class Surveyor {
     const wire::GatewayReport& report = *heard.report;
     const std::optional<int> index = snapshot_.FindRegion(report.region());
     if (!index) return;
-    if (!report.name().empty()) NameIfLagging(*index, report.name(), IsFresh(&heard), report.version());
+    NameIfLagging(*index, report.name(), IsFresh(&heard), report.version());
     RegionSurvey& region = regions_[*index];
     ++(IsFresh(&heard) ? region.live_gateways : region.silent_gateways);
     if (!IsFresh(&heard)) return;
@@ -268,6 +329,8 @@ class Surveyor {
   const wire::Policy& policy_;
   const FleetView& view_;
   std::vector<RegionSurvey> regions_;
+  // Those that are not yet named.
+  std::map<std::string, const FleetView::Router*> ahead_;
   uint64_t oldest_gateway_ = UINT64_MAX;
 };
 
@@ -275,6 +338,19 @@ class Surveyor {
 
 std::vector<RegionSurvey> Survey(const Snapshot& snapshot, const FleetView& view) {
   return Surveyor(snapshot, view).Run();
+}
+
+std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& view) {
+  const std::vector<Seats> seats = SeatsByCell(snapshot, view);
+  std::vector<std::string> names;
+  for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
+    const wire::Policy::Cell& cell = snapshot.policy().cells(index);
+    for (const wire::Policy::Pool& pool : cell.pools()) {
+      for (const uint32_t number : Combine(seats[index], pool).silent)
+        names.push_back(HostName(cell.region(), pool.hardware(), number));
+    }
+  }
+  return names;
 }
 
 }  // namespace tariff

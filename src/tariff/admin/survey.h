@@ -47,7 +47,7 @@ struct RegionSurvey {
   std::vector<double> answers_by_depth;
   std::vector<Errors> errors_by_scorer;
 
-  // Gateways that have reported lately, and those that have ceased to.
+  // Gateways that have reported lately, and the others that the region is known to have.
   int live_gateways = 0;
   int silent_gateways = 0;
   Traffic traffic;
@@ -63,5 +63,8 @@ struct RegionSurvey {
 };
 
 std::vector<RegionSurvey> Survey(const Snapshot& snapshot, const FleetView& view);
+
+// The names of the hosts that their matchers do not hear. Those of a cell that nobody hears may be running.
+std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& view);
 
 }  // namespace tariff

@@ -52,13 +52,23 @@ std::string FirstFew(std::vector<std::string> names) {
   return absl::StrCat(absl::StrJoin(names, ", "), count > kNamesShown ? " and more" : "");
 }
 
+std::string Trouble(const Status::Laggard& laggard) {
+  if (laggard.removed()) return " has not confirmed its removal; list it under `retired` if it is stopped";
+  if (laggard.silent()) return " is silent";
+  return absl::StrCat(" is at version ", laggard.version(),
+                      laggard.ahead() ? " that the store has lost" : "");
+}
+
+// What was spent before a cut is no overspend.
+std::string Used(const Status& status, double spend, double limit) {
+  return IfKnown(!status.spend_predates_change() || spend <= limit, Percent(spend, limit));
+}
+
 std::string Laggards(const Status& status, const std::string& region) {
   std::vector<std::string> names;
   for (const auto& laggard : status.laggards()) {
     if (laggard.region() != region) continue;
-    names.push_back(absl::StrCat(laggard.name(), laggard.silent()
-                                                     ? " is silent"
-                                                     : absl::StrCat(" is at version ", laggard.version())));
+    names.push_back(laggard.name() + Trouble(laggard));
   }
   return FirstFew(std::move(names));
 }
@@ -70,25 +80,45 @@ std::string DescribePressure(const Status::Region& region) {
   return absl::StrCat("Tariff's own processes in ", region.name(), " are short of processor time: ", cost);
 }
 
+std::string Obstacle(const Status& status) {
+  if (!status.reaches_store()) return "; it CANNOT REACH THE STORE";
+  if (status.store_behind())
+    return "; THE STORE HAS LOST VERSIONS, and a refill needs over half of the coordinators";
+  return status.hears_too_few() ? "; it HEARS TOO FEW COORDINATORS for any plan or change" : "";
+}
+
+std::string DescribeTraffic(const Status& status) {
+  if (!status.has_traffic()) return "? answers/s, ? refusals/s: no gateway reports";
+  const Status::Traffic& traffic = status.traffic();
+  return absl::StrFormat(
+      "%s%.0f answers/s, %.0f refusals/s, p50 %.0f ms and p99 %.0f ms of %.0f",
+      std::ranges::any_of(status.regions(), &Status::Region::silent_gateways) ? "at least " : "",
+      traffic.answers(), traffic.refusals(), traffic.p50_ms(), traffic.p99_ms(), status.deadline_ms());
+}
+
+template <class Hosts>
+std::string LiveHosts(const Hosts& of) {
+  const std::string live = of.unknown_hosts() == 0            ? absl::StrCat(of.live_hosts())
+                           : of.unknown_hosts() == of.hosts() ? "?"
+                                                              : absl::StrCat(of.live_hosts(), "+?");
+  return absl::StrCat(live, "/", of.hosts());
+}
+
 std::string Heading(const Status& status) {
   const wire::Change& change = status.change();
   const std::string lacking = DescribeLacking(status, Version{change.version()});
   const bool partly_known = std::ranges::any_of(status.regions(), &Status::Region::unknown_hosts);
   std::vector<Row> rows = {
-      {"Stored",
-       absl::StrCat("version ", status.version(), ", planned by ",
-                    status.planner().empty() ? "nobody yet" : status.planner(), ", as ", status.coordinator(),
-                    " sees it", status.reaches_store() ? "" : "; it CANNOT REACH THE STORE")},
+      {"Stored", absl::StrCat("version ", status.version(), ", planned by ",
+                              status.planner().empty() ? "nobody yet" : status.planner(), ", as ",
+                              status.coordinator(), " sees it", Obstacle(status))},
       {"Last change",
        absl::StrCat("version ", change.version(), " by ", change.author(), ": ", change.summary())},
       {"", lacking.empty() ? "in force in every region" : "stored, but NOT YET IN FORCE in " + lacking},
       {"Fleet", absl::StrFormat("spends %s%s of %s lanes (%s), price %s", partly_known ? "at least " : "",
                                 Lanes(status.spend()), Lanes(status.budget()),
-                                Percent(status.spend(), status.budget()), Figure(status.price()))},
-      {"Traffic",
-       absl::StrFormat("%.0f answers/s, %.0f refusals/s, p50 %.0f ms and p99 %.0f ms of %.0f",
-                       status.traffic().answers(), status.traffic().refusals(), status.traffic().p50_ms(),
-                       status.traffic().p99_ms(), status.deadline_ms())}};
+                                Used(status, status.spend(), status.budget()), Figure(status.price()))},
+      {"Traffic", DescribeTraffic(status)}};
   const auto& reasons = status.traffic().refusals_by_reason();
   for (const auto& [reason, rate] : std::map<std::string, double>(reasons.begin(), reasons.end()))
     rows.push_back({"Refused", absl::StrCat(Fixed(rate, rate < 10 ? 1 : 0), "/s: ", Words(reason))});
@@ -98,6 +128,10 @@ std::string Heading(const Status& status) {
       rows.push_back(
           {"Unknown", absl::StrCat("what ", region.unknown_hosts(), " of ", region.hosts(), " hosts in ",
                                    region.name(), " spend: no matcher reports them")});
+    if (region.silent_gateways() > 0)
+      rows.push_back(
+          {"Unknown", absl::StrCat("the traffic at ", region.silent_gateways(), " of the gateways in ",
+                                   region.name(), ": they do not report")});
     if (region.stranded() > 0)
       rows.push_back({"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " +
                                       region.name() + " may be spending"});
@@ -123,14 +157,13 @@ std::string Regions(const Status& status) {
       all += rate;
       abroad += to == region.name() ? 0 : rate;
     }
-    rows.push_back({region.name(), absl::StrCat(region.version_in_force()),
-                    absl::StrCat(region.live_hosts(), "/", region.hosts()),
-                    IfKnown(region.has_spend(), Lanes(region.spend())), Lanes(region.budget()),
-                    IfKnown(region.has_spend(), Percent(region.spend(), region.budget())),
-                    Figure(region.price()),
-                    IfKnown(region.has_traffic(), Fixed(region.traffic().answers(), 0)),
-                    IfKnown(region.has_traffic(), Fixed(region.traffic().refusals(), 0)),
-                    Percent(abroad, all), Words(Status::Limit_Name(region.limit()))});
+    rows.push_back(
+        {region.name(), absl::StrCat(region.version_in_force()), LiveHosts(region),
+         IfKnown(region.has_spend(), Lanes(region.spend())), Lanes(region.budget()),
+         IfKnown(region.has_spend(), Used(status, region.spend(), region.budget())), Figure(region.price()),
+         IfKnown(region.has_traffic(), Fixed(region.traffic().answers(), 0)),
+         IfKnown(region.has_traffic(), Fixed(region.traffic().refusals(), 0)),
+         IfKnown(region.has_traffic(), Percent(abroad, all)), Words(Status::Limit_Name(region.limit()))});
   }
   return Table("lrrrrrrrrrl", rows);
 }
@@ -140,10 +173,11 @@ std::string Classes(const Status& status) {
                             "CELL PRICE", "FLOOR", "BACKLOG"}};
   for (const auto& region : status.regions()) {
     for (const auto& pool : region.classes()) {
-      rows.push_back({region.name() + "/" + pool.name(), absl::StrCat(pool.live_hosts(), "/", pool.hosts()),
-                      absl::StrCat(pool.resting_hosts()), IfKnown(pool.has_spend(), Lanes(pool.spend())),
-                      Lanes(pool.allowance()),
-                      IfKnown(pool.has_spend(), Percent(pool.spend(), pool.allowance())),
+      rows.push_back({region.name() + "/" + pool.name(), LiveHosts(pool),
+                      IfKnown(pool.has_spend(), absl::StrCat(pool.resting_hosts())),
+                      IfKnown(pool.has_spend(), Lanes(pool.spend())),
+                      IfKnown(pool.has_allowance(), Lanes(pool.allowance())),
+                      IfKnown(pool.has_spend(), Used(status, pool.spend(), pool.allowance())),
                       Figure(pool.plan_price()), IfKnown(pool.has_spend(), Figure(pool.cell_price())),
                       pool.floor() > 0 ? Figure(pool.floor()) : "-",
                       IfKnown(pool.has_spend(), Fixed(pool.backlog_ms(), 0) + " ms")});
@@ -163,7 +197,10 @@ std::string Footer(const Status& status) {
       shares.push_back(depth.name() + " " + Percent(depth.answers(), all));
   }
   std::vector<Row> rows = {
-      {"Top depths", shares.empty() ? "none" : absl::StrJoin(shares, ", ")},
+      {"Top depths",
+       shares.empty()
+           ? IfKnown(std::ranges::none_of(status.regions(), &Status::Region::unknown_hosts), "none")
+           : absl::StrJoin(shares, ", ")},
       {"Laggards", status.laggard_count() == 0 ? "none" : absl::StrCat(status.laggard_count())}};
   for (const auto& region : status.regions()) {
     if (std::string names = Laggards(status, region.name()); !names.empty())

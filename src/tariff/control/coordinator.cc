@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -15,6 +16,7 @@
 #include "tariff/control/quorum.h"
 #include "tariff/control/report_batch.h"
 #include "tariff/control/report_book.h"
+#include "tariff/control/routers_ahead.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/allowances.h"
@@ -38,8 +40,6 @@ constexpr Duration kLongestYield = 2000ms;
 constexpr Duration kWarmUp = 1500ms;
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = 500ms;
-// More versions than can be written while some node is out of touch.
-constexpr uint64_t kLostVersions = 1 << 20;
 
 // Whether a region's hosts have no allowance, and only holds stand in the way.
 bool AwaitsAllowances(const Snapshot& snapshot) {
@@ -65,6 +65,10 @@ wire::Hello HelloOf(const CoordinatorConfig& config) {
   return hello;
 }
 
+std::string RouterName(const wire::Hello& hello) {
+  return hello.kind() == wire::Hello::MATCHER ? MatcherName(hello.cell(), hello.seat()) : hello.name();
+}
+
 class MeshCoordinator final : public Coordinator, public MeshRole {
  public:
   MeshCoordinator(CoordinatorConfig config, Network& network, Store& store)
@@ -73,9 +77,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         store_(store, config_.new_fleet,
                [this](Time now, SnapshotPtr stored) { Adopt(now, std::move(stored)); }),
         quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
-        desk_(network, store, store_, quorum_),
-
-        learning_(*this, store, config_.name, config_.learning) {}
+        learning_(*this, store, config_.name, config_.learning),
+        desk_(network, store, store_, quorum_, learning_, reports_),
+        ahead_(store_) {}
 
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
@@ -123,7 +127,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void OnVersion(Time now) override;
   SnapshotPtr StateFor(const Peer& peer) const override {
-    return peer.Is(wire::Hello::COORDINATOR) ? snapshot() : quorum_.released();
+    if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
+    return ahead_.IsAhead(RouterName(peer.hello), Version{peer.hello.version()}) ? nullptr
+                                                                                 : quorum_.released();
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(store_.Reachable(now) ||
@@ -141,6 +147,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnReadRequest(Time now, LinkId link, uint64_t id);
   // Returns whether the report is news.
   bool File(Time now, const wire::CellReport& report);
+  bool File(Time now, const wire::GatewayReport& report);
   bool FileEncoded(Time now, const std::string& report);
   void Restart(Time now) {
     election_.Restart(now);
@@ -151,6 +158,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
       Adopt(now, std::exchange(offered_, nullptr));
   }
   void Share(Time now);
+  bool MayRefill(Time now) const;
   void Refill(Time now, Version stored);
   void Govern(Time now);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
@@ -158,17 +166,23 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   bool HearsPlanner(Time now) const;
   double ShareOfCellsHeard(Time now) const;
   bool IsPlanner() const { return snapshot() && snapshot()->plan().planner() == config_.name; }
+  bool CanWrite(Time now) const {
+    return store_.Reachable(now) && !store_.Behind() && quorum_.CanRelease(now);
+  }
   bool ChangeUnderWay(Time now) const;
 
   CoordinatorConfig config_;
   StoreLink store_;
   Quorum quorum_;
-  OperatorDesk desk_;
   LearningDesk learning_;
   ReportBook reports_;
+  OperatorDesk desk_;
+  RoutersAhead ahead_;
   GatewayLists gateway_lists_;
   Election election_;
   std::map<std::string, Colleague> colleagues_;
+  // Those of `config_.peers` that have answered.
+  std::set<std::string> met_;
   DemandTracker demand_;
   Planner planner_;
   ReportBatch unshared_;
@@ -210,7 +224,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
-  if (Version{peer.hello.version()} > version() && store_.Reachable(now)) {
+  if (ahead_.Check(now, RouterName(peer.hello), peer.hello.region(), Version{peer.hello.version()})) {
     return Refuse(now, peer.link,
                   absl::StrCat("it has version ", peer.hello.version(), ", which the store lacks"));
   }
@@ -232,12 +246,12 @@ void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
 }
 
 void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
-  reports_.Add(now, report);
-  unshared_.Add(std::move(report));
+  if (File(now, report)) unshared_.Add(std::move(report));
 }
 
 void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message) {
   quorum_.OnColleagueMessage(now, peer, message);
+  met_.insert(peer.address);
   if (peer.hello.name() == config_.name) return;
   Colleague& colleague = colleagues_[peer.hello.name()];
   colleague.region = peer.hello.region();
@@ -248,13 +262,21 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire:
   const wire::Control& control = message.control();
   colleague.heard_planner = control.heard_planner();
   colleague.changing = control.changing();
-  for (const wire::GatewayReport& report : control.gateways()) reports_.Add(now, report);
+  for (const wire::GatewayReport& report : control.gateways()) File(now, report);
   for (const std::string& report : control.cells()) FileEncoded(now, report);
   if (!snapshot()) return;
   for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part.region(), part.demand());
 }
 
+bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
+  if (ahead_.Check(now, report.name(), report.region(), Version{report.version()})) return false;
+  reports_.Add(now, report);
+  return true;
+}
+
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
+  if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()}))
+    return false;
   if (!reports_.Add(now, report)) return false;
   if (ReportBatch::IsUrgent(report)) {
     share_at_ = std::min(share_at_, now + kHurry);
@@ -328,13 +350,16 @@ void MeshCoordinator::OnTick(Time now) {
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
-  learning_.Tick(now, reaches_store);
+  learning_.Tick(now, reaches_store && !store_.Behind());
   if (now >= share_at_) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
-  if (const std::optional<Version> stored = store_.Behind()) return Refill(now, *stored);
+  if (const std::optional<Version> stored = store_.Behind()) {
+    if (MayRefill(now)) Refill(now, *stored);
+    return;
+  }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
-  if (snapshot() && reaches_store && quorum_.CanRelease(now)) Govern(now);
+  if (snapshot() && CanWrite(now)) Govern(now);
 }
 
 void MeshCoordinator::Share(Time now) {
@@ -362,6 +387,18 @@ void MeshCoordinator::Share(Time now) {
   }
 }
 
+// Whatever is written now replaces what the others hold, so it must be the newest that they have.
+bool MeshCoordinator::MayRefill(Time now) const {
+  if (!snapshot()) return true;
+  using Assent = Quorum::Assent;
+  const Time since = store_.behind_since();
+  const Assent assent = quorum_.HoldsNewest(now, since);
+  if (assent == Assent::kContradicted || offered_) return false;
+  if (assent == Assent::kAll) return true;
+  // The rest may only be slow to link, and those that answer may have restarted.
+  return assent == Assent::kMajority && now - since >= kWarmUp;
+}
+
 // The store is new, or has lost versions that it once gave to the coordinators.
 void MeshCoordinator::Refill(Time now, Version stored) {
   wire::State state;
@@ -374,6 +411,7 @@ void MeshCoordinator::Refill(Time now, Version stored) {
     state = FirstState(*policy);
     state.set_fleet(config_.new_fleet);
   } else {
+    if (config_.on_no_policy) config_.on_no_policy();
     return;
   }
   EnterInHistory(state, config_.name, summary);
@@ -394,9 +432,12 @@ void MeshCoordinator::Govern(Time now) {
   if (!IsPlanner() || now < warm_at_ || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
   const bool due = now - published_at_ >= period;
-  if (auto next = planner_.Replan(now, *snapshot(), reports_, demand_, due)) {
-    Publish(now, *std::move(next), hearing);
+  std::optional<wire::State> next = planner_.Replan(now, *snapshot(), reports_, demand_, due);
+  if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
+    if (!next) next.emplace(snapshot()->state()).set_version(Number(version()) + 1);
+    *next->mutable_gateway_counts() = *std::move(counts);
   }
+  if (next) Publish(now, *std::move(next), hearing);
 }
 
 void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearing& hearing) {
@@ -461,14 +502,22 @@ wire::FleetStatus MeshCoordinator::Status(Time now) const {
   for (const auto& [name, colleague] : colleagues_) {
     view.coordinators.push_back({name, colleague.region, colleague.version, now - colleague.heard_at});
   }
+  for (const std::string& address : config_.peers) {
+    if (view.coordinators.size() < quorum_.others() && !met_.contains(address))
+      view.coordinators.push_back({address, config_.region, Version{}, Duration::max()});
+  }
+  ahead_.Fill(view);
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
+  status.set_hears_too_few(!quorum_.CanRelease(now));
+  status.set_store_behind(store_.Behind().has_value());
   learning_.Describe(now, status);
   return status;
 }
 
 void MeshCoordinator::Collect(MetricSink& sink) const {
   CollectFleet(Status(ticked_at_), sink);
-  sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.", IsPlanner() ? 1 : 0);
+  sink.Gauge("tariff_planner_elected", "1 on the coordinator that plans.",
+             IsPlanner() && CanWrite(ticked_at_) ? 1 : 0);
   sink.Counter("tariff_planner_solves_total", "Times that this coordinator solved for prices.",
                static_cast<double>(planner_.solves()));
   constexpr std::string_view kHelp = "Plans that this coordinator tried to store.";

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <memory>
 #include <optional>
@@ -19,6 +20,8 @@ struct CoordinatorConfig {
   std::vector<std::string> peers;
   // Valid. Becomes version 1 if the store is empty.
   std::optional<wire::Policy> first_policy;
+  // Called when the fleet is new, and there is no first policy.
+  std::function<void()> on_no_policy;
   // Becomes the fleet's identity if the store has none. Not 0, and random wherever two fleets could meet.
   uint64_t new_fleet = 1;
   uint64_t seed = 0;

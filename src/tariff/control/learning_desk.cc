@@ -1,5 +1,8 @@
 #include "tariff/control/learning_desk.h"
 
+#include <utility>
+
+#include "tariff/control/store_link.h"
 #include "tariff/learn/model.h"
 
 namespace tariff {
@@ -70,14 +73,20 @@ void LearningDesk::Lead(Time now, bool reaches_store) {
   std::optional<wire::Model> better = learner_->Tick(now, model_);
   guidance_ = learner_->Guide(now);
   guided_at_ = now;
-  if (!reaches_store || now < store_free_at_) return;
+  if (now < store_free_at_) return;
+  const bool past_break =
+      Number(mesh_.version()) >= Number(std::exchange(last_version_, mesh_.version())) + kLostVersions;
+  if (!reaches_store || past_break) stored_.reset();
+  if (!reaches_store) return;
   if (!stored_) return Load();
+  if (highest_ > model_.number() && AskColleagues(now)) return;
 
   const wire::Policy::Learning& settings = mesh_.snapshot()->policy().learning();
   if (settings.has_frozen_model() && settings.frozen_model() != model_.origin()) {
     if (settings.frozen_model() == 0) return Publish({});
     const auto kept = std::ranges::find(*stored_, settings.frozen_model(), &wire::Model::origin);
     if (kept != stored_->end()) return Publish(*kept);
+    guidance_.mutable_status()->set_missing_model(settings.frozen_model());
   }
   if (better && !settings.has_frozen_model() && !settings.off()) {
     better->set_origin(highest_ + 1);
@@ -87,6 +96,18 @@ void LearningDesk::Lead(Time now, bool reaches_store) {
   if (highest_ > (stored_->empty() ? 0 : stored_->front().number())) {
     Publish(model_);
   }
+}
+
+// A planner that has restarted beside a refilled store has the model from nowhere else. Whoever gets
+// observations answers with a newer model.
+bool LearningDesk::AskColleagues(Time now) {
+  if (std::exchange(asked_for_, highest_) != highest_) {
+    asked_at_ = now;
+    wire::Learning question;
+    question.mutable_observations()->set_model(model_.number());
+    for (const Peer* colleague : mesh_.coordinators()) SendLearning(mesh_, *colleague, question);
+  }
+  return now < asked_at_ + kStoreRetry;
 }
 
 void LearningDesk::Load() {

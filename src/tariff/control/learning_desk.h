@@ -23,15 +23,19 @@ class LearningDesk {
 
   // Takes a message's `learning`.
   void OnMessage(Time now, const Peer& from, const std::string& bytes);
-  // Another fleet's store does not count as reached.
+  // A store that is behind, or another fleet's, does not count as reached.
   void Tick(Time now, bool reaches_store);
   // `to` may be null.
   void PassUp(Time now, const Peer* to);
+  // The number of the newest model that it has, which a store has held.
+  uint64_t model_number() const { return model_.number(); }
   void Describe(Time now, wire::FleetStatus& status) const;
 
  private:
   void Lead(Time now, bool reaches_store);
   void Load();
+  // Returns whether answers may still come.
+  bool AskColleagues(Time now);
   void Publish(wire::Model model);
   void TakeUp(const wire::Model& model);
 
@@ -46,8 +50,12 @@ class LearningDesk {
 
   // The rest is the planner's.
   std::optional<Learner> learner_;
-  // Absent until it has read the store, and again after a write that failed.
+  // Absent until it has read the store, and again whenever that may have been replaced or a write has failed.
   std::optional<std::vector<wire::Model>> stored_;
+  Version last_version_{};
+  // The number that it last asked colleagues for.
+  uint64_t asked_for_ = 0;
+  Time asked_at_ = kLongAgo;
   // After a restore, nodes may hold higher numbers than the store.
   uint64_t highest_ = 0;
   Time store_free_at_ = kLongAgo;

@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/response.h"
+#include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
 
 namespace tariff {
@@ -18,13 +19,24 @@ absl::Status Unavailable(const absl::Status& cause) {
   return absl::UnavailableError(absl::StrCat("the coordinator cannot reach the store: ", cause.message()));
 }
 
-absl::StatusOr<SnapshotPtr> Stored(const absl::StatusOr<SnapshotPtr>& read) {
-  if (!read.ok()) return Unavailable(read.status());
-  if (!*read) return absl::UnavailableError("the store is empty: start a coordinator with a first policy");
-  return read;
+absl::Status StoreIsBehind() {
+  return absl::UnavailableError(
+      "the store has lost versions, and is refilled once over half of the coordinators hear each other");
+}
+
+wire::Model ParseModel(const std::string& bytes) {
+  wire::Model model;
+  return model.ParseFromString(bytes) ? model : wire::Model();
 }
 
 }  // namespace
+
+absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPtr>& read) const {
+  if (!read.ok()) return Unavailable(read.status());
+  if (link_.Behind() && link_.known()) return StoreIsBehind();
+  if (!*read) return absl::UnavailableError("the store is empty: start a coordinator with a first policy");
+  return read;
+}
 
 void OperatorDesk::OnRequest(Time now, LinkId caller, const std::string& author,
                              const wire::AdminRequest& request) {
@@ -41,13 +53,14 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const std::string& author,
   if (!request.has_read() && !request.has_history() && !request.has_models()) {
     return fail(absl::UnimplementedError("the coordinator does not know this kind of request"));
   }
+  if (!request.has_read() && link_.Behind() && link_.known()) return fail(StoreIsBehind());
   ++queries_;
   const auto done = [this, caller, tag](Answer answer) {
     --queries_;
     Respond(caller, tag, answer.ok() ? *std::move(answer) : FailedResponse(answer.status()));
   };
-  if (request.has_models()) return Models(done);
-  request.has_read() ? Read(now, done) : History(request.history(), done);
+  if (request.has_models()) return Models([done](Time /*at*/, Answer answer) { done(std::move(answer)); });
+  request.has_read() ? Read(now, request.read().with_absent_hosts(), done) : History(request.history(), done);
 }
 
 void OperatorDesk::OnCallerGone(LinkId caller) {
@@ -75,12 +88,18 @@ void OperatorDesk::Respond(LinkId caller, uint64_t tag, wire::AdminResponse resp
   network_.Send(caller, std::move(message));
 }
 
-void OperatorDesk::Read(Time now, std::function<void(Answer)> done) {
-  link_.Read(now, [done = std::move(done)](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
+void OperatorDesk::Read(Time now, bool with_absent_hosts, std::function<void(Answer)> done) {
+  link_.Read(now, [this, with_absent_hosts, done = std::move(done)](Time at,
+                                                                    const absl::StatusOr<SnapshotPtr>& read) {
     const absl::StatusOr<SnapshotPtr> stored = Stored(read);
     if (!stored.ok()) return done(stored.status());
     wire::AdminResponse response;
     *response.mutable_state() = (*stored)->state();
+    if (with_absent_hosts) {
+      FleetView view;
+      reports_.Fill(at, view);
+      for (std::string& name : AbsentHosts(**stored, view)) response.add_absent_hosts(std::move(name));
+    }
     done(std::move(response));
   });
 }
@@ -96,14 +115,17 @@ void OperatorDesk::History(const wire::AdminRequest::History& request, std::func
                  });
 }
 
-void OperatorDesk::Models(std::function<void(Answer)> done) {
-  store_.ReadModels(
-      [done = std::move(done)](Time /*at*/, const absl::StatusOr<std::vector<std::string>>& read) {
-        if (!read.ok()) return done(Unavailable(read.status()));
-        wire::AdminResponse response;
-        response.mutable_models()->mutable_models()->Add(read->begin(), read->end());
-        done(std::move(response));
-      });
+void OperatorDesk::Models(Store::Callback<Answer> done) {
+  store_.ReadModels([in_force = learning_.model_number(), done = std::move(done)](
+                        Time at, const absl::StatusOr<std::vector<std::string>>& read) {
+    if (!read.ok()) return done(at, Unavailable(read.status()));
+    // Commands take the newest for the one in force.
+    if ((read->empty() ? 0 : ParseModel(read->front()).number()) < in_force)
+      return done(at, absl::UnavailableError("the planner has yet to store the model in force again"));
+    wire::AdminResponse response;
+    response.mutable_models()->mutable_models()->Add(read->begin(), read->end());
+    done(at, std::move(response));
+  });
 }
 
 // A swap that succeeds proves that the known version was the newest, which saves a read.
@@ -127,6 +149,10 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
         now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
   }
 
+  const uint64_t frozen = policy->learning().frozen_model();
+  if (frozen != 0 && frozen != current->policy().learning().frozen_model() && frozen != change.found_model)
+    return FindModelAndAttempt(frozen);
+
   wire::State next = WithPolicy(current->state(), *policy);
   PassOnRaises(current->state(), next);
   *next.mutable_change() = proposal->change;
@@ -148,8 +174,21 @@ void OperatorDesk::ReadAndAttempt(Time now) {
   link_.Read(now, [this](Time at, const absl::StatusOr<SnapshotPtr>& read) {
     const absl::StatusOr<SnapshotPtr> stored = Stored(read);
     if (!stored.ok()) return Finish(at, stored.status());
-    if (link_.Behind()) return Finish(at, absl::UnavailableError("the store is behind the fleet"));
     Attempt(at, *stored, true);
+  });
+}
+
+void OperatorDesk::FindModelAndAttempt(uint64_t origin) {
+  Models([this, origin](Time at, const Answer& stored) {
+    if (!stored.ok()) return Finish(at, stored.status());
+    const auto is_it = [&](const std::string& bytes) { return ParseModel(bytes).origin() == origin; };
+    if (std::ranges::none_of(stored->models().models(), is_it)) {
+      return Finish(
+          at, absl::InvalidArgumentError(absl::StrCat("frozen_model: the store holds no model ", origin,
+                                                      "; `tariff model list` shows those that it does")));
+    }
+    changes_.front().found_model = origin;
+    Begin(at);
   });
 }
 

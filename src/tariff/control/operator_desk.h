@@ -5,7 +5,9 @@
 #include <optional>
 #include <string>
 
+#include "tariff/control/learning_desk.h"
 #include "tariff/control/quorum.h"
+#include "tariff/control/report_book.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/role.h"
 
@@ -15,8 +17,14 @@ namespace tariff {
 // and acknowledged only once stored and released.
 class OperatorDesk {
  public:
-  OperatorDesk(Network& network, Store& store, StoreLink& link, Quorum& quorum)
-      : network_(network), store_(store), link_(link), quorum_(quorum) {}
+  OperatorDesk(Network& network, Store& store, StoreLink& link, Quorum& quorum, const LearningDesk& learning,
+               const ReportBook& reports)
+      : network_(network),
+        store_(store),
+        link_(link),
+        quorum_(quorum),
+        learning_(learning),
+        reports_(reports) {}
 
   void OnRequest(Time now, LinkId caller, const std::string& author, const wire::AdminRequest& request);
   // Its changes are dropped, unless one is being stored. It has given up, or is asking elsewhere.
@@ -35,22 +43,28 @@ class OperatorDesk {
     Time give_up_at;
     // The version that its write under way is to replace.
     std::optional<Version> replacing{};
+    // A model that the store was seen to hold, or 0.
+    uint64_t found_model = 0;
   };
   using Answer = absl::StatusOr<wire::AdminResponse>;
 
-  void Read(Time now, std::function<void(Answer)> done);
-  void Models(std::function<void(Answer)> done);
+  absl::StatusOr<SnapshotPtr> Stored(const absl::StatusOr<SnapshotPtr>& read) const;
+  void Read(Time now, bool with_absent_hosts, std::function<void(Answer)> done);
+  void Models(Store::Callback<Answer> done);
   void History(const wire::AdminRequest::History& request, std::function<void(Answer)> done);
   // These work on the first change. `fresh` means that `current` was read after the request arrived.
   void Begin(Time now);
   void Attempt(Time now, const SnapshotPtr& current, bool fresh);
   void ReadAndAttempt(Time now);
+  void FindModelAndAttempt(uint64_t origin);
   void Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result);
 
   Network& network_;
   Store& store_;
   StoreLink& link_;
   Quorum& quorum_;
+  const LearningDesk& learning_;
+  const ReportBook& reports_;
   std::deque<Change> changes_;
   // Only the latest write is heeded.
   uint64_t writes_ = 0;

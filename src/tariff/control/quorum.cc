@@ -33,6 +33,16 @@ bool Quorum::CanPoll(Time now) const {
   return answering + (caught_up() ? 1 : 0) >= Majority();
 }
 
+Quorum::Assent Quorum::HoldsNewest(Time now, Time since) const {
+  size_t assenting = 1;
+  for (const auto& [name, word] : Words(now)) {
+    if (Version{word->version()} > mesh_.version()) return Assent::kContradicted;
+    if (word->echo_us() >= Stamp(since)) ++assenting;
+  }
+  if (assenting >= size()) return Assent::kAll;
+  return assenting >= Majority() ? Assent::kMajority : Assent::kFew;
+}
+
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
   unreleased_.push_back(mesh_.snapshot());

@@ -45,6 +45,13 @@ class Quorum {
   // Its version is as new as any that was released on the word of its predecessors.
   bool caught_up() const { return read_store_ || polled_; }
 
+  // Who has said since a time that it holds no version above this coordinator's, itself included. A majority
+  // meets every half that has acknowledged a change.
+  enum class Assent { kContradicted, kFew, kMajority, kAll };
+  Assent HoldsNewest(Time now, Time since) const;
+  // How many more the fleet has.
+  size_t others() const { return size() - 1; }
+
   // Answers a router's read request by a poll that starts after this call.
   void Poll(Time now, LinkId link, uint64_t id);
   // Answers it with what the store or a poll has found.

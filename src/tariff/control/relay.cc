@@ -77,9 +77,9 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     if (message.has_read_reply()) OnUplinkMessage(now, peer, message);
     return;
   }
-  // If the store has lost that version, what the router confirms would be taken for another of that number.
-  if (snapshot() && Version{peer.hello.version()} > version()) return;
-  if (message.has_read_request()) return OnUplinkMessage(now, peer, message);
+  // The store may have lost its version. Coordinators find that out from its reports.
+  const bool ahead = snapshot() && Version{peer.hello.version()} > version();
+  if (message.has_read_request() && !ahead) return OnUplinkMessage(now, peer, message);
   if (!snapshot()) return;
   if (message.has_gateway_report()) return batch_.Add(std::move(*message.mutable_gateway_report()));
   if (!message.has_cell_report()) return;

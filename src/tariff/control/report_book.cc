@@ -84,6 +84,22 @@ bool ReportBook::Hears(const wire::Policy::Cell& cell, Time since) const {
   return false;
 }
 
+std::optional<ReportBook::GatewayCounts> ReportBook::RecountGateways(const Snapshot& snapshot,
+                                                                     Time since) const {
+  std::map<std::string, uint32_t> heard;
+  for (const auto& [key, entry] : gateways_) heard[key.first] += entry.at >= since ? 1 : 0;
+  GatewayCounts counts;
+  bool changed = false;
+  for (const wire::Policy::Region& region : snapshot.policy().regions()) {
+    const uint32_t counted = CountedGateways(snapshot.state(), region.name());
+    wire::GatewayCount& count = *counts.Add();
+    count.set_region(region.name());
+    count.set_gateways(std::min(region.gateways(), std::max(counted, heard[region.name()])));
+    changed = changed || count.gateways() != counted;
+  }
+  return changed ? std::optional(std::move(counts)) : std::nullopt;
+}
+
 void ReportBook::Fill(Time now, FleetView& view) const {
   for (const auto& [cell, seats] : cells_) {
     for (const auto& entry : seats) {

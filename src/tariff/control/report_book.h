@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -32,6 +33,9 @@ class ReportBook {
   // Whether the cell's matchers, by a report since then, work as a pair. They then lend, and confirm for
   // silent hosts.
   bool Lends(const std::string& cell, Time since) const;
+  // `State.gateway_counts`, if the gateways heard since `since`, or the policy, have changed it.
+  using GatewayCounts = google::protobuf::RepeatedPtrField<wire::GatewayCount>;
+  std::optional<GatewayCounts> RecountGateways(const Snapshot& snapshot, Time since) const;
   void Fill(Time now, FleetView& view) const;
 
  private:

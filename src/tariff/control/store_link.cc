@@ -48,16 +48,27 @@ void StoreLink::StartRead(Time now) {
   (store_.*ask)([this, known = known_ ? known_->version() : Version{}, readers = std::exchange(waiting_, {})](
                     Time at, absl::StatusOr<SnapshotPtr> read) {
     --reading_;
+    const bool false_start = read.ok() && *read && IsFalseStart(**read);
+    if (false_start) read = SnapshotPtr();
     if (absl::Status usable = read.ok() ? Vet(*read) : absl::OkStatus(); !usable.ok()) read = usable;
     if (read.ok()) {
       reached_at_ = at;
-      const Version stored = *read ? (*read)->version() : Version{};
+      const Version stored = *read ? (*read)->version() : Version{false_start ? 1U : 0U};
+      if (false_start) stored_fleet_ = known_->state().fleet();
       behind_ = stored < known || !*read ? std::optional(stored) : std::nullopt;
+      behind_since_ = behind_ ? std::min(behind_since_, at) : kNever;
       if (*read) on_version_(at, *read);
     }
     for (const Reader& reader : readers) reader(at, read);
     Tick(at);
   });
+}
+
+// A restarted coordinator that hears nobody gives an emptied store a first policy, and can build nothing on
+// it.
+bool StoreLink::IsFalseStart(const Snapshot& stored) const {
+  return EverReached() && known_ && known_->version() > Version{1} && stored.version() == Version{1} &&
+         stored.state().fleet() != known_->state().fleet();
 }
 
 absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
@@ -69,6 +80,7 @@ absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
   }
   stored_fleet_.reset();
   behind_.reset();
+  behind_since_ = kNever;
   // An identity that came only from a colleague may be another fleet's.
   if (fleet == 0 && (own == 0 || EverReached())) {
     Name(*stored, own == 0 ? new_fleet_ : own);
@@ -103,6 +115,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
   store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {
     if (status.ok()) {
       reached_at_ = at;
+      behind_since_ = kNever;
       stored_fleet_ = next->state().fleet();
       on_version_(at, next);
     }

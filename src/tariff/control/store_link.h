@@ -7,6 +7,10 @@
 
 namespace tariff {
 
+// More versions than can be written while some node is out of touch. A refill passes over this many numbers,
+// and a restore over more.
+inline constexpr uint64_t kLostVersions = 1 << 20;
+
 // A coordinator's use of the store. It batches reads, learns from them whether the store can be reached, and
 // hands over each version that it sees stored before any callback runs. It neither reads from nor writes to
 // the store of another fleet, and gives an identity to a store that has none.
@@ -30,6 +34,8 @@ class StoreLink {
   // What the last read found, if it started after a version was known and still found less: the
   // store has lost versions, or has never had any.
   std::optional<Version> Behind() const { return behind_; }
+  // When the first of the reads in a row that found it so ended.
+  Time behind_since() const { return behind_since_; }
   // The newest version that the coordinator has from any source, or null.
   const SnapshotPtr& known() const { return known_; }
   void Know(SnapshotPtr newest) { known_ = std::move(newest); }
@@ -38,6 +44,7 @@ class StoreLink {
   void StartRead(Time now);
   // Fails unless the fleet may build on what a read found.
   absl::Status Vet(const SnapshotPtr& stored);
+  bool IsFalseStart(const Snapshot& stored) const;
   void Name(const Snapshot& stored, uint64_t fleet);
 
   Store& store_;
@@ -52,6 +59,7 @@ class StoreLink {
   Time reached_at_ = kLongAgo;
   SnapshotPtr known_;
   std::optional<Version> behind_;
+  Time behind_since_ = kNever;
 };
 
 }  // namespace tariff

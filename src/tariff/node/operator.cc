@@ -1,13 +1,15 @@
 #include "tariff/node/operator.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <random>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
-#include "tariff/admin/diff.h"
+#include "tariff/admin/history.h"
+#include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
 
@@ -42,6 +44,18 @@ absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire
   if (!reply->has_admin_response()) return absl::UnavailableError(used + " is not a coordinator");
   if (absl::Status status = StatusOf(reply->admin_response()); !status.ok()) return status;
   return std::move(*reply->mutable_admin_response());
+}
+
+absl::StatusOr<wire::ChangeRequest> RollbackTo(const absl::StatusOr<wire::ChangeHistory::Entry>& target,
+                                               bool exact) {
+  if (!target.ok()) return target.status();
+  wire::ChangeRequest request;
+  request.set_reason(absl::StrCat(kRollbackReason, target->change().version()));
+  wire::ChangeRequest::Apply& apply = *request.mutable_apply();
+  *apply.mutable_policy() = target->policy();
+  apply.set_exact(exact);
+  if (!exact) ClearOverrides(*apply.mutable_policy());
+  return request;
 }
 
 }  // namespace
@@ -94,11 +108,13 @@ absl::StatusOr<wire::ChangeResult> Operator::Change(wire::ChangeRequest request)
   return response->changed();
 }
 
-absl::StatusOr<wire::State> Operator::Read() const {
+absl::StatusOr<wire::State> Operator::Read(std::vector<std::string>* absent_hosts) const {
   wire::AdminRequest admin;
-  admin.mutable_read();
+  admin.mutable_read()->set_with_absent_hosts(absent_hosts != nullptr);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
+  if (absent_hosts != nullptr)
+    absent_hosts->assign(response->absent_hosts().begin(), response->absent_hosts().end());
   return response->state();
 }
 
@@ -147,43 +163,18 @@ absl::Status Operator::AwaitInForce(Version version, Duration timeout) const {
 }
 
 absl::StatusOr<wire::ChangeHistory::Entry> Operator::PolicyAt(Version version) const {
-  wire::AdminRequest::History query;
-  query.set_at_most(Number(version));
-  query.set_limit(1);
-  query.set_with_policies(true);
-  const absl::StatusOr<wire::ChangeHistory> history = History(query);
-  if (!history.ok()) return history.status();
-  if (version == Version{} || history->entries().empty()) {
-    return absl::NotFoundError(
-        absl::StrCat("the history holds no policy as old as version ", Number(version)));
-  }
-  return history->entries(0);
+  return FindPolicyAt(std::bind_front(&Operator::History, this), version);
 }
 
 absl::StatusOr<wire::ChangeRequest> Operator::MakeRollback(Version version, bool exact) const {
-  const absl::StatusOr<wire::ChangeHistory::Entry> target = PolicyAt(version);
-  if (!target.ok()) return target.status();
-  wire::ChangeRequest request;
-  request.set_reason(absl::StrCat("rollback to version ", target->change().version()));
-  wire::ChangeRequest::Apply& apply = *request.mutable_apply();
-  *apply.mutable_policy() = target->policy();
-  apply.set_exact(exact);
-  if (!exact) ClearOverrides(*apply.mutable_policy());
-  return request;
+  return RollbackTo(PolicyAt(version), exact);
 }
 
 absl::StatusOr<wire::ChangeRequest> Operator::MakeUndo() const {
   const absl::StatusOr<wire::State> current = Read();
   if (!current.ok()) return current.status();
-  // A command given twice, or a file that a job applies every hour, must not hide the change before it.
-  wire::Change undone = current->change();
-  while (undone.summary() == kNoDifference) {
-    const absl::StatusOr<wire::ChangeHistory::Entry> earlier = PolicyAt(Version{undone.version() - 1});
-    if (!earlier.ok()) return earlier.status();
-    undone = earlier->change();
-  }
-  if (undone.version() <= 1) return absl::NotFoundError("the first policy has no change to undo");
-  absl::StatusOr<wire::ChangeRequest> request = MakeRollback(Version{undone.version() - 1}, /*exact=*/true);
+  absl::StatusOr<wire::ChangeRequest> request =
+      RollbackTo(FindPolicyBefore(std::bind_front(&Operator::History, this), *current), /*exact=*/true);
   if (request.ok()) request->set_if_version(current->change().version());
   return request;
 }

@@ -18,8 +18,8 @@ class Operator {
   // other failure it was not.
   absl::StatusOr<wire::ChangeResult> Change(wire::ChangeRequest request) const;
 
-  // The newest version, by a linearizable read.
-  absl::StatusOr<wire::State> Read() const;
+  // The newest version, by a linearizable read. `absent_hosts`, if given, gets those that are not running.
+  absl::StatusOr<wire::State> Read(std::vector<std::string>* absent_hosts = nullptr) const;
   absl::StatusOr<wire::ChangeHistory> History(const wire::AdminRequest::History& request) const;
   // The policy that `version` held, with the change that made it.
   absl::StatusOr<wire::ChangeHistory::Entry> PolicyAt(Version version) const;

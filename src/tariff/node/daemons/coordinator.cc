@@ -1,5 +1,7 @@
 #include "tariff/node/daemons/coordinator.h"
 
+#include <spdlog/spdlog.h>
+
 #include "tariff/live/live_page.h"
 #include "tariff/node/seed.h"
 #include "tariff/policy/file/policy_file.h"
@@ -8,10 +10,19 @@
 namespace tariff {
 
 absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
+  absl::Status outcome;
   if (!options.policy.empty()) {
     absl::StatusOr<wire::Policy> policy = LoadPolicyFile(options.policy);
-    if (!policy.ok()) return policy.status();
-    options.role.first_policy = *std::move(policy);
+    if (policy.ok()) {
+      options.role.first_policy = *std::move(policy);
+    } else {
+      spdlog::warn("the first policy cannot be used, which matters only to a new fleet: {}",
+                   std::string(policy.status().message()));
+      options.role.on_no_policy = [&, fault = policy.status()] {
+        outcome = fault;
+        node.loop().Stop();
+      };
+    }
   }
   using Kind = Credential::Kind;
   absl::Status listening = node.Listen(options.listen, {Kind::kRouter, Kind::kCoordinator, Kind::kOperator});
@@ -31,7 +42,7 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
       options.make(std::move(options.role), node.network(), **store);
   const LivePage page(node.loop(), node.http(), [&](Time now) { return coordinator->Status(now); });
   node.Run(*coordinator);
-  return absl::OkStatus();
+  return outcome;
 }
 
 }  // namespace tariff

@@ -1,0 +1,48 @@
+#include "tariff/control/routers_ahead.h"
+
+namespace tariff {
+namespace {
+
+constexpr size_t kMostRouters = 1 << 16;
+
+}  // namespace
+
+bool RoutersAhead::Stands(const Router& router) const {
+  return router.stored &&
+         (known() <= router.version || Number(known()) < Number(*router.stored) + kLostVersions);
+}
+
+bool RoutersAhead::IsAhead(const std::string& name, Version version) const {
+  const auto found = routers_.find(name);
+  return found != routers_.end() && found->second.version == version && Stands(found->second);
+}
+
+bool RoutersAhead::Check(Time now, const std::string& name, const std::string& region, Version version) {
+  if (const auto found = routers_.find(name); found != routers_.end()) {
+    const Router& router = found->second;
+    if (router.version == version && (!router.stored || Stands(router))) return true;
+    // A report from before its last version may come late, by way of a colleague.
+    if (version == Version{} || version >= router.version || !Stands(router)) routers_.erase(found);
+  }
+  if (version <= known() || !store_.Reachable(now)) return false;
+  if (!store_.known() || store_.Behind() || routers_.size() >= kMostRouters) return true;
+  if (!routers_.emplace(name, Router{region, version, std::nullopt}).second) return true;
+  store_.Read(now, [this, name, version](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
+    const auto found = routers_.find(name);
+    if (found == routers_.end() || found->second.version != version || found->second.stored) return;
+    if (read.ok() && *read && !store_.Behind() && (*read)->version() < version) {
+      found->second.stored = (*read)->version();
+    } else {
+      routers_.erase(found);
+    }
+  });
+  return true;
+}
+
+void RoutersAhead::Fill(FleetView& view) const {
+  for (const auto& [name, router] : routers_) {
+    if (Stands(router)) view.ahead.push_back({name, router.region, router.version});
+  }
+}
+
+}  // namespace tariff

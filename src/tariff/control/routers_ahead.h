@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "tariff/admin/status.h"
+#include "tariff/control/store_link.h"
+
+namespace tariff {
+
+// The routers that hold a version which the store has lost. The store will give that number to another
+// policy, so such a router is not heard again until it has another version, or a restore or a refill has
+// passed over its number. What a router says never moves the store.
+class RoutersAhead {
+ public:
+  explicit RoutersAhead(StoreLink& store) : store_(store) {}
+
+  // Notes a router's version, and returns whether the router must not be heard. One that is only a moment
+  // ahead of the coordinator is cleared by a read.
+  bool Check(Time now, const std::string& name, const std::string& region, Version version);
+  // Whether a read has shown that its version is lost.
+  bool IsAhead(const std::string& name, Version version) const;
+  void Fill(FleetView& view) const;
+
+ private:
+  struct Router {
+    std::string region;
+    Version version{};
+    // What the store had instead. Absent until it has said.
+    std::optional<Version> stored;
+  };
+
+  Version known() const { return store_.known() ? store_.known()->version() : Version{}; }
+  bool Stands(const Router& router) const;
+
+  StoreLink& store_;
+  std::map<std::string, Router> routers_;
+};
+
+}  // namespace tariff

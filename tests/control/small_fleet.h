@@ -1,0 +1,74 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include "lab/sim/simulation.h"
+#include "tariff/admin/text.h"
+#include "tariff/control/coordinator.h"
+
+namespace tariff {
+
+using namespace std::chrono_literals;
+using lab::NodeId;
+using Kind = lab::Node::Kind;
+
+// Two simulated regions under load, with two coordinators each.
+class SmallFleet : public testing::Test {
+ protected:
+  explicit SmallFleet(const std::string& settings = "") : run_(Scenario(settings), Options()) { RunFor(3s); }
+
+  static lab::Scenario Scenario(const std::string& settings) {
+    return lab::ParseScenario("seed = 1\nduration_s = 900\n" + settings +
+                              "\nregions.east = { hosts = { gen2 = 3 }, rate = 100, rtt_ms = { west = 20 } }"
+                              "\nregions.west = { hosts = { gen2 = 3 }, rate = 100 }")
+        .value();
+  }
+  static lab::sim::Options Options() {
+    lab::sim::Options options;
+    options.score = false;
+    return options;
+  }
+
+  void RunFor(Duration time) { run_.RunUntil(run_.now() + time); }
+  lab::sim::Engine& engine() { return run_.fleet().engine(); }
+  lab::sim::StoreCluster& store() { return run_.fleet().store(); }
+  std::vector<NodeId> All(Kind kind) { return run_.fleet().layout().Find(kind); }
+  bool Is(NodeId node, Kind kind) { return std::ranges::count(All(kind), node) > 0; }
+  void Cut(std::function<bool(NodeId, NodeId)> apart) {
+    engine().paths().SetLoss([apart](NodeId a, NodeId b) { return apart(a, b) || apart(b, a) ? 1 : 0; });
+  }
+  void Heal() {
+    Cut([](NodeId, NodeId) { return false; });
+  }
+  void Restart(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) engine().Kill(node);
+    for (const NodeId node : nodes) engine().Start(node);
+  }
+
+  wire::AdminResponse Ask(const wire::AdminRequest& request) {
+    const auto answer = std::make_shared<std::optional<wire::AdminResponse>>();
+    run_.Ask(request, [answer](Time, const wire::AdminResponse& response) { *answer = response; });
+    for (int step = 0; step < 1000 && !*answer; ++step) RunFor(10ms);
+    EXPECT_TRUE(*answer);
+    return answer->value_or(wire::AdminResponse());
+  }
+  uint64_t SetBudget(double share) {
+    wire::AdminRequest request;
+    request.mutable_change()->mutable_budget()->set_share(share);
+    return Ask(request).changed().version();
+  }
+  wire::FleetStatus StatusAt(NodeId node) {
+    wire::FleetStatus status;
+    engine().Call(node, [&](Time now) {
+      status = dynamic_cast<const Coordinator&>(*run_.fleet().role(node)).Status(now);
+    });
+    RunFor(50ms);
+    return status;
+  }
+  double Metric(Kind kind, const char* name) { return run_.fleet().Scrape(kind).Sum(name); }
+
+  lab::sim::Simulation run_;
+  const std::vector<NodeId> coordinators_ = All(Kind::kCoordinator);
+};
+
+}  // namespace tariff

@@ -1,0 +1,76 @@
+// What a coordinator says of nodes that it does not hear, or has never heard.
+#include "control/small_fleet.h"
+
+namespace tariff {
+namespace {
+
+using testing::HasSubstr;
+
+class Unheard : public SmallFleet {};
+
+TEST_F(Unheard, NoChangeIsInForceBesideACutOffMatcherAndGatewayThatARestartHasForgotten) {
+  const std::vector<NodeId> far = {All(Kind::kMatcher)[0], All(Kind::kGateway)[0]};
+  Cut([&](NodeId a, NodeId b) {
+    return std::ranges::count(far, a) > std::ranges::count(far, b) &&
+           (Is(b, Kind::kCoordinator) || Is(b, Kind::kMatcher) || Is(b, Kind::kGateway));
+  });
+  Restart(coordinators_);
+  RunFor(4s);
+  const Version change{SetBudget(0.95)};
+  RunFor(3s);
+  EXPECT_THAT(DescribeLacking(StatusAt(coordinators_[0]), change), HasSubstr("east/gateway/0 is silent"));
+  Heal();
+  RunFor(4s);
+  EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), change), "");
+}
+
+TEST_F(Unheard, ADeadStandbyAloneHoldsUpNoChangeAfterARestart) {
+  engine().Kill(All(Kind::kMatcher)[1]);
+  Restart(coordinators_);
+  RunFor(4s);
+  const Version change{SetBudget(0.95)};
+  RunFor(2s);
+  EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), change), "");
+}
+
+TEST_F(Unheard, DeadGatewaysAndCoordinatorsStayAmongTheLaggards) {
+  engine().Kill(All(Kind::kGateway)[1]);
+  engine().Kill(coordinators_[2]);
+  Restart({coordinators_[0]});
+  RunFor(5s);
+  for (const NodeId node : {coordinators_[0], coordinators_[1]}) {
+    EXPECT_EQ(StatusAt(node).laggard_count(), 2);
+    EXPECT_THAT(FormatStatus(StatusAt(node)), HasSubstr("east/gateway/1 is silent"));
+  }
+}
+
+TEST_F(Unheard, APlannerWithTooFewColleaguesDoesNotCountAsOne) {
+  EXPECT_EQ(Metric(Kind::kCoordinator, "tariff_planner_elected"), 1);
+  NodeId planner = 0;
+  for (const NodeId node : coordinators_)
+    run_.fleet().Leads(node) ? void(planner = node) : engine().Kill(node);
+  RunFor(3s);
+  EXPECT_EQ(Metric(Kind::kCoordinator, "tariff_planner_elected"), 0);
+  EXPECT_THAT(FormatStatus(StatusAt(planner)), HasSubstr("HEARS TOO FEW COORDINATORS"));
+}
+
+TEST_F(Unheard, TrafficIsUnknownWhileNoGatewayReports) {
+  for (const NodeId node : All(Kind::kGateway)) engine().Pause(node);
+  Restart(coordinators_);
+  RunFor(4s);
+  const wire::FleetStatus status = StatusAt(coordinators_[0]);
+  EXPECT_FALSE(status.has_traffic());
+  EXPECT_FALSE(status.regions(0).has_traffic());
+  EXPECT_THAT(FormatStatus(status), HasSubstr("? answers/s, ? refusals/s"));
+}
+
+TEST_F(Unheard, AReadNamesTheHostsThatAreNotRunning) {
+  engine().Kill(All(Kind::kHost)[1]);
+  RunFor(2s);
+  wire::AdminRequest request;
+  request.mutable_read()->set_with_absent_hosts(true);
+  EXPECT_THAT(Ask(request).absent_hosts(), testing::ElementsAre("east/gen2/1"));
+}
+
+}  // namespace
+}  // namespace tariff

@@ -1,0 +1,72 @@
+"""Operators' commands where the store's history, the first policy or the output is not what it was."""
+
+import shutil
+import subprocess
+from contextlib import closing
+
+import pytest
+
+from by_hand import ByHand
+from harness import ROOT, TARIFF, wait_for
+
+POLICY = ROOT / "tests/net/policy.toml"
+
+
+@pytest.fixture
+def control(tmp_path):
+    with closing(ByHand(tmp_path)) as fleet:
+        shutil.copy(POLICY, tmp_path / "first.toml")
+        fleet.start_store("--new")
+        fleet.start_coordinator("--policy", tmp_path / "first.toml")
+        yield fleet
+
+
+def test_a_rollback_after_a_restore_undoes_the_last_change(control):
+    control.tariff("budget", 0.8)
+    control.tariff("budget", 0.2)
+    control.tariff("store", "backup", control.folder / "backup.db")
+    control.stop("store")
+    shutil.rmtree(control.folder / "store")
+    control.start_store()
+    wait_for(lambda: control.run("store", "restore", control.folder / "backup.db").returncode == 0)
+    control.tariff("policy", "rollback", "--timeout", 60)
+    assert "fleet_budget = 0.8" in control.tariff("policy", "show")
+
+
+def test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk(control):
+    control.stop("store")
+    shutil.copytree(control.folder / "store", control.folder / "old", ignore=shutil.ignore_patterns("*.sock"))
+    control.start_store()
+    control.tariff("budget", 0.5, "--timeout", 60)
+    lost = control.history()[0]["version"]
+    control.tariff("price", "set", 0.02)
+    control.stop("store")
+    shutil.rmtree(control.folder / "store")
+    (control.folder / "old").rename(control.folder / "store")
+    control.start_store()
+    assert "fleet_budget = 0.5" in control.tariff("policy", "show", "--timeout", 60)
+    for words in (["rollback"], ["rollback", lost], ["show", lost]):
+        result = control.run("policy", *words)
+        assert (result.returncode, "refilled" in result.stderr) == (2, True), result.stderr
+
+
+def test_the_first_policy_file_is_needed_only_by_a_new_fleet(control):
+    first = control.folder / "first.toml"
+    first.unlink()
+    control.stop("coordinator")
+    control.start_coordinator("--policy", first)
+    control.tariff("budget", 0.5)
+
+    control.stop("coordinator", "store")
+    shutil.rmtree(control.folder / "store")
+    control.start_store("--new")
+    place = ["--name", "c", "--region", "local", "--listen", control.coordinator, "--store", control.store]
+    result = control.run("coordinator", *place, "--certs", control.certs, "--policy", first)
+    assert (result.returncode, "first.toml" in result.stderr) == (2, True), result.stderr
+
+
+@pytest.mark.parametrize("words", [["policy", "validate", POLICY], ["--help"], ["--version"]])
+def test_output_that_cannot_be_written_is_a_failure(words):
+    with open("/dev/full", "w") as full:
+        result = subprocess.run([TARIFF, *words], stdout=full, stderr=subprocess.PIPE, text=True)
+    assert (result.returncode, result.stderr) == (1, "tariff: cannot write to standard output\n")

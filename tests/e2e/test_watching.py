@@ -5,6 +5,7 @@ import json
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 
@@ -173,3 +174,54 @@ def test_the_live_page_says_what_a_tight_budget_does(fleet, browser):
         assert series['tariff_region_unknown_hosts{region="west"}'] == 4
         assert 'tariff_region_spend_lanes{region="west"}' not in series
     assert browser.get_log("browser") == []
+
+
+def text_of(browser, element):
+    return browser.execute_script("return document.getElementById(arguments[0]).textContent", element)
+
+
+def tone_of(browser, element):
+    return browser.execute_script("return document.getElementById(arguments[0]).className", element)
+
+
+def test_the_live_page_shows_what_is_not_heard_as_unknown(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    with fleet.load():
+        wait_for(lambda: re.match(r"[1-9]", text_of(browser, "answers")), "the gateways to report")
+        wait_for(lambda: "good" in tone_of(browser, "version"), "a whole fleet")
+    for node in fleet.find("gateway") + fleet.find("matcher", "west"):
+        node.stop()
+    wait_for(lambda: text_of(browser, "refusals").startswith("?"), "the traffic to be unknown")
+    wait_for(lambda: "? / 4" in text_of(browser, "regions"), "west's hosts to be unknown")
+    assert "Gateways whose traffic is unknown" in text_of(browser, "notices")
+    assert "good" not in tone_of(browser, "version")
+    assert "? / ?" in text_of(browser, "regions") and "when last heard" in text_of(browser, "versions")
+    assert "0" not in text_of(browser, "flows")
+    assert "? answers/s" in fleet.tariff("status").stdout
+    assert browser.get_log("browser") == []
+
+
+def test_the_live_page_keeps_time_through_a_pause_of_its_coordinator(fleet, browser):
+    coordinator = fleet.find("coordinator")[0]
+    browser.get(f"http://{coordinator.http}/")
+    wait_for(lambda: text_of(browser, "versions"), "the page")
+    fleet.tariff("pin", "--wait")
+    wait_for(lambda: "Pinned to" in text_of(browser, "notices"), "the pin")
+    coordinator.send_signal(signal.SIGSTOP)
+    paused = time.monotonic()
+    try:
+        wait_for(lambda: re.search(r"figures are ([7-9]|\d\d) s old", text_of(browser, "notices")), "their age")
+        assert "Pinned to" in text_of(browser, "notices")
+        assert "in force" not in text_of(browser, "version") and "bad" in tone_of(browser, "version")
+    finally:
+        pause = time.monotonic() - paused
+        coordinator.send_signal(signal.SIGCONT)
+    wait_for(lambda: "No news" not in text_of(browser, "notices"), "the page to recover")
+    age_of_mark = """
+        const chart = document.getElementById("spend-chart");
+        const place = (selector, name) => Number(chart.querySelector(selector).getAttribute(name));
+        const [left, right] = [place(".grid", "x1"), place(".grid", "x2")];
+        const labels = [...chart.querySelectorAll("text")].map((label) => label.textContent);
+        const span = parseInt(labels.find((label) => label.endsWith("s ago")));
+        return (span * (right - place(".change", "x1"))) / (right - left);"""
+    wait_for(lambda: browser.execute_script(age_of_mark) >= pause, "the change to be drawn at its age", timeout_s=3)

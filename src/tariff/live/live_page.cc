@@ -9,7 +9,7 @@
 namespace tariff {
 namespace {
 
-constexpr size_t kSamples = 120;
+constexpr Duration kSpan = std::chrono::seconds(120);
 
 struct Asset {
   std::string_view name;
@@ -31,7 +31,8 @@ std::string ChartedPart(const wire::FleetStatus& status) {
   part.set_budget(status.budget());
   part.set_deadline_ms(status.deadline_ms());
   part.mutable_change()->set_version(status.change().version());
-  *part.mutable_traffic() = status.traffic();
+  part.set_sampled_s(status.sampled_s());
+  if (status.has_traffic()) *part.mutable_traffic() = status.traffic();
   for (const auto& region : status.regions()) {
     wire::FleetStatus::Region& line = *part.add_regions();
     line.set_name(region.name());
@@ -55,18 +56,21 @@ LivePage::LivePage(Loop& loop, HttpServer& http, Source source)
   }
   http.Get("/status.json", [this](Time) { return HttpServer::Page{"application/json", latest_}; });
   http.Get("/history.json", [this](Time) {
-    return HttpServer::Page{"application/json", absl::StrCat("[", absl::StrJoin(history_, ","), "]")};
+    const auto add_json = [](std::string* out, const auto& sample) { *out += sample.second; };
+    return HttpServer::Page{"application/json",
+                            absl::StrCat("[", absl::StrJoin(history_, ",", add_json), "]")};
   });
   timer_.Set(Now());
 }
 
 void LivePage::Sample(Time now) {
   timer_.Set(now + std::chrono::seconds(1));
-  const wire::FleetStatus status = source_(now);
+  wire::FleetStatus status = source_(now);
+  status.set_sampled_s(Seconds(now.time_since_epoch()));
   latest_ = ToJson(status);
   if (status.version() == 0) return;
-  history_.push_back(ChartedPart(status));
-  if (history_.size() > kSamples) history_.pop_front();
+  history_.emplace_back(now, ChartedPart(status));
+  while (now - history_.front().first >= kSpan) history_.pop_front();
 }
 
 }  // namespace tariff

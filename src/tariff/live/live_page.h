@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <string>
+#include <utility>
 
 #include "tariff/net/http_server.h"
 #include "tariff/net/loop.h"
@@ -24,7 +25,7 @@ class LivePage {
   Source source_;
   std::string latest_ = "{}";
   // Oldest first, as JSON, with only what the charts draw.
-  std::deque<std::string> history_;
+  std::deque<std::pair<Time, std::string>> history_;
   Timer timer_;
 };
 

@@ -1,11 +1,14 @@
 // The page's three kinds of picture. Each is drawn for a width in pixels.
 
-import { colour, figure, html, percent, sum, svg, whole } from "./dom.js";
+import { atLeast, colour, figure, html, percent, sum, svg, whole } from "./dom.js";
 
 /** Seconds that a line chart spans. */
 export const SPAN = 120;
+/** Samples that are more seconds apart than this have lost some between them. */
+export const GAP = 2.5;
 
 /** @typedef {{name: string, colour: string, values: number[]}} Series */
+/** @typedef {{age: number, changed: boolean}} Moment Its age is in seconds. */
 
 /** @param {number} x @param {number} y @param {string} anchor @param {string} text */
 function label(x, y, anchor, text, className = "") {
@@ -22,17 +25,17 @@ function tickStep(top) {
 }
 
 /**
- * Lines of one value a second, newest last, with a dashed `limit` and a mark at each change of policy.
- * A NaN is unknown, and leaves a gap.
- * @param {number} width @param {Series[]} series @param {boolean[]} changes @param {number} limit 0 for none
+ * Lines of one value a moment, newest last, with a dashed `limit` and a mark at each change of policy.
+ * A NaN is unknown, and leaves a gap, as does a time without samples.
+ * @param {number} width @param {Series[]} series @param {Moment[]} moments @param {number} limit 0 for none
  */
-export function lineChart(width, series, changes, limit = 0) {
+export function lineChart(width, series, moments, limit = 0) {
   const [left, height] = [40, 150];
   const highest = Math.max(limit, ...series.flatMap((line) => line.values).filter(Number.isFinite)) || 1;
   const step = tickStep(highest);
   const top = highest * 1.08;
-  const span = Math.max(changes.length - 1, SPAN / 4);
-  const x = (/** @type {number} */ at) => width - ((changes.length - 1 - at) * (width - left)) / span;
+  const span = Math.max(Math.ceil(moments[0].age), SPAN / 4);
+  const x = (/** @type {number} */ at) => width - (moments[at].age * (width - left)) / span;
   const y = (/** @type {number} */ value) => height * (1 - value / top);
   const across = (/** @type {number} */ value, /** @type {string} */ className) =>
     svg("line", { x1: left, x2: width, y1: y(value), y2: y(value), class: className });
@@ -42,18 +45,19 @@ export function lineChart(width, series, changes, limit = 0) {
     picture.append(across(value, "grid"), label(left - 6, y(value) + 4, "end", figure(value)));
   }
   if (limit > 0) picture.append(across(limit, "limit"));
-  changes.forEach((changed, at) => {
+  moments.forEach(({ changed }, at) => {
     if (!changed) return;
     picture.append(svg("line", { x1: x(at), x2: x(at), y1: 0, y2: height, class: "change" }));
   });
   for (const line of series) {
     const known = line.values.map(Number.isFinite);
-    const d = line.values.map((value, at) => (known[at] ? `${known[at - 1] ? "L" : "M"}${x(at)},${y(value)}` : ""));
+    const joins = (/** @type {number} */ at) => known[at - 1] && moments[at - 1].age - moments[at].age <= GAP;
+    const d = line.values.map((value, at) => (known[at] ? `${joins(at) ? "L" : "M"}${x(at)},${y(value)}` : ""));
     picture.append(svg("path", { d: d.join(""), class: `series ${line.colour}` }));
   }
   picture.append(label(left, height + 15, "start", `${span} s ago`), label(width, height + 15, "end", "now"));
   const legend = series.map((line) => html("span", `dot ${line.colour}`, line.name));
-  if (changes.includes(true)) legend.push(html("small", "", "┊ change"));
+  if (moments.some((moment) => moment.changed)) legend.push(html("small", "", "┊ change"));
   return [picture, html("div", "legend", ...legend)];
 }
 
@@ -64,6 +68,9 @@ function ribbon(x0, y0, x1, y1, thickness) {
   const there = `C${middle},${y0} ${middle},${y1} ${x1},${y1}`;
   return `M${x0},${y0} ${there} V${low1} C${middle},${low1} ${middle},${low0} ${x0},${low0} Z`;
 }
+
+/** @param {import("./status").Region} region */
+const hidesTraffic = (region) => !region.traffic || region.silent_gateways > 0;
 
 /**
  * From the region where requests enter, on the left, to the one that they are sent to.
@@ -93,7 +100,7 @@ export function flowChart(width, regions) {
       picture.append(
         svg("rect", { x, y, width: bar, height: Math.max(1, scale * total), class: `solid ${colour(index)}` }),
         label(text, middle - 2, anchor, regions[index].name, "name"),
-        label(text, middle + 11, anchor, left && !regions[index].traffic ? "?" : whole(total)),
+        label(text, middle + 11, anchor, atLeast(total, (left ? [regions[index]] : regions).some(hidesTraffic))),
       );
       return y;
     });

@@ -41,5 +41,10 @@ export const figure = (number) => String(Number(number.toPrecision(3)));
 export const lanes = (number) => number.toFixed(number < 10 ? 2 : 1);
 /** @param {number} part @param {number} all */
 export const percent = (part, all) => (all > 0 ? (100 * part) / all : 0);
+/**
+ * A count that leaves out what nobody reports, if it is `partial`.
+ * @param {number} count @param {boolean} partial
+ */
+export const atLeast = (count, partial) => (!partial ? whole(count) : count >= 0.5 ? `≥ ${whole(count)}` : "?");
 /** @param {number[]} numbers */
 export const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);

@@ -1,7 +1,7 @@
 // Polls the coordinator once a second, and draws what it says.
 
-import { SPAN, depthChart, flowChart, lineChart } from "./charts.js";
-import { byId, colour, figure, fill, html, lanes, percent, sum, whole } from "./dom.js";
+import { GAP, SPAN, depthChart, flowChart, lineChart } from "./charts.js";
+import { atLeast, byId, colour, figure, fill, html, lanes, percent, sum, whole } from "./dom.js";
 
 /** @typedef {import("./status").Status} Status */
 /** @typedef {import("./status").Region} Region */
@@ -17,20 +17,29 @@ function drawTile(id, headline, detail, tone = "") {
 }
 
 /** @param {Status} status */
+function drawTraffic({ traffic, regions, deadline_ms }) {
+  if (!traffic) return ["answers", "refusals"].forEach((id) => drawTile(id, "?", "no gateway reports", "warn"));
+  const { answers, refusals, p99_ms } = traffic;
+  const partial = regions.some((region) => region.silent_gateways > 0);
+  const refused = `${percent(refusals, answers + refusals).toFixed(2)}% of requests`;
+  drawTile("answers", atLeast(answers, partial), `p99 ${whole(p99_ms)} of ${deadline_ms} ms`);
+  drawTile("refusals", atLeast(refusals, partial), refused, refusals > 0 ? "bad" : "");
+}
+
+/** @param {Status} status */
 function drawTiles(status) {
-  const { answers, refusals, p99_ms } = status.traffic;
   const live = sum(status.regions.map((region) => region.live_hosts));
   const hosts = sum(status.regions.map((region) => region.hosts));
   const resting = sum(status.regions.flatMap((region) => region.classes.map((pool) => pool.resting_hosts)));
   const rest = resting > 0 ? `, ${whole(resting)} resting` : "";
-  const refused = `${percent(refusals, answers + refusals).toFixed(2)}% of requests`;
-  const atLeast = status.regions.some((region) => region.unknown_hosts > 0) ? "≥ " : "";
-  const used = `${atLeast}${whole(percent(status.spend, status.budget))}%`;
-  const spent = `${lanes(status.spend)} of ${lanes(status.budget)} lanes`;
-  drawTile("answers", whole(answers), `p99 ${whole(p99_ms)} of ${status.deadline_ms} ms`);
-  drawTile("refusals", whole(refusals), refused, refusals > 0 ? "bad" : "");
+  const partial = status.regions.some((region) => region.unknown_hosts > 0);
+  // What was spent before a cut is no overspend.
+  const outdated = status.spend_predates_change && status.spend > status.budget;
+  const unknown = outdated || status.regions.every((region) => region.spend === undefined);
+  const used = unknown ? "?" : `${partial ? "≥ " : ""}${whole(percent(status.spend, status.budget))}%`;
+  const spent = `${unknown ? "?" : lanes(status.spend)} of ${lanes(status.budget)} lanes`;
   drawTile("spend", used, `${spent}, price ${figure(status.price)}`);
-  drawTile("hosts", whole(live), `of ${whole(hosts)}${rest}`, live < hosts ? "warn" : "");
+  drawTile("hosts", atLeast(live, partial), `of ${whole(hosts)}${rest}`, live < hosts ? "warn" : "");
 }
 
 /** @param {string} title @param {string[]} names */
@@ -44,16 +53,21 @@ function drawNotices(status) {
   const floors = status.price_floors.map((it) => `${it.region || "*"}/${it.hardware || "*"} at ${it.price}`);
   const stranded = status.regions.filter((it) => it.stranded > 0).map((it) => `${lanes(it.stranded)} in ${it.name}`);
   const unknown = status.regions.filter((it) => it.unknown_hosts > 0);
+  const unheard = status.regions.filter((it) => it.silent_gateways > 0);
   const warnings =
+    listed("Gateways whose traffic is unknown", unheard.map((it) => `${whole(it.silent_gateways)} in ${it.name}`)) +
     listed("Hosts whose spend is unknown", unknown.map((it) => `${whole(it.unknown_hosts)} in ${it.name}`)) +
     listed("Lanes stranded with silent hosts", stranded) +
     listed(status.shadow ? "Shadow mode serves" : "Pinned to", status.pinned_depth ? [status.pinned_depth] : []) +
     listed("Drained", status.drained) +
     listed("Disabled", status.disabled) +
     listed("Price floors", floors);
-  const cutOff = "This coordinator cannot reach the store. The fleet may have a newer version.";
-  fill("notices");
-  if (!status.reaches_store) byId("notices").append(html("li", "bad", cutOff));
+  const obstacles = [
+    status.reaches_store ? "" : "This coordinator cannot reach the store. The fleet may have a newer version.",
+    status.store_behind ? "The store has lost versions. A refill needs over half of the coordinators." : "",
+    status.hears_too_few ? "This coordinator hears too few others for any plan or change." : "",
+  ];
+  fill("notices", ...obstacles.filter(Boolean).map((text) => html("li", "bad", text)));
   if (warnings) byId("notices").append(html("li", "warn", warnings));
 }
 
@@ -68,7 +82,10 @@ function budgetUsed(recent) {
 
 /** @param {Status} status @param {Status[]} history */
 function drawCharts(status, history) {
-  const changes = history.map((now, at) => at > 0 && now.change.version !== history[at - 1].change.version);
+  const moments = history.map((sample, at) => ({
+    age: status.sampled_s - sample.sampled_s,
+    changed: at > 0 && sample.change.version !== history[at - 1].change.version,
+  }));
   /** @param {number} samples @param {(recent: Region[]) => number} read */
   const byRegion = (samples, read) =>
     status.regions.map(({ name }, index) => {
@@ -78,28 +95,30 @@ function drawCharts(status, history) {
     });
   const prices = byRegion(1, ([{ cell_price = NaN } = {}]) => cell_price);
   const latency = [
-    { name: "median", colour: "c5", values: history.map((sample) => sample.traffic.p50_ms) },
-    { name: "99th percentile", colour: "c4", values: history.map((sample) => sample.traffic.p99_ms) },
+    { name: "median", colour: "c5", values: history.map((sample) => sample.traffic?.p50_ms ?? NaN) },
+    { name: "99th percentile", colour: "c4", values: history.map((sample) => sample.traffic?.p99_ms ?? NaN) },
   ];
   const width = byId("spend-chart").clientWidth;
-  fill("spend-chart", ...lineChart(width, byRegion(3, budgetUsed), changes, 100));
-  fill("price-chart", ...lineChart(width, prices, changes));
-  fill("latency-chart", ...lineChart(width, latency, changes, status.deadline_ms));
+  fill("spend-chart", ...lineChart(width, byRegion(3, budgetUsed), moments, 100));
+  fill("price-chart", ...lineChart(width, prices, moments));
+  fill("latency-chart", ...lineChart(width, latency, moments, status.deadline_ms));
   fill("flows", flowChart(byId("flows").clientWidth, status.regions));
   fill("depths", depthChart(byId("depths").clientWidth, status.depths));
 }
 
 /**
  * The cells that a region's row and a class's share.
- * @param {import("./status").Pool} pool @param {number} limit @param {number} planPrice @param {string} tint
+ * @param {import("./status").Pool} pool @param {number | undefined} limit
+ * @param {number} planPrice @param {string} tint
  */
 function poolCells(pool, limit, planPrice, tint) {
+  const live = atLeast(pool.live_hosts, pool.unknown_hosts > 0);
   const bar = html("div", "");
-  bar.style.width = `${Math.min(100, percent(pool.spend || 0, limit))}%`;
+  bar.style.width = `${Math.min(100, percent(pool.spend || 0, limit || 0))}%`;
   return [
-    html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${whole(pool.live_hosts)} / ${whole(pool.hosts)}`),
+    html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${live} / ${whole(pool.hosts)}`),
     html("div", `meter ${tint}`, bar),
-    `${ifKnown(pool.spend, lanes)} / ${lanes(limit)}`,
+    `${ifKnown(pool.spend, lanes)} / ${ifKnown(limit, lanes)}`,
     figure(planPrice),
     ifKnown(pool.cell_price, figure),
   ];
@@ -127,21 +146,31 @@ function drawRegions(status) {
 /** @param {string} name @param {string} text */
 const term = (name, text, tone = "") => [html("dt", "", name), html("dd", tone, text)];
 
+/** @param {Region} region */
+const isHeard = (region) => region.unknown_hosts === 0 && region.silent_gateways === 0;
+
+/** @param {Region} region */
+function versionTerm(region) {
+  const text = `${region.version_in_force} ${region.unknown_hosts > 0 ? "when last heard" : "in force"}`;
+  return term(region.name, text, region.in_force && isHeard(region) ? "good" : "warn");
+}
+
 /** @param {Status} status */
 function drawVersions(status) {
   const { change, regions } = status;
   const lacking = regions.filter((region) => !region.in_force).map((region) => region.name);
   const state = status.in_force ? "in force everywhere" : `stored, not yet in force in ${lacking.join(", ")}`;
   fill("source", `as ${status.coordinator} sees it`);
-  fill("version", `Change ${change.version} is ${state}`);
-  byId("version").className = `pill ${status.in_force ? "good" : "warn"}`;
+  const heard = regions.every(isHeard);
+  fill("version", `Change ${change.version} is ${state}${heard ? "" : "; part of the fleet is not heard"}`);
+  byId("version").className = `pill ${status.in_force && heard ? "good" : "warn"}`;
   fill(
     "versions",
     ...term("Stored", `${status.version}, planned by ${status.planner || "nobody yet"}`),
     ...term("Last change", `${change.version}, by ${change.author}`),
     ...term("What", change.summary),
     ...(change.reason ? term("Why", change.reason) : []),
-    ...regions.flatMap((it) => term(it.name, `${it.version_in_force} in force`, it.in_force ? "good" : "warn")),
+    ...regions.flatMap(versionTerm),
   );
 }
 
@@ -164,6 +193,7 @@ function drawLearning({ learning }) {
   fill(
     "learning",
     ...term("Model", `${Number(learning.model) || "none"}${learning.frozen ? ", frozen" : ""}`),
+    ...(Number(learning.missing_model) ? term("Missing", `the frozen model ${learning.missing_model}`, "bad") : []),
     ...term("Outcomes", `${whole(learning.outcome_rate)} a second; ${exploring}`),
     ...(learning.holdout ? liftTerms(learning.holdout) : []),
     ...(guessing ? term("Guessing", "no qualities, estimates or outcomes yet", "warn") : []),
@@ -171,9 +201,15 @@ function drawLearning({ learning }) {
   );
 }
 
+/** @param {import("./status").Laggard} laggard */
+function trouble({ silent, ahead, removed, version }) {
+  if (removed) return "has not confirmed its removal";
+  return silent ? "is silent" : `is at version ${version}${ahead ? " that the store has lost" : ""}`;
+}
+
 /** @param {Status} status */
 function drawLaggards(status) {
-  const lines = status.laggards.map((it) => `${it.name} is ${it.silent ? "silent" : `at version ${it.version}`}`);
+  const lines = status.laggards.map((it) => `${it.name} ${trouble(it)}`);
   if (status.laggard_count > lines.length) lines.push(`and ${whole(status.laggard_count - lines.length)} more`);
   fill("laggards", ...lines.map((line) => html("li", "warn", line)));
   if (lines.length === 0) fill("laggards", html("li", "good", "None"));
@@ -188,27 +224,57 @@ async function get(path) {
   return response.json();
 }
 
+/** @type {(history: Status[]) => Status | undefined} */
+const newest = (history) => history[history.length - 1];
+
+/**
+ * After a gap, such as in a hidden tab, only the coordinator has the seconds between.
+ * @param {Status[]} history @param {Status} status
+ * @returns {Promise<Status[]>}
+ */
+async function extend(history, status) {
+  const step = status.sampled_s - (newest(history)?.sampled_s ?? NaN);
+  /** @type {Status[]} */
+  const earlier = step >= 0 && step <= GAP ? history : await get("history.json");
+  return [...earlier.filter((it) => it.sampled_s < status.sampled_s && status.sampled_s - it.sampled_s < SPAN), status];
+}
+
+/** @param {unknown} error @param {Status | undefined} last @param {number} age of `last`, in seconds */
+function drawStale(error, last, age) {
+  const figures = last ? ` These figures are ${whole(age)} s old.` : "";
+  last ? drawNotices(last) : fill("notices");
+  byId("notices").prepend(
+    html("li", "bad", `No news from this coordinator (${error}).${figures} Any other serves the same page.`),
+  );
+  fill("version", last ? `No news for ${whole(age)} s` : "");
+  byId("version").className = "pill bad";
+  document.body.className = "stale";
+}
+
 /**
  * @param {Status[]} history
- * @param {number} polled when the history was last added to
+ * @param {number} heard when the history was last added to
  */
-async function poll(history, polled) {
-  const now = performance.now();
+async function poll(history, heard) {
+  const asked = performance.now();
   try {
     /** @type {Status} */
     const status = await get("status.json");
     if (!Number(status.version)) throw new Error("it knows no version yet");
-    // After a gap, such as in a hidden tab, only the coordinator has the seconds between.
-    history = now - polled > 2500 ? await get("history.json") : [...history.slice(1 - SPAN), status];
-    polled = now;
-    for (const draw of [drawNotices, drawTiles, drawRegions, drawVersions, drawLearning, drawLaggards]) draw(status);
+    if (status.sampled_s !== newest(history)?.sampled_s) {
+      history = await extend(history, status);
+      heard = asked;
+    } else if (asked - heard > 1000 * GAP) {
+      throw new Error("it has stopped sampling");
+    }
+    const parts = [drawNotices, drawTraffic, drawTiles, drawRegions, drawVersions, drawLearning, drawLaggards];
+    for (const draw of parts) draw(status);
     drawCharts(status, history);
     document.body.className = "";
   } catch (error) {
-    fill("notices", html("li", "bad", `No news from this coordinator (${error}). Any other serves the same page.`));
-    document.body.className = "stale";
+    drawStale(error, newest(history), (performance.now() - heard) / 1000);
   }
-  setTimeout(poll, 1000, history, polled);
+  setTimeout(poll, 1000, history, heard);
 }
 
 poll([], -Infinity);

@@ -12,13 +12,14 @@ export interface Pool {
   name: string;
   hosts: number;
   live_hosts: number;
+  unknown_hosts: number;
   spend?: number;
   cell_price?: number;
 }
 
 export interface HardwareClass extends Pool {
   resting_hosts: number;
-  allowance: number;
+  allowance?: number;
   plan_price: number;
   backlog_ms?: number;
 }
@@ -30,7 +31,7 @@ export interface Region extends Pool {
   price: number;
   limit: string;
   stranded: number;
-  unknown_hosts: number;
+  silent_gateways: number;
   classes: HardwareClass[];
   traffic?: Traffic;
   flows: Record<string, number>;
@@ -54,12 +55,25 @@ export interface Learning {
   blind_share: number;
   blind_source: string;
   unknown_name: string;
+  missing_model: string;
   holdout?: Holdout;
+}
+
+export interface Laggard {
+  name: string;
+  silent: boolean;
+  ahead: boolean;
+  removed: boolean;
+  version: string;
 }
 
 export interface Status {
   coordinator: string;
   reaches_store: boolean;
+  store_behind: boolean;
+  hears_too_few: boolean;
+  sampled_s: number;
+  spend_predates_change: boolean;
   planner: string;
   version: string;
   change: { version: string; author: string; summary: string; reason: string };
@@ -68,10 +82,10 @@ export interface Status {
   spend: number;
   budget: number;
   price: number;
-  traffic: Traffic;
+  traffic?: Traffic;
   regions: Region[];
   depths: { name: string; answers: number }[];
-  laggards: { name: string; silent: boolean; version: string }[];
+  laggards: Laggard[];
   laggard_count: number;
   pinned_depth: string;
   shadow: boolean;

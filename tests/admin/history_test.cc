@@ -54,10 +54,9 @@ class HistoryTest : public testing::Test {
 
   HistoryReader reader_ = [this](const wire::AdminRequest::History& request) {
     std::vector<SnapshotPtr> found;
-    for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-      if ((*entry)->version() <= HistoryStart(request) && std::ssize(found) < HistoryLimit(request))
-        found.push_back(*entry);
-    }
+    std::copy_if(entries_.rbegin(), entries_.rend(), std::back_inserter(found),
+                 [&](const SnapshotPtr& entry) { return entry->version() <= HistoryStart(request); });
+    found.resize(std::min<size_t>(found.size(), HistoryLimit(request)));
     return MakeHistory(request, found);
   };
 };

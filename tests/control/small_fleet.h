@@ -34,7 +34,7 @@ class SmallFleet : public testing::Test {
   lab::sim::StoreCluster& store() { return run_.fleet().store(); }
   std::vector<NodeId> All(Kind kind) { return run_.fleet().layout().Find(kind); }
   bool Is(NodeId node, Kind kind) { return std::ranges::count(All(kind), node) > 0; }
-  void Cut(std::function<bool(NodeId, NodeId)> apart) {
+  void Cut(const std::function<bool(NodeId, NodeId)>& apart) {
     engine().paths().SetLoss([apart](NodeId a, NodeId b) { return apart(a, b) || apart(b, a) ? 1 : 0; });
   }
   void Heal() {

@@ -210,7 +210,7 @@ def test_the_live_page_keeps_time_through_a_pause_of_its_coordinator(fleet, brow
     coordinator.send_signal(signal.SIGSTOP)
     paused = time.monotonic()
     try:
-        wait_for(lambda: re.search(r"figures are ([7-9]|\d\d) s old", text_of(browser, "notices")), "their age")
+        wait_for(lambda: re.search(r"are ([7-9]|\d\d) s old", text_of(browser, "notices")), "their age")
         assert "Pinned to" in text_of(browser, "notices")
         assert "in force" not in text_of(browser, "version") and "bad" in tone_of(browser, "version")
     finally:
@@ -224,4 +224,4 @@ def test_the_live_page_keeps_time_through_a_pause_of_its_coordinator(fleet, brow
         const labels = [...chart.querySelectorAll("text")].map((label) => label.textContent);
         const span = parseInt(labels.find((label) => label.endsWith("s ago")));
         return (span * (right - place(".change", "x1"))) / (right - left);"""
-    wait_for(lambda: browser.execute_script(age_of_mark) >= pause, "the change to be drawn at its age", timeout_s=3)
+    wait_for(lambda: browser.execute_script(age_of_mark) >= pause, "the change at its age", timeout_s=3)

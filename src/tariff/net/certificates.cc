@@ -7,7 +7,11 @@
 
 #include <regex>
 
+#include <fstream>
+#include <iterator>
+#include <set>
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
 #include "tariff/net/address.h"
 #include "tariff/net/tls.h"
 
@@ -17,6 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kValidDays = 3650;
+constexpr const char* kHostsFile = "hosts";
 
 struct Subject {
   std::string file;
@@ -151,9 +156,35 @@ absl::Status CheckCovers(const fs::path& stem, X509* certificate, const std::vec
   return absl::OkStatus();
 }
 
+bool IsBuiltIn(const std::string& host) {
+  return host == "localhost" || host == "127.0.0.1" || host == "0:0:0:0:0:0:0:1";
+}
+
+// Those that `--hosts` has named before. A folder of release 0.2.0 has them only in its certificates.
+std::set<std::string> KnownHosts(const fs::path& folder, const std::vector<Subject>& subjects) {
+  std::ifstream list(folder / kHostsFile);
+  std::set<std::string> hosts{std::istream_iterator<std::string>(list), {}};
+  for (const Subject& subject : subjects) {
+    const Pair kept = subject.serves ? Load(folder / subject.file) : Pair{};
+    if (!kept.certificate) continue;
+    const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
+        static_cast<GENERAL_NAMES*>(
+            X509_get_ext_d2i(kept.certificate.get(), NID_subject_alt_name, nullptr, nullptr)),
+        GENERAL_NAMES_free);
+    STACK_OF(CONF_VALUE)* texts = i2v_GENERAL_NAMES(nullptr, names.get(), nullptr);
+    for (int index = 0; index < sk_CONF_VALUE_num(texts); ++index) {
+      const std::string host = sk_CONF_VALUE_value(texts, index)->value;
+      if (host != subject.kind + ".tariff" && !IsBuiltIn(host) && Check({{}, {host}, {}}).ok())
+        hosts.insert(host);
+    }
+    sk_CONF_VALUE_pop_free(texts, X509V3_conf_free);
+  }
+  return hosts;
+}
+
 // Says whether it had to be made.
-absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject,
-                            const CertificateOptions& options) {
+absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject, const CertificateOptions& options,
+                            const std::vector<std::string>& hosts) {
   const fs::path stem = folder / subject.file;
   if (const Pair kept = Load(stem); kept.certificate) {
     const absl::Status covers =
@@ -166,7 +197,7 @@ absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject,
     return absl::FailedPreconditionError(
         absl::StrCat("making ", subject.file, ".crt takes ", (folder / subject.issuer).string(), ".key"));
   }
-  const absl::StatusOr<Pair> pair = Issue(subject, subject.issuer.empty() ? nullptr : &issuer, options.hosts);
+  const absl::StatusOr<Pair> pair = Issue(subject, subject.issuer.empty() ? nullptr : &issuer, hosts);
   if (!pair.ok()) return pair.status();
   if (absl::Status saved = Save(stem, *pair); !saved.ok()) return saved;
   return true;
@@ -189,12 +220,20 @@ absl::StatusOr<std::vector<std::string>> MakeCertificates(const fs::path& folder
           authority.string(), " is missing, and a new authority would not fit ", subject.file, ".crt"));
     }
   }
+  // A renewed store.crt that no longer named the members would cost the store its quorum.
+  const std::set<std::string> known = KnownHosts(folder, subjects);
+  const std::vector<std::string> hosts =
+      options.hosts.empty() ? std::vector(known.begin(), known.end()) : options.hosts;
   std::vector<std::string> made;
   for (const Subject& subject : subjects) {
-    const absl::StatusOr<bool> is_new = Ensure(folder, subject, options);
+    const absl::StatusOr<bool> is_new = Ensure(folder, subject, options, hosts);
     if (!is_new.ok()) return is_new.status();
     if (*is_new) made.push_back(subject.file);
   }
+  if (made.empty() || hosts.empty()) return made;
+  std::ofstream list(folder / kHostsFile, std::ios::app);
+  if (!(list << absl::StrJoin(hosts, " ") << '\n').flush())
+    return absl::ErrnoToStatus(errno, "cannot write " + (folder / kHostsFile).string());
   return made;
 }
 

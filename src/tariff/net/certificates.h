@@ -12,7 +12,8 @@ struct CertificateOptions {
   // Each gets operator-NAME.crt, whose name the history of changes records.
   std::vector<std::string> operators;
   // Names and addresses, besides loopback's, by which stock software reaches store members, gateways and
-  // live pages. Tariff's own nodes check a peer's kind, and not its address.
+  // live pages. Tariff's own nodes check a peer's kind, and not its address. The folder's file `hosts` lists
+  // those given so far, which count if none is given.
   std::vector<std::string> hosts;
   // Each gets client-NAME.crt, by whose name the policy can give it a share.
   std::vector<std::string> callers;

@@ -99,9 +99,9 @@ absl::Status Status(const Flags& flags) {
     const nlohmann::json whole = {{"quorum", quorum}, {"members", rows}};
     std::cout << whole.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) << '\n';
   } else {
-    absl::PrintF("%-22s %-9s %10s %16s  %s\n", "MEMBER", "STATE", "GENERATION", "VERSION", "NOTE");
+    absl::PrintF("%-22s %-9s %13s %16s  %s\n", "MEMBER", "STATE", "GENERATION", "VERSION", "NOTE");
     for (const nlohmann::json& row : rows) {
-      absl::PrintF("%-22s %-9s %10s %16s  %s\n", row.value("address", ""),
+      absl::PrintF("%-22s %-9s %13s %16s  %s\n", row.value("address", ""),
                    row["leader"] == true ? "leading" : row.value("phase", ""), row["generation"].dump(),
                    row["quorum"] == true ? row["version"].dump() : "-", row.value("note", ""));
     }

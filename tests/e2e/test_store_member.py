@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import urllib.request
 from contextlib import closing
 
 import pytest
@@ -64,6 +65,43 @@ def test_every_port_takes_only_tls_1_3_and_a_renewed_certificate(fleet):
         wait_for(lambda: handshake(fleet, port, ssl.TLSVersion.TLSv1_3) not in (first, None))
 
 
+@pytest.mark.parametrize("lost", [["hosts"], ["router.crt", "router.key", "coordinator.crt", "coordinator.key"]])
+def test_a_certificate_that_is_renewed_without_hosts_still_names_the_members(fleet, lost):
+    for name in ["store.crt", "store.key", *lost]:
+        (fleet.certs / name).unlink()
+    fleet.tariff("certs", fleet.certs)
+    fleet.start_store("--new")
+    fleet.await_log("store", "ready\n")
+
+
+def test_a_member_and_a_coordinator_take_up_a_new_authority(fleet):
+    fleet.start_store("--new")
+    fleet.start_coordinator("--policy", POLICY)
+    fleet.tariff("budget", 0.5)
+    new = fleet.folder / "new"
+    fleet.tariff("certs", new, "--hosts", fleet.ip)
+    with open(fleet.certs / "store-ca.crt", "a") as both:
+        both.write((new / "store-ca.crt").read_text())
+    for name in ("store.crt", "store.key", "store-client.crt", "store-client.key"):
+        os.replace(new / name, fleet.certs / name)
+    wait_for(lambda: fleet.run("store", "backup", fleet.folder / "backup").returncode == 0)
+    wait_for(lambda: fleet.run("budget", 0.6).returncode == 0)
+
+
+def test_a_coordinator_tells_when_the_members_certificate_ends(fleet):
+    fleet.start_store("--new")
+    fleet.start_coordinator("--policy", POLICY, "--http", f"{fleet.ip}:7421")
+    end = ssl.cert_time_to_seconds(handshake(fleet, 7430, ssl.TLSVersion.TLSv1_3)["notAfter"])
+    series = 'tariff_certificate_expiry_timestamp_seconds{of="store"} '
+
+    def ends():
+        with urllib.request.urlopen(f"http://{fleet.ip}:7421/metrics") as page:
+            return [float(line.split()[1]) for line in page.read().decode().splitlines() if line.startswith(series)]
+
+    wait_for(ends)
+    assert ends() == [pytest.approx(end, abs=60)]
+
+
 def test_a_member_outlives_a_hangup(fleet):
     fleet.start_store("--new")
     fleet.await_log("store", "ready\n")
@@ -87,7 +125,7 @@ def test_a_member_that_is_known_by_name_listens_only_at_that_names_address(fleet
     assert all(f"{fleet.ip}:{port} " in sockets.replace("]", "") for port in (7430, 7431, 7432))
 
 
-@pytest.mark.parametrize("version", ["3.3.25", "3.5.7", "3.7.0"])
+@pytest.mark.parametrize("version", ["3.3.25", "3.4.20", "3.5.7", "3.7.0"])
 def test_an_etcd_that_cannot_work_is_named_at_the_start(fleet, stand_in, version):
     stand_in("etcd", f"echo etcd Version: {version}")
     result = fleet.run("store", "run", "--listen", fleet.store, "--data", fleet.folder / "store", "--new")

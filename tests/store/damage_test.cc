@@ -22,23 +22,6 @@ fs::path Find(const fs::path& folder, const std::string& ending) {
   return {};
 }
 
-void Garble(const fs::path& file, const std::string& mark) {
-  const std::string bytes = ReadFile(file).value();
-  std::fstream out(file);
-  ASSERT_NE(bytes.find(mark), std::string::npos) << file;
-  for (size_t at = 0; (at = bytes.find(mark, at)) != std::string::npos; ++at) {
-    out.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(mark[0] ^ 1));
-  }
-}
-
-bool Keeps(const Members& members, int member, const std::string& prefix) {
-  return Eventually([&] {
-    return std::ranges::any_of(fs::directory_iterator(members.DiskOf(member)), [&](const auto& entry) {
-      return entry.path().filename().string().starts_with(prefix);
-    });
-  });
-}
-
 // Returns once every database holds the version, and not only every log.
 void AppendEverywhere(Members& members, const std::vector<int>& holders, const std::string& mark) {
   Client(members.access()).Append(mark);
@@ -50,19 +33,20 @@ void AppendEverywhere(Members& members, const std::vector<int>& holders, const s
   }
 }
 
-enum class Harm { kBitInLog, kLogGone, kBitInLabel, kLabelGone };
+enum class Harm { kBitInLog, kLogGone, kBitInLabel, kLabelGone, kBitInFormat };
 
 void Inflict(Harm harm, const fs::path& disk) {
   if (harm == Harm::kBitInLog) Garble(Find(disk, ".wal"), "earlier");
   if (harm == Harm::kLogGone) fs::remove(Find(disk, ".wal"));
   if (harm == Harm::kBitInLabel) Garble(Find(disk, "label"), "127.");
+  if (harm == Harm::kBitInFormat) std::fstream(Find(disk, "label")).seekp(1).put(3);
   if (harm == Harm::kLabelGone) fs::remove(Find(disk, "label"));
 }
 
 class Damaged : public testing::TestWithParam<Harm> {};
 INSTANTIATE_TEST_SUITE_P(, Damaged,
-                         testing::Values(Harm::kBitInLog, Harm::kLogGone, Harm::kBitInLabel,
-                                         Harm::kLabelGone));
+                         testing::Values(Harm::kBitInLog, Harm::kLogGone, Harm::kBitInLabel, Harm::kLabelGone,
+                                         Harm::kBitInFormat));
 
 TEST_P(Damaged, TheLastHolderOfAWriteHoldsUpTheRestUntilAnOperatorDecides) {
   Members members(3);
@@ -82,7 +66,7 @@ TEST_P(Damaged, TheLastHolderOfAWriteHoldsUpTheRestUntilAnOperatorDecides) {
   const auto history = Client(members.access()).History(Number(recovered), 9);
   // Only a log that can still be placed is known to be the best.
   EXPECT_EQ(MarkOf(history.at(1)), GetParam() == Harm::kBitInLog ? "acknowledged" : "earlier");
-  EXPECT_TRUE(Keeps(members, 0, "damaged-"));
+  EXPECT_TRUE(members.Keeps(0, "damaged-"));
 }
 
 TEST_P(Damaged, AMemberThatIsNoBetterThanAnIntactMajorityHoldsUpNobody) {
@@ -94,7 +78,7 @@ TEST_P(Damaged, AMemberThatIsNoBetterThanAnIntactMajorityHoldsUpNobody) {
   Inflict(GetParam(), members.DiskOf(0));
   members.StartAll();
   EXPECT_EQ(MarkOf(Client(members.Only(0)).Newest()), "acknowledged");
-  EXPECT_TRUE(Keeps(members, 0, "damaged-"));
+  EXPECT_TRUE(members.Keeps(0, "damaged-"));
 }
 
 TEST(DamagedDatabase, IsNotMadeTheSeedOfTheOthers) {
@@ -128,7 +112,7 @@ TEST(AnotherLineage, NeverReplacesTheStoreThoughItsGenerationIsHigher) {
 
   members.Kill(0, Members::kOld);
   members.Start(0);
-  EXPECT_TRUE(Keeps(members, 0, "other-"));
+  EXPECT_TRUE(members.Keeps(0, "other-"));
   members.Kill(0, Members::kOld);
   members.KillAll();
   members.StartAll();
@@ -206,14 +190,12 @@ TEST(StoredVersion, NoFlippedBitPassesForAnotherState) {
   const google::protobuf::LogSilencer of_bad_strings;
   const SnapshotPtr version = MakeVersion(7, "mark");
   const etcd::TxnRequest write = WriteVersion({}, *version, 0);
-  etcd::RangeResponse number;
-  number.add_kvs()->set_value(write.success(0).put().value());
+  const std::string number = write.success(0).put().value();
   const std::string value = write.success(1).put().value();
-  for (size_t bit = 0; bit < 8 * version->bytes().size(); ++bit) {
-    etcd::RangeResponse state;
-    std::string& flipped = *state.add_kvs()->mutable_value() = value;
+  for (size_t bit = 0; bit < 8 * value.size(); ++bit) {
+    std::string flipped = value;
     flipped[bit / 8] = static_cast<char>(flipped[bit / 8] ^ (1 << bit % 8));
-    ASSERT_FALSE(CheckNewest(number, state).ok()) << bit;
+    ASSERT_FALSE(IsVersion(flipped, number)) << bit;
   }
 }
 
@@ -225,15 +207,12 @@ TEST(StoredVersion, ALargeOneIsPackedAndAsWellSealed) {
   ASSERT_LT(value.size(), 2000);
   EXPECT_TRUE(Stores(value, *version));
   EXPECT_EQ(ParseStored(value).value()->bytes(), version->bytes());
-  etcd::RangeResponse number;
-  number.add_kvs()->set_value(write.success(0).put().value());
-  etcd::RangeResponse state;
-  std::string& stored = *state.add_kvs()->mutable_value() = value;
-  EXPECT_TRUE(CheckNewest(number, state).ok());
+  const std::string number = write.success(0).put().value();
+  EXPECT_TRUE(IsVersion(value, number));
   for (size_t bit = 0; bit < 8 * version->Record().size(); ++bit) {
-    stored = value;
+    std::string stored = value;
     stored[bit / 8] = static_cast<char>(stored[bit / 8] ^ (1 << bit % 8));
-    ASSERT_FALSE(CheckNewest(number, state).ok()) << bit;
+    ASSERT_FALSE(IsVersion(stored, number)) << bit;
   }
 }
 

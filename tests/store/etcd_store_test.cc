@@ -3,6 +3,7 @@
 #include <mutex>
 #include <thread>
 
+#include <future>
 #include "store/harness.h"
 #include "tariff/net/loop.h"
 #include "tariff/store/guard/desk.h"
@@ -57,6 +58,36 @@ TEST(EtcdStore, RefusesAVersionThatCouldNotBeReadAgain) {
   for (const std::string& padding : {std::string(), std::string(200'000, '.')})
     EXPECT_THAT(client.Swap(1, MakeVersion(2, "Zo\xEB" + padding)).ToString(), HasSubstr("not UTF-8"));
   EXPECT_EQ(MarkOf(Client(members.access()).Read().value_or(nullptr)), "readable");
+}
+
+TEST(EtcdStore, ListsTheChangesOfALargeHistoryInPages) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  constexpr int kEntries = 40;
+  const std::string noise = Noise(400'000);
+  for (int entry = 1; entry <= kEntries; ++entry) client.Append(std::to_string(entry) + noise);
+  Rpc rpc(members.access());
+  const auto logged = [&] {
+    return rpc.Await(UrlOf(members.access().members[0], Port::kClient), kStatus, {}, 30s)
+        .value()
+        .raft_index();
+  };
+  const uint64_t before = logged();
+  // The second time, they are remembered.
+  for (int time = 0; time < 2; ++time) {
+    absl::StatusOr<std::vector<wire::Change>> changes;
+    ASSERT_TRUE(Eventually([&] {
+      const auto result = std::make_shared<std::promise<decltype(changes)>>();
+      client.store().Changes(Version{kEntries - 1}, 30,
+                             [result](Time, auto read) { result->set_value(std::move(read)); });
+      return (changes = result->get_future().get()).ok();
+    }));
+    ASSERT_EQ(changes->size(), 30);
+    for (int index = 0; index < 30; ++index) EXPECT_EQ(changes->at(index).version(), kEntries - 1 - index);
+  }
+  // 10 MB come in several reads.
+  EXPECT_GE(logged() - before, 5);
 }
 
 TEST(EtcdStore, KeepsTheLatestModelsAndNeverReplacesOne) {

@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/disk/files.h"
 #include "tariff/economy/random.h"
 #include "tariff/net/certificates.h"
 #include "tariff/net/loop.h"
@@ -42,11 +43,12 @@ bool Eventually(const std::function<bool()>& holds) {
   return false;
 }
 
-SnapshotPtr MakeVersion(uint64_t number, const std::string& mark, bool by_operator) {
+SnapshotPtr MakeVersion(uint64_t number, const std::string& mark, bool by_operator, uint64_t previous) {
   static const wire::Policy policy = *LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml");
   wire::State state = FirstState(policy);
   state.set_version(number);
   state.mutable_change()->set_version(by_operator ? number : 0);
+  state.mutable_change()->set_previous_version(previous);
   state.mutable_change()->set_summary(mark);
   return Snapshot::Make(state).value();
 }
@@ -56,6 +58,15 @@ std::string Noise(size_t size) {
   std::ranges::generate(
       noise, [random = Random(1)]() mutable { return static_cast<char>(' ' + random.Next() % 90); });
   return noise;
+}
+
+void Garble(const fs::path& file, const std::string& mark) {
+  const std::string bytes = ReadFile(file).value();
+  std::fstream out(file);
+  ASSERT_NE(bytes.find(mark), std::string::npos) << file;
+  for (size_t at = 0; (at = bytes.find(mark, at)) != std::string::npos; ++at) {
+    out.seekp(static_cast<std::streamoff>(at)).put(static_cast<char>(mark[0] ^ 1));
+  }
 }
 
 std::string MarkOf(const SnapshotPtr& snapshot) {
@@ -105,7 +116,8 @@ void Client::Append(const std::string& mark, bool by_operator) {
   const uint64_t number = last ? Number(last->version()) : 0;
   absl::Status status;
   EXPECT_TRUE(Eventually([&] {
-    status = Swap(number, MakeVersion(number + 1, mark, by_operator));
+    status =
+        Swap(number, MakeVersion(number + 1, mark, by_operator, last ? last->state().change().version() : 0));
     return status.ok() || (absl::IsAborted(status) && MarkOf(Newest()) == mark);
   })) << status;
 }
@@ -207,6 +219,24 @@ Report Members::ReportOf(int member) const {
 
 bool Members::Says(int member, const std::string& words) const {
   return Eventually([&] { return ReportOf(member).note().find(words) != std::string::npos; });
+}
+
+bool Members::Keeps(int member, const std::string& prefix) const {
+  return Eventually([&] {
+    return std::ranges::any_of(fs::directory_iterator(DiskOf(member)), [&](const auto& entry) {
+      return entry.path().filename().string().starts_with(prefix);
+    });
+  });
+}
+
+fs::path Members::DatabaseOf(int member) const {
+  std::pair<fs::file_time_type, fs::path> latest(fs::file_time_type::min(), "");
+  for (const auto& copy : fs::directory_iterator(DiskOf(member))) {
+    std::error_code absent;
+    if (!copy.path().filename().string().starts_with("copy-")) continue;
+    latest = std::max(latest, {fs::last_write_time(copy.path() / "label", absent), copy.path()});
+  }
+  return latest.second / "etcd/member/snap/db";
 }
 
 bool Members::AllVoting() const {

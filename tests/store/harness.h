@@ -21,10 +21,14 @@ namespace tariff::store {
 bool Eventually(const std::function<bool()>& holds);
 
 // An operator's version, which `mark` tells from others of that number.
-SnapshotPtr MakeVersion(uint64_t number, const std::string& mark = "", bool by_operator = true);
+SnapshotPtr MakeVersion(uint64_t number, const std::string& mark = "", bool by_operator = true,
+                        uint64_t previous = 0);
 std::string MarkOf(const SnapshotPtr& snapshot);
 // Text that the store can compress by no more than a fifth.
 std::string Noise(size_t size);
+
+// Flips a bit in place, wherever the file has `mark`.
+void Garble(const std::filesystem::path& file, const std::string& mark);
 
 // The store's calls, made blocking.
 class Client {
@@ -72,6 +76,8 @@ class Members {
   Report ReportOf(int member) const;
   // Waits for these words in its note.
   bool Says(int member, const std::string& words) const;
+  // Waits for an entry of its folder that begins so.
+  bool Keeps(int member, const std::string& prefix) const;
   bool AllVoting() const;
   int Leader() const;
 
@@ -80,6 +86,8 @@ class Members {
   StoreAccess Only(int member) const { return {{access_.members[member]}, access_.certs, ""}; }
   const std::filesystem::path& folder() const { return folder_; }
   std::filesystem::path DiskOf(int member) const { return folder_ / std::to_string(member); }
+  // Of its latest copy.
+  std::filesystem::path DatabaseOf(int member) const;
   // Replaces the list that members are started with.
   void List(std::vector<std::string> members) { access_.members = std::move(members); }
   // Goes before each guard's command.

@@ -1,8 +1,10 @@
 #include <fstream>
 
+#include <csignal>
 #include <thread>
 #include "store/harness.h"
 #include "tariff/disk/files.h"
+#include "tariff/store/guard/holdings.h"
 #include "tariff/store/schema.h"
 
 namespace tariff::store {
@@ -88,6 +90,63 @@ TEST(Recover, WarnsThenGoesOnAboveTheLostVersionAndTakesTheMemberBack) {
   EXPECT_EQ(Client(members.Only(0)).Newest()->version(), recovered);
 }
 
+TEST(Recover, WhatIsAcknowledgedAfterwardsOutranksTheAbsentMembersLaterGeneration) {
+  Members members(3);
+  members.Create();
+  Client(members.access()).Append("first");
+  Client(members.Only(0)).Newest();
+  members.SaveDisk(0);
+  for (int restart = 0; restart < 2; ++restart) {
+    members.KillAll();
+    members.StartAll();
+    Client(members.access()).Append("given up");
+  }
+  ASSERT_TRUE(
+      Eventually([&] { return TakeStockOfFile(members.DatabaseOf(2)).value_or(Holdings()).version() == 3; }));
+  members.Kill(0, Members::kOld);
+  members.Kill(1, Members::kEmpty);
+  members.Kill(2);
+  for (const int member : {0, 1}) members.Start(member);
+  ASSERT_TRUE(Eventually([&] { return Recover(members.access(), true, {}).ok(); }));
+  Client(members.access()).Append("acknowledged");
+  members.KillAll();
+  members.StartAll();
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
+  EXPECT_TRUE(members.Keeps(2, "other-"));
+}
+
+TEST(Recover, WaitsForMembersThatHaveYetToReadTheirDisks) {
+  Members members(2);
+  members.Create();
+  Client(members.access()).Append("kept");
+  members.KillAll();
+  members.List({members.access().members[0]});
+  // The guard asks etcd for its version before it reads its disk.
+  const auto slow = members.folder() / "etcd";
+  std::ofstream(slow) << "#!/bin/sh\n[ $1 = --version ] && sleep 2\nPATH=" << std::getenv("PATH")
+                      << " exec etcd \"$@\"\n";
+  std::filesystem::permissions(slow, std::filesystem::perms::owner_all);
+  members.wrapper = {"env", "PATH=" + members.folder().string() + ":" + std::getenv("PATH")};
+  members.Start(0);
+  ASSERT_TRUE(Eventually([&] { return !members.ReportOf(0).address().empty(); }));
+  EXPECT_EQ(Recover(members.access(), true, {}).status(), absl::OkStatus());
+}
+
+TEST(Backup, NeverReplacesOneOfALaterVersion) {
+  Members members(1);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  for (const char* mark : {"first", "second"}) {
+    Client(members.access()).Append(mark);
+    ASSERT_TRUE(Backup(members.access(), file).ok());
+  }
+  const std::string saved = ReadFile(file).value();
+  members.KillAll(Members::kEmpty);
+  members.Create();
+  EXPECT_THAT(Why(Backup(members.access(), file)), HasSubstr("holds version 2, and the store only 0"));
+  EXPECT_EQ(ReadFile(file).value(), saved);
+}
+
 TEST(Recover, IsNeededToDropAMemberFromTheList) {
   Members members(2);
   members.Create();
@@ -114,6 +173,17 @@ TEST(Upkeep, OutlastsASpaceAlarmAndShrinksTheDatabase) {
       return status.ok() && status->errors().empty() && status->db_size() < (2 << 20);
     }));
   }
+}
+
+TEST(Upkeep, ShortensAHistoryThatWouldFillTheQuota) {
+  Members members(1, Members::kGuarded, {"--quota-mb=4"});
+  members.Create();
+  Client client(members.access());
+  for (int i = 1; i <= 60; ++i) {
+    client.Append(std::to_string(i) + Noise(100'000));
+    ASSERT_FALSE(HasFailure()) << i;
+  }
+  EXPECT_GE(client.History(60, 60).size(), 15);
 }
 
 TEST(Upkeep, BoundsTheHistory) {
@@ -149,6 +219,11 @@ class FullDisk : public testing::Test {
     for (std::ofstream out(disk_ / "filler", std::ios::app); out;) out << block_;
   }
 
+  void Leave(uintmax_t bytes) const {
+    for (std::ofstream out(disk_ / "filler", std::ios::app); std::filesystem::space(disk_).available > bytes;)
+      out << block_ << std::flush;
+  }
+
   const std::string block_ = std::string(1 << 16, 'x');
   std::filesystem::path disk_;
 };
@@ -173,6 +248,37 @@ TEST_F(FullDisk, LeavesTheOnlyCopyAndAnEarlierBackupReadable) {
   std::filesystem::remove(disk_ / "filler");
   EXPECT_GE(client.Newest()->version(), Version{acknowledged});
   EXPECT_EQ(MarkOf(client.History(1, 1).at(0)), "saved");
+}
+
+TEST_F(FullDisk, TheMemberLetsAnotherFound) {
+  Members members(3);
+  members.Start(1, {"--new"});
+  members.Start(2, {"--new"});
+  CreateOnSmallDisk(members, 0);
+  members.wrapper.clear();
+  Client(members.access()).Append("kept");
+  for (int member = 0; member < 3; ++member) Client(members.Only(member)).Newest();
+  Leave(100 << 20);
+  members.Signal(0, SIGSTOP);
+  for (const int member : {1, 2}) members.Kill(member);
+  members.Signal(0, SIGCONT);
+  members.StartAll();
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "kept");
+  EXPECT_TRUE(members.Says(0, "the disk is full"));
+}
+
+TEST_F(FullDisk, TheRoomThatAMemberAsksForIncludesTheDatabase) {
+  Members members(3);
+  members.Start(0, {"--new"});
+  members.Start(1, {"--new"});
+  CreateOnSmallDisk(members, 2);
+  Client client(members.access());
+  for (int i = 0; i < 12; ++i) client.Append(std::to_string(i) + Noise(1'000'000));
+  Leave(100 << 20);
+  kill(members.EtcdPid(2), SIGKILL);
+  ASSERT_TRUE(members.Says(2, "the disk is full"));
+  EXPECT_THAT(members.ReportOf(2).note(),
+              testing::ContainsRegex("needs (1[6][5-9]|1[7-9][0-9]|2[0-9][0-9])"));
 }
 
 TEST_F(FullDisk, TheMemberSaysSoAndRejoinsOnceThereIsRoom) {

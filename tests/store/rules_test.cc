@@ -370,6 +370,52 @@ TEST(Rules, RecoveryWaitsUntilEveryMemberHasTakenTheOrder) {
   EXPECT_EQ(Decide(view).kind, Action::kFound);
 }
 
+// Member "b" of three, which all vote in a quorum.
+View Voting() {
+  View view;
+  for (const char* member : {"a", "b", "c"}) view.self.add_members(member);
+  view.self.set_phase(Report::VOTING);
+  view.self.set_quorum(true);
+  view.peers = {view.self, view.self};
+  view.peers[0].set_address("a");
+  view.self.set_address("b");
+  view.peers[1].set_address("c");
+  view.unfit = 2s;
+  return view;
+}
+
+TEST(Rules, ADamagedMemberRestartsOnlyInTurnAndWhenItCanBeSpared) {
+  View view = Voting();
+  view.self.set_harm(wire::Holdings::DAMAGED);
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+  view.peers[1].set_harm(wire::Holdings::DAMAGED);
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+  std::swap(*view.peers[0].mutable_address(), *view.peers[1].mutable_address());
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+  view.peers.pop_back();
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+}
+
+TEST(Rules, ANewAuthorityNeverCostsAQuorumThatCouldNotBeRegained) {
+  View view = Voting();
+  for (Report* report : {&view.self, view.peers.data(), &view.peers[1]}) report->set_stale_trust(true);
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+  view.peers.pop_back();
+  view.unfit = 1h;
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+}
+
+TEST(Rules, ALearnerMayTakeAnyTimeWhileItsSnapshotKeepsComing) {
+  View view = Rejoining(3);
+  view.self.set_phase(Report::JOINING);
+  view.roster->front().learner = true;
+  view.in_phase = 10min;
+  view.learner_age = 1s;
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+  view.learner_age = 2min;
+  EXPECT_EQ(Decide(view).kind, Action::kStop);
+}
+
 TEST(Rules, AGenerationWithoutALeaderStandsWhereItsOriginStood) {
   wire::Founding founding;
   founding.set_generation(7);

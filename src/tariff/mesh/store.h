@@ -34,6 +34,16 @@ class Store {
   virtual void History(Version at_most, int limit,
                        Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) = 0;
 
+  // Only their changes, which is far less work if the policy is large.
+  virtual void Changes(Version at_most, int limit, Callback<absl::StatusOr<std::vector<wire::Change>>> done) {
+    History(at_most, limit, [done = std::move(done)](Time now, const auto& versions) {
+      if (!versions.ok()) return done(now, versions.status());
+      std::vector<wire::Change> changes;
+      for (const SnapshotPtr& version : *versions) changes.push_back(version->state().change());
+      done(now, std::move(changes));
+    });
+  }
+
   // Reports newer versions from now on, through any failure. It may skip some, and never goes back.
   virtual void Watch(Callback<SnapshotPtr> on_version) = 0;
 

@@ -44,6 +44,12 @@ std::optional<std::string> Inflate(std::string_view deflated) {
   return result == Z_OK && size == stated ? std::optional(std::move(bytes)) : std::nullopt;
 }
 
+bool Open(std::string_view bytes, wire::PackedState& packed, wire::Remainder& remainder) {
+  if (!Parse(bytes, packed) || packed.format() != kPackedFormat) return false;
+  const std::optional<std::string> inflated = Inflate(packed.remainder());
+  return inflated && Parse(*inflated, remainder);
+}
+
 // The same in every process, which the standard library's hashes need not be.
 uint64_t DigestOf(std::string_view bytes) {
   uint64_t digest = bytes.size();
@@ -249,13 +255,18 @@ absl::StatusOr<uint64_t> Packing::CellsDigestIn(std::string_view bytes) {
   return packed.cells_digest();
 }
 
+absl::StatusOr<wire::State> Packing::OutlineIn(std::string_view bytes) {
+  wire::PackedState packed;
+  wire::Remainder remainder;
+  if (!Open(bytes, packed, remainder)) return Damaged();
+  return std::move(*remainder.mutable_state());
+}
+
 absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* base,
                                         const wire::Policy* policy, wire::State& state) {
   wire::PackedState packed;
-  if (!Parse(bytes, packed) || packed.format() != kPackedFormat) return Damaged();
   wire::Remainder remainder;
-  const std::optional<std::string> inflated = Inflate(packed.remainder());
-  if (!inflated || !Parse(*inflated, remainder)) return Damaged();
+  if (!Open(bytes, packed, remainder)) return Damaged();
   state = remainder.state();
   if (state.version() != packed.version() || state.slice() || state.policy().cells_size() > 0 ||
       state.plan().cells_size() > 0 || state.plan().holds_size() > 0)

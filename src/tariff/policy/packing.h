@@ -28,6 +28,8 @@ class Packing {
 
   // Fails if the bytes are not a packed state.
   static absl::StatusOr<uint64_t> CellsDigestIn(std::string_view bytes);
+  // All but the cells and holds, and quick however many those are.
+  static absl::StatusOr<wire::State> OutlineIn(std::string_view bytes);
   // Fills an empty `state` on an arena, which is yet to be validated. Bytes that are abridged need a `base`,
   // with the `policy` that it was made from. Otherwise both may be null. If the result HasPolicyOf the base,
   // `state` only borrows that `policy`.

@@ -25,6 +25,7 @@ inline constexpr Method<etcd::MemberRequest, etcd::Empty> kMemberPromote{
 inline constexpr Method<etcd::Empty, etcd::StatusResponse> kStatus{"/etcdserverpb.Maintenance/Status"};
 inline constexpr Method<etcd::AlarmRequest, etcd::AlarmResponse> kAlarm{"/etcdserverpb.Maintenance/Alarm"};
 inline constexpr Method<etcd::Empty, etcd::Empty> kDefragment{"/etcdserverpb.Maintenance/Defragment"};
+inline constexpr Method<etcd::MemberRequest, etcd::Empty> kMoveLeader{"/etcdserverpb.Maintenance/MoveLeader"};
 inline constexpr Method<etcd::Empty, etcd::SnapshotResponse> kSnapshot{"/etcdserverpb.Maintenance/Snapshot"};
 
 }  // namespace tariff::store

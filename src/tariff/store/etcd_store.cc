@@ -9,6 +9,9 @@
 #include "absl/random/random.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/net/loop.h"
+#include "tariff/net/metrics.h"
+#include "tariff/store/guard_api.h"
+#include "tariff/store/history_reader.h"
 #include "tariff/store/member_pool.h"
 #include "tariff/store/schema.h"
 
@@ -17,6 +20,7 @@ namespace store {
 namespace {
 
 constexpr int kMaxCalls = 256;
+constexpr Duration kEndPeriod = std::chrono::seconds(10);
 
 Version VersionOf(const SnapshotPtr& snapshot) { return snapshot ? snapshot->version() : Version{}; }
 
@@ -24,6 +28,7 @@ class EtcdStore final : public MeteredStore {
  public:
   EtcdStore(const StoreAccess& access, PostToRole post)
       : members_(access.members),
+        ends_(members_.size()),
         post_(std::move(post)),
         pool_(access, [this](const std::string& bytes) { OnState(bytes); }) {
     thread_ = std::thread([this] { Run(); });
@@ -40,15 +45,19 @@ class EtcdStore final : public MeteredStore {
       sink.Gauge("tariff_store_member_up", "1 if the member answers this coordinator, and has a leader.",
                  pool_.Serves(member) ? 1 : 0, {{"member", members_[member]}});
     }
+    int64_t first_end = INT64_MAX;
+    for (const int64_t end : ends_) first_end = end == 0 ? first_end : std::min(first_end, end);
+    if (first_end != INT64_MAX) CollectExpiry(sink, "store", first_end);
   }
 
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
-    Call(std::move(done), [this](const auto& finish) { ReadLogged(ReadState(), ToState(finish)); });
+    Call(std::move(done),
+         [this](const auto& finish) { ReadLogged<CheckNewest>(ReadState(), ToState(finish)); });
   }
 
   void Probe(Callback<absl::StatusOr<SnapshotPtr>> done) override {
     Call(std::move(done), [this](const auto& finish) {
-      pool_.Ask(kRange, ReadState(), ToState(finish), MemberPool::kPeriodic);
+      pool_.Ask(kRange, ReadState(), ToState(finish), MemberPool::kPeriodic, CheckNewest);
     });
   }
 
@@ -59,9 +68,24 @@ class EtcdStore final : public MeteredStore {
   void History(Version at_most, int limit, Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) override {
     Call(std::move(done), [this, at_most, limit](const auto& finish) {
       if (limit <= 0) return finish(std::vector<SnapshotPtr>());
-      ReadLogged(ReadHistory(at_most, limit), [finish](const auto& response) {
-        finish(response.ok() ? HistoryIn(*response) : response.status());
+      history_.Values(at_most, limit, [this, finish](const absl::StatusOr<std::vector<std::string>>& values) {
+        if (!values.ok()) return finish(values.status());
+        std::vector<SnapshotPtr> history;
+        for (const std::string& value : *values) {
+          absl::StatusOr<SnapshotPtr> snapshot =
+              ParseStored(value, history.empty() ? newest_ : history.back());
+          if (!snapshot.ok()) return finish(snapshot.status());
+          history.push_back(*std::move(snapshot));
+        }
+        finish(std::move(history));
       });
+    });
+  }
+
+  void Changes(Version at_most, int limit,
+               Callback<absl::StatusOr<std::vector<wire::Change>>> done) override {
+    Call(std::move(done), [this, at_most, limit](const auto& finish) {
+      limit <= 0 ? finish(std::vector<wire::Change>()) : history_.Changes(at_most, limit, finish);
     });
   }
 
@@ -83,11 +107,8 @@ class EtcdStore final : public MeteredStore {
 
   void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>> done) override {
     Call(std::move(done), [this](const auto& finish) {
-      ReadLogged(ListModels(), [finish](const auto& response) {
-        if (!response.ok()) return finish(response.status());
-        std::vector<std::string> models;
-        for (const etcd::KeyValue& entry : response->kvs()) models.push_back(entry.value());
-        finish(std::move(models));
+      ReadLogged<CheckModels>(ListModels(), [finish](const auto& response) {
+        response.ok() ? finish(ModelsIn(*response)) : finish(response.status());
       });
     });
   }
@@ -130,7 +151,20 @@ class EtcdStore final : public MeteredStore {
       const auto tasks = std::exchange(tasks_, {});
       lock.unlock();
       for (const auto& task : tasks) task();
+      AskForEnds();
       pool_.Turn();
+    }
+  }
+
+  // Members have no metrics of their own.
+  void AskForEnds() {
+    for (size_t member = 0; member < members_.size(); ++member) {
+      if (!pool_.Serves(member) || Now() < ask_end_at_[member]) continue;
+      ask_end_at_[member] = Now() + kEndPeriod;
+      pool_.rpc().Start(UrlOf(members_[member], Port::kGuard), kReport, {}, MemberPool::kCallLimit,
+                        [this, member](const auto& report) {
+                          if (report.ok()) ends_[member] = report->expires_at();
+                        });
     }
   }
 
@@ -147,8 +181,11 @@ class EtcdStore final : public MeteredStore {
     for (const auto& watcher : watchers_) Reply(watcher, snapshot);
   }
 
+  template <auto kCheck>
   void ReadLogged(const etcd::RangeRequest& read, const Rpc::Done<etcd::RangeResponse>& done) {
-    pool_.Ask(kTxn, Logged(read), [done](const auto& response) { done(RangeIn(response)); });
+    pool_.Ask(
+        kTxn, Logged(read), [done](const auto& response) { done(RangeIn(response)); }, MemberPool::kAwaited,
+        CheckLogged<kCheck>);
   }
 
   Rpc::Done<etcd::RangeResponse> ToState(const Finish<absl::StatusOr<SnapshotPtr>>& finish) {
@@ -176,15 +213,19 @@ class EtcdStore final : public MeteredStore {
           "the version could not be read again, as when a name is not UTF-8: ", read.status().message())));
     }
     const auto token = absl::Uniform<uint64_t>(random_);
-    pool_.Ask(kTxn, WriteVersion(expected, *next, token), [=, this](const auto& response) {
+    const auto on_outcome = [=, this](const auto& response) {
       if (!response.ok()) return finish(response.status());
       const absl::Status outcome = OutcomeIn(*response, expected, next->version(), token);
       finish(outcome);
       if (outcome.ok()) Learn(next);
-    });
+    };
+    pool_.Ask(kTxn, WriteVersion(expected, *next, token), on_outcome, MemberPool::kAwaited, CheckOutcome);
   }
 
   std::vector<std::string> members_;
+  // When each member's certificate ends, or 0.
+  std::vector<std::atomic<int64_t>> ends_;
+  std::vector<Time> ask_end_at_ = std::vector<Time>(members_.size(), kLongAgo);
   PostToRole post_;
   std::shared_ptr<std::atomic<bool>> alive_ = std::make_shared<std::atomic<bool>>(true);
   std::atomic<int> calls_ = 0;
@@ -195,6 +236,7 @@ class EtcdStore final : public MeteredStore {
   std::vector<Callback<SnapshotPtr>> watchers_;
   absl::BitGen random_;
   MemberPool pool_;
+  HistoryReader history_{pool_};
   std::thread thread_;
 };
 

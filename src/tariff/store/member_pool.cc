@@ -115,7 +115,7 @@ void MemberPool::Probe(Member& member) {
 // A watch starts from the present and is followed by a read, so no compaction can leave a gap.
 void MemberPool::Watch(Member& member) {
   etcd::WatchRequest request;
-  request.mutable_create()->set_key(ReadState().key());
+  request.mutable_create()->set_key(kStateKey);
   request.mutable_create()->set_progress_notify(true);
   member.watch_at = kNever;
   rpc_.Start({member.url, kWatch.path, request.SerializeAsString(), kWatchSilence, /*require_leader=*/true,
@@ -142,7 +142,7 @@ absl::Status MemberPool::OnWatchMessage(Member& member, const std::string& bytes
     read.set_serializable(true);
     rpc_.Start(member.url, kRange, read, kCallLimit, [this, &member](const auto& found) {
       member.missed_read = !found.ok();
-      if (found.ok() && !found->kvs().empty()) on_state_(found->kvs(0).value());
+      if (found.ok() && !found->kvs().empty() && CheckNewest(*found).ok()) on_state_(found->kvs(0).value());
     });
   }
   if (std::exchange(member.missed_read, false)) return absl::UnavailableError("the first read failed");

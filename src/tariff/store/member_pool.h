@@ -20,31 +20,40 @@ class MemberPool {
  public:
   static constexpr Duration kCallLimit = std::chrono::seconds(3);
 
-  // A periodic question is repeated only once for being slow, since another follows anyway.
-  enum Urgency { kAwaited, kPeriodic };
+  // A periodic question is repeated only once for being slow, since another follows anyway. So is a heavy
+  // one, which would only get slower.
+  enum Urgency { kAwaited, kPeriodic, kHeavy = kPeriodic };
 
   // Gives `on_state` each committed state that any member shows, in no order and many times over.
   MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state);
 
   // Asks the member that is quickest, and another whenever the answer is slow or an error. The request
-  // must be safe to repeat. The first answer wins. Only members that serve are asked, so all that a member
-  // finds waiting when it comes back is one watch.
+  // must be safe to repeat. The first answer that passes `check` wins. Only members that serve are asked, so
+  // all that a member finds waiting when it comes back is one watch.
   template <class Request, class Response>
   void Ask(Method<Request, Response> method, Request request, std::type_identity_t<Rpc::Done<Response>> done,
-           Urgency urgency = kAwaited) {
+           Urgency urgency = kAwaited,
+           std::type_identity_t<absl::Status (*)(const Response&)> check = nullptr) {
     const auto question = std::make_shared<Question>();
     question->urgency = urgency;
     question->fail = done;
-    question->send = [this, method, request = std::move(request), done](const QuestionPtr& self, int member) {
+    question->send = [this, method, request = std::move(request), done, check](const QuestionPtr& self,
+                                                                               int member) {
       rpc_.Start(
           members_[member].url, method, request, kCallLimit,
           [=, this](absl::StatusOr<Response> response) {
+            if (response.ok() && check != nullptr && !self->settled) {
+              if (absl::Status sound = check(*response); !sound.ok()) response = sound;
+            }
             if (Settles(*self, member, response.status())) done(std::move(response));
           },
           /*require_leader=*/true);
     };
     Add(question);
   }
+
+  // For calls of other kinds. Their callbacks run inside Turn().
+  Rpc& rpc() { return rpc_; }
 
   // Does what is due, and waits a short while for more.
   void Turn();

@@ -11,7 +11,9 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/strip.h"
+#include "tariff/net/address.h"
 #include "tariff/net/loop.h"
+#include "tariff/store/names.h"
 
 namespace tariff::store {
 namespace {
@@ -50,6 +52,13 @@ std::string Unescaped(const std::string& text) {
   return plain ? plain.get() : text;
 }
 
+// Nothing unless the host is a name.
+std::optional<HostPort> Named(absl::string_view url) {
+  absl::ConsumePrefix(&url, "https://");
+  const absl::StatusOr<HostPort> address = ParseAddress(std::string(url));
+  return address.ok() && !IsIpAddress(address->host) ? std::optional(*address) : std::nullopt;
+}
+
 CURLM* MakeMulti() {
   curl_global_init(CURL_GLOBAL_DEFAULT);
   CURLM* multi = curl_multi_init();
@@ -66,6 +75,8 @@ struct Rpc::Transfer {
   Call call;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy{curl_easy_init(), &curl_easy_cleanup};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{nullptr, &curl_slist_free_all};
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> addresses{nullptr, &curl_slist_free_all};
+  bool begun = false;
   std::array<char, CURL_ERROR_SIZE> error{};
   std::string input;
   Time active = Now();
@@ -110,11 +121,16 @@ struct Rpc::Transfer {
     curl_easy_getinfo(easy.get(), CURLINFO_SIZE_UPLOAD_T, &up);
     curl_easy_getinfo(easy.get(), CURLINFO_SIZE_DOWNLOAD_T, &down);
     if (std::exchange(bytes_moved, up + down) != up + down) active = now;
-    return !end && now - active > call.silence;
+    return begun && !end && now - active > call.silence;
   }
 };
 
-Rpc::Rpc(StoreAccess access) : access_(std::move(access)), multi_(MakeMulti()) {}
+Rpc::Rpc(StoreAccess access) : access_(std::move(access)), multi_(MakeMulti()) {
+  // Side by side, though the members may be called in turn.
+  for (const std::string& member : access_.members) {
+    if (const std::optional<HostPort> named = Named(member)) LastAddresses(named->host);
+  }
+}
 
 Rpc::~Rpc() {
   for (Transfer& transfer : transfers_) curl_multi_remove_handle(multi_, transfer.easy.get());
@@ -130,10 +146,28 @@ void Rpc::Start(Call call) {
   transfer.AddHeader("content-type: application/grpc");
   transfer.AddHeader("te: trailers");
   if (transfer.call.require_leader) transfer.AddHeader("hasleader: true");
+  Resolve(transfer);
+}
+
+// libcurl would wait for its own look-up as it ends a call, and with it every other call.
+void Rpc::Resolve(Transfer& transfer) {
+  const std::optional<HostPort> named =
+      transfer.call.url.starts_with("unix:") ? std::nullopt : Named(transfer.call.url);
+  if (!named) return Begin(transfer);
+  const std::optional<absl::StatusOr<std::string>> addresses = LastAddresses(named->host);
+  if (!addresses) return;
+  if (!addresses->ok()) {
+    transfer.end = addresses->status();
+    return;
+  }
+  transfer.addresses.reset(
+      curl_slist_append(nullptr, absl::StrCat(FormatAddress(*named), ":", **addresses).c_str()));
   Begin(transfer);
 }
 
 void Rpc::Begin(Transfer& transfer) {
+  transfer.begun = true;
+  transfer.active = Now();
   const Call& call = transfer.call;
   const auto set = [&](CURLoption option, auto value) {
     curl_easy_setopt(transfer.easy.get(), option, value);
@@ -149,6 +183,9 @@ void Rpc::Begin(Transfer& transfer) {
     set(CURLOPT_PIPEWAIT, 1L);
     set(CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
     set(CURLOPT_CAINFO, (access_.certs / "store-ca.crt").c_str());
+    // It may be replaced.
+    set(CURLOPT_CA_CACHE_TIMEOUT, 0L);
+    set(CURLOPT_RESOLVE, transfer.addresses.get());
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     set(CURLOPT_SSLCERT, (access_.certs / "store-client.crt").c_str());
     set(CURLOPT_SSLKEY, (access_.certs / "store-client.key").c_str());
@@ -170,9 +207,11 @@ void Rpc::Begin(Transfer& transfer) {
 
 void Rpc::Poll(Duration limit) {
   const Time now = Now();
-  for (const Transfer& transfer : transfers_) {
-    limit = std::min({limit, transfer.active + transfer.call.silence - now,
-                      std::clamp(kLookBackoff * (now - transfer.active), kSoonestLook, kLatestLook)});
+  for (Transfer& transfer : transfers_) {
+    if (!transfer.begun && !transfer.end) Resolve(transfer);
+    if (transfer.end) limit = {};
+    if (transfer.begun) limit = std::min(limit, transfer.active + transfer.call.silence - now);
+    limit = std::min(limit, std::clamp(kLookBackoff * (now - transfer.active), kSoonestLook, kLatestLook));
   }
   const auto wait_ms = std::chrono::ceil<std::chrono::milliseconds>(std::max(limit, Duration(0))).count();
   curl_multi_poll(multi_, nullptr, 0, static_cast<int>(wait_ms), nullptr);

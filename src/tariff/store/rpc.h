@@ -31,7 +31,7 @@ class Rpc {
     std::string url;
     std::string path;
     std::string request;
-    // The call fails after this long without a byte in either direction.
+    // The call fails after this long without a byte in either direction, once its host's name is looked up.
     Duration silence{};
     // etcd then fails the call if its member knows no leader.
     bool require_leader = false;
@@ -81,6 +81,7 @@ class Rpc {
  private:
   struct Transfer;
 
+  void Resolve(Transfer& transfer);
   void Begin(Transfer& transfer);
   void EndSilent();
   void Deliver();

@@ -7,47 +7,58 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/store.h"
-#include "tariff/store/checksum.h"
+#include "tariff/store/seal.h"
 
 namespace tariff::store {
 namespace {
 
-constexpr const char* kVersionKey = "tariff/1/version";
-constexpr const char* kStateKey = "tariff/1/state";
 constexpr const char* kAbsentKey = "tariff/1/absent";
 // A write's last copy is answered within seconds, long before this many more versions are made.
 constexpr uint64_t kReceipts = 1024;
+// A sealed model also begins with an unknown field, so that one whose whole seal is lost does not pass for an
+// earlier release's.
+constexpr std::string_view kModelMark = "\xF0\x01\x01";
 constexpr Version kLast{std::numeric_limits<uint64_t>::max()};
 
-std::string Digits(Version version) { return absl::StrCat(absl::Dec(Number(version), absl::kZeroPad20)); }
-std::string HistoryKey(Version version) { return "tariff/1/history/" + Digits(version); }
-std::string ModelKey(uint64_t number) { return "tariff/1/model/" + Digits(Version{number}); }
+std::string HistoryKey(Version version) { return kHistoryPrefix + Digits(Number(version)); }
+std::string ModelKey(uint64_t number) { return kModelPrefix + Digits(number); }
 std::string ReceiptKey(Version version) {
   return absl::StrCat("tariff/1/receipt/", Number(version) % kReceipts);
 }
-std::string Receipt(Version version, uint64_t token) { return absl::StrCat(Digits(version), " ", token); }
+std::string Receipt(Version version, uint64_t token) {
+  return absl::StrCat(Digits(Number(version)), " ", token);
+}
 // The least key above `key`, since a range leaves out its end.
 std::string After(const std::string& key) { return key + '\0'; }
 
-// A stored version ends with field 31 of `State`: its number and its checksum. A writer of release 0.1.0
-// makes none, and passes on the one that it read, as an unknown field.
-constexpr std::string_view kSealTag = "\xFA\x01\x1C";
-constexpr size_t kSealSize = kSealTag.size() + 28;
+absl::Status Damaged(const std::string& what) {
+  return absl::DataLossError(what + " is damaged in a member's database; see `tariff store status`");
+}
 
-std::string SealOf(std::string_view bytes, Version version) {
-  return absl::StrCat(std::string(kSealTag), Digits(version), absl::Hex(Checksum(bytes), absl::kZeroPad8));
+// An earlier release passes on seals unchanged, so any other bytes there are what is left of a damaged one.
+bool HasStraySeal(const wire::State& state) {
+  const auto& unknown = wire::State::GetReflection()->GetUnknownFields(state);
+  for (int index = 0; index < unknown.field_count(); ++index) {
+    const auto& field = unknown.field(index);
+    if (field.number() == kSealField &&
+        field.type() == google::protobuf::UnknownField::TYPE_LENGTH_DELIMITED &&
+        !std::ranges::all_of(field.length_delimited(), absl::ascii_isxdigit)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Of a packed state, only the format and the version can be read.
-absl::StatusOr<wire::State> Unseal(std::string_view bytes) {
-  std::string_view seal = bytes.substr(bytes.size() - std::min(bytes.size(), kSealSize));
-  if (!seal.starts_with(kSealTag) || !std::ranges::all_of(seal.substr(kSealTag.size()), absl::ascii_isxdigit))
-    seal = {};
-  bytes.remove_suffix(seal.size());
+absl::StatusOr<wire::State> Unseal(std::string_view value) {
+  const bool sealed = IsSealed(value);
+  const std::string_view bytes = sealed ? Unsealed(value) : value;
   wire::State state;
-  if (state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    const std::string expected = SealOf(bytes, Version{state.version()});
-    if (seal == expected || !seal.starts_with(expected.substr(0, kSealSize - 8))) return state;
+  if (state.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())) && state.version() != 0) {
+    const Seal seal = SealOn(value, state.version());
+    if (seal == Seal::kIntact ||
+        (seal == Seal::kAbsent && state.format() != kPackedFormat && !HasStraySeal(state)))
+      return state;
   }
   return absl::DataLossError("a stored version is damaged");
 }
@@ -65,6 +76,13 @@ void Put(etcd::TxnRequest& txn, const std::string& key, const std::string& value
 }
 
 }  // namespace
+
+std::optional<uint64_t> NumberIn(std::string_view key, std::string_view prefix) {
+  if (!key.starts_with(prefix)) return std::nullopt;
+  const std::string digits(key.substr(prefix.size()));
+  uint64_t number = 0;
+  return absl::SimpleAtoi(digits, &number) && Digits(number) == digits ? std::optional(number) : std::nullopt;
+}
 
 etcd::TxnRequest Logged(const etcd::RangeRequest& read) {
   etcd::TxnRequest txn;
@@ -87,37 +105,43 @@ Version VersionIn(const etcd::RangeResponse& response) {
   return Version{number};
 }
 
-etcd::RangeRequest ReadState() { return Read(kStateKey); }
+etcd::RangeRequest ReadState() {
+  etcd::RangeRequest request = Read(kStateKey);
+  request.set_range_end(After(kVersionKey));
+  return request;
+}
 
 absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPtr& earlier) {
   absl::StatusOr<wire::State> state = Unseal(value);
   if (!state.ok()) return state.status();
   if (state->format() != kPackedFormat) return Snapshot::Make(*std::move(state), earlier);
-  return Snapshot::Unpack(value.substr(0, value.size() - kSealSize), earlier);
+  return Snapshot::Unpack(Unsealed(value), earlier);
 }
 
 bool Stores(std::string_view value, const Snapshot& snapshot) {
   const auto is = [&](const std::string& bytes) {
-    return value.size() == bytes.size() + kSealSize && value.starts_with(bytes);
+    return value.starts_with(bytes) && Unsealed(value).size() == bytes.size();
   };
   return is(snapshot.packing().abridged() + snapshot.packing().cells()) || is(snapshot.Record());
 }
 
-absl::Status CheckNewest(const etcd::RangeResponse& version, const etcd::RangeResponse& state) {
-  if (version.kvs().empty() && state.kvs().empty()) return absl::OkStatus();
-  const absl::StatusOr<wire::State> newest = Unseal(state.kvs().empty() ? "" : state.kvs(0).value());
-  if (newest.ok() && newest->version() != 0 && Version{newest->version()} == VersionIn(version))
-    return absl::OkStatus();
-  return absl::DataLossError("the newest version is damaged in this member's database");
+absl::StatusOr<wire::State> OutlineOf(std::string_view value) {
+  absl::StatusOr<wire::State> state = Unseal(value);
+  return state.ok() && state->format() == kPackedFormat ? Packing::OutlineIn(Unsealed(value)) : state;
 }
 
-absl::Status CheckHistory(const etcd::RangeResponse& response) {
-  for (const etcd::KeyValue& entry : response.kvs()) {
-    const absl::StatusOr<wire::State> state = Unseal(entry.value());
-    if (state.ok() && entry.key() == HistoryKey(Version{state->version()})) continue;
-    return absl::DataLossError("the history is damaged in this member's database");
-  }
-  return absl::OkStatus();
+bool IsVersion(std::string_view value, std::string_view number) {
+  const std::optional<uint64_t> version = NumberIn(number, "");
+  const Seal seal = version ? SealOn(value, *version) : Seal::kBroken;
+  if (seal != Seal::kAbsent) return seal == Seal::kIntact;
+  const absl::StatusOr<wire::State> state = Unseal(value);
+  return state.ok() && state->version() == version;
+}
+
+absl::Status CheckNewest(const etcd::RangeResponse& response) {
+  const auto& found = response.kvs();
+  if (found.empty() || IsVersion(found.begin()->value(), found.rbegin()->value())) return absl::OkStatus();
+  return Damaged("the newest version");
 }
 
 absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const SnapshotPtr& earlier) {
@@ -125,37 +149,39 @@ absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response, const S
   return ParseStored(response.kvs(0).value(), earlier);
 }
 
-etcd::RangeRequest ReadHistory(Version at_most, int limit) {
-  etcd::RangeRequest request = Read(HistoryKey({}));
-  request.set_range_end(After(HistoryKey(at_most)));
+etcd::RangeRequest ReadHistory(Version oldest, Version newest) {
+  etcd::RangeRequest request = Read(HistoryKey(oldest));
+  request.set_range_end(After(HistoryKey(newest)));
   request.set_order(etcd::RangeRequest::DESCEND);
-  request.set_limit(std::clamp(limit, 1, kHistoryLength));
   return request;
 }
 
-absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response) {
-  std::vector<SnapshotPtr> history;
+absl::Status CheckHistory(const etcd::RangeResponse& response) {
   for (const etcd::KeyValue& entry : response.kvs()) {
-    absl::StatusOr<SnapshotPtr> snapshot =
-        ParseStored(entry.value(), history.empty() ? nullptr : history.back());
-    if (!snapshot.ok()) return snapshot.status();
-    history.push_back(*std::move(snapshot));
+    if (!IsVersion(entry.value(), Digits(NumberIn(entry.key(), kHistoryPrefix).value_or(0))))
+      return Damaged("the history");
   }
-  return history;
+  return absl::OkStatus();
 }
 
-etcd::RangeRequest ListHistory() {
-  etcd::RangeRequest request = ReadHistory(kLast, kHistoryLength);
-  request.set_limit(kHistoryLength + 1);
+etcd::RangeRequest ListHistory(Version at_most, int limit) {
+  etcd::RangeRequest request = ReadHistory({}, at_most);
+  request.set_limit(limit);
   request.set_keys_only(true);
   return request;
 }
 
-std::optional<etcd::DeleteRangeRequest> ExcessHistory(const etcd::RangeResponse& listed) {
-  if (listed.kvs_size() <= kHistoryLength) return std::nullopt;
+absl::Status CheckHistoryKeys(const etcd::RangeResponse& response) {
+  const auto fits = [](const etcd::KeyValue& entry) {
+    return NumberIn(entry.key(), kHistoryPrefix).has_value();
+  };
+  return std::ranges::all_of(response.kvs(), fits) ? absl::OkStatus() : Damaged("the history");
+}
+
+etcd::DeleteRangeRequest ForgetHistory(Version up_to) {
   etcd::DeleteRangeRequest request;
   request.set_key(HistoryKey({}));
-  request.set_range_end(After(listed.kvs(kHistoryLength).key()));
+  request.set_range_end(After(HistoryKey(up_to)));
   return request;
 }
 
@@ -167,11 +193,10 @@ etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t t
     compare.set_times_written(0);
   } else {
     compare.set_target(etcd::TxnRequest::Compare::VALUE);
-    compare.set_value(Digits(expected));
+    compare.set_value(Digits(Number(expected)));
   }
-  Put(txn, kVersionKey, Digits(next.version()));
-  std::string sealed = next.Record();
-  sealed += SealOf(sealed, next.version());
+  Put(txn, kVersionKey, Digits(Number(next.version())));
+  const std::string sealed = Sealed(next.Record(), Number(next.version()));
   Put(txn, kStateKey, sealed);
   Put(txn, ReceiptKey(next.version()), Receipt(next.version(), token));
   if (Version{next.state().change().version()} == next.version()) {
@@ -179,12 +204,19 @@ etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t t
   }
   *txn.add_failure()->mutable_range() = ReadVersion();
   *txn.add_failure()->mutable_range() = Read(ReceiptKey(next.version()));
+  *txn.add_failure()->mutable_range() = ReadState();
   return txn;
+}
+
+// A member whose number is damaged fails a write that the others make.
+absl::Status CheckOutcome(const etcd::TxnResponse& response) {
+  if (response.succeeded() || response.responses().empty()) return absl::OkStatus();
+  return CheckNewest(response.responses().rbegin()->range());
 }
 
 absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Version next, uint64_t token) {
   if (response.succeeded()) return absl::OkStatus();
-  if (response.responses_size() != 2) return absl::UnknownError("the store's reply to a write is malformed");
+  if (response.responses_size() != 3) return absl::UnknownError("the store's reply to a write is malformed");
   const Version stored = VersionIn(response.responses(0).range());
   const etcd::RangeResponse& receipt = response.responses(1).range();
   if (!receipt.kvs().empty() && receipt.kvs(0).value() == Receipt(next, token)) return absl::OkStatus();
@@ -202,12 +234,40 @@ etcd::RangeRequest ListModels() {
   return request;
 }
 
+bool IsModel(std::string_view value, uint64_t number) {
+  const Seal seal = SealOn(value, number);
+  return seal == Seal::kIntact || (seal == Seal::kAbsent && !value.starts_with(kModelMark));
+}
+
+absl::Status CheckModels(const etcd::RangeResponse& response) {
+  for (const etcd::KeyValue& entry : response.kvs()) {
+    const std::optional<uint64_t> number = NumberIn(entry.key(), kModelPrefix);
+    if (!number || !IsModel(entry.value(), *number)) return Damaged("a model");
+  }
+  return absl::OkStatus();
+}
+
+std::vector<std::string> ModelsIn(const etcd::RangeResponse& response) {
+  std::vector<std::string> models;
+  for (const etcd::KeyValue& entry : response.kvs()) {
+    const std::string_view value = entry.value();
+    models.emplace_back(value.starts_with(kModelMark) ? Unsealed(value).substr(kModelMark.size()) : value);
+  }
+  return models;
+}
+
+etcd::TxnRequest WriteValue(const std::string& key, const std::string& value) {
+  etcd::TxnRequest txn;
+  Put(txn, key, value);
+  return txn;
+}
+
 etcd::TxnRequest WriteModel(uint64_t number, const std::string& bytes) {
   etcd::TxnRequest txn;
   etcd::TxnRequest::Compare& compare = *txn.add_compare();
   compare.set_key(ModelKey(number));
   compare.set_times_written(0);
-  Put(txn, ModelKey(number), bytes);
+  Put(txn, ModelKey(number), Sealed(std::string(kModelMark) + bytes, number));
   etcd::DeleteRangeRequest& old = *txn.add_success()->mutable_delete_range();
   old.set_key(ModelKey(0));
   old.set_range_end(After(ModelKey(number - std::min(number, kKeptModels))));

@@ -13,6 +13,13 @@
 //   tariff/1/model/N       each of the latest learned models
 namespace tariff::store {
 
+inline constexpr const char* kVersionKey = "tariff/1/version";
+inline constexpr const char* kStateKey = "tariff/1/state";
+inline constexpr const char* kHistoryPrefix = "tariff/1/history/";
+inline constexpr const char* kModelPrefix = "tariff/1/model/";
+// The N of such a key, or nothing for another key.
+std::optional<uint64_t> NumberIn(std::string_view key, std::string_view prefix);
+
 inline constexpr int kHistoryLength = 256;
 inline constexpr size_t kMaxStateBytes = size_t{1} << 20;
 
@@ -22,34 +29,52 @@ inline constexpr size_t kMaxStateBytes = size_t{1} << 20;
 etcd::TxnRequest Logged(const etcd::RangeRequest& read);
 absl::StatusOr<etcd::RangeResponse> RangeIn(const absl::StatusOr<etcd::TxnResponse>& response);
 
+// A check of a read's reply, made for the reply to its Logged() form.
+template <absl::Status (*kCheck)(const etcd::RangeResponse&)>
+absl::Status CheckLogged(const etcd::TxnResponse& response) {
+  return response.responses().empty() ? absl::OkStatus() : kCheck(response.responses(0).range());
+}
+
 etcd::RangeRequest ReadVersion();
 Version VersionIn(const etcd::RangeResponse& response);
 
 // A version as it is stored, with its checksum. An earlier one saves work.
 absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPtr& earlier = nullptr);
 bool Stores(std::string_view value, const Snapshot& snapshot);
-// These find damage, given the replies to ReadVersion(), ReadState() and ReadHistory().
-absl::Status CheckNewest(const etcd::RangeResponse& version, const etcd::RangeResponse& state);
-absl::Status CheckHistory(const etcd::RangeResponse& response);
+// The same without its cells and holds, if that is quicker, and not validated.
+absl::StatusOr<wire::State> OutlineOf(std::string_view value);
+// Whether `value` is the undamaged version, or model, of this number.
+bool IsVersion(std::string_view value, std::string_view number);
+bool IsModel(std::string_view value, uint64_t number);
 
+// Each Check finds damage in the reply to the read above it.
+
+// The newest version, and its number.
 etcd::RangeRequest ReadState();
+absl::Status CheckNewest(const etcd::RangeResponse& response);
 // Null before the first version.
 absl::StatusOr<SnapshotPtr> StateIn(const etcd::RangeResponse& response,
                                     const SnapshotPtr& earlier = nullptr);
 
-etcd::RangeRequest ReadHistory(Version at_most, int limit);
-absl::StatusOr<std::vector<SnapshotPtr>> HistoryIn(const etcd::RangeResponse& response);
-etcd::RangeRequest ListHistory();
-// What to delete, given the reply to ListHistory().
-std::optional<etcd::DeleteRangeRequest> ExcessHistory(const etcd::RangeResponse& listed);
+// These give the newest first. A listing has only keys.
+etcd::RangeRequest ReadHistory(Version oldest, Version newest);
+absl::Status CheckHistory(const etcd::RangeResponse& response);
+etcd::RangeRequest ListHistory(Version at_most, int limit);
+absl::Status CheckHistoryKeys(const etcd::RangeResponse& response);
+etcd::DeleteRangeRequest ForgetHistory(Version up_to);
 
 // The write may be sent many times. It takes effect once, and by its random `token` every copy learns so.
 etcd::TxnRequest WriteVersion(Version expected, const Snapshot& next, uint64_t token);
+absl::Status CheckOutcome(const etcd::TxnResponse& response);
 // Aborted if no copy was or will be written, and FailedPrecondition if the store has not reached `expected`.
 absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Version next, uint64_t token);
 
 etcd::RangeRequest ListModels();
+absl::Status CheckModels(const etcd::RangeResponse& response);
+std::vector<std::string> ModelsIn(const etcd::RangeResponse& response);
 // Fails if the number is taken.
 etcd::TxnRequest WriteModel(uint64_t number, const std::string& bytes);
+
+etcd::TxnRequest WriteValue(const std::string& key, const std::string& value);
 
 }  // namespace tariff::store

@@ -70,8 +70,9 @@ absl::StatusOr<std::unique_ptr<Child>> Child::Start(std::vector<std::string> com
   for (std::string& word : command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
   // etcd would take settings from our environment. With more threads, Go spends most of its time waking them,
-  // and by default it lets the heap grow to twice what is in use.
-  std::vector<const char*> environment = {"GOMAXPROCS=1", "GOGC=25", nullptr};
+  // and by default it lets the heap grow to twice what is in use. It gives a peer's name under 2 s, which
+  // must be enough to pass over a dead name server.
+  std::vector<const char*> environment = {"GOMAXPROCS=1", "GOGC=25", "RES_OPTIONS=timeout:1", nullptr};
 #ifdef __aarch64__
   environment.insert(environment.begin(), "ETCD_UNSUPPORTED_ARCH=arm64");
 #endif

@@ -7,16 +7,12 @@
 
 #include "tariff/store/guard/options.h"
 #include "tariff/store/guard/rules.h"
-#include "tariff/store/rpc.h"
+#include "tariff/store/guard_api.h"
 
 namespace tariff::store {
 
 inline constexpr uint32_t kReportFormat = 1;
 inline constexpr int kMaxDatabaseBytes = 512 << 20;
-
-inline constexpr Method<wire::GuardQuestion, Report> kReport{"/tariff.wire.Guard/Report"};
-inline constexpr Method<wire::Founding, wire::StoreDatabase> kSeed{"/tariff.wire.Guard/Seed"};
-inline constexpr Method<wire::GuardOrder, Report> kOrder{"/tariff.wire.Guard/Order"};
 
 // Answers other guards and operators on threads of its own, so that the guard may block.
 class Desk {

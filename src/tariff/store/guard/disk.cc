@@ -26,11 +26,11 @@ constexpr uintmax_t kRoomMb = 160;
 constexpr int kLockTries = 100;
 constexpr auto kLockPause = std::chrono::milliseconds(30);
 
-absl::StatusOr<std::vector<fs::path>> CopyFolders() {
+absl::StatusOr<std::vector<fs::path>> CopyFolders(std::string_view prefix = "copy-") {
   std::vector<fs::path> folders;
   std::error_code error;
   for (fs::directory_iterator entry(".", error); !error && entry != end(entry); entry.increment(error)) {
-    if (entry->path().filename().string().starts_with("copy-")) folders.push_back(entry->path().filename());
+    if (entry->path().filename().string().starts_with(prefix)) folders.push_back(entry->path().filename());
   }
   if (error) return absl::UnavailableError("cannot list the member's folder: " + error.message());
   return folders;
@@ -44,21 +44,25 @@ bool IsDraft(const fs::path& folder) {
          (access((folder / "draft").c_str(), F_OK) == 0 || IsAbsent(folder / "etcd"));
 }
 
-absl::StatusOr<Copy> ReadCopy(const fs::path& folder) {
-  const absl::StatusOr<std::string> bytes = ReadFile(folder / "label");
-  if (!bytes.ok() && !absl::IsNotFound(bytes.status())) return bytes.status();
+Copy ReadCopy(const fs::path& folder) {
+  Copy copy{.folder = folder, .damage = Report::END_LOST};
+  copy.holdings.set_harm(Holdings::DAMAGED);
+  copy.holdings = TakeStockOfFile(copy.database()).value_or(copy.holdings);
   wire::DiskLabel label;
-  if (!label.ParseFromString(bytes.value_or("")) || label.founding().generation() == 0 ||
+  // A label of a later format is as good as lost, and its copy is kept like any other such.
+  if (!label.ParseFromString(ReadFile(folder / "label").value_or("")) || label.format() != kLabelFormat ||
+      label.founding().generation() == 0 ||
       (label.has_checksum() && label.checksum() != Checksum(label.founding().SerializeAsString()))) {
-    return Copy{.folder = folder, .damage = Report::END_LOST};
+    return copy;
   }
-  if (label.format() != kLabelFormat) {
-    return absl::DataLossError(fs::absolute(folder / "label").string() + " is of a later format, or damaged");
-  }
-  Copy copy{folder, label.founding()};
+  copy.founding = label.founding();
   const LogEnd end = ReadLogEnd(copy.data());
-  copy.position = PositionOf(copy.founding, end.term, end.index);
   copy.damage = end.damage;
+  copy.position = copy.last_write = PositionOf(copy.founding, end.term, end.index);
+  if (end.damage == Report::INTACT && end.term > kSeedTerm) {
+    const auto [term, index] = std::max(end.last_write, std::pair(kSeedTerm + 1, uint64_t{0}));
+    copy.last_write = PositionOf(copy.founding, term, index);
+  }
   return copy;
 }
 
@@ -68,6 +72,11 @@ void Delete(const fs::path& folder) {
   fs::remove_all(kScratch, ignored);
   fs::rename(folder, kScratch, ignored);
   fs::remove_all(kScratch, ignored);
+}
+
+bool IsSucceeded(const Copy& copy, const Copy& successor) {
+  return copy.founding.lineage() == successor.founding.lineage() && successor.sound() &&
+         Covers(successor.holdings, copy.holdings);
 }
 
 absl::Status MakeFolder(const fs::path& folder) {
@@ -99,27 +108,32 @@ absl::StatusOr<std::vector<Copy>> ReadCopies() {
   std::vector<Copy> copies;
   for (const fs::path& folder : *folders) {
     if (IsDraft(folder)) continue;
-    absl::StatusOr<Copy> copy = ReadCopy(folder);
-    if (!copy.ok()) return copy.status();
-    if (copy->damage != Report::INTACT) spdlog::warn("{} is damaged", fs::absolute(folder).string());
-    copies.push_back(*std::move(copy));
+    copies.push_back(ReadCopy(folder));
+    if (!copies.back().sound()) spdlog::warn("{} is damaged", fs::absolute(folder).string());
   }
   std::ranges::sort(copies, {}, [](const Copy& copy) {
-    return std::tuple(Rank(copy.position), copy.damage == Report::INTACT, copy.founding.generation());
+    return std::tuple(Rank(copy.position), copy.sound(), copy.founding.generation());
   });
   return copies;
 }
 
-void DescribeDisk(const std::vector<Copy>& copies, Report& report) {
+void DescribeDisk(const std::vector<Copy>& copies, bool doubted, Report& report) {
   report.clear_position();
   report.clear_lineage();
   report.clear_damage();
+  report.clear_holdings();
+  report.clear_holdings_of();
+  report.set_full(!CheckRoomToFound(copies).ok());
   if (copies.empty()) return;
   const Copy& best = copies.back();
-  *report.mutable_position() = best.position;
+  report.set_damage(best.sound() && !doubted ? Report::INTACT : std::max(best.damage, Report::HOLE));
+  // One that cannot found must not hold up the others for the sake of a logged read or an election.
+  *report.mutable_position() =
+      report.full() || report.damage() != Report::INTACT ? best.last_write : best.position;
   *report.mutable_former_members() = best.founding.members();
   if (best.founding.generation() != 0) report.set_lineage(best.founding.lineage());
-  report.set_damage(best.damage);
+  *report.mutable_holdings() = best.holdings;
+  report.set_holdings_of(best.founding.id());
   for (const Copy& copy : copies) {
     if (copy.damage == Report::END_LOST) report.set_damage(copy.damage);
     report.set_newest_generation(std::max(report.newest_generation(), copy.founding.generation()));
@@ -127,10 +141,9 @@ void DescribeDisk(const std::vector<Copy>& copies, Report& report) {
 }
 
 void DeleteOutdone(std::vector<Copy>& copies) {
-  if (copies.empty() || copies.back().damage != Report::INTACT) return;
+  if (copies.empty() || !copies.back().sound()) return;
   std::erase_if(copies, [best = copies.back()](const Copy& copy) {
-    const bool outdone = copy.folder != best.folder && copy.damage == Report::INTACT &&
-                         copy.founding.lineage() == best.founding.lineage();
+    const bool outdone = copy.folder != best.folder && copy.sound() && IsSucceeded(copy, best);
     if (outdone) Delete(copy.folder);
     return outdone;
   });
@@ -145,8 +158,10 @@ void DeleteDrafts() {
 }
 
 void Discard(const Copy& copy, const Copy& successor) {
-  const bool damaged = copy.damage != Report::INTACT;
-  if (!damaged && copy.founding.lineage() == successor.founding.lineage()) return Delete(copy.folder);
+  const bool damaged = !copy.sound();
+  // One is enough to show the operator. A disk that spoils every copy would fill up with them.
+  const bool shown = !damaged || !CopyFolders("damaged-").value_or(std::vector<fs::path>()).empty();
+  if (shown && copy.damage == Report::INTACT && IsSucceeded(copy, successor)) return Delete(copy.folder);
   const fs::path aside = fs::absolute((damaged ? "damaged-" : "other-") + copy.folder.string());
   std::error_code error;
   fs::rename(copy.folder, aside, error);
@@ -154,12 +169,28 @@ void Discard(const Copy& copy, const Copy& successor) {
                error ? ": " + error.message() : "");
 }
 
-absl::Status CheckRoom() {
+absl::Status CheckRoom(uintmax_t bytes) {
   std::error_code error;
   const uintmax_t free_mb = fs::space(".", error).available >> 20;
-  if (free_mb >= kRoomMb) return absl::OkStatus();
+  const uintmax_t needed_mb = kRoomMb + (bytes >> 20);
+  if (free_mb >= needed_mb) return absl::OkStatus();
   return absl::ResourceExhaustedError(
-      absl::StrCat("the disk is full: ", free_mb, " MB are free, and etcd needs ", kRoomMb));
+      absl::StrCat("the disk is full: ", free_mb, " MB are free, and etcd needs ", needed_mb));
+}
+
+absl::Status CheckRoomToFound(const std::vector<Copy>& copies) {
+  return CheckRoom(copies.empty() ? 0 : 2 * SizeOf(copies.back()));
+}
+
+uintmax_t SizeOf(const Copy& copy) {
+  uintmax_t bytes = 0;
+  std::error_code error;
+  for (fs::directory_iterator file(copy.database().parent_path(), error); !error && file != end(file);
+       file.increment(error)) {
+    std::error_code gone;
+    if (const uintmax_t size = file->file_size(gone); !gone) bytes += size;
+  }
+  return bytes;
 }
 
 absl::StatusOr<Copy> MakeCopy(uint64_t name, const wire::Founding& founding) {

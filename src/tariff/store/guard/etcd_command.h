@@ -13,7 +13,7 @@ namespace tariff::store {
 
 using Command = std::vector<std::string>;
 
-// Runs a member on `data`, which `RestoreMember` made, or which is empty for the learner in `roster`.
+// Runs a member on `data`, which `RestoreMember` or `BeginLog` made. Only an empty one needs a `roster`.
 Command RunMember(const GuardOptions& options, const std::filesystem::path& data,
                   const std::vector<Seat>& roster = {});
 Command RestoreMember(const GuardOptions& options, const wire::Founding& founding,

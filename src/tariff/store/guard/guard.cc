@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "absl/random/random.h"
+#include "absl/time/clock.h"
+#include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
+#include "tariff/store/guard/auditor.h"
 #include "tariff/store/guard/child.h"
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/disk.h"
@@ -57,7 +60,7 @@ class Guard {
   absl::Status Run(const std::function<bool()>& stopping, const std::function<void()>& on_ready) {
     // The others can stop their etcd meanwhile, if they must.
     Publish();
-    const absl::StatusOr<int> release = FindEtcd(lock_);
+    const absl::StatusOr<int> release = FindEtcd(lock_, options_.access.members.size() == 1);
     if (!release.ok()) return release.status();
     options_.etcd_release = *release;
     Stop();
@@ -92,28 +95,50 @@ class Guard {
       doubt_ends_ = kNever;
       if (self_.phase() == Report::WAITING) Stop();
     }
+    if (self_.phase() == Report::WAITING && self_.full() == CheckRoomToFound(copies_).ok()) Describe();
     options_.credential->Refresh(now);
+    self_.set_expires_at(options_.credential->expires_at());
+    if (etcd_) Examine();
+    const Duration unfit = unfit_.Of(IsUnfit(self_), now);
+    view_.unfit = IsUnfit(self_) ? unfit : Duration(0);
     Publish();
   }
+
+  void Examine() {
+    // etcd takes up a new certificate by itself, but reads its authorities only as it starts.
+    if (const Tls::Context credential = options_.credential->context();
+        std::exchange(credential_, credential) != credential)
+      self_.set_stale_trust(Authorities() != trusted_);
+    const bool learns = self_.phase() == Report::JOINING && !view_.caught_up;
+    if (learns) self_.set_received(SizeOf(*running_));
+    // Not by asking etcd: it may serve nothing for 7 s after its first snapshot, though it can already vote.
+    if (learns ? !LogHasEntries(running_->data()) : !self_.quorum()) return;
+    const std::optional<Holdings> found =
+        auditor_.Poll(running_->database(), learns || (!copies_.empty() && self_.harm() == Holdings::NONE));
+    // The snapshot is in the log a moment before it is the database.
+    if (!found || (learns && found->harm() == Holdings::NONE && found->version() < joined_at_)) return;
+    running_->holdings = *found;
+    self_.set_harm(found->harm());
+    view_.caught_up = true;
+    if (self_.phase() != Report::VOTING || !running_->sound()) return;
+    for (const Copy& earlier : std::exchange(copies_, {})) Discard(earlier, *running_);
+  }
+
+  std::string Authorities() const { return ReadFile(options_.access.certs / "store-ca.crt").value_or(""); }
 
   void Supervise() {
     if (!etcd_ || etcd_->IsRunning()) return;
     absl::Status ended = etcd_->Wait();
     ended.Update(absl::AbortedError("etcd ended"));
-    etcd_.reset();
-    // A learner that found the membership different from what it was told has not yet run as anyone.
-    const bool unborn =
-        self_.phase() == Report::JOINING && !std::filesystem::exists(running_->data() / "member/wal");
-    if (unborn && view_.in_phase < kAfterFailure * 10 && StartLearner().ok()) return;
     Fail(ended);
   }
 
   void Act() {
     view_.roster.reset();
     if (NeedsRoster(view_)) ReadRoster();
-    // Not by asking etcd: it may serve nothing for 7 s after its first snapshot, though it can already vote.
-    view_.caught_up = self_.phase() == Report::JOINING && LogHasEntries(running_->data());
-    const Action action = Decide(view_);
+    Action action = Decide(view_);
+    if (action.note.empty() && lookout_.Alarmed())
+      action.note = "the quota is full, so nothing is stored; making room";
     const std::string complaint = self_.quorum() ? "" : lookout_.Complaint();
     Note(complaint.empty() ? action.note : action.note + " (" + complaint + ")");
     const absl::Status status = Perform(action);
@@ -135,7 +160,12 @@ class Guard {
         return Found();
       case Action::kAdopt:
         return Adopt(*action.founder);
+      case Action::kRefuse:
+        ++view_.refusals;
+        Change(kMoveLeader, seat).IgnoreError();
+        [[fallthrough]];
       case Action::kStop:
+        if (self_.leader() && IsUnfit(self_)) etcd_->Terminate(kGrace);
         Stop();
         break;
       case Action::kRetire:
@@ -151,6 +181,7 @@ class Guard {
         if (absl::Status labelled = WriteLabel(*running_); !labelled.ok()) return labelled;
         return Change(kMemberPromote, seat);
       case Action::kVote:
+        view_.refusals = 0;
         Enter(Report::VOTING);
         break;
     }
@@ -174,10 +205,17 @@ class Guard {
       return report.ok() && report->ticket() == ticket;
     };
     if (!std::ranges::equal(Survey(rpc_, members), tickets, same)) return absl::OkStatus();
-    if (absl::Status room = CheckRoom(); !room.ok()) return room;
+    if (absl::Status room = CheckRoomToFound(copies_); !room.ok()) return room;
 
-    const wire::Founding founding = NextFounding(view_, Draw());
+    // An absent member may be of any earlier generation, and must never outrank this one. Generations are far
+    // rarer than milliseconds.
+    const uint64_t clock = std::max<uint64_t>(absl::ToUnixMillis(absl::Now()), order_.above() / 1000);
+    const wire::Founding founding = NextFounding(view_, Draw(), order_.has_recover() ? clock : 0);
     SeedSource source{std::nullopt, order_.restore().snapshot(), std::nullopt};
+    for (const Report& peer : view_.peers) {
+      if (peer.has_holdings() && peer.holdings_of() == self_.holdings_of())
+        source.witnesses.push_back(peer.holdings());
+    }
     if (!copies_.empty()) source.copy = copies_.back();
     if (order_.has_recover() || (order_.has_restore() && !source.copy))
       source.above = Version{order_.above()};
@@ -195,12 +233,13 @@ class Guard {
   }
 
   absl::Status Adopt(const Report& founder) {
-    if (absl::Status room = CheckRoom(); !room.ok()) return room;
+    if (absl::Status room = CheckRoom(0); !room.ok()) return room;
     // The ticket is spent first, so that no other founding can count on this member meanwhile.
     Enter(Report::FOUNDING);
     *self_.mutable_founding() = founder.founding();
     const auto seed = rpc_.Await(UrlOf(founder.address(), Port::kGuard), kSeed, founder.founding());
-    return seed.ok() ? Vote(seed->snapshot()) : seed.status();
+    const absl::Status room = seed.ok() ? CheckRoom(2 * seed->snapshot().size()) : seed.status();
+    return room.ok() ? Vote(seed->snapshot()) : room;
   }
 
   absl::Status Vote(const std::string& seed) {
@@ -209,11 +248,13 @@ class Guard {
     running_ = *std::move(copy);
     SetOrder({}, kNever);
     Enter(Report::VOTING);
-    return StartEtcd({});
+    return StartEtcd();
   }
 
   absl::Status AddLearner() {
-    if (absl::Status room = CheckRoom(); !room.ok()) return room;
+    const absl::StatusOr<etcd::StatusResponse> source = rpc_.Await(sponsor_, kStatus, {});
+    if (absl::Status room = source.ok() ? CheckRoom(source->db_size()) : source.status(); !room.ok())
+      return room;
     etcd::MemberAddRequest request;
     request.add_peer_urls(UrlOf(options_.listen, Port::kPeer));
     request.set_learner(true);
@@ -224,18 +265,17 @@ class Guard {
     running_ = *std::move(copy);
     *self_.mutable_founding() = running_->founding;
     self_.set_member_id(added->member().id());
+    joined_at_ = Sponsor(view_)->version();
     Enter(Report::JOINING);
-    if (absl::Status started = StartLearner(); !started.ok()) Fail(started);
+    absl::Status started = BeginLog(running_->data(), added->header().cluster_id(), added->member().id());
+    if (started.ok()) started = StartEtcd();
+    if (!started.ok()) Fail(started);
     return absl::OkStatus();
   }
 
-  absl::Status StartLearner() {
-    const auto list = rpc_.Await(sponsor_, kMemberList, {});
-    return list.ok() ? StartEtcd(RosterOf(options_, *list)) : list.status();
-  }
-
-  absl::Status StartEtcd(const std::vector<Seat>& roster) {
-    auto etcd = Child::Start(RunMember(options_, running_->data(), roster), lock_);
+  absl::Status StartEtcd() {
+    trusted_ = Authorities();
+    auto etcd = Child::Start(RunMember(options_, running_->data()), lock_);
     if (!etcd.ok()) return etcd.status();
     etcd_ = *std::move(etcd);
     self_.set_may_create(false);
@@ -248,14 +288,17 @@ class Guard {
     if (!list.ok()) return;
     view_.roster = RosterOf(options_, *list);
     const auto learner = std::ranges::find_if(*view_.roster, &Seat::learner);
-    view_.learner_age = learner_.Of(learner == view_.roster->end() ? 0 : learner->id, Now());
+    std::pair<uint64_t, uint64_t> progress(learner == view_.roster->end() ? 0 : learner->id, 0);
+    for (const Report* report : Participants(view_)) {
+      if (report->member_id() == progress.first) progress.second = report->received();
+    }
+    view_.learner_age = learner_.Of(progress, Now());
   }
 
   void Maintain() {
     if (Now() < upkeep_at_) return;
-    for (const Copy& earlier : std::exchange(copies_, {})) Discard(earlier, *running_);
     DeleteDrafts();
-    upkeep_.Begin();
+    upkeep_.Begin(running_->database());
     upkeep_at_ = Now() + Upkeep::kPeriod;
   }
 
@@ -264,6 +307,10 @@ class Guard {
     etcd_.reset();
     running_.reset();
     view_.had_quorum = false;
+    view_.caught_up = false;
+    self_.clear_harm();
+    self_.clear_stale_trust();
+    self_.clear_received();
     EndOffer();
     lookout_.Forget();
     lookout_.Describe(view_);
@@ -273,10 +320,13 @@ class Guard {
     if (!copies.ok()) return;
     copies_ = *std::move(copies);
     if (doubt_ends_ == kNever) DeleteOutdone(copies_);
-    DescribeDisk(copies_, self_);
-    if (doubt_ends_ != kNever && !copies_.empty()) self_.set_damage(std::max(self_.damage(), Report::HOLE));
     self_.clear_founding();
     self_.clear_member_id();
+    Describe();
+  }
+
+  void Describe() {
+    DescribeDisk(copies_, doubt_ends_ != kNever, self_);
     Enter(Report::WAITING);
   }
 
@@ -328,13 +378,21 @@ class Guard {
   Rpc rpc_;
   Lookout lookout_{options_, rpc_};
   Upkeep upkeep_{options_};
+  Auditor auditor_;
   absl::BitGen random_;
 
   View view_;
   Report& self_ = view_.self;
   Time phase_began_ = Now();
   Age<bool> stall_;
-  Age<uint64_t> learner_;
+  Age<bool> unfit_;
+  // Its identity, and the bytes that it has.
+  Age<std::pair<uint64_t, uint64_t>> learner_;
+  // The store's version as this member became a learner.
+  uint64_t joined_at_ = 0;
+  // store-ca.crt as etcd started, and the credential at the last look at that file.
+  std::string trusted_;
+  Tls::Context credential_;
   Time act_at_ = kLongAgo;
   Time upkeep_at_ = kLongAgo;
   // The etcd through which the membership was last read.

@@ -40,7 +40,7 @@ void Lookout::Ask(const Report& self) {
     Repeat(read_, url, kRange, ReadVersion(), calm ? kCalm : kEager);
     if (self.quorum()) Repeat(status_, url, kStatus, {}, kCalm);
   }
-  if (calm) return;
+  if (calm && !IsUnfit(self)) return;
   for (const std::string& member : options_.access.members) {
     if (member != options_.listen)
       Repeat(peers_[member], UrlOf(member, Port::kGuard), kReport, {},
@@ -71,6 +71,13 @@ void Lookout::Forget() {
 
 bool Lookout::Agrees(const Report& peer) const {
   return peer.format() == kReportFormat && std::ranges::equal(peer.members(), options_.access.members);
+}
+
+bool Lookout::Alarmed() const {
+  const etcd::StatusResponse* status = status_.Recent();
+  return status != nullptr && std::ranges::any_of(status->errors(), [](const std::string& error) {
+           return error.find("NOSPACE") != std::string::npos;
+         });
 }
 
 std::string Lookout::Complaint() const {

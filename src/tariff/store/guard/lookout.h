@@ -14,12 +14,14 @@ class Lookout {
  public:
   Lookout(const GuardOptions& options, Rpc& rpc) : options_(options), rpc_(rpc) {}
 
-  // Sends the questions that are due. A member that votes in a quorum has no need of its peers.
+  // Sends the questions that are due. A fit member that votes in a quorum has no need of its peers.
   void Ask(const Report& self);
   // Fills in the peers, and what is known of this member's etcd.
   void Describe(View& view) const;
   // Drops all that it has heard, and the answers still to come.
   void Forget();
+  // Whether etcd refuses writes for want of quota.
+  bool Alarmed() const;
   // Why a peer does not count, if that is not mere absence.
   std::string Complaint() const;
 

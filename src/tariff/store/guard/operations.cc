@@ -20,6 +20,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPatience = 60s;
+// With room for the rest of the order.
+constexpr size_t kMaxBackupBytes = kMaxDatabaseBytes - 1024;
 
 // etcd ends a snapshot with the SHA-256 of the rest.
 bool IsWhole(const std::string& snapshot) {
@@ -28,6 +30,35 @@ bool IsWhole(const std::string& snapshot) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(snapshot.data()), size, digest.data());
   return snapshot.substr(size) == std::string(digest.begin(), digest.end());
+}
+
+absl::StatusOr<std::pair<std::string, Version>> FetchBackup(Rpc& rpc, const std::string& url) {
+  // A snapshot is of the member's own copy, which this read brings up to date.
+  const absl::StatusOr<etcd::RangeResponse> read = RangeIn(rpc.Await(url, kTxn, Logged(ReadVersion())));
+  absl::StatusOr<std::string> database = read.ok() ? FetchDatabase(rpc, url) : read.status();
+  // Much of it may be free pages.
+  if (database.ok() && database->size() > kMaxBackupBytes && rpc.Await(url, kDefragment, {}, kPatience).ok())
+    database = FetchDatabase(rpc, url);
+  if (!database.ok()) return database.status();
+  if (database->size() > kMaxBackupBytes)
+    return absl::OutOfRangeError("the database is over the 512 MiB that a restore takes");
+  if (!IsWhole(*database)) return absl::DataLossError("the database arrived damaged");
+  const Holdings holdings = TakeStock(ReadKeyspace(*database));
+  if (holdings.harm() != Holdings::NONE || Version{holdings.version()} < VersionIn(*read))
+    return absl::DataLossError("the database of " + url + " is damaged");
+  return std::pair(*std::move(database), Version{holdings.version()});
+}
+
+// A member that is starting cannot yet say what its disk holds, or whom it shared that with.
+absl::StatusOr<std::vector<MemberStatus>> AwaitStarted(const StoreAccess& access) {
+  const auto starts = [](const MemberStatus& member) {
+    return member.report.ok() && member.report->phase() == Report::STARTING;
+  };
+  for (const Time limit = Now() + kPatience; Now() < limit; std::this_thread::sleep_for(100ms)) {
+    auto members = ReadStatus(access);
+    if (!members.ok() || std::ranges::none_of(*members, starts)) return members;
+  }
+  return absl::UnavailableError("a member is still starting; `tariff store status` says which");
 }
 
 absl::StatusOr<Version> Carry(const StoreAccess& access, const wire::GuardOrder& order,
@@ -62,23 +93,32 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
   Rpc rpc(access);
   absl::Status failure;
   for (const std::string& member : access.members) {
-    const std::string url = UrlOf(member, Port::kClient);
-    // A snapshot is of the member's own copy, which this read brings up to date.
-    const absl::StatusOr<etcd::RangeResponse> read = RangeIn(rpc.Await(url, kTxn, Logged(ReadVersion())));
-    const absl::StatusOr<std::string> database = read.ok() ? FetchDatabase(rpc, url) : read.status();
-    failure = database.ok() ? absl::DataLossError("the database arrived damaged") : database.status();
-    if (!database.ok() || !IsWhole(*database)) continue;
-    if (absl::Status written = WriteDurably(file, *database); !written.ok()) return written;
-    return VersionIn(*read);
+    const auto fetched = FetchBackup(rpc, UrlOf(member, Port::kClient));
+    if (!fetched.ok()) {
+      if (!absl::IsDataLoss(failure)) failure = fetched.status();
+      continue;
+    }
+    const auto& [database, version] = *fetched;
+    // Versions only rise, so this store has lost what the file has.
+    const uint64_t saved = TakeStock(ReadKeyspace(ReadFile(file, kMaxBackupBytes).value_or(""))).version();
+    if (saved > Number(version)) {
+      return absl::FailedPreconditionError(absl::StrCat(file.string(), " holds version ", saved,
+                                                        ", and the store only ", Number(version),
+                                                        "; restore that file, or name another"));
+    }
+    if (absl::Status written = WriteDurably(file, database); !written.ok()) return written;
+    return version;
   }
   return absl::UnavailableError(absl::StrCat("no member with a quorum gave a backup: ", failure.message()));
 }
 
 absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem::path& file, Version above) {
-  absl::StatusOr<std::string> backup = ReadFile(file);
+  absl::StatusOr<std::string> backup = ReadFile(file, kMaxBackupBytes);
   if (!backup.ok()) return backup.status();
-  if (!IsWhole(*backup)) return absl::InvalidArgumentError(file.string() + " is damaged, or is not a backup");
-  const auto members = ReadStatus(access);
+  const Holdings holdings = TakeStock(ReadKeyspace(*backup));
+  if (!IsWhole(*backup) || (holdings.harm() != Holdings::NONE && holdings.version() == 0))
+    return absl::InvalidArgumentError(file.string() + " is damaged, or is not a backup");
+  const auto members = AwaitStarted(access);
   if (!members.ok()) return members.status();
   for (const auto& [address, report] : *members) {
     if (!report.ok())
@@ -96,7 +136,7 @@ absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem
 }
 
 absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Version above) {
-  const auto members = ReadStatus(access);
+  const auto members = AwaitStarted(access);
   if (!members.ok()) return members.status();
   std::vector<std::string> present;
   std::vector<const Report*> reports;

@@ -17,8 +17,9 @@ constexpr Duration kSettle = 500ms;
 constexpr Duration kTurn = 10s;
 constexpr Duration kUnclaimedLearner = 3s;
 constexpr Duration kSlowLearner = 60s;
-// A restored etcd has entries of term 1, and its first leader has a later term.
-constexpr uint64_t kSeedTerm = 1;
+// Time for the others to notice the same, and to say so.
+constexpr Duration kCompareUnfit = 1500ms;
+constexpr Duration kLongestStale = 15s;
 
 bool IsExcused(const View& view, const std::string& member) {
   return absl::c_linear_search(view.self.excused(), member);
@@ -50,9 +51,23 @@ const Report* Inviter(const View& view, const Report& guest) {
 bool Yields(const Report* a, const Report* b) {
   const auto claim = [](const Report* report) {
     return std::tuple(Rank(report->position()), report->has_position(), report->damage() == Report::INTACT,
-                      report->has_backup());
+                      report->has_backup(), !report->full());
   };
   return std::tuple(claim(a), b->address()) < std::tuple(claim(b), a->address());
+}
+
+// Once loss is accepted, a damaged database gives way to a sound one that has got as far, whatever their
+// logs.
+const Report& Founder(std::vector<const Report*> all) {
+  std::erase_if(all, [others = all](const Report* report) {
+    return report->accepts_loss() && report->holdings().harm() != wire::Holdings::NONE &&
+           std::ranges::any_of(others, [&](const Report* other) {
+             return other->has_holdings() && other->damage() == Report::INTACT &&
+                    other->holdings().harm() == wire::Holdings::NONE &&
+                    other->holdings().version() >= report->holdings().version();
+           });
+  });
+  return **std::ranges::max_element(all, Yields);
 }
 
 // Why these logs cannot be compared or trusted, or nothing.
@@ -81,7 +96,7 @@ Action DecideFounding(const View& view) {
     }
   }
   if (std::string objection = Objection(all); !objection.empty()) return {.note = std::move(objection)};
-  const Report& best = **std::ranges::max_element(all, Yields);
+  const Report& best = Founder(all);
   if (!best.has_position() && !best.has_backup() && !std::ranges::all_of(all, &Report::may_create)) {
     return {.note = "every disk is empty; restore a backup, or start every member with --new"};
   }
@@ -139,14 +154,32 @@ Action DecideWaiting(const View& view) {
   return {Action::kAddLearner, "joining as a learner"};
 }
 
+// A snapshot comes from the leader, so another member must lead. If none has a better one, this will have to
+// do.
+std::optional<Action> RefuseSnapshot(const View& view) {
+  if (view.self.harm() == wire::Holdings::NONE || view.refusals >= view.self.members_size())
+    return std::nullopt;
+  std::vector<Seat> others;
+  for (const Seat& seat : *view.roster) {
+    const Report* peer = FindPeer(view, seat.member);
+    if (!seat.retired && peer != nullptr && peer->phase() == Report::VOTING && !peer->leader() &&
+        peer->harm() == wire::Holdings::NONE) {
+      others.push_back(seat);
+    }
+  }
+  if (others.empty()) return std::nullopt;
+  return Action{Action::kRefuse, "the leader sent a damaged database", others[view.refusals % others.size()]};
+}
+
 Action DecideJoining(const View& view) {
   if (!view.roster) return {.note = "asking for the membership"};
   const auto own = std::ranges::find(*view.roster, view.self.member_id(), &Seat::id);
   if (own == view.roster->end() || own->retired) {
     if (view.in_phase > kUnclaimedLearner) return {Action::kStop, "the learner was removed"};
   } else if (own->learner) {
-    if (view.caught_up) return {Action::kPromote, "caught up; asking for a vote", *own};
-    if (view.in_phase > kSlowLearner) return {Action::kStop, "the learner is not catching up"};
+    if (view.caught_up)
+      return RefuseSnapshot(view).value_or(Action{Action::kPromote, "caught up; asking for a vote", *own});
+    if (view.learner_age > kSlowLearner) return {Action::kStop, "the learner is not catching up"};
   } else if (const auto former = Removable(*view.roster, view.self.members_size())) {
     return {Action::kRemove, "removing a former identity", *former};
   } else {
@@ -174,6 +207,30 @@ Duration TimeToElect(const View& view) {
   return view.election_timeout * (may_be_stuck ? 6 : 100);
 }
 
+// A restart gives a member a sound database and the present authorities. It waits until it can be spared.
+Action DecideUnfit(const View& view) {
+  const bool harmed = view.self.harm() != wire::Holdings::NONE;
+  const std::string why = harmed ? "its database is damaged" : "store-ca.crt has changed";
+  Action stop{Action::kStop, why + "; restarting"};
+  if (view.self.harm() == wire::Holdings::MISCOUNTS) return stop;
+  if (view.unfit < kCompareUnfit) return {.note = why};
+  const auto sound = [](const Report& peer) { return peer.quorum() && peer.harm() == wire::Holdings::NONE; };
+  if (harmed && std::ranges::none_of(view.peers, sound))
+    return {.note =
+                why + ", and no other member has a sound one; restart all, and see `tariff store recover`"};
+  const auto stays = [&](const Report& peer) {
+    return peer.phase() == Report::VOTING && peer.quorum() &&
+           !(IsUnfit(peer) && peer.address() < view.self.address());
+  };
+  const int majority = Majority(view.self.members_size());
+  if (std::ranges::count_if(view.peers, stays) >= majority) return stop;
+  // In turn would take so long that new certificates might come first. A new generation takes a moment.
+  const bool most_are_stale = 1 + std::ranges::count_if(view.peers, &Report::stale_trust) >= majority;
+  if (view.self.stale_trust() && Missing(view).empty() && (most_are_stale || view.unfit > kLongestStale))
+    return stop;
+  return {.note = why + "; restarting once the others can spare it"};
+}
+
 Action DecideRunning(const View& view) {
   if (!view.self.quorum()) {
     const Report* sponsor = Sponsor(view);
@@ -187,6 +244,7 @@ Action DecideRunning(const View& view) {
     if (sponsor == nullptr) return {.note = "no quorum"};
   }
   if (view.self.phase() == Report::JOINING) return DecideJoining(view);
+  if (IsUnfit(view.self)) return DecideUnfit(view);
   return {.note = view.self.quorum() ? "" : "not serving yet, or cut off from the quorum"};
 }
 
@@ -266,8 +324,9 @@ wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint
   return position;
 }
 
-wire::Founding NextFounding(const View& view, uint64_t id) {
+wire::Founding NextFounding(const View& view, uint64_t id, uint64_t least_generation) {
   wire::Founding founding;
+  founding.set_generation(least_generation);
   founding.set_id(id);
   founding.set_lineage(view.self.has_lineage() ? view.self.lineage() : id);
   *founding.mutable_origin() = view.self.position();

@@ -13,6 +13,7 @@
 //  2. A former identity is removed only if a quorum will still be a majority of all members.
 //  3. A new generation starts only from the best log of all members, seen while all were stopped at once. A
 //     damaged log counts for all that it held, and only an operator may go on from less.
+//  4. A database is checked whole before it founds or votes, and before another is deleted in its favour.
 // Stopping etcd is always safe. Every duration here affects only how soon the store is back.
 namespace tariff::store {
 
@@ -35,14 +36,18 @@ struct View {
   std::vector<Report> peers;
   // etcd's membership, if NeedsRoster() and Sponsor() has just given it.
   std::optional<std::vector<Seat>> roster;
-  // The learner's log holds the leader's snapshot. etcd itself refuses to promote one that lags.
+  // The learner has the leader's snapshot. etcd itself refuses to promote one that lags.
   bool caught_up = false;
+  // How many times in a row it has given up a learner for having been sent a damaged one.
+  int refusals = 0;
+  // For how long it has reported harm or stale trust.
+  Duration unfit{};
   Duration in_phase{};
   // For how long IsStalled() has held.
   Duration stalled{};
   // Since its etcd started.
   bool had_quorum = false;
-  // For how long the roster has shown its present learner.
+  // For how long the roster has shown its present learner, and that has received nothing more.
   Duration learner_age{};
   Duration election_timeout = std::chrono::seconds(1);
 };
@@ -55,6 +60,8 @@ struct Action {
     // Fetch the seed that `founder` offers, and vote from it.
     kAdopt,
     kStop,
+    // Ask for `seat` to lead, and stop.
+    kRefuse,
     kRetire,
     kRemove,
     kAddLearner,
@@ -75,12 +82,19 @@ const Report* Sponsor(const View& view);
 bool NeedsRoster(const View& view);
 // Every guard is there, and none has a quorum or is about to.
 bool IsStalled(const View& view);
+// Only a restart can mend it.
+inline bool IsUnfit(const Report& report) {
+  return report.harm() != wire::Holdings::NONE || report.stale_trust();
+}
 // This guard and its peers, but those excused.
 std::vector<const Report*> Participants(const View& view);
 // Of these waiting members, one whose damaged log may be the last to hold an acknowledged write, or null.
 const Report* LastHolderIfDamaged(const std::vector<const Report*>& reports);
 // A retired seat that rule 2 lets go. That stays true, however old the roster or late the removal.
 std::optional<Seat> Removable(const std::vector<Seat>& roster, int members);
+
+// A restored etcd has entries of term 1, and its first leader has a later term.
+inline constexpr uint64_t kSeedTerm = 1;
 
 // Better logs rank higher.
 inline auto Rank(const wire::LogPosition& log) {
@@ -89,7 +103,7 @@ inline auto Rank(const wire::LogPosition& log) {
 inline bool Precedes(const wire::LogPosition& a, const wire::LogPosition& b) { return Rank(a) < Rank(b); }
 // Where a log stands among all generations. Until one has elected a leader, it is only a copy of its origin.
 wire::LogPosition PositionOf(const wire::Founding& founding, uint64_t term, uint64_t index);
-wire::Founding NextFounding(const View& view, uint64_t id);
+wire::Founding NextFounding(const View& view, uint64_t id, uint64_t least_generation = 0);
 
 constexpr int Majority(int members) { return members / 2 + 1; }
 

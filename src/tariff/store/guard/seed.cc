@@ -1,5 +1,6 @@
 #include "tariff/store/guard/seed.h"
 
+#include <spdlog/spdlog.h>
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
 #include "tariff/disk/files.h"
@@ -44,24 +45,17 @@ absl::Status Prepare(const GuardOptions& options, const SeedSource& source, int 
   Command restore = RestorePrivate(options, kSnapshotFile);
   if (!source.copy) return source.backup.empty() ? absl::OkStatus() : Unpack(source.backup, restore, lock);
   // The database has what a damaged log held, but for its last moment. It has no checksum of the whole.
-  const absl::StatusOr<std::string> database = ReadFile(source.copy->data() / "member/snap/db");
+  const absl::StatusOr<std::string> database = ReadFile(source.copy->database());
   restore.emplace_back("--skip-hash-check");
   return database.ok() ? Unpack(*database, restore, lock) : database.status();
 }
 
-// etcd checks nothing that it reads from its database, and a seed replaces every other member's copy.
-absl::Status CheckContents(Rpc& rpc, const std::string& url, const etcd::RangeResponse& state, bool history) {
-  const absl::StatusOr<etcd::RangeResponse> version = rpc.Await(url, kRange, ReadVersion());
-  if (!version.ok()) return version.status();
-  if (absl::Status whole = CheckNewest(*version, state); !whole.ok() || !history) return whole;
-  const auto entries = rpc.Await(url, kRange, ReadHistory(VersionIn(*version), kHistoryLength), kSlowStep);
-  return entries.ok() ? CheckHistory(*entries) : entries.status();
-}
+std::string PrivateUrl() { return absl::StrCat("unix:", kScratch, "/", kPrivateSocket); }
 
-absl::StatusOr<etcd::RangeResponse> AwaitState(Rpc& rpc, const std::string& url, Child& etcd) {
+absl::StatusOr<etcd::RangeResponse> AwaitState(Rpc& rpc, Child& etcd) {
   const Time limit = Now() + kSlowStep;
   while (etcd.IsRunning()) {
-    absl::StatusOr<etcd::RangeResponse> state = rpc.Await(url, kRange, ReadState());
+    absl::StatusOr<etcd::RangeResponse> state = rpc.Await(PrivateUrl(), kRange, ReadState());
     if (state.ok() || Now() > limit) return state;
     rpc.Poll(10ms);
   }
@@ -72,7 +66,7 @@ absl::StatusOr<etcd::RangeResponse> AwaitState(Rpc& rpc, const std::string& url,
 
 // The clock in microseconds is above every version, also those that followed an earlier restore of the same
 // backup: it passes even a refill's leap of 2^20 within about a second.
-absl::Status Supersede(Rpc& rpc, const std::string& url, const Snapshot& last, const SeedSource& source) {
+absl::Status Supersede(Rpc& rpc, const Snapshot& last, const SeedSource& source) {
   const absl::Time now = absl::Now();
   const Version version{1 + std::max({Number(last.version()), Number(*source.above),
                                       static_cast<uint64_t>(absl::ToUnixMicros(now))})};
@@ -83,33 +77,69 @@ absl::Status Supersede(Rpc& rpc, const std::string& url, const Snapshot& last, c
   state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));
   const absl::StatusOr<SnapshotPtr> next = Snapshot::Make(std::move(state));
   if (!next.ok()) return next.status();
-  const auto response = rpc.Await(url, kTxn, WriteVersion(last.version(), **next, 0));
+  const auto response = rpc.Await(PrivateUrl(), kTxn, WriteVersion(last.version(), **next, 0));
   return response.ok() ? OutcomeIn(*response, last.version(), version, 0) : response.status();
+}
+
+absl::StatusOr<std::unique_ptr<Child>> Open(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
+                                            int lock) {
+  if (absl::Status prepared = Prepare(options, source, lock); !prepared.ok()) return prepared;
+  auto etcd = Child::Start(RunPrivate(ReplaysLog(source)), lock, kScratch);
+  const absl::Status serves = etcd.ok() ? AwaitState(rpc, **etcd).status() : etcd.status();
+  return serves.ok() ? std::move(etcd) : serves;
+}
+
+// An operator who accepts a loss would rather have what can be read than no store.
+absl::StatusOr<std::unique_ptr<Child>> OpenWhatIsSound(const GuardOptions& options, Rpc& rpc,
+                                                       const SeedSource& source, int lock) {
+  auto etcd = Open(options, rpc, source, lock);
+  const absl::StatusOr<std::string> replayed = etcd.ok() ? FetchDatabase(rpc, PrivateUrl()) : etcd.status();
+  Keyspace keys = ReadKeyspace(replayed.value_or(""));
+  const Holdings found = TakeStock(keys);
+  const bool sound = !source.copy || source.copy->holdings.harm() == Holdings::NONE;
+  if (found.harm() == Holdings::NONE && sound) return etcd;
+  // A fault that is not the source's, such as a full disk, must not cost the end of its log.
+  if (!replayed.ok() && sound &&
+      (source.copy || TakeStock(ReadKeyspace(source.backup)).harm() == Holdings::NONE))
+    return replayed.status();
+  if (!source.copy || found.version() < source.copy->holdings.version())
+    keys = ReadKeyspace(source.copy ? ReadFile(source.copy->database()).value_or("") : source.backup);
+  const std::map<std::string, std::string> values = Salvage(keys);
+  if (!values.contains(kStateKey))
+    return absl::DataLossError("no version can be read in this member's database; move its folder away");
+  spdlog::warn("leaving out what is damaged");
+  if (etcd.ok()) etcd->reset();
+  etcd = Open(options, rpc, {}, lock);
+  if (!etcd.ok()) return etcd;
+  for (const auto& [key, value] : values) {
+    const absl::Status put = rpc.Await(PrivateUrl(), kTxn, WriteValue(key, value), kSlowStep).status();
+    if (!put.ok()) return put;
+  }
+  return etcd;
 }
 
 }  // namespace
 
 absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
                                      int lock) {
-  if (absl::Status prepared = Prepare(options, source, lock); !prepared.ok()) return prepared;
-  const auto etcd = Child::Start(RunPrivate(ReplaysLog(source)), lock, kScratch);
-  if (!etcd.ok()) return etcd.status();
-  const std::string url = absl::StrCat("unix:", kScratch, "/", kPrivateSocket);
-  const absl::StatusOr<etcd::RangeResponse> state = AwaitState(rpc, url, **etcd);
+  const auto etcd = (source.above ? OpenWhatIsSound : Open)(options, rpc, source, lock);
+  const absl::StatusOr<etcd::RangeResponse> state = etcd.ok() ? AwaitState(rpc, **etcd) : etcd.status();
   if (!state.ok()) return state.status();
-
-  // An operator who accepts a loss would rather have a damaged history than no store.
-  absl::Status status = CheckContents(rpc, url, *state, /*history=*/!source.above);
-  if (!status.ok()) return status;
-  status.Update(ClearSpaceAlarms(rpc, url));
+  const std::string url = PrivateUrl();
+  absl::Status status = ClearSpaceAlarms(rpc, url);
   status.Update(Compact(rpc, url, state->header().revision(), kSlowStep));
   status.Update(rpc.Await(url, kDefragment, {}, kSlowStep).status());
   if (source.above && !state->kvs().empty()) {
     const absl::StatusOr<SnapshotPtr> last = StateIn(*state);
-    status.Update(last.ok() ? Supersede(rpc, url, **last, source) : last.status());
+    status.Update(last.ok() ? Supersede(rpc, **last, source) : last.status());
   }
-  if (!status.ok()) return status;
-  return FetchDatabase(rpc, url);
+  absl::StatusOr<std::string> seed = status.ok() ? FetchDatabase(rpc, url) : status;
+  if (!seed.ok()) return seed;
+  const Holdings holdings = TakeStock(ReadKeyspace(*seed));
+  if (holdings.harm() != Holdings::NONE) return absl::DataLossError("this member's database is damaged");
+  if (!source.above && Refute(source.witnesses, holdings))
+    return absl::DataLossError("this member's database is damaged: the others have what it lacks");
+  return seed;
 }
 
 absl::StatusOr<Copy> PlantSeed(const GuardOptions& options, const wire::Founding& founding,

@@ -15,7 +15,10 @@ struct SeedSource {
   std::optional<Copy> copy;
   std::string backup;
   // Set if versions may have been lost. The newest is then written again, above this and above any lost one.
+  // What is damaged is then left out. Otherwise it is an error.
   std::optional<Version> above;
+  // Of the other members' databases, which were made by the same log.
+  std::vector<Holdings> witnesses = {};
 };
 
 // Runs a private etcd in the scratch folder. The source stays as it was.

@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "tariff/disk/files.h"
 #include "tariff/store/guard/etcd_command.h"
+#include "tariff/store/guard/holdings.h"
 #include "tariff/store/schema.h"
 
 namespace tariff::store {
@@ -16,8 +18,9 @@ constexpr int64_t kPeriodsToCompact = 3;
 Upkeep::Upkeep(const GuardOptions& options)
     : options_(options), rpc_(options.access), url_(UrlOf(options.listen, Port::kClient)) {}
 
-void Upkeep::Begin() {
+void Upkeep::Begin(const std::filesystem::path& database) {
   if (round_.valid() && round_.wait_for(Duration(0)) != std::future_status::ready) return;
+  database_ = database;
   round_ = std::async(std::launch::async, [this] {
     if (const absl::Status kept = Run(); !kept.ok()) spdlog::info("upkeep: {}", kept.ToString());
   });
@@ -30,7 +33,7 @@ absl::Status Upkeep::Run() {
   const bool alarmed = !member->errors().empty();
   const int64_t quota = int64_t{options_.quota_mb} << 20;
 
-  absl::Status status = leads ? Lead(member->header().revision()) : absl::OkStatus();
+  absl::Status status = leads ? Lead(*member) : absl::OkStatus();
   // etcd counts its free pages only as it writes, so once writes have stopped, its size is all there is to go
   // by.
   const int64_t revision = member->header().revision();
@@ -45,21 +48,33 @@ absl::Status Upkeep::Run() {
   return status;
 }
 
-absl::Status Upkeep::Lead(int64_t revision) {
+absl::Status Upkeep::Lead(const etcd::StatusResponse& member) {
   absl::Status status = TidyRoster();
   // One period behind, so that watches which are keeping up are not cancelled.
-  const int64_t target = std::exchange(last_revision_, revision);
-  if (target <= compacted_) return status;
-  if (status.ok()) status = TrimHistory();
+  const int64_t target = std::exchange(last_revision_, member.header().revision());
+  const bool alarmed = !member.errors().empty();
+  if (target <= compacted_ && !alarmed) return status;
+  if (status.ok())
+    status = TrimHistory(alarmed || member.db_size_in_use() >= (int64_t{options_.quota_mb} << 20) / 2);
   if (status.ok()) status = Compact(rpc_, url_, target, kSlowCall);
   if (status.ok()) compacted_ = target;
   return status;
 }
 
-absl::Status Upkeep::TrimHistory() {
-  const absl::StatusOr<etcd::RangeResponse> listed = rpc_.Await(url_, kRange, ListHistory());
-  const auto excess = listed.ok() ? ExcessHistory(*listed) : std::nullopt;
-  return excess ? rpc_.Await(url_, kDeleteRange, *excess).status() : listed.status();
+// The history may take half of the quota, which leaves room for the versions between two compactions.
+absl::Status Upkeep::TrimHistory(bool crowded) {
+  const absl::StatusOr<etcd::RangeResponse> listed =
+      rpc_.Await(url_, kRange, ListHistory(Version{UINT64_MAX}, kHistoryLength + 1));
+  if (!listed.ok()) return listed.status();
+  std::optional<uint64_t> excess;
+  if (listed->kvs_size() > kHistoryLength)
+    excess = NumberIn(listed->kvs(kHistoryLength).key(), kHistoryPrefix);
+  if (crowded) {
+    const Keyspace keys = ReadKeyspace(ReadFile(database_).value_or(""));
+    if (TakeStock(keys).harm() == Holdings::NONE)
+      excess = std::max(excess, Overflow(keys, (int64_t{options_.quota_mb} << 20) / 2));
+  }
+  return excess ? rpc_.Await(url_, kDeleteRange, ForgetHistory(Version{*excess})).status() : absl::OkStatus();
 }
 
 absl::Status Upkeep::TidyRoster() {

@@ -3,9 +3,9 @@
 #include <future>
 #include <string>
 
+#include "tariff/store/etcd_api.h"
 #include "tariff/store/guard/options.h"
 #include "tariff/store/guard/rules.h"
-#include "tariff/store/rpc.h"
 
 namespace tariff::store {
 
@@ -19,17 +19,18 @@ class Upkeep {
 
   // Starts a round, unless one is under way. It has a thread of its own, since its calls hang when the quorum
   // goes, and the guard must then say so at once.
-  void Begin();
+  void Begin(const std::filesystem::path& database);
 
  private:
   absl::Status Run();
-  absl::Status Lead(int64_t revision);
-  absl::Status TrimHistory();
+  absl::Status Lead(const etcd::StatusResponse& member);
+  absl::Status TrimHistory(bool crowded);
   absl::Status TidyRoster();
 
   const GuardOptions& options_;
   Rpc rpc_;
   std::string url_;
+  std::filesystem::path database_;
   int64_t last_revision_ = 0;
   int64_t compacted_ = 0;
   int64_t seen_revision_ = 0;

@@ -10,6 +10,7 @@
 #include <set>
 #include <vector>
 
+#include <sstream>
 #include "absl/strings/str_cat.h"
 #include "tariff/disk/descriptor.h"
 #include "tariff/disk/files.h"
@@ -31,6 +32,7 @@ constexpr uint64_t kHasPadding = 0x80;
 constexpr uint64_t kMaxRecord = uint64_t{16} << 20;
 // A crash loses whole sectors, and etcd writes into space that is filled with zeros.
 constexpr size_t kSector = 512;
+constexpr off_t kSegmentSize = 64'000'000;
 
 struct Frame {
   size_t size = 0;  // with its word and padding; 0 if the word makes no sense
@@ -84,6 +86,12 @@ absl::StatusOr<std::string> ReadSegment(const fs::path& path) {
   return bytes;
 }
 
+bool Writes(const etcd::WalEntry& entry) {
+  etcd::LoggedRequest request;
+  return entry.type() == etcd::WalEntry::NORMAL && request.ParseFromString(entry.data()) &&
+         std::ranges::any_of(request.txn().success(), &etcd::TxnRequest::Op::has_put);
+}
+
 struct Log {
   uint64_t member_id = 0;
   etcd::WalState state;
@@ -129,10 +137,15 @@ struct Log {
     };
     if (etcd::WalEntry entry; is(etcd::WalRecord::ENTRY, entry)) {
       if (!etcd::WalEntry::Type_IsValid(entry.type()) || entry.term() == 0) return false;
-      last_entry = {entry.term(), entry.index()};
+      // Entries that are not in the log may have been writes.
+      const bool follows = last_entry.index != 0 && entry.index() == last_entry.index + 1;
+      last_entry = {
+          entry.term(), entry.index(), Report::INTACT,
+          follows && !Writes(entry) ? last_entry.last_write : std::pair(entry.term(), entry.index())};
       end_known = true;
     }
-    if (etcd::WalSnapshot at; is(etcd::WalRecord::SNAPSHOT, at)) snapshots.push_back({at.term(), at.index()});
+    if (etcd::WalSnapshot at; is(etcd::WalRecord::SNAPSHOT, at))
+      snapshots.push_back({at.term(), at.index(), Report::INTACT, {at.term(), at.index()}});
     if (etcd::WalMetadata metadata; is(etcd::WalRecord::METADATA, metadata)) member_id = metadata.member_id();
     if (etcd::WalState next; is(etcd::WalRecord::STATE, next)) {
       if (next.term() < state.term()) return false;
@@ -222,6 +235,24 @@ LogEnd ReadLogEnd(const fs::path& data) {
 }
 
 bool LogHasEntries(const fs::path& data) { return ReadReplayable(data).End().index > 0; }
+
+absl::Status BeginLog(const fs::path& data, uint64_t cluster, uint64_t member) {
+  const fs::path path = data / "member/wal/0000000000000000-0000000000000000.wal";
+  std::error_code error;
+  fs::create_directories(path.parent_path(), error);
+  etcd::WalMetadata metadata;
+  metadata.set_member_id(member);
+  metadata.set_cluster_id(cluster);
+  std::ostringstream records;
+  Log log;
+  log.Append(records, etcd::WalRecord::CRC, etcd::Empty());
+  log.Append(records, etcd::WalRecord::METADATA, metadata);
+  log.Append(records, etcd::WalRecord::SNAPSHOT, etcd::WalSnapshot());
+  if (absl::Status written = WriteFile(path, records.str()); !written.ok()) return written;
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  const int failure = posix_fallocate(file.get(), 0, kSegmentSize);
+  return failure == 0 ? absl::OkStatus() : absl::ErrnoToStatus(failure, "cannot write " + path.string());
+}
 
 absl::Status CopyAsCommitted(const fs::path& data, const fs::path& copy) {
   for (const fs::path& file : Segments(data)) {

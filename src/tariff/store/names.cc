@@ -1,0 +1,52 @@
+#include "tariff/store/names.h"
+
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "absl/strings/str_join.h"
+#include "tariff/net/endpoint.h"
+
+namespace tariff::store {
+namespace {
+
+constexpr Duration kFresh = std::chrono::seconds(2);
+
+struct Name {
+  std::optional<absl::StatusOr<std::string>> addresses;
+  Time look_up_at = kLongAgo;
+};
+
+struct Names {
+  std::mutex mutex;
+  std::map<std::string, Name> by_host;
+};
+
+absl::StatusOr<std::string> LookUp(const std::string& host) {
+  const Endpoints found = Resolve(FormatAddress({host, 1}));
+  if (!found.ok()) return found.status();
+  return absl::StrJoin(*found, ",", [](std::string* out, const Endpoint& endpoint) {
+    const std::string ip = endpoint.address().to_string();
+    *out += endpoint.address().is_v6() ? "[" + ip + "]" : ip;
+  });
+}
+
+}  // namespace
+
+std::optional<absl::StatusOr<std::string>> LastAddresses(const std::string& host) {
+  // It outlives main(), as a look-up may.
+  static auto* const names = new Names;
+  const std::lock_guard lock(names->mutex);
+  Name& name = names->by_host[host];
+  if (Now() < name.look_up_at) return name.addresses;
+  name.look_up_at = kNever;
+  std::thread([&name, host] {
+    absl::StatusOr<std::string> found = LookUp(host);
+    const std::lock_guard relock(names->mutex);
+    if (found.ok() || !name.addresses || !name.addresses->ok()) name.addresses = std::move(found);
+    name.look_up_at = Now() + kFresh;
+  }).detach();
+  return name.addresses;
+}
+
+}  // namespace tariff::store

@@ -65,10 +65,10 @@ def test_every_port_takes_only_tls_1_3_and_a_renewed_certificate(fleet):
         wait_for(lambda: handshake(fleet, port, ssl.TLSVersion.TLSv1_3) not in (first, None))
 
 
-@pytest.mark.parametrize("lost", [["hosts"], ["router.crt", "router.key", "coordinator.crt", "coordinator.key"]])
+@pytest.mark.parametrize("lost", [["hosts"], ["router.*", "coordinator.*"]])
 def test_a_certificate_that_is_renewed_without_hosts_still_names_the_members(fleet, lost):
-    for name in ["store.crt", "store.key", *lost]:
-        (fleet.certs / name).unlink()
+    for file in [file for pattern in ["store.*", *lost] for file in fleet.certs.glob(pattern)]:
+        file.unlink()
     fleet.tariff("certs", fleet.certs)
     fleet.start_store("--new")
     fleet.await_log("store", "ready\n")
@@ -96,7 +96,8 @@ def test_a_coordinator_tells_when_the_members_certificate_ends(fleet):
 
     def ends():
         with urllib.request.urlopen(f"http://{fleet.ip}:7421/metrics") as page:
-            return [float(line.split()[1]) for line in page.read().decode().splitlines() if line.startswith(series)]
+            lines = page.read().decode().splitlines()
+        return [float(line.split()[1]) for line in lines if line.startswith(series)]
 
     wait_for(ends)
     assert ends() == [pytest.approx(end, abs=60)]

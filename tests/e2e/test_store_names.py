@@ -47,8 +47,8 @@ class NameServers:
     def serve(self, server, port):
         while True:
             query, asker = port.recvfrom(512)
-            question = query[12 : query.index(0, 12) + 5]
-            name = question[1 : 1 + question[0]].decode()
+            question = query[12:query.index(0, 12) + 5]
+            name = question[1:1 + question[0]].decode()
             if self.ignored(server, name):
                 continue
             known = name.startswith("store-") and name not in self.gone

@@ -1,1 +1,1 @@
-tariff_test(mesh_tests tariff_mesh)
+tariff_test(mesh_tests tariff_mesh tariff_policy_file)

@@ -2,6 +2,20 @@
 
 namespace tariff {
 
+void Calls::Adopt(const SnapshotPtr& snapshot) {
+  const RegionMoves moves(std::exchange(snapshot_, snapshot), *snapshot);
+  home_ = snapshot->FindRegion(region_);
+  dispatcher_.SetDeadline(snapshot->deadline());
+  standings_.Adopt(snapshot->policy());
+  if (!moves.any()) return;
+  moves.Carry(pressures_);
+  parts_.tally.Follow(moves);
+  dispatcher_.requests().ForEach([&](OpenRequest& request) {
+    int& region = static_cast<Call&>(request).region;
+    region = moves.Of(region).value_or(-1);
+  });
+}
+
 Call& Calls::Open(Time now, Time due, const Addressee& caller) {
   Call& call = dispatcher_.Open<Call>(due);
   call.arrived = now;
@@ -37,7 +51,9 @@ Peer* Calls::ByPlan(Time now, Call& call) {
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Call&>(request);
-  if (call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
+  if (!home_ || call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
+  parts_.mesh.CarryOver(*call.message.mutable_work());
+  call.message.mutable_work()->set_entry_region(*home_);
   const Duration time_left = call.due - now;
   CellMap& map = cells(now);
   Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;
@@ -153,9 +169,7 @@ void Calls::Finish(Time now, OpenRequest& request) {
   if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
   v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();
   refusal.set_reason(call.reason);
-  const SnapshotPtr& snapshot = parts_.mesh.snapshot();
-  const bool known = call.region >= 0 && call.region < snapshot->policy().regions_size();
-  refusal.set_region(known ? snapshot->policy().regions(call.region).name() : region_);
+  refusal.set_region(call.region >= 0 ? snapshot_->policy().regions(call.region).name() : region_);
   refusal.set_gateway_cut_off(map.CutOff());
   Respond(now, call, std::move(message));
 }

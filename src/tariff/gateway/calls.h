@@ -24,7 +24,7 @@ struct Call : OpenRequest {
   Addressee caller;
   // Of its value, from 0 to 1. Only worked out under pressure.
   float rank = 1;
-  // Of the latest attempt.
+  // Of the latest attempt. Negative without one, or if the policy no longer has it.
   int region = -1;
   // What to say if nothing better comes in time.
   std::unique_ptr<v1::Answer> baseline;
@@ -47,10 +47,7 @@ class Calls final : private Dispatcher::Hop {
   Calls(Parts parts, std::string region, uint64_t seed)
       : parts_(parts), region_(std::move(region)), standings_(seed) {}
 
-  void Adopt(const Snapshot& snapshot) {
-    dispatcher_.SetDeadline(snapshot.deadline());
-    standings_.Adopt(snapshot.policy());
-  }
+  void Adopt(const SnapshotPtr& snapshot);
   Dispatcher& dispatcher() { return dispatcher_; }
   const Dispatcher& dispatcher() const { return dispatcher_; }
   size_t size() const { return dispatcher_.requests().size(); }
@@ -95,7 +92,7 @@ class Calls final : private Dispatcher::Hop {
   }
   // Where processor time is too short for any depth, it is too short for copies.
   bool DeniesCopy(Time now, const Call& call) const {
-    return dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;
+    return call.region >= 0 && dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;
   }
   bool MayBounceToCaller(Time now, const Call& call);
   void NoteTransit(Time now, int region, Duration transit);
@@ -105,6 +102,9 @@ class Calls final : private Dispatcher::Hop {
 
   Parts parts_;
   std::string region_;
+  SnapshotPtr snapshot_;
+  // The cells and the router follow only versions that have this gateway's region.
+  std::optional<int> home_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Standings standings_;
   std::array<Pressure, kMaxRegions> pressures_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tariff/gateway/region_moves.h"
+
 namespace tariff {
 namespace {
 
@@ -20,13 +22,13 @@ constexpr Duration kStrainedFor = FromMillis(3000);
 
 std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
                                         std::span<const CellLinks::Link> links) {
-  snapshot_ = snapshot;
+  const RegionMoves moves(std::exchange(snapshot_, snapshot), *snapshot);
   home_ = home;
   rhythm_ = Rhythm::For(snapshot->deadline());
   const wire::Policy& policy = snapshot->policy();
   const std::vector<Region> before = std::exchange(regions_, std::vector<Region>(policy.regions_size()));
-  reopenings_.resize(regions_.size());
-  strained_until_.resize(regions_.size(), kLongAgo);
+  moves.Carry(reopenings_, std::vector<Reopening>(regions_.size()));
+  moves.Carry(strained_until_, std::vector(regions_.size(), kLongAgo));
   turnouts_.assign(regions_.size(), {});
   const auto names_before = std::exchange(by_name_, {});
   OnLinks();

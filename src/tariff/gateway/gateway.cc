@@ -116,7 +116,7 @@ void Gateway::OnVersion(Time now) {
   home_ = snapshot()->FindRegion(config_.region);
   deadline_ = snapshot()->deadline();
   streams_.SetDeadline(deadline_);
-  calls_.Adopt(*snapshot());
+  calls_.Adopt(snapshot());
   estimator_.Adopt(snapshot());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
@@ -222,7 +222,6 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   }
   tally_.OnEstimate(estimator_.FellBack(work));
   work.set_id(call.id);
-  work.set_entry_region(*home_);
   work.set_entry_time_left_us((call.due - now).count());
   calls_.Start(now, call, caller);
 }

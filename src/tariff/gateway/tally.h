@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "tariff/gateway/region_moves.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
@@ -10,6 +11,7 @@ namespace tariff {
 // What a gateway has done, for its reports and its metrics.
 class Tally {
  public:
+  void Follow(const RegionMoves& moves) { moves.Carry(routed_); }
   void OnRouted(int region) { ++routed_.at(region); }
   void OnEstimate(bool fell_back) { totals_.fallbacks += fell_back ? 1 : 0; }
   void OnResponse(const v1::RankResponse& response, Duration took, Duration deadline);

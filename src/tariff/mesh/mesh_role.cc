@@ -135,6 +135,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
 
   if (message.has_work()) ++peer.received;
+  if (message.has_work() && snapshot_) CarryOver(*message.mutable_work());
   if (message.has_reply()) peer.clock.Observe(now, message.reply().sent_us());
   if (message.has_beat()) {
     peer.beat = message.beat();
@@ -193,6 +194,9 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   peer->heard_at = now;
   peer->offered = std::max(peer->offered, snapshot->version());
   peer->hello.set_fleet(snapshot->state().fleet());
+  // That peer's work follows it, though another has brought a newer one.
+  if (snapshot->version() < version() && snapshot->catalog().layout() != snapshot_->catalog().layout())
+    layouts_.Remember(snapshot->catalog());
   OnPeerState(now, std::move(snapshot));
 }
 
@@ -205,6 +209,8 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
       if (!RefuseStranger(now, peers_[place]->link, peers_[place]->hello.fleet())) ++place;
     }
   }
+  if (snapshot_ && snapshot_->catalog().layout() != snapshot->catalog().layout())
+    layouts_.Remember(snapshot_->catalog());
   snapshot_ = std::move(snapshot);
   OnVersion(now);
   OfferVersion();

@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/dialer.h"
+#include "tariff/mesh/layouts.h"
 #include "tariff/mesh/upstream.h"
 
 namespace tariff {
@@ -48,11 +49,14 @@ class MeshRole : public virtual Role {
   void OnState(Time now, LinkId link, SnapshotPtr snapshot) final;
   Time NextWake() const final;
   void OnWake(Time now) final;
+  Duration LongestRequest() const final { return snapshot_ ? snapshot_->longest_deadline() : Duration{}; }
 
   const wire::Hello& self() const { return self_; }
   // Null until the first version arrives.
   const SnapshotPtr& snapshot() const { return snapshot_; }
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
+  // Makes work that has waited here follow snapshot(), as work that arrives already does.
+  void CarryOver(wire::Work& work) const { layouts_.CarryOver(*snapshot_, work); }
 
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
@@ -142,6 +146,7 @@ class MeshRole : public virtual Role {
   Network& network_;
   wire::Hello self_;
   SnapshotPtr snapshot_;
+  Layouts layouts_;
   Dialer dialer_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   // Each unary call is a link, so these are kept light.

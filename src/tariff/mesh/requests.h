@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/container/inlined_vector.h"
+#include "absl/functional/function_ref.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/role.h"
 
@@ -110,6 +111,11 @@ class OpenRequests {
     return closed;
   }
   size_t size() const { return size_; }
+  void ForEach(absl::FunctionRef<void(OpenRequest&)> visit) {
+    for (const auto& request : slots_) {
+      if (request) visit(*request);
+    }
+  }
   // The ids of those that have an open attempt on the link.
   std::vector<uint64_t> On(LinkId link) const {
     std::vector<uint64_t> ids;

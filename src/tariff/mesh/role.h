@@ -87,6 +87,8 @@ class Role {
   // Sends new work elsewhere. Once Drained(), the process can exit and lose nothing.
   virtual void Drain(Time now) = 0;
   virtual bool Drained() const = 0;
+  // How long a request that it has taken may stay open.
+  virtual Duration LongestRequest() const { return Duration::zero(); }
 
   virtual void Collect(MetricSink& sink) const = 0;
 };

@@ -1,0 +1,85 @@
+#include "tariff/mesh/layouts.h"
+
+#include <algorithm>
+
+#include "tariff/economy/estimate.h"
+
+namespace tariff {
+namespace {
+
+using Figures = google::protobuf::RepeatedField<float>;
+
+constexpr size_t kRemembered = 16;
+
+Figures Gains(const Catalog& from, const Catalog& to, const Figures& gains) {
+  Figures carried;
+  carried.Resize(to.depth_count(), 0);
+  const float baseline = gains[from.FindDepth(to.depths()[kBaseline].name).value_or(kBaseline)];
+  for (const int depth : std::span(to.parents_first()).subspan(1)) {
+    const std::optional<int> was = from.FindDepth(to.depths()[depth].name);
+    // A depth that was left out has its parent's gain, and the parent may now be another.
+    const bool offered = was && gains[*was] != gains[from.depths()[*was].parent];
+    carried[depth] = offered ? gains[*was] - baseline : carried[to.depths()[depth].parent];
+  }
+  return carried;
+}
+
+Figures Costs(const Catalog& from, const Catalog& to, const Figures& costs) {
+  Figures carried;
+  for (const Scorer& scorer : to.scorers()) {
+    const std::optional<int> was = from.FindScorer(scorer.name);
+    carried.Add(was ? costs[*was] : scorer.item_cost_us);
+  }
+  return carried;
+}
+
+bool Fit(const Catalog& catalog, const Figures& gains, const Figures& costs) {
+  return gains.size() == catalog.depth_count() && costs.size() == catalog.scorer_count();
+}
+
+// What a host measures could not be matched with what the gateway predicted.
+void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
+  study.clear_measure();
+  study.clear_judge();
+  if (study.has_explored_depth()) study.set_explored_depth(kBaseline);
+  const bool fit = from != nullptr && Fit(*from, study.supplied_gain(), study.supplied_cost_us());
+  *study.mutable_supplied_gain() = fit ? Gains(*from, to, study.supplied_gain()) : Figures();
+  *study.mutable_supplied_cost_us() = fit ? Costs(*from, to, study.supplied_cost_us()) : Figures();
+}
+
+int FixedDepth(const Catalog* from, const Snapshot& snapshot, uint32_t depth) {
+  if (depth == kBaseline) return kBaseline;
+  const int otherwise = snapshot.pinned_depth().value_or(kBaseline);
+  if (from == nullptr || depth >= from->depths().size()) return otherwise;
+  return snapshot.catalog().FindDepth(from->depths()[depth].name).value_or(otherwise);
+}
+
+}  // namespace
+
+void Layouts::Remember(const Catalog& former) {
+  if (std::ranges::count(former_, former.layout(), &Catalog::layout) > 0) return;
+  if (former_.size() == kRemembered) former_.erase(former_.begin());
+  former_.push_back(former);
+}
+
+void Layouts::CarryOver(const Snapshot& snapshot, wire::Work& work) const {
+  const Catalog& to = snapshot.catalog();
+  if (work.layout() == to.layout()) return;
+  const auto found = std::ranges::find(former_, work.layout(), &Catalog::layout);
+  const Catalog* from =
+      found != former_.end() && Fit(*found, work.gain(), work.item_cost_us()) ? &*found : nullptr;
+  if (work.has_fixed_depth()) work.set_fixed_depth(FixedDepth(from, snapshot, work.fixed_depth()));
+  if (work.has_study()) CarryStudy(from, to, *work.mutable_study());
+  if (from != nullptr) {
+    work.set_layout(to.layout());
+    *work.mutable_gain() = Gains(*from, to, work.gain());
+    *work.mutable_item_cost_us() = Costs(*from, to, work.item_cost_us());
+    return;
+  }
+  const bool blind = work.blind();
+  MakeBlind(to, work);
+  work.set_blind(blind);
+  if (!blind) std::ranges::fill(*work.mutable_gain(), 0);
+}
+
+}  // namespace tariff

@@ -1,0 +1,76 @@
+#include "tariff/mesh/layouts.h"
+
+#include <gmock/gmock.h>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/policy/file/policy_file.h"
+
+namespace tariff {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr absl::string_view kLightFirst = "light = { item_cost_us = 1 }\ntop = { item_cost_us = 5 }\n";
+constexpr absl::string_view kTopFirst = "top = { item_cost_us = 5 }\nlight = { item_cost_us = 1 }\n";
+constexpr absl::string_view kTrial = "trial = { stages = [{ light = 900 }], quality = 4 }\n";
+constexpr absl::string_view kWide = "wide = { stages = [{ light = 400 }], quality = 2 }\n";
+constexpr absl::string_view kBest = "best = { stages = [{ light = 400 }, { top = 50 }], quality = 3 }\n";
+
+SnapshotPtr With(absl::string_view scorers, const std::string& depths, const std::string& pin = "") {
+  wire::Policy policy = ParsePolicy(absl::StrCat(R"(format = 1
+    classes.plain.lanes = 1
+    regions.east = {}
+    cells.east-0 = { region = "east", matchers = ["127.0.0.1:1", "127.0.0.1:2"], hosts = { plain = 2 } }
+    [scorers]
+    )",
+                                                     scorers, R"([depths]
+    base = { stages = [{ light = 100 }], quality = 1 }
+    )",
+                                                     depths),
+                                        "policy.toml")
+                            .value();
+  policy.set_pinned_depth(pin);
+  return Snapshot::Make(FirstState(policy)).value();
+}
+
+class CarriedOver : public testing::Test {
+ protected:
+  // An estimate that leaves out `best`.
+  CarriedOver() {
+    work_.set_layout(before_->catalog().layout());
+    for (const float gain : {0.F, 0.5F, 0.5F}) work_.add_gain(gain);
+    for (const float cost : {2.F, 7.F}) work_.add_item_cost_us(cost);
+  }
+
+  const SnapshotPtr before_ = With(kLightFirst, absl::StrCat(kWide, kBest));
+  Layouts layouts_;
+  wire::Work work_;
+};
+
+TEST_F(CarriedOver, WorkKeepsItsFiguresAndItsFixedDepthByName) {
+  layouts_.Remember(before_->catalog());
+  work_.set_fixed_depth(1);
+  const SnapshotPtr after = With(kTopFirst, absl::StrCat(kBest, kTrial, kWide));
+  layouts_.CarryOver(*after, work_);
+  EXPECT_EQ(work_.layout(), after->catalog().layout());
+  EXPECT_THAT(work_.gain(), ElementsAre(0, 0.5, 0.5, 0.5));
+  EXPECT_THAT(work_.item_cost_us(), ElementsAre(7, 2));
+  EXPECT_EQ(work_.fixed_depth(), 3);
+  EXPECT_FALSE(work_.blind());
+}
+
+TEST_F(CarriedOver, ADepthThatWasLeftOutGainsNothingWhenItsParentGoes) {
+  layouts_.Remember(before_->catalog());
+  layouts_.CarryOver(*With(kLightFirst, std::string(kBest)), work_);
+  EXPECT_THAT(work_.gain(), ElementsAre(0, 0));
+}
+
+TEST_F(CarriedOver, WorkOfASkippedVersionBuysOnlyThePin) {
+  work_.set_fixed_depth(1);
+  layouts_.CarryOver(*With(kLightFirst, absl::StrCat(kTrial, kWide, kBest), "wide"), work_);
+  EXPECT_THAT(work_.gain(), ElementsAre(0, 0, 0, 0));
+  EXPECT_EQ(work_.fixed_depth(), 2);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -342,5 +342,40 @@ TEST(Upstream, IsAnOutlierOnlyAgainstItsPeersAndFirstForWhatCannotWait) {
   EXPECT_FALSE(slower.IsOutlier({}, slow, 40ms, 0, rhythm));
 }
 
+TEST_F(HostRule, ARequestThatThreePeersDiedHoldingGoesToNoMore) {
+  for (int peer = 0; peer < 6; ++peer) AddPeer().heard_at = now_;
+  Request(/*waits=*/true);
+  for (int peer = 0; peer < 3; ++peer) {
+    Wait(peer < 2 ? 2ms : 12ms);
+    peers_[peer].serving = false;
+    dispatcher_.Remove(now_, peers_[peer]);
+  }
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "2 send 1 b", "14 send 1 c", "16 finish 1 RANKER_FAILED"));
+}
+
+TEST_F(HostRule, ARequestOutlivesARackWhoseHostsDieMomentsApart) {
+  for (int peer = 0; peer < 9; ++peer) AddPeer().heard_at = now_;
+  Request();
+  for (int peer = 0; peer < 8; ++peer) {
+    Wait(1ms);
+    peers_[peer].serving = false;
+    dispatcher_.Remove(now_, peers_[peer]);
+  }
+  Wait(5ms);
+  EXPECT_TRUE(Answer(peers_.back(), 1));
+}
+
+TEST_F(HostRule, AHostIsEjectedForAFailureOnlyOnceAnotherHasServedTheRequest) {
+  for (int peer = 0; peer < 4; ++peer) AddPeer();
+  Request();
+  for (Upstream& peer : peers_) Refuse(peer, 1, Refused::kFinally, v1::Refusal::RANKER_FAILED);
+  EXPECT_THAT(finished_, ElementsAre(1));
+  Request();
+  Refuse(peers_[0], 2, Refused::kFinally, v1::Refusal::RANKER_FAILED);
+  for (const Upstream& peer : peers_) EXPECT_FALSE(peer.Ejected(now_));
+  EXPECT_TRUE(Answer(peers_[1], 2));
+  EXPECT_TRUE(peers_[0].Ejected(now_));
+}
+
 }  // namespace
 }  // namespace tariff

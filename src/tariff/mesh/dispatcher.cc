@@ -40,7 +40,20 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
   if (ids.empty()) return;
   trouble_at_ = now;
   Probe(now, peer.zone);
-  for (const uint64_t id : ids) OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally);
+  for (const uint64_t id : ids) {
+    if (OpenRequest* request = requests_.Find(id)) OnLost(now, *request, peer);
+    OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally);
+  }
+}
+
+void Dispatcher::OnLost(Time now, OpenRequest& request, const Upstream& peer) const {
+  Attempt& attempt = *request.On(peer.link);
+  attempt.timed_out = peer.silent();
+  // A peer that was gone before the request got there did not die of it.
+  if (peer.silent() || now - attempt.at <= peer.round_trip() / 2) return;
+  // A rack's nodes die moments apart, so the last try waits until that is over.
+  if (++request.deaths == kMostDeaths - 1)
+    request.held_until = now + std::min(rhythm_.pulse, (request.due - now) / 8);
 }
 
 void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
@@ -193,9 +206,10 @@ void Dispatcher::Start(Time now, OpenRequest& request) {
 
 bool Dispatcher::Send(Time now, OpenRequest& request) {
   const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
-    return attempt.state != State::kBounced && Find(attempt.link) != nullptr;
+    return attempt.state != State::kBounced && (attempt.timed_out || Find(attempt.link) != nullptr);
   });
-  Upstream* peer = std::cmp_less(spent, kMostAttempts) ? hop_.Choose(now, request) : nullptr;
+  const bool may_go = std::cmp_less(spent, kMostAttempts) && request.deaths < kMostDeaths;
+  Upstream* peer = may_go ? hop_.Choose(now, request) : nullptr;
   if (peer == nullptr) return false;
   if (now >= survey_at_) Survey(now);
   if (Attempt* awaited = Awaited(request)) awaited->state = State::kReplaced;
@@ -224,6 +238,11 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
 
 void Dispatcher::MoveOn(Time now, OpenRequest& request) {
   const bool may_answer = request.Has(State::kReplaced);
+  if (request.deaths >= kMostDeaths) {
+    request.reason = v1::Refusal::RANKER_FAILED;
+    return may_answer ? requests_.SetResend(request, kNever) : Finish(now, request);
+  }
+  if (now < request.held_until) return requests_.SetResend(request, request.held_until);
   // With another attempt still open, the work may run twice.
   if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && Send(now, request)) {
     if (may_answer) budget_.Spend();
@@ -266,7 +285,10 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   request->winner = peer.link;
   requests_.SetResend(*request, kNever);
   if (!peer.silent()) usual_.Add(now - attempt->at - peer.way());
+  peer.suspect_until = kLongAgo;
   for (Attempt& other : request->attempts) {
+    Upstream* failed = other.failed && other.link != peer.link ? Find(other.link) : nullptr;
+    if (failed != nullptr) OnFailure(now, *failed);
     if (&other == attempt || !other.open()) continue;
     other.state = State::kEnded;
     hop_.Cancel(*request, *Find(other.link));
@@ -285,6 +307,8 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
     attempt->state = how == Refused::kBounced && attempt->may_bounce ? State::kBounced : State::kEnded;
     attempt->at = now;
   }
+  attempt->failed = kind_ == Peers::kHosts && reason == v1::Refusal::RANKER_FAILED;
+  if (attempt->failed) peer.suspect_until = now + kWindow;
   if (request->answered()) return Finish(now, *request);
   // A bounce says only that there may be a better way.
   if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;

@@ -21,6 +21,8 @@ namespace tariff {
 // 4. Budget. Those resends are paid from a RetryBudget. Those after a closed link are free.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
+// 7. Blame. A request that three nodes have died holding is sent to no more. A host whose ranker fails is
+//    ejected only once another has served the same request.
 class Dispatcher {
  public:
   // What differs from hop to hop. Only Finish may call back.
@@ -96,10 +98,12 @@ class Dispatcher {
   void OnWake(Time now, Duration late_by);
 
  private:
-  // Bounces and closed links cost no work, and do not count.
+  // Bounces do not count, nor do links that closed before they timed out.
   static constexpr size_t kMostAttempts = 4;
+  static constexpr uint32_t kMostDeaths = 3;
 
   Upstream* Find(LinkId link) const;
+  void OnLost(Time now, OpenRequest& request, const Upstream& peer) const;
   Duration Timeout() const;
   // A way is of use only if it leaves a baseline some time.
   Time LastUseful(const OpenRequest& request) const { return request.due - rhythm_.pulse / 2; }

@@ -27,7 +27,7 @@ constexpr uint64_t Unique(uint64_t seed, Time started) {
 
 // Whether the same way may work a moment later.
 constexpr bool MayPass(v1::Refusal::Reason reason) {
-  return reason == v1::Refusal::NO_TIME || reason == v1::Refusal::NO_HOST;
+  return reason == v1::Refusal::NO_TIME || reason == v1::Refusal::NO_HOST || reason == v1::Refusal::DRAINING;
 }
 
 // One sending of a request to one peer.
@@ -50,6 +50,10 @@ struct Attempt {
   // The peer was asked to hand it back rather than queue it.
   bool may_bounce = false;
   State state = State::kAwaited;
+  // Its peer timed out on it, and never came back.
+  bool timed_out = false;
+  // Its host's ranker failed on it.
+  bool failed = false;
 
   bool open() const { return state == State::kAwaited || state == State::kReplaced; }
 };
@@ -81,6 +85,10 @@ struct OpenRequest {
   bool waits = false;
   // Its sender has been told to try elsewhere too.
   bool warned = false;
+  // How many nodes have died while they held it, at this hop and those before and after.
+  uint32_t deaths = 0;
+  // It is not sent again before this.
+  Time held_until = kLongAgo;
   // A region that the next attempt must leave.
   std::optional<int> avoids;
   Time resend_at = kNever;

@@ -1,0 +1,56 @@
+// Requests that harm whichever host they reach.
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+class PickyRanker final : public Ranker {
+ public:
+  PickyRanker(Ranker& ranker, std::function<bool(uint64_t request)> fails)
+      : ranker_(ranker), fails_(std::move(fails)) {}
+
+  std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
+                                                 const Catalog& catalog) override {
+    if (fails_(request.request_id())) return absl::InternalError("odd data");
+    return ranker_.Begin(request, catalog);
+  }
+
+ private:
+  Ranker& ranker_;
+  std::function<bool(uint64_t)> fails_;
+};
+
+sim::Options FailingOn(const std::function<bool(const Node& host, uint64_t request)>& fails) {
+  sim::Options options;
+  options.wrap_ranker = [fails](const Node& host, Ranker& ranker) {
+    return std::make_unique<PickyRanker>(ranker,
+                                         [fails, host](uint64_t request) { return fails(host, request); });
+  };
+  return options;
+}
+
+TEST(Poison, RequestsThatFailEverywhereCostNoOtherItsAnswer) {
+  const auto odd = [](uint64_t request) { return Random::Mix(request) % 10 == 0; };
+  sim::Options options = FailingOn([&](const Node&, uint64_t request) { return odd(request); });
+  int refused = 0;
+  options.on_response = [&](const Request& request, Duration, const v1::RankResponse& response) {
+    refused += !odd(request.id) && !response.has_answer() ? 1 : 0;
+  };
+  Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 4 }, rate = 2000 }"), options);
+  trial.run().Finish();
+  EXPECT_EQ(refused, 0);
+}
+
+TEST(Poison, ManyHostsThatFailAtOnceDoNotHideTheSoundOnes) {
+  bool ill = false;
+  Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 24 }, rate = 1200 }"),
+              FailingOn([&](const Node& host, uint64_t) { return ill && host.number < 10; }));
+  trial.run().RunUntil(2s);
+  ill = true;
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2100ms), 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

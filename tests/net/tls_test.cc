@@ -1,4 +1,5 @@
 #include <openssl/pem.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <thread>
@@ -125,6 +126,29 @@ TEST_F(TlsTest, ATicketDoesNotOutliveItsCertificate) {
     EXPECT_THAT(pair.status.ToString(), HasSubstr("expired"));
     EXPECT_EQ(pair.listener.resumed(), in_time && attempt == 0);
   }
+}
+
+TEST_F(TlsTest, ATicketDoesNotOutliveItsAuthority) {
+  for (const bool dialler_checks : {false, true}) {
+    const TlsPtr host = As("host"), router = As("router");
+    ASSERT_TRUE(Pair(host, router).status.ok());
+    ASSERT_TRUE(Pair(host, router).listener.resumed());
+    X509_STORE* trusted = SSL_CTX_get_cert_store((dialler_checks ? host : router)->context().get());
+    X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(X509_STORE_get0_objects(trusted), 0));
+    X509_gmtime_adj(X509_getm_notAfter(authority), -1);
+    EXPECT_THAT(Pair(host, router).status.ToString(), HasSubstr("expired"));
+  }
+}
+
+TEST_F(TlsTest, AFileThatStallsHoldsUpNoHandshake) {
+  const TlsPtr host = As("host"), router = As("router");
+  const fs::path authority = folder_ / "ca.crt";
+  fs::remove(authority);
+  ASSERT_EQ(mkfifo(authority.c_str(), 0600), 0);
+  std::this_thread::sleep_for(1100ms);
+  EXPECT_TRUE(Pair(host, router).status.ok());
+  // Each opening lets those that wait to read it go on.
+  while (host.use_count() + router.use_count() > 2) const std::fstream released(authority);
 }
 
 TEST_F(TlsTest, BothEndsChangeTheirKeysOnALongLink) {

@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <array>
 #include <system_error>
+#include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
 #include "tariff/net/log.h"
+#include "tariff/net/loop.h"
 #include "tariff/net/tls_session.h"
 #include "tariff/policy/utf8.h"
 
@@ -100,8 +102,11 @@ absl::StatusOr<TlsPtr> Tls::Load(const std::filesystem::path& folder, std::strin
                                  std::string_view authority) {
   TlsPtr tls(new Tls(folder, name, authority));
   const absl::Status status = tls->Read();
-  if (status.ok()) return tls;
-  return absl::InvalidArgumentError(absl::StrCat(status.message(), " (`tariff certs` makes credentials)"));
+  if (!status.ok())
+    return absl::InvalidArgumentError(absl::StrCat(status.message(), " (`tariff certs` makes credentials)"));
+  tls->looked_at_ = Now();
+  tls->WarnOfEnd(tls->looked_at_);
+  return tls;
 }
 
 absl::Status Tls::Read() {
@@ -127,6 +132,7 @@ absl::Status Tls::Read() {
   const absl::StatusOr<int64_t> end = CheckOwnChain(context.get());
   if (!end.ok()) return unusable(certificate_file_, end.status().message());
   Configure(context.get());
+  const std::lock_guard lock(mutex_);
   context_ = std::move(context);
   fingerprint_ = std::move(fingerprint);
   expires_at_ = *end;
@@ -145,16 +151,33 @@ std::string Tls::Fingerprint() const {
   return fingerprint;
 }
 
-void Tls::Refresh(Time now) {
+bool Tls::TakeTurn(Time now) {
   const std::lock_guard lock(mutex_);
-  if (now < looked_at_ + kLookPeriod) return;
+  if (looking_ || now < looked_at_ + kLookPeriod) return false;
   looked_at_ = now;
+  return looking_ = true;
+}
+
+void Tls::Refresh(Time now) {
+  if (TakeTurn(now)) Look(now);
+}
+
+void Tls::RefreshAside(Time now) try {
+  if (TakeTurn(now)) std::thread([self = shared_from_this(), now] { self->Look(now); }).detach();
+} catch (const std::system_error&) {
+  const std::lock_guard lock(mutex_);
+  looking_ = false;
+}
+
+void Tls::Look(Time now) {
   if (Fingerprint() != fingerprint_) {
     const absl::Status status = Read();
     status.ok() ? Inform("took up the renewed " + certificate_file_)
                 : WarnRarely(absl::StrCat("keeping the credentials in use: ", status.message()));
   }
   WarnOfEnd(now);
+  const std::lock_guard lock(mutex_);
+  looking_ = false;
 }
 
 void Tls::WarnOfEnd(Time now) {

@@ -24,7 +24,7 @@ std::string TakeTlsError();
 
 // One credential, and the authority that its peers' must come from. TLS 1.3, with both ends verified. It
 // follows its files: connections made after they are renewed use the new ones. Any thread may use it.
-class Tls {
+class Tls : public std::enable_shared_from_this<Tls> {
  public:
   using Context = std::shared_ptr<SSL_CTX>;
   using Ticket = std::shared_ptr<SSL_SESSION>;
@@ -37,6 +37,8 @@ class Tls {
   // Takes up renewed files, and warns if the end is near. It looks at most once a second. Files that do not
   // fit together, as in the middle of a renewal, change nothing.
   void Refresh(Time now);
+  // The same on a thread of its own, since a file system may stall. Until then the old ones stay in use.
+  void RefreshAside(Time now);
   Context context() const;
   std::optional<Credential> own() const;
   // When the first certificate of its chain ends, in Unix seconds.
@@ -53,6 +55,9 @@ class Tls {
   absl::Status Read();
   // Changes whenever one of the files does.
   std::string Fingerprint() const;
+  // Whether this thread is to look now, which no other does until Look returns.
+  bool TakeTurn(Time now);
+  void Look(Time now);
   void WarnOfEnd(Time now);
 
   const std::string name_;
@@ -60,11 +65,14 @@ class Tls {
   const std::string certificate_file_;
   const std::string key_file_;
   std::atomic<int64_t> expires_at_ = 0;
+  // These two belong to the thread that is looking.
+  std::string fingerprint_;
+  Time warned_at_ = kLongAgo;
+  // Never held while a file is touched.
   mutable std::mutex mutex_;
   Context context_;
-  std::string fingerprint_;
+  bool looking_ = false;
   Time looked_at_ = kLongAgo;
-  Time warned_at_ = kLongAgo;
   absl::flat_hash_map<std::string, Ticket> tickets_;
 };
 

@@ -11,8 +11,19 @@ namespace tariff {
 namespace {
 
 SSL* NewConnection(Tls& tls) {
-  tls.Refresh(Now());
+  tls.RefreshAside(Now());
   return SSL_new(tls.context().get());
+}
+
+// Checks the peer's chain as a full handshake would, and returns OpenSSL's verdict.
+int CheckAgain(SSL* ssl) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(SSL_get_SSL_CTX(ssl)),
+                      SSL_get0_peer_certificate(ssl), SSL_get_peer_cert_chain(ssl));
+  if (X509_verify_cert(check.get()) == 1) return X509_V_OK;
+  const int error = X509_STORE_CTX_get_error(check.get());
+  return error == X509_V_OK ? X509_V_ERR_UNSPECIFIED : error;
 }
 
 // A list of one, as ALPN writes it.
@@ -105,10 +116,11 @@ absl::StatusOr<bool> TlsSession::Handshake() {
     if (absl::Status failure = Failure(result); !failure.ok()) return failure;
     return false;
   }
-  // A resumed handshake checks no dates, so tickets would keep a certificate alive for ever.
-  failed_ = resumed() && X509_cmp_current_time(X509_get0_notAfter(SSL_get0_peer_certificate(ssl_))) < 0;
+  // A resumed handshake checks no dates, so tickets would keep a certificate or its authority alive for ever.
+  const int verdict = resumed() ? CheckAgain(ssl_) : X509_V_OK;
+  failed_ = verdict != X509_V_OK;
   if (!failed_) return true;
-  return absl::UnavailableError("bad certificate: certificate has expired");
+  return absl::UnavailableError(absl::StrCat("bad certificate: ", X509_verify_cert_error_string(verdict)));
 }
 
 std::optional<Credential> TlsSession::Peer() const { return CredentialOf(SSL_get0_peer_certificate(ssl_)); }

@@ -41,5 +41,18 @@ TEST(LineWriter, AFileThatFillsHoldsWholeLinesAndGoesOnWhenThereIsRoom) {
   unlink(path.c_str());
 }
 
+TEST(LineWriter, AReaderThatHasGoneDoesNotEndTheProgram) {
+  const auto before = std::signal(SIGPIPE, SIG_DFL);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe2(ends.data(), O_CLOEXEC), 0);
+  close(ends[0]);
+  const Descriptor pipe(ends[1]);
+  LineWriter writer([&](std::string_view line) { return WriteLine(pipe.get(), line); });
+  writer.Write("a warning\n");
+  while (writer.lost() == 0) writer.Flush();
+  EXPECT_EQ(writer.lost(), 1);
+  std::signal(SIGPIPE, before);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -6,8 +6,10 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <csignal>
 #include <deque>
 #include <mutex>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -49,6 +51,11 @@ bool WriteLine(int descriptor, std::string_view line) {
 
 struct LineWriter::Queue {
   void Drain() {
+    // A library must not change its program's handlers, and by default these two would end it.
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal : {SIGPIPE, SIGXFSZ}) sigaddset(&signals, signal);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     std::unique_lock lock(mutex);
     while (changed.wait_for(lock, kLinger, [this] { return !lines.empty(); })) {
       const std::string line = std::move(lines.front());
@@ -82,7 +89,12 @@ void LineWriter::Write(std::string line) {
   queue_->bytes += line.size();
   queue_->lines.push_back(std::move(line));
   queue_->changed.notify_all();
-  if (!std::exchange(queue_->draining, true)) std::thread([queue = queue_] { queue->Drain(); }).detach();
+  if (std::exchange(queue_->draining, true)) return;
+  try {
+    std::thread([queue = queue_] { queue->Drain(); }).detach();
+  } catch (const std::system_error&) {
+    queue_->draining = false;  // the next line tries again
+  }
 }
 
 void LineWriter::Flush() {

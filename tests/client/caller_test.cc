@@ -81,5 +81,76 @@ TEST(Deadline, OfThePolicyOutlastsAGatewayThatHasNone) {
   EXPECT_EQ(hear(1s, true), 180ms);
 }
 
+// A caller with one gateway, which serves and is 1 ms away.
+class OneLink : public testing::Test {
+ protected:
+  OneLink() {
+    caller_->Start(now_);
+    caller_->OnWake(now_);
+    caller_->OnOpen(now_, LinkId{1}, {});
+    v1::RankResponse pong;
+    pong.set_tag(uint64_t{1} << 63 | static_cast<uint64_t>(Stamp(now_ - 1ms)));
+    pong.mutable_pulse()->set_serving(true);
+    pong.mutable_pulse()->set_deadline_us(180'000);
+    Hear(pong);
+  }
+
+  void Hear(const v1::RankResponse& response) {
+    wire::Message message;
+    *message.mutable_response() = response;
+    caller_->OnMessage(now_, LinkId{1}, std::move(message));
+  }
+  uint64_t Ask(Duration timeout, std::optional<Duration> time_left = std::nullopt) {
+    v1::RankRequest request;
+    if (time_left) request.set_time_left_us(time_left->count());
+    response_.reset();
+    return caller_->Rank(now_, request, now_ + timeout,
+                         [this](Time, v1::RankResponse&& got) { response_ = got; });
+  }
+  Duration Await() {
+    const Time since = now_;
+    while (!response_) caller_->OnWake(now_ = std::max(now_, caller_->NextWake()));
+    return now_ - since;
+  }
+
+  VanishingNetwork network_;
+  std::unique_ptr<Caller> caller_ = MakeCaller({.gateways = {{"127.0.0.1:1"}}, .seed = 1}, network_);
+  Time now_{1s};
+  std::optional<v1::RankResponse> response_;
+};
+
+TEST_F(OneLink, ARequestHasTheLeastOfItsTimeoutItsTimeLeftAndThePolicysDeadline) {
+  Ask(180ms, 40ms);
+  EXPECT_LT(Await(), 40ms);
+  Ask(1s);
+  EXPECT_LT(Await(), 180ms);
+}
+
+TEST_F(OneLink, ARequestWhoseTimeRunsOutIsRefusedForThatAndIsNotMalformed) {
+  for (const Duration timeout : {-100us, 500us}) {
+    Ask(timeout, 600us);
+    Await();
+    EXPECT_EQ(response_->refusal().reason(), v1::Refusal::NO_TIME) << timeout.count();
+  }
+  Ask(180ms, 0us);
+  EXPECT_TRUE(response_->has_error());
+}
+
+TEST_F(OneLink, ABaselineThatStandsInForALostGatewaysAnswerSaysSo) {
+  v1::RankResponse baseline;
+  baseline.set_tag(Ask(180ms));
+  baseline.set_provisional(true);
+  baseline.mutable_answer()->mutable_explanation()->set_stop(v1::Explanation::DEADLINE);
+  Hear(baseline);
+  caller_->OnClose(now_, LinkId{1});
+  EXPECT_EQ(response_->answer().explanation().stop(), v1::Explanation::FAILURE);
+}
+
+TEST_F(OneLink, ACancelledRequestLeavesNothing) {
+  caller_->Cancel(Ask(180ms));
+  EXPECT_TRUE(caller_->Drained());
+  EXPECT_FALSE(response_.has_value());
+}
+
 }  // namespace
 }  // namespace tariff

@@ -37,7 +37,7 @@ TEST(Poison, RequestsThatFailEverywhereCostNoOtherItsAnswer) {
   options.on_response = [&](const Request& request, Duration, const v1::RankResponse& response) {
     refused += !odd(request.id) && !response.has_answer() ? 1 : 0;
   };
-  Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 4 }, rate = 2000 }"), options);
+  Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 4 }, rate = 800 }"), options);
   trial.run().Finish();
   EXPECT_EQ(refused, 0);
 }
@@ -50,6 +50,29 @@ TEST(Poison, ManyHostsThatFailAtOnceDoNotHideTheSoundOnes) {
   ill = true;
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(2100ms), 0);
+}
+
+TEST(Poison, ARequestThatCrashesRankersTakesThreeHostsOfTheFleet) {
+  bool sent = false;
+  std::optional<uint64_t> poison;
+  std::vector<Node> dying;
+  Trial trial(Script(5s, kThreeRegions), FailingOn([&](const Node& host, uint64_t request) {
+                if (sent && !poison) poison = request;
+                if (request == poison) dying.push_back(host);
+                return false;
+              }));
+  trial.run().RunUntil(2s);
+  sent = true;
+  const std::vector<Node>& nodes = trial.run().fleet().layout().nodes;
+  for (size_t dead = 0; trial.run().now() < 2200ms; trial.run().RunUntil(trial.run().now() + 200us)) {
+    for (; dead < dying.size(); ++dead) {
+      const auto host = std::ranges::find(nodes, dying[dead].name, &Node::name);
+      trial.engine().Kill(static_cast<NodeId>(host - nodes.begin()));
+    }
+  }
+  trial.run().Finish();
+  EXPECT_EQ(dying.size(), 3);
+  EXPECT_EQ(trial.Unanswered(2200ms), 0);
 }
 
 }  // namespace

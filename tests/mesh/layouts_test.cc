@@ -23,11 +23,11 @@ SnapshotPtr With(absl::string_view scorers, const std::string& depths, const std
     cells.east-0 = { region = "east", matchers = ["127.0.0.1:1", "127.0.0.1:2"], hosts = { plain = 2 } }
     [scorers]
     )",
-                                                     scorers, R"([depths]
+                                                 scorers, R"([depths]
     base = { stages = [{ light = 100 }], quality = 1 }
     )",
-                                                     depths),
-                                        "policy.toml")
+                                                 depths),
+                                    "policy.toml")
                             .value();
   policy.set_pinned_depth(pin);
   return Snapshot::Make(FirstState(policy)).value();

@@ -49,5 +49,25 @@ TEST(Lag, IsNotForgottenAfterAFewPromptBeats) {
   EXPECT_GT(Millis(lag.get()), 5);
 }
 
+TEST(LinkClock, ALinkThatHasBecomeSlowerIsChargedOnce) {
+  using namespace std::chrono_literals;
+  for (const auto& [there, back] : {std::pair(60ms, 60ms), {60ms, 1ms}, {1ms, 60ms}}) {
+    LinkClock sender, receiver;
+    Time now{10s};
+    const auto ping = [&](Duration way_there, Duration way_back) {
+      now += 250ms;
+      receiver.Observe(now + 1h + way_there, Stamp(now));
+      sender.Observe(now + way_there + way_back, Stamp(now + 1h + way_there));
+      sender.OnEcho(now + way_there + way_back, Stamp(now));
+    };
+    ping(1ms, 1ms);
+    for (int pings = 1; pings < 200; ++pings) {
+      ping(there, back);
+      if (pings < 8) continue;
+      ASSERT_NEAR(Millis(sender.UnchargedTrip() + receiver.waited()), Millis(there + back), 6) << pings;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tariff

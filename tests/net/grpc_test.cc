@@ -169,6 +169,19 @@ TEST_F(GrpcTest, AStreamCarriesMoreThanItsWindowAndOutlastsADrain) {
   EXPECT_THAT(caller.closed, IsEmpty());
 }
 
+TEST_F(GrpcTest, ADrainEndsAStreamAfterAllThatWasWrittenToIt) {
+  Echo();
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto call = Start(*connection, kRankStreamMethod);
+  for (uint64_t id = 0; id < 20; ++id) call->Write(Request(id, 500'000));
+  ASSERT_TRUE(RunUntil([&] { return gateway_.messages.size() == 20; }));
+  front_->Drain();
+  ASSERT_TRUE(RunUntil([&] { return front_->WindUp(); }));
+  ASSERT_TRUE(RunUntil([&] { return call->status.has_value(); }));
+  EXPECT_EQ(call->responses, 40);
+  EXPECT_EQ(call->status, absl::UnavailableError("the server has drained, and stops"));
+}
+
 TEST_F(GrpcTest, ARequestWithBadTextIsNamedAndCounted) {
   Echo();
   End caller(loop_, RankStreamDialler(as_client_));

@@ -92,7 +92,7 @@ TEST_F(ClientTest, RefusesWhenNoGatewayAnswers) {
   EXPECT_FALSE(client->AwaitServing(20ms));
   const v1::RankResponse response = client->Rank(Request(1), 300ms);
   // On a stalled machine, the time may run out before the request is even looked at.
-  EXPECT_TRUE(response.refusal().reason() == v1::Refusal::UNREACHABLE || response.has_error());
+  EXPECT_THAT(response.refusal().reason(), testing::AnyOf(v1::Refusal::UNREACHABLE, v1::Refusal::NO_TIME));
 }
 
 TEST_F(ClientTest, ADeadlineDoesNotWaitBehindTheLoopsOtherWork) {

@@ -54,7 +54,10 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
     sink.Counter("tariff_client_retries_total", "Requests sent to another gateway.",
                  static_cast<double>(dispatcher_.resends()));
   }
-  void Rank(Time now, v1::RankRequest request, Time deadline, Done done) override;
+  uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) override;
+  void Cancel(uint64_t request) override {
+    if (OpenRequest* open = dispatcher_.requests().Find(request)) dispatcher_.Close(*open);
+  }
   std::optional<Duration> PolicyDeadline() const override { return policy_deadline_; }
 
  private:
@@ -138,8 +141,14 @@ void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
   network_.Send(at.link, std::move(message));
 }
 
-void CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
-  const Duration allowed = deadline - now;
+uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
+  const Duration stated = request.has_time_left_us()
+                              ? std::max(Duration(request.time_left_us()), Duration::zero())
+                              : Duration::max();
+  const Duration longest =
+      request.has_report() ? Duration::max() : policy_deadline_.value_or(Duration::max());
+  const Duration allowed = std::min({deadline - now, stated, longest});
+  deadline = now + allowed;
   auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));
   open.deadline = deadline;
   open.allowed = allowed;
@@ -153,14 +162,19 @@ void CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done don
   request.set_ping(false);
   request.set_copy_key(keys_.Next());
   *open.message.mutable_call() = std::move(request);
-  if (deadline <= now) {
-    open.held.set_error("no time is left: the deadline has passed");
+  const uint64_t id = open.id;
+  if (stated == Duration::zero()) {
+    open.held.set_error("no time is left: the timeout and time_left_us must be above 0");
+  } else if (deadline <= now) {
+    open.held.mutable_refusal();
   } else if (dispatcher_.requests().size() > kMaxOpen) {
     open.reason = v1::Refusal::TOO_MANY_REQUESTS;
   } else {
-    return dispatcher_.Start(now, open);
+    dispatcher_.Start(now, open);
+    return id;
   }
   dispatcher_.Finish(now, open);
+  return id;
 }
 
 bool CallerRole::Admits(Request& request, const Gateway& gateway) {
@@ -199,7 +213,9 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   const bool may_bounce = first && trip < rhythm().pulse && gateways_.several();
   if (first) hand_over_.OnWay(gateway.way());
   v1::RankRequest& call = *open.message.mutable_call();
-  const Duration time_left = open.due - now - trip;
+  // A gateway that sheds is slow for its queues, which may have grown since the trip was measured.
+  const bool queues = static_cast<Gateway&>(gateway).shed_share > 0;
+  const Duration time_left = open.due - now - (queues ? trip : gateway.clock.UnchargedTrip());
   call.set_time_left_us(std::max<int64_t>(1, (time_left - HopMargin(time_left)).count()));
   call.set_sent_us(Stamp(now));
   call.set_margin_us(std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left)).count());
@@ -264,19 +280,24 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   request->held.Swap(&response);
   if (!request->held.provisional()) return dispatcher_.Finish(now, *request);
   request->held.clear_provisional();
+  // It is handed over only if the final answer fails to come.
+  if (v1::Answer& baseline = *request->held.mutable_answer(); baseline.has_explanation())
+    baseline.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
   const Time early = request->deadline - HandOver::WithBaseline(request->allowed - gateway.way());
   if (early < request->due) dispatcher_.requests().SetDue(*request, early);
 }
 
 v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const {
+  // A request that was given very little time says nothing of the gateways.
+  const Duration usual = std::max(request.allowed, policy_deadline_.value_or(Duration::zero()));
   // A gateway within reach still answers, so what was lacking is a host, or the time to find one.
   const bool heard = std::ranges::any_of(gateways_.all(), [&](const auto& gateway) {
     return !gateway->silent() && now - gateway->heard_at < 2 * kBeatPeriod &&
-           gateway->clock.round_trip().known() && gateway->round_trip() < request.allowed;
+           gateway->clock.round_trip().known() && gateway->round_trip() < usual;
   });
   if (!heard) return v1::Refusal::UNREACHABLE;
   if (!Serving()) return v1::Refusal::NO_HOST;
-  return dispatcher_.lag() > request.allowed / 3 ? v1::Refusal::OVERLOADED : v1::Refusal::NO_TIME;
+  return dispatcher_.lag() > usual / 3 ? v1::Refusal::OVERLOADED : v1::Refusal::NO_TIME;
 }
 
 void CallerRole::Finish(Time now, OpenRequest& open) {

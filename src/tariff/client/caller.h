@@ -24,8 +24,11 @@ class Caller : public Role {
  public:
   using Done = std::function<void(Time now, v1::RankResponse&& response)>;
 
-  // Calls `done` once, with an answer, refusal or error, before `deadline`; perhaps from inside this call.
-  virtual void Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
+  // Calls `done` once, with an answer, refusal or error, perhaps from inside this call. That is before
+  // `deadline`, and within the request's `time_left_us` and the policy's deadline. Returns a name for Cancel.
+  virtual uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
+  // Stops a request that is still open, whose `done` is then dropped.
+  virtual void Cancel(uint64_t request) = 0;
   // Once a gateway has stated it.
   virtual std::optional<Duration> PolicyDeadline() const = 0;
 };

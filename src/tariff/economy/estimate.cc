@@ -1,5 +1,6 @@
 #include "tariff/economy/estimate.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace tariff {
@@ -18,10 +19,10 @@ void Conform(const Catalog& catalog, wire::Work& work) {
   bool sound = work.layout() == catalog.layout() && work.gain_size() == catalog.depth_count() &&
                work.item_cost_us_size() == catalog.scorer_count();
   for (const float gain : work.gain()) sound &= std::abs(gain) <= 1000 * kMaxQuality;
-  for (const float cost : work.item_cost_us()) sound &= cost >= kMinItemCostUs && cost <= kMaxItemCostUs;
-  if (sound) return;
-  MakeBlind(catalog, work);
-  work.clear_fixed_depth();
+  for (const float cost : work.item_cost_us()) sound &= cost > 0 && std::isfinite(cost);
+  if (work.layout() != catalog.layout() && work.fixed_depth() != kBaseline) work.clear_fixed_depth();
+  if (!sound) MakeBlind(catalog, work);
+  for (float& cost : *work.mutable_item_cost_us()) cost = std::clamp(cost, kMinItemCostUs, kMaxItemCostUs);
 }
 
 }  // namespace tariff

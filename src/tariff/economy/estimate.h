@@ -17,8 +17,8 @@ inline constexpr size_t kMaxSurfaceBytes = 64;
 // Gives `work` the policy's mean gains and costs in place of an estimate.
 void MakeBlind(const Catalog& catalog, wire::Work& work);
 
-// Makes `work` blind unless its estimate is sound and follows this catalog, as one made just before the
-// depths changed does not.
+// Makes `work` blind unless its estimate is sound and follows this catalog, and brings its costs within
+// bounds.
 void Conform(const Catalog& catalog, wire::Work& work);
 
 }  // namespace tariff

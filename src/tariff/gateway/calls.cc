@@ -20,8 +20,9 @@ Call& Calls::Open(Time now, Time due, const Addressee& caller) {
   Call& call = dispatcher_.Open<Call>(due);
   call.arrived = now;
   call.caller = caller;
+  call.caller.call = call.id;
   if (!caller.provisional) plain_until_ = std::max(plain_until_, due);
-  parts_.streams.OnOpen(caller, call.id);
+  parts_.streams.OnOpen(call.caller);
   return call;
 }
 
@@ -45,7 +46,6 @@ Peer* Calls::ByPlan(Time now, Call& call) {
   if (usable == 0 || map.Nearest() >= time_left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
   const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());
-  parts_.tally.OnRouted(region);
   return map.Pick(region, time_left, call.rank);
 }
 
@@ -86,7 +86,9 @@ bool Calls::MayBounceToCaller(Time now, const Call& call) {
 bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   auto& call = static_cast<Call&>(request);
   const auto& matcher = static_cast<Peer&>(to);
-  const Duration time_left = call.due - now - matcher.round_trip();
+  // Where requests are shed, the way is slow for its queues, which may have grown since it was measured.
+  const bool queues = pressures_.at(matcher.region).Shed(now) > 0;
+  const Duration time_left = call.due - now - (queues ? matcher.round_trip() : matcher.clock.UnchargedTrip());
   const auto untried = [&](const Peer& other) {
     return &other != &matcher && call.On(other.link) == nullptr;
   };
@@ -95,6 +97,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
       (cells(now).AnyRoom(time_left, untried) ||
        (matcher.round_trip() < dispatcher_.rhythm().pulse && MayBounceToCaller(now, call)));
   call.region = matcher.region;
+  if (call.attempts.empty()) parts_.tally.OnRouted(matcher.region);
   wire::Work& work = *call.message.mutable_work();
   work.set_retry(work.retry() || !call.attempts.empty());
   work.set_baseline_only(call.rank < pressures_.at(matcher.region).Level(now));
@@ -180,12 +183,6 @@ void Calls::Reject(Time now, Call& call, std::string error) {
   wire::Message message;
   message.mutable_response()->set_error(std::move(error));
   Respond(now, static_cast<Call&>(*dispatcher_.Close(call)), std::move(message));
-}
-
-void Calls::Confirm(Time now, Call& call, v1::Reported reported) {
-  wire::Message message;
-  *message.mutable_response()->mutable_reported() = std::move(reported);
-  parts_.streams.Respond(now, static_cast<Call&>(*dispatcher_.Close(call)).caller, true, std::move(message));
 }
 
 void Calls::Cancel(Time now, uint64_t id) {

@@ -16,7 +16,7 @@ namespace tariff {
 
 struct Call : OpenRequest {
   Time arrived;
-  // How long it lay unread before that.
+  // How long it lay unread in the gateway's own socket before that.
   Duration waited{};
   // As in `RankRequest`.
   Duration margin{};
@@ -61,8 +61,6 @@ class Calls final : private Dispatcher::Hop {
   Call& Open(Time now, Time due, const Addressee& caller);
   void Start(Time now, Call& call, const std::string& caller);
   void Reject(Time now, Call& call, std::string error);
-  // Ends a call that was a report of outcomes.
-  void Confirm(Time now, Call& call, v1::Reported reported);
   // Its caller no longer wants it.
   void Cancel(Time now, uint64_t id);
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);

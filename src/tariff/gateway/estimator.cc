@@ -25,6 +25,14 @@ absl::Status Malformed(const Parts&... parts) {
   return absl::InvalidArgumentError(absl::StrCat(parts...));
 }
 
+// The model is the user's code, and may throw anything.
+template <class Call>
+absl::Status Guarded(const Call& call) try {
+  return call();
+} catch (...) {
+  return absl::InternalError("the value model threw");
+}
+
 std::string Quote(const std::string& name) {
   return absl::StrCat("'", absl::CEscape(name.substr(0, 64)), "'");
 }
@@ -68,7 +76,10 @@ void Estimator::Adopt(const SnapshotPtr& snapshot) {
   guess_ = GuessGains(snapshot->catalog());
   quality_.resize(snapshot->catalog().depth_count());
   item_cost_us_.resize(snapshot->catalog().scorer_count());
-  if (model_ != nullptr) model_->Adopt(snapshot->catalog());
+  model_ready_ = model_ != nullptr && Guarded([&] {
+                                        model_->Adopt(snapshot->catalog());
+                                        return absl::OkStatus();
+                                      }).ok();
   observer_.Adopt(snapshot);
   experiments_.Adopt(snapshot);
   LayOutModel();
@@ -152,8 +163,8 @@ absl::Status Estimator::Estimate(wire::Work& work) {
   absl::Status estimated;
   if (request.has_estimate()) {
     estimated = ReadCallers(request.estimate(), work);
-  } else if (model_ != nullptr) {
-    estimated = model_->Estimate(request, quality_, item_cost_us_);
+  } else if (model_ready_) {
+    estimated = Guarded([&] { return model_->Estimate(request, quality_, item_cost_us_); });
   }
   if (absl::IsInvalidArgument(estimated)) return estimated;
 

@@ -53,6 +53,8 @@ class Estimator {
   void LayOutModel();
 
   ValueModel* model_;
+  // It has adopted this version. Otherwise it may still write by the positions of an older one.
+  bool model_ready_ = false;
   SnapshotPtr snapshot_;
   std::vector<float> quality_;
   std::vector<float> item_cost_us_;

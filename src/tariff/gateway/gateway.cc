@@ -2,7 +2,9 @@
 
 #include "tariff/gateway/calls.h"
 #include "tariff/gateway/estimator.h"
+#include "tariff/gateway/reports.h"
 #include "tariff/gateway/siblings.h"
+#include "tariff/mesh/cause.h"
 #include "tariff/mesh/router_role.h"
 
 namespace tariff {
@@ -34,6 +36,7 @@ class Gateway final : public RouterRole {
         links_(config_.seed + 6),
         cells_(peers(), config_.seed + 2),
         streams_(network),
+        reports_(estimator_, streams_),
         calls_({*this, cells_, *router_, streams_, estimator_, tally_}, config_.region, config_.seed + 4) {}
 
   void Start(Time now) override {
@@ -44,14 +47,15 @@ class Gateway final : public RouterRole {
     keys_ = Random(Unique(config_.seed, now));
   }
   bool Expire(Time now) override { return calls_.dispatcher().Expire(now); }
-  Time NextExactWake() const override { return calls_.NextPlainDue(); }
+  Time NextExactWake() const override { return std::min(calls_.NextPlainDue(), reports_.NextWake()); }
   bool Serving() const override { return streams_.news().serving; }
   void Drain(Time now) override {
     drain_at_ = std::min(drain_at_, now);
     Announce(now);
   }
   bool Drained() const override {
-    return drain_at_ != kNever && kept_up_at_ >= drain_at_ + kDrainNotice && calls_.size() == 0;
+    return drain_at_ != kNever && kept_up_at_ >= drain_at_ + kDrainNotice && calls_.size() == 0 &&
+           reports_.empty();
   }
   void Collect(MetricSink& sink) const override;
 
@@ -71,6 +75,7 @@ class Gateway final : public RouterRole {
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
   void OnCallerGone(Time now, LinkId link) override {
     for (const uint64_t call : streams_.OnGone(link)) calls_.Cancel(now, call);
+    reports_.OnGone(link);
   }
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
@@ -79,13 +84,13 @@ class Gateway final : public RouterRole {
       beat.set_firm(std::max(beat.firm(), coordinator->beat.firm()));
   }
   Time NextTick() const override {
-    return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), NextUplinkTick(),
-                     kept_up_at_ + kUpkeepPeriod});
+    return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), reports_.NextWake(),
+                     NextUplinkTick(), kept_up_at_ + kUpkeepPeriod});
   }
   void OnTick(Time now) override;
 
   void OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message);
-  void OnPing(Time now, LinkId link, const v1::RankRequest& ping);
+  void OnPing(Time now, LinkId link, const wire::Message& ping);
   void OnGatewayList(Time now, const Peer& coordinator, const wire::GatewayList& list);
   void Relink(Time now);
   void Announce(Time now);
@@ -100,6 +105,7 @@ class Gateway final : public RouterRole {
   CellLinks links_;
   CellMap cells_;
   Streams streams_;
+  Reports reports_;
   Tally tally_;
   Calls calls_;
   Random keys_{0};
@@ -150,10 +156,10 @@ void Gateway::Relink(Time now) {
   Announce(now);
 }
 
-void Gateway::OnPing(Time now, LinkId link, const v1::RankRequest& ping) {
+void Gateway::OnPing(Time now, LinkId link, const wire::Message& ping) {
   v1::Pulse pulse;
   pulse.set_address(config_.advertise);
-  if (ping.has_place()) *pulse.mutable_gateways() = siblings_.For(ping.place());
+  if (ping.call().has_place()) *pulse.mutable_gateways() = siblings_.For(ping.call().place());
   streams_.OnPing(now, link, ping, std::move(pulse));
 }
 
@@ -176,30 +182,33 @@ void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, w
   if (!message.has_call()) return Drop(now, link);
   const v1::RankRequest& request = message.call();
   if (!request.ping()) return OnRequest(now, link, caller.name, std::move(message));
-  if (!request.cancel()) return OnPing(now, link, request);
-  if (const std::optional<uint64_t> call = streams_.CallOf(link, request.tag())) calls_.Cancel(now, *call);
+  if (!request.cancel()) return OnPing(now, link, message);
+  for (const uint64_t call : streams_.CallsOf(link, request.tag())) calls_.Cancel(now, call);
 }
 
 void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::Message&& message) {
+  const Streams::Wait waited = streams_.OnRequest(now, link, message);
   std::unique_ptr<v1::RankRequest> request(message.release_call());
+  const Addressee addressee{link, request->request_id(), request->tag(), request->provisional()};
+  // A plain stream hears nothing of a drain, and would keep the gateway busy for ever.
+  const bool stopping = now - kDrainNotice >= drain_at_;
+  if (request->has_report() && snapshot() && !stopping)
+    return reports_.Add(now, addressee, std::move(*request->mutable_report()));
   const Duration given =
       request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline_;
-  const Duration waited = streams_.OnRequest(now, link, *request, Duration(message.waited_us()));
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
   const bool keeps_time = request->provisional() && given < deadline_;
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
-  Call& call = calls_.Open(now, now + std::min(given, deadline_) - waited - margin,
-                           {link, request->request_id(), request->tag(), request->provisional()});
-  if (request->has_report() && snapshot())
-    return calls_.Confirm(now, call, estimator_.Report(request->report()));
+  Call& call = calls_.Open(now, now + std::min(given, deadline_) - waited.whole - margin, addressee);
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
-  if (!home_ || calls_.size() > config_.max_in_flight) return calls_.dispatcher().Finish(now, call);
+  if (stopping) call.reason = v1::Refusal::DRAINING;
+  if (!home_ || call.reason != v1::Refusal::NO_TIME) return calls_.dispatcher().Finish(now, call);
 
   call.margin = std::min(Duration(request->margin_us()), deadline_);
-  call.waited = waited;
+  call.waited = waited.here;
   // Only a caller that keeps its own time asks again.
   call.waits = !keeps_time;
   call.may_bounce = request->may_bounce();
@@ -218,7 +227,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   request->clear_time_left_us();
   work.set_allocated_request(request.release());
   if (const absl::Status estimated = estimator_.Estimate(work); !estimated.ok()) {
-    return calls_.Reject(now, call, std::string(estimated.message()));
+    return calls_.Reject(now, call, AsCause(estimated.message()));
   }
   tally_.OnEstimate(estimator_.FellBack(work));
   work.set_id(call.id);
@@ -244,6 +253,7 @@ void Gateway::OnTick(Time now) {
   OnUplinkTick(now);
   Announce(now);
   if (now >= streams_.NextPulse()) streams_.SendPulses(now);
+  reports_.OnWake(now);
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
   if (home_) Relink(now);

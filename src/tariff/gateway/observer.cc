@@ -92,8 +92,11 @@ void Observer::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
 void Observer::Complete(const wire::Work& work, v1::Answer& answer) {
   answer.clear_measured();
   if (!work.request().receipt()) return;
-  if (const std::optional<int> depth = DepthOf(work, answer))
-    answer.set_receipt(MakeReceipt(Describe(work, *depth)));
+  const std::optional<int> depth = DepthOf(work, answer);
+  // If the depths have changed under it, it gets one of no layout, which a report will find outdated.
+  wire::Sample sample = depth ? Describe(work, *depth) : wire::Sample();
+  if (!depth) sample.set_id(random_.Next());
+  answer.set_receipt(MakeReceipt(sample));
 }
 
 void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer) {

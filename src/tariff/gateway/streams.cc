@@ -8,6 +8,9 @@ namespace {
 // Smaller changes wait for the next pulse.
 constexpr Duration kWander = FromMillis(2);
 constexpr float kShedStep = 0.05F;
+// Each takes a write, so this is about a twentieth of the thread's time.
+constexpr size_t kToldAtOnce = 64;
+constexpr Duration kTellingPeriod = FromMillis(16);
 
 }  // namespace
 
@@ -26,7 +29,21 @@ void Streams::Announce(Time now, const News& news) {
       (news.shed_share > 0 || told_.shed_share == 0))
     return;
   told_ = news_;
-  for (Stream* stream : pulsed_) Pulse(now, *stream, 0);
+  ++announcements_;
+  untold_ = pulsed_.size();
+  if (untold_ <= kToldAtOnce) turn_ = 0;
+  if (untold_ <= kToldAtOnce || now >= tell_at_) TellSome(now);
+}
+
+void Streams::TellSome(Time now) {
+  tell_at_ = now + kTellingPeriod;
+  for (size_t told = 0; untold_ > 0 && told < kToldAtOnce; --untold_) {
+    turn_ %= pulsed_.size();
+    Stream& stream = *pulsed_[turn_++];
+    if (stream.told == announcements_) continue;
+    Pulse(now, stream, 0);
+    ++told;
+  }
 }
 
 Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
@@ -35,43 +52,55 @@ Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
   if (wants_pulses && !stream->place) {
     stream->place = pulsed_.size();
     pulsed_.push_back(stream.get());
+    stream->told = announcements_;
+    if (untold_ > 0) ++untold_;
   }
   return *stream;
 }
 
-Duration Streams::Waited(Time now, Stream& stream, const v1::RankRequest& request) {
-  if (!request.has_sent_us()) return {};
-  const Duration waited = stream.clock.Observe(now, request.sent_us());
-  if (!stream.clock.backlog()) input_lag_.Add(now, waited);
-  return waited;
+Streams::Wait Streams::Waited(Time now, Stream& stream, const wire::Message& message) {
+  const v1::RankRequest& request = message.call();
+  const Duration whole =
+      request.has_sent_us() ? stream.clock.Observe(now, request.sent_us()) : Duration(message.waited_us());
+  const Duration here = message.has_unread_us() ? std::min(whole, Duration(message.unread_us())) : whole;
+  if (request.has_sent_us() && !stream.clock.backlog()) {
+    input_lag_.Add(now, here);
+    stream.link_lag.Add(now, whole - here);
+  }
+  return {whole, here};
 }
 
-void Streams::OnPing(Time now, LinkId link, const v1::RankRequest& ping, v1::Pulse pulse) {
+void Streams::OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse) {
   Stream& stream = Open(link, true);
   Waited(now, stream, ping);
-  Pulse(now, stream, ping.tag(), std::move(pulse));
+  Pulse(now, stream, ping.call().tag(), std::move(pulse));
 }
 
-Duration Streams::OnRequest(Time now, LinkId link, const v1::RankRequest& request, Duration unread) {
+Streams::Wait Streams::OnRequest(Time now, LinkId link, const wire::Message& message) {
+  const v1::RankRequest& request = message.call();
   Stream& stream = Open(link, request.provisional());
   ++stream.received;
-  const Duration waited = request.has_sent_us() ? Waited(now, stream, request) : unread;
+  const Wait waited = Waited(now, stream, message);
+  if (stream.place && stream.told != announcements_) Pulse(now, stream, 0);
   if (request.provisional()) {
-    stream.pulser.Owe(now - waited);
+    stream.pulser.Owe(now - waited.whole);
     pulse_at_ = std::min(pulse_at_, stream.pulser.PulseAt(rhythm_));
   }
   return waited;
 }
 
-void Streams::OnOpen(const Addressee& caller, uint64_t call) {
-  Open(caller.stream, false).calls[caller.tag] = call;
+void Streams::OnOpen(const Addressee& caller) {
+  Open(caller.stream, false).calls.emplace(caller.tag, caller.call);
 }
 
-std::optional<uint64_t> Streams::CallOf(LinkId link, uint64_t tag) const {
+std::vector<uint64_t> Streams::CallsOf(LinkId link, uint64_t tag) const {
   const auto stream = streams_.find(link);
-  if (stream == streams_.end()) return std::nullopt;
-  const auto call = stream->second->calls.find(tag);
-  return call == stream->second->calls.end() ? std::nullopt : std::optional(call->second);
+  if (stream == streams_.end()) return {};
+  const auto& open = stream->second->calls;
+  std::vector<uint64_t> calls;
+  for (auto call = open.lower_bound({tag, 0}); call != open.end() && call->first == tag; ++call)
+    calls.push_back(call->second);
+  return calls;
 }
 
 std::vector<uint64_t> Streams::OnGone(LinkId link) {
@@ -80,6 +109,8 @@ std::vector<uint64_t> Streams::OnGone(LinkId link) {
   if (const std::optional<size_t> place = gone.mapped()->place) {
     (pulsed_[*place] = pulsed_.back())->place = place;
     pulsed_.pop_back();
+    // The one that moved may have missed its turn.
+    if (untold_ > 0) untold_ = pulsed_.size();
   }
   std::vector<uint64_t> calls;
   for (const auto& [tag, call] : gone.mapped()->calls) calls.push_back(call);
@@ -94,7 +125,7 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   if (to.provisional && first) stream.pulser.Paid();
   stream.pulser.Spoke(now);
   v1::RankResponse& response = *message.mutable_response();
-  if (!response.provisional()) stream.calls.erase(to.tag);
+  if (!response.provisional()) stream.calls.erase({to.tag, to.call});
   response.set_request_id(to.request_id);
   response.set_tag(to.tag);
   response.set_received(stream.received);
@@ -117,16 +148,18 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse) {
   response.set_sent_us(Stamp(now));
   pulse.set_serving(told_.serving);
   pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
-  pulse.set_lag_ms(Millis(news_.lag));
+  pulse.set_lag_ms(Millis(news_.lag + stream.link_lag.get()));
   pulse.set_shed_share(news_.shed_share);
   pulse.set_deadline_us(deadline_.count());
   pulse.set_without_policy(!told_deadline_);
   *response.mutable_pulse() = std::move(pulse);
+  stream.told = announcements_;
   stream.pulser.Spoke(now);
   network_.Send(stream.link, std::move(message));
 }
 
 void Streams::SendPulses(Time now) {
+  if (untold_ > 0 && now >= tell_at_) TellSome(now);
   pulse_at_ = kNever;
   for (Stream* stream : pulsed_) {
     if (now >= stream->pulser.PulseAt(rhythm_)) Pulse(now, *stream, 0);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/upstream.h"
 
@@ -16,6 +17,8 @@ struct Addressee {
   uint64_t tag = 0;
   // The caller gets the baseline at once, and pulses until then.
   bool provisional = false;
+  // The gateway's name for the request, if it can be cancelled.
+  uint64_t call = 0;
 };
 
 // A gateway's callers. Each link is one gRPC call: a unary request or a stream.
@@ -30,20 +33,27 @@ class Streams {
     float shed_share = 0;
   };
 
+  // How long a message waited in buffers. Only the part in the gateway's own socket says anything of the
+  // gateway. The rest is its caller's trouble, and nobody else's.
+  struct Wait {
+    Duration whole{};
+    Duration here{};
+  };
+
   explicit Streams(Network& network) : network_(network) {}
 
   void SetDeadline(Duration deadline);
-  // Callers hear at once of a change that matters.
+  // A few callers hear at once of a change that matters. Telling thousands would itself be a stall, so the
+  // rest hear in turn, or with their next request or ping.
   void Announce(Time now, const News& news);
   const News& news() const { return told_; }
 
   // Replies with `pulse` and the news.
-  void OnPing(Time now, LinkId link, const v1::RankRequest& ping, v1::Pulse pulse);
-  // Returns how long the request waited in buffers.
-  Duration OnRequest(Time now, LinkId link, const v1::RankRequest& request, Duration unread);
-  // Notes the call that a cancel with this tag would mean.
-  void OnOpen(const Addressee& caller, uint64_t call);
-  std::optional<uint64_t> CallOf(LinkId link, uint64_t tag) const;
+  void OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse);
+  Wait OnRequest(Time now, LinkId link, const wire::Message& message);
+  // Notes a call that a cancel with its tag would mean. Callers need not make tags unique.
+  void OnOpen(const Addressee& caller);
+  std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag) const;
   // Returns its open calls.
   std::vector<uint64_t> OnGone(LinkId link);
 
@@ -52,7 +62,7 @@ class Streams {
   // Tells a caller that takes pulses that it had better try another gateway too.
   void Warn(Time now, const Addressee& to);
 
-  Time NextPulse() const { return pulse_at_; }
+  Time NextPulse() const { return std::min(pulse_at_, untold_ > 0 ? tell_at_ : kNever); }
   void SendPulses(Time now);
 
  private:
@@ -61,13 +71,17 @@ class Streams {
     LinkClock clock;
     Pulser pulser;
     uint64_t received = 0;
-    absl::flat_hash_map<uint64_t, uint64_t> calls;  // by tag
+    Lag link_lag;
+    // The last announcement that it has heard.
+    uint64_t told = 0;
+    absl::btree_set<std::pair<uint64_t, uint64_t>> calls;  // tag and call
     // Its place in `pulsed_`.
     std::optional<size_t> place;
   };
 
   Stream& Open(LinkId link, bool wants_pulses);
-  Duration Waited(Time now, Stream& stream, const v1::RankRequest& request);
+  Wait Waited(Time now, Stream& stream, const wire::Message& message);
+  void TellSome(Time now);
   void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {});
 
   Network& network_;
@@ -78,9 +92,14 @@ class Streams {
   bool told_deadline_ = false;
   Rhythm rhythm_ = Rhythm::For({});
   Lag input_lag_;
-  // The latest, and as every caller last heard it.
+  // The latest, and as it was last announced.
   News news_;
   News told_;
+  uint64_t announcements_ = 0;
+  // The place in `pulsed_` whose turn it is to be told, and how many places are still to have theirs.
+  size_t turn_ = 0;
+  size_t untold_ = 0;
+  Time tell_at_ = kLongAgo;
   Time pulse_at_ = kNever;
 };
 

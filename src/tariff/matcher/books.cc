@@ -5,6 +5,16 @@
 #include "tariff/economy/estimate.h"
 
 namespace tariff {
+namespace {
+
+// The host may have a newer version, which numbers the depths otherwise.
+std::optional<int> DepthOf(const Catalog& catalog, const wire::Reply& reply) {
+  const std::string& name = reply.answer().depth();
+  const bool alike = reply.depth() < catalog.depths().size() && catalog.depths()[reply.depth()].name == name;
+  return alike ? static_cast<int>(reply.depth()) : catalog.FindDepth(name);
+}
+
+}  // namespace
 
 void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   snapshot_ = snapshot;
@@ -49,9 +59,7 @@ void Books::KeepToOneUnit(Time now, wire::Work& work) {
 void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   v1::Answer& answer = *reply.mutable_answer();
   const wire::Work& work = order.message.work();
-  if (work.layout() != layout_ || std::cmp_greater_equal(reply.depth(), catalog().depth_count())) return;
-  const auto depth = static_cast<int>(reply.depth());
-  if (const std::optional<int> shadow = order.trade.shadow_depth) {
+  if (const std::optional<int> shadow = order.trade.shadow_depth; shadow && work.layout() == layout_) {
     answer.set_shadow_depth(catalog().depths()[*shadow].name);
   }
   if (answer.has_explanation() && cell_) {
@@ -63,10 +71,11 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
     answer.mutable_explanation()->set_plan_price(
         static_cast<float>(plan.class_prices(snapshot_->FindClass(hardware).value_or(0))));
   }
-  if (!reply.provisional()) {
-    ++answers_;
-    ++answers_by_depth_[depth];
-    market_.OnAnswer(now, order.trade.match, depth, now - order.matched_at);
+  if (!reply.provisional()) ++answers_;
+  if (const std::optional<int> depth = DepthOf(catalog(), reply);
+      depth && !reply.provisional() && work.layout() == layout_) {
+    ++answers_by_depth_[*depth];
+    market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
     if (work.study().logged() && config_.on_decision) config_.on_decision({catalog(), work, answer});
   }
   if (work.study().explained_for_log()) answer.clear_explanation();

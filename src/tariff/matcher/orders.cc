@@ -45,6 +45,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.gateway_id = work.id();
   order.waited = waited;
   order.may_bounce = work.may_bounce();
+  order.deaths = work.deaths();
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
   if (size() > kMaxOpen) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
   if (size() > kMaxOpen || !trusted || !in_policy_ || time_left <= Duration::zero()) {
@@ -108,11 +109,13 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   if (stays && dispatcher_.IsQueued(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) trade = Trade(now, order, roster_.views());
-  // Hosts fail together, so those that have just spoken come first.
+  // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
+  // idle.
   for (const bool doubtful : {false, true}) {
     if (trade || order.attempts.empty()) break;
     trade = Trade(now, order, roster_.Only([&](const Peer& host) {
-      return dispatcher_.MayTry(now, order, host) && (doubtful || host.probed_at == kNever);
+      return dispatcher_.MayTry(now, order, host) &&
+             (doubtful || (host.probed_at == kNever && now >= host.suspect_until));
     }));
   }
   if (!trade && AtLimit() && !order.Has(Attempt::State::kEnded)) {
@@ -192,8 +195,6 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
-    // A host whose ranker fails at once looks idle.
-    if (reason == v1::Refusal::RANKER_FAILED) dispatcher_.OnFailure(now, host);
     return dispatcher_.OnRefusal(now, host, reply.id(), reason,
                                  reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally);
   }
@@ -218,6 +219,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   if (!order.replied) books_.OnRefusal(order, order.reason);
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
+  message.mutable_reply()->set_deaths(order.deaths);
   message.mutable_reply()->mutable_refusal()->set_reason(order.reason);
   const bool stalled = order.reason == v1::Refusal::OVER_HARD_LIMIT && roster_.Stalls(now);
   message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);

@@ -288,7 +288,10 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   peer.suspect_until = kLongAgo;
   for (Attempt& other : request->attempts) {
     Upstream* failed = other.failed && other.link != peer.link ? Find(other.link) : nullptr;
-    if (failed != nullptr) OnFailure(now, *failed);
+    if (failed != nullptr) {
+      failed->suspect_until = kNever;
+      OnFailure(now, *failed);
+    }
     if (&other == attempt || !other.open()) continue;
     other.state = State::kEnded;
     hop_.Cancel(*request, *Find(other.link));
@@ -308,7 +311,8 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
     attempt->at = now;
   }
   attempt->failed = kind_ == Peers::kHosts && reason == v1::Refusal::RANKER_FAILED;
-  if (attempt->failed) peer.suspect_until = now + kWindow;
+  if (attempt->failed && peer.suspect_until == kNever) OnFailure(now, peer);
+  if (attempt->failed) peer.suspect_until = std::max(peer.suspect_until, now + kWindow);
   if (request->answered()) return Finish(now, *request);
   // A bounce says only that there may be a better way.
   if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;

@@ -13,6 +13,8 @@ constexpr int64_t kStampLimit = INT64_MAX / 8;
 constexpr Duration kLongestTrip = std::chrono::seconds(60);
 // TCP sends a lost packet again no sooner.
 constexpr Duration kOutage = FromMillis(200);
+// Less than this is no lasting change of a link.
+constexpr Duration kJitter = FromMillis(5);
 constexpr float kLagMemoryMs = 500;
 constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
@@ -39,26 +41,34 @@ void Lag::Add(Time now, Duration sample) {
   sum_ms_ = count_ = 0;
 }
 
+Duration LeastOffset::Add(Time now, int64_t offset_us) {
+  const auto offset = static_cast<double>(offset_us);
+  least_us_ = at_ ? std::min(offset, least_us_ + kDrift * static_cast<double>((now - *at_).count())) : offset;
+  at_ = now;
+  return Duration(static_cast<int64_t>(offset - least_us_));
+}
+
 Duration LinkClock::Observe(Time now, int64_t sent_us) {
   last_sent_us_ = std::clamp(sent_us, -kStampLimit, kStampLimit);
-  const auto offset_us = static_cast<double>(Stamp(now) - last_sent_us_);
-  least_offset_us_ =
-      observed_at_ ? std::min(offset_us,
-                              least_offset_us_ + kDrift * static_cast<double>((now - *observed_at_).count()))
-                   : offset_us;
-  observed_at_ = now;
-  waited_ = Duration(static_cast<int64_t>(offset_us - least_offset_us_));
+  waited_ = offset_.Add(now, Stamp(now) - last_sent_us_);
   if (waited_ >= kOutage) resumed_at_ = now;
   return waited_;
 }
 
 std::optional<int64_t> LinkClock::Echo(Time now) const {
-  if (!observed_at_) return std::nullopt;
-  return last_sent_us_ + (now - *observed_at_).count();
+  if (!offset_.at()) return std::nullopt;
+  return last_sent_us_ + (now - *offset_.at()).count();
 }
 
 void LinkClock::OnEcho(Time now, int64_t echo_us) {
-  round_trip_.Add(Duration(Stamp(now) - std::clamp(echo_us, -kStampLimit, kStampLimit)));
+  echo_us = std::clamp(echo_us, -kStampLimit, kStampLimit);
+  const Duration trip(Stamp(now) - echo_us);
+  round_trip_.Add(trip);
+  uncharged_.Add(offset_.at() ? trip - their_offset_.Add(now, last_sent_us_ - echo_us) : trip);
+}
+
+Duration LinkClock::UnchargedTrip() const {
+  return uncharged_.get() + kJitter < round_trip_.get() ? uncharged_.get() : round_trip_.get();
 }
 
 }  // namespace tariff

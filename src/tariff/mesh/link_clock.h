@@ -60,6 +60,19 @@ class Lag {
   float least_before_ms_ = 0;
 };
 
+// The least difference so far between two clocks' stamps on the same messages.
+class LeastOffset {
+ public:
+  // Returns how much more than the least this one is.
+  Duration Add(Time now, int64_t offset_us);
+  // Of the last.
+  const std::optional<Time>& at() const { return at_; }
+
+ private:
+  std::optional<Time> at_;
+  double least_us_ = 0;
+};
+
 // Tells how long a message waited in buffers, from the sender's stamps and without synchronised clocks:
 // the fastest message so far waited for nothing. The clocks' rates may differ by 0.2%.
 class LinkClock {
@@ -68,20 +81,26 @@ class LinkClock {
   Duration Observe(Time now, int64_t sent_us);
   // The last stamp plus the time since it arrived, from which its sender can tell the round trip.
   std::optional<int64_t> Echo(Time now) const;
+  // After Observe, for the same message.
   void OnEcho(Time now, int64_t echo_us);
   const RoundTrip& round_trip() const { return round_trip_; }
+  // What to take off the time that a request is given. When a link has become slower, the other end takes the
+  // extra time on the way there for a wait, and takes that off itself.
+  Duration UnchargedTrip() const;
   // What Observe last returned.
   Duration waited() const { return waited_; }
   // Whether that message was held up by a pause or a cut, and so says nothing of the time since.
-  bool backlog() const { return observed_at_ && *observed_at_ - waited_ < resumed_at_; }
+  bool backlog() const { return offset_.at() && *offset_.at() - waited_ < resumed_at_; }
 
  private:
   Duration waited_{};
   Time resumed_at_ = kLongAgo;
-  std::optional<Time> observed_at_;
   int64_t last_sent_us_ = 0;
-  double least_offset_us_ = 0;
+  LeastOffset offset_;
   RoundTrip round_trip_;
+  // As the other end sees this one's stamps, and the round trip without the waits that it finds.
+  LeastOffset their_offset_;
+  RoundTrip uncharged_;
 };
 
 }  // namespace tariff

@@ -53,7 +53,8 @@ struct Upstream {
   // It has failed or been late this often in a row, so it is ejected until then.
   int failures = 0;
   Time ejected_until = kLongAgo;
-  // Its ranker has failed on a request, and it has answered none since. Either may be at fault.
+  // Its ranker has failed on a request, and it has answered none since. Either may be at fault. Once
+  // another has served that request, this is kNever, and further failures need no proof.
   Time suspect_until = kLongAgo;
 
   Duration round_trip() const { return clock.round_trip().get(); }

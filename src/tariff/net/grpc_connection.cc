@@ -16,6 +16,9 @@ namespace {
 constexpr int32_t kStreamWindow = 8 << 20;
 constexpr int32_t kConnectionWindow = 32 << 20;
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;
+// A call with more than that fails alone. Its headers must still be decoded, up to this many frames of 16
+// KiB.
+constexpr size_t kMaxContinuations = 1024;
 constexpr uint8_t kUncompressed = 0;
 // What an open call, or a frame that waits in libnghttp2, takes besides its messages.
 constexpr size_t kCallBytes = 1024;
@@ -64,12 +67,16 @@ struct GrpcConnection::Callbacks {
   static int OnHeader(nghttp2_session* /*session*/, const nghttp2_frame* /*frame*/, const uint8_t* name_bytes,
                       size_t name_size, const uint8_t* value_bytes, size_t value_size, uint8_t /*flags*/,
                       void* user) {
-    Of(user).headers_.Note(Text(name_bytes, name_size), Text(value_bytes, value_size));
+    GrpcConnection& self = Of(user);
+    self.header_bytes_ += name_size + value_size;
+    if (self.serves_ && self.header_bytes_ > kMaxHeaderBytes) return 0;
+    self.headers_.Note(Text(name_bytes, name_size), Text(value_bytes, value_size));
     return 0;
   }
 
   static int OnBeginHeaders(nghttp2_session* /*session*/, const nghttp2_frame* /*frame*/, void* user) {
     Of(user).headers_ = {};
+    Of(user).header_bytes_ = 0;
     return 0;
   }
 
@@ -153,6 +160,9 @@ struct GrpcConnection::Callbacks {
     nghttp2_option_set_no_closed_streams(option, 1);
     // Callers that hedge cancel often. What their calls can hold is bounded, so the rate needs no limit.
     nghttp2_option_set_stream_reset_rate_limit(option, INT64_MAX, 0);
+    // gRPC allows a space at either end of a value.
+    nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(option, 1);
+    nghttp2_option_set_max_continuations(option, kMaxContinuations);
     nghttp2_session* session = nullptr;
     const auto make = connection.serves_ ? nghttp2_session_server_new2 : nghttp2_session_client_new2;
     make(&session, callbacks, &connection, option);
@@ -236,6 +246,10 @@ void GrpcConnection::GoAway() {
   FlushSoon();
 }
 
+void GrpcConnection::FinishCalls(const absl::Status& status) {
+  for (const auto& [id, call] : calls_) call->Finish(status);
+}
+
 void GrpcConnection::OnReady(Time /*now*/, const Credential& peer) {
   peer_ = peer;
   ready_ = true;
@@ -245,8 +259,12 @@ void GrpcConnection::OnReady(Time /*now*/, const Credential& peer) {
 void GrpcConnection::OnBytes(Time now, std::string_view bytes) {
   const auto self = shared_from_this();
   now_ = now;
-  const ssize_t read =
-      nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+  ssize_t read = 0;
+  const auto receive = [&](std::string_view some) {
+    read = nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(some.data()), some.size());
+    return read >= 0;
+  };
+  serves_ ? idle_resets_.Filter(bytes, receive) : receive(bytes);
   if (read < 0) return OnEnd(now, absl::StrCat("HTTP/2: ", nghttp2_strerror(static_cast<int>(read))));
   FlushSoon();
   Report();
@@ -299,6 +317,13 @@ void GrpcConnection::OnEnd(Time now, std::string_view why) {
 }
 
 void GrpcConnection::Accept(int32_t id) {
+  if (header_bytes_ > kMaxHeaderBytes) {
+    const absl::Status status = absl::ResourceExhaustedError(
+        absl::StrCat("the metadata is over the limit of ", kMaxHeaderBytes, " bytes"));
+    return WithStatus(ResponseFields(), status, [&](const Fields& fields) {
+      nghttp2_submit_response(session_, id, fields.data(), fields.size(), nullptr);
+    });
+  }
   if (!headers_.is_post || !headers_.is_grpc) {
     const nghttp2_nv status = Fixed(":status", headers_.is_post ? "415" : "405");
     nghttp2_submit_response(session_, id, &status, 1, nullptr);
@@ -336,6 +361,7 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
   if (!listening()) return;
   const Time arrived = stream_->arrived();
   if (call.deframer_.held() == 0) call.arrived_ = arrived;
+  call.completed_ = arrived;
   const absl::Status status = call.deframer_.Feed(bytes, [&](uint8_t type, std::string_view message) {
     if (type == kUncompressed) {
       call.OnMessage(now_, message);

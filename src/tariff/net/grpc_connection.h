@@ -11,6 +11,7 @@
 #include "tariff/net/frames.h"
 #include "tariff/net/grpc_encoding.h"
 #include "tariff/net/grpc_headers.h"
+#include "tariff/net/idle_resets.h"
 #include "tariff/net/stream.h"
 
 struct nghttp2_session;
@@ -53,6 +54,8 @@ class GrpcCall {
   // At a server, in OnStart and OnMessage: the earliest that the call or the message can have begun to
   // arrive.
   Time arrived() const { return arrived_; }
+  // In OnMessage: the same for its last bytes. Until then it was on its way, and since then it has lain here.
+  Time completed() const { return completed_; }
 
  private:
   friend class GrpcConnection;
@@ -61,6 +64,7 @@ class GrpcCall {
   int32_t id_ = 0;
   Time deadline_ = kNever;
   Time arrived_;
+  Time completed_;
   Deframer deframer_{0};
   GrpcEncoding encoding_ = GrpcEncoding::kIdentity;
   ByteQueue output_;
@@ -103,6 +107,10 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   void Call(std::string_view method, Time deadline, const GrpcCallPtr& call);
   // A server tells the client to make new calls elsewhere. Those already on their way are still served.
   void GoAway();
+  // A server ends each call, after what was written to it.
+  void FinishCalls(const absl::Status& status);
+  // Whether every call has ended, and the socket has taken all that was written.
+  bool Sent() const { return calls_.empty() && (!stream_ || stream_->Unsent() == 0); }
 
   // The memory in its calls and their unfinished and unread messages.
   size_t held() const { return reported_; }
@@ -141,6 +149,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   absl::flat_hash_map<int32_t, GrpcCallPtr> calls_;
   // Of the block that is being read.
   GrpcHeaders headers_;
+  size_t header_bytes_ = 0;
+  IdleResets idle_resets_;
   Time now_ = Now();
   // The sum of its calls'.
   size_t held_ = 0;

@@ -9,6 +9,9 @@ namespace {
 
 // An idle connection takes 44 KiB with TLS, and 17 without.
 constexpr size_t kConnectionBytes = 48 << 10;
+// Each takes a write, and responses must not wait behind thousands.
+constexpr int kSentAwayAtOnce = 48;
+constexpr Duration kSendAwayPeriod = std::chrono::milliseconds(1);
 
 }  // namespace
 
@@ -67,7 +70,24 @@ void GrpcFront::OnHeld(ptrdiff_t change) {
 
 void GrpcFront::Drain() {
   listener_.reset();
-  for (const auto& [key, connection] : connections_) connection->GoAway();
+  for (const auto& [key, connection] : connections_) staying_.push_back(connection);
+  SendSomeAway(Now());
+}
+
+void GrpcFront::SendSomeAway(Time now) {
+  for (int sent = 0; sent < kSentAwayAtOnce && !staying_.empty(); ++sent, staying_.pop_back()) {
+    if (const std::shared_ptr<GrpcConnection> connection = staying_.back().lock()) connection->GoAway();
+  }
+  if (!staying_.empty()) send_away_.Set(now + kSendAwayPeriod);
+}
+
+bool GrpcFront::WindUp() {
+  bool sent = true;
+  for (const auto& [key, connection] : connections_) {
+    connection->FinishCalls(absl::UnavailableError("the server has drained, and stops"));
+    sent = sent && connection->Sent();
+  }
+  return sent;
 }
 
 void GrpcFront::Collect(MetricSink& sink) const {

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/net/grpc_connection.h"
@@ -32,6 +33,9 @@ class GrpcFront {
   void Accept(std::unique_ptr<Stream> stream);
   // Stops listening, and tells clients to make new calls elsewhere.
   void Drain();
+  // For when the role owes no response. Ends every call with UNAVAILABLE, and says whether all that was
+  // written to them has been sent.
+  bool WindUp();
   void Collect(MetricSink& sink) const;
   const std::string& address() const { return address_; }
   size_t connections() const { return connections_.size(); }
@@ -40,6 +44,7 @@ class GrpcFront {
 
  private:
   void OnHeld(ptrdiff_t change);
+  void SendSomeAway(Time now);
 
   Switchboard& board_;
   const size_t max_buffered_;
@@ -51,6 +56,9 @@ class GrpcFront {
   std::string address_;
   absl::flat_hash_map<GrpcConnection*, std::shared_ptr<GrpcConnection>> connections_;
   std::unique_ptr<Listener> listener_;
+  // Those that have yet to hear of the drain.
+  std::vector<std::weak_ptr<GrpcConnection>> staying_;
+  Timer send_away_{board_.loop(), [this](Time now) { SendSomeAway(now); }};
 };
 
 }  // namespace tariff

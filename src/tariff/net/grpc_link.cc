@@ -59,6 +59,7 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
   void Forward(Time now, Time since, wire::Message&& message) {
     if (!message.call().has_sent_us()) board_.loop().SleepLightly();
     message.set_waited_us(std::max(now - since, Duration::zero()).count());
+    message.set_unread_us(std::max(now - completed(), Duration::zero()).count());
     if (deadline() != kNever) {
       const int64_t left = std::max<int64_t>((deadline() - since).count(), 1);
       v1::RankRequest& request = *message.mutable_call();
@@ -68,7 +69,19 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
   }
 
   static bool Parse(std::string_view bytes, wire::Message& message) {
-    return message.mutable_call()->ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+    v1::RankRequest& request = *message.mutable_call();
+    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+    // They can nest so deep that the next hop, which gets the request inside another message, cannot parse
+    // it.
+    if (!request.GetReflection()->GetUnknownFields(request).empty())
+      google::protobuf::UnknownFieldSet().Swap(request.GetReflection()->MutableUnknownFields(&request));
+    return true;
+  }
+
+  // Small parts take many times their size once they are parsed.
+  static size_t Footprint(std::string_view bytes, const v1::RankRequest& request) {
+    constexpr size_t kWorthCounting = 2 << 10;
+    return bytes.size() > kWorthCounting ? std::max(bytes.size(), request.SpaceUsedLong()) : bytes.size();
   }
 
   bool open() const { return open_; }
@@ -124,7 +137,7 @@ class UnaryCall final : public ServedCall {
     wire::Message message;
     if (!Parse(bytes, message)) return Finish(absl::InvalidArgumentError(kUnparsable));
     v1::RankRequest& request = *message.mutable_call();
-    if (!account().Take(bytes.size())) {
+    if (!account().Take(Footprint(bytes, request))) {
       Write(TooMany(request));
       return Finish();
     }
@@ -168,10 +181,11 @@ class StreamCall final : public ServedCall {
     wire::Message message;
     if (!Parse(bytes, message)) return Answer(ErrorFor(bytes));
     if (const v1::RankRequest& request = message.call(); !request.ping()) {
-      if (!account().Take(bytes.size())) return Answer(TooMany(request));
+      const size_t footprint = Footprint(bytes, request);
+      if (!account().Take(footprint)) return Answer(TooMany(request));
       Owed& owed = unanswered_[{request.tag(), request.request_id()}];
       ++owed.requests;
-      owed.bytes += bytes.size();
+      owed.bytes += footprint;
     }
     Forward(now, arrived(), std::move(message));
   }

@@ -1,6 +1,7 @@
 #include "tariff/node/client.h"
 
 #include <future>
+#include <system_error>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/net/grpc_connection.h"
@@ -53,23 +54,26 @@ absl::StatusOr<std::unique_ptr<LoopClient>> LoopClient::Make(Loop& loop, const C
   return std::unique_ptr<LoopClient>(new LoopClient(loop, options, *std::move(tls)));
 }
 
-void LoopClient::Rank(v1::RankRequest request, Time deadline, Caller::Done done) {
+uint64_t LoopClient::Begin(v1::RankRequest request, Time deadline, Caller::Done done) {
   // A gateway would end the whole stream for it, and so would each one that it was then sent to.
   if (request.ByteSizeLong() > kMaxGrpcRequestBytes - kAddedBytes) {
     v1::RankResponse response = ResponseTo(request);
     response.set_error(absl::StrCat("the request is over the limit of ", kMaxGrpcRequestBytes, " bytes"));
-    return done(network_.loop().Tick(), std::move(response));
+    done(network_.loop().Tick(), std::move(response));
+    return 0;
   }
-  caller_->Rank(network_.loop().Tick(), std::move(request), deadline, std::move(done));
+  return caller_->Rank(network_.loop().Tick(), std::move(request), deadline, std::move(done));
 }
 
-absl::StatusOr<std::unique_ptr<Client>> Client::Make(const ClientOptions& options) {
+absl::StatusOr<std::unique_ptr<Client>> Client::Make(const ClientOptions& options) try {
   std::unique_ptr<Client> client(new Client);
   absl::StatusOr<std::unique_ptr<LoopClient>> inner = LoopClient::Make(client->loop_, options);
   if (!inner.ok()) return inner.status();
   client->client_ = *std::move(inner);
   client->thread_ = std::thread([&loop = client->loop_] { loop.Run(); });
   return client;
+} catch (const std::system_error& error) {
+  return absl::ResourceExhaustedError(error.what());
 }
 
 Client::~Client() {
@@ -95,9 +99,11 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
     refusal.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
     return done(std::move(refusal));
   }
-  const Time deadline = Now() + std::min<Duration>(timeout, std::chrono::hours(1));
-  loop_.Post([this, request = std::move(request), deadline, done = std::move(done)]() mutable {
-    client_->Rank(std::move(request), deadline,
+  timeout = std::clamp<Duration>(timeout, {}, std::chrono::hours(1));
+  if (request.has_time_left_us()) timeout = std::clamp(Duration(request.time_left_us()), {}, timeout);
+  request.set_time_left_us(timeout.count());
+  loop_.Post([this, request = std::move(request), called = Now(), timeout, done = std::move(done)]() mutable {
+    client_->Rank(std::move(request), called + timeout,
                   [this, done = std::move(done)](Time, v1::RankResponse&& response) {
                     done(std::move(response));
                     if (--in_flight_ == 0 && closing_) loop_.Stop();

@@ -36,7 +36,12 @@ class LoopClient {
   ~LoopClient();
 
   // Calls `done` once, with an answer, refusal or error, before `deadline`; perhaps from inside this call.
-  void Rank(v1::RankRequest request, Time deadline, Caller::Done done);
+  void Rank(v1::RankRequest request, Time deadline, Caller::Done done) {
+    Begin(std::move(request), deadline, std::move(done));
+  }
+  // The same, and returns a name for Cancel, after which `done` is not called.
+  uint64_t Begin(v1::RankRequest request, Time deadline, Caller::Done done);
+  void Cancel(uint64_t request) { caller_->Cancel(request); }
   // Whether some gateway takes requests.
   bool Serving() const { return caller_->Serving(); }
   const Caller& caller() const { return *caller_; }
@@ -60,8 +65,9 @@ class Client {
 
   // Blocks until some gateway takes requests, and says whether one did in time.
   bool AwaitServing(Duration timeout);
-  // Calls `done` once, within `timeout`. It runs on the client's thread, so it must be quick and must not
-  // call the blocking Rank. A refusal for too many requests comes from inside this call.
+  // Calls `done` once, within the least of `timeout`, `time_left_us` and the policy's deadline. It runs on
+  // the client's thread, so it must be quick and must not call the blocking Rank. A refusal for too many
+  // requests comes from inside this call.
   void Rank(v1::RankRequest request, Duration timeout, std::function<void(v1::RankResponse&&)> done);
   // Blocks for at most `timeout`.
   v1::RankResponse Rank(v1::RankRequest request, Duration timeout);

@@ -18,8 +18,7 @@ using Kind = Credential::Kind;
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kWatchPeriod = 20ms;
-// A handshake looks at the files too, so this only keeps the log and the metrics current.
-constexpr Duration kRefreshPeriod = 5000ms;
+constexpr Duration kRefreshPeriod = 1000ms;
 constexpr Duration kMaxDrain = 10'000ms;
 
 void RaiseFileLimit() {
@@ -96,21 +95,22 @@ void Node::Run(Role& role) {
   });
   Time give_up_at = kNever;
   Timer await_drained(loop_, [&](Time now) {
-    if (!role.Drained() && now < give_up_at) return await_drained.Set(now + kWatchPeriod);
-    if (!role.Drained()) spdlog::warn("stopping before the drain is complete");
+    const bool drained = role.Drained() && (!wind_up || wind_up());
+    if (!drained && now < give_up_at) return await_drained.Set(now + kWatchPeriod);
+    if (!drained) spdlog::warn("stopping before the drain is complete");
     loop_.Stop();
   });
   const auto drain = [&] {
     if (give_up_at != kNever) return loop_.Stop();
     spdlog::info("draining");
     const Time now = loop_.Tick();
-    give_up_at = now + kMaxDrain;
+    give_up_at = now + role.LongestRequest() + kMaxDrain;
     role.Drain(now);
     if (on_drain) on_drain();
     await_drained.Set(now);
   };
   Timer refresh(loop_, [&](Time now) {
-    for (const TlsPtr& credential : credentials_) credential->Refresh(now);
+    for (const TlsPtr& credential : credentials_) credential->RefreshAside(now);
     refresh.Set(now + kRefreshPeriod);
   });
   refresh.Set(Now());

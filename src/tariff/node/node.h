@@ -46,13 +46,16 @@ class Node {
   absl::Status Listen(const std::string& address, std::vector<Credential::Kind> peers);
 
   // Starts the role, and prints `ready` when it first serves. On SIGTERM or SIGINT it drains the role, and
-  // returns once that is done, or after a few seconds, or on a second signal. Also returns on loop().Stop().
+  // returns once that is done, or ten seconds after its last request was due, or on a second signal. Also
+  // returns on loop().Stop().
   void Run(Role& role);
 
   // Figures to export besides the role's.
   std::function<void(MetricSink&)> collect;
   // Called when the drain starts.
   std::function<void()> on_drain;
+  // Called once the role is drained, and again until it returns true.
+  std::function<bool()> wind_up;
 
  private:
   Node(const NodeOptions& options, Credential::Kind kind, TlsPtr tls);

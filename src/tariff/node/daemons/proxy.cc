@@ -9,16 +9,16 @@
 namespace tariff {
 namespace {
 
-// Until a gateway has stated the policy's.
-constexpr Duration kDefaultDeadline = std::chrono::seconds(1);
+// The most that a request gets until a gateway has stated the policy's deadline. It is a policy's default.
+constexpr Duration kDefaultDeadline = std::chrono::milliseconds(180);
 // Calls that were on their way when the drain began arrive within this.
 constexpr Duration kLinger = std::chrono::milliseconds(250);
 
-v1::RankResponse TooLate(const v1::RankRequest& request) {
+v1::RankResponse Refusal(const v1::RankRequest& request, v1::Refusal::Reason reason) {
   v1::RankResponse response;
   response.set_request_id(request.request_id());
   response.set_tag(request.tag());
-  response.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
+  response.mutable_refusal()->set_reason(reason);
   return response;
 }
 
@@ -29,10 +29,7 @@ class Proxy final : public Role {
 
   void Start(Time /*now*/) override {}
   void OnOpen(Time /*now*/, LinkId link, const Credential& /*peer*/) override { calls_[link] = {}; }
-  void OnClose(Time /*now*/, LinkId link) override {
-    calls_.erase(link);
-    pulsed_.erase(link);
-  }
+  void OnClose(Time /*now*/, LinkId link) override;
   void OnMessage(Time now, LinkId link, wire::Message&& message) override;
   void OnState(Time /*now*/, LinkId /*link*/, SnapshotPtr /*snapshot*/) override {}
 
@@ -48,6 +45,7 @@ class Proxy final : public Role {
   bool Serving() const override { return drain_at_ == kNever && client_.Serving(); }
   void Drain(Time now) override { drain_at_ = now; }
   bool Drained() const override { return Now() - kLinger > drain_at_ && client_.caller().Drained(); }
+  Duration LongestRequest() const override { return Deadline(); }
   void Collect(MetricSink& sink) const override {
     sink.Gauge("tariff_serving", "1 while this node takes work.", Serving() ? 1 : 0);
     client_.caller().Collect(sink);
@@ -58,6 +56,8 @@ class Proxy final : public Role {
     uint64_t received = 0;
     // Open requests that asked for pulses.
     size_t awaiting = 0;
+    // The library's names for its open requests, by their place among those received.
+    absl::flat_hash_map<uint64_t, uint64_t> open;
   };
 
   Duration Deadline() const { return client_.caller().PolicyDeadline().value_or(kDefaultDeadline); }
@@ -72,6 +72,14 @@ class Proxy final : public Role {
   Time drain_at_ = kNever;
 };
 
+// The call's memory is given back now, so its requests must not stay behind.
+void Proxy::OnClose(Time /*now*/, LinkId link) {
+  pulsed_.erase(link);
+  const auto call = calls_.extract(link);
+  if (!call) return;
+  for (const auto& [place, request] : call.mapped().open) client_.Cancel(request);
+}
+
 void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   v1::RankRequest& request = *message.mutable_call();
   if (request.ping() && !request.cancel()) Pulse(now, link, request.tag());
@@ -80,16 +88,27 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   ++call.received;
   const bool pulses = request.provisional();
   if (pulses && ++call.awaiting == 1) pulsed_.insert(link);
+  if (now - kLinger > drain_at_) return Respond(now, link, pulses, Refusal(request, v1::Refusal::DRAINING));
+  // No wait is known to be short enough for it.
+  if (!request.has_time_left_us() && !client_.caller().PolicyDeadline())
+    return Respond(now, link, pulses, Refusal(request, v1::Refusal::UNREACHABLE));
   const Duration given = request.has_time_left_us()
                              ? std::clamp(Duration(request.time_left_us()), Duration::zero(), Deadline())
                              : Deadline();
   // What a gateway leaves a plain caller for the way back.
   const Duration margin = std::min(Rhythm::For(Deadline()).pulse, given / 8);
   const Time due = now + given - margin - Duration(message.waited_us());
-  if (given > Duration::zero() && due <= now) return Respond(now, link, pulses, TooLate(request));
-  client_.Rank(std::move(request), due, [this, link, pulses](Time at, v1::RankResponse&& response) {
-    Respond(at, link, pulses, std::move(response));
-  });
+  if (given > Duration::zero() && due <= now)
+    return Respond(now, link, pulses, Refusal(request, v1::Refusal::NO_TIME));
+  const uint64_t place = call.received;
+  call.open[place] = 0;
+  const uint64_t name = client_.Begin(std::move(request), due,
+                                      [this, link, place, pulses](Time at, v1::RankResponse&& response) {
+                                        if (const auto still = calls_.find(link); still != calls_.end())
+                                          still->second.open.erase(place);
+                                        Respond(at, link, pulses, std::move(response));
+                                      });
+  if (const auto open = call.open.find(place); open != call.open.end()) open->second = name;
 }
 
 void Proxy::Pulse(Time now, LinkId link, uint64_t tag) {
@@ -97,6 +116,7 @@ void Proxy::Pulse(Time now, LinkId link, uint64_t tag) {
   response.set_tag(tag);
   response.mutable_pulse()->set_serving(Serving());
   response.mutable_pulse()->set_deadline_us(Deadline().count());
+  response.mutable_pulse()->set_without_policy(!client_.caller().PolicyDeadline());
   Respond(now, link, false, std::move(response));
 }
 
@@ -125,6 +145,7 @@ absl::Status RunProxy(Node& node, ProxyOptions options) {
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, in plaintext", front.address());
   node.on_drain = [&] { front.Drain(); };
+  node.wind_up = [&] { return front.WindUp(); };
   node.collect = [&](MetricSink& sink) { front.Collect(sink); };
   Proxy proxy(node.network(), **client);
   node.Run(proxy);

@@ -25,6 +25,7 @@ absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, {}", front.address(), tls ? "with mutual TLS" : "in plaintext");
   node.on_drain = [&] { front.Drain(); };
+  node.wind_up = [&] { return front.WindUp(); };
   node.collect = [&](MetricSink& sink) { front.Collect(sink); };
   if (options.role.advertise.empty() && NamesOneMachine(front.address()))
     options.role.advertise = front.address();

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "tariff/gateway/estimator.h"
+#include "tariff/gateway/streams.h"
+
+namespace tariff {
+
+// Callers' reports of outcomes. A large one takes longer than requests have to spare, so it is read a slice
+// at a time, between the gateway's other work.
+class Reports {
+ public:
+  // The references outlive it.
+  Reports(Estimator& estimator, Streams& streams) : estimator_(estimator), streams_(streams) {}
+
+  void Add(Time now, const Addressee& caller, v1::Outcomes&& outcomes);
+  // What it has not read of that link's reports is no longer on any caller's account, so it is dropped.
+  void OnGone(LinkId link);
+  bool empty() const { return waiting_.empty(); }
+
+  Time NextWake() const { return empty() ? kNever : read_at_; }
+  void OnWake(Time now);
+
+ private:
+  struct Report {
+    Addressee caller;
+    // The first last.
+    v1::Outcomes unread;
+    v1::Reported reported{};
+  };
+
+  // Responds, and returns true, if that was the last slice.
+  bool ReadSlice(Time now, Report& report);
+
+  Estimator& estimator_;
+  Streams& streams_;
+  std::deque<Report> waiting_;
+  Time read_at_;
+};
+
+}  // namespace tariff

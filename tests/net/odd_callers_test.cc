@@ -1,0 +1,131 @@
+// What stock gRPC clients may send, in raw HTTP/2 frames. One odd call must not harm the others.
+#include <nghttp2/nghttp2.h>
+
+#include "absl/strings/str_cat.h"
+#include "net/calls.h"
+#include "net/harness.h"
+#include "tariff/net/grpc_front.h"
+#include "tariff/net/grpc_link.h"
+#include "tariff/net/idle_resets.h"
+
+namespace tariff {
+namespace {
+
+using Metadata = std::vector<std::pair<std::string, std::string>>;
+
+constexpr size_t kFrameBytes = 16 << 10;
+
+std::string Frame(uint8_t type, uint8_t flags, uint8_t stream, const std::string& body = "") {
+  const auto byte = [](size_t number) { return static_cast<char>(number); };
+  return std::string{0,           byte(body.size() >> 8), byte(body.size()), byte(type), byte(flags), 0, 0, 0,
+                     byte(stream)} +
+         body;
+}
+
+std::string Preface() { return NGHTTP2_CLIENT_MAGIC + Frame(NGHTTP2_SETTINGS, 0, 0); }
+std::string Reset(uint8_t stream) {
+  return Frame(NGHTTP2_RST_STREAM, 0, stream, std::string("\0\0\0\10", 4));
+}
+
+class OddCaller : public NetTest {
+ protected:
+  OddCaller() { nghttp2_hd_deflate_new(&deflater_, 4096); }
+  ~OddCaller() override { nghttp2_hd_deflate_del(deflater_); }
+
+  // A whole call of Rank, whose request has the stream's number for its id.
+  std::string Call(uint8_t stream, const Metadata& metadata = {}, const std::string& more_fields = "") {
+    Metadata all = {{":method", "POST"},
+                    {":scheme", "http"},
+                    {":path", std::string(kRankMethod)},
+                    {":authority", "localhost"},
+                    {"content-type", "application/grpc"}};
+    all.insert(all.end(), metadata.begin(), metadata.end());
+    std::vector<nghttp2_nv> fields;
+    for (auto& [name, value] : all) {
+      fields.push_back({reinterpret_cast<uint8_t*>(name.data()), reinterpret_cast<uint8_t*>(value.data()),
+                        name.size(), value.size(), 0});
+    }
+    std::string block(nghttp2_hd_deflate_bound(deflater_, fields.data(), fields.size()), 0);
+    block.resize(nghttp2_hd_deflate_hd(deflater_, reinterpret_cast<uint8_t*>(block.data()), block.size(),
+                                       fields.data(), fields.size()));
+    std::string frames, message;
+    for (size_t at = 0; at < block.size(); at += kFrameBytes) {
+      frames += Frame(at == 0 ? NGHTTP2_HEADERS : NGHTTP2_CONTINUATION,
+                      at + kFrameBytes >= block.size() ? NGHTTP2_FLAG_END_HEADERS : 0, stream,
+                      block.substr(at, kFrameBytes));
+    }
+    AppendFrame(message, 0, Request(stream).SerializeAsString() + more_fields);
+    return frames + Frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, message);
+  }
+
+  // The requests that reach the role, of these frames and of a sound call after them.
+  std::vector<uint64_t> Served(const std::string& frames) {
+    const RawPeer peer(loop_, front_->address(), {}, Preface() + frames + Call(99));
+    RunUntil([&] {
+      return peer.ended || (!gateway_.messages.empty() && gateway_.messages.back().call().request_id() == 99);
+    });
+    std::vector<uint64_t> ids;
+    for (const wire::Message& message : gateway_.messages) ids.push_back(message.call().request_id());
+    return ids;
+  }
+
+  End gateway_{loop_, nullptr};
+  std::unique_ptr<GrpcFront> front_ = GrpcFront::Open(gateway_.board, "127.0.0.1:0", nullptr).value();
+  nghttp2_hd_deflater* deflater_ = nullptr;
+};
+
+using testing::ElementsAre;
+
+TEST_F(OddCaller, MayPutASpaceAtEitherEndOfAValue) {
+  EXPECT_THAT(Served(Call(1, {{"x-trace", "abc "}, {"user-agent", " mine"}})), ElementsAre(1, 99));
+}
+
+TEST_F(OddCaller, MayCancelACallThatItNeverOpened) {
+  EXPECT_THAT(Served(Call(1) + Reset(3)), ElementsAre(1, 99));
+}
+
+TEST_F(OddCaller, LosesOnlyTheCallThatHasTooMuchMetadata) {
+  EXPECT_THAT(Served(Call(1, Metadata(100, {"baggage", std::string(5000, 'z')}))), ElementsAre(99));
+}
+
+TEST_F(OddCaller, CannotNestUnknownFieldsTooDeepForTheNextHop) {
+  std::string opening, closing;
+  for (int level = 0; level < 99; ++level) {
+    opening += "\xbb\x3e";  // of a group numbered 999
+    closing += "\xbc\x3e";
+  }
+  ASSERT_THAT(Served(Call(1, {}, opening + closing)), ElementsAre(1, 99));
+  wire::Message passed_on;
+  *passed_on.mutable_work()->mutable_request() = gateway_.messages[0].call();
+  EXPECT_TRUE(wire::Message().ParseFromString(passed_on.SerializeAsString()));
+}
+
+TEST_F(OddCaller, ThatUploadsSlowlyHasWaitedButNotInTheGatewaysSocket) {
+  const std::string call = Call(1);
+  RawPeer peer(loop_, front_->address(), {}, Preface() + call.substr(0, call.size() - 1));
+  ASSERT_TRUE(RunUntil([&] { return front_->buffered() > 0; }));
+  RunUntil([until = Now() + 200ms] { return Now() > until; });
+  peer.stream->Output() += call.back();
+  ASSERT_TRUE(RunUntil([&] { return !gateway_.messages.empty(); }));
+  EXPECT_GT(Duration(gateway_.messages[0].waited_us() - gateway_.messages[0].unread_us()), 100ms);
+}
+
+TEST_F(OddCaller, OnlyTheResetsOfUnopenedCallsAreTakenOutHoweverTheBytesAreSplit) {
+  const std::string before = Preface() + Call(1) + Frame(NGHTTP2_DATA, 0, 1, Reset(7));
+  const std::string after = Reset(1) + Call(5) + Reset(5);
+  const std::string sent = before + Reset(3) + after + Reset(7);
+  for (size_t piece = 1; piece <= sent.size(); ++piece) {
+    IdleResets filter;
+    std::string passed;
+    for (size_t at = 0; at < sent.size(); at += piece) {
+      filter.Filter(std::string_view(sent).substr(at, piece), [&](std::string_view some) {
+        passed += some;
+        return true;
+      });
+    }
+    ASSERT_EQ(passed, before + after) << piece;
+  }
+}
+
+}  // namespace
+}  // namespace tariff

@@ -152,5 +152,19 @@ TEST_F(OneLink, ACancelledRequestLeavesNothing) {
   EXPECT_FALSE(response_.has_value());
 }
 
+TEST_F(OneLink, ALongWayIsNotRuledOutByWhatIsKeptBackForStalls) {
+  for (int pings = 0; pings < 12; ++pings) {
+    caller_->OnWake(now_ += 250ms);
+    v1::RankResponse pong;
+    pong.set_tag(uint64_t{1} << 63 | static_cast<uint64_t>(Stamp(now_ - 130ms)));
+    pong.mutable_pulse()->set_serving(true);
+    pong.mutable_pulse()->set_deadline_us(180'000);
+    Hear(pong);
+    caller_->OnWake(now_ = caller_->NextWake() + 60ms);
+  }
+  Ask(180ms);
+  EXPECT_GT(Await(), 130ms);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -2,6 +2,7 @@
 
 import dataclasses
 import importlib
+import itertools
 import math
 import signal
 import subprocess
@@ -266,6 +267,68 @@ def test_sigterm_tells_watchers_and_answers_what_is_in_flight(protos, fleet, sta
     ended.set()
     assert all(one.HasField("answer") for one in answers)
     node.stop(0)
+
+
+@pytest.mark.parametrize("start, port", [(start_gateway, 12002), (start_proxy, 12102)])
+def test_sigterm_ends_a_busy_stream_with_a_response_to_all_that_was_read(protos, fleet, start, port):
+    node = start(fleet, port)
+    api = Api(protos, node.address)
+
+    def requests():
+        for number in itertools.count(1):
+            yield api.request(number)
+            time.sleep(0.02)
+
+    responses = []
+    with pytest.raises(grpc.RpcError) as ended:
+        for response in api.stream(requests(), timeout=60):
+            responses.append(response)
+            if len(responses) == 1:
+                node.send_signal(signal.SIGTERM)
+    assert ended.value.code() == Code.UNAVAILABLE and "drained" in ended.value.details()
+    assert sorted(one.tag for one in responses) == list(range(1, responses[-1].received + 1))
+    node.stop(0)
+
+
+def test_a_proxy_that_has_no_policy_waits_for_no_longer_than_a_default_one_allows(protos, fleet):
+    address = f"{fleet.ip}:12103"
+    node = dataclasses.replace(fleet.find("gateway")[0], name="lone", kind="extra", log=str(fleet.folder / "lone.log"),
+                               command=[TARIFF, "proxy", "--listen", address, "--gateways", f"{fleet.ip}:12104"])
+    fleet.start(node, wait=False)
+    wait_for(lambda: "serving gRPC" in Path(node.log).read_text())
+    api = Api(protos, address)
+
+    def seconds(**options):
+        began = time.monotonic()
+        assert api.rank(api.request(), **options).HasField("refusal")
+        return time.monotonic() - began
+
+    assert min(seconds() for _ in range(5)) < 0.05
+    assert min(seconds(timeout=30) for _ in range(5)) < 0.25
+    node.stop()
+
+
+def test_the_proxy_drops_the_request_of_a_cancelled_call(protos, fleet):
+    gateway = start_gateway(fleet, 12005)
+    address, http = f"{fleet.ip}:12105", f"{fleet.ip}:12106"
+    node = dataclasses.replace(gateway, name="near", http=http, log=str(fleet.folder / "near.log"),
+                               command=[TARIFF, "proxy", "--listen", address, "--http", http, "--no-discover",
+                                        "--gateways", gateway.address])
+    fleet.start(node)
+    gateway.stop()
+    api = Api(protos, address)
+
+    def outlives_its_call():
+        call = api.rank.future(api.request(), timeout=30)
+        wait_for(lambda: call.done() or "tariff_open_requests 1" in node.get())
+        call.cancel()
+        time.sleep(0.2)
+        is_open = "tariff_open_requests 1" in node.get()
+        wait_for(lambda: "tariff_open_requests 0" in node.get())
+        return is_open
+
+    assert not all(outlives_its_call() for _ in range(5))
+    node.stop()
 
 
 @pytest.mark.skipif(not STANDARD_PROTOS.exists(), reason="needs Debian 12's grpc-proto")

@@ -322,9 +322,12 @@ void CallerRole::OnWake(Time now) {
 void CallerRole::PingAll(Time now) {
   ping_at_ = now + kBeatPeriod;
   std::vector<LinkId> dead;
+  Duration shortest = Duration::max();
   for (const auto& gateway : gateways_.all()) {
+    if (gateway->usable()) shortest = std::min(shortest, gateway->way());
     now - gateway->heard_at > kDeadAfter ? dead.push_back(gateway->link) : Probe(now, *gateway);
   }
+  if (shortest != Duration::max()) hand_over_.OnShortestWay(shortest);
   for (const LinkId link : dead) {
     network_.Close(link);
     OnClose(now, link);

@@ -20,6 +20,9 @@ class HandOver {
   }
   // A request's first attempt takes this long to a host and back.
   void OnWay(Duration way) { way_ = way; }
+  // No way is shorter. Without this, what is kept back could rule out every attempt, and so never be
+  // corrected.
+  void OnShortestWay(Duration way) { way_ = std::max(way_, way); }
 
   Duration For(Time now, Duration allowed) const {
     const Duration usual = std::clamp(allowed / 40, kLeast, kMost) + kLateTimersAllowedFor * timers_.get();

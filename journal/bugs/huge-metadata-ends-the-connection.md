@@ -1,0 +1,11 @@
+# A call with 200 KB of metadata ended the other calls of its connection
+
+**Found by** an independent, model-run check of the gRPC front.
+
+**How it showed.** An open stream beside it ended too.
+
+**Cause.** libnghttp2 ends a connection after eight CONTINUATION frames.
+
+**Fix.** It decodes up to 16 MiB of headers, keeps none past 64 KiB, and fails that call alone with `RESOURCE_EXHAUSTED`.
+
+**Tests.** `OddCaller.LosesOnlyTheCallThatHasTooMuchMetadata`.

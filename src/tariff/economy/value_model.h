@@ -13,13 +13,14 @@ class ValueModel {
  public:
   virtual ~ValueModel() = default;
 
-  // Called before the first estimate and whenever the policy may have changed.
+  // Called before the first estimate and whenever the policy may have changed. If it throws, the model is not
+  // asked until a later call succeeds.
   virtual void Adopt(const Catalog& catalog) = 0;
 
   // Writes the expected quality of each depth, and the microseconds that an item takes in each scorer
   // at speed 1. `quality` arrives as NaN and `item_cost_us` as the policy's figures; a depth left at NaN
   // gets the policy's mean gain. InvalidArgument goes back to the caller as a malformed request. After
-  // any other error, or nonsense, the request is served at a depth that ignores its value.
+  // any other error, a throw or nonsense, the request is served at a depth that ignores its value.
   virtual absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
                                 std::span<float> item_cost_us) = 0;
 };

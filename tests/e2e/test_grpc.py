@@ -291,9 +291,10 @@ def test_sigterm_ends_a_busy_stream_with_a_response_to_all_that_was_read(protos,
 
 
 def test_a_proxy_that_has_no_policy_waits_for_no_longer_than_a_default_one_allows(protos, fleet):
-    address = f"{fleet.ip}:12103"
-    node = dataclasses.replace(fleet.find("gateway")[0], name="lone", kind="extra", log=str(fleet.folder / "lone.log"),
-                               command=[TARIFF, "proxy", "--listen", address, "--gateways", f"{fleet.ip}:12104"])
+    address, nowhere = f"{fleet.ip}:12103", f"{fleet.ip}:12104"
+    node = dataclasses.replace(fleet.find("gateway")[0], name="lone", kind="extra",
+                               log=str(fleet.folder / "lone.log"),
+                               command=[TARIFF, "proxy", "--listen", address, "--gateways", nowhere])
     fleet.start(node, wait=False)
     wait_for(lambda: "serving gRPC" in Path(node.log).read_text())
     api = Api(protos, address)

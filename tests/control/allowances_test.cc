@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 
 #include "control/paper_fleet.h"
 #include "tariff/control/census.h"
+#include "tariff/policy/loans.h"
 
 namespace tariff {
 namespace {
@@ -27,6 +29,45 @@ std::vector<wire::Plan::Cell> AllAt(const wire::State& state, double allowance) 
   return cells;
 }
 
+// What one cell may be spending, by host: its highest planned share, and the most that it may have been lent.
+struct Exposure {
+  static constexpr size_t kNumbers = 64;
+  using ByHost = std::array<double, 2 * kNumbers>;
+  ByHost planned{};
+  ByHost reach{};
+
+  void Add(const Snapshot& version, int cell, bool lends) {
+    const auto& pools = version.policy().cells(cell).pools();
+    for (int pool = 0; pool < pools.size(); ++pool) {
+      for (uint32_t number = pools[pool].first(); number < pools[pool].first() + pools[pool].count();
+           ++number) {
+        const size_t host = 2 * number + pool;
+        const double share = version.Allowance({cell, pool}, number);
+        planned.at(host) = std::max(planned.at(host), share);
+        reach[host] = std::max(reach[host], lends ? version.policy().host_budget() : share);
+      }
+    }
+  }
+};
+
+// The greatest flow from the cells' totals to their hosts, as the least cut.
+double MostSpent(const std::map<std::string, Exposure>& cells) {
+  double least = std::numeric_limits<double>::infinity();
+  for (uint32_t by_hosts = 0; by_hosts < 1U << cells.size(); ++by_hosts) {
+    double lanes = 0;
+    Exposure::ByHost reach{};
+    for (uint32_t bits = by_hosts; const auto& [name, cell] : cells) {
+      if (std::exchange(bits, bits / 2) % 2 == 0) {
+        lanes = std::accumulate(cell.planned.begin(), cell.planned.end(), lanes);
+      } else {
+        std::ranges::transform(reach, cell.reach, reach.begin(), std::ranges::max);
+      }
+    }
+    least = std::min(least, std::accumulate(reach.begin(), reach.end(), lanes));
+  }
+  return least;
+}
+
 // Operators, a planner that wants anything at all, and cells that confirm when they please. It keeps every
 // version, and so knows without the holds what each host may be spending.
 class Chaos {
@@ -46,26 +87,18 @@ class Chaos {
   // The most that the hosts may be spending is within the loosest budget that may still be in force.
   void Check() const {
     uint64_t oldest = versions_.size();
-    std::map<std::tuple<int, std::string, uint32_t>, double> most;
+    std::array<std::map<std::string, Exposure>, 4> cells;  // by region and name
     for (const SnapshotPtr& version : versions_) {
       for (int index = 0; index < version->policy().cells_size(); ++index) {
         const wire::Policy::Cell& cell = version->policy().cells(index);
         if (Number(version->version()) < std::ranges::min(fed_.at(cell.name()))) continue;
         oldest = std::min(oldest, Number(version->version()));
-        for (int pool = 0; pool < cell.pools_size(); ++pool) {
-          const wire::Policy::Pool& hosts = cell.pools(pool);
-          for (uint32_t number = hosts.first(); number < hosts.first() + hosts.count(); ++number) {
-            double& lanes = most[{version->RegionOf(index), hosts.hardware(), number}];
-            lanes = std::max(lanes, version->Allowance({index, pool}, number));
-          }
-        }
+        cells[version->RegionOf(index)][cell.name()].Add(*version, index,
+                                                         lends_[Number(version->version()) - 1][index]);
       }
     }
-    LaneTotals spend{std::vector<double>(4)};
-    for (const auto& [host, lanes] : most) {
-      spend.regions[std::get<0>(host)] += lanes;
-      spend.fleet += lanes;
-    }
+    LaneTotals spend;
+    for (const auto& region : cells) spend.fleet += spend.regions.emplace_back(MostSpent(region));
     LaneTotals loosest{std::vector<double>(4)};
     for (const SnapshotPtr& version : std::span(versions_).subspan(oldest - 1)) {
       const LaneTotals budgets = Budgets(version->policy());
@@ -88,6 +121,9 @@ class Chaos {
 
   void Store(const wire::State& state) {
     versions_.push_back(Snapshot::Make(state).value());
+    std::vector<bool>& lends = lends_.emplace_back();
+    for (int cell = 0; cell < state.policy().cells_size(); ++cell)
+      lends.push_back(MayLend(state.policy(), state.plan(), cell));
     for (const auto& cell : state.policy().cells()) fed_.try_emplace(cell.name(), std::array<uint64_t, 2>{});
     const LaneTotals granted = Granted(state.policy(), state.plan());
     const LaneTotals budgets = Budgets(state.policy());
@@ -175,6 +211,7 @@ class Chaos {
 
   Random random_;
   std::vector<SnapshotPtr> versions_;
+  std::vector<std::vector<bool>> lends_;                // by version and cell
   std::map<std::string, std::array<uint64_t, 2>> fed_;  // by cell and seat
   int raises_ = 0;
 };

@@ -299,11 +299,29 @@ TEST(Planner, OthersMakeUpForASmallCutThatMissesARegionButNotForALargeOne) {
   }
 }
 
+TEST(Planner, ARemovedSilentCellTakesItsPartOfAShareWithIt) {
+  PaperFleet fleet(FourRegions({kUsual, kUsual, kUsual, "rate = 0"}, "fleet_budget = 0.6", 8));
+  const double before = Budgets(fleet.snapshot().policy()).fleet;
+  fleet.mute = {fleet.snapshot().policy().cells().rbegin()->name()};
+  fleet.Change([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  for (int step = 1; step <= 20; ++step) {
+    fleet.RunUntil(step * 0.5);
+    EXPECT_LE(Ceilings(fleet.snapshot().policy(), fleet.plan()).fleet, before + 1e-6);
+  }
+  EXPECT_NEAR(GrantedShare(fleet), 1, 0.005);
+  EXPECT_NEAR(Allowance(fleet, 0, kGen3), 0.9, 0.005) << "allowances still move";
+}
+
 TEST(Planner, ARemovedSilentCellHoldsItsAllowanceUntilItIsRetired) {
   PaperFleet fleet(FourRegions({kUsual, kUsual, kUsual, "rate = 0"}, "fleet_budget = 0.6", 8));
   const std::string cell = fleet.snapshot().policy().cells().rbegin()->name();
+  const double lanes = Budgets(fleet.snapshot().policy()).fleet;
   fleet.mute = {cell};
-  fleet.Change([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  fleet.Change([&](wire::Policy& policy) {
+    policy.mutable_cells()->RemoveLast();
+    policy.set_fleet_budget(1);
+    policy.set_fleet_budget_lanes(lanes);
+  });
   fleet.RunUntil(5);
   EXPECT_LT(GrantedShare(fleet), 0.9);
   fleet.Change([&](wire::Policy& policy) { policy.add_retired(cell); });

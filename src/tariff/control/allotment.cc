@@ -72,7 +72,7 @@ struct Room {
 
 std::vector<Room> Rooms(const wire::State& state, const Supply& supply) {
   const LaneTotals granted = Granted(state.policy(), state.plan());
-  const LaneTotals ceilings = Ceilings(state.policy(), state.plan());
+  const LaneTotals ceilings = Committed(state.policy(), state.plan());
   const LaneTotals budgets = Budgets(state.policy());
   const bool overloaded =
       std::ranges::all_of(supply.loads, [](double load) { return load == 0 || load >= 1; });
@@ -115,7 +115,7 @@ void PutOffRests(const wire::State& state, const Census& census, const std::vect
     std::vector<uint32_t> leaving = Leaving(pool, target);
     std::ranges::sort(leaving, std::greater(), [&](uint32_t number) { return place.Turn(number); });
     for (const uint32_t number : leaving) {
-      if (each == 0 || std::ranges::binary_search(census.pools[place.cell][place.pool].drained, number))
+      if (each == 0 || std::ranges::binary_search(census.pools[place.cell][place.pool].idle, number))
         continue;
       if (sum + each <= room.lanes || (room.whole && sum < room.lanes / 4)) {
         sum += each;
@@ -155,7 +155,7 @@ std::vector<double> WithSpare(const Supply& supply, double host_budget, std::vec
   for (size_t lot = 0; lot < allowances.size(); ++lot) {
     const double room = std::min(spare.regions[region_of(lot)], spare.fleet) / supply.lots[lot].charged_lanes;
     const double more = std::min(room, host_budget - allowances[lot]);
-    if (supply.lots[lot].most >= host_budget || more < kSmallestRaise) continue;
+    if (supply.lots[lot].most >= host_budget || supply.lots[lot].unheard || more < kSmallestRaise) continue;
     allowances[lot] += more;
     take(lot, more);
   }

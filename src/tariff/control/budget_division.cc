@@ -80,11 +80,13 @@ std::vector<double> Loads(const Supply& supply, std::span<const ByScorer> baseli
   std::vector<double> served(fleet + 1);
   for (const Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
+    // If no live host has an allowance, they all work on loans.
+    const double lanes = lot.live_lanes * std::max(lot.allowance, 1e-9);
     for (const size_t scope : {static_cast<size_t>(seller.region), fleet}) {
       const double need = LanesOn(seller, baselines[scope]);
       if (need == 0) continue;
-      granted[scope] += lot.live_lanes * lot.allowance;
-      served[scope] += lot.live_lanes * lot.allowance / need * budgets[scope];
+      granted[scope] += lanes;
+      served[scope] += lanes / need * budgets[scope];
     }
   }
   std::vector<double> loads(fleet + 1);
@@ -121,6 +123,30 @@ void KeepForReturn(const Snapshot& snapshot, std::span<const ByScorer> baselines
     lot.least =
         std::max({lot.least, Enough(snapshot, seller, baselines[seller.region], charged[seller.region]),
                   Enough(snapshot, seller, baselines.back(), live)});
+  }
+}
+
+// Hosts that do no work keep their minimums only out of what the baselines leave. `needs` is by region, and
+// then for the fleet: the lanes that those take.
+void PutBaselinesFirst(std::span<const double> needs, Supply& supply) {
+  std::vector<double> spare = supply.budgets.regions;
+  spare.push_back(supply.budgets.fleet);
+  std::vector<double> kept(spare.size());
+  for (const Lot& lot : supply.lots) {
+    if (lot.live_lanes > 0) continue;
+    for (const size_t scope : {static_cast<size_t>(supply.sellers[lot.seller].region), spare.size() - 1}) {
+      if (lot.confirmable) kept[scope] += Lowest(lot) * lot.charged_lanes;
+      if (!lot.confirmable) spare[scope] -= lot.least * lot.charged_lanes;
+    }
+  }
+  const auto part = [&](size_t scope) {
+    return kept[scope] > 0
+               ? std::clamp((spare[scope] - kLeastHeadroom * needs[scope]) / kept[scope], 0.0, 1.0)
+               : 1;
+  };
+  for (Lot& lot : supply.lots) {
+    if (lot.live_lanes == 0 && lot.confirmable)
+      lot.least *= std::min(part(supply.sellers[lot.seller].region), part(spare.size() - 1));
   }
 }
 
@@ -186,6 +212,9 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
                                   : Yield(loads.back(), usual, when_short[region], granted[region]);
   }
   if (loads.back() < kBusyLoad) KeepForReturn(snapshot, baselines, supply);
+  std::vector<double> needs = loads;
+  for (size_t scope = 0; scope <= regions; ++scope) needs[scope] *= scope < regions ? even[scope] : total;
+  PutBaselinesFirst(needs, supply);
   for (Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
     if (!lot.confirmable || seller.live_lanes == 0 || even[seller.region] == 0) continue;

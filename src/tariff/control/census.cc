@@ -3,8 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <numeric>
+#include <set>
 #include <utility>
 
+#include "tariff/control/sighting.h"
 #include "tariff/policy/confirmation.h"
 #include "tariff/policy/places.h"
 
@@ -13,9 +16,9 @@ namespace {
 
 using Numbers = std::vector<uint32_t>;
 
-// Where an operator's cut has not reached some hosts, the others make up for it, unless the allowances that
-// may be in force are over this multiple of the budget. That would leave them too little to take over the
-// traffic.
+// Where an operator's cut has not reached some hosts, the others' allowances make up for it, unless those
+// that may be in force are over this multiple of the budget. That would leave them too little to take over
+// the traffic, so depth is withheld instead.
 constexpr double kMostMadeUp = 1.05;
 
 // A cell's matchers pass what a pool's live hosts cannot spend to its other pools. That stands unless it is
@@ -23,7 +26,6 @@ constexpr double kMostMadeUp = 1.05;
 constexpr double kMostPassedOn = 0.1;
 // A pool with silent hosts has its class's allowance while the others could take this much more.
 constexpr double kRoomToShare = 1.25;
-constexpr uint32_t kSeats = 2;
 
 bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
   for (uint32_t seat = 0; seat < kSeats; ++seat) {
@@ -31,34 +33,6 @@ bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
     if (report != nullptr && Confirms(*report, hold)) return true;
   }
   return false;
-}
-
-// One pool, by the matchers that have reported lately.
-struct Sighting {
-  bool heard = false;
-  bool serving = false;
-  uint32_t live_hosts = 0;
-  // From the matcher that hears the most hosts, or null.
-  const wire::CellReport::Pool* fullest = nullptr;
-};
-
-Sighting Sight(Time now, const std::string& cell, const wire::Policy::Pool& hosts, const ReportBook& reports,
-               uint64_t layout) {
-  Sighting sighting;
-  for (uint32_t seat = 0; seat < kSeats; ++seat) {
-    const wire::CellReport* report = reports.Find(cell, seat, now - ReportBook::kFresh);
-    if (report == nullptr) continue;
-    const wire::CellReport::Pool* pool = PoolIn(*report, hosts.hardware());
-    if (pool == nullptr) continue;
-    sighting.heard = true;
-    sighting.serving = sighting.serving || report->serving();
-    if (report->layout() == layout &&
-        (sighting.fullest == nullptr || pool->live_hosts() > sighting.live_hosts)) {
-      sighting.fullest = pool;
-    }
-    sighting.live_hosts = std::max(sighting.live_hosts, std::min(pool->live_hosts(), hosts.count()));
-  }
-  return sighting;
 }
 
 class Enumerator {
@@ -92,6 +66,9 @@ class Enumerator {
     bool dark = false;
     // Its live hosts cannot spend its allowance, or only in the wrong pools.
     bool overfull = false;
+    // The sums of its pools'.
+    double granted = 0;
+    double reach = 0;
   };
 
   Cell CountCell(int index) const;
@@ -101,7 +78,12 @@ class Enumerator {
   int SellerOf(int region, int hardware);
   void AddToSeller(const Sighting& sighting, const Lot& lot);
   int Join(const Lot& part, bool shared);
-  void SetBudgets();
+  // Notes which of the pool's hosts cannot work, and excludes those that are drained.
+  void CountOut(int cell, const Cell& counts, int index, bool confirmable);
+  // The plan with only the holds that nobody is there to confirm.
+  wire::Plan FindStuck();
+  void SetBudgets(const wire::Plan& stuck);
+  void SetExcess(const wire::Plan& stuck);
   bool IsShort(int cell, int pool) const {
     return even_.cells(cell).pools(pool).allowance() < policy_.host_budget() || fleet_short_;
   }
@@ -116,6 +98,8 @@ class Enumerator {
   bool fleet_short_ = snapshot_.budget_shares().fleet < policy_.host_budget();
   // By region: what is taken from its hosts now could not be given back.
   std::vector<bool> frozen_ = std::vector<bool>(policy_.regions_size());
+  // By cell and class: the pools whose hosts a stuck hold covers, so that lowering them frees nothing.
+  std::set<std::pair<std::string, std::string>> covered_;
   Census census_;
   std::map<std::pair<int, int>, int> sellers_;
   std::map<int, int> shared_lots_;  // by seller
@@ -127,7 +111,13 @@ Census Enumerator::Take() && {
   census_.supply.reserves.resize(policy_.regions_size());
   census_.cells.assign(plan_.cells().begin(), plan_.cells().end());
   census_.pools.resize(policy_.cells_size());
-  SetBudgets();
+  census_.supply.budgets = Budgets(policy_);
+  census_.excess.regions.resize(policy_.regions_size());
+  census_.in_reach.resize(policy_.regions_size());
+  if (const wire::Plan stuck = FindStuck(); !stuck.holds().empty()) {
+    SetBudgets(stuck);
+    SetExcess(stuck);
+  }
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
     std::optional<int> mainstay;
     double most = 0;
@@ -148,8 +138,6 @@ Enumerator::Cell Enumerator::CountCell(int index) const {
   const wire::Policy::Cell& home = policy_.cells(index);
   Cell cell{.lends = reports_.Lends(home.name(), now_ - ReportBook::kFresh)};
   bool serves = false;
-  double granted = 0;
-  double reach = 0;
   double passed_on = 0;
   for (int pool = 0; pool < home.pools_size(); ++pool) {
     const wire::Policy::Pool& hosts = home.pools(pool);
@@ -158,15 +146,38 @@ Enumerator::Cell Enumerator::CountCell(int index) const {
     tally.sighting = Sight(now_, home.name(), hosts, reports_, snapshot_.catalog().layout());
     tally.drained = Drained(index, hosts);
     tally.lanes = policy_.classes(snapshot_.FindClass(hosts.hardware()).value_or(0)).lanes();
-    tally.usable_hosts = std::min<double>(tally.sighting.live_hosts, hosts.count() - tally.drained.size());
-    granted += tally.granted = tally.lanes * planned.allowance() * (hosts.count() - planned.excluded_size());
-    reach += tally.reach = tally.lanes * policy_.host_budget() * tally.usable_hosts;
+    tally.usable_hosts = tally.sighting.Usable(hosts, tally.drained, IsShort(index, pool));
+    cell.granted += tally.granted =
+        tally.lanes * planned.allowance() * (hosts.count() - planned.excluded_size());
+    cell.reach += tally.reach = tally.lanes * policy_.host_budget() * tally.usable_hosts;
     passed_on += std::max(0.0, tally.granted - tally.reach);
     serves = serves || (tally.sighting.serving && tally.sighting.live_hosts > 0);
   }
   cell.dark = cell.lends && !serves;
-  cell.overfull = granted > reach * allowances::kRounding || passed_on > kMostPassedOn * granted;
+  cell.overfull =
+      cell.granted > cell.reach * allowances::kRounding || passed_on > kMostPassedOn * cell.granted;
   return cell;
+}
+
+void Enumerator::CountOut(int cell, const Cell& counts, int index, bool confirmable) {
+  const Tally& tally = counts.pools[index];
+  wire::Plan::Pool& pool = *census_.cells[cell].mutable_pools(index);
+  Census::Pool& counted = census_.pools[cell].back();
+  counted.silent = tally.sighting.silent;
+  // A fleet without traffic may still be starting.
+  counted.gone = reclaim_ ? tally.sighting.Gone() : tally.sighting.vacant;
+  if (!tally.sighting.heard) return;
+  Numbers excluded;
+  std::ranges::set_intersection(pool.excluded(), tally.drained, std::back_inserter(excluded));
+  const double theirs =
+      tally.lanes * pool.allowance() * static_cast<double>(tally.drained.size() - excluded.size());
+  const bool borrowed = counts.lends && counts.reach > counts.granted - theirs;
+  if (!borrowed) counted.idle = tally.drained;
+  // What is borrowed from a whole pool moves in the smallest steps if its allowance falls instead.
+  const bool whole = tally.drained.size() == policy_.cells(cell).pools(index).count();
+  if (reclaim_ && confirmable && !(borrowed && whole)) excluded = tally.drained;
+  if (!IsShort(cell, index)) excluded.clear();
+  pool.mutable_excluded()->Assign(excluded.begin(), excluded.end());
 }
 
 Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
@@ -178,25 +189,18 @@ Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
   const bool is_short = IsShort(cell, index);
 
   Lot lot;
-  lot.confirmable = !frozen_[region] && (counts.lends || tally.sighting.live_hosts == hosts.count());
-  wire::Plan::Pool& pool = *census_.cells[cell].mutable_pools(index);
+  lot.unheard = !tally.sighting.heard;
+  lot.confirmable = !frozen_[region] && !covered_.contains({policy_.cells(cell).name(), hosts.hardware()}) &&
+                    (counts.lends || tally.sighting.live_hosts == hosts.count());
+  const wire::Plan::Pool& pool = census_.cells[cell].pools(index);
   Census::Pool& counted = census_.pools[cell].emplace_back();
   counted.may_rest = is_short && !counts.dark;
-  counted.drained = tally.drained;
-  Numbers excluded;
-  if (is_short && reclaim_ && lot.confirmable) {
-    excluded = tally.drained;
-  } else if (is_short && tally.sighting.heard) {
-    std::ranges::set_intersection(pool.excluded(), tally.drained, std::back_inserter(excluded));
-  } else if (is_short) {
-    excluded.assign(pool.excluded().begin(), pool.excluded().end());
-  }
-  pool.mutable_excluded()->Assign(excluded.begin(), excluded.end());
+  CountOut(cell, counts, index, lot.confirmable);
 
   lot.seller = SellerOf(region, snapshot_.FindClass(hosts.hardware()).value_or(0));
-  lot.charged_lanes = tally.lanes * static_cast<double>(hosts.count() - excluded.size());
+  lot.charged_lanes = tally.lanes * static_cast<double>(hosts.count() - pool.excluded_size());
   lot.live_lanes = works ? tally.lanes * tally.usable_hosts : 0;
-  lot.dark = counts.dark && !snapshot_.IsCellDrained(cell);
+  lot.dark = counts.dark && counts.granted > 0 && !snapshot_.IsCellDrained(cell);
   lot.most = policy_.host_budget();
   if (lot.charged_lanes == 0) return lot;
   lot.allowance = std::min(tally.granted / lot.charged_lanes, lot.most);
@@ -209,7 +213,11 @@ Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
     lot.least = std::min(lot.least, lot.most);
     lot.live_lanes = lot.most > 0 ? lot.charged_lanes : 0;
   }
-  if (!lot.confirmable) lot.least = std::max(lot.least, lot.allowance);
+  // Nothing is taken from working hosts for a cell that has never worked, or that could not give it back.
+  if (lot.live_lanes == 0 && (counts.granted == 0 || !lot.confirmable)) lot.least = 0;
+  // Without crews, hosts that are let in get what the others have.
+  if (!lot.confirmable) lot.least = std::max(lot.least, is_short ? lot.allowance : pool.allowance());
+  if (lot.unheard) lot.most = lot.least;
   if (!lot.confirmable && is_short) {
     // Resting hosts hold nothing.
     census_.stranded[region] +=
@@ -223,9 +231,10 @@ Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
 
 Numbers Enumerator::Drained(int cell, const wire::Policy::Pool& hosts) const {
   Numbers drained;
+  const bool all = snapshot_.IsCellDrained(cell);
   for (uint32_t number = hosts.first(); !policy_.drained().empty() && number - hosts.first() < hosts.count();
        ++number) {
-    if (snapshot_.IsDrained(HostName(policy_.cells(cell).region(), hosts.hardware(), number)))
+    if (all || snapshot_.IsDrained(HostName(policy_.cells(cell).region(), hosts.hardware(), number)))
       drained.push_back(number);
   }
   return drained;
@@ -278,35 +287,77 @@ int Enumerator::Join(const Lot& part, bool shared) {
   return index;
 }
 
-// Holds that nobody is there to confirm are not the lots' to share.
-void Enumerator::SetBudgets() {
-  LaneTotals& budgets = census_.supply.budgets = Budgets(policy_);
-  if (plan_.holds().empty()) return;
-  wire::Plan stuck = plan_;
-  stuck.clear_holds();
+wire::Plan Enumerator::FindStuck() {
+  wire::Plan stuck;
   for (const wire::Plan::Hold& hold : plan_.holds()) {
-    const uint32_t live_hosts = Sight(now_, hold.cell(), hold.hosts(), reports_, 0).live_hosts;
-    if (reports_.Lends(hold.cell(), now_ - ReportBook::kFresh) ||
-        (!hold.left() && live_hosts == hold.hosts().count())) {
+    const std::optional<int> cell = snapshot_.FindCell(hold.cell());
+    const wire::Policy::Pool* hosts = cell ? allowances::PoolWithAnyOf(policy_.cells(*cell), hold) : nullptr;
+    const bool all_live =
+        hosts != nullptr && Sight(now_, hold.cell(), *hosts, reports_, 0).live_hosts == hosts->count();
+    if (reports_.Lends(hold.cell(), now_ - ReportBook::kFresh) || (!hold.left() && all_live)) {
       census_.awaiting = true;
-    } else {
-      *stuck.add_holds() = hold;
+      continue;
     }
+    *stuck.add_holds() = hold;
+    if (hosts != nullptr) covered_.emplace(hold.cell(), hosts->hardware());
   }
-  if (stuck.holds().empty()) return;
-  // Hosts that were removed while silent may never confirm.
-  const bool removed = std::ranges::any_of(stuck.holds(), &wire::Plan::Hold::left);
+  if (!stuck.holds().empty()) *stuck.mutable_cells() = plan_.cells();
+  return stuck;
+}
+
+// Stuck holds are not the lots' to share.
+void Enumerator::SetBudgets(const wire::Plan& stuck) {
+  LaneTotals& budgets = census_.supply.budgets;
   const LaneTotals granted = Granted(policy_, stuck);
   const LaneTotals ceilings = Ceilings(policy_, stuck);
+  const LaneTotals committed = Committed(policy_, stuck);
   for (int region = 0; region < policy_.regions_size(); ++region) {
-    const bool far_over = !removed && (ceilings.regions[region] > kMostMadeUp * budgets.regions[region] ||
-                                       ceilings.fleet > kMostMadeUp * budgets.fleet);
-    if (far_over) frozen_[region] = true;
-    const double held = std::max(0.0, ceilings.regions[region] - granted.regions[region]);
-    budgets.regions[region] -= held;
-    census_.stranded[region] += held;
+    // Where no budget is divided, allowances never have to move, so none is lowered to make that possible.
+    const double most =
+        IsDivided(policy_, snapshot_.budget_shares(), region) ? kMostMadeUp : allowances::kRounding;
+    frozen_[region] =
+        committed.regions[region] > most * budgets.regions[region] || committed.fleet > most * budgets.fleet;
+    budgets.regions[region] -= std::max(0.0, committed.regions[region] - granted.regions[region]);
+    census_.stranded[region] += std::max(0.0, ceilings.regions[region] - granted.regions[region]);
   }
-  budgets.fleet -= std::max(0.0, ceilings.fleet - granted.fleet);
+  budgets.fleet -= std::max(0.0, committed.fleet - granted.fleet);
+}
+
+void Enumerator::SetExcess(const wire::Plan& stuck) {
+  for (const allowances::Place& place : allowances::Places(policy_)) {
+    const std::string& cell = place.home->name();
+    if (!reports_.Hears(*place.home, now_ - ReportBook::kFresh) ||
+        covered_.contains({cell, place.hosts->hardware()}))
+      continue;
+    census_.in_reach[place.region] += place.GrantedLanes(plan_);
+  }
+  LaneTotals& excess = census_.excess;
+  const LaneTotals ceilings = Ceilings(policy_, stuck);
+  const LaneTotals budgets = BudgetsWithLeavers(policy_, stuck);
+  for (int region = 0; region < policy_.regions_size(); ++region) {
+    if (frozen_[region]) excess.regions[region] = ceilings.regions[region] - budgets.regions[region];
+  }
+  if (std::ranges::count(frozen_, false) == 0) excess.fleet = ceilings.fleet - budgets.fleet;
+
+  // A backup cannot tell how a cell has grown since. It may have all that the others did not.
+  std::set<int> unknown;
+  for (const wire::Plan::Hold& hold : stuck.holds()) {
+    if (hold.until() == plan_.restored_version())
+      unknown.insert(snapshot_.FindRegion(hold.region()).value_or(-1));
+  }
+  if (unknown.empty()) return;
+  std::vector<double> gained = census_.in_reach;
+  for (int cell = 0; cell < policy_.cells_size(); ++cell) {
+    const std::string& name = policy_.cells(cell).name();
+    const auto held = covered_.lower_bound({name, ""});
+    if (held == covered_.end() || held->first != name)
+      gained[snapshot_.RegionOf(cell)] -= LanesBeforeRestore(now_, name, reports_);
+  }
+  for (const int region : unknown) {
+    if (region >= 0 && snapshot_.budget_shares().regions[region] < policy_.host_budget())
+      excess.regions[region] = std::max(excess.regions[region], gained[region]);
+  }
+  if (fleet_short_) excess.fleet = std::max(excess.fleet, std::accumulate(gained.begin(), gained.end(), 0.0));
 }
 
 }  // namespace

@@ -21,8 +21,11 @@ struct Census {
     std::optional<int> lot;
     // Its budget is divided, and its cell has hosts that serve.
     bool may_rest = false;
-    // In rising order. Excluding them idles nothing.
-    std::vector<uint32_t> drained;
+    // Each in rising order. Drained hosts whose shares nobody can borrow, so that excluding them idles
+    // nothing; hosts that are not heard just now; and those that have been of no use for long.
+    std::vector<uint32_t> idle;
+    std::vector<uint32_t> silent;
+    std::vector<uint32_t> gone;
   };
   // By cell and pool.
   std::vector<std::vector<Pool>> pools;
@@ -31,6 +34,10 @@ struct Census {
   std::vector<double> stranded;
   // Some hold is likely to be confirmed soon.
   bool awaiting = false;
+  // What the fleet may be spending beyond its budgets, where lower allowances are no remedy, and by region
+  // the lanes granted to the cells that could spend less instead.
+  LaneTotals excess;
+  std::vector<double> in_reach;
 
   // The pools with these allowances, which are by lot.
   std::vector<wire::Plan::Cell> Wanted(const std::vector<double>& allowances) const;

@@ -1,7 +1,9 @@
 #include "tariff/control/crews.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
+#include <tuple>
 
 #include "tariff/policy/places.h"
 
@@ -47,6 +49,39 @@ double NextSize(const Crew& crew, double best, double most, bool busy) {
   return std::max(crew.Grown(best), crew.AtMost(busy ? most : std::min(most, kTolerance * best)));
 }
 
+// A pool's hosts, in the order in which they get a place in its crew.
+struct LineUp {
+  std::vector<uint32_t> hosts;
+  // Those in the present crew; those of them that are to stay; and all that could work.
+  double members = 0;
+  double staying = 0;
+  double able = 0;
+};
+
+// The present crew comes first. The share of a member that is gone is only on loan, which ends with either
+// matcher, so if `replace` those come last of it, and one at a time gives way to a host that rests.
+LineUp LineUpOf(const Place& place, const Pool& present, const Pool& wanted, const Census::Pool& counted,
+                bool replace) {
+  enum Rank { kMember, kGoneMember, kReady, kReplaced, kAway };
+  std::vector<std::tuple<Rank, double, uint32_t>> ranked;
+  std::array<double, kAway + 1> counts{};
+  for (const uint32_t number : place.Included(wanted)) {
+    const bool gone = std::ranges::binary_search(counted.gone, number);
+    Rank rank = gone || std::ranges::binary_search(counted.silent, number) ? kAway : kReady;
+    if (!std::ranges::binary_search(present.excluded(), number)) rank = kMember;
+    if (rank == kMember && gone && replace) rank = counts[kReplaced] == 0 ? kReplaced : kGoneMember;
+    ++counts[rank];
+    ranked.emplace_back(rank, place.Turn(number), number);
+  }
+  std::ranges::sort(ranked);
+  LineUp line{.hosts = {},
+              .members = counts[kMember] + counts[kGoneMember] + counts[kReplaced],
+              .staying = counts[kMember],
+              .able = counts[kMember] + counts[kReady]};
+  for (const auto& [rank, turn, number] : ranked) line.hosts.push_back(number);
+  return line;
+}
+
 }  // namespace
 
 std::vector<wire::Plan::Cell> FormCrews(const wire::State& state, const Census& census,
@@ -62,22 +97,23 @@ std::vector<wire::Plan::Cell> FormCrews(const wire::State& state, const Census& 
     const Lot& lot = census.supply.lots[*counted.lot];
     const double load = census.supply.loads[place.region];
     const bool busy = load >= kBusyLoad;
-    // The present crew comes first.
-    std::vector<uint32_t> hosts = place.Included(pool);
-    std::ranges::sort(hosts, {}, [&](uint32_t number) { return place.Turn(number); });
-    const auto resting = std::ranges::stable_partition(
-        hosts, [&](uint32_t number) { return !std::ranges::binary_search(present.excluded(), number); });
-    const auto all = static_cast<double>(hosts.size());
-    const Crew crew{pool.allowance() * all, all - static_cast<double>(resting.size()), present.allowance()};
+    // A member's share is idle while it is replaced.
+    const bool affordable =
+        present.allowance() * place.lanes <= (1 - load / kFittingLoad) * capacities[place.region];
+    const LineUp line =
+        LineUpOf(place, present, pool, counted, lot.confirmable && affordable && lot.live_lanes > 0);
+    const auto all = static_cast<double>(line.hosts.size());
+    const Crew crew{pool.allowance() * all, line.members, present.allowance()};
+    const double largest = line.able > 0 ? std::min(all, std::max(line.able, crew.AtMost(most))) : all;
     const double best = std::min(most, BestAllowance(lot, load, capacities[place.region] / place.lanes));
     double size = crew.size;
-    if (crew.total > 0) size = best > 0 ? std::min(all, NextSize(crew, best, most, busy)) : all;
+    if (crew.total > 0) size = best > 0 ? std::min(largest, NextSize(crew, best, most, busy)) : largest;
     // Nothing may be taken that nobody could confirm.
     if (!lot.confirmable && crew.allowance > 0) size = std::clamp(size, crew.size, crew.Grown(0));
-    if (!census.supply.loads_settled) size = std::max(size, crew.size);
+    if (!census.supply.loads_settled) size = std::max(size, line.staying);
     if (size > 0) pool.set_allowance(std::min(crew.total / size, most));
     if (!lot.confirmable) pool.set_allowance(std::max(pool.allowance(), crew.allowance));
-    allowances::KeepFirst(static_cast<size_t>(size), hosts, pool);
+    allowances::KeepFirst(static_cast<size_t>(size), line.hosts, pool);
   }
   return wanted;
 }

@@ -6,6 +6,7 @@
 
 #include "tariff/control/allotment.h"
 #include "tariff/control/routes.h"
+#include "tariff/control/withholding.h"
 
 namespace tariff {
 namespace {
@@ -39,6 +40,7 @@ std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) 
     inputs.push_back(seller.pace[0]);
   }
   for (const Lot& lot : census.supply.lots) inputs.push_back(lot.charged_lanes * lot.most);
+  inputs.push_back(std::max(0.0, census.excess.fleet));
   // Crews wait for this.
   inputs.push_back(census.supply.loads_settled ? 1 : 0);
   return inputs;
@@ -172,6 +174,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   changed =
       SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
   changed = Allot(census, allowances, reluctance, next) || changed;
+  changed = Withhold(census, snapshot.policy(), *next.mutable_plan()) || changed;
   if (!changed && !due) return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;
   planned_at_ = now;

@@ -48,6 +48,8 @@ struct Lot {
   bool closable = false;
   // All of its cell's hosts are silent, or do not serve yet. They may return when no plan can reach them.
   bool dark = false;
+  // No matcher reports it. It may never have run, and what it is given cannot be taken back.
+  bool unheard = false;
 };
 
 // The share of a region's allowances that its baselines can do without for a moment.

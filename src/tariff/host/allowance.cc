@@ -27,6 +27,8 @@ void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> 
     const Duration lead = divided_ ? kLongestLead : std::min(kLongestLead, window_lead);
     lanes().Open(std::min(started_ + lead, std::max({now, seats_[0].paid_at, seats_[1].paid_at})));
   }
+  // A host's slice has only its own cell.
+  if (planned) lanes().Withhold(now, snapshot.plan().regions(snapshot.RegionOf(0)).withheld());
   const size_t seat = seats_[lessor_].link != nullptr ? lessor_ : 1 - lessor_;
   if (!Follow(now, seat, kLongAgo)) Set(now, lanes().allowance());
 }

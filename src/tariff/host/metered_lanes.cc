@@ -15,6 +15,8 @@ constexpr double kOverrun = 1.5;
 // asks for at most this share of a window, or a tiny allowance would never have the room.
 constexpr double kSpareShare = 0.04;
 constexpr Duration kLeastRun = FromMillis(2);
+// Debts must still be paid off when all optional work is withheld.
+constexpr double kLeastReleased = 0.02;
 // A call waits for room for items that take this many times its fixed part.
 constexpr int kItemsForFixed = 16;
 // A lane takes a rest up to this long by itself, with its next call in hand.
@@ -66,11 +68,22 @@ void MeteredLanes::SetFixed(Time now, Duration fixed) {
 
 void MeteredLanes::Repace(Time now) {
   if (!interruptible()) headroom_.Plan(allowance_, count(), std::min(Width(now) + 1, count()), fixed_);
-  for (State& state : states_) state.pacer.SetAllowance(now, paced());
+  for (State& state : states_) {
+    state.pacer.SetAllowance(now, paced());
+    state.whole_pacer.SetAllowance(now, allowance_ * headroom_.paced());
+  }
+}
+
+void MeteredLanes::Withhold(Time now, double share) {
+  const double released = share > 0 ? std::max(1 - share, kLeastReleased) : 1;
+  if (std::exchange(released_, released) != released) Repace(now);
 }
 
 void MeteredLanes::SetDeadline(Duration deadline) {
-  for (State& state : states_) state.pacer.SetDeadline(deadline);
+  for (State& state : states_) {
+    state.pacer.SetDeadline(deadline);
+    state.whole_pacer.SetDeadline(deadline);
+  }
 }
 
 Time MeteredLanes::OverdueAt(const Running& running) const {
@@ -194,6 +207,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   if (took > Duration::zero()) {
     state.window.Record(result.front().started, took);
     state.pacer.Record(result.front().started, took);
+    state.whole_pacer.Record(result.front().started, took);
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
@@ -323,7 +337,7 @@ Time MeteredLanes::RestedAt(Time now) const {
 
 float MeteredLanes::Overdrawn(Time now) const {
   float sum = 0;
-  for (const State& state : states_) sum += state.pacer.Overdrawn(state.Metered(now));
+  for (const State& state : states_) sum += state.whole_pacer.Overdrawn(state.Metered(now));
   return sum / static_cast<float>(count());
 }
 

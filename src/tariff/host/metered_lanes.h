@@ -68,12 +68,14 @@ class MeteredLanes {
   bool Lapsed(Time now) const { return now >= lapse_; }
   Time lapse() const { return lapse_; }
   void SetDeadline(Duration deadline);
+  // Optional work is to leave this share of the allowance unspent. Baselines may still have it all.
+  void Withhold(Time now, double share);
   // What a call costs beyond its items.
   void SetFixed(Time now, Duration fixed);
   double allowance() const { return allowance_; }
   const Headroom& headroom() const { return headroom_; }
   // The part of the allowance that optional work may use.
-  double paced() const { return allowance_ * headroom_.paced(); }
+  double paced() const { return allowance_ * headroom_.paced() * released_; }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   // From then on, no lane accrues more than the allowance.
@@ -128,6 +130,8 @@ class MeteredLanes {
   struct State {
     WindowMeter window;
     Pacer pacer;
+    // The same with nothing withheld, which tells whether baselines overdraw the allowance.
+    Pacer whole_pacer;
     std::optional<Running> running;
 
     // Its meters know nothing of a running call, so they are asked about the time before it.
@@ -148,6 +152,7 @@ class MeteredLanes {
   Lanes& lanes_;
   std::vector<State> states_;
   double allowance_ = 0;
+  double released_ = 1;
   Duration fixed_{};
   Headroom headroom_;
   Time changed_at_;

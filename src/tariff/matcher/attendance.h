@@ -20,6 +20,7 @@ class Attendance {
   // back only once it serves, since allowance that it cannot use yet would lie idle.
   void OnHeard(Time now, bool serving, Version version, Duration settles_in) {
     if (serving || !Silent(now)) Excuse(now);
+    has_served_ = has_served_ || serving;
     acknowledged_ = Acknowledged(now);
     const Time settles_at = now + WithDrift(std::clamp(settles_in, Duration::zero(), 2 * kWindow));
     if (version == coming_) coming_at_ = std::min(coming_at_, settles_at);
@@ -32,9 +33,15 @@ class Attendance {
   void OnLeft(Time now) { silent_at_ = std::min(silent_at_, now); }
 
   bool Silent(Time now) const { return now >= silent_at_; }
+  // So long that it is not likely to be back soon.
+  bool Gone(Time now) const { return now >= silent_at_ + (has_served_ ? kGone : kNeverCame); }
   Version Acknowledged(Time now) const { return now >= coming_at_ ? coming_ : acknowledged_; }
 
  private:
+  static constexpr Duration kGone = std::chrono::seconds(10);
+  static constexpr Duration kNeverCame = std::chrono::seconds(2);
+
+  bool has_served_ = false;
   Time heard_at_;
   Time silent_at_;
   Version acknowledged_{};

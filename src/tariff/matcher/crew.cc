@@ -12,7 +12,6 @@ namespace {
 constexpr double kRounding = 1e-9;
 
 struct Pool {
-  double most = 0;
   // What is to be shared among `fit` and `slow`, and by how many hosts if they can take it.
   double lanes = 0;
   int size = 0;
@@ -20,8 +19,9 @@ struct Pool {
   std::vector<size_t> fit;
   std::vector<size_t> slow;
   int steady = 0;
-
-  double Room(size_t hosts) const { return most * static_cast<double>(hosts); }
+  // The most that each of the two kinds could spend.
+  double fit_room = 0;
+  double slow_room = 0;
 };
 
 bool Waits(const Candidate& host) { return host.returned && host.share == 0; }
@@ -37,20 +37,31 @@ void Rank(std::span<const Candidate> hosts, std::vector<size_t>& indices) {
 }
 
 // Shares the pool's lanes evenly among `least` of these hosts, or as many more as they need.
-void Fill(Pool& pool, std::span<const size_t> indices, int least, std::vector<double>& shares) {
-  if (indices.empty() || pool.lanes < kRounding) return;
-  const double needed = std::max<double>(least, std::ceil(pool.lanes / pool.most - kRounding));
-  const double size = std::clamp(needed, 1.0, static_cast<double>(indices.size()));
-  const double each = std::min(pool.most, pool.lanes / size);
-  for (const size_t index : indices.first(static_cast<size_t>(size))) shares[index] = each;
-  pool.lanes -= each * size;
+void Fill(std::span<const Candidate> hosts, Pool& pool, std::span<const size_t> indices, int least,
+          std::vector<double>& shares) {
+  std::vector<size_t> crew;
+  double room = 0;
+  for (const size_t index : indices) {
+    if (pool.lanes < kRounding || (std::ssize(crew) >= least && room >= pool.lanes - kRounding)) break;
+    crew.push_back(index);
+    room += hosts[index].most;
+  }
+  std::ranges::stable_sort(crew, {}, [&](size_t index) { return hosts[index].most; });
+  double each = 0;
+  bool capped = true;
+  for (size_t left = crew.size(); const size_t index : crew) {
+    if (capped) each = pool.lanes / static_cast<double>(left);
+    --left;
+    capped = hosts[index].most < each;
+    pool.lanes -= shares[index] = std::min(hosts[index].most, each);
+  }
 }
 
 // Returns what no pool can spend.
 double PassOnExcess(std::span<Pool> pools, std::span<const double> prices) {
   double excess = 0;
   for (Pool& pool : pools) {
-    const double kept = std::clamp(pool.lanes, 0.0, pool.Room(pool.fit.size() + pool.slow.size()));
+    const double kept = std::clamp(pool.lanes, 0.0, pool.fit_room + pool.slow_room);
     excess += pool.lanes - kept;
     pool.lanes = kept;
   }
@@ -59,7 +70,7 @@ double PassOnExcess(std::span<Pool> pools, std::span<const double> prices) {
   std::ranges::stable_sort(order, std::greater(), [&](size_t pool) { return prices[pool]; });
   for (const size_t index : order) {
     Pool& pool = pools[index];
-    const double taken = std::min(excess, pool.Room(pool.fit.size()) - pool.lanes);
+    const double taken = std::min(excess, pool.fit_room - pool.lanes);
     if (taken < kRounding) continue;
     pool.lanes += taken;
     excess -= taken;
@@ -76,25 +87,26 @@ std::vector<double> FormCrew(std::span<const Candidate> hosts, std::span<const d
     const Candidate& host = hosts[index];
     Pool& pool = pools[host.pool];
     if (host.fitness == Fitness::kOut && host.leased) shares[index] = host.share;
-    pool.most = host.most;
     pool.lanes += host.planned - shares[index];
     pool.size += (host.planned > 0 ? 1 : 0) - (shares[index] > 0 ? 1 : 0);
     if (host.fitness == Fitness::kSlow) pool.slow.push_back(index);
     if (host.fitness == Fitness::kFit) pool.fit.push_back(index);
+    pool.fit_room += host.fitness == Fitness::kFit ? host.most : 0;
+    pool.slow_room += host.fitness == Fitness::kSlow ? host.most : 0;
     pool.steady += host.fitness == Fitness::kFit && !Waits(host) ? 1 : 0;
   }
   double unspent = PassOnExcess(pools, prices);
   for (Pool& pool : pools) {
     Rank(hosts, pool.fit);
     Rank(hosts, pool.slow);
-    Fill(pool, pool.fit, std::min(pool.size, pool.steady), shares);
-    Fill(pool, pool.slow, pool.fit.empty() ? pool.size : 0, shares);
+    Fill(hosts, pool, pool.fit, std::min(pool.size, pool.steady), shares);
+    Fill(hosts, pool, pool.slow, pool.fit.empty() ? pool.size : 0, shares);
   }
   std::vector<double> planned;
   planned.reserve(hosts.size());
   for (size_t index = 0; index < hosts.size(); ++index) {
     const Candidate& host = hosts[index];
-    if (host.fitness == Fitness::kOut && unspent > kRounding) {
+    if ((host.fitness == Fitness::kOut || host.most < host.planned) && unspent > kRounding) {
       const double left = std::clamp(host.planned - shares[index], 0.0, unspent);
       shares[index] += left;
       unspent -= left;

@@ -15,7 +15,7 @@ enum class Fitness {
 
 struct Candidate {
   int pool = 0;
-  // What the plan gives it, what it has, and the most that the host budget lets it have.
+  // What the plan gives it, what it has, and the most that it could spend.
   double planned = 0;
   double share = 0;
   double most = 0;

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "tariff/economy/meter.h"
 #include "tariff/economy/random.h"
+#include "tariff/policy/loans.h"
 
 namespace tariff {
 namespace {
@@ -68,7 +70,14 @@ void Lending::Regroup(const Snapshot& snapshot, std::optional<int> cell) {
   if (std::exchange(layout_, layout) != layout) regrouped_ = snapshot.version();
 }
 
+void Lending::NoteHolds(const Snapshot& snapshot, std::optional<int> cell) {
+  if (version_ != Version{} && version_ < Version{snapshot.plan().restored_version()})
+    before_restore_ = std::accumulate(planned_.begin(), planned_.end(), 0.0);
+  contested_ = cell && !MayLend(snapshot.policy(), snapshot.plan(), *cell);
+}
+
 void Lending::Adopt(Time now, const Snapshot& snapshot, std::optional<int> cell) {
+  NoteHolds(snapshot, cell);
   version_ = snapshot.version();
   longest_lease_ = std::max(longest_lease_, LongestLease(snapshot.longest_deadline()));
   bound_until_ = std::max(bound_until_, PredecessorEnds());
@@ -82,7 +91,7 @@ void Lending::Adopt(Time now, const Snapshot& snapshot, std::optional<int> cell)
     const double lanes = snapshot.policy().classes(hardware).lanes();
     if (std::ssize(prices_) == host.pool)
       prices_.push_back(snapshot.plan().regions(snapshot.RegionOf(cell.value_or(0))).class_prices(hardware));
-    host.most = lanes * snapshot.policy().host_budget();
+    host.reach = host.most = lanes * snapshot.policy().host_budget();
     planned_.push_back(lanes * snapshot.Allowance({cell.value_or(0), host.pool}, host.number));
     divided_ = divided_ || planned_.back() < host.most;
   }
@@ -205,7 +214,9 @@ std::vector<double> Lending::Wanted(Time now) {
     Fitness fitness = host.fitness;
     if (standby_feeds_) fitness = feeds ? std::max(fitness, host.partner_fitness) : host.partner_fitness;
     if (fitness == Fitness::kOut && host.leases.paid_at() != kLongAgo) host.out_at = now;
-    candidates.push_back({host.pool, planned_[candidates.size()], host.leases.share(), host.most, fitness,
+    const double planned = planned_[candidates.size()];
+    const double most = contested_ ? std::min(host.reach, planned) : host.reach;
+    candidates.push_back({host.pool, planned, host.leases.share(), most, most > 0 ? fitness : Fitness::kOut,
                           now < host.out_at + kProbation, now < host.leases.paid_at()});
   }
   return FormCrew(candidates, prices_);

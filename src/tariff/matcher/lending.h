@@ -28,6 +28,8 @@ class Lending {
   // `cell` is absent if the cell has left the policy.
   void Adopt(Time now, const Snapshot& snapshot, std::optional<int> cell);
   void SetFitness(Time now, Place place, Fitness fitness);
+  // The most lanes that the host could keep busy.
+  void SetReach(Place place, double lanes) { At(place).reach = lanes; }
   // The matcher has every version that its predecessors had. Nothing is lent until both do.
   void OnRead() { has_read_ = true; }
   // Any successor that feeds hosts will find this version.
@@ -64,12 +66,15 @@ class Lending {
   Version agreed() const { return agreed_; }
   // Nor will a successor.
   Version settled() const { return settled_; }
+  // The plan's total before the store was last restored, if the matcher ran then.
+  std::optional<double> before_restore() const { return before_restore_; }
 
  private:
   struct Host {
     uint32_t number = 0;
     int pool = 0;
     double most = 0;
+    double reach = 0;
     HostLeases leases;
     // The most that the standby may have let it count on, or may yet.
     double standby_held = 0;
@@ -85,6 +90,7 @@ class Lending {
   const Host& At(Place place) const { return hosts_[firsts_[place.first] + place.second]; }
   Place PlaceOf(size_t index) const { return {hosts_[index].pool, index - firsts_[hosts_[index].pool]}; }
   Time PredecessorEnds() const { return started_at_ + WithDrift(longest_lease_); }
+  void NoteHolds(const Snapshot& snapshot, std::optional<int> cell);
   void Regroup(const Snapshot& snapshot, std::optional<int> cell);
   std::vector<double> Shares() const;
   void SetShares(Time now, const std::vector<double>& shares);
@@ -104,6 +110,9 @@ class Lending {
   Time started_at_;
   Version version_{};
   bool divided_ = false;
+  // No host may get more than its planned share. See MayLend.
+  bool contested_ = false;
+  std::optional<double> before_restore_;
   // Of a lease, and of a promise.
   Duration longest_lease_{};
   std::vector<Host> hosts_;

@@ -62,7 +62,8 @@ class Matcher final : public RouterRole {
   void Collect(MetricSink& sink) const override;
 
  private:
-  bool IsPartner(const Peer& peer) const {
+  bool IsPartner(const Peer& peer) const { return IsOfTheCell(peer) && peer.hello.seat() != self().seat(); }
+  bool IsOfTheCell(const Peer& peer) const {
     return peer.Is(wire::Hello::MATCHER) && peer.hello.cell() == config_.cell;
   }
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
@@ -101,6 +102,7 @@ class Matcher final : public RouterRole {
   void SendNews(Time now);
   wire::Message CountHeads(Time now);
   void Meet(Time now, Peer* partner);
+  void Dial(Time now);
   void Lend(Time now);
   void TellHosts(Time now);
 
@@ -113,7 +115,9 @@ class Matcher final : public RouterRole {
   std::optional<int> cell_;
   SnapshotPtr slice_;
   // Its cell may leave the policy, which the two must then confirm together.
-  std::string owner_address_;
+  std::vector<std::string> seat_addresses_;
+  // Where a standby has dialled and met itself.
+  std::string own_address_;
   // The latest link to the other seat, or null.
   Peer* partner_ = nullptr;
   // The cell's own, and the last report that had news of them or of the hosts.
@@ -162,11 +166,21 @@ void Matcher::OnVersion(Time now) {
   OfferVersion();
   Lend(now);
   for (const LinkId link : gone) Drop(now, link);
-  std::vector<std::string> addresses = config_.coordinators;
-  if (cell_ && config_.seat != 0) owner_address_ = state.policy().cells(*cell_).matchers(0);
-  if (!owner_address_.empty()) addresses.push_back(owner_address_);
-  KeepLinks(now, addresses);
+  if (cell_ && config_.seat != 0) {
+    const auto& listed = state.policy().cells(*cell_).matchers();
+    seat_addresses_.assign(listed.begin(), listed.end());
+  }
+  Dial(now);
   if (trusted_) Trust(now);
+}
+
+// A seat goes with a process, so the policy may list the two in either order.
+void Matcher::Dial(Time now) {
+  std::vector<std::string> addresses = config_.coordinators;
+  const auto owner = std::ranges::find_if(
+      seat_addresses_, [&](const std::string& address) { return address != own_address_; });
+  if (owner != seat_addresses_.end()) addresses.push_back(*owner);
+  KeepLinks(now, addresses);
 }
 
 void Matcher::Meet(Time now, Peer* partner) {
@@ -276,7 +290,10 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool from_host = peer.Is(wire::Hello::HOST);
   if (from_host && peer.hello.unnumbered()) return OnClaim(now, peer, std::move(message));
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
-  if (message.has_reply() && from_host) return orders_.OnReply(now, peer, std::move(message));
+  if (message.has_reply() && from_host) {
+    roster_.OnReply(now, peer, message.reply());
+    return orders_.OnReply(now, peer, std::move(message));
+  }
   if (message.has_cancel()) return orders_.OnCancel(peer, message.cancel().id());
   if (message.has_lease()) {
     const Duration length =
@@ -336,6 +353,13 @@ void Matcher::OnTick(Time now) {
   if (now >= relinked_at_ && std::ranges::none_of(peers(), is_ahead)) Trust(now);
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
+    const auto is_self = [&](const Peer* peer) {
+      return !peer->address.empty() && IsOfTheCell(*peer) && !IsPartner(*peer);
+    };
+    if (const auto self = std::ranges::find_if(peers(), is_self); self != peers().end()) {
+      own_address_ = (*self)->address;
+      Dial(now);
+    }
     if (snapshot()) {
       roster_.Survey();
       trader_.Survey(roster_.views());
@@ -385,6 +409,8 @@ void Matcher::SendReport(Time now) {
   wire::Message message = CountHeads(now);
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_period_us(period.count());
+  if (const std::optional<double> lanes = roster_.lending().before_restore())
+    report.set_lanes_before_restore(*lanes);
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
   if (cell_) vacancies_.Describe(now, snapshot()->policy().cells(*cell_).region(), report);

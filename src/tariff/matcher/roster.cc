@@ -63,7 +63,6 @@ void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
   view.floor = snapshot_->Floor(stated_cell.region(), stated.hardware());
   if (old != nullptr) pool = {pool.hardware, {}, old->spent_us, old->periods};
   const bool any_drained = !snapshot_->policy().drained().empty();
-  const auto lanes = static_cast<float>(snapshot_->policy().classes(pool.hardware).lanes());
 
   for (uint32_t offset = 0; offset < stated.count(); ++offset) {
     Member& member = pool.hosts.emplace_back();
@@ -79,7 +78,6 @@ void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
       member.attendance.Excuse(now);
     }
     host.usable = false;
-    host.lanes = lanes;
     member.drained =
         snapshot_->IsCellDrained(cell) ||
         (any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));
@@ -95,10 +93,17 @@ void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
 
 void Roster::TakeShare(Place place) {
   Member& member = At(place);
-  const double share = lending_.Share(place);
-  views_[place.first].hosts[place.second].rate = static_cast<float>(share);
+  HostView& host = views_[place.first].hosts[place.second];
+  // A host may have fewer lanes than its class is said to.
+  uint32_t lanes = snapshot_->policy().classes(pools_[place.first].hardware).lanes();
+  if (member.peer != nullptr && member.peer->hello.lanes() > 0)
+    lanes = std::min(lanes, member.peer->hello.lanes());
+  const double most = lanes * snapshot_->policy().host_budget();
+  lending_.SetReach(place, most);
+  host.lanes = static_cast<float>(lanes);
+  host.rate = static_cast<float>(std::min(lending_.Share(place), most));
   expected_ -= member.permitted ? 1 : 0;
-  member.permitted = views_[place.first].hosts[place.second].rate > 0 && !member.drained;
+  member.permitted = host.rate > 0 && !member.drained;
   expected_ += member.permitted ? 1 : 0;
 }
 
@@ -131,10 +136,12 @@ bool Roster::Join(Time now, Peer& peer) {
   if (member.peer != nullptr) return false;
   member.peer = &peer;
   member.spent_us.reset();
+  member.ranker = {};
   member.up_to_date_at = now;
   places_[peer.link] = {seat->pool, offset};
   HostView& host = views_[seat->pool].hosts[offset];
   host.free_at = host.baselines_done_at = now;
+  TakeShare({seat->pool, offset});
   host.depths = member.depths =
       snapshot_->catalog().Servable({peer.hello.scorers().begin(), peer.hello.scorers().end()});
   return true;
@@ -154,13 +161,31 @@ void Roster::Refresh(Time now, const Peer& peer) {
   if (const auto place = places_.find(peer.link); place != places_.end()) Refresh(now, place->second);
 }
 
+void Roster::OnReply(Time now, const Peer& peer, const wire::Reply& reply) {
+  const auto place = places_.find(peer.link);
+  if (place == places_.end()) return;
+  if (reply.has_answer()) At(place->second).ranker.OnAnswer();
+  if (reply.refusal().reason() == v1::Refusal::RANKER_FAILED) At(place->second).ranker.OnFailure(now);
+}
+
+bool Roster::Benched(Time now, const Member& member) const {
+  if (!member.ranker.Benched(now) || !lending_.divided() || !lending_.paired(now)) return false;
+  return std::ranges::any_of(pools_, [&](const Pool& pool) {
+    return std::ranges::any_of(pool.hosts, [&](const Member& other) {
+      return other.peer != nullptr && other.peer->beat.serving() && !other.drained &&
+             !other.ranker.Failing(now);
+    });
+  });
+}
+
 void Roster::Refresh(Time now, Place place) {
   Member& member = At(place);
   HostView& host = views_[place.first].hosts[place.second];
   if (member.peer != nullptr && member.peer->silent()) member.attendance.OnUnanswered();
-  const bool usable = member.peer != nullptr && member.permitted && member.peer->beat.serving() &&
+  const bool benched = Benched(now, member);
+  const bool usable = member.peer != nullptr && member.permitted && !benched && member.peer->beat.serving() &&
                       !member.peer->Ejected(now) && Has(host.depths, kBaseline);
-  const bool fit = member.peer != nullptr && !member.drained && member.peer->beat.serving() &&
+  const bool fit = member.peer != nullptr && !member.drained && !benched && member.peer->beat.serving() &&
                    !member.peer->silent() && !member.attendance.Silent(now) && Has(host.depths, kBaseline);
   const Fitness speed = member.slowness.slow() ? Fitness::kSlow : Fitness::kFit;
   lending_.SetFitness(now, place, fit ? speed : Fitness::kOut);
@@ -372,10 +397,11 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     Member& member = pool.hosts[offset];
     member.slowness.Observe(period, view.hosts[offset], speeds);
     Refresh(now, {index, offset});
+    if (member.attendance.Gone(now) || member.ranker.Lasting(now)) report.add_unable(member.number);
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, member.version);
-    allowance += view.hosts[offset].rate;
+    if (!member.drained) allowance += view.hosts[offset].rate;
     if (view.hosts[offset].rate == 0) continue;
     backlog_ms += view.hosts[offset].BacklogMs(now);
     ++working;

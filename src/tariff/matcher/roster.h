@@ -11,6 +11,7 @@
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/lending.h"
 #include "tariff/matcher/market.h"
+#include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -29,6 +30,7 @@ class Roster {
   bool Join(Time now, Peer& peer);
   void Leave(Time now, const Peer& peer);
   void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
+  void OnReply(Time now, const Peer& peer, const wire::Reply& reply);
   // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
 
@@ -88,6 +90,7 @@ class Roster {
     Time up_to_date_at;
     Attendance attendance;
     Slowness slowness;
+    RankerRecord ranker;
     std::optional<uint64_t> spent_us;
     Price cell_price;
     absl::InlinedVector<float, 4> pace;
@@ -107,6 +110,8 @@ class Roster {
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   void AdoptPool(Time now, int index, Pool* old, PoolView* old_view);
   void TakeShare(Place place);
+  // Whether its share is better spent by another host, since its ranker fails.
+  bool Benched(Time now, const Member& member) const;
   void Refresh(Time now, Place place);
   void Survey(Pool& pool, PoolView& view) const;
   void Describe(Time now, Duration period, int index, wire::CellReport::Pool& report);

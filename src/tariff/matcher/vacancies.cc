@@ -1,5 +1,6 @@
 #include "tariff/matcher/vacancies.h"
 
+#include <algorithm>
 #include <tuple>
 
 #include "tariff/matcher/leases.h"
@@ -10,6 +11,16 @@ namespace {
 
 // Hosts that start together are each suggested another number.
 constexpr Duration kSuggestionLasts = std::chrono::seconds(2);
+
+// The cell that had the number before may not know that it has lost it.
+bool IsHeldElsewhere(const Snapshot& snapshot, const wire::Policy::Cell& home, const std::string& hardware,
+                     uint32_t number) {
+  return std::ranges::any_of(snapshot.plan().holds(), [&](const wire::Plan::Hold& hold) {
+    return hold.left() && number - hold.hosts().first() < hold.hosts().count() &&
+           hold.hosts().hardware() == hardware && hold.region() == home.region() &&
+           hold.cell() != home.name();
+  });
+}
 
 }  // namespace
 
@@ -50,7 +61,9 @@ std::optional<uint32_t> Vacancies::Answer(Time now, const Snapshot& snapshot, in
     if (claim.has_number() && claim.number() != number) continue;
     const std::string name = HostName(home.region(), host.hardware(), number);
     const Number& known = numbers_[name];
-    if (now < known.vacant_at || snapshot.IsDrained(name)) continue;
+    if (now < known.vacant_at || snapshot.IsDrained(name) ||
+        IsHeldElsewhere(snapshot, home, host.hardware(), number))
+      continue;
     const std::tuple rank(std::max(known.suggested_at, now - kSuggestionLasts),
                           snapshot.Allowance(seat, number) == 0, number);
     best = std::min(best.value_or(rank), rank);

@@ -9,8 +9,10 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "tariff/policy/host_ranges.h"
+#include "tariff/policy/loans.h"
 #include "tariff/policy/places.h"
 #include "tariff/policy/snapshot.h"
 
@@ -85,6 +87,98 @@ class Claims {
   std::vector<double> most_;
 };
 
+// Says whose claims on one host overlap, and whose add up.
+class Spenders {
+ public:
+  Spenders(const wire::Policy& policy, const wire::Plan& plan)
+      : policy_(policy), shares_(BudgetShares(policy)) {
+    for (const Hold& hold : plan.holds()) {
+      if (!IsWhole(hold.granted())) lenders_.insert(hold.cell());
+    }
+  }
+
+  // A cell's name, or none where every host has all that it can spend, so that nothing is lent.
+  std::string_view Of(const Place& place) const {
+    return IsDivided(policy_, shares_, place.region) ? place.home->name() : std::string_view();
+  }
+  std::string_view Of(const Hold& hold) const {
+    const int region = IndexOf(policy_.regions(), hold.region());
+    const bool lent = region == policy_.regions_size() || IsDivided(policy_, shares_, region) ||
+                      (hold.left() && HasLent(hold.cell()));
+    return lent ? hold.cell() : std::string_view();
+  }
+  bool HasLent(const std::string& cell) const { return lenders_.contains(cell); }
+  bool IsWhole(const Pool& granted) const {
+    return granted.allowance() == policy_.host_budget() && granted.excluded().empty();
+  }
+
+ private:
+  const wire::Policy& policy_;
+  LaneTotals shares_;
+  // The cells that may be lending under an older version.
+  std::set<std::string> lenders_;
+};
+
+// By region, class and spender.
+using ClaimBook = std::map<std::tuple<std::string_view, std::string_view, std::string_view>, Claims>;
+
+LaneTotals Total(const wire::Policy& policy, ClaimBook& book) {
+  LaneTotals totals{std::vector<double>(policy.regions_size())};
+  for (auto& [where, claims] : book) {
+    const double lanes = claims.Total();
+    const int region = IndexOf(policy.regions(), std::string(std::get<0>(where)));
+    if (region < policy.regions_size()) totals.regions[region] += lanes;
+    totals.fleet += lanes;
+  }
+  return totals;
+}
+
+LaneTotals CeilingsOf(const wire::Policy& policy, const wire::Plan& plan, bool with_leavers) {
+  const Spenders spenders(policy, plan);
+  ClaimBook book;
+  for (const Place& place : Places(policy)) {
+    book[{place.home->region(), place.hosts->hardware(), spenders.Of(place)}].Add(*place.hosts, place.lanes,
+                                                                                  place.In(plan));
+  }
+  for (const Hold& hold : plan.holds()) {
+    if (hold.left() && !with_leavers) continue;
+    book[{hold.region(), hold.hosts().hardware(), spenders.Of(hold)}].Add(hold.hosts(), hold.lanes(),
+                                                                          hold.granted());
+  }
+  return Total(policy, book);
+}
+
+LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes) {
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    const wire::Policy::Region& region = policy.regions(index);
+    lanes.regions[index] *= region.budget();
+    if (region.has_budget_lanes())
+      lanes.regions[index] = std::min(lanes.regions[index], region.budget_lanes());
+  }
+  lanes.fleet *= policy.fleet_budget();
+  if (policy.has_fleet_budget_lanes()) lanes.fleet = std::min(lanes.fleet, policy.fleet_budget_lanes());
+  return lanes;
+}
+
+// The lanes by which removals that have not arrived have cut each budget. Holds end in any order, so only
+// what every one of them allows counts.
+LaneTotals CutByRemovals(const wire::Policy& policy, const wire::Plan& plan) {
+  LaneTotals cut{std::vector<double>(policy.regions_size())};
+  if (std::ranges::none_of(plan.holds(), &Hold::left)) return cut;
+  LaneTotals before = BudgetsWithLeavers(policy, plan);
+  for (const Hold& hold : plan.holds()) {
+    if (!hold.left()) continue;
+    before.fleet = std::min(before.fleet, hold.former_fleet_budget());
+    if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size())
+      before.regions[region] = std::min(before.regions[region], hold.former_region_budget());
+  }
+  const LaneTotals budgets = Budgets(policy);
+  for (int region = 0; region < policy.regions_size(); ++region)
+    cut.regions[region] = std::max(0.0, before.regions[region] - budgets.regions[region]);
+  cut.fleet = std::max(0.0, before.fleet - budgets.fleet);
+  return cut;
+}
+
 // A plan of the policy's shape, with no allowances and no prices.
 wire::Plan EmptyPlan(const wire::Policy& policy) {
   wire::Plan plan;
@@ -131,11 +225,11 @@ HostRanges<Place> RangesOf(const std::vector<Place>& places) {
   return ranges;
 }
 
-// The most that a pool can be granted without raising any host above what `before` gave it.
-Pool Inherit(const Place& place, const HostRanges<Place>& old_places, const wire::Plan& before) {
+// The most that a pool can be granted without raising any host above what `before` gave it in `old_places`.
+Pool Inherit(const Place& place, std::span<const Place* const> old_places, const wire::Plan& before) {
   std::optional<double> least;
   std::vector<bool> had(place.hosts->count());
-  for (const Place* found : old_places.Overlapping(place.home->region(), *place.hosts)) {
+  for (const Place* found : old_places) {
     const Place& old = *found;
     const uint64_t first = std::max(old.hosts->first(), place.hosts->first());
     const uint64_t end = std::min(End(*old.hosts), End(*place.hosts));
@@ -170,30 +264,71 @@ bool Drops(const Place& place, const Pool& before, const Pool& after) {
   });
 }
 
+// The pool of `ranges` that has any of these hosts in the same cell, or null.
+const Place* HeirOf(const HostRanges<Place>& ranges, const std::string& region, const std::string& cell,
+                    const wire::Policy::Pool& hosts) {
+  for (const Place* place : ranges.Overlapping(region, hosts)) {
+    if (place->home->name() == cell) return place;
+  }
+  return nullptr;
+}
+
+bool HasAll(const Place* heir, const wire::Policy::Pool& hosts) {
+  return heir != nullptr && heir->hosts->first() <= hosts.first() && End(*heir->hosts) >= End(hosts);
+}
+
+// Adds the hold's part for the numbers from `first` to `end`, unless none of them has an allowance.
+void AddPart(const Hold& hold, uint64_t first, uint64_t end, wire::Plan& plan) {
+  first = std::max<uint64_t>(first, hold.hosts().first());
+  end = std::min(end, End(hold.hosts()));
+  if (first >= end) return;
+  Hold part = hold;
+  part.mutable_hosts()->set_first(first);
+  part.mutable_hosts()->set_count(end - first);
+  part.mutable_granted()->clear_excluded();
+  for (const uint32_t number : hold.granted().excluded()) {
+    if (number >= first && number < end) part.mutable_granted()->add_excluded(number);
+  }
+  if (std::cmp_less(part.granted().excluded_size(), end - first)) *plan.add_holds() = std::move(part);
+}
+
+// Hosts that stay in a pool can confirm for themselves, so those that leave it get holds of their own.
+void SetLeaversApart(const wire::Policy& before, const HostRanges<Place>& ranges, wire::Plan& plan) {
+  const LaneTotals budgets = Budgets(before);
+  google::protobuf::RepeatedPtrField<Hold> holds;
+  holds.Swap(plan.mutable_holds());
+  for (Hold& hold : holds) {
+    const Place* heir = HeirOf(ranges, hold.region(), hold.cell(), hold.hosts());
+    if (hold.left() || HasAll(heir, hold.hosts())) {
+      *plan.add_holds() = std::move(hold);
+      continue;
+    }
+    const uint64_t first = heir != nullptr ? heir->hosts->first() : 0;
+    const uint64_t end = heir != nullptr ? End(*heir->hosts) : 0;
+    AddPart(hold, first, end, plan);
+    hold.set_left(true);
+    hold.set_former_fleet_budget(budgets.fleet);
+    if (const int region = IndexOf(before.regions(), hold.region()); region < before.regions_size())
+      hold.set_former_region_budget(budgets.regions[region]);
+    AddPart(hold, 0, first, plan);
+    AddPart(hold, end, UINT64_MAX, plan);
+  }
+}
+
 // Adds holds for the old pools that lost hosts or allowance.
 void HoldWhatEnded(const wire::State& before, wire::State& after) {
   const std::vector<Place> places = Places(after.policy());
   const HostRanges<Place> ranges = RangesOf(places);
-  // By cell and class.
-  std::set<std::pair<std::string, std::string>> left;
   for (const Place& old : Places(before.policy())) {
-    const std::vector<const Place*> near = ranges.Overlapping(old.home->region(), *old.hosts);
-    const auto found = std::ranges::find_if(near, [&](const Place* place) {
-      return place->hosts->first() <= old.hosts->first() && End(*place->hosts) >= End(*old.hosts) &&
-             place->home->name() == old.home->name();
-    });
-    const Place* heir = found == near.end() ? nullptr : *found;
+    const Place* heir = HeirOf(ranges, old.home->region(), old.home->name(), *old.hosts);
     const Pool& granted = old.In(before.plan());
-    if (heir == nullptr || heir->lanes != old.lanes ||
+    if (!HasAll(heir, *old.hosts) || heir->lanes != old.lanes ||
         heir->In(after.plan()).allowance() < granted.allowance() ||
         Drops(old, granted, heir->In(after.plan()))) {
       AddHold(old, granted, after);
     }
-    if (heir == nullptr) left.emplace(old.home->name(), old.hosts->hardware());
   }
-  for (Hold& hold : *after.mutable_plan()->mutable_holds()) {
-    if (left.contains({hold.cell(), hold.hosts().hardware()})) hold.set_left(true);
-  }
+  SetLeaversApart(before.policy(), ranges, *after.mutable_plan());
   allowances::MergeHolds(*after.mutable_plan());
 }
 
@@ -211,14 +346,20 @@ double Held(const std::vector<const Hold*>& holds, uint32_t number) {
 
 void ReadmitHosts(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   const LaneTotals budgets = Budgets(state.policy());
-  LaneTotals ceilings = Ceilings(state.policy(), state.plan());
+  LaneTotals ceilings = Committed(state.policy(), state.plan());
+  const LaneTotals cut = CutByRemovals(state.policy(), state.plan());
+  const Spenders spenders(state.policy(), state.plan());
   HostRanges<Hold> ranges;
   for (const Hold& hold : state.plan().holds()) ranges.Add(hold.region(), hold.hosts(), hold);
   for (const Place& place : Places(state.policy())) {
     Pool& pool = place.In(*state.mutable_plan());
     const Pool& target = wanted[place.cell].pools(place.pool);
     if (std::ranges::includes(target.excluded(), pool.excluded())) continue;
-    const std::vector<const Hold*> holds = ranges.Overlapping(place.home->region(), *place.hosts);
+    std::vector<const Hold*> holds = ranges.Overlapping(place.home->region(), *place.hosts);
+    std::erase_if(holds, [&](const Hold* hold) {
+      const bool covered = hold->left() && (cut.fleet > 0 || cut.regions[place.region] > 0);
+      return covered || spenders.Of(*hold) != spenders.Of(place);
+    });
     double& region = ceilings.regions[place.region];
     std::vector<uint32_t> excluded;
     for (const uint32_t number : pool.excluded()) {
@@ -237,7 +378,8 @@ void ReadmitHosts(const std::vector<wire::Plan::Cell>& wanted, wire::State& stat
   }
 }
 
-// Ceilings are convex in the allowances, so a fraction of a raise adds at most that fraction of the whole.
+// What is committed is convex in the allowances, so a fraction of a raise adds at most that fraction of the
+// whole.
 void Raise(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   const std::vector<Place> places = Places(state.policy());
   wire::Plan raised = state.plan();
@@ -246,8 +388,8 @@ void Raise(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
     place.In(raised).set_allowance(std::min(target, state.policy().host_budget()));
   }
   const LaneTotals budgets = Budgets(state.policy());
-  const LaneTotals from = Ceilings(state.policy(), state.plan());
-  const LaneTotals to = Ceilings(state.policy(), raised);
+  const LaneTotals from = Committed(state.policy(), state.plan());
+  const LaneTotals to = Committed(state.policy(), raised);
   const auto fraction = [](double low, double high, double budget) {
     if (high <= budget * kRounding) return 1.0;
     return low * kRounding >= budget ? 0 : (budget - low) / (high - low);
@@ -272,17 +414,17 @@ LaneTotals AllLanes(const wire::Policy& policy) {
   return Sum(policy, [](const Place& place) { return place.AllLanes(); });
 }
 
-LaneTotals Budgets(const wire::Policy& policy) {
-  LaneTotals totals = AllLanes(policy);
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const wire::Policy::Region& region = policy.regions(index);
-    totals.regions[index] *= region.budget();
-    if (region.has_budget_lanes())
-      totals.regions[index] = std::min(totals.regions[index], region.budget_lanes());
-  }
-  totals.fleet *= policy.fleet_budget();
-  if (policy.has_fleet_budget_lanes()) totals.fleet = std::min(totals.fleet, policy.fleet_budget_lanes());
-  return totals;
+LaneTotals Budgets(const wire::Policy& policy) { return BudgetsFor(policy, AllLanes(policy)); }
+
+LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan) {
+  Pool all;
+  all.set_allowance(1);
+  ClaimBook book;
+  for (const Place& place : Places(policy))
+    book[{place.home->region(), place.hosts->hardware(), {}}].Add(*place.hosts, place.lanes, all);
+  for (const Hold& hold : plan.holds())
+    book[{hold.region(), hold.hosts().hardware(), {}}].Add(hold.hosts(), hold.lanes(), all);
+  return BudgetsFor(policy, Total(policy, book));
 }
 
 LaneTotals BudgetShares(const wire::Policy& policy) {
@@ -302,21 +444,36 @@ LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan) {
 }
 
 LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan) {
-  std::map<std::pair<std::string_view, std::string_view>, Claims> claims;
-  for (const Place& place : Places(policy)) {
-    claims[{place.home->region(), place.hosts->hardware()}].Add(*place.hosts, place.lanes, place.In(plan));
-  }
-  for (const Hold& hold : plan.holds()) {
-    claims[{hold.region(), hold.hosts().hardware()}].Add(hold.hosts(), hold.lanes(), hold.granted());
-  }
-  LaneTotals totals{std::vector<double>(policy.regions_size())};
-  for (auto& [where, on_hosts] : claims) {
-    const double lanes = on_hosts.Total();
-    const int region = IndexOf(policy.regions(), std::string(where.first));
-    if (region < policy.regions_size()) totals.regions[region] += lanes;
-    totals.fleet += lanes;
-  }
+  return CeilingsOf(policy, plan, /*with_leavers=*/true);
+}
+
+LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan) {
+  LaneTotals totals = Ceilings(policy, plan);
+  if (std::ranges::none_of(plan.holds(), &Hold::left)) return totals;
+  const LaneTotals cut = CutByRemovals(policy, plan);
+  // The rest must fit by itself, for when the removals arrive.
+  const LaneTotals rest = CeilingsOf(policy, plan, /*with_leavers=*/false);
+  for (int region = 0; region < policy.regions_size(); ++region)
+    totals.regions[region] = std::max(totals.regions[region] - cut.regions[region], rest.regions[region]);
+  totals.fleet = std::max(totals.fleet - cut.fleet, rest.fleet);
   return totals;
+}
+
+bool MayLend(const wire::Policy& policy, const wire::Plan& plan, int cell) {
+  const wire::Policy::Cell& own = policy.cells(cell);
+  const bool contested = std::ranges::any_of(plan.holds(), [&](const Hold& hold) {
+    const auto took_hosts = [&](const wire::Policy::Cell& other) {
+      return other.name() != hold.cell() && allowances::PoolWithAnyOf(other, hold) != nullptr;
+    };
+    return hold.left() &&
+           (hold.cell() == own.name() ? std::ranges::any_of(policy.cells(), took_hosts) : took_hosts(own));
+  });
+  if (!contested) return true;
+  const int region = IndexOf(policy.regions(), own.region());
+  const LaneTotals committed = Committed(policy, plan);
+  const LaneTotals budgets = Budgets(policy);
+  return IsDivided(policy, BudgetShares(policy), region) && committed.fleet <= budgets.fleet * kRounding &&
+         committed.regions[region] <= budgets.regions[region] * kRounding;
 }
 
 wire::State FirstState(const wire::Policy& policy) {
@@ -338,11 +495,21 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   *plan.mutable_holds() = before.plan().holds();
   plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
   CarryPricesAndRoutes(before, after);
+  plan.set_restored_version(before.plan().restored_version());
 
+  const Spenders old_spenders(before.policy(), before.plan());
+  const Spenders spenders(policy, plan);
   const std::vector<Place> old_places = Places(before.policy());
   const HostRanges<Place> old_ranges = RangesOf(old_places);
   for (const Place& place : Places(policy)) {
-    Pool& pool = place.In(plan) = Inherit(place, old_ranges, before.plan());
+    std::vector<const Place*> sources = old_ranges.Overlapping(place.home->region(), *place.hosts);
+    std::erase_if(sources, [&](const Place* old) {
+      const bool unlent = old_spenders.Of(*old).empty() && spenders.Of(place).empty() &&
+                          old_spenders.IsWhole(old->In(before.plan())) &&
+                          !old_spenders.HasLent(old->home->name());
+      return old->home->name() != place.home->name() && !unlent;
+    });
+    Pool& pool = place.In(plan) = Inherit(place, sources, before.plan());
     pool.set_allowance(std::min(pool.allowance(), policy.host_budget()));
   }
   const wire::Plan uncut = plan;
@@ -371,11 +538,12 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   wire::State state = backup;
   state.set_version(Number(version));
   state.mutable_plan()->clear_planner();
+  state.mutable_plan()->set_restored_version(state.version());
   const std::vector<Place> places = Places(backup.policy());
   Pool whole;
   whole.set_allowance(backup.policy().host_budget());
   for (const Place& place : places) place.In(*state.mutable_plan()) = whole;
-  const LaneTotals most = Ceilings(state.policy(), state.plan());
+  const LaneTotals most = Committed(state.policy(), state.plan());
   const LaneTotals budgets = Budgets(state.policy());
   for (const Place& place : places) {
     if (most.fleet > budgets.fleet * kRounding ||

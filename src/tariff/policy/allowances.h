@@ -1,12 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "tariff/economy/units.h"
 #include "tariff/wire/state.pb.h"
 
 // Every state is made by these functions, which keep one rule: an allowance rises only while the most that
-// each host may spend, under any version that may still be in force for it, sums to within its region's
+// each cell may spend, under any version that may still be in force for it, sums to within its region's
 // budget and the fleet's. Whatever lowers an allowance leaves a hold in the plan, and the hold counts until
 // the planner sees it confirmed and removes it. Only an operator's cut can leave that sum above a budget, and
 // then only until the cut is in force.
@@ -34,16 +35,26 @@ LaneTotals AllLanes(const wire::Policy& policy);
 // The tighter of each budget's share and its lanes, in lanes and as a share.
 LaneTotals Budgets(const wire::Policy& policy);
 LaneTotals BudgetShares(const wire::Policy& policy);
+// Whether the region's budget or the fleet's is less than its hosts could spend.
+inline bool IsDivided(const wire::Policy& policy, const LaneTotals& shares, int region) {
+  return std::min(shares.regions[region], shares.fleet) < policy.host_budget();
+}
+// The budgets, if their shares also counted the hosts that have left the policy but still have holds.
+LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan);
 // The sum of the plan's allowances.
 LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan);
-// The same, with each host at the highest of its allowance and its holds.
+// The same, with each host at the highest of its allowance and its holds. A cell lends the shares of absent
+// hosts, so one that has changed cell under a divided budget counts in both.
 LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan);
+// What of the ceilings counts against the policy's budgets. To remove hosts cuts a budget that is a share,
+// and until that arrives, the part that left with them covers their holds.
+LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan);
 
 // Version 1: a region's hosts share its budget evenly, and requests are served at home.
 wire::State FirstState(const wire::Policy& policy);
 
 // The version after `before`, with another valid policy. Allowances are cut to fit it, and none
-// rises, so new hosts wait for the planner.
+// rises, so new hosts wait for the planner. Under a divided budget, so do those that change cell.
 wire::State WithPolicy(const wire::State& before, const wire::Policy& policy);
 
 // Passes on the budgets that `after` raises, in proportion to the allowances and as far as the rule lets it,

@@ -81,7 +81,7 @@ std::vector<double> DivideForBaselines(const wire::Policy& policy, std::span<con
     if (taker.sources.empty() || taker.lanes >= taker.most) return -1.0;
     return Gain(taker, demand) + kEvenness * best_yield * taker.even / (taker.lanes + slice / 2);
   };
-  for (double left = budgets.fleet; left > 0;) {
+  for (double left = budgets.fleet; left > 0 && slice > 0;) {
     Taker& taker = *std::ranges::max_element(takers, {}, merit);
     if (!(merit(taker) >= 0)) break;
     BaselineSource& source = taker.sources.back();

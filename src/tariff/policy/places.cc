@@ -56,6 +56,16 @@ std::vector<Place> Places(const wire::Policy& policy) {
   return places;
 }
 
+const wire::Policy::Pool* PoolWithAnyOf(const wire::Policy::Cell& cell, const Hold& hold) {
+  if (cell.region() != hold.region()) return nullptr;
+  for (const wire::Policy::Pool& hosts : cell.pools()) {
+    if (hosts.hardware() == hold.hosts().hardware() && hosts.first() < End(hold.hosts()) &&
+        hold.hosts().first() < End(hosts))
+      return &hosts;
+  }
+  return nullptr;
+}
+
 void AddHold(const Place& place, const Pool& granted, wire::State& state) {
   if (granted.allowance() == 0) return;
   Hold& hold = *state.mutable_plan()->add_holds();
@@ -86,6 +96,10 @@ void MergeHolds(wire::Plan& plan) {
     }
     Pool& granted = *kept.latest->mutable_granted();
     kept.latest->set_until(std::max(kept.latest->until(), hold.until()));
+    kept.latest->set_former_fleet_budget(
+        std::min(kept.latest->former_fleet_budget(), hold.former_fleet_budget()));
+    kept.latest->set_former_region_budget(
+        std::min(kept.latest->former_region_budget(), hold.former_region_budget()));
     granted.set_allowance(std::max(granted.allowance(), hold.granted().allowance()));
     KeepExcludedInBoth(hold.granted(), granted);
   }

@@ -45,6 +45,8 @@ int IndexOf(const List& list, const std::string& name) {
 inline uint64_t End(const wire::Policy::Pool& hosts) { return uint64_t{hosts.first()} + hosts.count(); }
 
 std::vector<Place> Places(const wire::Policy& policy);
+// The cell's pool that has any of the hold's hosts, or null.
+const wire::Policy::Pool* PoolWithAnyOf(const wire::Policy::Cell& cell, const wire::Plan::Hold& hold);
 
 // Counts `granted` against the budgets until the place's cell confirms the state's version.
 void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state);

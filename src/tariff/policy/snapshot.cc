@@ -253,7 +253,9 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   *part.mutable_price_floors() = policy().price_floors();
   *part.add_cells() = policy().cells(cell);
   for (const auto& region : plan().regions()) {
-    *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
+    wire::Plan::Region& planned = *slice.mutable_plan()->add_regions();
+    *planned.mutable_class_prices() = region.class_prices();
+    planned.set_withheld(region.withheld());
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
   return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr));

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "failures/trial.h"
+
+namespace tariff::lab {
+
+using PolicyEdit = std::function<void(wire::Policy&)>;
+
+// A run whose cells and budgets a test edits as it goes. The checker knows only the scenario's, so the test
+// judges the run.
+class Reshaping : public Trial {
+ public:
+  using Trial::Trial;
+
+  void Until(Duration time) { run().RunUntil(time); }
+  const wire::State& newest() { return run().fleet().store().newest()->state(); }
+  const Cell& cell(int index) { return run().fleet().layout().cells[index]; }
+
+  // Applies the newest policy, so edited, and lets that be stored.
+  void Edit(const PolicyEdit& edit) {
+    wire::AdminRequest request;
+    wire::ChangeRequest& change = *request.mutable_change();
+    change.set_id(++changes_);
+    change.mutable_apply()->set_exact(true);
+    edit(*change.mutable_apply()->mutable_policy() = newest().policy());
+    const auto response = std::make_shared<std::optional<wire::AdminResponse>>();
+    run().Ask(request, [response](Time, const wire::AdminResponse& given) { *response = given; });
+    for (int wait = 0; wait < 500 && !*response; ++wait) Until(run().now() + 10ms);
+    ASSERT_TRUE(*response && (*response)->has_changed()) << (*response ? (*response)->DebugString() : "");
+  }
+
+  // Cuts the region off, with its users and its coordinators. With none, all can talk again.
+  void CutOff(std::optional<int> region) {
+    const std::vector<Node>& nodes = run().fleet().layout().nodes;
+    std::set<sim::MachineId> away;
+    for (size_t id = 0; id < nodes.size(); ++id) {
+      if (nodes[id].region == region) away.insert(static_cast<sim::MachineId>(id));
+    }
+    Partition(away);
+  }
+  // Cuts these machines off from the other nodes, but not from callers.
+  void Partition(const std::set<sim::MachineId>& away) {
+    const Layout& layout = run().fleet().layout();
+    engine().paths().SetLoss([away, &layout](sim::MachineId from, sim::MachineId to) {
+      const auto is_node = [&](sim::MachineId id) {
+        return id < layout.size() && layout.nodes[id].IsProcess();
+      };
+      return is_node(from) && is_node(to) && away.contains(from) != away.contains(to) ? 1.0 : 0.0;
+    });
+  }
+  // The cell, and one gateway through which it goes on serving.
+  void CutOffCell(int index) {
+    std::set<sim::MachineId> away(cell(index).hosts.begin(), cell(index).hosts.end());
+    away.insert(cell(index).matchers.begin(), cell(index).matchers.end());
+    away.insert(Find(Kind::kGateway, 0, cell(index).region));
+    Partition(away);
+  }
+  void KillCell(int index) {
+    for (const NodeId node : cell(index).matchers) engine().Kill(node);
+    for (const NodeId node : cell(index).hosts) engine().Kill(node);
+  }
+
+  // Kept busy on average.
+  double Lanes(Duration from, Duration to, std::optional<int> region = std::nullopt) const {
+    return Seconds(Sum(from, to, region).spend) / Seconds(to - from);
+  }
+  double MostLanes(Duration from, Duration to) const {
+    double most = 0;
+    for (; from + 1s <= to; from += 250ms) most = std::max(most, Lanes(from, from + 1s));
+    return most;
+  }
+
+ private:
+  uint64_t changes_ = 1000;
+};
+
+inline wire::Policy::Pool& FirstPool(wire::Policy& policy, int cell) {
+  return *policy.mutable_cells(cell)->mutable_pools(0);
+}
+
+inline sim::Options WithFirstPolicy(PolicyEdit edit) {
+  sim::Options options;
+  options.edit_policy = std::move(edit);
+  return options;
+}
+
+}  // namespace tariff::lab

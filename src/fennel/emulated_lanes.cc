@@ -24,7 +24,7 @@ void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
   for (const tariff::Batch& batch : call.batches) {
     tariff::BatchResult& result = run.result.emplace_back(tariff::BatchResult{.started = run.ends});
     const auto& ranking = static_cast<const Ranking&>(*batch.ranking);
-    const std::optional<ScorerId> scorer = ranking.Identify(call.scorer);
+    const std::optional<ScorerId> scorer = ranking.Identify(batch.scorer);
     result.failed = !scorer || too_full;
     if (!scorer || too_full) continue;
     run.item_us = ranking.ItemUs(*scorer, hardware_.cost_jitter) / (hardware_.speed[*scorer] * speed_factor_);

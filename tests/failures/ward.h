@@ -26,10 +26,10 @@ class Patient final : public Ranker, public Lanes {
   void Interrupt(Time now, int lane) override { lanes_.Interrupt(now, lane); }
   void Run(Time now, int lane, Call call) override {
     const Batch& batch = call.batches.front();
-    if (ailment == Ailment::kOneRequestHangs && !poison_ && call.scorer == fennel::kLarge)
+    if (ailment == Ailment::kOneRequestHangs && !poison_ && batch.scorer == fennel::kLarge)
       poison_ = batch.ranking;
     if (ailment == Ailment::kFails ||
-        (ailment == Ailment::kLargeModelFails && call.scorer == fennel::kLarge)) {
+        (ailment == Ailment::kLargeModelFails && batch.scorer == fennel::kLarge)) {
       machine->After(50us, [this, lane](Time then) { Fail(then, lane); });
     } else if (ailment == Ailment::kHangs || batch.ranking == poison_) {
       hung_.push_back(lane);

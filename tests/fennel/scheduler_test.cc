@@ -42,10 +42,9 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
 
   explicit Rig(double allowance, const Hardware& hardware = {})
       : lanes_(hardware), scheduler_(lanes_, *this, this) {
-    std::vector<float> stated;
-    for (const double speed : hardware.speed) stated.push_back(static_cast<float>(1 / speed));
-    scheduler_.pace().Reset(stated, kLight);
-    scheduler_.SetTerms(kDeadline, {});
+    scheduler_.pace().Adopt(kStart, OwnCatalog(),
+                            std::vector<float>(hardware.speed.begin(), hardware.speed.end()));
+    scheduler_.SetTerms(kStart, kDeadline, {});
     scheduler_.SetCellPrice({0.03F}, 1);
     scheduler_.lanes().Open(kStart - tariff::kWindow);
     scheduler_.lanes().SetAllowance(kStart - tariff::kWindow, allowance);
@@ -60,7 +59,7 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
                                      *Ranker().Begin(Request(id, {}), state_->catalog()), work,
                                      state_->catalog().enabled(), scheduler_.pace());
     scheduler_.lanes().Lease(job->due() + tariff::kLease);
-    scheduler_.Admit(now, std::move(job), false);
+    scheduler_.Admit(now, std::move(job), false, false);
   }
 
   void Cancel(uint64_t id) { scheduler_.Cancel(now, {.id = id}); }
@@ -113,16 +112,17 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
  private:
   Time NextWake() const { return std::min(scheduler_.NextWake(), lanes_.NextFinish()); }
 
-  void OnAnswer(Time at, Job& job, bool first, bool provisional) override {
+  void OnAnswer(Time at, Job& job, bool provisional) override {
     std::vector<Sent>& sent = answers[job.origin().id];
-    EXPECT_EQ(first, sent.empty());
+    EXPECT_TRUE(sent.empty() || (sent.back().provisional && !provisional));
     EXPECT_LE(at, job.due());
-    job.Answer(provisional ? tariff::kBaseline : job.best(), sent.emplace_back(Sent{at, provisional}).answer);
+    job.Answer(sent.emplace_back(Sent{at, provisional}).answer);
   }
   void OnRefusal(Time /*now*/, const Job& job, tariff::v1::Refusal::Reason /*reason*/) override {
     refused.push_back(job.origin().id);
   }
   void OnMalformed(Time /*now*/, const Job::Origin& /*origin*/, std::string /*cause*/) override { FAIL(); }
+  void OnRankerError(Time /*now*/, const absl::Status& error) override { FAIL() << error; }
   void OnGrant(const Grant& grant) override {
     EXPECT_LE(grant.start + grant.duration, now);
     grants.push_back(grant);

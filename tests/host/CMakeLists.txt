@@ -1,1 +1,1 @@
-tariff_test(host_tests tariff_host fennel)
+tariff_test(host_tests tariff_host tariff_policy_file fennel)

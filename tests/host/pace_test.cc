@@ -2,24 +2,41 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "tariff/economy/random.h"
 
 namespace tariff {
 namespace {
 
+// A pace whose scorers have the keys 0 and 1, of which the first is the baseline's.
+Pace MakePace(bool calls_cost, float second_speed = 1) {
+  wire::Policy policy;
+  for (const char* name : {"first", "second"}) {
+    policy.add_scorers()->set_name(name);
+    policy.mutable_scorers()->rbegin()->set_item_cost_us(10);
+  }
+  policy.add_depths()->add_stages()->set_scorer("first");
+  Pace pace(calls_cost);
+  pace.Adopt({}, Catalog(policy), std::array{1.F, second_speed});
+  return pace;
+}
+
+void Measure(Pace& pace, Time now, int scorer, double work, double took_ms, int requests = 1) {
+  const Compute cost{static_cast<float>(work)};
+  pace.Observe(now, scorer, {cost, cost, FromMillis(took_ms), requests});
+}
+
 class PaceTest : public testing::Test {
  protected:
-  PaceTest() { pace_.Reset(std::array{1.F, 2.F}, 0); }
-
   void Observe(int batches, int scorer, double ratio) {
     for (int batch = 0; batch < batches; ++batch) {
       now_ += FromMillis(20);
-      pace_.Observe(now_, scorer, {static_cast<float>(3 / (ratio * (0.8 + 0.4 * random_.Uniform())))},
-                    FromMillis(3));
+      Measure(pace_, now_, scorer, 3 / (ratio * (0.8 + 0.4 * random_.Uniform())), 3);
     }
   }
 
-  Pace pace_;
+  Pace pace_ = MakePace(false, 0.5F);
   Random random_{5};
   Time now_;
 };
@@ -49,8 +66,7 @@ void Train(Pace& pace, Random& random, Time& now, int calls, double factor, doub
   for (int call = 0; call < calls; ++call) {
     now += FromMillis(10);
     const double work = random.Uniform() < 0.6 ? 0.3 : 0.3 + 4.7 * random.Uniform();
-    pace.Observe(now, call % 2, {static_cast<float>(work)},
-                 FromMillis(fixed_ms + factor * work * (0.8 + 0.4 * random.Uniform())));
+    Measure(pace, now, call % 2, work, fixed_ms + factor * work * (0.8 + 0.4 * random.Uniform()));
   }
 }
 
@@ -61,12 +77,11 @@ TEST(CostlyCalls, TheFixedPartIsToldFromTheItemsWhateverThePolicySays) {
     SCOPED_TRACE(testing::Message() << seed << " " << factor << " " << fixed_ms);
     Random random(seed);
     Time now;
-    Pace pace(true);
-    pace.Reset(std::array{1.F, 1.F}, 0);
+    Pace pace = MakePace(true);
     // Then the whole host turns three times slower.
     for (const double slow : {1, 3}) {
       Train(pace, random, now, 600, slow * factor, slow * fixed_ms);
-      for (const int scorer : {0, 1}) {
+      for (const ScorerKey scorer : {0, 1}) {
         for (const double work : {0.3, 5.0}) {
           const double truth = slow * (fixed_ms + factor * work);
           EXPECT_NEAR(pace.Fixed(scorer).amount + pace.Of(scorer) * work, truth, 0.12 * truth);
@@ -77,11 +92,10 @@ TEST(CostlyCalls, TheFixedPartIsToldFromTheItemsWhateverThePolicySays) {
 }
 
 TEST(CostlyCalls, ARequestPaysItsShareOfASharedCall) {
-  Pace pace(true);
-  pace.Reset(std::array{1.F}, 0);
+  Pace pace = MakePace(true);
   for (int call = 0; call < 100; ++call) {
     const auto work = static_cast<float>(1 + call % 5);
-    pace.Observe(Time(FromMillis(call)), 0, {work}, FromMillis(2 + work), 10);
+    Measure(pace, Time(FromMillis(call)), 0, work, 2 + work, 10);
   }
   EXPECT_NEAR(pace.ShareOfFixed(0).amount, 0.2, 0.02);
 }

@@ -132,6 +132,34 @@ void Respond(GrpcCall& stream, std::string_view message) {
   stream.Write(all);
 }
 
+TEST_F(RemoteLanesTest, LargeResponsesOnManyLanesAtOnceAllArrive) {
+  constexpr int kLanes = 8;
+  std::vector<GrpcCall*> waiting;
+  const ScriptedServer server([&](GrpcCall& call, std::string_view /*message*/) {
+    waiting.push_back(&call);
+    if (waiting.size() < kLanes) return;
+    v1::ScoreResponse response;
+    response.mutable_preface()->resize(12 << 20);
+    for (GrpcCall* each : waiting) {
+      each->Write(response);
+      each->Finish();
+    }
+  });
+  RemoteLanes lanes(loop_, kLanes, server.address(), ranker_, std::chrono::seconds(60));
+  int done = 0;
+  lanes.ReportTo([&](int /*lane*/, const CallResult& result) {
+    EXPECT_FALSE(result[0].failed);
+    EXPECT_EQ(result[0].returned, 0);
+    if (++done == kLanes) loop_.Stop();
+  });
+  for (int lane = 0; lane < kLanes; ++lane) {
+    const auto ranking = std::make_shared<RemoteRanking>(v1::RankRequest(), catalog_, ranker_, lane);
+    ranking->Open(catalog_.depths()[0], 0);
+    lanes.Run(Now(), lane, {.batches = {{.ranking = ranking, .end = 1}}});
+  }
+  loop_.Run();
+}
+
 class StreamTest : public RemoteLanesTest {
  protected:
   StreamTest() { ranker_.set_streams(true); }

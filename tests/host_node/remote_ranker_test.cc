@@ -100,6 +100,28 @@ TEST_F(RemoteRankingTest, OmitsAPayloadThatTheRankerKeepsUntilItIsForgotten) {
   EXPECT_THAT(Ask(1, 0, 3).items().ids(), ElementsAre(3, 2, 1));
 }
 
+TEST_F(RemoteRankingTest, IgnoresTheErrorOfARankerThatHasForgottenThePayload) {
+  ranking_.Open(two_, 0);
+  const absl::StatusOr<int> done = ranking_.Take(0, 0, 2, true, Parse<v1::ScoreResponse>("error_code: 3"));
+  EXPECT_EQ(done.value_or(-1), 0);
+  EXPECT_EQ(Ask(0, 0, 2).request().payload(), "query");
+}
+
+TEST_F(RemoteRankingTest, PlacesALaterStagesItemsByTheirIdsWhateverTheRankerDropsOrReorders) {
+  ranking_.Open(deep_, 0);
+  ASSERT_TRUE(Take(0, 0, 5, "ids: [10, 11, 12] scores: [3, 2, 1]").ok());
+  Depth shallower = deep_;
+  shallower.stages[1].items = 2;
+  const auto answer = [&](const std::string& response, const Depth& depth) {
+    ranking_.Open(deep_, 1);
+    EXPECT_TRUE(Take(1, 0, 3, response).ok());
+    return ranking_.Conclude(depth).items;
+  };
+  EXPECT_THAT(answer("ids: [12, 11, 10] scores: [9, 2, 1]", shallower), ElementsAre(11, 10));
+  EXPECT_THAT(answer("ids: [11, 12] scores: [1, 9]", shallower), ElementsAre(11));
+  EXPECT_THAT(answer("ids: [12, 11, 10] scores: [1, 1, 1]", deep_), ElementsAre(10, 11));
+}
+
 TEST(RemoteRanker, NeedsAWellFormedAddress) {
   EXPECT_TRUE(absl::IsInvalidArgument(RemoteRanker::Describe("fenel").status()));
 }

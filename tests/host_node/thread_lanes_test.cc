@@ -139,6 +139,18 @@ TEST_F(ThreadLanesTest, ErrorsAndExceptionsFailTheBatch) {
   }
 }
 
+TEST_F(ThreadLanesTest, AThrowOfAnyTypeFailsTheBatchButKeepsTheItemsBeforeIt) {
+  int reached = 0;
+  lanes_->Run(Now(), 0, MakeCall(100, std::chrono::hours(1), [&](int begin, int end) {
+                reached = begin;
+                return end > 70 ? throw 7 : absl::OkStatus();
+              }));
+  const BatchResult result = Await();
+  EXPECT_TRUE(result.failed);
+  EXPECT_GT(reached, 0);
+  EXPECT_EQ(result.scored, reached);
+}
+
 TEST_F(ThreadLanesTest, InvalidArgumentBlamesTheRequest) {
   lanes_->Run(Now(), 0, MakeCall(5, kWindow, [](int, int) { return absl::InvalidArgumentError("bad"); }));
   EXPECT_EQ(Await().malformed, "the ranker rejects the request: bad");

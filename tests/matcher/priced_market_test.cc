@@ -32,5 +32,24 @@ TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
   EXPECT_EQ(host_at(now + FromMillis(7)), 0);
 }
 
+TEST(PricedMarket, FindsTheHostThatHasADepthThoughEveryHostLacksSome) {
+  const SnapshotPtr snapshot = SampleSnapshot();
+  const Time now{};
+  std::vector<PoolView> pools = {{.hardware = "any", .pace = {1, 1}, .published = {1e-3F}, .floor = {}}};
+  for (const DepthSet depths : {0b001, 0b101, 0b011}) {
+    const Time free_at = now + FromMillis(static_cast<double>(pools[0].hosts.size()));
+    pools[0].hosts.push_back({.free_at = free_at, .rate = 1, .depths = depths, .usable = true});
+  }
+  const std::unique_ptr<Market> market = MakePricedMarket();
+  market->Adopt(now, snapshot, pools);
+  for (const int wanted : {1, 2}) {
+    wire::Work work;
+    MakeBlind(snapshot->catalog(), work);
+    work.set_value(1);
+    work.set_gain(wanted, 10);
+    EXPECT_EQ(market->Choose(now, pools, work, FromMillis(100)).value_or(Match{}).depth, wanted);
+  }
+}
+
 }  // namespace
 }  // namespace tariff

@@ -267,6 +267,23 @@ TEST_F(LinkTest, APeerThatStopsReadingIsDropped) {
             "the peer has stopped reading");
 }
 
+TEST_F(LinkTest, ABurstOfLargeAnswersFailsOnlySomeOfThem) {
+  const LinkId link = Connect();
+  constexpr size_t kLarge = 8;
+  for (uint64_t id = 0; id <= kLarge; ++id) {
+    wire::Message message;
+    message.mutable_reply()->set_id(id);
+    message.mutable_reply()->mutable_answer()->mutable_payload()->resize(id < kLarge ? 15 << 20 : 10);
+    host_.board.Send(link, std::move(message));
+  }
+  ASSERT_TRUE(RunUntil([&] { return server_.messages.size() > kLarge || !host_.closed.empty(); }));
+  ASSERT_THAT(host_.closed, IsEmpty());
+  EXPECT_TRUE(server_.messages.front().reply().has_answer());
+  EXPECT_EQ(server_.messages[kLarge - 1].reply().id(), kLarge - 1);
+  EXPECT_EQ(server_.messages[kLarge - 1].reply().refusal().reason(), v1::Refusal::TOO_MANY_REQUESTS);
+  EXPECT_TRUE(server_.messages.back().reply().has_answer());
+}
+
 class OperatorCallTest : public LinkTest {
  protected:
   absl::StatusOr<wire::Message> Call(std::vector<std::string> addresses, Duration timeout) {

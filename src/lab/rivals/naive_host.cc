@@ -106,8 +106,8 @@ class NaiveHost final : public Host, public NaiveRole {
       const Depth& depth = job.state->catalog().depths()[job.optional ? job.depth : kBaseline];
       if (job.stage >= 0 && job.scored < depth.stages[job.stage].items) {
         const Stage& stage = depth.stages[job.stage];
-        lanes_.Run(now, lane,
-                   {stage.scorer, {{job.ranking, job.stage, job.scored, stage.items}}, now, kForever});
+        const Batch batch{job.ranking, job.stage, job.scored, stage.items, {}, stage.scorer};
+        lanes_.Run(now, lane, {stage.scorer, {batch}, now, kForever});
         return true;
       }
       if (job.stage + 1 < std::ssize(depth.stages)) {

@@ -15,7 +15,7 @@ namespace {
 
 // A model whose cost is further than this from the policy's is talking nonsense.
 constexpr float kCostTolerance = 1000;
-// A baseline that is thought never to fit would be refused everywhere, and nothing would show the error.
+// A baseline that is thought never to fit would be refused everywhere, but for trials.
 // Hosts learn to multiply a cost that is far too low, and so would think the same once the model was mended.
 constexpr float kBaselineCostTolerance = 8;
 constexpr float kValueMemory = 2000;
@@ -80,6 +80,7 @@ void Estimator::Adopt(const SnapshotPtr& snapshot) {
                                         model_->Adopt(snapshot->catalog());
                                         return absl::OkStatus();
                                       }).ok();
+  scales_.Adopt(snapshot->catalog());
   observer_.Adopt(snapshot);
   experiments_.Adopt(snapshot);
   LayOutModel();
@@ -154,7 +155,7 @@ bool Estimator::Write(wire::Work& work, bool from_caller) {
   return sound;
 }
 
-absl::Status Estimator::Estimate(wire::Work& work) {
+absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   const v1::RankRequest& request = work.request();
   if (absl::Status checked = Check(request); !checked.ok()) return checked;
   std::ranges::fill(quality_, std::numeric_limits<float>::quiet_NaN());
@@ -167,6 +168,8 @@ absl::Status Estimator::Estimate(wire::Work& work) {
     estimated = Guarded([&] { return model_->Estimate(request, quality_, item_cost_us_); });
   }
   if (absl::IsInvalidArgument(estimated)) return estimated;
+  if (!request.estimate().item_cost_us().empty())
+    work.mutable_study()->set_cost_source(scales_.Correct(caller, request.surface(), item_cost_us_));
 
   const float value = WeightedValue(*snapshot_, request);
   valued_ = std::min(valued_ + 1, kValueMemory);
@@ -222,6 +225,7 @@ void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estim
 }
 
 void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
+  scales_.OnAnswer(work, answer.measured());
   experiments_.OnAnswer(answer);
   observer_.OnAnswer(work, answer);
   Complete(work, answer);

@@ -2,6 +2,7 @@
 
 #include "absl/status/status.h"
 #include "tariff/economy/value_model.h"
+#include "tariff/gateway/cost_scales.h"
 #include "tariff/gateway/experiments.h"
 #include "tariff/gateway/observer.h"
 #include "tariff/learn/model.h"
@@ -18,7 +19,7 @@ class Estimator {
 
   void Adopt(const SnapshotPtr& snapshot);
   // Fills in the estimate of `work.request()`. An error says why the request is malformed.
-  absl::Status Estimate(wire::Work& work);
+  absl::Status Estimate(wire::Work& work, std::string_view caller = {});
   // Whether the model failed on that work. Without a model, blind work is no fault.
   bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind(); }
   // Learns from the final answer to `work`, and completes it.
@@ -64,6 +65,7 @@ class Estimator {
   float valued_ = 0;
   std::vector<float> guess_;
 
+  CostScales scales_;
   Observer observer_;
   Experiments experiments_;
   LearnedModel learned_;

@@ -226,7 +226,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   request->clear_sent_us();
   request->clear_time_left_us();
   work.set_allocated_request(request.release());
-  if (const absl::Status estimated = estimator_.Estimate(work); !estimated.ok()) {
+  if (const absl::Status estimated = estimator_.Estimate(work, caller); !estimated.ok()) {
     return calls_.Reject(now, call, AsCause(estimated.message()));
   }
   tally_.OnEstimate(estimator_.FellBack(work));

@@ -14,6 +14,9 @@ constexpr float kBaselineMemorySeconds = 0.3F;
 constexpr float kQueueOverrun = 0.4F;
 constexpr Compute kMostQueueOverrun{4};
 constexpr size_t kMaxJobs = 4096;
+// Work on trial is planned at these shares of the time that its request has left.
+constexpr float kTrialBaseline = 0.25F;
+constexpr float kTrialDepth = 0.8F;
 
 }  // namespace
 
@@ -42,9 +45,13 @@ std::optional<Ledger::Refusal> Scheduler::Shortfall(Time now, const Job& job, Ti
   return Ledger::Refusal{0, reason, span, needed / duty, by_clock};
 }
 
-void Scheduler::Refuse(Time now, JobPtr job, Ledger::Refusal why) {
-  why.request_id = job->origin().request_id;
+void Scheduler::Record(Time now, const Job& job, Ledger::Refusal why) {
+  why.request_id = job.origin().request_id;
   if (ledger_ != nullptr) ledger_->OnRefusal(now, why);
+}
+
+void Scheduler::Refuse(Time now, JobPtr job, Ledger::Refusal why) {
+  Record(now, *job, why);
   Leave(now, {std::move(job), why.reason});
 }
 
@@ -66,10 +73,18 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
   return why;
 }
 
-void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce) {
-  // The ranker may only have stalled, so the request is worth sending again.
-  if (hung_) return listener_.OnRefusal(now, *job, v1::Refusal::NO_TIME);
-  if (jobs_.size() >= kMaxJobs) return listener_.OnRefusal(now, *job, v1::Refusal::TOO_MANY_REQUESTS);
+void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial) {
+  if (hung_ || jobs_.size() >= kMaxJobs) {
+    // A ranker that hangs may only have stalled, so the request is worth sending again.
+    const auto reason = hung_ ? v1::Refusal::NO_TIME : v1::Refusal::TOO_MANY_REQUESTS;
+    Record(now, *job, {.reason = reason});
+    return listener_.OnRefusal(now, *job, reason);
+  }
+  if (!knows_places_) job->SplitAtDepths();
+  const Compute by_clock = lanes_.ByClock(now, job->due() - now);
+  if (trial) job->TryBaseline(Compute{Millis(job->due() - now)} * kTrialBaseline, pace_);
+  if (jobs_.empty() && lanes_.Committed(now) == Compute{})
+    job->TryNeglected(now, by_clock * kTrialDepth, pace_);
   job->Arrive(now);
   jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {

@@ -16,14 +16,14 @@ void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> 
   version_ = snapshot.version();
   divided_ = snapshot.DividesBudgets();
   longest_lease_ = LongestLease(snapshot.deadline());
-  // Lanes beyond the policy's bring no budget with them.
-  lanes_ = std::max(stated_lanes, lanes().count());
+  lanes_ = lanes().count();
   planned_ = planned.value_or(0) * stated_lanes;
-  highest_allowance_ = planned ? snapshot.policy().host_budget() * (stated_lanes / lanes_) : 0;
+  // Lanes beyond the policy's bring no budget with them.
+  highest_allowance_ = planned ? snapshot.policy().host_budget() * std::min(stated_lanes / lanes_, 1.0) : 0;
   if (!Warm(now)) {
     // A predecessor may have run ahead of its pace. With no budget divided, only as far as a window allows.
-    const Duration window_lead =
-        FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * planned_ / lanes_));
+    const Duration window_lead = FromSeconds(
+        Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * std::min(planned_ / lanes_, highest_allowance_)));
     const Duration lead = divided_ ? kLongestLead : std::min(kLongestLead, window_lead);
     lanes().Open(std::min(started_ + lead, std::max({now, seats_[0].paid_at, seats_[1].paid_at})));
   }

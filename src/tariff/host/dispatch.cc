@@ -12,6 +12,8 @@ namespace {
 // A stage is shared among lanes, but not more finely than this plus some times a call's fixed part, nor than
 // a part of the time that it has left.
 constexpr Compute kLeastShare{3};
+// The first share, where calls cost nothing.
+constexpr Compute kFirstShare{1};
 constexpr float kSharesOfFixed = 8;
 constexpr float kShareOfTime = 0.17F;
 // Short work goes ahead of longer work while that can still end this many deadlines before it is due.
@@ -29,9 +31,12 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
   const Compute time_left{Millis(job.due() - now) * work.lanes.Duty(now)};
   float items = std::max(static_cast<float>(ready.stage_items) / static_cast<float>(work.lanes.count()),
                          std::max(least, time_left * kShareOfTime) / ready.item_cost);
+  // The other shares wait for the first, so it is short.
+  if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)
+    items = (work.lanes.interruptible() ? kFirstShare : least) / ready.item_cost;
   if (!work.lanes.interruptible()) {
-    // The other shares wait for the first, so it is short.
-    if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)
+    // A few items show whether the hope was right.
+    if (ready.hoped && ready.cost().amount > Millis(work.deadline) * kLongestCall)
       items = least / ready.item_cost;
     // Baselines wait for the call.
     const Compute longest = std::min(std::max(Compute{Millis(work.deadline) * kLongestCall}, least),
@@ -50,7 +55,7 @@ Time QuietUntil(Time ends, const Workload& work, const Job& job) {
   return std::max(ends, std::min(AnswerMayWaitUntil(ready, job, work.deadline), latest));
 }
 
-// Returns `now` if it has started a call, and otherwise when to try again.
+// Returns `now` if it has started a call or ended the job's work, and otherwise when to try again.
 Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
   const Job::Ready ready = job->ready().value_or(Job::Ready{});
   const bool optional = job->has_baseline();
@@ -60,6 +65,7 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
                                 FromMillis(ready.item_cost.amount) + Duration(1), optional};
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
+  if (!work.Open(*job)) return now;
   if (!optional && work.lanes.interruptible()) {
     // A slow baseline shows what it costs while there is still time to serve it elsewhere.
     const Duration patience = Rhythm::For(work.deadline).patience;
@@ -78,10 +84,10 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
   return now;
 }
 
-// A request that hangs a scorer holds one lane, unless lanes can be interrupted.
-bool MayRun(const Workload& work, const Job& job) {
+// A request that hangs a scorer holds one lane.
+bool MayRun(const Job& job) {
   const std::optional<Job::Ready>& ready = job.ready();
-  return ready && !(ready->untried && job.on_a_lane() && !work.lanes.interruptible());
+  return ready && !(ready->untried && job.on_a_lane());
 }
 
 // A call that is nearly done is let finish, unless a baseline could then be late.
@@ -103,7 +109,7 @@ const std::shared_ptr<Job>* NextOptional(const Workload& work) {
   const std::shared_ptr<Job>* next = nullptr;
   Compute shortest{std::numeric_limits<float>::infinity()};
   for (const auto& job : work.jobs) {
-    if (!job->has_baseline() || !MayRun(work, *job)) continue;
+    if (!job->has_baseline() || !MayRun(*job)) continue;
     if (job->Left() < shortest) next = &job;
     shortest = std::min({shortest, job->Left(), job->spare() - reserve});
   }
@@ -111,6 +117,13 @@ const std::shared_ptr<Job>* NextOptional(const Workload& work) {
 }
 
 }  // namespace
+
+bool Workload::Open(Job& job) const {
+  const ScorerKey scorer = job.ready().value_or(Job::Ready{}).scorer;
+  const absl::Status opened = job.Open();
+  if (!opened.ok()) on_failure(job, scorer, opened);
+  return opened.ok();
+}
 
 Time BaselineMayWaitUntil(const Job& job, Duration deadline) {
   // With less time it came from afar or is a retry, and someone may be about to give up on it.
@@ -134,8 +147,8 @@ Time StartCalls(Time now, const Workload& work) {
   for (auto job = work.jobs.begin(); job != work.jobs.end() && waiting < lanes.count(); ++job) {
     if ((*job)->has_baseline()) continue;
     // Later work may pass a job that waits for its own calls, but not one that waits for the meter.
-    while (ready == now && lanes.AnyIdle() && MayRun(work, **job)) ready = TryRun(now, work, *job);
-    if (MayRun(work, **job) && ready != kNever) {
+    while (ready == now && lanes.AnyIdle() && MayRun(**job)) ready = TryRun(now, work, *job);
+    if (MayRun(**job) && ready != kNever) {
       ++waiting;
       quiet_until = std::min(quiet_until, QuietUntil(now, work, **job));
     }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 
+#include "absl/functional/function_ref.h"
 #include "tariff/host/metered_lanes.h"
 
 namespace tariff {
@@ -13,6 +14,11 @@ struct Workload {
   const Pace& pace;
   std::span<const std::shared_ptr<Job>> jobs;  // by deadline
   Duration deadline{};
+  // Hears of a ranking that failed to open a stage.
+  absl::FunctionRef<void(const Job& job, ScorerKey scorer, const absl::Status& status)> on_failure;
+
+  // Whether the job's ready items can be taken. If not, its work has ended.
+  bool Open(Job& job) const;
 };
 
 // Both start calls on the idle lanes, and return when to try again if no call ends before.

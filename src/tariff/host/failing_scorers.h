@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 
-#include "tariff/economy/catalog.h"
+#include "absl/container/flat_hash_map.h"
+#include "tariff/host/pace.h"
 
 namespace tariff {
 
@@ -11,21 +11,21 @@ namespace tariff {
 // want that model most. A scorer that fails is therefore withdrawn: for longer each time, until it works.
 class FailingScorers {
  public:
-  void OnBatch(Time now, int scorer, bool failed) {
-    Spell& spell = spells_[scorer];
+  void OnBatch(Time now, ScorerKey scorer, bool failed) {
     if (!failed) {
-      spell = {};
-    } else if (now >= spell.until) {
+      spells_.erase(scorer);
+    } else if (Spell& spell = spells_[scorer]; now >= spell.until) {
       spell.length = std::clamp(2 * spell.length, kShortest, kLongest);
       spell.until = now + spell.length;
     }
   }
 
-  // Never the baseline, for which the matcher benches the whole host.
-  DepthSet Withdrawn(Time now, const Catalog& catalog) const {
+  // Never the baseline, for which the matcher benches the whole host. `keys` are of the catalog's scorers.
+  DepthSet Withdrawn(Time now, const Catalog& catalog, std::span<const ScorerKey> keys) const {
     DepthSet withdrawn = 0;
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
-      if (now < spells_[scorer].until) withdrawn |= catalog.Using(scorer);
+      const auto spell = spells_.find(keys[scorer]);
+      if (spell != spells_.end() && now < spell->second.until) withdrawn |= catalog.Using(scorer);
     }
     return withdrawn & ~(DepthSet{1} << kBaseline);
   }
@@ -39,7 +39,7 @@ class FailingScorers {
     Duration length{};
   };
 
-  std::array<Spell, kMaxScorers> spells_;
+  absl::flat_hash_map<ScorerKey, Spell> spells_;
 };
 
 }  // namespace tariff

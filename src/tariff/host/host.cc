@@ -5,13 +5,14 @@
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
-#include "absl/strings/str_replace.h"
 #include "tariff/economy/estimate.h"
 #include "tariff/host/allowance.h"
+#include "tariff/host/contain.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/number_claim.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/mesh/cause.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -19,7 +20,7 @@ namespace {
 
 // Long enough for the matchers to hear that the host drains, and for their last work to arrive.
 constexpr Duration kDrainNotice = FromMillis(200);
-constexpr size_t kLongestCause = 512;
+constexpr Duration kErrorShown = std::chrono::seconds(10);
 
 wire::Hello WithNumber(wire::Hello hello, std::optional<uint32_t> number, uint64_t seed) {
   hello.set_name(number ? HostName(hello.region(), hello.hardware(), *number)
@@ -51,6 +52,13 @@ bool BothVouch(const std::vector<Peer*>& matchers, Version version) {
   return vouches[0] && vouches[1];
 }
 
+// The matcher may have chosen under an older version than the one that the answer will state.
+void Pin(const Snapshot& snapshot, wire::Work& work) {
+  const std::optional<int> pinned = snapshot.pinned_depth();
+  if (work.baseline_only()) work.set_fixed_depth(kBaseline);
+  if (pinned && !(work.has_fixed_depth() && work.fixed_depth() == kBaseline)) work.set_fixed_depth(*pinned);
+}
+
 wire::Message RefusalFor(v1::Refusal::Reason reason) {
   wire::Message message;
   message.mutable_reply()->mutable_refusal()->set_reason(reason);
@@ -63,6 +71,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
       : MeshRole(network, HelloOf(config, ranker, lanes), config.seed),
         config_(std::move(config)),
         ranker_(ranker),
+        ledger_(ledger),
         scheduler_(lanes, *this, ledger),
         allowance_(scheduler_, ledger),
         claim_(*this) {}
@@ -100,28 +109,38 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_vouches(current_);
-    scheduler_.pace().Doubt(now);
+    scheduler_.DoubtPace(now);
+    if (now >= error_at_ + kErrorShown) error_.clear();
     Describe(now, *beat.mutable_host());
   }
   Time NextTick() const override;
   void OnTick(Time now) override;
 
-  void OnAnswer(Time now, Job& job, bool first, bool provisional) override;
+  void OnAnswer(Time now, Job& job, bool provisional) override;
   void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) override {
     ++refusals_;
     Reply(now, job.origin(), RefusalFor(reason));
   }
   void OnMalformed(Time now, const Job::Origin& origin, std::string cause) override {
-    // A ranker may quote the payload, and text that is not UTF-8 would spoil the frame.
     wire::Message message;
-    message.mutable_reply()->set_error(
-        absl::StrReplaceAll(absl::CHexEscape(cause.substr(0, kLongestCause)), {{"\\'", "'"}}));
+    message.mutable_reply()->set_error(AsCause(cause));
     Reply(now, origin, std::move(message));
+  }
+  void OnRankerError(Time now, const absl::Status& error) override {
+    if (error_.empty()) error_ = absl::CHexEscape(AsCause(error.message()));
+    error_at_ = now;
+  }
+  // For work that the scheduler never sees.
+  wire::Message Refuse(Time now, const wire::Work& work, v1::Refusal::Reason reason) {
+    ++refusals_;
+    if (ledger_ != nullptr) ledger_->OnRefusal(now, {work.request().request_id(), reason});
+    return RefusalFor(reason);
   }
 
   Time NextPulse() const;
   DepthSet Withdrawn(Time now) const {
-    return snapshot() ? scheduler_.failing().Withdrawn(now, snapshot()->catalog()) : 0;
+    return current_ ? scheduler_.failing().Withdrawn(now, snapshot()->catalog(), scheduler_.pace().keys())
+                    : 0;
   }
   void Apply(Time now);
   // Takes a number, or gives its own up.
@@ -139,6 +158,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 
   HostConfig config_;
   Ranker& ranker_;
+  Ledger* ledger_;
   Scheduler scheduler_;
   Runs runs_;
   Allowance allowance_;
@@ -153,8 +173,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   bool notice_given_ = false;
   Rhythm rhythm_ = Rhythm::For({});
   DepthSet depths_ = 0;
-  std::vector<float> stated_pace_;
-  uint64_t layout_ = 0;
+  // The first of the ranker's recent errors outside scoring, and when the last came.
+  std::string error_;
+  Time error_at_ = kLongAgo;
   uint64_t answers_ = 0;
   uint64_t refusals_ = 0;
   uint64_t cancels_ = 0;
@@ -221,19 +242,13 @@ void HostRole::Apply(Time now) {
       state.FindHost(config_.region, config_.hardware, self().number());
   const std::optional<int> hardware = state.FindClass(config_.hardware);
   seated_ = seat && hardware;
-  if (seat && hardware) {
-    std::vector<float> stated(catalog.scorer_count());
-    for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
-      stated[scorer] = 1 / state.Speed(*hardware, scorer);
-    if (layout_ != catalog.layout() || stated != stated_pace_) {
-      scheduler_.pace().Reset(stated, catalog.depths()[kBaseline].stages.front().scorer);
-    }
-    layout_ = catalog.layout();
-    stated_pace_ = std::move(stated);
-  }
+  std::vector<float> speeds(catalog.scorer_count(), 1);
+  for (int scorer = 0; hardware && scorer < catalog.scorer_count(); ++scorer)
+    speeds[scorer] = state.Speed(*hardware, scorer);
+  scheduler_.pace().Adopt(now, catalog, speeds);
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
-  scheduler_.SetTerms(state.deadline(), state.Floor(config_.region, config_.hardware));
+  scheduler_.SetTerms(now, state.deadline(), state.Floor(config_.region, config_.hardware));
   allowance_.Adopt(now, state, seat ? std::optional(state.Allowance(*seat, self().number())) : std::nullopt,
                    hardware ? static_cast<int>(state.policy().classes(*hardware).lanes()) : 1);
   scheduler_.Advance(now);
@@ -249,10 +264,8 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const bool able = current_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline);
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
-  if (time_left <= Duration::zero()) {
-    ++refusals_;
-    return ReplyOnce(now, copy, true, RefusalFor(v1::Refusal::NO_TIME));
-  }
+  if (time_left <= Duration::zero())
+    return ReplyOnce(now, copy, true, Refuse(now, work, v1::Refusal::NO_TIME));
   Runs::Run* run = runs_.Find(work.key());
   if (run == nullptr) {
     runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
@@ -262,7 +275,6 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   if (run->latest.has_answer()) {
     wire::Message message;
     *message.mutable_reply() = run->latest;
-    message.mutable_reply()->mutable_answer()->set_version(Number(version()));
     ReplyOnce(now, copy, true, std::move(message));
   }
   // The run may have been waiting for a lease.
@@ -271,16 +283,20 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
 
 void HostRole::Begin(Time now, wire::Work& work, Duration time_left) {
   const Job::Origin origin{work.key(), work.request().request_id()};
-  absl::StatusOr<std::unique_ptr<Ranking>> ranking = ranker_.Begin(work.request(), snapshot()->catalog());
+  absl::StatusOr<std::unique_ptr<Ranking>> ranking;
+  const absl::Status called =
+      Contain([&] { ranking = ranker_.Begin(work.request(), snapshot()->catalog()); });
+  if (!called.ok()) ranking = called;
   if (absl::IsInvalidArgument(ranking.status())) {
     return OnMalformed(now, origin, std::string(ranking.status().message()));
   }
   if (!ranking.ok() || *ranking == nullptr) {
-    ++refusals_;
-    return Reply(now, origin, RefusalFor(v1::Refusal::RANKER_FAILED));
+    OnRankerError(now, ranking.ok() ? absl::InternalError("Begin gave no ranking") : ranking.status());
+    return Reply(now, origin, Refuse(now, work, v1::Refusal::RANKER_FAILED));
   }
 
   Conform(snapshot()->catalog(), work);
+  Pin(*snapshot(), work);
   if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth()) {
     scheduler_.SetCellPrice({work.price()}, work.horizon());
   }
@@ -295,19 +311,18 @@ void HostRole::Begin(Time now, wire::Work& work, Duration time_left) {
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
     explanation->set_time_left_ms(Millis(time_left));
   }
-  scheduler_.Admit(now, std::move(job), work.may_bounce());
+  scheduler_.Admit(now, std::move(job), work.may_bounce(), work.trial());
 }
 
-void HostRole::OnAnswer(Time now, Job& job, bool /*first*/, bool provisional) {
+void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   wire::Message message;
   wire::Reply& reply = *message.mutable_reply();
   reply.set_provisional(provisional);
-  const int depth = provisional ? kBaseline : job.best();
-  reply.set_depth(depth);
   v1::Answer& answer = *reply.mutable_answer();
-  job.Answer(depth, answer);
+  reply.set_depth(job.Answer(answer));
+  if (!provisional) reply.set_lane_us(job.spent().count());
   answer.set_host(self().name());
-  answer.set_version(Number(version()));
+  answer.set_version(Number(job.snapshot().version()));
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);
   if (answer.has_explanation()) answer.mutable_explanation()->set_host_price(answer.price());
   answers_ += provisional ? 0 : 1;
@@ -341,11 +356,11 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
   if (const std::optional<Time> until = allowance_.UnknownUntil())
     load.set_settles_in_us((*until - now).count());
   load.set_failing_depths(Withdrawn(now));
-  load.mutable_pace()->Reserve(static_cast<int>(stated_pace_.size()));
-  for (size_t scorer = 0; scorer < stated_pace_.size(); ++scorer) {
-    load.add_pace(scheduler_.pace().Of(static_cast<int>(scorer)));
-    if (!scheduler_.lanes().interruptible())
-      load.add_call_ms(scheduler_.pace().ShareOfFixed(static_cast<int>(scorer)).amount);
+  const Pace& pace = scheduler_.pace();
+  load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
+  for (const ScorerKey scorer : pace.keys()) {
+    load.add_pace(pace.HopedOf(scorer));
+    if (!scheduler_.lanes().interruptible()) load.add_call_ms(pace.HopedShareOfFixed(scorer).amount);
   }
 }
 
@@ -392,6 +407,7 @@ std::string HostRole::Trouble() const {
   if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
   if (!seated_) return "takes no work: the policy does not list it";
   if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane";
+  if (!error_.empty()) return "fails requests, as its ranker does: " + error_;
   return Misfit(*snapshot(), self());
 }
 

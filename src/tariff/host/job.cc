@@ -5,6 +5,9 @@
 #include <cmath>
 #include <limits>
 
+#include "absl/strings/str_cat.h"
+#include "tariff/host/contain.h"
+
 namespace tariff {
 namespace {
 
@@ -13,6 +16,16 @@ constexpr Compute kLeastCost{1e-4F};
 // How much lane time the estimate of a request's cost counts for against its measured batches.
 constexpr Compute kEstimateWeight{0.2F};
 constexpr float kJudgeBid = 100;
+// A link's frames, and gRPC's responses, hold 16 MiB. This leaves room for all that joins the ranking.
+constexpr size_t kMaxRankedBytes = (16 << 20) - (64 << 10);
+constexpr size_t kMostItemBytes = 10;
+
+// Why a depth was fixed. A matcher also fixes the baseline for a request that has little time left.
+v1::Explanation::Stop WhyFixed(const Snapshot& snapshot, const wire::Work& work) {
+  const bool pinned = snapshot.pinned_depth() == static_cast<int>(work.fixed_depth());
+  if (pinned || work.fixed_depth() != kBaseline) return v1::Explanation::PINNED;
+  return work.baseline_only() ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
+}
 
 }  // namespace
 
@@ -24,30 +37,77 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       ranking_(ranking.release(), [catalog = snapshot_](Ranking* done) { delete done; }),
       servable_(allowed),
       allowed_(allowed),
+      sampled_(work.study().measure()),
+      reports_costs_(sampled_ || work.study().cost_source() != 0),
       worth_(catalog().depth_count()),
       costs_(catalog().depth_count()) {
-  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+  std::ranges::copy(pace.keys(), keys_.begin());
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
     estimated_item_costs_[scorer] = {work.item_cost_us(scorer) * 1e-3F};
-    unit_costs_.item[scorer] = estimated_item_costs_[scorer] * pace.Of(scorer);
-    unit_costs_.call[scorer] = pace.ShareOfFixed(scorer);
-  }
+  discounts_.fill(1);
+  Reprice(pace);
   for (int depth = 1; depth < catalog().depth_count(); ++depth)
     worth_[depth] = {work.value() * work.gain(depth)};
   if (work.has_fixed_depth() && work.fixed_depth() < worth_.size())
-    FixAt(static_cast<int>(work.fixed_depth()));
+    FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(*snapshot_, work));
   if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
-  for (int scorer = 0; work.study().measure() && scorer < catalog().scorer_count(); ++scorer) {
-    first_pace_.push_back(pace.Of(scorer));
-  }
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
+}
+
+void Job::SplitAtDepths() {
+  for (int depth = 0; depth < catalog().depth_count(); ++depth) {
+    if (depth == kBaseline || Has(allowed_, depth))
+      progress_.SplitAt(catalog().depths()[depth].stages[0].items);
+  }
   Refresh();
 }
 
+void Job::Reprice(const Pace& pace) {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    const ScorerKey key = keys_[scorer];
+    unit_costs_.call[scorer] = pace.HopedShareOfFixed(key) * discounts_[scorer];
+    if (Tried(scorer)) continue;
+    paces_[scorer] = pace.Of(key);
+    unit_costs_.item[scorer] = estimated_item_costs_[scorer] * pace.HopedOf(key) * discounts_[scorer];
+  }
+  costed_ = false;
+  Refresh();
+}
+
+Compute Job::CostOf(int depth) const {
+  return progress_.Remaining(catalog().depths()[depth], unit_costs_).value_or(Compute{});
+}
+
+void Job::TryBaseline(Compute room, const Pace& pace) {
+  if (BaselineLeft() <= room) return;
+  for (const Stage& stage : catalog().depths()[kBaseline].stages)
+    discounts_[stage.scorer] = room / BaselineLeft();
+  Reprice(pace);
+}
+
+void Job::TryNeglected(Time now, Compute room, const Pace& pace) {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (!pace.Neglected(now, keys_[scorer]) || Has(catalog().Using(scorer), kBaseline)) continue;
+    int cheapest = kBaseline;
+    for (DepthSet rest = allowed_ & catalog().Using(scorer); rest != 0; rest &= rest - 1) {
+      const int depth = std::countr_zero(rest);
+      if (cheapest == kBaseline || CostOf(depth) < CostOf(cheapest)) cheapest = depth;
+    }
+    const Compute whole = CostOf(cheapest);
+    if (cheapest == kBaseline || whole <= room) continue;
+    discounts_[scorer] = 0;
+    Reprice(pace);
+    const Compute others = CostOf(cheapest);
+    discounts_[scorer] = others < room ? (room - others) / (whole - others) : 1;
+    Reprice(pace);
+  }
+}
+
 // Only the depths on the way count, each with a worth that ignores value and grows more slowly than cost.
-void Job::FixAt(int depth) {
+void Job::FixAt(int depth, v1::Explanation::Stop why) {
   fixed_ = true;
-  stop_ = v1::Explanation::PINNED;
+  stop_ = why;
   catalog().Costs(unit_costs_.item, costs_);
   DepthSet path = 0;
   for (; depth != kBaseline; depth = catalog().depths()[depth].parent) {
@@ -75,21 +135,22 @@ void Job::AddJudge(const wire::Work& work) {
 }
 
 void Job::Refresh() {
-  const auto left_of = [&](int depth) {
-    return progress_.Remaining(catalog().depths()[depth], unit_costs_).value_or(Compute{});
-  };
-  baseline_left_ = has_baseline_ ? Compute{} : left_of(kBaseline);
-  left_ = target_ == best_ ? baseline_left_ : left_of(target_);
+  baseline_left_ = has_baseline_ ? Compute{} : CostOf(kBaseline);
+  left_ = target_ == best_ ? baseline_left_ : CostOf(target_);
   ready_.reset();
-  if (has_baseline_ && target_ == best_) return;
+  if (!status_.ok() || (has_baseline_ && target_ == best_)) return;
   if (const std::optional<Progress::Claim> claim = progress_.Next(aim())) {
     const Stage& stage = aim().stages[claim->stage];
-    ready_ = {.scorer = stage.scorer,
+    const bool untried = !Tried(stage.scorer);
+    const Compute planned = unit_costs_.item[stage.scorer];
+    const Compute item_cost = untried ? estimated_item_costs_[stage.scorer] * paces_[stage.scorer] : planned;
+    ready_ = {.scorer = keys_[stage.scorer],
               .items = claim->items.size(),
-              .item_cost = unit_costs_.item[stage.scorer],
+              .item_cost = item_cost,
               .stage_items = stage.items,
               .later_stages = static_cast<int>(aim().stages.size()) - claim->stage - 1,
-              .untried = measured_[stage.scorer] == Compute{}};
+              .untried = untried,
+              .hoped = planned < item_cost};
   }
 }
 
@@ -149,21 +210,44 @@ void Job::Stop(v1::Explanation::Stop stop) {
   Refresh();
 }
 
+void Job::FailFrom(int item) {
+  if (!has_baseline_) status_.Update(absl::InternalError("the ranker failed"));
+  for (DepthSet rest = allowed_; rest != 0; rest &= rest - 1) {
+    const int depth = std::countr_zero(rest);
+    if (!progress_.EndsBefore(catalog().depths()[depth], item)) allowed_ &= ~(DepthSet{1} << depth);
+  }
+  while (target_ != kBaseline && !Has(allowed_, target_)) target_ = catalog().depths()[target_].parent;
+  if (worth_[target_] <= worth_[best_]) return Stop(v1::Explanation::FAILURE);
+  stop_ = v1::Explanation::FAILURE;
+  costed_ = false;
+  Refresh();
+}
+
+absl::Status Job::Open() {
+  const std::optional<Progress::Claim> claim = progress_.Next(aim());
+  if (!claim || !claim->opens) return absl::OkStatus();
+  absl::Status opened = Contain([&] { ranking_->Open(aim(), claim->stage); });
+  if (!has_baseline_) status_.Update(opened);
+  if (!opened.ok()) Stop(v1::Explanation::FAILURE);
+  return opened;
+}
+
 Batch Job::Take(int items) {
   Progress::Claim claim = progress_.Next(aim()).value_or(Progress::Claim{});
   claim.items.end = claim.items.begin + items;
-  if (claim.opens) ranking_->Open(aim(), claim.stage);
-  const Compute cost = unit_costs_.item[aim().stages[claim.stage].scorer] * static_cast<float>(items);
+  const int scorer = aim().stages[claim.stage].scorer;
+  const Compute cost = ready_.value_or(Ready{}).item_cost * static_cast<float>(items);
   progress_.Take(aim(), claim);
   if (has_baseline_) progress_.Commit();
   costed_ = false;
   Refresh();
-  return {ranking_, claim.stage, claim.items.begin, claim.items.end, FromMillis(cost.amount) + Duration(1)};
+  return {ranking_, claim.stage, claim.items.begin, claim.items.end, FromMillis(cost.amount) + Duration(1),
+          scorer};
 }
 
-bool Job::Return(const Batch& batch, int scorer, const BatchResult& result, Compute items_took) {
-  const int scored = result.failed ? 0 : result.scored;
-  progress_.Return({batch.begin, batch.end}, scored);
+void Job::Return(const Batch& batch, const BatchResult& result, Compute items_took) {
+  progress_.Return({batch.begin, batch.end}, result.scored);
+  spent_ += result.took;
   costed_ = false;
   has_baseline_ = has_baseline_ || progress_.Completes(catalog().depths()[kBaseline]);
   for (int depth = target_; depth != kBaseline; depth = catalog().depths()[depth].parent) {
@@ -173,49 +257,75 @@ bool Job::Return(const Batch& batch, int scorer, const BatchResult& result, Comp
     }
   }
   if (worth_[target_] <= worth_[best_]) target_ = best_;
+  if (!result.malformed.empty() && !has_baseline_)
+    status_.Update(absl::InvalidArgumentError(result.malformed));
 
-  Compute& measured = measured_[scorer];
-  const bool first = scored > 0 && measured == Compute{};
-  if (scored > 0) {
+  if (result.scored > 0) {
     // A request's first items tell what the rest of them cost better than any estimate does.
+    Compute& measured = measured_[batch.scorer];
     measured += std::max(items_took, kLeastCost);
-    Compute& item_cost = unit_costs_.item[scorer];
-    item_cost +=
-        (items_took / static_cast<float>(scored) - item_cost) * (items_took / (measured + kEstimateWeight));
+    Compute& item_cost = unit_costs_.item[batch.scorer];
+    item_cost += (items_took / static_cast<float>(result.scored) - item_cost) *
+                 (items_took / (measured + kEstimateWeight));
   }
   Refresh();
+}
+
+absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
+  if (absl::Status concluded = Contain([&] { ranked = ranking_->Conclude(catalog().depths()[depth]); });
+      !concluded.ok()) {
+    return concluded;
+  }
+  const size_t bytes = ranked ? ranked->payload.size() + kMostItemBytes * ranked->items.size() : 0;
+  if (bytes <= kMaxRankedBytes) return absl::OkStatus();
+  ranked.reset();
+  return absl::InvalidArgumentError(
+      absl::StrCat("the answer would be ", bytes, " bytes, and the limit is ", kMaxRankedBytes));
+}
+
+absl::Status Job::Conclude(bool baseline) {
+  absl::Status first;
+  for (concluded_ = baseline ? kBaseline : best(); concluded_ != kBaseline;) {
+    const int parent = catalog().depths()[concluded_].parent;
+    if (first.ok() || (Has(servable_, concluded_) && worth_[concluded_] > worth_[parent]))
+      first.Update(ConcludeAt(concluded_, deeper_));
+    if (deeper_) return first;
+    stop_ = v1::Explanation::FAILURE;
+    concluded_ = parent;
+  }
+  if (!baseline_) status_.Update(ConcludeAt(kBaseline, baseline_));
+  first.Update(status_);
   return first;
 }
 
-void Job::Answer(int depth, v1::Answer& answer) {
-  const Depth& reached = catalog().depths()[depth];
-  const auto fill = [&](const Ranked& ranked) {
-    answer.mutable_items()->Add(ranked.items.begin(), ranked.items.end());
-    if (!ranked.payload.empty()) answer.set_payload(ranked.payload);
-    if (ranked.quality) answer.set_quality(*ranked.quality);
-  };
-  if (depth != kBaseline) {
-    fill(ranking_->Conclude(reached));
-  } else {
-    fill(baseline_ ? *baseline_ : baseline_.emplace(ranking_->Conclude(reached)));
+int Job::Answer(v1::Answer& answer) {
+  if (const std::optional<Ranked>& ranked = deeper_ ? deeper_ : baseline_) {
+    answer.mutable_items()->Add(ranked->items.begin(), ranked->items.end());
+    if (!ranked->payload.empty()) answer.set_payload(ranked->payload);
+    if (ranked->quality) answer.set_quality(*ranked->quality);
   }
-  answer.set_depth(reached.name);
-  if (!first_pace_.empty()) Measure(*answer.mutable_measured());
-  if (explanation_) Explain(depth, *answer.mutable_explanation() = *explanation_);
+  answer.set_depth(catalog().depths()[concluded_].name);
+  if (reports_costs_) MeasureCosts(*answer.mutable_measured());
+  if (sampled_) MeasureQuality(*answer.mutable_measured());
+  if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
+  return concluded_;
 }
 
-void Job::Measure(v1::Measured& measured) const {
-  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
-    const bool ran = measured_[scorer] != Compute{};
-    measured.add_item_cost_us(ran ? unit_costs_.item[scorer].amount * 1e3F / first_pace_[scorer] : 0);
-  }
-  const std::optional<float> baseline =
-      baseline_ ? baseline_->quality : ranking_->Conclude(catalog().depths()[kBaseline]).quality;
-  if (baseline) measured.set_baseline_quality(*baseline);
-  if (!Judged()) return;
-  if (const std::optional<float> score = ranking_->Conclude(catalog().depths().back()).score) {
-    measured.set_verdict(*score);
-  }
+void Job::MeasureCosts(v1::Measured& measured) const {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
+    measured.add_item_cost_us(Tried(scorer) ? unit_costs_.item[scorer].amount * 1e3F / paces_[scorer] : 0);
+}
+
+// A figure that the ranking fails to give is only missing from a sample.
+void Job::MeasureQuality(v1::Measured& measured) const {
+  std::optional<Ranked> again;
+  if (!baseline_) ConcludeAt(kBaseline, again).IgnoreError();
+  if (const std::optional<Ranked>& baseline = baseline_ ? baseline_ : again; baseline && baseline->quality)
+    measured.set_baseline_quality(*baseline->quality);
+  if (!Judged() || concluded_ != best()) return;
+  std::optional<Ranked> judged;
+  ConcludeAt(best_, judged).IgnoreError();
+  if (judged && judged->score) measured.set_verdict(*judged->score);
 }
 
 // The steps up to the depth that was reached, and those that would have come next.

@@ -21,19 +21,22 @@ class Job {
   };
   // What a lane could take now: items of one stage on the way to the baseline, or after it to the target.
   struct Ready {
-    int scorer = 0;
+    ScorerKey scorer{};
     int items = 0;
+    // As measured, whatever was hoped for.
     Compute item_cost;
     // Of the whole stage, and how many stages follow.
     int stage_items = 0;
     int later_stages = 0;
     // None of the request's items has come back from this scorer.
     bool untried = false;
+    // They were planned at a lower cost than that.
+    bool hoped = false;
 
     Compute cost() const { return item_cost * static_cast<float>(items); }
   };
 
-  // `work` conforms to the snapshot's catalog. `allowed` are the depths that this host may serve.
+  // `work` and `pace` follow the snapshot's catalog. `allowed` are the depths that this host may serve.
   Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking, const wire::Work& work,
       DepthSet allowed, const Pace& pace);
 
@@ -43,7 +46,19 @@ class Job {
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
+  // The version that it is ranked under, whatever comes meanwhile.
+  const Snapshot& snapshot() const { return *snapshot_; }
   const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
+
+  // For lanes that do not know items' places.
+  void SplitAtDepths();
+  // Takes up a new pace, for the scorers that it has not tried itself.
+  void Reprice(const Pace& pace);
+  // Plans as if the baseline cost at most `room`, until its own items show what they cost.
+  void TryBaseline(Compute room, const Pace& pace);
+  bool on_trial() const { return discounts_[catalog().depths()[kBaseline].stages.front().scorer] < 1; }
+  // The same for each neglected scorer, if none of its depths would fit in `room`.
+  void TryNeglected(Time now, Compute room, const Pace& pace);
 
   bool has_baseline() const { return has_baseline_; }
   bool on_a_lane() const { return progress_.OnALane(); }
@@ -62,35 +77,49 @@ class Job {
   bool done() const { return has_baseline_ && aimed_ && target_ == best_; }
   // Gives up the optional work that is left.
   void Stop(v1::Explanation::Stop stop);
+  // The ranker has failed from this item of the open stage on. Only depths that end before it are left.
+  void FailFrom(int item);
+  // Not OK once it can have no answer. InvalidArgument if the fault is the request's.
+  const absl::Status& status() const { return status_; }
 
   // Nothing if it is done, or lanes must first finish what they hold.
   const std::optional<Ready>& ready() const { return ready_; }
+  // Comes before Take. An error is the ranker's, and ends the job's work.
+  absl::Status Open();
   // Hands a lane the first `items` that are ready.
   Batch Take(int items);
-  // Notes what a lane did, and learns this request's cost from `items_took`, unless that is 0. Returns
-  // whether it was the first to come back from this scorer.
-  bool Return(const Batch& batch, int scorer, const BatchResult& result, Compute items_took);
+  // Notes what a lane did, and learns this request's cost from `items_took`, unless that is 0.
+  void Return(const Batch& batch, const BatchResult& result, Compute items_took);
+  // These two number scorers as the job's own catalog does.
+  bool Tried(int scorer) const { return measured_[scorer] != Compute{}; }
   // Of this many items, before the host's pace counts.
   Compute Estimate(int scorer, int items) const {
     return estimated_item_costs_[scorer] * static_cast<float>(items);
   }
 
-  int best() const { return Judged() ? catalog().depths().back().parent : best_; }
-  // Fills in the ranking at the baseline or at the best depth so far, and the explanation if the request
-  // asked for one.
-  void Answer(int depth, v1::Answer& answer);
+  Duration spent() const { return spent_; }
+
+  // Has the ranking conclude at the baseline, or else at the best depth so far. An error is the first that
+  // came of it. The job then has a shallower answer, unless its status says that it has none.
+  absl::Status Conclude(bool baseline);
+  // Fills in that ranking, and the explanation if the request asked for one. Returns its depth.
+  int Answer(v1::Answer& answer);
   bool answered() const { return baseline_.has_value(); }
   v1::Explanation* explanation() { return explanation_.get(); }
 
  private:
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
-  void FixAt(int depth);
+  void FixAt(int depth, v1::Explanation::Stop why);
   void AddJudge(const wire::Work& work);
   bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
+  int best() const { return Judged() ? catalog().depths().back().parent : best_; }
+  Compute CostOf(int depth) const;
+  absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
   void Recost();
   // After any change of progress or aim.
   void Refresh();
-  void Measure(v1::Measured& measured) const;
+  void MeasureCosts(v1::Measured& measured) const;
+  void MeasureQuality(v1::Measured& measured) const;
   void Explain(int reached_depth, v1::Explanation& explanation) const;
 
   Origin origin_;
@@ -116,11 +145,19 @@ class Job {
   std::optional<Ready> ready_;
   v1::Explanation::Stop stop_ = v1::Explanation::DEEPEST;
 
+  absl::Status status_;
+  Duration spent_{};
+
+  std::array<ScorerKey, kMaxScorers> keys_{};
   std::array<Compute, kMaxScorers> estimated_item_costs_{};
+  // What it plans by. For a scorer that it has not tried, those are the pace's hoped costs, less a discount.
   Progress::Costs unit_costs_;
+  std::array<float, kMaxScorers> discounts_{};
+  // By scorer: the measured pace, until it tried that scorer.
+  std::array<float, kMaxScorers> paces_{};
   std::array<Compute, kMaxScorers> measured_{};
-  // By scorer, when it came. Empty unless the request is sampled for learning.
-  std::vector<float> first_pace_;
+  bool sampled_ = false;
+  bool reports_costs_ = false;
   absl::InlinedVector<Worth, 32> worth_;
 
   // What each reachable depth still costs, and their hull. Both hold until the next batch.
@@ -133,6 +170,9 @@ class Job {
 
   // Kept because deeper work may overwrite what the ranking would need to give it again.
   std::optional<Ranked> baseline_;
+  // Its final answer, if that is deeper.
+  std::optional<Ranked> deeper_;
+  int concluded_ = kBaseline;
   std::unique_ptr<v1::Explanation> explanation_;
 };
 

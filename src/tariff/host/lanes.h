@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "absl/container/inlined_vector.h"
+#include "tariff/host/pace.h"
 #include "tariff/host/ranker.h"
 
 namespace tariff {
@@ -17,13 +19,15 @@ struct Batch {
   int end = 0;
   // What its items should take, without the fixed part of a call.
   Duration expected{};
+  // In the ranking's own catalog. Those of one call may be of different policies.
+  int scorer = 0;
 
   int size() const { return end - begin; }
 };
 
 // One unbroken run of one scorer on one lane.
 struct Call {
-  int scorer = 0;
+  ScorerKey scorer{};
   // Several only on lanes with `batch_items`.
   absl::InlinedVector<Batch, 1> batches;
   // An interruptible lane rests until then. For other lanes it is never in the future.
@@ -34,7 +38,7 @@ struct Call {
 };
 
 struct BatchResult {
-  // The first `scored` items were done.
+  // The first `scored` items were done, also if it then failed.
   int scored = 0;
   // Its lane time. In a shared call, that is its own items' time and its part of the rest, and it starts
   // where the batch before it ends.
@@ -43,6 +47,8 @@ struct BatchResult {
   bool failed = false;
   // Set with `failed`, if the fault is the request's and not the ranker's.
   std::string malformed{};
+  // How many of the scored items came back, if the ranker may leave some out.
+  std::optional<int> returned{};
 };
 
 // One for each batch of the call, in order.
@@ -62,6 +68,9 @@ class Lanes {
   // The most items in a call, if requests may share one; otherwise 0. Only for lanes that are not
   // interruptible.
   virtual int batch_items() const { return 0; }
+  // Whether a ranking knows each item's place in its retrieval list. Otherwise it cannot tell which items of
+  // a call belong to a shallower depth, so no call of a first stage may pass the end of one.
+  virtual bool knows_places() const { return true; }
   // The lane is idle.
   virtual void Run(Time now, int lane, Call call) = 0;
   // Asks an interruptible lane to stop after the item that it is on, or with none if it still rests.

@@ -19,6 +19,7 @@ class Ledger {
   };
   // A baseline that the host would not run. `needed` is its cost plus that of the baselines due before it,
   // and `available` the lane time that the hard limit (or, for NO_TIME, the clock) leaves in `time_left`.
+  // All three are 0 if it was not refused for lack of room.
   struct Refusal {
     uint64_t request_id = 0;
     v1::Refusal::Reason reason = v1::Refusal::REASON_UNSPECIFIED;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tariff {
 namespace {
@@ -12,12 +13,18 @@ constexpr float kDriftPerSecond = 1e-4F;
 constexpr float kUnknown = 0.05F;
 // A call this short is half measurement error.
 constexpr float kShortCallMs = 0.3F;
-// Figures above these lapse, once nothing has confirmed them for a while.
+// A figure is in doubt once nothing has confirmed it for this long. A host that seems far slower than its
+// class gets no work at all, so that is doubted sooner.
+constexpr Duration kLapse = std::chrono::seconds(5);
+constexpr Duration kSlowHostLapse = FromMillis(400);
 constexpr float kSlowHost = 2;
-constexpr float kSlowScorer = 8;
 constexpr float kDearCallMs = 5;
-constexpr Duration kHostLapse = FromMillis(400);
-constexpr Duration kScorerLapse = std::chrono::seconds(10);
+constexpr Duration kNeglect = std::chrono::seconds(15);
+// A factor up to this is within the error of measurement, and stands though it is in doubt.
+constexpr float kSlow = 1.25F;
+// A call that takes under this share of its forecast overturns a figure in doubt.
+constexpr float kQuick = 0.75F;
+constexpr float kReturnedMemory = 0.99F;
 constexpr float kCompanionsMemory = 0.1F;
 
 float Square(float number) { return number * number; }
@@ -29,7 +36,27 @@ void Pace::Tracker::GuessFixed(float fixed, float work, float took) {
   fixed_variance_ = Square(std::max(took - work - fixed, took / 4));
 }
 
-void Pace::Tracker::Observe(Time now, float work, float took, float noise) {
+void Pace::Tracker::Scale(float by) {
+  factor_ *= by;
+  fixed_ *= by;
+  fixed_variance_ *= Square(by);
+  covariance_ *= by;
+}
+
+void Pace::Tracker::Jump(float by, float expected, float noise) {
+  const bool has_fixed = fixed_variance_ > 0;
+  Scale(by);
+  factor_variance_ = has_fixed ? kUnknown : kUnknown * noise / (kUnknown + noise);
+  if (has_fixed) fixed_variance_ = kUnknown * Square(expected);
+  covariance_ = surprise_ = 0;
+}
+
+void Pace::Tracker::Observe(Time now, float work, float took, float noise, float hoped) {
+  const float believed = std::max(took, hoped);
+  if (const float before = factor_ * work + fixed_; doubted_ && believed < kQuick * before)
+    Jump(believed / before, believed, noise);
+  fresh_ = doubted_ = false;
+
   const float drift =
       std::min(kDriftPerSecond * static_cast<float>(Seconds(now - at_)), kUnknown - factor_variance_);
   const float expected = factor_ * work + fixed_;
@@ -52,11 +79,7 @@ void Pace::Tracker::Observe(Time now, float work, float took, float noise) {
   surprise_ = 0.75F * surprise_ + 0.25F * bounded / sigma;
   if (std::abs(surprise_) > 1.4F) {
     const float jump = std::exp(std::clamp(error, -2.F, 2.F) * kUnknown / (kUnknown + noise));
-    factor_ *= jump;
-    fixed_ *= jump;
-    factor_variance_ = has_fixed ? kUnknown : kUnknown * noise / (kUnknown + noise);
-    if (has_fixed) fixed_variance_ = kUnknown * Square(expected * jump);
-    covariance_ = surprise_ = 0;
+    Jump(jump, expected * jump, noise);
   } else {
     factor_ *= std::exp(to_factor * bounded / variance);
     fixed_ = std::max(0.F, fixed_ + to_fixed * bounded / variance);
@@ -67,34 +90,102 @@ void Pace::Tracker::Observe(Time now, float work, float took, float noise) {
   factor_ = std::clamp(factor_, 1e-4F, 1e4F);
 }
 
-void Pace::Tracker::Doubt(Time now, float above, Duration after) {
-  if ((factor_ > above || fixed_ > kDearCallMs) && now - at_ > after) *this = {};
+void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds) {
+  keys_.clear();
+  for (int index = 0; index < catalog.scorer_count(); ++index) {
+    const Scorer& scorer = catalog.scorers()[index];
+    const auto found = std::ranges::find(known_, scorer.name, &Known::name);
+    keys_.push_back(static_cast<ScorerKey>(found - known_.begin()));
+    if (found == known_.end())
+      known_.push_back({scorer.name, scorer.item_cost_us, 1 / speeds[index], Tracker(now)});
+  }
+  const ScorerKey baseline = keys_[catalog.depths()[kBaseline].stages.front().scorer];
+  if (std::exchange(baseline_, baseline) != baseline) {
+    for (Known& known : known_) known.tracker = Tracker(now);
+  }
+  for (int index = 0; index < catalog.scorer_count(); ++index)
+    Restate(keys_[index], catalog.scorers()[index].item_cost_us, 1 / speeds[index]);
 }
 
-void Pace::Doubt(Time now) {
-  host_.Doubt(now, kSlowHost, kHostLapse);
-  for (Tracker& scorer : scorers_) scorer.Doubt(now, kSlowScorer, kScorerLapse);
+// The work takes as long as before, so a measured factor makes up for a change of the policy's figures.
+void Pace::Restate(ScorerKey key, float item_cost_us, float stated) {
+  Known& known = At(key);
+  const float cost_by = std::exchange(known.item_cost_us, item_cost_us) / item_cost_us;
+  const float speed_by = std::exchange(known.stated, stated) / stated;
+  Tracker& tracker = key == baseline_ ? host_ : known.tracker;
+  if (tracker.fresh() || (cost_by == 1 && speed_by == 1)) return;
+  // A value model's costs need not follow the policy's, so a new cost moves the factor only towards 1.
+  const float factor = Factor(key) * speed_by;
+  const float by = std::clamp(factor * cost_by, std::min(factor, 1.F), std::max(factor, 1.F)) / Factor(key);
+  tracker.ScaleFactor(by);
+  for (Known& other : known_) {
+    if (key == baseline_ && !other.tracker.fresh()) other.tracker.Scale(1 / by);
+  }
 }
 
-void Pace::Reset(std::span<const float> stated, int baseline_scorer) {
-  std::ranges::copy(stated, stated_.begin());
-  scorers_.fill({});
-  companions_.fill(0);
-  baseline_scorer_ = baseline_scorer;
+void Pace::Doubt(Time now, Duration longest) {
+  const auto doubt = [&](Tracker& tracker, ScorerKey key, Duration lapse) {
+    if (now - tracker.at() <= lapse) return;
+    const float shortest_ms = Fixed(key).amount + Of(key) * At(key).item_cost_us * 1e-3F;
+    if (shortest_ms > Millis(longest)) tracker = Tracker(tracker.at());
+    tracker.Doubt();
+  };
+  if (keys_.empty()) return;
+  const bool slow = host_.factor() > kSlowHost || host_.fixed() > kDearCallMs;
+  doubt(host_, baseline_, slow ? kSlowHostLapse : kLapse);
+  for (const ScorerKey key : keys_) {
+    if (key != baseline_) doubt(At(key).tracker, key, kLapse);
+  }
 }
 
-Compute Pace::Fixed(int scorer) const {
-  return {scorers_[scorer].fresh() ? host_.fixed() : scorers_[scorer].fixed() * host_.factor()};
+bool Pace::Neglected(Time now, ScorerKey key) const {
+  return key != baseline_ && now - At(key).tracker.at() > kNeglect;
 }
 
-void Pace::Observe(Time now, int scorer, Compute estimated, Duration took, int requests) {
-  if (took <= Duration::zero() || estimated <= Compute{}) return;
-  companions_[scorer] += (static_cast<float>(requests - 1) - companions_[scorer]) * kCompanionsMemory;
-  Tracker& tracker = scorer == baseline_scorer_ ? host_ : scorers_[scorer];
-  const float scale = scorer == baseline_scorer_ ? 1 : host_.factor();
-  const float work = estimated.amount * stated_[scorer];
-  if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, Millis(took) / scale);
-  tracker.Observe(now, work, Millis(took) / scale, kRequestNoise * (1 + kShortCallMs / Millis(took)));
+Compute Pace::Fixed(ScorerKey key) const {
+  const Tracker& tracker = At(key).tracker;
+  return {tracker.fresh() ? host_.fixed() : tracker.fixed() * host_.factor()};
+}
+
+float Pace::HopedFactor(ScorerKey key) const {
+  const Tracker& tracker = At(key).tracker;
+  const auto hope = [](const Tracker& of, float factor) {
+    return of.doubted() && factor > kSlow ? 1 : factor;
+  };
+  return hope(tracker, hope(host_, host_.factor()) * tracker.factor());
+}
+
+Compute Pace::HopedFixed(ScorerKey key) const {
+  const Compute most{host_.doubted() ? kDearCallMs : host_.fixed()};
+  return host_.doubted() || At(key).tracker.doubted() ? std::min(Fixed(key), most) : Fixed(key);
+}
+
+// Items that do not come back were scored and dropped, or lay beyond the end of a short list. So the work is
+// known only to lie between what the scorer's usual drops explain, and all that was asked.
+std::optional<Compute> Pace::Scored(ScorerKey key, const Observation& call) {
+  float& most_returned = At(key).most_returned;
+  most_returned = std::max({most_returned * kReturnedMemory, call.returned / call.asked, 1e-6F});
+  const Compute least = std::min(call.returned / most_returned, call.asked);
+  const Compute implied = (Compute{Millis(call.took)} - Fixed(key)) / Of(key);
+  if (least >= call.asked * kQuick || implied >= call.asked) return call.asked;
+  return least > Compute{} && implied <= least ? std::optional(least) : std::nullopt;
+}
+
+bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
+  if (call.took <= Duration::zero() || call.asked <= Compute{}) return false;
+  const std::optional<Compute> scored = Scored(key, call);
+  if (!scored) return false;
+  Known& known = At(key);
+  known.companions += (static_cast<float>(call.requests - 1) - known.companions) * kCompanionsMemory;
+  Tracker& tracker = key == baseline_ ? host_ : known.tracker;
+  const bool hoping = HopedFactor(key) < Factor(key) || HopedFixed(key) < Fixed(key);
+  const float scale = key == baseline_ ? 1 : host_.factor();
+  const float work = scored->amount * known.stated;
+  const float took = Millis(call.took);
+  const float hoped = work * HopedFactor(key) + HopedFixed(key).amount;
+  if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
+  tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took), hoped / scale);
+  return hoping;
 }
 
 }  // namespace tariff

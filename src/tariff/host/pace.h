@@ -1,61 +1,124 @@
 #pragma once
 
-#include <array>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
 
 #include "tariff/economy/catalog.h"
 
 namespace tariff {
 
+// A host's own number for a scorer's name. Unlike a place in a catalog, it holds through every policy.
+using ScorerKey = int;
+
 // Learns what a host's calls cost: a fixed part, and lane time for each unit of their items' estimated cost.
 // Baselines, which every request has, measure the host as a whole; each scorer's calls measure that scorer
 // against it. So a host that turns slow is known to be slow for every scorer at once. Only finished work
 // counts, never waiting, so load cannot make it drift.
+//
+// Work that is thought slow is not run, and so could never prove otherwise. A figure that nothing has
+// confirmed for a while is therefore in doubt. Work is then chosen by the policy's figure, if that is lower,
+// but calls are still sized and metered by the measured one.
 class Pace {
  public:
+  // One finished call.
+  struct Observation {
+    // Its items' estimated cost, and that of those among them that came back.
+    Compute asked;
+    Compute returned;
+    Duration took{};
+    // That shared it.
+    int requests = 1;
+  };
+
   // Unless `calls_cost`, the fixed part is known to be 0.
   explicit Pace(bool calls_cost = false) : calls_cost_(calls_cost) {}
 
-  // Forgets the scorers. `stated` is the policy's figure for each.
-  void Reset(std::span<const float> stated, int baseline_scorer);
-  // A call that `requests` shared took this long, for items of this estimated cost.
-  void Observe(Time now, int scorer, Compute estimated, Duration took, int requests = 1);
-  // Work that is thought very slow is never run, and so could never prove otherwise. Such figures lapse.
-  void Doubt(Time now);
+  // Carries what it has learned over to a policy. `speeds` are the class's, by the catalog's scorers.
+  void Adopt(Time now, const Catalog& catalog, std::span<const float> speeds);
+  // By the scorers of the last catalog.
+  std::span<const ScorerKey> keys() const { return keys_; }
 
-  float Of(int scorer) const { return stated_[scorer] * host_.factor() * scorers_[scorer].factor(); }
-  Compute Fixed(int scorer) const;
+  // Returns whether work was being chosen by a lower figure until then.
+  bool Observe(Time now, ScorerKey key, const Observation& call);
+  // A figure in doubt is dropped if it makes even a call of one item longer than `longest`.
+  void Doubt(Time now, Duration longest);
+  // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
+  bool Neglected(Time now, ScorerKey key) const;
+
+  // As measured.
+  float Of(ScorerKey key) const { return At(key).stated * Factor(key); }
+  Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
-  Compute ShareOfFixed(int scorer) const { return Fixed(scorer) / (1 + companions_[scorer]); }
+  Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
+  // To choose work by.
+  float HopedOf(ScorerKey key) const { return At(key).stated * HopedFactor(key); }
+  Compute HopedShareOfFixed(ScorerKey key) const { return HopedFixed(key) / (1 + At(key).companions); }
 
  private:
   // A Kalman filter on `took = factor * work + fixed`, in which both are steady but for rare jumps. Its state
   // is the factor's logarithm, and the fixed part in milliseconds.
   class Tracker {
    public:
+    explicit Tracker(Time since = kLongAgo) : at_(since) {}
+
     // Before the first Observe, if there is a fixed part: a guess, which the first call may overturn.
     void GuessFixed(float fixed, float work, float took);
-    void Observe(Time now, float work, float took, float noise);
-    void Doubt(Time now, float above, Duration after);
-    bool fresh() const { return at_ == kLongAgo; }
+    // In doubt, a quick call is believed at once, as far down as the time that was `hoped` for.
+    void Observe(Time now, float work, float took, float noise, float hoped);
+    // For a change of the units in which `work`, or both it and `took`, are counted.
+    void ScaleFactor(float by) { factor_ *= by; }
+    void Scale(float by);
+    void Doubt() { doubted_ = true; }
+
+    bool fresh() const { return fresh_; }
+    bool doubted() const { return doubted_; }
+    Time at() const { return at_; }
     float factor() const { return factor_; }
     float fixed() const { return fixed_; }
 
    private:
+    // Both parts have changed by this factor, and the call that showed it should now take `expected`.
+    void Jump(float by, float expected, float noise);
+
     float factor_ = 1;
     float fixed_ = 0;
     float factor_variance_ = 0.05F;
     float fixed_variance_ = 0;
     float covariance_ = 0;
     float surprise_ = 0;
-    Time at_ = kLongAgo;
+    bool fresh_ = true;
+    bool doubted_ = false;
+    Time at_;
+  };
+  struct Known {
+    std::string name;
+    // The policy's figures.
+    float item_cost_us = 0;
+    float stated = 1;
+    // Unused for the baseline's first scorer.
+    Tracker tracker;
+    float companions = 0;
+    // The greatest share of its items that has lately come back from a call.
+    float most_returned = 1;
   };
 
+  Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }
+  const Known& At(ScorerKey key) const { return known_[static_cast<size_t>(key)]; }
+  void Restate(ScorerKey key, float item_cost_us, float stated);
+  // The cost of the items that the call scored, unless it says nothing new.
+  std::optional<Compute> Scored(ScorerKey key, const Observation& call);
+  float Factor(ScorerKey key) const { return host_.factor() * At(key).tracker.factor(); }
+  float HopedFactor(ScorerKey key) const;
+  Compute HopedFixed(ScorerKey key) const;
+
   bool calls_cost_;
-  std::array<float, kMaxScorers> stated_{};
-  std::array<Tracker, kMaxScorers> scorers_;
-  std::array<float, kMaxScorers> companions_{};
+  // By key. It grows only with new names.
+  std::vector<Known> known_;
+  std::vector<ScorerKey> keys_;
   Tracker host_;
-  int baseline_scorer_ = 0;
+  ScorerKey baseline_{};
 };
 
 }  // namespace tariff

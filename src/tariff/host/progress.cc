@@ -1,6 +1,7 @@
 #include "tariff/host/progress.h"
 
 #include <algorithm>
+#include <span>
 
 namespace tariff {
 
@@ -22,12 +23,27 @@ int Progress::Untaken(int items) const {
   return untaken;
 }
 
+void Progress::SplitAt(int position) {
+  auto* const next = std::ranges::lower_bound(splits_, position);
+  if (next == splits_.end() || *next != position) splits_.insert(next, position);
+}
+
+Progress::Claim Progress::Clip(Claim claim) const {
+  const auto* const next = std::ranges::upper_bound(splits_, claim.items.begin);
+  if (claim.stage == 0 && next != splits_.end()) claim.items.end = std::min(claim.items.end, *next);
+  return claim;
+}
+
 std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& costs) const {
   size_t stage = Shared(depth);
   Compute cost;
   const auto add = [&](int scorer, int items) {
     if (items > 0) cost += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
   };
+  const int taken = path_.empty() ? 0 : path_.front().items;
+  for (const int split : stage == 0 ? std::span(splits_) : std::span<const int>()) {
+    if (split > taken && split < depth.stages.front().items) cost += costs.call[depth.stages.front().scorer];
+  }
   if (Continues(depth, stage)) {
     const Stage& open = depth.stages[stage++];
     add(open.scorer, Untaken(open.items));
@@ -45,6 +61,11 @@ bool Progress::Completes(const Depth& depth) const {
   return std::ranges::none_of(returned_, needed) && std::ranges::none_of(running_, needed);
 }
 
+bool Progress::EndsBefore(const Depth& depth, int item) const {
+  return !path_.empty() && IsPrefix(depth.stages, path_) &&
+         (depth.stages.size() < path_.size() || depth.stages.back().items <= item);
+}
+
 std::optional<Progress::Claim> Progress::Next(const Depth& depth) const {
   size_t stage = Shared(depth);
   if (Continues(depth, stage)) {
@@ -53,11 +74,11 @@ std::optional<Progress::Claim> Progress::Next(const Depth& depth) const {
     for (const Items& hole : returned_) {
       if (hole.begin < first.begin) first = {hole.begin, std::min(hole.end, wanted)};
     }
-    if (first.size() > 0) return Claim{static_cast<int>(stage), first, false};
+    if (first.size() > 0) return Clip({static_cast<int>(stage), first, false});
     ++stage;
   }
   if (stage >= depth.stages.size() || !running_.empty()) return std::nullopt;
-  return Claim{static_cast<int>(stage), {0, depth.stages[stage].items}, true};
+  return Clip({static_cast<int>(stage), {0, depth.stages[stage].items}, true});
 }
 
 void Progress::Take(const Depth& depth, const Claim& claim) {

@@ -29,10 +29,15 @@ class Progress {
     std::array<Compute, kMaxScorers> call{};
   };
 
+  // No claim of the first stage will span this position.
+  void SplitAt(int position);
+
   // The cost of the items of `depth` that no lane has taken yet, with a call for each stage of them. Nothing
   // if the ranking has gone another way.
   std::optional<Compute> Remaining(const Depth& depth, const Costs& costs) const;
   bool Completes(const Depth& depth) const;
+  // Whether the depth lies on the way so far, and needs no item of the open stage from `item` on.
+  bool EndsBefore(const Depth& depth, int item) const;
   bool OnALane() const { return !running_.empty(); }
 
   // The next items on the way to `depth`. Nothing if lanes must first finish what they hold.
@@ -51,11 +56,13 @@ class Progress {
   // Whether that stage is the open one.
   bool Continues(const Depth& depth, size_t stage) const;
   int Untaken(int items) const;
+  Claim Clip(Claim claim) const;
 
   // The stages opened so far. The last one's `items` counts those ever handed out.
   absl::InlinedVector<Stage, 4> path_;
   absl::InlinedVector<Items, 2> returned_;
   absl::InlinedVector<Items, 2> running_;
+  absl::InlinedVector<int, 4> splits_;  // in order
   bool committed_ = false;
 };
 

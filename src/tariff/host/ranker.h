@@ -27,7 +27,8 @@ struct Ranked {
 // of them may have more or fewer items. The baseline's stages run first, and every depth continues them.
 //
 // The calls that do not score, of a ranker and all its rankings, come one at a time, and Open may be on a
-// lane's thread. The host does nothing else meanwhile, so they must be quick.
+// lane's thread. The host does nothing else meanwhile, so they must be quick. Any call but a
+// destructor may throw, which counts as an error for that request alone.
 class Ranking {
  public:
   virtual ~Ranking() = default;

@@ -25,6 +25,8 @@ constexpr int kSolutionsADeadline = 50;
 constexpr float kOverrun = 1.5F;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
+// After this long without a baseline, the cost of the last ones says nothing of the next.
+constexpr Duration kTypicalLapse = std::chrono::seconds(5);
 
 v1::Explanation::Stop StopFor(Fate fate) {
   if (fate == Fate::kKept) return v1::Explanation::DEEPEST;
@@ -33,16 +35,25 @@ v1::Explanation::Stop StopFor(Fate fate) {
 
 }  // namespace
 
-void Scheduler::SetTerms(Duration deadline, Price floor) {
+void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
+  if (floor < floor_ && !jobs_.empty()) {
+    former_floor_ = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
+    former_until_ = jobs_.back()->due();
+  }
   deadline_ = deadline;
   lanes_.SetDeadline(deadline);
   floor_ = floor;
   stands_until_ = kLongAgo;
 }
 
+// The meter wants room for half as much again, beside what has run.
+void Scheduler::DoubtPace(Time now) {
+  const double allowance = lanes_.allowance() > 0 ? lanes_.allowance() : 1;
+  pace_.Doubt(now, FromSeconds(Seconds(kWindow) * allowance / 2));
+}
+
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
-  Compute estimated;
-  Duration took{};
+  Pace::Observation seen{.requests = static_cast<int>(call.parts.size())};
   bool telling = true;
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
@@ -51,39 +62,53 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     if (ledger_ != nullptr && part.took > Duration::zero()) {
       ledger_->OnGrant({job->origin().request_id, part.started, part.took, optional});
     }
-    const Compute own =
-        call.parts.size() == 1 ? Compute{Millis(part.took)} - pace_.Fixed(call.scorer) : Compute{};
     // A request's later calls only repeat its luck, but they do show what a call costs.
-    const bool first = job->Return(batch, call.scorer, part, std::max(own, Compute{}));
-    telling = telling && !part.failed && (first || !lanes_.interruptible());
-    estimated += job->Estimate(call.scorer, part.scored);
-    took += part.took;
+    telling = telling && !part.failed && (!job->Tried(batch.scorer) || !lanes_.interruptible());
+    seen.asked += job->Estimate(batch.scorer, part.scored);
+    seen.returned += job->Estimate(batch.scorer, part.returned.value_or(part.scored));
+    seen.took += part.took;
+  }
+  const Compute fixed_before = pace_.Fixed(call.scorer);
+  const bool news = telling && pace_.Observe(now, call.scorer, seen);
+  const Compute fixed = news ? pace_.Fixed(call.scorer) : fixed_before;
+  for (size_t index = 0; news && index < jobs_.size(); ++index) jobs_[index]->Reprice(pace_);
+  for (size_t index = 0; index < call.parts.size(); ++index) {
+    const auto& [job, batch, optional] = call.parts[index];
+    const BatchResult& part = result[index];
+    // A call that found no items says nothing of their cost.
+    const Compute own =
+        call.parts.size() == 1 && part.returned != 0 ? Compute{Millis(part.took)} - fixed : Compute{};
+    job->Return(batch, part, std::max(own, Compute{}));
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
       failing_.OnBatch(now, call.scorer, part.failed);
-    if (part.failed) OnFailure(now, job, part);
+    if (!part.failed) continue;
+    totals_.ranker_failures += part.malformed.empty() ? 1 : 0;
+    job->FailFrom(batch.begin + part.scored);
+    // A call that was lost in a stall says nothing of its request, which is worth sending again.
+    if (call.start < revived_at_ && absl::IsInternal(job->status()) && std::ranges::count(jobs_, job) > 0)
+      Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
   }
-  if (telling) pace_.Observe(now, call.scorer, estimated, took, static_cast<int>(call.parts.size()));
   if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace_.Fixed(call.scorer).amount));
   ++totals_.calls;
   const MeteredLanes::Part& front = call.parts.front();
   const bool slow = result.front().scored < front.batch.size() ||
-                    Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
-  if (!front.optional && !front.job->has_baseline() && slow) HandBackLateBaselines(now);
+                    Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs ||
+                    front.job->on_trial();
+  // A job that has failed must not be refused for another reason.
+  if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
+  if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
 }
 
-void Scheduler::OnFailure(Time now, const JobPtr& job, const BatchResult& result) {
-  totals_.ranker_failures += result.malformed.empty() ? 1 : 0;
-  job->Stop(v1::Explanation::FAILURE);
-  if (!job->has_baseline() && std::ranges::count(jobs_, job) > 0) {
-    Leave(now, {job, v1::Refusal::RANKER_FAILED, result.malformed});
-  }
+void Scheduler::OnRankerError(Time now, const absl::Status& error) {
+  ++totals_.ranker_failures;
+  listener_.OnRankerError(now, error);
 }
 
 void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
   const std::optional<MeteredLanes::Running> call = lanes_.Finish(now, lane, result);
   if (!call) return;
   // The matchers must hear that it serves again.
-  if (std::exchange(hung_, false)) send_at_ = now;
+  if (std::exchange(hung_, false)) send_at_ = revived_at_ = now;
   Account(now, *call, result);
   Decide(now);
 }
@@ -97,20 +122,27 @@ void Scheduler::Advance(Time now) {
 void Scheduler::Decide(Time now) {
   Expire(now);
   if (now >= stands_until_ || jobs_.size() <= kLongQueue) Solve(now);
-  const Workload work{lanes_, pace_, jobs_, deadline_};
+  const auto on_failure = [&](const Job& job, ScorerKey scorer, const absl::Status& error) {
+    if (job.has_baseline()) failing_.OnBatch(now, scorer, true);
+    OnRankerError(now, error);
+  };
+  const Workload work{lanes_, pace_, jobs_, deadline_, on_failure};
   retry_at_ = lanes_.batch_items() > 0 ? StartSharedCalls(now, work) : StartCalls(now, work);
   Retire(now);
 }
 
+// A call that seems hung may only be slow, so its job stays until it is due. The matcher hedges it.
 void Scheduler::Expire(Time now) {
-  while (!jobs_.empty() && (hung_ || jobs_.front()->due() <= now)) {
-    const JobPtr job = jobs_.front();
+  for (size_t index = 0; index < jobs_.size() && (hung_ || jobs_[index]->due() <= now);) {
+    const JobPtr job = jobs_[index];
     Compute room;
-    if (job->has_baseline()) {
+    if (job->due() > now && job->on_a_lane()) {
+      ++index;
+    } else if (job->has_baseline()) {
       if (!job->done()) job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
       Leave(now, {job});
     } else if (hung_) {
-      Leave(now, {job, v1::Refusal::NO_TIME});
+      Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
     } else {
       const Compute needed = job->BaselineLeft() + lanes_.Committed(now);
       Refuse(now, job, Shortfall(now, *job, now, needed, room, 1).value_or(Ledger::Refusal{}));
@@ -138,7 +170,8 @@ void Scheduler::Solve(Time now) {
     knapsack_.Add(job->StepsWithin(room), room, job->fixed());
   }
   const float rate = std::min(allowance, duty) * static_cast<float>(lanes_.count());
-  knapsack_.Solve({cell_price_, floor_, committed + lanes_.Deficit(now),
+  const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
+  knapsack_.Solve({cell_price_, floor, committed + lanes_.Deficit(now),
                    Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}});
 
   bool cut = false;
@@ -160,7 +193,7 @@ void Scheduler::Solve(Time now) {
 void Scheduler::Retire(Time now) {
   for (size_t index = 0; index < jobs_.size();) {
     const Job& job = *jobs_[index];
-    if (job.done()) {
+    if (job.done() || !job.status().ok()) {
       Leave(now, {jobs_[index]});
       continue;
     }
@@ -173,26 +206,46 @@ void Scheduler::Retire(Time now) {
 void Scheduler::Leave(Time now, Leaving leaving) {
   lanes_.Interrupt(now, *leaving.job);
   jobs_.erase(std::ranges::find(jobs_, leaving.job));
-  const bool answer = !leaving.refusal && leaving.malformed.empty();
+  const bool answer = !leaving.refusal && leaving.job->status().ok();
   send_at_ = std::min(send_at_, answer ? AnswerMayWaitUntil(now, *leaving.job, deadline_) : now);
   leaving_.push_back(std::move(leaving));
 }
 
+bool Scheduler::Conclude(Time now, Job& job, bool baseline) {
+  if (!job.status().ok()) return false;
+  if (const absl::Status concluded = job.Conclude(baseline); !concluded.ok()) OnRankerError(now, concluded);
+  return job.status().ok();
+}
+
+void Scheduler::SendFailure(Time now, const Job& job) {
+  if (absl::IsInvalidArgument(job.status()))
+    return listener_.OnMalformed(now, job.origin(), std::string(job.status().message()));
+  Record(now, job, {.reason = v1::Refusal::RANKER_FAILED});
+  listener_.OnRefusal(now, job, v1::Refusal::RANKER_FAILED);
+}
+
 void Scheduler::Send(Time now) {
-  send_at_ = kNever;
-  for (Leaving& leaving : leaving_) {
+  for (const Leaving& leaving : std::exchange(leaving_, {})) {
     Job& job = *leaving.job;
-    if (!leaving.malformed.empty()) {
-      listener_.OnMalformed(now, job.origin(), std::move(leaving.malformed));
-    } else if (leaving.refusal) {
+    if (leaving.refusal) {
       listener_.OnRefusal(now, job, *leaving.refusal);
+    } else if (Conclude(now, job, false)) {
+      listener_.OnAnswer(now, job, false);
     } else {
-      listener_.OnAnswer(now, job, !job.answered(), false);
+      SendFailure(now, job);
     }
   }
-  leaving_.clear();
-  for (const JobPtr& job : jobs_) {
-    if (job->has_baseline() && !job->answered()) listener_.OnAnswer(now, *job, true, true);
+  send_at_ = kNever;
+  for (size_t index = 0; index < jobs_.size();) {
+    const JobPtr& job = jobs_[index];
+    if (job->has_baseline() && !job->answered()) {
+      if (!Conclude(now, *job, true)) {
+        Leave(now, {job});
+        continue;
+      }
+      listener_.OnAnswer(now, *job, true);
+    }
+    ++index;
   }
 }
 
@@ -231,7 +284,8 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   load.set_price(knapsack_.cleared().amount);
   load.set_cell_price(cell_price_.amount);
   load.set_spent_us((totals_.baseline_spend + totals_.optional_spend).count());
-  load.set_blocked_ms(Millis(lanes_.Blocked(now, FromMillis(typical_baseline_.amount))));
+  const Compute typical = now < baseline_at_ + kTypicalLapse ? typical_baseline_ : Compute{};
+  load.set_blocked_ms(Millis(lanes_.Blocked(now, FromMillis(typical.amount))));
 }
 
 }  // namespace tariff

@@ -18,10 +18,12 @@ class Scheduler {
   class Listener {
    public:
     virtual ~Listener() = default;
-    // `first` is false if a provisional answer came before. A provisional answer is the baseline.
-    virtual void OnAnswer(Time now, Job& job, bool first, bool provisional) = 0;
+    // The job has concluded. A provisional answer is the baseline.
+    virtual void OnAnswer(Time now, Job& job, bool provisional) = 0;
     virtual void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) = 0;
     virtual void OnMalformed(Time now, const Job::Origin& origin, std::string cause) = 0;
+    // Of a call that does not score. It must send nothing.
+    virtual void OnRankerError(Time now, const absl::Status& error) = 0;
   };
   struct Totals {
     Duration baseline_spend{};
@@ -33,15 +35,22 @@ class Scheduler {
 
   // `ledger` may be null.
   Scheduler(Lanes& lanes, Listener& listener, Ledger* ledger)
-      : lanes_(lanes), listener_(listener), ledger_(ledger), pace_(!lanes.interruptible()) {}
+      : lanes_(lanes),
+        listener_(listener),
+        ledger_(ledger),
+        pace_(!lanes.interruptible()),
+        knows_places_(lanes.knows_places()) {}
 
-  void SetTerms(Duration deadline, Price floor);
+  void SetTerms(Time now, Duration deadline, Price floor);
+  // A few times a second.
+  void DoubtPace(Time now);
   void SetCellPrice(Price price, float horizon) {
     cell_price_ = price;
     horizon_ = horizon;
   }
   // With `may_bounce`, a baseline that the hard limit would hold up is handed back for another host.
-  void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce);
+  // A `trial` is begun though its own forecast says that it would be late.
+  void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial);
   // Starts the next calls. It leaves the listener alone: what there is to send brings NextWake forward.
   void OnCallDone(Time now, int lane, const CallResult& result);
   // Drops one request's remaining work. The listener hears no more of it.
@@ -66,11 +75,10 @@ class Scheduler {
 
  private:
   using JobPtr = std::shared_ptr<Job>;
-  // A job that has left the queue: refused, malformed, or else with its final answer.
+  // A job that has left the queue: refused, or else with its final answer or its error.
   struct Leaving {
     JobPtr job;
     std::optional<v1::Refusal::Reason> refusal{};
-    std::string malformed{};
   };
 
   // admission.cc
@@ -82,21 +90,26 @@ class Scheduler {
   // Why the job's baseline does not fit beside the others.
   std::optional<Ledger::Refusal> Misfit(Time now, const Job& job, bool may_bounce);
   void Refuse(Time now, JobPtr job, Ledger::Refusal why);
+  void Record(Time now, const Job& job, Ledger::Refusal why);
   void NoteBaseline(Time now, Compute cost);
 
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
-  void OnFailure(Time now, const JobPtr& job, const BatchResult& result);
+  void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);
   void Solve(Time now);
   void Retire(Time now);
   void Leave(Time now, Leaving leaving);
   void Send(Time now);
+  // Unless the job has failed, or does so now.
+  bool Conclude(Time now, Job& job, bool baseline);
+  void SendFailure(Time now, const Job& job);
 
   MeteredLanes lanes_;
   Listener& listener_;
   Ledger* ledger_;
   Pace pace_;
+  bool knows_places_;
   FailingScorers failing_;
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
@@ -104,6 +117,9 @@ class Scheduler {
 
   Duration deadline_{1};
   Price floor_;
+  // The highest before it, while jobs that came under that may still run.
+  Price former_floor_;
+  Time former_until_ = kLongAgo;
   Price cell_price_;
   float horizon_ = 1;  // in deadlines
   // Lanes that baselines have lately kept busy.
@@ -118,6 +134,7 @@ class Scheduler {
   Time retry_at_ = kNever;
   Time send_at_ = kNever;
   bool hung_ = false;
+  Time revived_at_ = kLongAgo;
   Totals totals_;
 };
 

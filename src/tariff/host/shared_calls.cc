@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 
 #include "tariff/host/dispatch.h"
 
@@ -20,7 +19,7 @@ constexpr Duration kLeastWait{50};
 
 // Work that is ready for one scorer.
 struct Queue {
-  int scorer = 0;
+  ScorerKey scorer{};
   Compute fixed;
   Compute cost;
   int items = 0;
@@ -31,17 +30,25 @@ struct Queue {
   Time start_by() const { return items == 0 ? kNever : end_by - length(); }
 };
 
-// By scorer: all the work, and its baselines alone.
+// For each scorer that has work ready, in the order of their keys: all of it, and its baselines alone.
 struct Queues {
-  std::array<Queue, kMaxScorers> all;
-  std::array<Queue, kMaxScorers> baselines;
+  size_t PlaceOf(ScorerKey scorer) {
+    const auto place = std::ranges::lower_bound(all, scorer, {}, &Queue::scorer) - all.begin();
+    if (place == std::ssize(all) || all[place].scorer != scorer) {
+      for (auto* queues : {&all, &baselines}) queues->insert(queues->begin() + place, {.scorer = scorer});
+    }
+    return place;
+  }
+
+  absl::InlinedVector<Queue, kMaxScorers> all;
+  absl::InlinedVector<Queue, kMaxScorers> baselines;
 };
 
 // When the call that has the job's ready items should end.
 Time EndBy(const Workload& work, const Job& job, const Job::Ready& ready) {
   const Compute own = job.has_baseline() ? job.Left() : job.BaselineLeft();
   const Compute calls = work.pace.Fixed(ready.scorer) * kCallsAStage * static_cast<float>(ready.later_stages);
-  const Duration later = FromMillis((own - ready.cost() + calls).amount);
+  const Duration later = FromMillis((std::max(own - ready.cost(), Compute{}) + calls).amount);
   if (job.has_baseline()) return job.due() - later;
   const Duration within = FromMillis(Millis(work.deadline) * kBaselineWithin);
   return job.arrived() + std::min(within, (job.due() - job.arrived()) / 2) - later;
@@ -57,14 +64,17 @@ Queues Survey(const Workload& work) {
       queue = {ready->scorer, work.pace.Fixed(ready->scorer), queue.cost + ready->cost(),
                queue.items + ready->items, std::min(queue.end_by, by)};
     };
+    const size_t place = queues.PlaceOf(ready->scorer);
     // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
-    add_to(queues.all[ready->scorer], job->has_baseline() ? end_by : job->due());
-    if (!job->has_baseline()) add_to(queues.baselines[ready->scorer], end_by);
+    add_to(queues.all[place], job->has_baseline() ? end_by : job->due());
+    if (!job->has_baseline()) add_to(queues.baselines[place], end_by);
   }
   const Compute longest{
       std::min(Millis(work.deadline) * kLongestShared, Millis(work.lanes.headroom().longest_call()))};
-  for (Queue& queue : queues.all)
-    queue.cost = std::min(queue.cost, std::max(longest, queues.baselines[queue.scorer].cost));
+  for (size_t place = 0; place < queues.all.size(); ++place) {
+    Compute& cost = queues.all[place].cost;
+    cost = std::min(cost, std::max(longest, queues.baselines[place].cost));
+  }
   return queues;
 }
 
@@ -87,6 +97,7 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
       // One that is behind already is helped by a short call only as far as its deadline goes.
       const Duration to_end =
           std::max(EndBy(work, *job, *ready) - now, (job->due() - now) * (optional ? 1 : 2) / 3);
+      if (!work.Open(*job)) continue;
       call.parts.push_back({job, job->Take(items), optional});
       const Duration expected = call.parts.back().batch.expected;
       call.expected += expected;
@@ -98,13 +109,14 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
   return call;
 }
 
-// Returns `now` if it has started a call, and otherwise when to try again.
+// Returns `now` if it has started a call or ended some job's work, and otherwise when to try again.
 Time TryRun(Time now, const Workload& work, const Queue& queue, bool with_optional) {
   const Duration items = FromMillis(queue.cost.amount) + Duration(queue.items);
   const MeteredLanes::Permit permit =
       work.lanes.Ask(now, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional});
   if (!permit) return permit.start;
-  work.lanes.Run(now, permit.lane, Fill(now, work, queue, permit, with_optional));
+  MeteredLanes::Running call = Fill(now, work, queue, permit, with_optional);
+  if (!call.parts.empty()) work.lanes.Run(now, permit.lane, std::move(call));
   return now;
 }
 
@@ -113,17 +125,17 @@ Time TryRun(Time now, const Workload& work, const Queue& queue, bool with_option
 Time StartSharedCalls(Time now, const Workload& work) {
   Time ready = now;
   while (ready == now && work.lanes.AnyIdle()) {
-    const Queues queues = Survey(work);
+    Queues queues = Survey(work);
+    if (queues.all.empty()) break;
     const Queue& fullest = *std::ranges::max_element(queues.all, {}, &Queue::cost);
     const Queue& urgent = *std::ranges::min_element(queues.all, {}, &Queue::start_by);
     const Queue& baselines = *std::ranges::min_element(queues.baselines, {}, &Queue::start_by);
-    if (fullest.items == 0) break;
     const bool thin = fullest.cost < fullest.fixed * kThin && fullest.items < work.lanes.batch_items();
     const Time wait_until = std::min({work.lanes.RestedAt(now), urgent.start_by(), baselines.start_by()});
     if (thin && wait_until > now + kLeastWait) return wait_until;
 
     const Queue* next = urgent.start_by() < now + fullest.length() ? &urgent : &fullest;
-    if (baselines.start_by() < now + next->length()) next = &queues.all[baselines.scorer];
+    if (baselines.start_by() < now + next->length()) next = &queues.all[queues.PlaceOf(baselines.scorer)];
     ready = TryRun(now, work, *next, true);
     // Baselines that can wait no longer need not wait for the pacer.
     if (ready > now && baselines.items > 0) {

@@ -15,6 +15,9 @@ struct Order : OpenRequest {
   Duration margin{};
   bool may_bounce = false;
   Trader::Trade trade;
+  // Its first attempt is a trial, and one of a kind that has not lately been answered.
+  bool on_trial = false;
+  bool long_shot = false;
   Time matched_at;
   // Until then its host is only working off the queue that it was known to have.
   Time queued_until = kLongAgo;

@@ -102,13 +102,37 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
   return trade ? trade : soonest();
 }
 
+void Orders::MayPutOnTrial(Time now, Order& order, std::optional<Trader::Trade>& trade) {
+  const wire::Work& work = order.message.work();
+  const Duration time_left = order.due - now - HopMargin(order.due - now);
+  if (trade && !Trials::Tight(roster_.views(), trade->match, time_left)) return;
+  if (work.retry() || time_left < rhythm().patience || !trials_.MayBegin(now, work)) return;
+  const bool ruled_out = !trade;
+  if (ruled_out) {
+    const std::optional<Match> match =
+        Trials::Place(now, mesh_.snapshot()->catalog(), roster_.views(), work, time_left);
+    if (!match) return;
+    trade = Trader::Trade{*match};
+  }
+  order.on_trial = true;
+  order.long_shot = !trials_.Begin(now, work) && ruled_out;
+}
+
+bool Orders::Stranded(const Order& order) const {
+  const Peer* host = order.attempts.empty() ? nullptr : mesh_.FindPeer(order.attempts.back().link);
+  return host != nullptr && !host->beat.serving();
+}
+
 Upstream* Orders::Choose(Time now, OpenRequest& request) {
   auto& order = static_cast<Order&>(request);
   if (!in_policy_ || order.message.work().layout() != mesh_.snapshot()->catalog().layout()) return nullptr;
   const bool stays = crowded_ || order.message.work().baseline_only() || now < order.queued_until;
-  if (stays && dispatcher_.IsQueued(order)) return nullptr;
+  if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
   std::optional<Trader::Trade> trade;
-  if (order.attempts.empty()) trade = Trade(now, order, roster_.views());
+  if (order.attempts.empty()) {
+    trade = Trade(now, order, roster_.views());
+    MayPutOnTrial(now, order, trade);
+  }
   // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
   // idle.
   for (const bool doubtful : {false, true}) {
@@ -149,12 +173,15 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_price(match.price.amount);
   work.set_horizon(match.horizon);
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
+  work.set_trial(order.on_trial && order.attempts.empty());
   work.clear_fixed_depth();
   if (match.fixed) work.set_fixed_depth(match.depth);
   work.clear_hold_after_us();
   if (const auto after = holding_.After(dispatcher_.deadline())) work.set_hold_after_us(after->count());
   mesh_.SendCopy(host, order.message);
   mesh_.BeatAlong(now, host);
+  // Another cell may be able to serve it for certain.
+  if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);
   return work.may_bounce();
 }
 
@@ -202,6 +229,7 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   if (order == nullptr) return;
   if (reply.has_answer()) {
     answered_at_ = now;
+    if (std::exchange(order->on_trial, false)) trials_.OnAnswer(order->message.work());
     if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
     books_.OnAnswer(now, *order, reply);
   }

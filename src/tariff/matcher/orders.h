@@ -9,6 +9,7 @@
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
 #include "tariff/matcher/tenant_shares.h"
+#include "tariff/matcher/trials.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/value_ranks.h"
 
@@ -62,6 +63,10 @@ class Orders final : private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), false); }
 
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools);
+  // For a first attempt, whose `trade` may be none.
+  void MayPutOnTrial(Time now, Order& order, std::optional<Trader::Trade>& trade);
+  // Whether the host that it was last sent to has stopped serving, as one does whose ranker seems to hang.
+  bool Stranded(const Order& order) const;
   // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
   bool AtLimit() const { return crowded_ && 2 * roster_.usable() > usual_hosts_; }
   void Refuse(Time now, Order& order, bool still_trying);
@@ -76,6 +81,7 @@ class Orders final : private Dispatcher::Hop {
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
   ValueRanks ranks_;
   Packer packer_;
+  Trials trials_;
   TenantShares shares_;
   bool in_policy_ = false;
   Duration longest_deadline_{};

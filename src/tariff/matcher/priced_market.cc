@@ -2,6 +2,7 @@
 #include <cmath>
 #include <limits>
 
+#include "absl/container/inlined_vector.h"
 #include "tariff/economy/congestion.h"
 #include "tariff/economy/meter.h"
 #include "tariff/matcher/market.h"
@@ -54,8 +55,10 @@ class PricedMarket final : public Market {
     return now < host.tight_until ? std::max(host.free_at, now) + snapshot_->deadline() : host.free_at;
   }
   // The hosts worth asking: the least busy, and the least busy of those that are neither slow nor lack a
-  // model.
-  std::array<int, 2> Candidates(Time now, const PoolView& pool, Duration time_left) const;
+  // model. If the first lacks one, also the least busy for each other set of models.
+  using Hosts = absl::InlinedVector<int, 4>;
+  Hosts Candidates(Time now, const PoolView& pool, Duration time_left) const;
+  void AddOtherModels(Time now, const PoolView& pool, Duration time_left, Hosts& hosts) const;
   // Replaces `best` if the host has a better depth to offer, counting `saving` in its favour.
   void Ask(Time now, const PoolView& pool, int index, int offset, Duration time_left, Compute saving,
            Offer& best);
@@ -80,7 +83,7 @@ void PricedMarket::Seed(std::span<const PoolView> pools, const wire::Work& work)
   prices_.Seed(pools, hint);
 }
 
-std::array<int, 2> PricedMarket::Candidates(Time now, const PoolView& pool, Duration time_left) const {
+PricedMarket::Hosts PricedMarket::Candidates(Time now, const PoolView& pool, Duration time_left) const {
   std::array<int, 2> found{-1, -1};
   std::array<Time, 2> free_at{kNever, kNever};
   const DepthSet enabled = snapshot_->catalog().enabled();
@@ -97,8 +100,27 @@ std::array<int, 2> PricedMarket::Candidates(Time now, const PoolView& pool, Dura
       std::tie(found[1], free_at[1]) = std::pair(index, at);
     }
   }
-  if (found[1] == found[0]) found[1] = -1;
-  return found;
+  if (found[0] < 0) return {};
+  Hosts hosts{found[0]};
+  if (found[1] >= 0 && found[1] != found[0]) hosts.push_back(found[1]);
+  if (pool.hosts[found[0]].depths != enabled || found[1] < 0) AddOtherModels(now, pool, time_left, hosts);
+  return hosts;
+}
+
+void PricedMarket::AddOtherModels(Time now, const PoolView& pool, Duration time_left, Hosts& hosts) const {
+  const auto kind = [&](int index) {
+    return std::pair(pool.hosts[index].depths, pool.hosts[index].speed >= kHealthySpeed);
+  };
+  for (int index = 0; index < std::ssize(pool.hosts); ++index) {
+    const HostView& host = pool.hosts[index];
+    if (!host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
+    auto* const like = std::ranges::find(hosts, kind(index), kind);
+    if (like == hosts.end()) {
+      hosts.push_back(index);
+    } else if (FreeAt(now, host) < FreeAt(now, pool.hosts[*like])) {
+      *like = index;
+    }
+  }
 }
 
 void PricedMarket::Ask(Time now, const PoolView& pool, int index, int offset, Duration time_left,
@@ -168,9 +190,8 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   Offer best;
   for (int pool = 0; pool < static_cast<int>(pools.size()); ++pool) {
     pools[pool].Costs(catalog, work, costs_);
-    for (const int host : Candidates(now, pools[pool], time_left)) {
-      if (host >= 0) Ask(now, pools[pool], pool, host, time_left, {}, best);
-    }
+    for (const int host : Candidates(now, pools[pool], time_left))
+      Ask(now, pools[pool], pool, host, time_left, {}, best);
     if (const std::optional<int> host = writes_.LeastBusy(now, pool, pools[pool]);
         host && pools[pool].hosts[*host].FitsBaseline(now, costs_[kBaseline], time_left)) {
       Ask(now, pools[pool], pool, *host, time_left, writes_.saving(), best);

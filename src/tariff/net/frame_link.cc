@@ -17,6 +17,16 @@ constexpr size_t kDetachedBytes = 4 << 10;
 constexpr size_t kEncryptedBytes = 16 << 10;
 constexpr Duration kNewsPeriod = std::chrono::seconds(1);
 
+constexpr size_t kLargeAnswerBytes = 64 << 10;
+
+wire::Message RefusalInPlaceOf(const wire::Reply& answer) {
+  wire::Message message;
+  wire::Reply& reply = *message.mutable_reply() = answer;
+  reply.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
+  reply.clear_provisional();
+  return message;
+}
+
 class FrameLink final : public Link, Stream::Handler {
  public:
   FrameLink(Switchboard& board, LinkId id, std::unique_ptr<Stream> stream, TlsPtr tls, bool dialled)
@@ -31,6 +41,7 @@ class FrameLink final : public Link, Stream::Handler {
       at_host_ = message.hello().kind() == wire::Hello::HOST;
       SendNotice("");
     }
+    if (Overflows(message.reply())) return Send(RefusalInPlaceOf(message.reply()));
     if (message.work().request().payload().size() < kDetachedBytes) {
       return AppendFrame(stream_->Output(), kMessageFrame, message);
     }
@@ -63,6 +74,12 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
  private:
+  // A stream that holds too much is closed, which would end every request on it.
+  bool Overflows(const wire::Reply& reply) const {
+    const size_t bytes = reply.answer().payload().size() + sizeof(uint64_t) * reply.answer().items_size();
+    return bytes >= kLargeAnswerBytes && stream_->Unsent() + bytes > kMaxUnsentBytes - kMaxFrameBytes;
+  }
+
   // `key` is empty unless the payload is encrypted, or is here.
   void SendPayload(std::string_view payload, std::string& key) {
     std::string encrypted;

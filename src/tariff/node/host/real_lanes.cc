@@ -51,7 +51,10 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
     items_so_far += items(slice);
     const Time end =
         outcome.started + std::chrono::round<Duration>(own_so_far * scale) + rest * items_so_far / all_items;
-    result.push_back({.scored = slice.end - slice.begin, .started = start, .took = end - start});
+    const int scored = slice.status.ok() || outcome.ends_at_failure ? slice.end - slice.begin : 0;
+    const size_t index = result.size();
+    result.push_back({.scored = scored, .started = start, .took = end - start});
+    if (index < outcome.returned.size()) result.back().returned = std::min(outcome.returned[index], scored);
     if (!slice.status.ok()) Blame(slice.status, result.back());
     start = end;
   }
@@ -59,7 +62,6 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
 }
 
 void RealLanes::Blame(const absl::Status& status, BatchResult& result) {
-  result.scored = 0;
   result.failed = true;
   if (absl::IsInvalidArgument(status)) {
     result.malformed = "the ranker rejects the request: " + std::string(status.message());

@@ -14,6 +14,10 @@ struct CallOutcome {
   void Fail(const absl::Status& status);
 
   absl::InlinedVector<Slice, 1> slices;
+  // Whether that holds even for a slice that failed. Otherwise none of its items counts.
+  bool ends_at_failure = false;
+  // For the first so many slices, how many items came back.
+  absl::InlinedVector<int, 1> returned;
   Time started;
   Duration took{};
 };

@@ -1,6 +1,7 @@
 #include "tariff/node/host/remote_lanes.h"
 
 #include "absl/strings/str_format.h"
+#include "tariff/net/grpc_channel.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/node/host/remote_ranker.h"
 
@@ -22,6 +23,7 @@ void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, Cal
     Slice& slice = outcome.slices[index];
     v1::ScoreResponse& own = *response.mutable_responses(index);
     slice.took = Duration(own.took_us());
+    outcome.returned.push_back(own.ids_size());
     const absl::StatusOr<int> done =
         RankingOf(slice).Take(slice.stage, slice.begin, slice.end, omitted[index], std::move(own));
     slice.status = done.status();
@@ -33,8 +35,11 @@ void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, Cal
 
 class RemoteLanes::Lane {
  public:
-  Lane(RemoteLanes& owner, Loop& loop, int number)
-      : owner_(owner), number_(number), timeout_(loop, [this](Time now) { OnTimeout(now); }) {}
+  Lane(RemoteLanes& owner, Loop& loop, int number, const std::string& address)
+      : owner_(owner),
+        number_(number),
+        timeout_(loop, [this](Time now) { OnTimeout(now); }),
+        channel_(loop, address) {}
 
   void Run(Time now, Call call) {
     CallOutcome& outcome = outcome_.emplace(call_ = std::move(call));
@@ -43,13 +48,12 @@ class RemoteLanes::Lane {
     v1::ScoreCall& asked = owner_.asked_;
     Ask(asked);
     if (!owner_.streams_) {
-      return owner_.channel_.Call("/tariff.v1.Ranker/Score", asked.requests(0), deadline_,
-                                  [this](Time ended, const absl::StatusOr<std::string>& bytes) {
-                                    bytes.ok() ? OnResponse(ended, *bytes) : End(ended, bytes.status());
-                                  });
+      return channel_.Call("/tariff.v1.Ranker/Score", asked.requests(0), deadline_,
+                           [this](Time ended, const absl::StatusOr<std::string>& bytes) {
+                             bytes.ok() ? OnResponse(ended, *bytes) : End(ended, bytes.status());
+                           });
     }
-    if (!stream_)
-      owner_.channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
+    if (!stream_) channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
     stream_->Write(asked);
     excused_ = false;
     timeout_.Set(deadline_);
@@ -138,17 +142,19 @@ class RemoteLanes::Lane {
   std::vector<bool> omitted_;  // for each request that was asked: its payload
   Time deadline_;
   bool excused_ = false;
+  // Its own, since a connection bounds the unfinished messages of all its calls together.
+  GrpcChannel channel_;
 };
 
-RemoteLanes::RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,
-                         Duration patience, size_t full_call_bytes)
+RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
+                         const v1::DescribeResponse& ranker, Duration patience, size_t full_call_bytes)
     : RealLanes(count),
       streams_(ranker.streams()),
       batch_items_(static_cast<int>(ranker.batch_items())),
       patience_(patience),
-      full_call_bytes_(full_call_bytes),
-      channel_(loop, std::move(address)) {
-  for (int lane = 0; lane < count; ++lane) lanes_.push_back(std::make_unique<Lane>(*this, loop, lane));
+      full_call_bytes_(full_call_bytes) {
+  for (int lane = 0; lane < count; ++lane)
+    lanes_.push_back(std::make_unique<Lane>(*this, loop, lane, address));
 }
 
 RemoteLanes::~RemoteLanes() = default;

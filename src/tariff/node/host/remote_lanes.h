@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "tariff/net/grpc_channel.h"
+#include "tariff/net/loop.h"
 #include "tariff/node/host/real_lanes.h"
 #include "tariff/v1/ranker.pb.h"
 
@@ -18,12 +18,13 @@ class RemoteLanes final : public RealLanes {
   static constexpr size_t kFullCallBytes = 3 << 20;
 
   // A call fails once it has outrun its limit by `patience`.
-  RemoteLanes(Loop& loop, int count, std::string address, const v1::DescribeResponse& ranker,
+  RemoteLanes(Loop& loop, int count, const std::string& address, const v1::DescribeResponse& ranker,
               Duration patience, size_t full_call_bytes = kFullCallBytes);
   ~RemoteLanes() override;
 
   bool interruptible() const override { return false; }
   int batch_items() const override { return batch_items_; }
+  bool knows_places() const override { return false; }
   void Run(Time now, int lane, Call call) override;
   void Interrupt(Time /*now*/, int /*lane*/) override {}
 
@@ -37,7 +38,6 @@ class RemoteLanes final : public RealLanes {
   // Reused, so that its buffers are.
   v1::ScoreCall asked_;
   std::vector<std::unique_ptr<Lane>> lanes_;
-  GrpcChannel channel_;
 };
 
 }  // namespace tariff

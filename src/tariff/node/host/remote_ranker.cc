@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <thread>
 #include <utility>
 
@@ -61,7 +62,7 @@ void RemoteRanking::Open(const Depth& depth, int stage) {
   if (stage > 0) {
     const size_t most = MostItems(catalog_, depth, stage);
     for (const Item& item : Best(stages_.back(), depth.stages[stage - 1].items, most)) {
-      opened.input.push_back(item.response().ids(item.index()));
+      opened.input.push_back(item.response().ids(item.index));
     }
   }
   stages_.push_back(std::move(opened));
@@ -84,10 +85,10 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
     const v1::ScoreResponse& response = item.response();
     const float weight =
         ranker_.rank_weights().empty() ? 1 : ranker_.rank_weights(static_cast<int>(ranked.items.size()));
-    ranked.items.push_back(response.ids(item.index()));
-    if (!response.payloads().empty()) ranked.payload += response.payloads(item.index());
+    ranked.items.push_back(response.ids(item.index));
+    if (!response.payloads().empty()) ranked.payload += response.payloads(item.index);
     judged = judged && !response.qualities().empty();
-    qualities += judged ? weight * response.qualities(item.index()) : 0;
+    qualities += judged ? weight * response.qualities(item.index) : 0;
     weights += weight;
     scores += item.score;
   }
@@ -114,12 +115,12 @@ void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) c
 
 absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omitted,
                                         v1::ScoreResponse&& response) {
-  if (response.error_code() != 0) {
-    return absl::Status(static_cast<absl::StatusCode>(response.error_code()), response.error());
-  }
   if (omitted && !response.payload_kept()) {
     payload_state_ = Payload::kForgotten;
     return 0;
+  }
+  if (response.error_code() != 0) {
+    return absl::Status(static_cast<absl::StatusCode>(response.error_code()), response.error());
   }
   if (response.payload_kept() && payload_state_ == Payload::kUnsent) payload_state_ = Payload::kKept;
   const int count = response.ids_size();
@@ -133,8 +134,26 @@ absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omit
   if (std::ranges::any_of(response.scores(), [](float score) { return std::isnan(score); })) {
     return absl::InternalError("a score is NaN");
   }
-  stages_[stage].parts.push_back({begin, std::move(response)});
+  std::vector<int> slots = SlotsOf(stages_[stage], begin, end, response);
+  stages_[stage].parts.push_back({std::move(response), std::move(slots)});
   return end - begin;
+}
+
+std::vector<int> RemoteRanking::SlotsOf(const StageState& stage, int begin, int end,
+                                        const v1::ScoreResponse& response) {
+  std::vector<int> slots(response.ids_size());
+  std::iota(slots.begin(), slots.end(), begin);
+  // An id may have been asked for twice, and each of its answers then takes the first slot that is left.
+  std::vector<std::pair<uint64_t, int>> asked;
+  for (int slot = begin; slot < std::min<int64_t>(end, std::ssize(stage.input)); ++slot)
+    asked.emplace_back(stage.input[slot], slot);
+  std::ranges::sort(asked);
+  for (int index = 0; index < response.ids_size(); ++index) {
+    const auto found = std::ranges::lower_bound(asked, std::pair(response.ids(index), begin));
+    if (found != asked.end() && found->first == response.ids(index))
+      slots[index] = std::exchange(found->second, -1);
+  }
+  return slots;
 }
 
 std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, int slots, size_t count) {
@@ -143,9 +162,10 @@ std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, in
   for (const Part& part : stage.parts) scored += part.response.scores_size();
   best.reserve(scored);
   for (const Part& part : stage.parts) {
-    const int items = std::min(part.response.scores_size(), slots - part.begin);
-    for (int index = 0; index < items; ++index)
-      best.push_back({part.response.scores(index), part.begin + index, &part});
+    for (int index = 0; index < part.response.scores_size(); ++index) {
+      if (part.slots[index] < slots)
+        best.push_back({part.response.scores(index), part.slots[index], index, &part});
+    }
   }
   const auto better = [](const Item& a, const Item& b) {
     return a.score > b.score || (a.score == b.score && a.slot < b.slot);

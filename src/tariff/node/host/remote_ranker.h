@@ -27,10 +27,11 @@ class RemoteRanking final : public Ranking {
   absl::StatusOr<int> Take(int stage, int begin, int end, bool omitted, v1::ScoreResponse&& response);
 
  private:
-  // A response, and the place in its stage of its first item.
+  // A response, and each of its items' slot in the stage. In a first stage those are only known to lie within
+  // the call, which is why no call there spans the end of a depth.
   struct Part {
-    int begin = 0;
     v1::ScoreResponse response;
+    std::vector<int> slots;
   };
   struct StageState {
     int scorer = 0;
@@ -40,12 +41,14 @@ class RemoteRanking final : public Ranking {
   struct Item {
     float score = 0;
     int slot = 0;
+    int index = 0;
     const Part* part = nullptr;
 
     const v1::ScoreResponse& response() const { return part->response; }
-    int index() const { return slot - part->begin; }
   };
 
+  static std::vector<int> SlotsOf(const StageState& stage, int begin, int end,
+                                  const v1::ScoreResponse& response);
   // Of those in the first `slots` slots, best first.
   static std::vector<Item> Best(const StageState& stage, int slots, size_t count);
 

@@ -1,5 +1,7 @@
 #include "tariff/node/host/run_host.h"
 
+#include "absl/strings/str_cat.h"
+#include "tariff/host/contain.h"
 #include "tariff/node/host/host_process.h"
 #include "tariff/node/host/remote_lanes.h"
 #include "tariff/node/host/remote_ranker.h"
@@ -10,6 +12,15 @@ namespace tariff {
 absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& ranker) {
   absl::StatusOr<HostProcess> process = HostProcess::Make(options);
   if (!process.ok()) return process.status();
+  // These are asked again below, where nothing could come of an error.
+  const absl::Status described = Contain([&] {
+    ranker->Scorers();
+    ranker->BatchItems();
+    ranker->CallsAreCostly();
+  });
+  if (!described.ok())
+    return absl::FailedPreconditionError(
+        absl::StrCat("the ranker failed to describe itself: ", described.message()));
   ThreadLanes lanes(options.lanes, options.chunk, ranker);
   process->Run(*ranker, lanes);
   return absl::OkStatus();

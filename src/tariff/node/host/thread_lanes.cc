@@ -1,13 +1,14 @@
 #include "tariff/node/host/thread_lanes.h"
 
 #include <algorithm>
-#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
 
+#include "absl/container/flat_hash_map.h"
+#include "tariff/host/contain.h"
 #include "tariff/net/loop.h"
 
 namespace tariff {
@@ -104,12 +105,12 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
     }
     const LaneStopwatch watch(*pauses_);
     outcome.started = watch.started();
-    try {
+    outcome.ends_at_failure = !costly_;
+    const absl::Status called = Contain([&] {
       costly_ ? ranker_->ScoreTogether(outcome.slices)
               : ScoreInChunks(call, outcome.started, outcome.slices.front());
-    } catch (const std::exception& exception) {
-      outcome.Fail(absl::InternalError(exception.what()));
-    }
+    });
+    if (!called.ok()) outcome.Fail(called);
     if (costly_ && !std::ranges::equal(outcome.slices, call.batches, SameItems)) {
       outcome.slices = CallOutcome(call).slices;
       outcome.Fail(absl::InternalError("ScoreTogether must leave its slices' items and order as they are"));
@@ -146,7 +147,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   const std::shared_ptr<Ranker> ranker_;
   const std::shared_ptr<PauseClock> pauses_;
   std::thread thread_;
-  std::array<double, kMaxScorers> timed_item_us_{};  // 0 until the lane has run that scorer
+  absl::flat_hash_map<ScorerKey, double> timed_item_us_;  // 0 until the lane has run that scorer
   std::atomic<bool> interrupted_ = false;
   // Held while it uses `owner_`. It comes before the other.
   std::mutex reporting_;

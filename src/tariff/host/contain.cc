@@ -1,0 +1,18 @@
+#include "tariff/host/contain.h"
+
+#include <exception>
+
+namespace tariff {
+
+absl::Status Contain(absl::FunctionRef<void()> call) {
+  try {
+    call();
+    return absl::OkStatus();
+  } catch (const std::exception& exception) {
+    return absl::InternalError(exception.what());
+  } catch (...) {
+    return absl::InternalError("it threw something that is not a std::exception");
+  }
+}
+
+}  // namespace tariff

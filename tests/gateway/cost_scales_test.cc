@@ -1,0 +1,77 @@
+#include "tariff/gateway/cost_scales.h"
+
+#include <gtest/gtest.h>
+
+#include "policy/sample_policy.h"
+
+namespace tariff {
+namespace {
+
+// The sample policy's scorers cost 10 and 200.
+class CallersCosts : public testing::Test {
+ protected:
+  CallersCosts() { scales_.Adopt(snapshot_->catalog()); }
+
+  wire::Work Send(std::array<float, 2> costs, std::string_view surface = "feed") {
+    wire::Work work;
+    work.set_layout(snapshot_->catalog().layout());
+    work.mutable_study()->set_cost_source(scales_.Correct("caller", surface, costs));
+    work.mutable_item_cost_us()->Add(costs.begin(), costs.end());
+    return work;
+  }
+  // 0 for a scorer that was not run.
+  void Answer(const wire::Work& work, const std::array<float, 2>& truth) {
+    v1::Measured measured;
+    measured.mutable_item_cost_us()->Add(truth.begin(), truth.end());
+    scales_.OnAnswer(work, measured);
+  }
+
+  SnapshotPtr snapshot_ = SampleSnapshot();
+  CostScales scales_;
+};
+
+TEST_F(CallersCosts, ComeToTheTruthInAnyUnitAndKeepTheirProportions) {
+  for (const float unit : {1e-3F, 1 / 6.F, 1.F, 1e3F}) {
+    const std::string surface = std::to_string(unit);
+    for (int request = 0; request < 200; ++request) {
+      const float size = request % 2 == 0 ? 0.5F : 4;
+      const wire::Work work = Send({10 * size * unit, 200 * size * unit}, surface);
+      Answer(work, {10 * size, 200 * size});
+      if (request < 100) continue;
+      EXPECT_NEAR(work.item_cost_us(0) / size, 10, 1) << unit;
+      EXPECT_NEAR(work.item_cost_us(1) / size, 200, 20) << unit;
+    }
+  }
+}
+
+TEST_F(CallersCosts, AreBelievedAtFirstOnlyIfSomewhatDearer) {
+  EXPECT_NEAR(Send({0.01F, 30}, "low").item_cost_us(0), 10, 0.1);
+  EXPECT_NEAR(Send({70, 200}, "dear").item_cost_us(0), 70, 0.1);
+  EXPECT_NEAR(Send({1e8F, 200}, "wild").item_cost_us(0), 80, 1);
+}
+
+TEST_F(CallersCosts, OneWildStatementIsBoundedAndMovesNoOther) {
+  for (int request = 0; request < 100; ++request) Answer(Send({10, 200}), {10, 200});
+  EXPECT_LT(Send({1e8F, 200}).item_cost_us(0), 330);
+  EXPECT_NEAR(Send({10, 200}).item_cost_us(0), 10, 1);
+}
+
+TEST_F(CallersCosts, ManyRequestsInFlightCorrectAnErrorOnce) {
+  std::vector<wire::Work> sent(1000);
+  for (wire::Work& work : sent) work = Send({60, 200});
+  for (const wire::Work& work : sent) {
+    Answer(work, {10, 0});
+    Send({60, 200});
+  }
+  EXPECT_NEAR(Send({60, 200}).item_cost_us(0), 10, 1);
+}
+
+TEST_F(CallersCosts, AScorerThatWasOnceMeasuredTooDearToRunIsOfferedAgain) {
+  Answer(Send({10, 200}), {10, 4000});
+  EXPECT_GT(Send({10, 200}).item_cost_us(1), 3000);
+  for (int request = 0; request < 40; ++request) Answer(Send({10, 200}), {10, 0});
+  EXPECT_NEAR(Send({10, 200}).item_cost_us(1), 200, 1);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -1,0 +1,165 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+
+#include "tariff/economy/estimate.h"
+#include "tariff/host/scheduler.h"
+#include "tariff/policy/allowances.h"
+#include "tariff/policy/file/policy_file.h"
+
+namespace tariff {
+
+// A scheduler on its own, with lanes and rankings that a test scripts.
+class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Listener, public Ledger {
+ protected:
+  static constexpr const char* kCatalog = R"(
+      scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 500
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.wide = { stages = [{ light = 400 }], quality = 1.1 }
+      depths.widest = { stages = [{ light = 1600 }], quality = 3 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 0.5 })";
+
+  struct ScriptedRanking final : Ranking {
+    void Open(const Depth& depth, int stage) override {
+      scorer = catalog->scorers()[depth.stages[stage].scorer].name;
+      rig->on_open_(stage);
+    }
+    absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
+    Ranked Conclude(const Depth& depth) override { return rig->on_conclude_(depth); }
+
+    SchedulerRig* rig = nullptr;
+    const Catalog* catalog = nullptr;
+    std::string scorer;
+  };
+
+  void Start(int lanes, const std::string& catalog = kCatalog) {
+    lanes_.assign(lanes, {});
+    scheduler_.emplace(*this, *this, this);
+    Adopt(catalog);
+    scheduler_->lanes().Open(now_ - kWindow);
+    scheduler_->lanes().SetAllowance(now_ - kWindow, 1);
+    scheduler_->lanes().Lease(now_ + std::chrono::hours(1));
+  }
+
+  void Adopt(const std::string& catalog) {
+    const wire::Policy policy = ParsePolicy("format = 1\ndeadline_ms = 180\n" + catalog + R"(
+        classes.plain = {}
+        regions.east = {}
+        cells.east-0 = { region = "east", matchers = ["a:1", "a:2"], hosts = { plain = 1 } })",
+                                            "rig")
+                                    .value();
+    snapshot_ = Snapshot::Make(FirstState(policy)).value();
+    scheduler_->pace().Adopt(now_, snapshot_->catalog(), std::vector<float>(policy.scorers_size(), 1));
+    scheduler_->SetTerms(now_, snapshot_->deadline(), {});
+  }
+
+  // Returns the request's id.
+  uint64_t Admit(const std::function<void(wire::Work&)>& edit = [](wire::Work&) {}) {
+    wire::Work work;
+    MakeBlind(snapshot_->catalog(), work);
+    work.set_value(1);
+    work.mutable_request()->set_explain(true);
+    edit(work);
+    auto ranking = std::make_unique<ScriptedRanking>();
+    ranking->rig = this;
+    ranking->catalog = &snapshot_->catalog();
+    ++admitted_;
+    scheduler_->Admit(
+        now_,
+        std::make_shared<Job>(Job::Origin{admitted_, admitted_}, now_ + snapshot_->deadline(), snapshot_,
+                              std::move(ranking), work, snapshot_->catalog().enabled(), scheduler_->pace()),
+        false, work.trial());
+    return admitted_;
+  }
+
+  void RunFor(Duration length) {
+    for (const Time until = now_ + length; now_ < until; now_ += Duration(250)) {
+      for (int lane = 0; lane < count(); ++lane) {
+        if (lanes_[lane].ends > now_) continue;
+        scheduler_->OnCallDone(now_, lane, std::exchange(lanes_[lane], {}).result);
+      }
+      scheduler_->DoubtPace(now_);
+      if (now_ >= scheduler_->NextWake()) scheduler_->Advance(now_);
+    }
+  }
+
+  // What one request comes to: its depth, its refusal or its error.
+  std::string Serve(const std::function<void(wire::Work&)>& edit = [](wire::Work&) {}) {
+    const uint64_t id = Admit(edit);
+    RunFor(FromMillis(200));
+    return outcomes_[id];
+  }
+
+  int count() const override { return static_cast<int>(lanes_.size()); }
+  bool interruptible() const override { return interruptible_; }
+  int batch_items() const override { return batch_items_; }
+  bool knows_places() const override { return knows_places_; }
+  void Interrupt(Time /*now*/, int /*lane*/) override {}
+  void Run(Time now, int lane, Call call) override {
+    LaneRun& run = lanes_[lane] = {.ends = std::max(now, call.start)};
+    for (const Batch& batch : call.batches) {
+      const std::string& scorer = static_cast<ScriptedRanking&>(*batch.ranking).scorer;
+      const Duration item(item_us_[scorer]);
+      const int scored =
+          std::clamp(interruptible_ ? static_cast<int>(call.limit / item) : batch.size(), 1, batch.size());
+      BatchResult result{scored, run.ends, item * scored + (run.result.empty() ? call_ : Duration{})};
+      on_batch_(batch, result);
+      run.ends += result.took;
+      run.result.push_back(result);
+    }
+    calls_.push_back(std::move(call));
+  }
+
+  void OnAnswer(Time /*now*/, Job& job, bool provisional) override {
+    v1::Answer answer;
+    job.Answer(answer);
+    if (provisional) return;
+    outcomes_[job.origin().id] = answer.depth();
+    stop_ = answer.explanation().stop();
+  }
+  void OnRefusal(Time /*now*/, const Job& job, v1::Refusal::Reason reason) override {
+    outcomes_[job.origin().id] = v1::Refusal::Reason_Name(reason);
+  }
+  void OnMalformed(Time /*now*/, const Job::Origin& origin, std::string cause) override {
+    outcomes_[origin.id] = cause;
+  }
+  void OnRankerError(Time /*now*/, const absl::Status& /*error*/) override {}
+
+  void OnGrant(const Grant& /*grant*/) override {}
+  void OnVersion(Time /*now*/, Version /*version*/, double /*allowance*/) override {}
+  void OnRefusal(Time /*now*/, const Refusal& refusal) override { recorded_.push_back(refusal.reason); }
+  void OnCut(Time /*now*/, std::span<const Compute> /*rooms*/, std::span<const Step> /*steps*/) override {}
+
+  // The first three are set before Start.
+  bool interruptible_ = true;
+  int batch_items_ = 0;
+  bool knows_places_ = true;
+  Duration call_{};
+  std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
+  std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
+  std::function<void(int stage)> on_open_ = [](int) {};
+  std::function<Ranked(const Depth&)> on_conclude_ = [](const Depth&) { return Ranked{}; };
+
+  Time now_{std::chrono::seconds(100)};
+  SnapshotPtr snapshot_;
+  std::vector<Call> calls_;
+  std::map<uint64_t, std::string> outcomes_;
+  v1::Explanation::Stop stop_{};
+  std::vector<v1::Refusal::Reason> recorded_;
+  std::optional<Scheduler> scheduler_;
+
+ private:
+  struct LaneRun {
+    Time ends = kNever;
+    CallResult result{};
+  };
+
+  std::vector<LaneRun> lanes_;
+  uint64_t admitted_ = 0;
+};
+
+}  // namespace tariff

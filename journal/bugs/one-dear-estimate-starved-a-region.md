@@ -1,0 +1,11 @@
+# One dear estimate starved a region
+
+**Found by** an independent, model-run stress check.
+
+**How it showed.** One request that stated a cost of 1e8 was refused at once, yet the planner then cut its region's allowance to a third for 12 s.
+
+**Cause.** The request was counted as demand at its stated cost: 20,000 lane-seconds of baselines.
+
+**Fix.** A gateway passes on no caller's cost above 32 times the policy's figure, and a run of such statements is taken for a change of unit.
+
+**Tests.** `CallersCosts.OneWildStatementIsBoundedAndMovesNoOther`, `CallersCosts.AreBelievedAtFirstOnlyIfSomewhatDearer`.

@@ -6,6 +6,6 @@
 
 **Cause.** gRPC resets a stream whose headers it never sent. HTTP/2 makes that an error of the connection, and libnghttp2 has no option against it.
 
-**Fix.** Such a reset is taken out before libnghttp2 reads it (`net/idle_resets.cc`).
+**Fix.** Such a reset is taken out before libnghttp2 reads it (`net/frame_filter.cc`).
 
 **Tests.** `OddCaller.MayCancelACallThatItNeverOpened`, `OddCaller.OnlyTheResetsOfUnopenedCalls*`.

@@ -7,5 +7,6 @@
 **Cause.** All its receipts were checked in one go on the only thread.
 
 **Fix.** A report is read 512 outcomes at a time, between other work (`gateway/reports.cc`). What is unread when its call is cancelled is dropped.
+Parsing cannot be sliced, so a message with far more parts than a sound one, such as 50,000 names in an estimate, is rejected unparsed.
 
-**Tests.** `OneGateway.ALargeReportLeavesRoomForRequests`.
+**Tests.** `OddCaller.IsRejectedUnparsed*`, `OneGateway.ALargeReportLeavesRoomForRequests`.

@@ -4,9 +4,9 @@
 #include "absl/strings/str_cat.h"
 #include "net/calls.h"
 #include "net/harness.h"
+#include "tariff/net/frame_filter.h"
 #include "tariff/net/grpc_front.h"
 #include "tariff/net/grpc_link.h"
-#include "tariff/net/idle_resets.h"
 
 namespace tariff {
 namespace {
@@ -88,6 +88,40 @@ TEST_F(OddCaller, LosesOnlyTheCallThatHasTooMuchMetadata) {
   EXPECT_THAT(Served(Call(1, Metadata(100, {"baggage", std::string(5000, 'z')}))), ElementsAre(99));
 }
 
+TEST_F(OddCaller, LosesOnlyTheCallsThatHaveOneFieldTooLongToDecode) {
+  const Metadata kept = {{"tenant", "in the table of fields"}};
+  std::string frames = Call(1, kept);
+  uint8_t stream = 3;
+  // The first is shorter in Huffman's code, and the second is not.
+  for (const char letter : {'z', '~'}) {
+    for (const size_t length : {65'537, 80'000, 3'000'000}) {
+      frames += Call(stream += 2, {kept[0], {"baggage", std::string(length, letter)}, {"after", "it"}});
+      frames += Call(stream += 2, {{std::string(length, letter), std::string(length, letter)}, kept[0]});
+    }
+  }
+  EXPECT_THAT(Served(frames + Call(97, {kept[0], {"long", std::string(60'000, '~')}})),
+              ElementsAre(1, 97, 99));
+}
+
+TEST_F(OddCaller, IsRejectedUnparsedForAHeapOfTinyPartsButNotForAFullReport) {
+  const auto connection = GrpcConnection::Dial(loop_, front_->address(), {});
+  const auto call = Start(*connection, kRankStreamMethod);
+  v1::RankRequest names = Request(1), empty = Request(2), full = Request(3);
+  for (int name = 0; name < 50'000; ++name)
+    (*names.mutable_estimate()->mutable_quality())[absl::StrCat(name)] = 1;
+  for (int outcome = 0; outcome < 400'000; ++outcome) empty.mutable_report()->add_outcomes();
+  for (int outcome = 0; outcome < 33'000; ++outcome) {
+    full.mutable_report()->add_outcomes()->set_receipt(std::string(22, 'r'));
+    full.mutable_report()->mutable_outcomes(outcome)->set_quality(1);
+  }
+  for (const v1::RankRequest& request : {names, empty, full}) call->Write(request);
+  ASSERT_TRUE(RunUntil([&] { return !gateway_.messages.empty(); }));
+  ASSERT_EQ(gateway_.messages[0].call().request_id(), 3);
+  ASSERT_TRUE(RunUntil([&] { return call->responses == 2; }));
+  EXPECT_EQ(call->last.request_id(), 2);
+  EXPECT_THAT(call->last.error(), testing::HasSubstr("far more"));
+}
+
 TEST_F(OddCaller, CannotNestUnknownFieldsTooDeepForTheNextHop) {
   std::string opening, closing;
   for (int level = 0; level < 99; ++level) {
@@ -115,7 +149,7 @@ TEST_F(OddCaller, OnlyTheResetsOfUnopenedCallsAreTakenOutHoweverTheBytesAreSplit
   const std::string after = Reset(1) + Call(5) + Reset(5);
   const std::string sent = before + Reset(3) + after + Reset(7);
   for (size_t piece = 1; piece <= sent.size(); ++piece) {
-    IdleResets filter;
+    FrameFilter filter;
     std::string passed;
     for (size_t at = 0; at < sent.size(); at += piece) {
       filter.Filter(std::string_view(sent).substr(at, piece), [&](std::string_view some) {

@@ -264,7 +264,7 @@ void GrpcConnection::OnBytes(Time now, std::string_view bytes) {
     read = nghttp2_session_mem_recv(session_, reinterpret_cast<const uint8_t*>(some.data()), some.size());
     return read >= 0;
   };
-  serves_ ? idle_resets_.Filter(bytes, receive) : receive(bytes);
+  serves_ ? filter_.Filter(bytes, receive) : receive(bytes);
   if (read < 0) return OnEnd(now, absl::StrCat("HTTP/2: ", nghttp2_strerror(static_cast<int>(read))));
   FlushSoon();
   Report();

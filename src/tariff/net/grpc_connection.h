@@ -8,10 +8,10 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/net/byte_queue.h"
+#include "tariff/net/frame_filter.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/grpc_encoding.h"
 #include "tariff/net/grpc_headers.h"
-#include "tariff/net/idle_resets.h"
 #include "tariff/net/stream.h"
 
 struct nghttp2_session;
@@ -150,7 +150,7 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   // Of the block that is being read.
   GrpcHeaders headers_;
   size_t header_bytes_ = 0;
-  IdleResets idle_resets_;
+  FrameFilter filter_;
   Time now_ = Now();
   // The sum of its calls'.
   size_t held_ = 0;

@@ -5,16 +5,19 @@
 #include <algorithm>
 
 #include "tariff/net/grpc_connection.h"
+#include "tariff/net/request_parts.h"
 
 namespace tariff {
 namespace {
 
 constexpr const char* kUnparsable = "the message is not a RankRequest, or its text is not UTF-8";
+constexpr const char* kTooManyParts =
+    "the request has far more names, outcomes or fields than a sound one can";
 
 bool IsFinal(const v1::RankResponse& response) { return !response.provisional() && !response.has_pulse(); }
 
-// Names the request, if the fault lies only in its text.
-v1::RankResponse ErrorFor(std::string_view unparsable) {
+// Names the request, if the fault lies only in its text or its size.
+v1::RankResponse ErrorFor(std::string_view unparsable, const absl::Status& why) {
   google::protobuf::UnknownFieldSet fields;
   fields.ParseFromArray(unparsable.data(), static_cast<int>(unparsable.size()));
   v1::RankResponse response;
@@ -24,7 +27,7 @@ v1::RankResponse ErrorFor(std::string_view unparsable) {
     if (field.number() == v1::RankRequest::kRequestIdFieldNumber) response.set_request_id(field.varint());
     if (field.number() == v1::RankRequest::kTagFieldNumber) response.set_tag(field.varint());
   }
-  response.set_error(kUnparsable);
+  response.set_error(std::string(why.message()));
   return response;
 }
 
@@ -68,14 +71,16 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
     if (open_) board_.Deliver(now, id_, std::move(message));
   }
 
-  static bool Parse(std::string_view bytes, wire::Message& message) {
+  static absl::Status Parse(std::string_view bytes, wire::Message& message) {
+    if (HasTooManyParts(bytes)) return absl::InvalidArgumentError(kTooManyParts);
     v1::RankRequest& request = *message.mutable_call();
-    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+      return absl::InvalidArgumentError(kUnparsable);
     // They can nest so deep that the next hop, which gets the request inside another message, cannot parse
     // it.
     if (!request.GetReflection()->GetUnknownFields(request).empty())
       google::protobuf::UnknownFieldSet().Swap(request.GetReflection()->MutableUnknownFields(&request));
-    return true;
+    return absl::OkStatus();
   }
 
   // Small parts take many times their size once they are parsed.
@@ -135,7 +140,7 @@ class UnaryCall final : public ServedCall {
     overdue_.Cancel();
     if (open()) return Finish(absl::InvalidArgumentError("Rank takes one request"));
     wire::Message message;
-    if (!Parse(bytes, message)) return Finish(absl::InvalidArgumentError(kUnparsable));
+    if (const absl::Status parsed = Parse(bytes, message); !parsed.ok()) return Finish(parsed);
     v1::RankRequest& request = *message.mutable_call();
     if (!account().Take(Footprint(bytes, request))) {
       Write(TooMany(request));
@@ -179,7 +184,8 @@ class StreamCall final : public ServedCall {
 
   void OnMessage(Time now, std::string_view bytes) override {
     wire::Message message;
-    if (!Parse(bytes, message)) return Answer(ErrorFor(bytes));
+    if (const absl::Status parsed = Parse(bytes, message); !parsed.ok())
+      return Answer(ErrorFor(bytes, parsed));
     if (const v1::RankRequest& request = message.call(); !request.ping()) {
       const size_t footprint = Footprint(bytes, request);
       if (!account().Take(footprint)) return Answer(TooMany(request));

@@ -5,12 +5,14 @@
 #include <string_view>
 
 #include "absl/functional/function_ref.h"
+#include "tariff/net/long_fields.h"
 
 namespace tariff {
 
-// Takes out of a client's HTTP/2 bytes each RST_STREAM for a stream that it never opened. gRPC sends one when
-// a call is cancelled before its headers have left, and libnghttp2 would end the whole connection for it.
-class IdleResets {
+// Mends two things in a gRPC client's HTTP/2 bytes, for which libnghttp2 would end the whole connection. It
+// drops a RST_STREAM for a stream that was never opened, as gRPC sends when a call is cancelled before its
+// headers have left. And it replaces a header field that is too long to decode.
+class FrameFilter {
  public:
   // Gives `pass` the rest, in order, for as long as that returns true.
   bool Filter(std::string_view bytes, absl::FunctionRef<bool(std::string_view)> pass);
@@ -25,6 +27,9 @@ class IdleResets {
   std::string header_;
   size_t body_left_ = kPrefaceBytes;
   bool dropping_ = false;
+  // The frame is part of a header block of several frames. No other can hold so long a field.
+  bool in_long_block_ = false;
+  LongFields long_fields_;
   uint32_t last_opened_ = 0;
 };
 

@@ -1,4 +1,4 @@
-#include "tariff/net/idle_resets.h"
+#include "tariff/net/frame_filter.h"
 
 #include <nghttp2/nghttp2.h>
 
@@ -19,14 +19,19 @@ uint32_t BigEndian(std::string_view bytes) {
 
 }  // namespace
 
-void IdleResets::Begin(std::string_view header) {
+void FrameFilter::Begin(std::string_view header) {
   body_left_ = BigEndian(header.substr(0, 3));
   const uint32_t stream = BigEndian(header.substr(5, 4)) & INT32_MAX;
   if (header[3] == NGHTTP2_HEADERS) last_opened_ = std::max(last_opened_, stream);
+  if (header[3] != NGHTTP2_CONTINUATION) {
+    // gRPC neither pads nor gives priorities.
+    in_long_block_ = header[3] == NGHTTP2_HEADERS && (header[4] & ~NGHTTP2_FLAG_END_STREAM) == 0;
+    long_fields_ = {};
+  }
   dropping_ = header[3] == NGHTTP2_RST_STREAM && body_left_ == kResetBytes && stream > last_opened_;
 }
 
-bool IdleResets::Filter(std::string_view bytes, absl::FunctionRef<bool(std::string_view)> pass) {
+bool FrameFilter::Filter(std::string_view bytes, absl::FunctionRef<bool(std::string_view)> pass) {
   // What is kept goes on in runs that are as long as can be.
   size_t kept = 0;
   const auto skip = [&](size_t size) {
@@ -45,6 +50,10 @@ bool IdleResets::Filter(std::string_view bytes, absl::FunctionRef<bool(std::stri
       if (header_.size() < kHeaderBytes) continue;
       Begin(header_);
       if (const std::string header = std::exchange(header_, {}); !dropping_ && !pass(header)) return false;
+      continue;
+    }
+    if (size > 0 && in_long_block_) {
+      if (!skip(size) || !pass(long_fields_.Replace(rest.substr(0, size)))) return false;
       continue;
     }
     if (size == 0) Begin(rest.substr(0, size = kHeaderBytes));

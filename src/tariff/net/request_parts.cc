@@ -1,0 +1,53 @@
+#include "tariff/net/request_parts.h"
+
+#include <google/protobuf/wire_format_lite.h>
+
+#include "tariff/v1/ranking.pb.h"
+
+namespace tariff {
+namespace {
+
+using google::protobuf::Descriptor;
+using google::protobuf::FieldDescriptor;
+using google::protobuf::internal::WireFormatLite;
+using google::protobuf::io::CodedInputStream;
+
+// What parts cost to build, where a number costs 1. The most is some milliseconds' worth.
+constexpr int kMostCost = 200'000;
+constexpr int kMessageCost = 3;
+constexpr int kUnknownCost = 4;
+constexpr int kMapEntryCost = 100;
+// No shorter request comes near that.
+constexpr size_t kWorthCounting = 4 << 10;
+
+// It stops at what is malformed, which the parser will find. No message of the API contains itself.
+void AddCost(CodedInputStream& input, const Descriptor& type, int& cost) {
+  for (uint32_t tag = 0; cost <= kMostCost && (tag = input.ReadTag()) != 0;) {
+    const FieldDescriptor* field = type.FindFieldByNumber(WireFormatLite::GetTagFieldNumber(tag));
+    const WireFormatLite::WireType form = WireFormatLite::GetTagWireType(tag);
+    if (field != nullptr && field->message_type() != nullptr &&
+        form == WireFormatLite::WIRETYPE_LENGTH_DELIMITED) {
+      cost += field->is_map() ? kMapEntryCost : kMessageCost;
+      const CodedInputStream::Limit outer = input.ReadLengthAndPushLimit();
+      AddCost(input, *field->message_type(), cost);
+      input.PopLimit(outer);
+      continue;
+    }
+    const int from = input.CurrentPosition();
+    if (!WireFormatLite::SkipField(&input, tag)) return;
+    cost += field != nullptr ? 1 : kUnknownCost;
+    if (form == WireFormatLite::WIRETYPE_START_GROUP) cost += kUnknownCost * (input.CurrentPosition() - from);
+  }
+}
+
+}  // namespace
+
+bool HasTooManyParts(std::string_view request) {
+  if (request.size() < kWorthCounting) return false;
+  CodedInputStream input(reinterpret_cast<const uint8_t*>(request.data()), static_cast<int>(request.size()));
+  int cost = 0;
+  AddCost(input, *v1::RankRequest::descriptor(), cost);
+  return cost > kMostCost;
+}
+
+}  // namespace tariff

@@ -65,6 +65,7 @@ class OddCaller : public NetTest {
       return peer.ended || (!gateway_.messages.empty() && gateway_.messages.back().call().request_id() == 99);
     });
     std::vector<uint64_t> ids;
+    ids.reserve(gateway_.messages.size());
     for (const wire::Message& message : gateway_.messages) ids.push_back(message.call().request_id());
     return ids;
   }

@@ -105,6 +105,17 @@ void OperatorDesk::Read(Time now, bool with_absent_hosts, std::function<void(Ans
 }
 
 void OperatorDesk::History(const wire::AdminRequest::History& request, std::function<void(Answer)> done) {
+  if (!request.with_policies()) {
+    return store_.Changes(HistoryStart(request), HistoryLimit(request),
+                          [done = std::move(done)](Time /*at*/, const auto& changes) {
+                            if (!changes.ok()) return done(Unavailable(changes.status()));
+                            wire::AdminResponse response;
+                            wire::ChangeHistory& history = *response.mutable_history();
+                            for (const wire::Change& change : *changes)
+                              *history.add_entries()->mutable_change() = WithoutReceipts(change);
+                            done(std::move(response));
+                          });
+  }
   store_.History(HistoryStart(request), HistoryLimit(request),
                  [request, done = std::move(done)](Time /*at*/,
                                                    const absl::StatusOr<std::vector<SnapshotPtr>>& versions) {

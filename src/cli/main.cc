@@ -6,6 +6,24 @@
 
 namespace tariff::cli {
 
+namespace {
+
+// CLI11 also reads the environment for commands that were not called. That would fail this one, or overwrite
+// its flags.
+void ReadVariablesOnlyIfCalled(CLI::App& command) {
+  std::vector<std::pair<CLI::Option*, std::string>> variables;
+  for (CLI::Option* option : command.get_options()) {
+    variables.emplace_back(option, option->get_envname());
+    option->envname("");
+  }
+  command.preparse_callback([variables](size_t /*words*/) {
+    for (const auto& [option, name] : variables) option->envname(name);
+  });
+  for (CLI::App* subcommand : command.get_subcommands(nullptr)) ReadVariablesOnlyIfCalled(*subcommand);
+}
+
+}  // namespace
+
 void OnRun(CLI::App& command, std::function<absl::Status()> action) {
   command.callback([action = std::move(action)] {
     const absl::Status status = action();
@@ -40,6 +58,7 @@ int main(int argc, char** argv) {
   tariff::cli::AddSimulate(lab);
   tariff::cli::AddRival(lab);
   tariff::cli::AddLabRanker(lab);
+  tariff::cli::ReadVariablesOnlyIfCalled(app);
 
   // Last, because subcommands inherit a footer.
   app.footer(tariff::kExitCodes);

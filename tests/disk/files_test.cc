@@ -1,6 +1,7 @@
 #include "tariff/disk/files.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 namespace tariff {
@@ -27,6 +28,18 @@ TEST_F(FilesTest, EachWriterLeavesOnlyItsBytes) {
     EXPECT_THAT(write(folder_ / "none/file", "a").ToString(), HasSubstr("none/file"));
     EXPECT_EQ(std::distance(fs::directory_iterator(folder_), {}), 1);
   }
+}
+
+TEST_F(FilesTest, AReplacementFollowsALinkAndRefusesAPipe) {
+  fs::create_symlink("file", folder_ / "link");
+  for (const char* bytes : {"new", "newer"}) {
+    ASSERT_EQ(WriteDurably(folder_ / "link", bytes), absl::OkStatus());
+    EXPECT_EQ(ReadFile(file_).value_or(""), bytes);
+  }
+  ASSERT_EQ(mkfifo((folder_ / "pipe").c_str(), S_IRWXU), 0);
+  EXPECT_THAT(WriteDurably(folder_ / "pipe", "a").ToString(), HasSubstr("not a regular file"));
+  fs::create_symlink("loop", folder_ / "loop");
+  EXPECT_FALSE(WriteDurably(folder_ / "loop", "a").ok());
 }
 
 TEST_F(FilesTest, AFullDiskIsAnError) {

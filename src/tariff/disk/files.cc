@@ -28,8 +28,16 @@ absl::Status Sync(const fs::path& path) {
 
 fs::path FolderOf(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
-absl::Status Replace(const fs::path& path, const std::string& bytes, bool durably) {
-  const fs::path draft = path.string() + ".part";
+absl::Status Replace(fs::path path, const std::string& bytes, bool durably) {
+  std::error_code error;
+  const fs::file_type old = fs::status(path, error).type();
+  if (old != fs::file_type::not_found && old != fs::file_type::regular) {
+    return absl::InvalidArgumentError("cannot write " + path.string() + ": " +
+                                      (error ? error.message() : "it is not a regular file"));
+  }
+  // Renaming would replace the link itself.
+  while (fs::is_symlink(path, error)) path = path.parent_path() / fs::read_symlink(path, error);
+  const fs::path draft = absl::StrCat(path.string(), ".", gettid(), ".part");
   absl::Status status = WriteFile(draft, bytes);
   if (status.ok() && durably) status = Sync(draft);
   if (status.ok() && rename(draft.c_str(), path.c_str()) != 0) status = Failure("write", path);

@@ -13,7 +13,7 @@ namespace tariff {
 absl::StatusOr<std::string> ReadFile(const std::filesystem::path& path, size_t max_bytes = SIZE_MAX);
 
 absl::Status WriteFile(const std::filesystem::path& path, const std::string& bytes);
-// A reader sees either the old contents or all of the new.
+// A reader sees either the old contents or all of the new. A link is followed, and a pipe or device refused.
 absl::Status ReplaceFile(const std::filesystem::path& path, const std::string& bytes);
 // The same, after a power cut too.
 absl::Status WriteDurably(const std::filesystem::path& path, const std::string& bytes);

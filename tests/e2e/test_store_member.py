@@ -6,6 +6,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import time
 import urllib.request
 from contextlib import closing
 
@@ -101,6 +102,31 @@ def test_a_coordinator_tells_when_the_members_certificate_ends(fleet):
 
     wait_for(ends)
     assert ends() == [pytest.approx(end, abs=60)]
+
+
+@pytest.mark.parametrize("fault", ["empty", "names nobody", "byte order mark"])
+def test_a_member_serves_on_whatever_is_put_in_place_of_its_certificate(fleet, fault):
+    fleet.start_store("--new")
+    fleet.await_log("store", "ready\n")
+    new = fleet.folder / "new"
+    new.mkdir()
+    for file in fleet.certs.glob("store-ca.*"):
+        shutil.copy(file, new)
+    fleet.tariff("certs", new, "--hosts", "elsewhere" if fault == "names nobody" else fleet.ip)
+    text = {"empty": "", "byte order mark": "\ufeff" + (new / "store.crt").read_text()}
+    shutil.copy(new / "store.key", fleet.certs)
+    (fleet.certs / "store.crt").write_text(text.get(fault, (new / "store.crt").read_text()), "utf-8")
+    time.sleep(3)
+    fleet.tariff("store", "status")
+    fleet.tariff("store", "backup", fleet.folder / "backup")
+
+
+def test_flags_outrank_the_environment(fleet):
+    fleet.start_store("--new")
+    fleet.await_log("store", "ready\n")
+    real, fleet.store, fleet.coordinator = fleet.store, f"{fleet.ip}:7440", "no address"
+    fleet.tariff("store", "status", "--members", real)
+    fleet.tariff("store", "backup", fleet.folder / "backup", "--members", real)
 
 
 def test_a_member_outlives_a_hangup(fleet):

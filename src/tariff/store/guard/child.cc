@@ -10,6 +10,7 @@
 #include <csignal>
 #include <thread>
 
+#include <algorithm>
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
@@ -21,7 +22,6 @@ namespace tariff::store {
 namespace {
 
 constexpr int kNotFound = 127;
-constexpr int kLockDescriptor = 3;
 // While any goroutine runs, Go's monitor thread wakes as often as its timer allows.
 constexpr uint64_t kTimerSlackNs = 1'000'000;
 constexpr size_t kKeptOutput = size_t{64} << 10;
@@ -64,7 +64,8 @@ std::string CauseIn(const std::string& output) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<Child>> Child::Start(std::vector<std::string> command, int lock,
-                                                    const std::filesystem::path& folder, Noise noise) {
+                                                    const std::filesystem::path& folder, Noise noise,
+                                                    const std::vector<int>& shared) {
   std::vector<char*> arguments;
   arguments.reserve(command.size() + 1);
   for (std::string& word : command) arguments.push_back(word.data());
@@ -100,7 +101,10 @@ absl::StatusOr<std::unique_ptr<Child>> Child::Start(std::vector<std::string> com
   dup2(writing.get(), STDERR_FILENO);
   dup2(lock, kLockDescriptor);
   fcntl(kLockDescriptor, F_SETFD, 0);
-  closefrom(kLockDescriptor + 1);
+  const int highest = shared.empty() ? kLockDescriptor : std::ranges::max(shared);
+  for (int other = kLockDescriptor + 1; other <= highest; ++other)
+    fcntl(other, F_SETFD, std::ranges::count(shared, other) == 0 ? FD_CLOEXEC : 0);
+  closefrom(highest + 1);
   execvpe(arguments[0], arguments.data(), const_cast<char**>(environment.data()));
   _exit(kNotFound);
 }

@@ -19,10 +19,14 @@ class Child {
   // How its output is logged. A tool reports its progress there, so that is only for debugging.
   enum Noise { kHeard, kQuiet };
 
-  // It runs in `folder`, never waits for our log, and inherits no descriptor but `lock`.
+  static constexpr int kLockDescriptor = 3;
+
+  // It runs in `folder`, never waits for our log, and inherits no descriptor but `lock` and those `shared`,
+  // which must be above kLockDescriptor and keep their numbers.
   static absl::StatusOr<std::unique_ptr<Child>> Start(std::vector<std::string> command, int lock,
                                                       const std::filesystem::path& folder = ".",
-                                                      Noise noise = kHeard);
+                                                      Noise noise = kHeard,
+                                                      const std::vector<int>& shared = {});
 
   Child(pid_t pid, std::string name, std::shared_future<std::string> output)
       : pid_(pid), name_(std::move(name)), output_(std::move(output)) {}

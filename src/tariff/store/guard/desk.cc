@@ -10,16 +10,16 @@ namespace tariff::store {
 namespace {
 
 constexpr int kMaxThreads = 32;
-constexpr int kCertificateCheckSeconds = 2;
+constexpr int kCertificateCheckSeconds = 1;
 
 // They follow their files, as etcd's do.
-std::shared_ptr<grpc::ServerCredentials> Credentials(const std::filesystem::path& certs) {
+std::shared_ptr<grpc::ServerCredentials> Credentials(const GuardOptions& member) {
   namespace tls = grpc::experimental;
   // Debian's gRPC has no setting for the least version. TLS 1.3 ignores this list, and an older version
   // cannot use it with certificates.
   setenv("GRPC_SSL_CIPHER_SUITES", "PSK", 1);
   tls::TlsServerCredentialsOptions options(std::make_shared<tls::FileWatcherCertificateProvider>(
-      certs / "store.key", certs / "store.crt", certs / "store-ca.crt", kCertificateCheckSeconds));
+      member.key_file, member.certificate_file, member.authority_file, kCertificateCheckSeconds));
   options.watch_identity_key_cert_pairs();
   options.watch_root_certs();
   options.set_cert_request_type(GRPC_SSL_REQUEST_AND_REQUIRE_CLIENT_CERTIFICATE_AND_VERIFY);
@@ -33,7 +33,7 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   }
 
   absl::Status Listen(const GuardOptions& options) {
-    const auto credentials = Credentials(options.access.certs);
+    const auto credentials = Credentials(options);
     const std::string address = AddressOf(BoundAddress(options), Port::kGuard);
     server_ = grpc::ServerBuilder()
                   .AddListeningPort(address, credentials)

@@ -59,15 +59,13 @@ Command PrivateIdentity() {
 }
 
 Command Security(const GuardOptions& options) {
-  const std::filesystem::path& certs = options.access.certs;
   // A member may be behind address translation, so its certificate alone says what it is.
   Command flags = {"--peer-cert-allowed-cn=store", Experimental(options, "peer-skip-client-san-verification"),
                    OnlyTls13(*options.credential)};
   for (const std::string side : {"--", "--peer-"}) {
     flags = Joined(flags,
-                   {side + "client-cert-auth", side + "trusted-ca-file=" + (certs / "store-ca.crt").string(),
-                    side + "cert-file=" + (certs / "store.crt").string(),
-                    side + "key-file=" + (certs / "store.key").string()});
+                   {side + "client-cert-auth", side + "trusted-ca-file=" + options.authority_file,
+                    side + "cert-file=" + options.certificate_file, side + "key-file=" + options.key_file});
   }
   return flags;
 }

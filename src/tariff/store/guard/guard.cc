@@ -4,9 +4,9 @@
 
 #include "absl/random/random.h"
 #include "absl/time/clock.h"
-#include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
 #include "tariff/store/guard/auditor.h"
+#include "tariff/store/guard/checked_credential.h"
 #include "tariff/store/guard/child.h"
 #include "tariff/store/guard/desk.h"
 #include "tariff/store/guard/disk.h"
@@ -47,8 +47,8 @@ class Age {
 
 class Guard {
  public:
-  Guard(const GuardOptions& options, int lock, Desk& desk)
-      : options_(options), lock_(lock), desk_(desk), rpc_(options.access) {
+  Guard(const GuardOptions& options, int lock, Desk& desk, CheckedCredential& credential)
+      : options_(options), lock_(lock), desk_(desk), credential_(credential), rpc_(options.access) {
     view_.election_timeout = std::chrono::milliseconds(options.election_ms);
     self_.set_format(kReportFormat);
     self_.set_address(options.listen);
@@ -96,8 +96,8 @@ class Guard {
       if (self_.phase() == Report::WAITING) Stop();
     }
     if (self_.phase() == Report::WAITING && self_.full() == CheckRoomToFound(copies_).ok()) Describe();
-    options_.credential->Refresh(now);
-    self_.set_expires_at(options_.credential->expires_at());
+    credential_.Refresh(now);
+    self_.set_expires_at(credential_.expires_at());
     if (etcd_) Examine();
     const Duration unfit = unfit_.Of(IsUnfit(self_), now);
     view_.unfit = IsUnfit(self_) ? unfit : Duration(0);
@@ -106,9 +106,7 @@ class Guard {
 
   void Examine() {
     // etcd takes up a new certificate by itself, but reads its authorities only as it starts.
-    if (const Tls::Context credential = options_.credential->context();
-        std::exchange(credential_, credential) != credential)
-      self_.set_stale_trust(Authorities() != trusted_);
+    self_.set_stale_trust(credential_.authorities() != trusted_);
     const bool learns = self_.phase() == Report::JOINING && !view_.caught_up;
     if (learns) self_.set_received(SizeOf(*running_));
     // Not by asking etcd: it may serve nothing for 7 s after its first snapshot, though it can already vote.
@@ -123,8 +121,6 @@ class Guard {
     if (self_.phase() != Report::VOTING || !running_->sound()) return;
     for (const Copy& earlier : std::exchange(copies_, {})) Discard(earlier, *running_);
   }
-
-  std::string Authorities() const { return ReadFile(options_.access.certs / "store-ca.crt").value_or(""); }
 
   void Supervise() {
     if (!etcd_ || etcd_->IsRunning()) return;
@@ -274,8 +270,9 @@ class Guard {
   }
 
   absl::Status StartEtcd() {
-    trusted_ = Authorities();
-    auto etcd = Child::Start(RunMember(options_, running_->data()), lock_);
+    trusted_ = credential_.authorities();
+    auto etcd = Child::Start(RunMember(options_, running_->data()), lock_, ".", Child::kHeard,
+                             credential_.descriptors());
     if (!etcd.ok()) return etcd.status();
     etcd_ = *std::move(etcd);
     self_.set_may_create(false);
@@ -375,6 +372,7 @@ class Guard {
   GuardOptions options_;
   int lock_;
   Desk& desk_;
+  CheckedCredential& credential_;
   Rpc rpc_;
   Lookout lookout_{options_, rpc_};
   Upkeep upkeep_{options_};
@@ -390,9 +388,8 @@ class Guard {
   Age<std::pair<uint64_t, uint64_t>> learner_;
   // The store's version as this member became a learner.
   uint64_t joined_at_ = 0;
-  // store-ca.crt as etcd started, and the credential at the last look at that file.
+  // store-ca.crt as etcd started.
   std::string trusted_;
-  Tls::Context credential_;
   Time act_at_ = kLongAgo;
   Time upkeep_at_ = kLongAgo;
   // The etcd through which the membership was last read.
@@ -413,13 +410,17 @@ class Guard {
 
 absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& stopping,
                       const std::function<void()>& on_ready) {
-  const absl::StatusOr<GuardOptions> options = Complete(given);
+  absl::StatusOr<GuardOptions> options = Complete(given);
   if (!options.ok()) return options.status();
+  const auto credential = CheckedCredential::Make(options->credential, options->listen);
+  if (!credential.ok()) return credential.status();
+  options->authority_file = (*credential)->authority_file();
+  options->certificate_file = options->key_file = (*credential)->identity_file();
   const absl::StatusOr<int> lock = EnterFolder(options->data);
   if (!lock.ok()) return lock.status();
   const absl::StatusOr<std::unique_ptr<Desk>> desk = Desk::Open(*options);
   if (!desk.ok()) return desk.status();
-  return Guard(*options, *lock, **desk).Run(stopping, on_ready);
+  return Guard(*options, *lock, **desk, **credential).Run(stopping, on_ready);
 }
 
 }  // namespace tariff::store

@@ -95,6 +95,7 @@ Holdings TakeStock(const Keyspace& keys) {
   } else if (const absl::StatusOr<wire::State> newest = OutlineOf(state);
              newest.ok() && IsVersion(state, number)) {
     holdings.set_version(std::max(holdings.version(), newest->version()));
+    holdings.set_fleet(newest->fleet());
     sound &= holdings.version() == newest->version() && IsChained(newest->change().version(), previous);
   } else if (newest.ok() && IsSealed(state)) {
     holdings.set_version(std::max(holdings.version(), newest->version()));

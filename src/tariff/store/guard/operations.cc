@@ -32,7 +32,7 @@ bool IsWhole(const std::string& snapshot) {
   return snapshot.substr(size) == std::string(digest.begin(), digest.end());
 }
 
-absl::StatusOr<std::pair<std::string, Version>> FetchBackup(Rpc& rpc, const std::string& url) {
+absl::StatusOr<std::pair<std::string, Holdings>> FetchBackup(Rpc& rpc, const std::string& url) {
   // A snapshot is of the member's own copy, which this read brings up to date.
   const absl::StatusOr<etcd::RangeResponse> read = RangeIn(rpc.Await(url, kTxn, Logged(ReadVersion())));
   absl::StatusOr<std::string> database = read.ok() ? FetchDatabase(rpc, url) : read.status();
@@ -46,7 +46,20 @@ absl::StatusOr<std::pair<std::string, Version>> FetchBackup(Rpc& rpc, const std:
   const Holdings holdings = TakeStock(ReadKeyspace(*database));
   if (holdings.harm() != Holdings::NONE || Version{holdings.version()} < VersionIn(*read))
     return absl::DataLossError("the database of " + url + " is damaged");
-  return std::pair(*std::move(database), Version{holdings.version()});
+  return std::pair(*std::move(database), holdings);
+}
+
+// The file may be the last copy of what the store has lost.
+absl::Status CheckReplaces(const Holdings& store, const std::filesystem::path& file) {
+  std::error_code error;
+  if (!std::filesystem::is_regular_file(file, error)) return absl::OkStatus();
+  const Holdings saved = TakeStock(ReadKeyspace(ReadFile(file, kMaxBackupBytes).value_or("")));
+  const bool foreign = saved.fleet() != 0 && store.fleet() != 0 && saved.fleet() != store.fleet();
+  if (!foreign && saved.version() <= store.version()) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrCat(file.string(), " holds version ", saved.version(),
+                   foreign ? " of another fleet" : absl::StrCat(", and the store only ", store.version()),
+                   "; restore that file, or name another"));
 }
 
 // A member that is starting cannot yet say what its disk holds, or whom it shared that with.
@@ -98,16 +111,10 @@ absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem:
       if (!absl::IsDataLoss(failure)) failure = fetched.status();
       continue;
     }
-    const auto& [database, version] = *fetched;
-    // Versions only rise, so this store has lost what the file has.
-    const uint64_t saved = TakeStock(ReadKeyspace(ReadFile(file, kMaxBackupBytes).value_or(""))).version();
-    if (saved > Number(version)) {
-      return absl::FailedPreconditionError(absl::StrCat(file.string(), " holds version ", saved,
-                                                        ", and the store only ", Number(version),
-                                                        "; restore that file, or name another"));
-    }
-    if (absl::Status written = WriteDurably(file, database); !written.ok()) return written;
-    return version;
+    const auto& [database, holdings] = *fetched;
+    absl::Status written = CheckReplaces(holdings, file);
+    if (written.ok()) written = WriteDurably(file, database);
+    return written.ok() ? absl::StatusOr<Version>(Version{holdings.version()}) : written;
   }
   return absl::UnavailableError(absl::StrCat("no member with a quorum gave a backup: ", failure.message()));
 }

@@ -18,7 +18,7 @@ struct MemberStatus {
 absl::StatusOr<std::vector<MemberStatus>> ReadStatus(const StoreAccess& access);
 
 // The file holds every version that was acknowledged before the call, and the result is the newest in it.
-// It is checked whole, and replaces no backup of a later version.
+// It is checked whole, and replaces no backup of a later version or of another fleet.
 absl::StatusOr<Version> Backup(const StoreAccess& access, const std::filesystem::path& file);
 
 // Every member must be running, on an empty disk. Returns the new version, which is over `above`.

@@ -56,6 +56,9 @@ absl::StatusOr<GuardOptions> Complete(GuardOptions options) {
   const absl::StatusOr<TlsPtr> credential = Tls::Load(options.access.certs, "store", "store-ca");
   if (!credential.ok()) return credential.status();
   options.credential = *credential;
+  options.authority_file = options.access.certs / "store-ca.crt";
+  options.certificate_file = options.access.certs / "store.crt";
+  options.key_file = options.access.certs / "store.key";
   return options;
 }
 

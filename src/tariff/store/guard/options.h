@@ -23,6 +23,8 @@ struct GuardOptions {
   // These are found at the start. The N of etcd 3.N, and store.crt with its key.
   int etcd_release = 4;
   TlsPtr credential = {};
+  // What the servers read.
+  std::string authority_file = {}, certificate_file = {}, key_file = {};
 };
 
 // IP:PORT, for complete options.

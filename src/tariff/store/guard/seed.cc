@@ -98,8 +98,9 @@ absl::StatusOr<std::unique_ptr<Child>> OpenWhatIsSound(const GuardOptions& optio
   const Holdings found = TakeStock(keys);
   const bool sound = !source.copy || source.copy->holdings.harm() == Holdings::NONE;
   if (found.harm() == Holdings::NONE && sound) return etcd;
-  // A fault that is not the source's, such as a full disk, must not cost the end of its log.
-  if (!replayed.ok() && sound &&
+  // A fault that is not the source's, such as a full disk, must not cost the end of its log. If etcd gives up
+  // on the copy's other files, the database is all there is.
+  if (!replayed.ok() && !absl::IsAborted(replayed.status()) && sound &&
       (source.copy || TakeStock(ReadKeyspace(source.backup)).harm() == Holdings::NONE))
     return replayed.status();
   if (!source.copy || found.version() < source.copy->holdings.version())

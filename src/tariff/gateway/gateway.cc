@@ -200,7 +200,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   // here would mean lateness.
   const bool keeps_time = request->provisional() && given < deadline_;
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
-  Call& call = calls_.Open(now, now + std::min(given, deadline_) - waited.whole - margin, addressee);
+  auto& call = calls_.Open(now, now + std::min(given, deadline_) - waited.whole - margin, addressee);
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;

@@ -9,6 +9,7 @@
 #include "tariff/policy/named.h"
 #include "tariff/policy/overload.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/reach.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
@@ -23,8 +24,6 @@ using ByClass = std::map<std::pair<std::string, std::string>, double>;
 
 // Less of a loss than this is within the error of the figures.
 constexpr double kWorse = 0.99;
-// Of the deadline: the longest round trip over which a gateway sends a request that has no room nearer.
-constexpr double kReach = 0.875;
 
 ByClass::key_type ClassOf(const Place& place) { return {place.home->region(), place.hosts->hardware()}; }
 
@@ -105,9 +104,10 @@ class Capacity {
     const int entry = IndexOf(policy_.regions(), region);
     LaneTotals left = budgets_;
     Shortfall found{.region = region};
+    const Duration deadline = FromMillis(policy_.deadline_ms());
     for (const BaselineSource& source : sources_) {
       if (!region.empty() &&
-          Millis(StatedRoundTrip(policy_, entry, source.region)) > kReach * policy_.deadline_ms())
+          StatedRoundTrip(policy_, entry, source.region) > StrainedReach(deadline, deadline))
         continue;
       const double lanes = std::min({source.lanes, left.regions[source.region], left.fleet});
       left.regions[source.region] -= lanes;

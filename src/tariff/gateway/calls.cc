@@ -1,5 +1,7 @@
 #include "tariff/gateway/calls.h"
 
+#include "tariff/policy/reach.h"
+
 namespace tariff {
 
 void Calls::Adopt(const SnapshotPtr& snapshot) {
@@ -38,11 +40,9 @@ void Calls::Start(Time now, Call& call, const std::string& caller) {
 Peer* Calls::ByPlan(Time now, Call& call) {
   CellMap& map = cells(now);
   const Duration time_left = call.due - now;
-  // Go only so far that, if that region is silent, there is still time for a baseline nearer home.
-  // If cells have been crowded of late, there may be no room for that baseline anyway.
-  const Duration patience = dispatcher_.rhythm().patience;
-  const Duration reserve = map.Strained(now) ? patience * 3 / 4 : patience * 9 / 5;
-  const RegionSet usable = map.Within(std::max(time_left - call.margin - reserve, map.Nearest()));
+  const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
+  const RegionSet usable =
+      map.Within(std::max(reach(dispatcher_.deadline(), time_left - call.margin), map.Nearest()));
   if (usable == 0 || map.Nearest() >= time_left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
   const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());

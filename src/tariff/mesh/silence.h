@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tariff/economy/units.h"
+#include "tariff/policy/reach.h"
 
 namespace tariff {
 
@@ -15,7 +16,7 @@ struct Rhythm {
   Duration batch;
 
   static constexpr Rhythm For(Duration deadline) {
-    const Duration patience = std::clamp<Duration>(deadline / 6, FromMillis(10), FromMillis(150));
+    const Duration patience = PatienceFor(deadline);
     return {patience / 3, patience, std::min<Duration>(deadline / 45, FromMillis(4))};
   }
 };

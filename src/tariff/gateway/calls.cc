@@ -13,13 +13,13 @@ void Calls::Adopt(const SnapshotPtr& snapshot) {
   moves.Carry(pressures_);
   parts_.tally.Follow(moves);
   dispatcher_.requests().ForEach([&](OpenRequest& request) {
-    int& region = static_cast<Call&>(request).region;
+    int& region = static_cast<Inquiry&>(request).region;
     region = moves.Of(region).value_or(-1);
   });
 }
 
-Call& Calls::Open(Time now, Time due, const Addressee& caller) {
-  Call& call = dispatcher_.Open<Call>(due);
+Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
+  Inquiry& call = dispatcher_.Open<Inquiry>(due);
   call.arrived = now;
   call.caller = caller;
   call.caller.call = call.id;
@@ -28,7 +28,7 @@ Call& Calls::Open(Time now, Time due, const Addressee& caller) {
   return call;
 }
 
-void Calls::Start(Time now, Call& call, const std::string& caller) {
+void Calls::Start(Time now, Inquiry& call, const std::string& caller) {
   wire::Work& work = *call.message.mutable_work();
   std::string tenant = standings_.TenantOf(caller, work.request().surface());
   call.rank = standings_.Add(tenant, work.value(), now < pressed_until_ || cells(now).AnyUnsteady());
@@ -37,7 +37,7 @@ void Calls::Start(Time now, Call& call, const std::string& caller) {
   dispatcher_.Start(now, call);
 }
 
-Peer* Calls::ByPlan(Time now, Call& call) {
+Peer* Calls::ByPlan(Time now, Inquiry& call) {
   CellMap& map = cells(now);
   const Duration time_left = call.due - now;
   const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
@@ -50,7 +50,7 @@ Peer* Calls::ByPlan(Time now, Call& call) {
 }
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
-  auto& call = static_cast<Call&>(request);
+  auto& call = static_cast<Inquiry&>(request);
   if (!home_ || call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
   parts_.mesh.CarryOver(*call.message.mutable_work());
   call.message.mutable_work()->set_entry_region(*home_);
@@ -79,12 +79,12 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
              : best;
 }
 
-bool Calls::MayBounceToCaller(Time now, const Call& call) {
+bool Calls::MayBounceToCaller(Time now, const Inquiry& call) {
   return call.may_bounce && call.due - now > deadline() * 2 / 3 && cells(now).CutOff();
 }
 
 bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
-  auto& call = static_cast<Call&>(request);
+  auto& call = static_cast<Inquiry&>(request);
   const auto& matcher = static_cast<Peer&>(to);
   // Where requests are shed, the way is slow for its queues, which may have grown since it was measured.
   const bool queues = pressures_.at(matcher.region).Shed(now) > 0;
@@ -127,7 +127,7 @@ float Calls::Shed(Time now) {
 
 void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
-  auto* call = static_cast<Call*>(dispatcher_.requests().Find(reply.id()));
+  auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id()));
   const Duration transit =
       Duration(reply.transit_us()) + matcher.clock.waited() + (call != nullptr ? call->waited : Duration{});
   if (call == nullptr || !call->answered()) NoteTransit(now, matcher.region, transit);
@@ -150,7 +150,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   wire::Message message;
   if (!reply.provisional()) {
     message.mutable_response()->set_allocated_answer(reply.release_answer());
-    return Respond(now, static_cast<Call&>(*dispatcher_.Close(*call)), std::move(message));
+    return Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(*call)), std::move(message));
   }
   if (call->caller.provisional) {
     *message.mutable_response()->mutable_answer() = reply.answer();
@@ -161,7 +161,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
 }
 
 void Calls::Finish(Time now, OpenRequest& request) {
-  auto& call = static_cast<Call&>(request);
+  auto& call = static_cast<Inquiry&>(request);
   wire::Message message;
   if (call.baseline) {
     v1::Answer& answer = *message.mutable_response()->mutable_answer() = *call.baseline;
@@ -179,23 +179,23 @@ void Calls::Finish(Time now, OpenRequest& request) {
   Respond(now, call, std::move(message));
 }
 
-void Calls::Reject(Time now, Call& call, std::string error) {
+void Calls::Reject(Time now, Inquiry& call, std::string error) {
   wire::Message message;
   message.mutable_response()->set_error(std::move(error));
-  Respond(now, static_cast<Call&>(*dispatcher_.Close(call)), std::move(message));
+  Respond(now, static_cast<Inquiry&>(*dispatcher_.Close(call)), std::move(message));
 }
 
 void Calls::Cancel(Time now, uint64_t id) {
   OpenRequest* request = dispatcher_.requests().Find(id);
   if (request == nullptr) return;
   const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(*request);
-  const auto& call = static_cast<Call&>(*closed);
+  const auto& call = static_cast<Inquiry&>(*closed);
   wire::Message message;
   message.mutable_response()->set_error("cancelled");
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }
 
-void Calls::Respond(Time now, Call& call, wire::Message&& message) {
+void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
   if (v1::RankResponse& response = *message.mutable_response(); response.provisional()) {
     parts_.estimator.Complete(call.message.work(), *response.mutable_answer());
   } else {

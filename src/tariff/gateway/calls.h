@@ -14,7 +14,7 @@
 
 namespace tariff {
 
-struct Call : OpenRequest {
+struct Inquiry : OpenRequest {
   Time arrived;
   // How long it lay unread in the gateway's own socket before that.
   Duration waited{};
@@ -58,9 +58,9 @@ class Calls final : private Dispatcher::Hop {
   }
 
   // Start, Reject or the dispatcher's Finish must follow.
-  Call& Open(Time now, Time due, const Addressee& caller);
-  void Start(Time now, Call& call, const std::string& caller);
-  void Reject(Time now, Call& call, std::string error);
+  Inquiry& Open(Time now, Time due, const Addressee& caller);
+  void Start(Time now, Inquiry& call, const std::string& caller);
+  void Reject(Time now, Inquiry& call, std::string error);
   // Its caller no longer wants it.
   void Cancel(Time now, uint64_t id);
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
@@ -78,23 +78,23 @@ class Calls final : private Dispatcher::Hop {
   void Probe(Time now, Upstream& peer) override { parts_.mesh.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time /*now*/, Upstream& /*peer*/) override { parts_.cells.Invalidate(); }
   void Warn(Time now, OpenRequest& request) override {
-    if (const auto& call = static_cast<Call&>(request); !DeniesCopy(now, call))
+    if (const auto& call = static_cast<Inquiry&>(request); !DeniesCopy(now, call))
       parts_.streams.Warn(now, call.caller);
   }
   void Finish(Time now, OpenRequest& request) override;
 
   // The cell that the plan's shares name, or null if no region is near enough.
-  Peer* ByPlan(Time now, Call& call);
-  bool Admits(Time now, const Call& call, int region) const {
+  Peer* ByPlan(Time now, Inquiry& call);
+  bool Admits(Time now, const Inquiry& call, int region) const {
     return call.rank >= pressures_.at(region).Shed(now);
   }
   // Where processor time is too short for any depth, it is too short for copies.
-  bool DeniesCopy(Time now, const Call& call) const {
+  bool DeniesCopy(Time now, const Inquiry& call) const {
     return call.region >= 0 && dispatcher_.IsQueued(call) && pressures_.at(call.region).Level(now) >= 1;
   }
-  bool MayBounceToCaller(Time now, const Call& call);
+  bool MayBounceToCaller(Time now, const Inquiry& call);
   void NoteTransit(Time now, int region, Duration transit);
-  void Respond(Time now, Call& call, wire::Message&& message);
+  void Respond(Time now, Inquiry& call, wire::Message&& message);
   Duration deadline() const { return dispatcher_.deadline(); }
   CellMap& cells(Time now) { return parts_.cells.Refreshed(now); }
 

@@ -129,7 +129,8 @@ once if they fit. Each host also ends it by its own clock, and takes none if it 
 hundreds of refusals without cause have none.
 
 A cut that misses a region leaves its old allowances counting. Making up for all of that elsewhere starved the survivors
-just when they had its users, and what was taken could not be given back. They now make up for 5% at most.
+just when they had its users, and what was taken could not be given back. Their allowances now make up for 5% at most, and
+[withheld depth](bugs/a-cut-that-missed-a-region-overspent.md) for the rest.
 
 ## Several cuts, late cuts and raises
 

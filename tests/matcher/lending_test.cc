@@ -212,6 +212,12 @@ TEST(FormCrew, CallsOnRestingHostsThenOnThePoolAndThenOnTheDearestOther) {
   EXPECT_THAT(FormCrew(hosts, prices), ElementsAre(0.5, 0.5, 0, 0, 0));
 }
 
+TEST(FormCrew, PassesOnWhatAHostWithFewerLanesCannotSpend) {
+  std::vector<Candidate> hosts = {Host(0, 0.5, Fitness::kFit), Host(0, 0.5, Fitness::kFit)};
+  hosts[0].most = 0.25;
+  EXPECT_THAT(FormCrew(hosts, std::array{1.0}), ElementsAre(0.25, 0.75));
+}
+
 TEST(FormCrew, TakesNothingFromAHostThatMayOnlyHaveStalled) {
   std::vector<Candidate> hosts = {Host(0, 0.4, Fitness::kOut), Host(0, 0.4, Fitness::kFit)};
   hosts[0].leased = true;

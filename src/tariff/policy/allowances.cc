@@ -99,20 +99,22 @@ class Spenders {
 
   // A cell's name, or none where every host has all that it can spend, so that nothing is lent.
   std::string_view Of(const Place& place) const {
-    return IsDivided(policy_, shares_, place.region) ? place.home->name() : std::string_view();
+    const bool lent = IsDivided(policy_, shares_, place.region) || HasLent(place.home->name());
+    return lent ? std::string_view(place.home->name()) : std::string_view();
   }
   std::string_view Of(const Hold& hold) const {
     const int region = IndexOf(policy_.regions(), hold.region());
-    const bool lent = region == policy_.regions_size() || IsDivided(policy_, shares_, region) ||
-                      (hold.left() && HasLent(hold.cell()));
-    return lent ? hold.cell() : std::string_view();
+    const bool lent =
+        region == policy_.regions_size() || IsDivided(policy_, shares_, region) || HasLent(hold.cell());
+    return lent ? std::string_view(hold.cell()) : std::string_view();
   }
-  bool HasLent(const std::string& cell) const { return lenders_.contains(cell); }
   bool IsWhole(const Pool& granted) const {
     return granted.allowance() == policy_.host_budget() && granted.excluded().empty();
   }
 
  private:
+  bool HasLent(const std::string& cell) const { return lenders_.contains(cell); }
+
   const wire::Policy& policy_;
   LaneTotals shares_;
   // The cells that may be lending under an older version.
@@ -505,8 +507,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
     std::vector<const Place*> sources = old_ranges.Overlapping(place.home->region(), *place.hosts);
     std::erase_if(sources, [&](const Place* old) {
       const bool unlent = old_spenders.Of(*old).empty() && spenders.Of(place).empty() &&
-                          old_spenders.IsWhole(old->In(before.plan())) &&
-                          !old_spenders.HasLent(old->home->name());
+                          old_spenders.IsWhole(old->In(before.plan()));
       return old->home->name() != place.home->name() && !unlent;
     });
     Pool& pool = place.In(plan) = Inherit(place, sources, before.plan());

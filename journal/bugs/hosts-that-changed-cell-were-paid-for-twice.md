@@ -15,5 +15,5 @@ another host, which the cap does not see.
 
 **Cost.** Under a divided budget, moved hosts have no allowance of their own until the old cell confirms or is retired.
 
-**Tests.** `Reshaping.HostsThatLeaveACellThatIsCutOffAreNotPaidForTwice`, `RandomReshaping.*`, `Vacancies.ANumberThatAnotherCellMayStillHaveIsNotVacant`
-and `model/moving.pml`. `Allowances.FitTheBudgetsUnderAnyMixOfVersions` had shared the mistake, and now lets each cell lend as it likes.
+**Tests.** `Reshaping.HostsThatLeaveACellThatIsCutOffAreNotPaidForTwice`, `Vacancies.ANumberThatAnotherCellMayStillHaveIsNotVacant`
+and `model/moving.pml`. `RandomReshaping.*` edits cells and regions during faults, but its seeds do not reach this bug. `Allowances.FitTheBudgetsUnderAnyMixOfVersions` had shared the mistake, and now lets each cell lend as it likes.

@@ -56,6 +56,15 @@ TEST_F(CallersCosts, OneWildStatementIsBoundedAndMovesNoOther) {
   EXPECT_NEAR(Send({10, 200}).item_cost_us(0), 10, 1);
 }
 
+TEST_F(CallersCosts, AChangeOfUnitIsNoticedWithinThreeRequestsHoweverFewCameBefore) {
+  for (const int before : {1, 2, 100}) {
+    const std::string surface = std::to_string(before);
+    for (int request = 0; request < before; ++request) Answer(Send({10, 200}, surface), {10, 200});
+    for (int request = 0; request < 3; ++request) Answer(Send({1e4F, 2e5F}, surface), {10, 200});
+    EXPECT_NEAR(Send({1e4F, 2e5F}, surface).item_cost_us(0), 10, 1) << before;
+  }
+}
+
 TEST_F(CallersCosts, ManyRequestsInFlightCorrectAnErrorOnce) {
   std::vector<wire::Work> sent(1000);
   for (wire::Work& work : sent) work = Send({60, 200});

@@ -41,8 +41,9 @@ void CostScales::Adopt(const Catalog& catalog) {
 
 float CostScales::Scale::OnStated(float figure) {
   const float error = figure - stated;
-  const bool far = std::abs(error) > std::max(kFar, kFarSpreads * spread);
   const int side = error > 0 ? 1 : -1;
+  if (strays * side <= 0) spread_before = spread;
+  const bool far = std::abs(error) > std::max(kFar, kFarSpreads * spread_before);
   strays = far ? side + (strays * side > 0 ? strays : 0) : 0;
   if (statements == 0 || std::abs(strays) >= kStrays) {
     *this = {.stated = figure, .statements = 1};

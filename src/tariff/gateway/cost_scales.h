@@ -34,8 +34,9 @@ class CostScales {
     float stated = 0;
     float spread = 0;
     float statements = 0;
-    // How many in a row have been far above it, or below if negative.
+    // How many in a row have been far above it, or below if negative, by the spread before them.
     int strays = 0;
+    float spread_before = 0;
     // What such a request costs, the weight of its measurements, and that of answers since the last.
     float dearness = 0;
     float measured = 0;

@@ -166,6 +166,20 @@ def test_the_reason_why_a_tool_failed_is_kept(fleet, stand_in):
     fleet.await_log("store", "etcdctl ended with code 1: Error: out of inodes")
 
 
+def test_recovery_goes_on_from_the_database_if_etcd_cannot_replay_the_log(fleet, stand_in):
+    stand_in("etcd", f'[[ $* == *force-new-cluster=true* ]] && exit 1\nexec {ETCD} "$@"')
+    fleet.start_store("--new")
+    fleet.start_coordinator("--policy", POLICY)
+    fleet.tariff("budget", 0.5, "-m", "must be kept")
+    # This makes etcd flush its database.
+    fleet.tariff("store", "backup", fleet.folder / "backup")
+    fleet.stop("store", "coordinator")
+    fleet.start_store()
+    wait_for(lambda: fleet.run("store", "recover", "--accept-loss").returncode == 0)
+    fleet.start_coordinator()
+    assert "must be kept" in [change["reason"] for change in fleet.history()]
+
+
 def test_etcd_3_6_is_given_its_own_tool_and_flags(fleet, stand_in):
     """The installed release plays the part of 3.6."""
     stand_in("etcdctl", "exit 1")

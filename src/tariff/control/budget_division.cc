@@ -5,16 +5,14 @@
 #include <numeric>
 #include <utility>
 
+#include "tariff/control/reserves.h"
+
 namespace tariff {
 namespace {
 
 // In usual prices: the gap below which no allowance falls, and the further gap that moves one by 1.
 constexpr double kFriction = 0.08;
 constexpr double kStiffness = 0.25;
-// Baselines need this much more than their mean, to fit in every second.
-// Anything in this range stands, so that noise in demand moves no allowance.
-constexpr double kLeastHeadroom = 1.3;
-constexpr double kMostHeadroom = 1.55;
 constexpr int kBisections = 40;
 // The share of its least allowance that a closed lot must merit.
 constexpr double kOpening = 0.7;
@@ -178,15 +176,14 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
     AddBaselines(snapshot, bid, baselines[bid.key.entry_region()]);
     AddBaselines(snapshot, bid, baselines[regions]);
   }
-  // By region: its live lanes, and those that its own baselines and the fleet's would take there.
   std::vector<double> live(regions);
-  std::vector<double> own(regions);
-  std::vector<double> all(regions);
+  // [region][origin]: the lanes that the origin's baselines would take there.
+  std::vector<std::vector<double>> by_origin(regions, std::vector<double>(regions));
   for (const Seller& seller : supply.sellers) live[seller.region] += seller.live_lanes;
   for (const Seller& seller : supply.sellers) {
     const double part = seller.live_lanes > 0 ? seller.live_lanes / live[seller.region] : 0;
-    own[seller.region] += part * LanesOn(seller, baselines[seller.region]);
-    all[seller.region] += part * LanesOn(seller, baselines[regions]);
+    for (size_t origin = 0; origin < regions; ++origin)
+      by_origin[seller.region][origin] += part * LanesOn(seller, baselines[origin]);
   }
   std::vector<double> even = Granted(snapshot.policy(), FirstState(snapshot.policy()).plan()).regions;
   for (size_t region = 0; region < regions; ++region) even[region] *= live[region] > 0 ? 1 : 0;
@@ -198,18 +195,13 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   const std::vector<double> loads = Loads(supply, baselines, even);
   const std::vector<double> when_short =
       loads.back() > kBusyLoad ? ShortReserves(snapshot, supply, bids) : even;
+  const std::vector<double> usual = UsualReserves(snapshot, by_origin, even, granted);
   for (size_t region = 0; region < regions; ++region) {
     if (even[region] == 0) continue;
     supply.loads[region] = std::max(loads.back(), loads[region]);
-    double need = own[region];
-    for (size_t lost = 0; lost < regions; ++lost) {
-      if (lost != region) need = std::max(need, all[region] * even[region] / (total - even[lost]));
-    }
-    const double usual =
-        std::min(even[region], std::clamp(granted[region], kLeastHeadroom * need, kMostHeadroom * need));
     supply.reserves[region] = loads.back() >= kShortLoad
                                   ? when_short[region]
-                                  : Yield(loads.back(), usual, when_short[region], granted[region]);
+                                  : Yield(loads.back(), usual[region], when_short[region], granted[region]);
   }
   if (loads.back() < kBusyLoad) KeepForReturn(snapshot, baselines, supply);
   std::vector<double> needs = loads;

@@ -23,10 +23,8 @@ struct Division {
   double value = 0;
 };
 
-// A silent region takes its allowances with it. So under the fleet's budget, each region keeps enough for its
-// own baselines, and for its part of everyone's if any other region is lost, up to its even share.
-// Sets these reserves, and the loads. Where the baselines do not fit, lane time that is kept on slow hardware
-// means refusals now, so the reserves and the lots' least allowances shrink.
+// Sets the regions' reserves, and the loads. Where the baselines do not fit, lane time that is kept on slow
+// hardware means refusals now, so the reserves and the lots' least allowances shrink.
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply);
 
 // By seller. `bids` is not empty.

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "tariff/policy/reach.h"
+
 namespace tariff {
 namespace {
 
-// A gateway sends a request abroad only if this share of the deadline is left after the round trip.
-constexpr double kLeftAbroad = 0.3;
 // The share of its time at a host that a request can spend on the lanes. The rest is spent waiting.
 constexpr double kUsable = 0.75;
 // A segment's requests differ, so a step's worth per cost is spread evenly this far around its mean.
@@ -27,13 +27,14 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
   std::array<Compute, kMaxDepths> costs{};
   for (const Bid& bid : bids) {
     first_offers_.push_back(offers_.size());
+    const double reach_ms = Millis(PlannedReach(snapshot.deadline(), FromMillis(bid.time_left_ms)));
     for (int index = 0; index < std::ssize(sellers); ++index) {
       const Seller& seller = sellers[index];
       const bool abroad = seller.region != bid.key.entry_region();
       const double round_trip_ms =
           abroad ? round_trips_ms[bid.key.entry_region() * regions + seller.region] : 0;
       const double left_ms = bid.time_left_ms - round_trip_ms;
-      if (seller.live_lanes == 0 || (abroad && left_ms < kLeftAbroad * deadline_ms)) continue;
+      if (seller.live_lanes == 0 || (abroad && round_trip_ms > reach_ms)) continue;
       for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
         item_costs[scorer] = {bid.item_cost_us[scorer] * seller.pace[scorer] * 1e-3F};
       }

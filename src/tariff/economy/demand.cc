@@ -115,7 +115,8 @@ void DemandCurves::Add(DemandKey key, const wire::Work& work) {
   const std::span<float> sums = SumsOf(key.bits);
   if (sums.empty()) return;
   sums[0] += 1;
-  sums[1] += Millis(Duration(work.entry_time_left_us()));
+  // The margin is time that neither a trip nor a lane can use.
+  sums[1] += Millis(Duration(std::max<int64_t>(work.entry_time_left_us() - work.margin_us(), 0)));
   const float* item_cost_us = work.item_cost_us().data();
   const float* gain = work.gain().data();
   const float value = work.value();

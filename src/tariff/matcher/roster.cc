@@ -317,7 +317,7 @@ bool Roster::Stalls(Time now) const {
 }
 
 Duration Roster::ShortestWait(Time now) const {
-  Time soonest = now + kWindow;
+  Time soonest = now + std::max(kWindow, snapshot_->deadline());
   for (const PoolView& pool : views_) {
     for (const HostView& host : pool.hosts) {
       if (host.usable) soonest = std::min(soonest, host.baselines_done_at);

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <optional>
 
+#include "tariff/policy/reach.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
@@ -11,8 +12,6 @@ namespace {
 
 // The weight of evenness, which is also the most of the answers that it can cost.
 constexpr double kEvenness = 0.03;
-// Of the deadline: the longest round trip to a region that can help another.
-constexpr double kReach = 0.7;
 // In shares of a yield: how much lanes count for more if they serve their own region, and if they need not
 // move. The yields of a few hosts differ by a tenth by chance, and lane time is idle while it moves.
 constexpr double kHomeBonus = 0.02;
@@ -37,6 +36,7 @@ std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSo
     takers[source.region].sources.push_back(source);
     takers[source.region].most += source.lanes;
   }
+  const Duration deadline = FromMillis(policy.deadline_ms());
   double all = 0;
   for (int region = 0; region < policy.regions_size(); ++region) {
     Taker& taker = takers[region];
@@ -45,7 +45,7 @@ std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSo
     taker.staying = granted.empty() ? 0 : granted[region];
     taker.origins.push_back(region);
     for (int other = 0; other < policy.regions_size(); ++other) {
-      if (other != region && Millis(StatedRoundTrip(policy, region, other)) <= kReach * policy.deadline_ms())
+      if (other != region && StatedRoundTrip(policy, region, other) <= PlannedReach(deadline, deadline))
         taker.origins.push_back(other);
     }
   }

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "tariff/policy/reach.h"
+
 namespace tariff {
 namespace {
 
@@ -75,7 +77,7 @@ std::vector<Relief> ReliefsOf(const Snapshot& snapshot, std::span<const Region> 
   for (int third = 0; third < std::ssize(regions); ++third) {
     if (third == from || !regions[third].heard || sender.load_of_one() == 0 ||
         Confidence(regions[third], regions[to]) == 0 ||
-        snapshot.RoundTrip(from, third) > snapshot.deadline() / 2) {
+        snapshot.RoundTrip(from, third) > PlannedReach(snapshot.deadline(), snapshot.deadline())) {
       continue;
     }
     const double load = at_home * regions[third].planned->load_of_one() / sender.load_of_one();

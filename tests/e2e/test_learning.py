@@ -43,6 +43,14 @@ def test_any_gateway_takes_a_receipt_and_says_what_it_rejects(make_fleet, rankin
     assert second(report).reported == ranking.Reported(accepted=1, rejected=3, why="the receipt is damaged")
 
 
+def test_the_command_delivers_a_report(make_fleet):
+    fleet = make_fleet(SCENARIO)
+    ranked = fleet.tariff("rank", "--features", "9,9,1", "--fields", '{"receipt": true}', "--json")
+    report = {"report": {"outcomes": [{"receipt": json.loads(ranked.stdout)["answer"]["receipt"], "quality": 1}]}}
+    reported = fleet.tariff("rank", "--fields", json.dumps(report), "--json")
+    assert json.loads(reported.stdout)["reported"]["accepted"] == 1
+
+
 def test_a_learned_model_can_be_inspected_and_rolled_back(make_fleet):
     fleet = make_fleet(SCENARIO)
 

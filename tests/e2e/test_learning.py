@@ -46,7 +46,8 @@ def test_any_gateway_takes_a_receipt_and_says_what_it_rejects(make_fleet, rankin
 def test_the_command_delivers_a_report(make_fleet):
     fleet = make_fleet(SCENARIO)
     ranked = fleet.tariff("rank", "--features", "9,9,1", "--fields", '{"receipt": true}', "--json")
-    report = {"report": {"outcomes": [{"receipt": json.loads(ranked.stdout)["answer"]["receipt"], "quality": 1}]}}
+    receipt = json.loads(ranked.stdout)["answer"]["receipt"]
+    report = {"report": {"outcomes": [{"receipt": receipt, "quality": 1}]}}
     reported = fleet.tariff("rank", "--fields", json.dumps(report), "--json")
     assert json.loads(reported.stdout)["reported"]["accepted"] == 1
 

@@ -37,7 +37,7 @@ void AddList(CLI::App& model) {
 void AddShow(CLI::App& model, const Number& number) {
   CLI::App& command =
       *model.add_subcommand("show", "Show what a model reads and expects; --json has its weights");
-  command.add_option("number", *number, "The model in force by default");
+  command.add_option("number", *number, "The model in force by default")->transform(Decimal());
   Printer print = AddJsonFlag(command);
   OnRun(command, [number, print = std::move(print), connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
@@ -58,7 +58,9 @@ void AddFreezing(CLI::App& model, const Number& number) {
   };
   OnChange(*model.add_subcommand("freeze", "Keep the model in force, and stop exploring"), freeze);
   CLI::App& rollback = *model.add_subcommand("rollback", "Go back to an earlier model, and freeze there");
-  rollback.add_option("number", *number, "From `tariff model list`, or 0 for no model")->required();
+  rollback.add_option("number", *number, "From `tariff model list`, or 0 for no model")
+      ->required()
+      ->transform(Decimal());
   OnChange(rollback, freeze);
   OnChange(*model.add_subcommand("thaw", "Take up better models again"),
            [](const Operator&, const wire::State&) {

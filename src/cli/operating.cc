@@ -4,6 +4,7 @@
 #include <iostream>
 #include <memory>
 
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
@@ -136,6 +137,16 @@ Printer AddJsonFlag(CLI::App& command) {
   };
 }
 
+CLI::Validator Decimal() {
+  return {[](std::string& text) -> std::string {
+            uint64_t number = 0;
+            if (!absl::SimpleAtoi(text, &number)) return "'" + text + "' is not a whole number";
+            text = absl::StrCat(number);
+            return "";
+          },
+          ""};
+}
+
 CLI::Validator SecondsRange() {
   return {[](const std::string& text) -> std::string {
             double seconds = 0;
@@ -175,6 +186,7 @@ void OnChange(CLI::App& command, ChangeMaker make) {
       .add_option("--if-version", flags->if_version,
                   "Fail if an operator has changed anything since this version")
       ->type_name("VERSION")
+      ->transform(Decimal())
       ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
   command.add_option("-m,--reason", flags->reason, "Why, for the history")->check(Utf8Text());
   CLI::Option* dry_run =

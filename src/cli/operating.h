@@ -23,6 +23,9 @@ using ChangeMaker =
     std::function<absl::StatusOr<wire::ChangeRequest>(const Operator& fleet, const wire::State& current)>;
 void OnChange(CLI::App& command, ChangeMaker make);
 
+// For `transform`. CLI11 would take an empty word for an absent number, and 010 for 8.
+CLI::Validator Decimal();
+
 // Accepts a number of seconds. CLI::Range lets NaN through.
 CLI::Validator SecondsRange();
 

@@ -43,6 +43,7 @@ void AddExact(CLI::App& command, Flags& flags) {
 CLI::Option* AddVersion(CLI::App& command, const std::string& name, Flags& flags, const std::string& help) {
   return command.add_option(name, flags.version, help)
       ->type_name("VERSION")
+      ->transform(Decimal())
       ->check(CLI::Range(int64_t{1}, INT64_MAX).description(""));
 }
 

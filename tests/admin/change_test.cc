@@ -339,5 +339,16 @@ TEST(Drains, HostsThatAreNotRunningAreNotLeftToServe) {
   EXPECT_EQ(CheckHostIsLeft(before, after, absent).code(), StatusCode::kInvalidArgument);
 }
 
+TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceIsNoChange) {
+  ASSERT_TRUE(Submit("budget { share: 0.7 }").ok());
+  const uint64_t cut = version();
+  wire::ChangeRequest idle = Apply(policy());
+  idle.set_id(5);
+  for (int attempt = 0; attempt < 2; ++attempt) EXPECT_EQ(Submit(idle)->version(), cut + 1);
+  wire::ChangeRequest guarded = Request("budget { share: 0.6 }");
+  guarded.set_if_version(cut);
+  EXPECT_EQ(Submit(guarded).status(), absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace tariff

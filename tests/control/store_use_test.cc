@@ -289,5 +289,21 @@ TEST_F(LoneCoordinator, KeepsItsIdentityWhenABackupWithoutOneIsRestored) {
   EXPECT_EQ(writes_.back().next->bytes(), At(1001)->bytes());
 }
 
+TEST_F(LoneCoordinator, GivesItsColleaguesIdentityToARestoredBackupOfTheirCells) {
+  coordinator_->Start(now_);
+  ConnectColleague(At(40));
+  AwaitServing();
+  wire::State restored = At(1000, 0)->state();
+  EnterInHistory(restored, "store", "restored");
+  wire::State foreign = restored;
+  for (wire::Policy::Cell& cell : *foreign.mutable_policy()->mutable_cells())
+    cell.set_name("x" + cell.name());
+  RunWith(Snapshot::Make(foreign).value(), FromSeconds(1));
+  EXPECT_TRUE(writes_.empty());
+  RunWith(Snapshot::Make(restored).value(), FromSeconds(1));
+  ASSERT_EQ(writes_.size(), 1);
+  EXPECT_EQ(writes_[0].next->state().fleet(), kFleet);
+}
+
 }  // namespace
 }  // namespace tariff

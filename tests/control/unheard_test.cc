@@ -72,5 +72,34 @@ TEST_F(Unheard, AReadNamesTheHostsThatAreNotRunning) {
   EXPECT_THAT(Ask(request).absent_hosts(), testing::ElementsAre("east/gen2/1"));
 }
 
+TEST_F(Unheard, CoordinatorsThatHearNoColleagueDoNotHideTheirRegion) {
+  Cut([&](NodeId a, NodeId b) {
+    return a >= coordinators_[2] && Is(a, Kind::kCoordinator) && Is(b, Kind::kCoordinator);
+  });
+  RunFor(2s);
+  const Version change{SetBudget(0.95)};
+  RunFor(3s);
+  EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), change), "");
+  const std::vector<NodeId> west = {All(Kind::kMatcher)[2], All(Kind::kMatcher)[3]};
+  Restart(west);
+  RunFor(4s);
+  for (const NodeId matcher : west) EXPECT_TRUE(run_.fleet().role(matcher)->Serving());
+}
+
+TEST_F(Unheard, AppliesThatChangeNothingAreNoSignOfThePlanner) {
+  wire::AdminRequest idle;
+  *idle.mutable_change()->mutable_apply()->mutable_policy() = store().newest()->policy();
+  for (const NodeId node : coordinators_) {
+    if (run_.fleet().Leads(node)) engine().Kill(node);
+  }
+  for (uint64_t id = 1; id <= 20; ++id) {
+    idle.mutable_change()->set_id(id);
+    Ask(idle);
+    RunFor(200ms);
+  }
+  EXPECT_EQ(store().newest()->state().change().version(), 1);
+  EXPECT_EQ(Metric(Kind::kCoordinator, "tariff_planner_elected"), 1);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -70,3 +70,11 @@ def test_output_that_cannot_be_written_is_a_failure(words):
     with open("/dev/full", "w") as full:
         result = subprocess.run([TARIFF, *words], stdout=full, stderr=subprocess.PIPE, text=True)
     assert (result.returncode, result.stderr) == (1, "tariff: cannot write to standard output\n")
+
+
+def test_an_empty_word_is_no_number_and_a_leading_zero_is_not_octal(control):
+    before = control.history()
+    for words in (["model", "rollback"], ["policy", "rollback"], ["pin", "--if-version"], ["price", "set"]):
+        assert control.run(*words, "").returncode == 2, words
+    assert control.history() == before
+    assert "no version 100;" in control.run("policy", "rollback", "0100").stderr

@@ -193,10 +193,10 @@ absl::Status CheckBudgets(const Request& request, const wire::State& current) {
       current.change().version()));
 }
 
-void Remember(uint64_t id, wire::Change& change) {
+void Remember(uint64_t id, uint64_t version, wire::Change& change) {
   if (id == 0) return;
   change.add_recent_ids(id);
-  change.add_recent_versions(change.version());
+  change.add_recent_versions(version);
   if (change.recent_versions_size() <= kRememberedChanges) return;
   change.set_forgotten_version(change.recent_versions(0));
   change.mutable_recent_ids()->erase(change.recent_ids().begin());
@@ -233,16 +233,21 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (absl::Status meant = CheckSenderKnows(request, current.policy(), *proposal.policy); !meant.ok())
     return meant;
 
-  change.set_previous_version(change.version());
-  change.set_version(Number(current.version()) + 1);
-  change.set_author(author);
-  change.set_summary(Summarize({result->differences().begin(), result->differences().end()}));
-  change.set_unix_ms(request.unix_ms());
-  change.set_reason(request.reason());
-  Remember(request.id(), change);
+  const uint64_t version = Number(current.version()) + 1;
+  // A job that applies one file every hour must not push the real changes out of the history.
+  const bool idle = request.has_apply() && request.id() != 0 && result->differences().empty();
+  if (!idle) {
+    change.set_previous_version(change.version());
+    change.set_version(version);
+    change.set_author(author);
+    change.set_summary(Summarize({result->differences().begin(), result->differences().end()}));
+    change.set_unix_ms(request.unix_ms());
+    change.set_reason(request.reason());
+  }
+  Remember(request.id(), version, change);
 
   proposal.result = *std::move(result);
-  proposal.result.set_version(change.version());
+  proposal.result.set_version(version);
   auto& differences = *proposal.result.mutable_differences();
   if (static_cast<size_t>(differences.size()) > kMaxReported)
     differences.erase(differences.begin() + kMaxReported, differences.end());

@@ -132,8 +132,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
                                                                                  : quorum_.released();
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
-    beat.set_reaches_control(store_.Reachable(now) ||
-                             (!peer.Is(wire::Hello::COORDINATOR) && quorum_.CanPoll(now)));
+    beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_vouches(quorum_.caught_up());
     beat.set_firm(Number(quorum_.firm()));
   }
@@ -168,6 +167,11 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   bool IsPlanner() const { return snapshot() && snapshot()->plan().planner() == config_.name; }
   bool CanWrite(Time now) const {
     return store_.Reachable(now) && !store_.Behind() && quorum_.CanRelease(now);
+  }
+  // Routers turn to their neighbours otherwise, for reports too. What it cannot release is of no use to them.
+  bool AnswersReads(Time now) const {
+    const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now);
+    return (store_.Reachable(now) && releases) || quorum_.CanPoll(now);
   }
   bool ChangeUnderWay(Time now) const;
 

@@ -1,5 +1,6 @@
 #include "tariff/control/store_link.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -17,6 +18,18 @@ constexpr Duration kUnreachableAfter = 1500ms;
 constexpr Duration kReadSpacing = 100ms;
 constexpr int kMaxReads = 8;
 constexpr size_t kMaxWaiting = 1 << 16;
+
+// Whether `stored` was restored from a backup that has one of the fleet's matchers, and so is the fleet's
+// own.
+bool IsBackupOf(const Snapshot& stored, const Snapshot& fleet) {
+  const wire::Change& change = stored.state().change();
+  const auto is_ours = [&](const wire::Policy::Cell& cell) {
+    const std::optional<int> ours = fleet.FindCell(cell.name());
+    return ours && std::ranges::equal(cell.matchers(), fleet.policy().cells(*ours).matchers());
+  };
+  return change.version() > 1 && change.previous_version() == 0 &&
+         std::ranges::any_of(stored.policy().cells(), is_ours);
+}
 
 }  // namespace
 
@@ -82,7 +95,7 @@ absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
   behind_.reset();
   behind_since_ = kNever;
   // An identity that came only from a colleague may be another fleet's.
-  if (fleet == 0 && (own == 0 || EverReached())) {
+  if (fleet == 0 && (own == 0 || EverReached() || IsBackupOf(*stored, *known_))) {
     Name(*stored, own == 0 ? new_fleet_ : own);
     return absl::UnavailableError("it is being given an identity");
   }

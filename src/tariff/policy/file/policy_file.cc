@@ -18,7 +18,8 @@ namespace {
 
 using Policy = wire::Policy;
 
-constexpr size_t kMaxFileBytes = size_t{4} << 20;
+// Room for whatever FormatPolicy makes of a valid policy.
+constexpr size_t kMaxFileBytes = 4 * kMaxPolicyBytes;
 constexpr double kDefaultDeadlineMs = 180;
 constexpr double kDefaultHostBudget = 0.9;
 constexpr uint32_t kDefaultGateways = 2;

@@ -420,5 +420,10 @@ TEST_F(StatusTest, ARegionIsDrainedByWhateverNames) {
   EXPECT_EQ(EastLimit(0), Status::DRAINED);
 }
 
+TEST_F(StatusTest, DoesNotBlameDemandForDepthThatIsWithheld) {
+  state_.mutable_plan()->mutable_regions(kEast)->set_withheld(0.5);
+  EXPECT_EQ(EastLimit(2), Status::WITHHELD);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -261,6 +261,11 @@ absl::Status CheckHostIsLeft(const Policy& before, const Policy& after,
       absl::StrCat("no host would be left to serve", absent.empty() ? "" : ": the others are not running"));
 }
 
+bool IsPlan(const wire::State& state) {
+  return state.change().version() != state.version() &&
+         std::ranges::count(state.change().recent_versions(), state.version()) == 0;
+}
+
 void ClearOverrides(Policy& policy) {
   policy.clear_drained();
   policy.clear_price_floors();

@@ -36,6 +36,9 @@ absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire
 absl::Status CheckHostIsLeft(const wire::Policy& before, const wire::Policy& after,
                              const std::vector<std::string>& absent = {});
 
+// Whether no operator's request made this version, not even one that made no difference.
+bool IsPlan(const wire::State& state);
+
 // Removes the drains, the floors and the pin.
 void ClearOverrides(wire::Policy& policy);
 

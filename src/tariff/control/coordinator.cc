@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/change.h"
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/election.h"
@@ -338,7 +339,7 @@ void MeshCoordinator::OnVersion(Time now) {
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   quorum_.OnVersion(now);
-  desk_.OnVersion(now);
+  if (IsPlan(snapshot()->state())) desk_.OnVersion(now);
 }
 
 void MeshCoordinator::OnTick(Time now) {

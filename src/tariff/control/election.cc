@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tariff/admin/change.h"
+
 namespace tariff {
 namespace {
 
@@ -20,11 +22,8 @@ void Election::OnVersion(Time now, const Snapshot& snapshot) {
   if (planner_ != snapshot.plan().planner()) heard_at_ = kLongAgo;
   planner_ = snapshot.plan().planner();
   planner_peers_ = static_cast<int>(snapshot.plan().planner_peers());
-  const wire::Change& change = snapshot.state().change();
-  const bool is_plan = change.version() != Number(snapshot.version()) &&
-                       std::ranges::count(change.recent_versions(), Number(snapshot.version())) == 0;
   // The first version that a coordinator sees may be of any age.
-  if (seen_version_ && is_plan) planned_at_ = now;
+  if (seen_version_ && IsPlan(snapshot.state())) planned_at_ = now;
   seen_version_ = true;
 }
 

@@ -227,6 +227,10 @@ std::string WhyItStopped(const v1::Explanation& explanation) {
       return "the next step did not fit before the deadline, after work that was worth more";
     case v1::Explanation::PINNED:
       return "the policy pins the depth";
+    case v1::Explanation::SHARE:
+      return "its caller or surface is over its share of compute";
+    case v1::Explanation::PRESSURE:
+      return "Tariff's own processes are short of processor time";
     case v1::Explanation::FAILURE:
       return "the ranker failed or the host went silent after this depth";
     default:

@@ -56,12 +56,21 @@ void Books::KeepToOneUnit(Time now, wire::Work& work) {
   std::ranges::copy(real_gains_.Mean(), work.mutable_gain()->begin());
 }
 
+// The host knows neither the pin nor the shares.
+v1::Explanation::Stop Books::WhyOnlyTheBaseline(const Order& order) const {
+  if (snapshot_->pinned_depth() == kBaseline) return v1::Explanation::PINNED;
+  if (order.over_share) return v1::Explanation::SHARE;
+  return order.message.work().baseline_only() ? v1::Explanation::PRESSURE : v1::Explanation::DEADLINE;
+}
+
 void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   v1::Answer& answer = *reply.mutable_answer();
   const wire::Work& work = order.message.work();
   if (const std::optional<int> shadow = order.trade.shadow_depth; shadow && work.layout() == layout_) {
     answer.set_shadow_depth(catalog().depths()[*shadow].name);
   }
+  if (answer.has_explanation() && work.has_fixed_depth() && work.fixed_depth() == kBaseline)
+    answer.mutable_explanation()->set_stop(WhyOnlyTheBaseline(order));
   if (answer.has_explanation() && cell_) {
     const std::string& name = answer.host();
     const std::string_view hardware =

@@ -35,6 +35,7 @@ class Books {
   void Collect(MetricSink& sink) const;
 
  private:
+  v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
   const Catalog& catalog() const { return snapshot_->catalog(); }
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
   // others'.

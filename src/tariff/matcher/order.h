@@ -14,6 +14,8 @@ struct Order : OpenRequest {
   // As the gateway sent them.
   Duration margin{};
   bool may_bounce = false;
+  // Its tenant's share keeps it to the baseline.
+  bool over_share = false;
   Trader::Trade trade;
   // Its first attempt is a trial, and one of a kind that has not lately been answered.
   bool on_trial = false;

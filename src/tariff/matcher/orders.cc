@@ -62,7 +62,8 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
 void Orders::Start(Time now, Order& order) {
   const float value = order.message.work().value();
   const TenantShares::Verdict verdict = shares_.Judge(now, order.message.work().tenant(), value);
-  if (verdict == TenantShares::Verdict::kBaselineOnly) order.message.mutable_work()->set_baseline_only(true);
+  order.over_share = verdict == TenantShares::Verdict::kBaselineOnly;
+  if (order.over_share) order.message.mutable_work()->set_baseline_only(true);
   if (verdict == TenantShares::Verdict::kRefused) {
     order.reason = v1::Refusal::OVER_SHARE;
     return dispatcher_.Finish(now, order);

@@ -425,5 +425,14 @@ TEST_F(StatusTest, DoesNotBlameDemandForDepthThatIsWithheld) {
   EXPECT_EQ(EastLimit(2), Status::WITHHELD);
 }
 
+TEST_F(StatusTest, TheHostBudgetBindsTheHostsThatADrainLeaves) {
+  wire::Policy policy = SamplePolicy();
+  policy.mutable_regions(kEast)->set_budget(1);
+  policy.add_drained("east/old/0");
+  Reset(policy);
+  for (const int seat : {0, 1}) EastPool(seat).set_allowance(8.1F);
+  EXPECT_EQ(EastLimit(8), Status::HOST_BUDGET);
+}
+
 }  // namespace
 }  // namespace tariff

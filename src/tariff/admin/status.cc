@@ -106,25 +106,37 @@ Status::Limit RefusedFor(const RegionSurvey::Traffic& traffic) {
   }
 }
 
-bool IsAllDrained(const Snapshot& snapshot, int region) {
-  const auto is_drained = [&](int cell) {
-    if (snapshot.IsCellDrained(cell)) return true;
-    for (const wire::Policy::Pool& pool : snapshot.policy().cells(cell).pools()) {
+struct Drains {
+  double lanes = 0;
+  bool all = true;
+};
+
+// By whatever name.
+Drains DrainsIn(const Snapshot& snapshot, int region) {
+  if (snapshot.policy().drained().empty()) return {.all = false};
+  Drains drains;
+  for (const int index : snapshot.CellsOf(region)) {
+    const wire::Policy::Cell& cell = snapshot.policy().cells(index);
+    const bool whole = snapshot.IsCellDrained(index);
+    for (const wire::Policy::Pool& pool : cell.pools()) {
+      const double lanes = snapshot.policy().classes(*snapshot.FindClass(pool.hardware())).lanes();
       for (uint32_t place = 0; place < pool.count(); ++place) {
-        if (!snapshot.IsDrained(
-                HostName(snapshot.policy().cells(cell).region(), pool.hardware(), pool.first() + place)))
-          return false;
+        const bool drained =
+            whole || snapshot.IsDrained(HostName(cell.region(), pool.hardware(), pool.first() + place));
+        drains.lanes += drained ? lanes : 0;
+        drains.all = drains.all && drained;
       }
     }
-    return true;
-  };
-  return !snapshot.policy().drained().empty() && std::ranges::all_of(snapshot.CellsOf(region), is_drained);
+  }
+  return drains;
 }
 
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
                            bool fleet_granted, bool fleet_spent) {
   if (!seen.heard) return Status::UNKNOWN;
-  if (IsAllDrained(snapshot, *snapshot.FindRegion(region.name()))) return Status::DRAINED;
+  const int index = *snapshot.FindRegion(region.name());
+  const Drains drains = DrainsIn(snapshot, index);
+  if (drains.all) return Status::DRAINED;
   if (region.live_hosts() == 0) return Status::NO_HOSTS;
   if (seen.pressure >= 1) return Status::PROCESSOR_TIME;
   double allowed = 0;
@@ -138,13 +150,14 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   }
   Status::Limit cap = fleet_granted ? Status::FLEET_BUDGET : Status::ALLOWANCES;
   if (allowed >= kGranted * region.budget()) cap = Status::REGION_BUDGET;
-  if (allowed >= kGranted * snapshot.policy().host_budget() * live_lanes) cap = Status::HOST_BUDGET;
+  if (allowed >= kGranted * snapshot.policy().host_budget() * (live_lanes - drains.lanes))
+    cap = Status::HOST_BUDGET;
   const bool refuses = seen.traffic.refusals > 0;
   if (snapshot.pinned_depth() && !refuses) return Status::PIN;
   if (region.spend() >= kSpent * allowed) return cap;
   if (refuses) return RefusedFor(seen.traffic);
   if (seen.pressure > 0) return Status::PROCESSOR_TIME;
-  if (snapshot.plan().regions(*snapshot.FindRegion(region.name())).withheld() > 0) return Status::WITHHELD;
+  if (snapshot.plan().regions(index).withheld() > 0) return Status::WITHHELD;
   if (floored) return Status::PRICE_FLOOR;
   if (region.spend() >= kNearlySpent * allowed) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.

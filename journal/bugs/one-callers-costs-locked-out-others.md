@@ -9,5 +9,7 @@
 **Fix.** For each caller and surface a gateway keeps only the proportions of the stated costs, and takes their level from what hosts measure. A clamp
 was not enough, as a sixth is within any fair one. Scaling every source to the policy's figure would discard an honest statement that a surface is
 dear. Two programs that share a name and a surface but not a unit are one source, and only trials and the bounds protect the others then.
+A host does not learn its pace from a caller's call that takes under half its forecast. Without that, a few overstated calls just after a change
+of unit made it take all of a call's time for its fixed part, which then hid the error from the gateway.
 
 **Tests.** `AnyLanes.CallersCostsOnAnyScaleCostNobodyAnswersOrDepth`, `CallersCosts.*`.

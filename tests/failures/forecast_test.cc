@@ -104,7 +104,7 @@ class Misstating final : public Network {
 };
 
 TEST_P(AnyLanes, CallersCostsOnAnyScaleCostNobodyAnswersOrDepth) {
-  for (const float misstated : {1e-3F, 1 / 6.F, 6.F}) {
+  for (const float misstated : {1e-3F, 1 / 6.F, 6.F, 1e3F}) {
     SCOPED_TRACE(misstated);
     float multiple = 1;
     std::deque<Misstating> networks;

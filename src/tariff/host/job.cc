@@ -38,7 +38,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       servable_(allowed),
       allowed_(allowed),
       sampled_(work.study().measure()),
-      reports_costs_(sampled_ || work.study().cost_source() != 0),
+      callers_costs_(work.study().cost_source() != 0),
       worth_(catalog().depth_count()),
       costs_(catalog().depth_count()) {
   std::ranges::copy(pace.keys(), keys_.begin());
@@ -305,7 +305,7 @@ int Job::Answer(v1::Answer& answer) {
     if (ranked->quality) answer.set_quality(*ranked->quality);
   }
   answer.set_depth(catalog().depths()[concluded_].name);
-  if (reports_costs_) MeasureCosts(*answer.mutable_measured());
+  if (sampled_ || callers_costs_) MeasureCosts(*answer.mutable_measured());
   if (sampled_) MeasureQuality(*answer.mutable_measured());
   if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
   return concluded_;

@@ -46,6 +46,8 @@ class Job {
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
+  // Its costs come from its caller, and its gateway corrects them by what the answer reports.
+  bool callers_costs() const { return callers_costs_; }
   // The version that it is ranked under, whatever comes meanwhile.
   const Snapshot& snapshot() const { return *snapshot_; }
   const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
@@ -157,7 +159,7 @@ class Job {
   std::array<float, kMaxScorers> paces_{};
   std::array<Compute, kMaxScorers> measured_{};
   bool sampled_ = false;
-  bool reports_costs_ = false;
+  bool callers_costs_ = false;
   absl::InlinedVector<Worth, 32> worth_;
 
   // What each reachable depth still costs, and their hull. Both hold until the next batch.

@@ -25,6 +25,7 @@ constexpr int kSolutionsADeadline = 50;
 constexpr float kOverrun = 1.5F;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
 constexpr float kShortOfCores = 1.1F;
+constexpr int kOverstated = 2;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
 constexpr Duration kTypicalLapse = std::chrono::seconds(5);
 
@@ -64,6 +65,9 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     }
     // A request's later calls only repeat its luck, but they do show what a call costs.
     telling = telling && !part.failed && (!job->Tried(batch.scorer) || !lanes_.interruptible());
+    // A caller's overstatement is for its gateway to mend, and must not make everyone's work seem cheap.
+    const Duration expected = batch.expected * part.scored / batch.size();
+    if (job->callers_costs() && part.took * kOverstated < expected) telling = false;
     seen.asked += job->Estimate(batch.scorer, part.scored);
     seen.returned += job->Estimate(batch.scorer, part.returned.value_or(part.scored));
     seen.took += part.took;

@@ -22,6 +22,17 @@ class DialerTest : public testing::Test, public Network {
     while (dialer_.NextWake() <= now_) dialer_.OnWake(dialer_.NextWake());
   }
 
+  // Ends every attempt at once, and counts them.
+  uint64_t Refuse(Duration time, bool after_handshake) {
+    const uint64_t before = dials_;
+    for (const Time end = now_ + time; now_ < end;) {
+      Wait(10ms);
+      if (after_handshake) dialer_.OnOpen(LinkId{dials_});
+      dialer_.OnClose(now_, LinkId{dials_});
+    }
+    return dials_ - before;
+  }
+
   Time now_{1h};
   uint64_t dials_ = 0;
   std::vector<LinkId> closed_;
@@ -49,6 +60,28 @@ TEST_F(DialerTest, ARefusalIsNotRepeatedAtOnce) {
   EXPECT_EQ(dials_, 1);
   Wait(120ms);
   EXPECT_EQ(dials_, 2);
+}
+
+TEST_F(DialerTest, BacksOffFromAPeerThatKeepsRefusingAfterTheHandshake) {
+  EXPECT_GE(Refuse(2s, true), 7);
+  Refuse(60s, true);
+  EXPECT_NEAR(Refuse(100s, true), 20, 4);
+}
+
+TEST_F(DialerTest, DoesNotBackOffFromAPeerThatIsDown) {
+  Refuse(60s, true);
+  Refuse(6s, false);
+  EXPECT_NEAR(Refuse(100s, false), 400, 30);
+}
+
+TEST_F(DialerTest, ALinkThatLastedIsDialledAgainAtOnce) {
+  Refuse(60s, true);
+  Wait(dialer_.NextWake() - now_);
+  const uint64_t accepted = dials_;
+  ASSERT_EQ(dialer_.OnOpen(LinkId{accepted}), "a:1");
+  Wait(1200ms);
+  dialer_.OnClose(now_, LinkId{accepted});
+  EXPECT_GE(Refuse(2s, true), 7);
 }
 
 }  // namespace

@@ -7,6 +7,11 @@ namespace {
 
 // A cut in the middle of a handshake leaves it to TCP, whose retries back off for far longer.
 constexpr Duration kHandshakeTime = std::chrono::seconds(2);
+// A link that the peer accepted lasts longer, even if it falls silent at once.
+constexpr Duration kRefusalTime = std::chrono::seconds(1);
+// The pause is this part of the time for which a peer has refused, so a short refusal ends promptly.
+constexpr int kBackOffPart = 10;
+constexpr Duration kLongestPause = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -40,8 +45,17 @@ std::optional<std::string> Dialer::OnOpen(LinkId link) {
 void Dialer::OnClose(Time now, LinkId link) {
   const auto target = std::ranges::find(targets_, link, &Target::link);
   if (target == targets_.end()) return;
-  *target = {target->address, std::max(target->dial_at, now)};
+  const bool refused = target->open && now - target->dialled_at < kRefusalTime;
+  const Time since = refused ? std::min(target->refused_since, now) : kNever;
+  Time dial_at = std::max(target->dial_at, now);
+  if (const Duration pause = refused ? (now - since) / kBackOffPart : Duration{}; pause > kRedialPeriod)
+    dial_at = now + Jittered(std::min(pause, kLongestPause));
+  *target = {.address = target->address, .dial_at = dial_at, .refused_since = since};
   wake_at_ = std::min(wake_at_, target->dial_at);
+}
+
+Duration Dialer::Jittered(Duration pause) {
+  return FromSeconds(Seconds(pause) * (0.8 + 0.4 * random_.Uniform()));
 }
 
 void Dialer::OnWake(Time now) {
@@ -51,7 +65,8 @@ void Dialer::OnWake(Time now) {
     if (now >= target.DueAt()) {
       if (target.link) network_.Close(*target.link);
       target.link = network_.Dial(target.address);
-      target.dial_at = now + FromSeconds(Seconds(kRedialPeriod) * (0.8 + 0.4 * random_.Uniform()));
+      target.dialled_at = now;
+      target.dial_at = now + Jittered(kRedialPeriod);
     }
     wake_at_ = std::min(wake_at_, target.DueAt());
   }

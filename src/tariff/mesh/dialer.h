@@ -10,7 +10,8 @@
 namespace tariff {
 
 // Keeps one open link to each of a set of addresses. It makes one attempt at a time, since a handshake is
-// dear, and more of them only slow a peer that is slow already.
+// dear, and more of them only slow a peer that is slow already. It backs off from a peer that keeps closing
+// links as soon as they open, but not from one that is down, where an attempt costs a packet.
 class Dialer {
  public:
   Dialer(Network& network, uint64_t seed) : network_(network), random_(seed) {}
@@ -30,9 +31,14 @@ class Dialer {
     Time dial_at;
     std::optional<LinkId> link{};
     bool open = false;
+    Time dialled_at = kLongAgo;
+    // Since when every attempt has been opened and closed at once.
+    Time refused_since = kNever;
 
     Time DueAt() const;
   };
+
+  Duration Jittered(Duration pause);
 
   Network& network_;
   Random random_;

@@ -1,5 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -209,6 +211,94 @@ TEST_F(LedgerFileTest, KeepsItsMemoryPrivateAndOutlastsItsRemoval) {
   writer.reset();
   ASSERT_TRUE(reader_.ReadNew(read_).ok());
   EXPECT_EQ(read_.ids.size(), 100'000U);
+}
+
+TEST_F(LedgerFileTest, TakesRecordsAgainAsSoonAsTheDiskDoes) {
+  const auto writer = *LedgerWriter::Open(folder_, kRoomy);
+  if (!fs::exists(ledger_format::RecentPath(folder_))) GTEST_SKIP() << "the folder is not on a disk";
+  AwaitSaved(1);
+  fs::create_directory(folder_ / "next");
+  WriteGrants(*writer, 300'000);
+  fs::remove(folder_ / "next");
+  AwaitSaved(8);
+  writer->OnGrant({1'234'567, kNow, Duration(1), false});
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_EQ(read_.ids.back(), 1'234'567U);
+}
+
+TEST_F(LedgerFileTest, UsesTheMemoryThatItsUnitKeeps) {
+  const fs::path runtime = absl::StrCat("/dev/shm/tariff-unit-", getpid());
+  fs::create_directory(runtime);
+  setenv("TARIFF_LEDGER_MEMORY", runtime.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  auto writer = *LedgerWriter::Open(folder_, kRoomy);
+  WriteGrants(*writer, 1000);
+  std::error_code in_memory;
+  const fs::path memory = fs::read_symlink(ledger_format::RecentPath(folder_), in_memory);
+  writer.reset();
+  unsetenv("TARIFF_LEDGER_MEMORY");  // NOLINT(concurrency-mt-unsafe)
+  fs::remove_all(runtime);
+  if (in_memory) GTEST_SKIP() << "the folder is not on a disk";
+  EXPECT_EQ(memory.parent_path(), runtime);
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_EQ(read_.ids.size(), 1000U);
+}
+
+// A store to a mapped file turns the disk's error into a SIGBUS, as it does the file's truncation.
+TEST_F(LedgerFileTest, OutlivesADiskThatTakesItsPagesAway) {
+  for (const char* memory : {"/dev/shm", "/none"}) {
+    fs::remove_all(folder_);
+    setenv("TARIFF_LEDGER_MEMORY", memory, 1);  // NOLINT(concurrency-mt-unsafe)
+    auto writer = *LedgerWriter::Open(folder_, kRoomy);
+    unsetenv("TARIFF_LEDGER_MEMORY");  // NOLINT(concurrency-mt-unsafe)
+    struct statfs system {};
+    if (statfs(folder_.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC)
+      GTEST_SKIP() << "the folder is not on a disk";
+    AwaitSaved(1);
+    fs::resize_file(ledger_format::SegmentPath(folder_, 1), 0);
+    WriteGrants(*writer, 10'000);
+    writer.reset();
+    LedgerReader reader(folder_);
+    Transcript read;
+    EXPECT_TRUE(absl::IsDataLoss(reader.ReadNew(read)));
+    ASSERT_EQ(reader.ReadNew(read), absl::OkStatus());
+    ASSERT_FALSE(read.ids.empty());
+    EXPECT_EQ(read.ids.back(), 9'999U);
+    EXPECT_TRUE(CountUp(read.ids));
+  }
+}
+
+TEST_F(LedgerFileTest, TheReaderGoesOnAfterWhatAPowerCutTore) {
+  WriteOneOfEach(**LedgerWriter::Open(folder_, kRoomy));
+  std::ofstream(ledger_format::SegmentPath(folder_, 1)) << std::string(ledger_format::kSegmentBytes, 0);
+  EXPECT_TRUE(absl::IsDataLoss(reader_.ReadNew(read_)));
+  EXPECT_EQ(reader_.ReadNew(read_), absl::OkStatus());
+  WriteGrants(**LedgerWriter::Open(folder_, kRoomy), 100);
+  EXPECT_EQ(reader_.ReadNew(read_), absl::OkStatus());
+  EXPECT_EQ(read_.ids.size(), 100U);
+}
+
+TEST_F(LedgerFileTest, TheReaderFollowsAHostToAnEmptiedFolder) {
+  uint64_t written = 0;
+  const auto run_hosts = [&](int count) {
+    for (int host = 0; host < count; ++host)
+      (*LedgerWriter::Open(folder_, kRoomy))->OnGrant({written++, kNow, Duration(1), false});
+  };
+  run_hosts(3);
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  // To fewer segments than it has read, to as many, and to more.
+  for (const int count : {1, 1, 3}) {
+    fs::remove_all(folder_);
+    run_hosts(count);
+    EXPECT_TRUE(absl::IsDataLoss(reader_.ReadNew(read_)));
+    EXPECT_EQ(reader_.ReadNew(read_), absl::OkStatus());
+  }
+  // The newest went with the memory, and its number is used again.
+  fs::remove(ledger_format::SegmentPath(folder_, 3));
+  run_hosts(1);
+  EXPECT_TRUE(absl::IsDataLoss(reader_.ReadNew(read_)));
+  EXPECT_EQ(reader_.ReadNew(read_), absl::OkStatus());
+  EXPECT_EQ(read_.ids.size(), written);
+  EXPECT_TRUE(CountUp(read_.ids));
 }
 
 TEST_F(LedgerFileTest, RefusesASecondWriter) {

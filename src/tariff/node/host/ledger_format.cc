@@ -14,16 +14,20 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_format.h"
-#include "tariff/disk/descriptor.h"
 
 namespace tariff::ledger_format {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kMemory = "/dev/shm";
 constexpr const char* kRecentPrefix = "tariff-ledger-";
 constexpr uint64_t kLeastFreeMemory = 64 * kSegmentBytes;
+
+// Shared memory does not outlive a container, or a dynamic user of systemd.
+fs::path Memory() {
+  const char* given = secure_getenv("TARIFF_LEDGER_MEMORY");
+  return fs::absolute(given != nullptr && *given != 0 ? given : "/dev/shm");
+}
 
 // Anyone can make a folder in shared memory, so only this user's own is written to or removed.
 bool IsOwn(const fs::path& recent) {
@@ -34,16 +38,29 @@ bool IsOwn(const fs::path& recent) {
 std::optional<fs::path> OwnRecent(const fs::path& folder) {
   std::error_code error;
   fs::path recent = fs::read_symlink(RecentPath(folder), error);
-  if (error || recent.parent_path() != kMemory || !recent.filename().string().starts_with(kRecentPrefix) ||
-      !IsOwn(recent))
-    return std::nullopt;
+  if (error || !recent.filename().string().starts_with(kRecentPrefix) || !IsOwn(recent)) return std::nullopt;
   return recent;
 }
 
-absl::StatusOr<Segment> Map(int file, int protection, const fs::path& path) {
-  void* bytes = mmap(nullptr, kSegmentBytes, protection, MAP_SHARED, file, 0);
-  if (bytes == MAP_FAILED) return absl::ErrnoToStatus(errno, "cannot map " + path.string());
+bool IsInMemory(const Descriptor& file) {
+  struct statfs system {};
+  return fstatfs(file.get(), &system) == 0 && system.f_type == TMPFS_MAGIC;
+}
+
+absl::StatusOr<Segment> Map(int file, int protection, int flags) {
+  void* bytes = mmap(nullptr, kSegmentBytes, protection, flags, file, 0);
+  if (bytes == MAP_FAILED) return absl::ErrnoToStatus(errno, "cannot map a segment");
   return Segment(static_cast<std::byte*>(bytes));
+}
+
+absl::Status Write(const Descriptor& file, size_t at, std::span<const std::byte> bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = pwrite(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(at));
+    if (written < 0) return absl::ErrnoToStatus(errno, "cannot write a segment");
+    at += written;
+    bytes = bytes.subspan(written);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -61,8 +78,10 @@ fs::path ClaimRecent(const fs::path& folder) {
   unlink(RecentPath(folder).c_str());
   struct statfs system {};
   if (statfs(folder.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC) return folder;
-  if (statfs(kMemory, &system) != 0 || system.f_bavail * system.f_bsize < kLeastFreeMemory) return folder;
-  std::string recent = absl::StrFormat("%s/%sXXXXXX", kMemory, kRecentPrefix);
+  const fs::path memory = Memory();
+  if (statfs(memory.c_str(), &system) != 0 || system.f_bavail * system.f_bsize < kLeastFreeMemory)
+    return folder;
+  std::string recent = (memory / kRecentPrefix).string() + "XXXXXX";
   if (mkdtemp(recent.data()) == nullptr) return folder;
   if (symlink(recent.c_str(), RecentPath(folder).c_str()) == 0) return recent;
   rmdir(recent.c_str());
@@ -94,20 +113,22 @@ absl::StatusOr<std::vector<uint64_t>> ListSegments(const fs::path& folder) {
   return numbers;
 }
 
-absl::StatusOr<Segment> CreateSegment(const fs::path& path, const Header& header) {
+absl::StatusOr<Descriptor> CreateSegment(const fs::path& path, const Header& header) {
   const fs::path draft = path.parent_path() / "next";
-  const Descriptor file(open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  Descriptor file(open(draft.c_str(), O_RDWR | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
   if (!file) return absl::ErrnoToStatus(errno, "cannot create " + draft.string());
-  // Without the space, a full disk would raise SIGBUS at some later store.
+  // Without the space, a full memory would raise SIGBUS at some later store.
   if (const int error = posix_fallocate(file.get(), 0, kSegmentBytes); error != 0) {
     return absl::ErrnoToStatus(error, "cannot reserve space for " + path.string());
   }
-  absl::StatusOr<Segment> segment = Map(file.get(), PROT_READ | PROT_WRITE, path);
-  if (!segment.ok()) return segment;
-  std::memcpy(segment->get(), &header, sizeof header);
+  if (absl::Status status = Write(file, 0, std::as_bytes(std::span(&header, 1))); !status.ok()) return status;
   if (rename(draft.c_str(), path.c_str()) != 0)
     return absl::ErrnoToStatus(errno, "cannot create " + path.string());
-  return segment;
+  return file;
+}
+
+absl::StatusOr<Segment> MapSegment(const Descriptor& file) {
+  return IsInMemory(file) ? Map(file.get(), PROT_READ | PROT_WRITE, MAP_SHARED) : Segment();
 }
 
 absl::StatusOr<Segment> OpenSegment(const fs::path& path) {
@@ -123,7 +144,11 @@ absl::StatusOr<Segment> OpenSegment(const fs::path& path) {
   }
   if (lseek(file.get(), 0, SEEK_END) != kSegmentBytes)
     return absl::DataLossError(path.string() + " has the wrong size");
-  return Map(file.get(), PROT_READ, path);
+  if (IsInMemory(file)) return Map(file.get(), PROT_READ, MAP_SHARED);
+  absl::StatusOr<Segment> copy = Map(-1, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS);
+  if (copy.ok() && pread(file.get(), copy->get(), kSegmentBytes, 0) != kSegmentBytes)
+    return absl::DataLossError(path.string() + " cannot be read to its end");
+  return copy;
 }
 
 Frame LoadFrame(const Segment& segment, size_t at) {
@@ -136,6 +161,12 @@ size_t StoreRecord(const Segment& segment, size_t at, Kind kind, std::span<const
   std::atomic_ref(*reinterpret_cast<Frame*>(record))
       .store({kind, static_cast<uint32_t>(body.size())}, std::memory_order_release);
   return at + sizeof(Frame) + body.size();
+}
+
+absl::Status WriteRecords(const Descriptor& file, size_t at, std::span<const std::byte> records) {
+  if (records.empty()) return absl::OkStatus();
+  const absl::Status rest = Write(file, at + sizeof(Frame), records.subspan(sizeof(Frame)));
+  return rest.ok() ? Write(file, at, records.first(sizeof(Frame))) : rest;
 }
 
 }  // namespace tariff::ledger_format

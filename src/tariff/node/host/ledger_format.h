@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/disk/descriptor.h"
 
 // A ledger is a folder of numbered segments. A segment is a Header and then records, in the machine's byte
 // order. A record is a Frame and a body; the Frame is stored last, so a record is either whole or absent.
@@ -71,7 +72,8 @@ struct StepBody {
 struct Unmap {
   void operator()(std::byte* bytes) const;
 };
-// kSegmentBytes of a file, shared with the kernel's cache.
+// kSegmentBytes of a file in memory, or a copy of one on a disk. Those are never mapped, since a disk's error
+// would then be a SIGBUS.
 using Segment = std::unique_ptr<std::byte, Unmap>;
 
 std::filesystem::path SegmentPath(const std::filesystem::path& folder, uint64_t number);
@@ -84,13 +86,17 @@ absl::Status KeepRecent(const std::filesystem::path& recent);
 void RemoveRecent(const std::filesystem::path& folder);
 // In rising order.
 absl::StatusOr<std::vector<uint64_t>> ListSegments(const std::filesystem::path& folder);
-// The segment gets its name only once it has its header and all its disk space.
-absl::StatusOr<Segment> CreateSegment(const std::filesystem::path& path, const Header& header);
+// The segment gets its name only once it has its header and all its space.
+absl::StatusOr<Descriptor> CreateSegment(const std::filesystem::path& path, const Header& header);
+// For writing; null if the file is on a disk.
+absl::StatusOr<Segment> MapSegment(const Descriptor& file);
 // For reading. Checks the size and the header.
 absl::StatusOr<Segment> OpenSegment(const std::filesystem::path& path);
 
 Frame LoadFrame(const Segment& segment, size_t at);
 // Returns where the record ends.
 size_t StoreRecord(const Segment& segment, size_t at, Kind kind, std::span<const std::byte> body);
+// The same for whole records, frames and all, through the file.
+absl::Status WriteRecords(const Descriptor& file, size_t at, std::span<const std::byte> records);
 
 }  // namespace tariff::ledger_format

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 
+#include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_format.h"
 
 namespace tariff {
@@ -12,6 +14,13 @@ namespace format = ledger_format;
 using format::Frame;
 using format::Kind;
 using Bytes = std::span<const std::byte>;
+
+// With the time of any kind of first record.
+constexpr size_t kOpeningBytes = sizeof(format::Header) + sizeof(Frame) + sizeof(format::VersionBody);
+
+std::string Opening(const format::Segment& segment, size_t size) {
+  return {reinterpret_cast<const char*>(segment.get()), std::min(size, kOpeningBytes)};
+}
 
 Time At(int64_t us) { return Time(Duration(us)); }
 
@@ -71,6 +80,7 @@ absl::Status LedgerReader::ReadNew(Ledger& ledger, const std::function<void()>& 
   if (recent.ok()) numbers->insert(numbers->end(), recent->begin(), recent->end());
   std::ranges::sort(*numbers);
   numbers->erase(std::unique(numbers->begin(), numbers->end()), numbers->end());
+  if (absl::Status same = CheckUnreplaced(*numbers); !same.ok()) return same;
   for (const uint64_t number : *numbers) {
     if (number < number_) continue;
     if (number > number_) {
@@ -79,22 +89,52 @@ absl::Status LedgerReader::ReadNew(Ledger& ledger, const std::function<void()>& 
       return absl::DataLossError(format::SegmentPath(folder_, missing).string() +
                                  " was deleted before it was read");
     }
-    if (absl::Status status = ReadSegment(ledger, on_start); !status.ok()) return status;
-    if (number != numbers->back()) {
-      ++number_;
+    absl::Status status = ReadSegment(ledger, on_start);
+    if (status.ok() ? number != numbers->back() : absl::IsDataLoss(status)) {
+      openings_.try_emplace(number_++);
       offset_ = 0;
     }
+    if (!status.ok()) return status;
   }
   return absl::OkStatus();
 }
 
+absl::StatusOr<format::Segment> LedgerReader::Open(uint64_t number) const {
+  absl::StatusOr<format::Segment> recent =
+      format::OpenSegment(format::SegmentPath(format::RecentPath(folder_), number));
+  // Other users see only what has been saved.
+  if (!absl::IsNotFound(recent.status()) && !absl::IsPermissionDenied(recent.status())) return recent;
+  return format::OpenSegment(format::SegmentPath(folder_, number));
+}
+
+absl::Status LedgerReader::CheckUnreplaced(const std::vector<uint64_t>& numbers) {
+  if (numbers.empty()) return absl::OkStatus();
+  openings_.erase(openings_.begin(), openings_.lower_bound(numbers.front()));
+  std::optional<uint64_t> replaced;
+  for (auto read = openings_.rbegin(); read != openings_.rend(); ++read) {
+    const auto& [number, opening] = *read;
+    if (number > numbers.back()) replaced = number;
+    if (!std::ranges::binary_search(numbers, number)) continue;
+    const absl::StatusOr<format::Segment> segment = Open(number);
+    if (absl::IsDataLoss(segment.status())) continue;
+    if (!segment.ok()) return segment.status();
+    if (opening.empty() || Opening(*segment, opening.size()) != opening) {
+      replaced = number;
+    } else if (opening.size() == kOpeningBytes) {
+      break;
+    }
+  }
+  if (!replaced) return absl::OkStatus();
+  number_ = openings_.begin()->first == *replaced ? numbers.front() : *replaced;
+  offset_ = 0;
+  openings_.erase(openings_.lower_bound(number_), openings_.end());
+  return absl::DataLossError(format::SegmentPath(folder_, *replaced).string() +
+                             " is no longer the one that was read");
+}
+
 absl::Status LedgerReader::ReadSegment(Ledger& ledger, const std::function<void()>& on_start) {
   const std::filesystem::path path = format::SegmentPath(folder_, number_);
-  absl::StatusOr<format::Segment> segment =
-      format::OpenSegment(format::SegmentPath(format::RecentPath(folder_), number_));
-  // Other users see only what has been saved.
-  if (absl::IsNotFound(segment.status()) || absl::IsPermissionDenied(segment.status()))
-    segment = format::OpenSegment(path);
+  const absl::StatusOr<format::Segment> segment = Open(number_);
   if (!segment.ok()) return segment.status();
   const Bytes whole(segment->get(), format::kSegmentBytes);
   if (offset_ == 0) {
@@ -103,6 +143,7 @@ absl::Status LedgerReader::ReadSegment(Ledger& ledger, const std::function<void(
     if (header.starts_process != 0 && on_start) on_start();
     offset_ = sizeof header;
   }
+  const absl::Cleanup remember = [&] { openings_[number_] = Opening(*segment, offset_); };
   while (offset_ < whole.size()) {
     const Frame frame = format::LoadFrame(*segment, offset_);
     if (frame.kind == Kind::kNothing) break;

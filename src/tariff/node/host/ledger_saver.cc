@@ -66,18 +66,18 @@ absl::Status LedgerSaver::Save(uint64_t newest) {
   for (; unsaved_ <= newest; ++unsaved_) {
     for (; oldest_ + most_segments_ <= unsaved_; ++oldest_)
       unlink(format::SegmentPath(folder_, oldest_).c_str());
-    absl::Status status = copies() ? CopyNewRecords() : absl::OkStatus();
+    absl::Status status = copies() ? CopyNewRecords(unsaved_ < newest) : absl::OkStatus();
     // Someone may have cleared the memory, and waiting would not bring it back.
     if (!status.ok() && (from_ || unsaved_ == newest)) return status;
     if (unsaved_ == newest) break;
     from_.reset();
-    to_.reset();
+    to_ = Descriptor();
     if (copies()) unlink(format::SegmentPath(recent_, unsaved_).c_str());
   }
   return absl::OkStatus();
 }
 
-absl::Status LedgerSaver::CopyNewRecords() {
+absl::Status LedgerSaver::CopyNewRecords(bool complete) {
   if (!from_) {
     absl::StatusOr<format::Segment> from = format::OpenSegment(format::SegmentPath(recent_, unsaved_));
     if (!from.ok()) return from.status();
@@ -86,21 +86,28 @@ absl::Status LedgerSaver::CopyNewRecords() {
   if (!to_) {
     format::Header header;
     std::memcpy(&header, from_.get(), sizeof header);
-    absl::StatusOr<format::Segment> to =
-        format::CreateSegment(format::SegmentPath(folder_, unsaved_), header);
+    absl::StatusOr<Descriptor> to = format::CreateSegment(format::SegmentPath(folder_, unsaved_), header);
     if (!to.ok()) return to.status();
     to_ = *std::move(to);
     copied_ = sizeof header;
   }
-  while (copied_ + sizeof(format::Frame) <= format::kSegmentBytes) {
-    const format::Frame frame = format::LoadFrame(from_, copied_);
-    const size_t body = copied_ + sizeof frame;
+  size_t end = copied_;
+  while (end + sizeof(format::Frame) <= format::kSegmentBytes) {
+    const format::Frame frame = format::LoadFrame(from_, end);
+    const size_t next = end + sizeof frame + frame.body_bytes;
     if (frame.kind == format::Kind::kNothing || frame.body_bytes % sizeof frame != 0 ||
-        body + frame.body_bytes > format::kSegmentBytes)
+        next > format::kSegmentBytes)
       break;
-    copied_ = format::StoreRecord(to_, copied_, frame.kind, {from_.get() + body, frame.body_bytes});
+    end = next;
   }
-  return absl::OkStatus();
+  absl::Status status = format::WriteRecords(to_, copied_, {from_.get() + copied_, end - copied_});
+  if (!status.ok()) return status;
+  copied_ = end;
+  // The memory is given back next, and a disk tells of a failed write only here.
+  if (!complete || fdatasync(to_.get()) == 0) return absl::OkStatus();
+  status = absl::ErrnoToStatus(errno, "cannot flush a segment");
+  to_ = Descriptor();
+  return status;
 }
 
 }  // namespace tariff

@@ -30,7 +30,7 @@ class LedgerSaver {
  private:
   void Run();
   absl::Status Save(uint64_t newest);
-  absl::Status CopyNewRecords();
+  absl::Status CopyNewRecords(bool complete);
 
   const std::filesystem::path folder_;
   const std::filesystem::path recent_;
@@ -39,7 +39,7 @@ class LedgerSaver {
   std::atomic<uint64_t> unsaved_;
   // That segment in memory and on the disk, and how far the two agree.
   ledger_format::Segment from_;
-  ledger_format::Segment to_;
+  Descriptor to_;
   size_t copied_ = 0;
 
   std::mutex mutex_;

@@ -92,30 +92,46 @@ void LedgerWriter::Collect(MetricSink& sink) const {
 }
 
 void LedgerWriter::Append(Time now, Kind kind, std::span<const std::byte> body) {
-  if (used_ + sizeof(Frame) + body.size() > format::kSegmentBytes) {
-    if (now < retry_at_) {
-      ++lost_;
-      return;
-    }
-    if (const absl::Status status = NextSegment(false); !status.ok()) {
-      spdlog::error("the ledger is losing records: {}", std::string(status.message()));
-      retry_at_ = now + kRetryAfter;
-      ++lost_;
-      return;
-    }
+  const bool full = used_ + sizeof(Frame) + body.size() > format::kSegmentBytes;
+  // Records are taken again as soon as the disk has made room.
+  const bool behind = full && newest_ + 1 - saver_->unsaved() >= kMostUnsaved;
+  if (!std::exchange(behind_, behind) && behind)
+    spdlog::error("the ledger is losing records: the disk does not keep up");
+  if (behind || now < retry_at_) {
+    ++lost_;
+    return;
   }
-  used_ = format::StoreRecord(segment_, used_, kind, body);
+  absl::Status status = full ? NextSegment(false) : absl::OkStatus();
+  if (status.ok()) status = Store(kind, body);
+  if (status.ok()) return;
+  spdlog::error("the ledger is losing records: {}", std::string(status.message()));
+  // What a failed write left behind must not be taken for records.
+  used_ = format::kSegmentBytes;
+  retry_at_ = now + kRetryAfter;
+  ++lost_;
+}
+
+absl::Status LedgerWriter::Store(Kind kind, std::span<const std::byte> body) {
+  if (segment_) {
+    used_ = format::StoreRecord(segment_, used_, kind, body);
+    return absl::OkStatus();
+  }
+  const Frame frame{kind, static_cast<uint32_t>(body.size())};
+  std::vector<std::byte> record(sizeof frame + body.size());
+  std::ranges::copy(body, std::ranges::copy(Bytes(frame), record.begin()).out);
+  return format::WriteRecords(file_, std::exchange(used_, used_ + record.size()), record);
 }
 
 absl::Status LedgerWriter::NextSegment(bool starts_process) {
-  if (!starts_process && newest_ + 1 - saver_->unsaved() >= kMostUnsaved)
-    return absl::UnavailableError("the disk does not keep up");
   if (saver_->copies()) {
     if (absl::Status kept = format::KeepRecent(recent_); !kept.ok()) return kept;
   }
-  auto segment =
+  absl::StatusOr<Descriptor> file =
       format::CreateSegment(format::SegmentPath(recent_, newest_ + 1), {.starts_process = starts_process});
+  if (!file.ok()) return file.status();
+  absl::StatusOr<format::Segment> segment = format::MapSegment(*file);
   if (!segment.ok()) return segment.status();
+  file_ = *std::move(file);
   segment_ = *std::move(segment);
   used_ = sizeof(format::Header);
   saver_->OnNewSegment(++newest_);

@@ -38,14 +38,18 @@ class LedgerWriter final : public Ledger {
   explicit LedgerWriter(Descriptor lock) : lock_(std::move(lock)) {}
 
   void Append(Time now, ledger_format::Kind kind, std::span<const std::byte> body);
+  absl::Status Store(ledger_format::Kind kind, std::span<const std::byte> body);
   absl::Status NextSegment(bool starts_process);
 
   Descriptor lock_;
   std::filesystem::path recent_;
   std::optional<LedgerSaver> saver_;
   uint64_t newest_ = 0;
+  // Without memory to write to, `segment_` is null, and each record is a write to `file_`.
+  Descriptor file_;
   ledger_format::Segment segment_;
   size_t used_ = 0;
+  bool behind_ = false;
   Time retry_at_ = kLongAgo;
   Time cuts_paid_at_ = kLongAgo;
   std::vector<std::byte> cut_;

@@ -6,6 +6,7 @@ foreach(role IN ITEMS coordinator gateway host matcher store)
   install(FILES deploy/systemd/common.conf DESTINATION /lib/systemd/system/${unit}.d COMPONENT services
     EXCLUDE_FROM_ALL)
 endforeach()
+install(PROGRAMS deploy/systemd/renew-credentials DESTINATION /usr/lib/tariff COMPONENT services EXCLUDE_FROM_ALL)
 install(DIRECTORY deploy/etc/ DESTINATION /etc/tariff COMPONENT services EXCLUDE_FROM_ALL)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff COMPONENT programs)
 install(DIRECTORY deploy/ DESTINATION ${CMAKE_INSTALL_DATADIR}/tariff COMPONENT programs

@@ -15,7 +15,8 @@ class Operator {
 
   // Makes the change once, however many attempts that takes; it draws the request's id and time if they are
   // 0. Unknown means that the change may have been stored, and a call with the same id will tell. After any
-  // other failure it was not.
+  // other failure it was not. Coordinators remember 64 changes: past those, only `sent_after`, a version read
+  // beforehand, keeps a late attempt from being made again.
   absl::StatusOr<wire::ChangeResult> Change(wire::ChangeRequest request) const;
 
   // The newest version, by a linearizable read. `absent_hosts`, if given, gets those that are not running.

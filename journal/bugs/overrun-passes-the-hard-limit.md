@@ -1,0 +1,9 @@
+# A call that cannot be stopped takes a host past 1.05 (open; no fix is possible)
+
+- **Found by** the developers: see [overruns](../overruns.md), which also has what was tried.
+- **Shows as,** simulated, with one-lane hosts and calls that cost 1 ms: 2.5 times an allowance of 0.3 when a host turns a hundred times slower. At ten times slower, in overload, the highest
+  second was 1.22, 1.07, 1.06 and 1.052 of allowances of 0.15, 0.3, 0.5 and 0.9. Outside overload the same runs stayed under 1.043.
+- **Why no fix is possible.** The host learns a call's length only as it runs. One call of over `1.05 a` seconds breaks a lane's limit `a` by itself, so any host that starts a call can be made to overspend.
+  For a mere tenfold, the host could keep room. But a baseline may be refused only at the hard limit, so in overload the host must start one that just fits, and any overrun of it passes the limit.
+  Only a ranker that stops between items, or a weaker promise about baselines, avoids it.
+- **Tests,** expected to fail: `KnownBug.ACallThatCannotBeStoppedAndTurnsFarSlowerOverspendsItsHost`, `KnownBug.ABaselineThatTurnsTenfoldSlowerInOverloadOverspendsItsHost`.

@@ -1,11 +1,39 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "cli/commands.h"
 #include "tariff/net/certificates.h"
+#include "tariff/net/revocation.h"
 
 namespace tariff::cli {
+namespace {
+
+constexpr size_t kMostListed = 20;
+
+absl::Status Make(const std::string& folder, const CertificateOptions& options) {
+  absl::StatusOr<std::vector<std::string>> made = MakeCertificates(folder, options);
+  if (!made.ok()) return made.status();
+  if (const size_t count = made->size(); count > kMostListed) {
+    made->resize(kMostListed);
+    made->back() = absl::StrCat("and ", count - kMostListed + 1, " more");
+  }
+  std::cout << folder << ": made " << (made->empty() ? "nothing new" : absl::StrJoin(*made, ", ")) << '\n';
+  if (std::ranges::count(*made, "host") > 0)
+    std::cout << "host.key is good for every host's name; --host-keys gives each host its own\n";
+  return absl::OkStatus();
+}
+
+absl::Status RevokeAll(const std::string& folder, const std::vector<std::string>& files) {
+  for (const std::string& file : files) {
+    if (absl::Status revoked = Revoke(folder, file); !revoked.ok()) return revoked;
+    std::cout << "revoked " << file << ", on each node that gets the new " << folder << "/ca.crt\n";
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 void AddCerts(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("certs", "Make a fleet's credentials, keeping those that exist");
@@ -26,13 +54,19 @@ void AddCerts(CLI::App& app) {
       ->type_name("NAME,...")
       ->delimiter(',')
       ->allow_extra_args(false);
-  OnRun(command, [=] {
-    const absl::StatusOr<std::vector<std::string>> made = MakeCertificates(*folder, *options);
-    if (made.ok())
-      std::cout << *folder << ": made " << (made->empty() ? "nothing new" : absl::StrJoin(*made, ", "))
-                << '\n';
-    return made.status();
-  });
+  command
+      .add_option(
+          "--host-keys", options->host_keys,
+          "Ranking hosts that each get a credential of their own, such as east/gen2/0-99,east/gpu/any")
+      ->type_name("RANGE,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  const auto revoked = std::make_shared<std::vector<std::string>>();
+  command.add_option("--revoke", *revoked, "Make nothing, and list this certificate in ca.crt as revoked")
+      ->type_name("FILE")
+      ->allow_extra_args(false)
+      ->excludes("--hosts", "--operators", "--callers", "--host-keys");
+  OnRun(command, [=] { return revoked->empty() ? Make(*folder, *options) : RevokeAll(*folder, *revoked); });
 }
 
 }  // namespace tariff::cli

@@ -48,15 +48,16 @@ def test_the_package_confines_its_own_units_and_no_others(root):
     assert {path.name for path in units.glob("*.d")} == {f"{unit.name}.d" for unit in units.glob("*.service")}
     for role in (*ROLES, "store"):
         assert "DynamicUser=yes" in (units / f"tariff-{role}.service.d/common.conf").read_text()
+    assert os.access(root / "usr/lib/tariff/renew-credentials", os.X_OK)
 
 
-def start_unit(stack, root, machine, role, certs, variables):
-    """Does what systemd does with a unit's command and credentials."""
+def start_unit(stack, root, machine, role, certs, variables, own=""):
+    """Does what systemd does with a unit's command and credentials. `own` is the folder of a host's key."""
     unit = (root / f"lib/systemd/system/tariff-{role}.service").read_text()
     credentials = machine / f"{role}-credentials"
     credentials.mkdir()
     for name in re.findall(r"^LoadCredential=(.*):/etc/tariff/certs/\1$", unit, re.M):
-        shutil.copy(certs / name, credentials)
+        shutil.copy(certs / (own if name.startswith("host.") else "") / name, credentials)
     credentials.chmod(0o500)
     command = string.Template(re.search("^ExecStart=(.*)", unit, re.M)[1]).substitute(variables)
     places = {"/usr/bin": root / "usr/bin", "/etc/tariff": machine, "%d": credentials, "%S": machine}
@@ -96,7 +97,7 @@ def test_the_deployment_guide_works_with_the_package(root, tmp_path):
             (machine / "node.toml").write_text(settings)
             (machine / "policy.toml").write_text(policy)
             for role in ROLES if number < 3 else ():
-                start_unit(stack, root, machine, role, tmp_path / "certs", {})
+                start_unit(stack, root, machine, role, tmp_path / "certs", {}, f"host/east/gen2/{number - 1}")
 
         wait_for(lambda: attempt("tariff store status"), "a quorum")
         assert "east" in wait_for(lambda: attempt("tariff status"), "the status")

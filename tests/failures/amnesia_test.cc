@@ -3,14 +3,13 @@
 #include <deque>
 #include <set>
 
+#include "failures/liar.h"
 #include "failures/trial.h"
 #include "tariff/economy/random.h"
 #include "tariff/policy/allowances.h"
 
 namespace tariff::lab {
 namespace {
-
-using Edit = std::function<void(wire::Message&)>;
 
 // Weakens a rule from outside, by changing what one kind of node says.
 struct Lie {
@@ -21,23 +20,6 @@ struct Lie {
   bool alone = false;
 };
 void PrintTo(const Lie& lie, std::ostream* out) { *out << lie.name; }
-
-class Liar final : public Network {
- public:
-  Liar(Network& network, Edit edit) : network_(network), edit_(std::move(edit)) {}
-
-  LinkId Dial(const std::string& address) override { return network_.Dial(address); }
-  void Send(LinkId link, wire::Message&& message) override {
-    edit_(message);
-    network_.Send(link, std::move(message));
-  }
-  void SendState(LinkId link, const SnapshotPtr& snapshot) override { network_.SendState(link, snapshot); }
-  void Close(LinkId link) override { network_.Close(link); }
-
- private:
-  Network& network_;
-  Edit edit_;
-};
 
 // Two cells under one cap. Nodes are on the mainland, with the store, or on an island. Users reach both.
 class Adversary {

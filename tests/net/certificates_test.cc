@@ -29,6 +29,28 @@ TEST_F(CertificatesTest, KeysArePrivate) {
   EXPECT_EQ(keys, 10);
 }
 
+TEST_F(CertificatesTest, HostsWithKeysOfTheirOwnGetNoSharedOne) {
+  const fs::path fresh = folder_ / "fresh";
+  const std::string longest = std::string(60, 'r') + "/" + std::string(60, 'c') + "/any";
+  ASSERT_TRUE(MakeCertificates(fresh, {{}, {}, {}, {"east/gen2/9-10", longest}}).ok());
+  for (const std::string& name : std::vector<std::string>{"east/gen2/9", "east/gen2/10", longest})
+    EXPECT_EQ(Tls::Load(fresh, "host/" + name + "/host").value()->own()->name, name);
+  EXPECT_THAT(MakeCertificates(fresh).value(), testing::IsEmpty());
+  EXPECT_FALSE(fs::exists(fresh / "host.key"));
+  for (const char* bad : {"east/gen2", "../gen2/0", "east/gen2/", "east/gen2/3-2", "east/gen2/0-999999"})
+    EXPECT_THAT(Failure({{}, {}, {}, {bad}}), HasSubstr("REGION/CLASS")) << bad;
+}
+
+TEST_F(CertificatesTest, SignsAsTheAuthorityWhoseKeyItHas) {
+  ASSERT_TRUE(MakeCertificates(folder_ / "old").ok());
+  const std::string own = Read("ca.crt");
+  std::ofstream(folder_ / "ca.crt") << Read("old/ca.crt");
+  EXPECT_THAT(Failure({{"cy"}, {}}), HasSubstr("its certificate in ca.crt"));
+  std::ofstream(folder_ / "ca.crt", std::ios::app) << own;
+  EXPECT_EQ(Failure({{"cy"}, {}}), "OK");
+  EXPECT_EQ(Tls::Load(folder_, "operator-cy").status(), absl::OkStatus());
+}
+
 TEST_F(CertificatesTest, AddsWhatIsMissingAndOverwritesNothing) {
   const std::string before = Read("ca.key") + Read("host.crt") + Read("operator-ann.key");
   EXPECT_THAT(MakeCertificates(folder_, {{"ann", "bo"}, {}}).value(), testing::ElementsAre("operator-bo"));

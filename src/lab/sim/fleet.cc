@@ -64,9 +64,12 @@ MachineId Fleet::AddBeside(NodeId node, MachineSpec spec) {
 MachineSpec Fleet::SpecOf(const Node& node) {
   using Kind = Credential::Kind;
   const auto id = static_cast<NodeId>(&node - layout_.nodes.data());
+  // A host may be made to claim its number.
+  const std::string name =
+      node.kind == Node::Kind::kHost ? node.name.substr(0, node.name.rfind('/')) + "/any" : node.name;
   const auto process = [&](Kind kind, auto boot) {
     return MachineSpec{.address = node.kind == Node::Kind::kHost ? "" : node.address,
-                       .credential = {kind, node.name},
+                       .credential = {kind, name},
                        .drift = node.clock_drift,
                        .boot = [this, boot, id](Machine& machine) { return (this->*boot)(id, machine); }};
   };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/mesh/host_credential.h"
 
 namespace tariff {
 namespace {
@@ -137,6 +138,9 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (message.has_work()) ++peer.received;
   if (message.has_work() && snapshot_) CarryOver(*message.mutable_work());
   if (message.has_reply()) peer.clock.Observe(now, message.reply().sent_us());
+  // A host answers in its own name only.
+  if (peer.Is(wire::Hello::HOST) && message.reply().has_answer())
+    message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
     peer.beat = message.beat();
     peer.serving = peer.beat.serving();
@@ -169,6 +173,8 @@ void MeshRole::Admit(Time now, Link& link) {
                                "; the changelog says how to upgrade"));
   }
   if (RefuseStranger(now, peer.link, peer.hello.fleet())) return;
+  if (peer.Is(wire::Hello::HOST) && !Covers(peer.credential, peer.hello))
+    return Refuse(now, peer.link, "its certificate is for " + peer.credential.name);
   if (!MayActAs(peer.credential.kind, peer.hello.kind()) || !OnPeerUp(now, peer)) {
     return Drop(now, peer.link);
   }

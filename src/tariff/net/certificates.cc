@@ -12,7 +12,9 @@
 #include <set>
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/mesh/host_credential.h"
 #include "tariff/net/address.h"
+#include "tariff/net/key_pair.h"
 #include "tariff/net/tls.h"
 
 namespace tariff {
@@ -22,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr int kValidDays = 3650;
 constexpr const char* kHostsFile = "hosts";
+constexpr const char* kHostKeysFolder = "host";
 
 struct Subject {
   std::string file;
@@ -33,14 +36,9 @@ struct Subject {
   bool serves = false;
 };
 
-struct Pair {
-  std::shared_ptr<X509> certificate;
-  std::shared_ptr<EVP_PKEY> key;
-};
-
 using File = std::unique_ptr<FILE, int (*)(FILE*)>;
 
-std::vector<Subject> Subjects(const CertificateOptions& options) {
+absl::StatusOr<std::vector<Subject>> Subjects(const fs::path& folder, const CertificateOptions& options) {
   std::vector<Subject> subjects = {{"ca", "authority", "fleet", ""},
                                    {"client", "client", "client", "ca"},
                                    {"host", "host", "host", "ca"},
@@ -54,6 +52,16 @@ std::vector<Subject> Subjects(const CertificateOptions& options) {
     subjects.push_back({"operator-" + name, "operator", name, "ca"});
   for (const std::string& name : options.callers)
     subjects.push_back({"client-" + name, "client", name, "ca"});
+  // A key for all hosts would undo their own.
+  std::error_code ignored;
+  if (!options.host_keys.empty() || fs::is_directory(folder / kHostKeysFolder, ignored))
+    std::erase_if(subjects, [](const Subject& subject) { return subject.kind == "host"; });
+  for (const std::string& range : options.host_keys) {
+    const absl::StatusOr<std::vector<std::string>> names = CredentialNames(range);
+    if (!names.ok()) return names.status();
+    for (const std::string& name : *names)
+      subjects.push_back({absl::StrCat(kHostKeysFolder, "/", name, "/host"), "host", name, "ca"});
+  }
   return subjects;
 }
 
@@ -74,11 +82,11 @@ absl::Status Check(const CertificateOptions& options) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<Pair> Issue(const Subject& subject, const Pair* issuer,
-                           const std::vector<std::string>& hosts) {
-  const Pair made{{X509_new(), X509_free},
-                  {EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free}};
-  const Pair& signer = issuer != nullptr ? *issuer : made;
+absl::StatusOr<KeyPair> Issue(const Subject& subject, const KeyPair* issuer,
+                              const std::vector<std::string>& hosts) {
+  const KeyPair made{{X509_new(), X509_free},
+                     {EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free}};
+  const KeyPair& signer = issuer != nullptr ? *issuer : made;
   X509* certificate = made.certificate.get();
   const std::unique_ptr<BIGNUM, decltype(&BN_free)> serial(BN_new(), BN_free);
   bool ok = made.key && BN_rand(serial.get(), 127, BN_RAND_TOP_ONE, BN_RAND_BOTTOM_ANY) == 1;
@@ -87,9 +95,10 @@ absl::StatusOr<Pair> Issue(const Subject& subject, const Pair* issuer,
   // From yesterday, for machines whose clocks are behind.
   X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
   X509_time_adj_ex(X509_getm_notAfter(certificate), kValidDays, 0, nullptr);
+  // As plain strings, since a host's name may pass the 64 letters to which OpenSSL would hold it.
   for (const auto& [field, text] : {std::pair("O", "Tariff"), std::pair("OU", subject.kind.c_str()),
                                     std::pair("CN", subject.name.c_str())}) {
-    ok = ok && X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+    ok = ok && X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), field, V_ASN1_UTF8STRING,
                                           reinterpret_cast<const unsigned char*>(text), -1, -1, 0) == 1;
   }
   ok = ok && X509_set_issuer_name(certificate, X509_get_subject_name(signer.certificate.get())) == 1 &&
@@ -127,21 +136,15 @@ absl::Status Create(const fs::path& path, mode_t mode, const std::function<int(F
   return failure;
 }
 
-absl::Status Save(const fs::path& stem, const Pair& pair) {
+absl::Status Save(const fs::path& stem, const KeyPair& pair) {
+  std::error_code told_by_create;
+  fs::create_directories(stem.parent_path(), told_by_create);
   absl::Status status = Create(stem.string() + ".key", 0600, [&](FILE* file) {
     return PEM_write_PrivateKey(file, pair.key.get(), nullptr, nullptr, 0, nullptr, nullptr);
   });
   if (!status.ok()) return status;
   return Create(stem.string() + ".crt", 0644,
                 [&](FILE* file) { return PEM_write_X509(file, pair.certificate.get()); });
-}
-
-// Either half is null if it cannot be read.
-Pair Load(const fs::path& stem) {
-  const File certificate(fopen((stem.string() + ".crt").c_str(), "re"), fclose);
-  const File key(fopen((stem.string() + ".key").c_str(), "re"), fclose);
-  return {{certificate ? PEM_read_X509(certificate.get(), nullptr, nullptr, nullptr) : nullptr, X509_free},
-          {key ? PEM_read_PrivateKey(key.get(), nullptr, nullptr, nullptr) : nullptr, EVP_PKEY_free}};
 }
 
 absl::Status CheckCovers(const fs::path& stem, X509* certificate, const std::vector<std::string>& hosts) {
@@ -165,7 +168,7 @@ std::set<std::string> KnownHosts(const fs::path& folder, const std::vector<Subje
   std::ifstream list(folder / kHostsFile);
   std::set<std::string> hosts{std::istream_iterator<std::string>(list), {}};
   for (const Subject& subject : subjects) {
-    const Pair kept = subject.serves ? Load(folder / subject.file) : Pair{};
+    const KeyPair kept = subject.serves ? LoadKeyPair(folder / subject.file) : KeyPair{};
     if (!kept.certificate) continue;
     const std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)> names(
         static_cast<GENERAL_NAMES*>(
@@ -186,18 +189,19 @@ std::set<std::string> KnownHosts(const fs::path& folder, const std::vector<Subje
 absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject, const CertificateOptions& options,
                             const std::vector<std::string>& hosts) {
   const fs::path stem = folder / subject.file;
-  if (const Pair kept = Load(stem); kept.certificate) {
+  if (const KeyPair kept = LoadKeyPair(stem); kept.certificate) {
     const absl::Status covers =
         subject.serves ? CheckCovers(stem, kept.certificate.get(), options.hosts) : absl::OkStatus();
     if (!covers.ok()) return covers;
     return false;
   }
-  const Pair issuer = subject.issuer.empty() ? Pair{} : Load(folder / subject.issuer);
+  const KeyPair issuer = subject.issuer.empty() ? KeyPair{} : LoadKeyPair(folder / subject.issuer);
   if (!subject.issuer.empty() && (!issuer.certificate || !issuer.key)) {
     return absl::FailedPreconditionError(
-        absl::StrCat("making ", subject.file, ".crt takes ", (folder / subject.issuer).string(), ".key"));
+        absl::StrCat("making ", subject.file, ".crt takes ", (folder / subject.issuer).string(),
+                     ".key, and its certificate in ", subject.issuer, ".crt"));
   }
-  const absl::StatusOr<Pair> pair = Issue(subject, subject.issuer.empty() ? nullptr : &issuer, hosts);
+  const absl::StatusOr<KeyPair> pair = Issue(subject, subject.issuer.empty() ? nullptr : &issuer, hosts);
   if (!pair.ok()) return pair.status();
   if (absl::Status saved = Save(stem, *pair); !saved.ok()) return saved;
   return true;
@@ -208,10 +212,12 @@ absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject, cons
 absl::StatusOr<std::vector<std::string>> MakeCertificates(const fs::path& folder,
                                                           const CertificateOptions& options) {
   if (absl::Status status = Check(options); !status.ok()) return status;
+  const absl::StatusOr<std::vector<Subject>> wanted = Subjects(folder, options);
+  if (!wanted.ok()) return wanted.status();
   std::error_code error;
   fs::create_directories(folder, error);
   if (error) return absl::InvalidArgumentError(absl::StrCat(folder.string(), ": ", error.message()));
-  const std::vector<Subject> subjects = Subjects(options);
+  const std::vector<Subject>& subjects = *wanted;
   for (const Subject& subject : subjects) {
     const fs::path authority = folder / (subject.issuer + ".crt");
     if (!subject.issuer.empty() && fs::exists(folder / (subject.file + ".crt"), error) &&

@@ -17,6 +17,10 @@ struct CertificateOptions {
   std::vector<std::string> hosts;
   // Each gets client-NAME.crt, by whose name the policy can give it a share.
   std::vector<std::string> callers;
+  // Each host of these ranges, such as east/gen2/0-99 or east/gen2/any, gets
+  // host/REGION/CLASS/NUMBER/host.crt, which is good for it alone. A folder with such credentials gets none
+  // that hosts share.
+  std::vector<std::string> host_keys{};
 };
 
 // Makes what is missing of a fleet's credentials in `folder`, each as NAME.crt and NAME.key, and returns the

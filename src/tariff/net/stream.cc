@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "absl/hash/hash.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/net/connector.h"
 #include "tariff/net/tls_session.h"
@@ -13,6 +14,8 @@ namespace tariff {
 namespace {
 
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
+// Links look again at whom they trust after one to three of these, so that they do not all end together.
+constexpr Duration kTrustPeriod = std::chrono::seconds(1);
 constexpr std::string_view kReno = "reno";
 // TCP_RTO_MIN_US of Linux 6.15, which Debian's headers lack.
 constexpr int kTcpRtoMinUs = 45;
@@ -282,7 +285,19 @@ class TcpStream final : public Stream {
     socket_->SetRank(options_.caller ? Rank::kLight : Rank::kPrompt);
     timeout_.Cancel();
     unverified_.reset();
+    if (secure()) CheckTrustLater(now);
     handler_->OnReady(now, peer);
+  }
+
+  void CheckTrustLater(Time now) {
+    const size_t spread = absl::Hash<std::pair<void*, int64_t>>()({this, Stamp(now)});
+    trust_.Set(now + kTrustPeriod + Duration(spread % (2 * kTrustPeriod.count())));
+  }
+
+  void CheckTrust(Time now) {
+    options_.tls->RefreshAside(now);
+    const absl::Status trusted = tls_->CheckPeer();
+    trusted.ok() ? CheckTrustLater(now) : End(std::string(trusted.message()));
   }
 
   void FlushSoon() {
@@ -338,6 +353,7 @@ class TcpStream final : public Stream {
   void End(const std::string& why) {
     alive_.reset();
     timeout_.Cancel();
+    trust_.Cancel();
     connector_.reset();
     unverified_.reset();
     socket_.reset();
@@ -379,6 +395,7 @@ class TcpStream final : public Stream {
   bool flush_due_ = false;
   bool finishing_ = false;
   Timer timeout_{loop_, [this](Time) { End("no handshake within 5 s"); }};
+  Timer trust_{loop_, [this](Time now) { CheckTrust(now); }};
   // Expires when the stream ends or is dropped, which any call to the handler may cause.
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

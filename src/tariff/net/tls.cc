@@ -5,13 +5,16 @@
 
 #include <algorithm>
 #include <array>
+#include <shared_mutex>
 #include <system_error>
 #include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
+#include "tariff/net/chain.h"
 #include "tariff/net/log.h"
 #include "tariff/net/loop.h"
+#include "tariff/net/revocation.h"
 #include "tariff/net/tls_session.h"
 #include "tariff/policy/utf8.h"
 
@@ -44,23 +47,19 @@ std::string SubjectField(const X509* certificate, int field) {
 
 // Checks the context's own chain as a peer with the same authority would, and returns when it ends.
 absl::StatusOr<int64_t> CheckOwnChain(SSL_CTX* context) {
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
-                                                                              X509_STORE_CTX_free);
   STACK_OF(X509)* intermediates = nullptr;
   SSL_CTX_get0_chain_certs(context, &intermediates);
-  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
-                      intermediates);
-  if (X509_verify_cert(check.get()) != 1) {
-    return absl::InvalidArgumentError(X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
-  }
-  int64_t first_end = INT64_MAX;
-  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(check.get());
-  for (int link = 0; link < sk_X509_num(chain); ++link) {
-    tm end{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, link)), &end);
-    first_end = std::min<int64_t>(first_end, timegm(&end));
-  }
-  return first_end;
+  return CheckChain(context, SSL_CTX_get0_certificate(context), intermediates);
+}
+
+// OpenSSL frees its tables as the process exits, which must wait for a thread that is reading credentials.
+std::shared_timed_mutex& UntilExit() {
+  static std::shared_timed_mutex* const mutex = [] {
+    std::atexit(
+        [] { std::ignore = UntilExit().try_lock_until(std::chrono::system_clock::now() + kLookPeriod); });
+    return new std::shared_timed_mutex;
+  }();
+  return *mutex;
 }
 
 void Configure(SSL_CTX* context) {
@@ -122,6 +121,7 @@ absl::Status Tls::Read() {
   }
   // The authority may itself be an intermediate one.
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
+  HeedRevocations(SSL_CTX_get_cert_store(context.get()));
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file_.c_str()) != 1) {
     return unusable(certificate_file_, TakeTlsError());
   }
@@ -163,7 +163,12 @@ void Tls::Refresh(Time now) {
 }
 
 void Tls::RefreshAside(Time now) try {
-  if (TakeTurn(now)) std::thread([self = shared_from_this(), now] { self->Look(now); }).detach();
+  if (!TakeTurn(now)) return;
+  std::thread([self = shared_from_this(), now, &exit = UntilExit()]() mutable {
+    const std::shared_lock lock(exit);
+    std::exchange(self, nullptr)->Look(now);
+    OPENSSL_thread_stop();
+  }).detach();
 } catch (const std::system_error&) {
   const std::lock_guard lock(mutex_);
   looking_ = false;

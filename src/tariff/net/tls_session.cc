@@ -5,25 +5,15 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/net/address.h"
+#include "tariff/net/chain.h"
 #include "tariff/net/loop.h"
 
 namespace tariff {
 namespace {
 
-SSL* NewConnection(Tls& tls) {
+Tls::Context Freshest(Tls& tls) {
   tls.RefreshAside(Now());
-  return SSL_new(tls.context().get());
-}
-
-// Checks the peer's chain as a full handshake would, and returns OpenSSL's verdict.
-int CheckAgain(SSL* ssl) {
-  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
-                                                                              X509_STORE_CTX_free);
-  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(SSL_get_SSL_CTX(ssl)),
-                      SSL_get0_peer_certificate(ssl), SSL_get_peer_cert_chain(ssl));
-  if (X509_verify_cert(check.get()) == 1) return X509_V_OK;
-  const int error = X509_STORE_CTX_get_error(check.get());
-  return error == X509_V_OK ? X509_V_ERR_UNSPECIFIED : error;
+  return tls.context();
 }
 
 // A list of one, as ALPN writes it.
@@ -82,7 +72,11 @@ void TlsSession::SetCallbacks(SSL_CTX* context) {
 }
 
 TlsSession::TlsSession(TlsPtr tls, Options options, ByteQueue& wire)
-    : tls_(std::move(tls)), options_(std::move(options)), ssl_(NewConnection(*tls_)), wire_(&wire) {
+    : tls_(std::move(tls)),
+      options_(std::move(options)),
+      trust_(Freshest(*tls_)),
+      ssl_(SSL_new(trust_.get())),
+      wire_(&wire) {
   BIO* bio = BIO_new(Method());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
@@ -117,10 +111,21 @@ absl::StatusOr<bool> TlsSession::Handshake() {
     return false;
   }
   // A resumed handshake checks no dates, so tickets would keep a certificate or its authority alive for ever.
-  const int verdict = resumed() ? CheckAgain(ssl_) : X509_V_OK;
-  failed_ = verdict != X509_V_OK;
-  if (!failed_) return true;
-  return absl::UnavailableError(absl::StrCat("bad certificate: ", X509_verify_cert_error_string(verdict)));
+  if (!resumed()) peer_ends_at_ = EndOf(SSL_get0_verified_chain(ssl_));
+  if (absl::Status trusted = CheckPeer(); !trusted.ok()) return trusted;
+  return true;
+}
+
+absl::Status TlsSession::CheckPeer() {
+  Tls::Context current = tls_->context();
+  if (current == trust_ && time(nullptr) < peer_ends_at_) return absl::OkStatus();
+  const absl::StatusOr<int64_t> end =
+      CheckChain(current.get(), SSL_get0_peer_certificate(ssl_), SSL_get_peer_cert_chain(ssl_));
+  failed_ = !end.ok();
+  if (failed_) return absl::UnavailableError(absl::StrCat("bad certificate: ", end.status().message()));
+  trust_ = std::move(current);
+  peer_ends_at_ = *end;
+  return absl::OkStatus();
 }
 
 std::optional<Credential> TlsSession::Peer() const { return CredentialOf(SSL_get0_peer_certificate(ssl_)); }

@@ -41,6 +41,9 @@ class TlsSession {
   // Goes as far as the input allows, and says whether the handshake is complete.
   absl::StatusOr<bool> Handshake();
   std::optional<Credential> Peer() const;
+  // After the handshake: fails once the peer's certificate has ended, or the authority's file no longer
+  // allows it. It costs nothing until either may be so.
+  absl::Status CheckPeer();
   // The next plaintext, in `buffer`; empty when more input is needed. OutOfRange if the peer has closed.
   absl::StatusOr<std::string_view> Decrypt(std::span<char> buffer);
   // Between two records: removes up to `most` bytes of input that are no part of TLS.
@@ -64,6 +67,9 @@ class TlsSession {
 
   const TlsPtr tls_;
   const Options options_;
+  // Under which the peer was last checked, and when its chain ends, in Unix seconds.
+  Tls::Context trust_;
+  int64_t peer_ends_at_ = 0;
   SSL* const ssl_;
   std::string_view input_;
   ByteQueue* wire_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "absl/strings/str_cat.h"
+#include "tariff/mesh/host_credential.h"
 #include "tariff/node/host/guarded_host.h"
 
 namespace tariff {
@@ -9,6 +11,21 @@ namespace {
 
 // Longer than a healthy host takes to start.
 constexpr Duration kTroublePeriod = std::chrono::seconds(2);
+
+// Its matchers would refuse it, and only their logs would say why.
+absl::Status CheckCredential(const Tls& tls, const HostConfig& host) {
+  const Credential own = tls.own().value_or(Credential{});
+  wire::Hello hello;
+  hello.set_name(HostName(host.region, host.hardware, host.number));
+  hello.set_region(host.region);
+  hello.set_hardware(host.hardware);
+  hello.set_number(host.number);
+  hello.set_unnumbered(host.any_number);
+  if (Covers(own, hello)) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat("host.crt is for ", own.name, ", and this host is ",
+                                                 host.region, "/", host.hardware, "/",
+                                                 host.any_number ? "any" : std::to_string(host.number)));
+}
 
 }  // namespace
 
@@ -22,6 +39,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   HostProcess process;
   auto node = Node::Make(options.node, Credential::Kind::kHost);
   if (!node.ok()) return node.status();
+  if (absl::Status own = CheckCredential(*(*node)->tls(), options.host); !own.ok()) return own;
   process.node_ = *std::move(node);
   process.config_ = options.host;
   process.config_.seed = process.node_->seed();

@@ -1,0 +1,10 @@
+# A stolen router's key gives false versions, and callers are believed (open)
+
+- **Found by** the developers, who list these under [what is not protected](../../docs/security.md#what-is-not-protected).
+- **A router's or coordinator's key** can pass on a version that was never stored, since versions are not signed. Such a key can now be revoked, but nodes keep the false version until they restart.
+  Signing was weighed and not built: matchers cut each host's slice out of the version, so the signer would have to sign every cell's slice of every version, and matchers would still set hosts' shares.
+  A coordinator's key is the signer's, so nothing can protect against it. Test, expected to fail: `KnownBug.AStolenRouterKeyGivesHostsAVersionThatWasNeverStored`.
+- **Any local user** can call a gateway that lacks `--tls`. Checking the caller's user was weighed and not built: the package's gateway runs as a user of its own, so every local caller would be shut out.
+  Test, expected to fail: `test_a_local_user_without_a_key_is_not_served`.
+- **No fix is possible** for the rest. A request's value and its outcome are known only to its caller, so a false one looks like a true one; shares bound the harm of the first.
+  A fresh node knows only its certificates and addresses, so it cannot tell two fleets apart that share them.

@@ -1,0 +1,27 @@
+#include "tariff/net/chain.h"
+
+#include <algorithm>
+#include <ctime>
+#include <memory>
+
+namespace tariff {
+
+int64_t EndOf(const STACK_OF(X509) * chain) {
+  int64_t first_end = INT64_MAX;
+  for (int link = 0; link < sk_X509_num(chain); ++link) {
+    tm end{};
+    ASN1_TIME_to_tm(X509_get0_notAfter(sk_X509_value(chain, link)), &end);
+    first_end = std::min<int64_t>(first_end, timegm(&end));
+  }
+  return first_end;
+}
+
+absl::StatusOr<int64_t> CheckChain(SSL_CTX* context, X509* certificate, STACK_OF(X509) * intermediates) {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(context), certificate, intermediates);
+  if (X509_verify_cert(check.get()) == 1) return EndOf(X509_STORE_CTX_get0_chain(check.get()));
+  return absl::InvalidArgumentError(X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+}
+
+}  // namespace tariff

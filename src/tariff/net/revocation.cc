@@ -1,0 +1,76 @@
+#include "tariff/net/revocation.h"
+
+#include <openssl/pem.h>
+
+#include <memory>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/disk/files.h"
+#include "tariff/net/key_pair.h"
+#include "tariff/net/tls.h"
+
+namespace tariff {
+namespace {
+
+// As PEM; empty if it cannot be made.
+std::string ListOf(X509* certificate, EVP_PKEY* key) {
+  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(X509_CRL_new(), X509_CRL_free);
+  const std::unique_ptr<ASN1_TIME, decltype(&ASN1_TIME_free)> now(X509_gmtime_adj(nullptr, 0),
+                                                                  ASN1_TIME_free);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new(BIO_s_mem()), BIO_free);
+  X509_REVOKED* entry = X509_REVOKED_new();
+  X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate));
+  X509_REVOKED_set_revocationDate(entry, now.get());
+  X509_CRL_add0_revoked(list.get(), entry);
+  X509_CRL_set_version(list.get(), X509_CRL_VERSION_2);
+  X509_CRL_set_issuer_name(list.get(), X509_get_issuer_name(certificate));
+  X509_CRL_set1_lastUpdate(list.get(), now.get());
+  X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(certificate));
+  if (X509_CRL_sign(list.get(), key, EVP_sha256()) <= 0 ||
+      PEM_write_bio_X509_CRL(text.get(), list.get()) != 1)
+    return "";
+  char* bytes = nullptr;
+  const size_t size = BIO_get_mem_data(text.get(), &bytes);
+  return {bytes, size};
+}
+
+// OpenSSL calls it for each certificate of a chain. Its own check wants a current list from every authority,
+// and an authority whose key usage allows lists.
+int RefuseRevoked(int valid, X509_STORE_CTX* check) {
+  if (valid != 1) return valid;
+  X509* certificate = X509_STORE_CTX_get_current_cert(check);
+  STACK_OF(X509_CRL)* lists = X509_STORE_CTX_get1_crls(check, X509_get_issuer_name(certificate));
+  bool revoked = false;
+  for (int index = 0; index < sk_X509_CRL_num(lists); ++index) {
+    X509_REVOKED* entry = nullptr;
+    revoked = revoked || X509_CRL_get0_by_cert(sk_X509_CRL_value(lists, index), &entry, certificate) == 1;
+  }
+  sk_X509_CRL_pop_free(lists, X509_CRL_free);
+  if (revoked) X509_STORE_CTX_set_error(check, X509_V_ERR_CERT_REVOKED);
+  return revoked ? 0 : 1;
+}
+
+}  // namespace
+
+absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::path& certificate) {
+  const std::shared_ptr<X509> revoked = LoadCertificate(certificate);
+  if (!revoked)
+    return absl::InvalidArgumentError(certificate.string() + ": no certificate can be read there");
+  const std::string authority = folder / "ca";
+  const std::shared_ptr<EVP_PKEY> key = LoadKeyPair(authority).key;
+  if (!key) return absl::FailedPreconditionError(absl::StrCat("revoking takes ", authority, ".key"));
+  if (X509_verify(revoked.get(), key.get()) != 1 || X509_self_signed(revoked.get(), 1) == 1) {
+    return absl::InvalidArgumentError(
+        absl::StrCat(certificate.string(), " is no credential that ", authority,
+                     ".key signed; an authority, and a key of the store, can only be replaced"));
+  }
+  const std::string list = ListOf(revoked.get(), key.get());
+  if (list.empty()) return absl::InternalError("cannot make a revocation list: " + TakeTlsError());
+  const absl::StatusOr<std::string> before = ReadFile(authority + ".crt");
+  if (!before.ok()) return before.status();
+  return WriteDurably(authority + ".crt", absl::StrCat(*before, before->ends_with('\n') ? "" : "\n", list));
+}
+
+void HeedRevocations(X509_STORE* trusted) { X509_STORE_set_verify_cb(trusted, RefuseRevoked); }
+
+}  // namespace tariff

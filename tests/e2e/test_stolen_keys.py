@@ -1,0 +1,81 @@
+"""What a key is good for in other hands, and after it is revoked."""
+
+import json
+import shutil
+import subprocess
+from contextlib import closing
+
+import pytest
+
+from example_fleet import EXAMPLES, ExampleFleet
+from harness import TARIFF, wait_for
+from known_bug import known_bug, promise
+
+PLACE = ["--region", "local", "--class", "standard"]
+
+
+class KeyedFleet(ExampleFleet):
+    """Its two hosts have a key each, beside the shared one."""
+
+    def begin(self):
+        policy = self.folder.parent / "policy.toml"
+        text = (EXAMPLES / "python/policy.toml").read_text()
+        depths = "[scorers]\nlight = { item_cost_us = 1 }\n[depths]\nquick = { stages = [{ light = 100 }] }\n"
+        policy.write_text(text[: text.index("[scorers]")] + depths + text[text.index("[classes"):])
+        self.start(policy)
+        self.certs = self.folder / "certs"
+        self.tariff("certs", self.certs, "--host-keys", "local/standard/0-1,local/standard/any")
+
+    def tariff(self, *words):
+        return subprocess.run([TARIFF, *words], capture_output=True, text=True, timeout=60).stdout
+
+    def run_host(self, name, number, key):
+        """`key` is a folder within the fleet's credentials."""
+        own = self.folder / f"{name}-certs"
+        own.mkdir()
+        for file in (self.certs / "ca.crt", *(self.certs / key).glob("host.*")):
+            shutil.copy(file, own)
+        place = [*PLACE, "--number", number, "--matchers", f"{self.ip}:7410,{self.ip}:7411"]
+        return self.spawn(name, TARIFF, "host", *place, "--ranker", "fennel", "--certs", own)
+
+    def log(self, name):
+        return (self.folder.parent / f"{name}.log").read_text()
+
+    def matchers_say(self, words):
+        return all(words in (self.folder / f"matcher{seat}.log").read_text() for seat in (0, 1))
+
+    def answering_host(self):
+        reply = self.tariff("rank", "--gateways", self.gateway, "--json", "--features", "200,90,1")
+        return json.loads(reply or "{}").get("answer", {}).get("host")
+
+
+@pytest.fixture
+def keyed(tmp_path):
+    with closing(KeyedFleet(tmp_path)) as fleet:
+        fleet.begin()
+        yield fleet
+
+
+def test_a_host_does_not_start_with_anothers_key(keyed):
+    for number in (1, "any"):
+        assert keyed.run_host(f"wrong-{number}", number, "host/local/standard/0").wait(timeout=60) == 2
+        assert "host.crt is for local/standard/0" in keyed.log(f"wrong-{number}")
+    keyed.run_host("right", "any", "host/local/standard/any")
+    wait_for(keyed.answering_host, "an answer")
+
+
+def test_revoking_the_shared_key_puts_its_holder_out_without_a_restart(keyed):
+    keyed.run_host("thief", 0, ".")
+    wait_for(lambda: keyed.answering_host() == "local/standard/0", "the thief's answer")
+    keyed.run_host("honest", 1, "host/local/standard/1")
+    assert "revoked" in keyed.tariff("certs", keyed.certs, "--revoke", keyed.certs / "host.crt")
+    wait_for(lambda: keyed.matchers_say("certificate revoked"), "both matchers to end its links")
+    wait_for(lambda: keyed.answering_host() == "local/standard/1", "the other host's answer")
+    assert "local/standard/0" not in {keyed.answering_host() for _ in range(10)}
+
+
+@known_bug("a gateway without --tls takes any local user for a client")
+def test_a_local_user_without_a_key_is_not_served(keyed):
+    keyed.run_host("host", 0, "host/local/standard/0")
+    wait_for(lambda: "ready\n" in (keyed.folder / "gateway.log").read_text(), "the gateway")
+    promise(not any(keyed.answering_host() for _ in range(20)), "a caller without a key got an answer")

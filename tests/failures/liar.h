@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "tariff/mesh/role.h"
+
+namespace tariff::lab {
+
+using Edit = std::function<void(wire::Message&)>;
+
+// Changes what a node sends.
+class Liar : public Network {
+ public:
+  Liar(Network& network, Edit edit) : network_(network), edit_(std::move(edit)) {}
+
+  LinkId Dial(const std::string& address) override { return network_.Dial(address); }
+  void Send(LinkId link, wire::Message&& message) override {
+    edit_(message);
+    network_.Send(link, std::move(message));
+  }
+  void SendState(LinkId link, const SnapshotPtr& snapshot) override { network_.SendState(link, snapshot); }
+  void Close(LinkId link) override { network_.Close(link); }
+
+ private:
+  Network& network_;
+  Edit edit_;
+};
+
+}  // namespace tariff::lab

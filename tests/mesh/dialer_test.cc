@@ -23,7 +23,7 @@ class DialerTest : public testing::Test, public Network {
   }
 
   // Ends every attempt at once, and counts them.
-  uint64_t Refuse(Duration time, bool after_handshake) {
+  uint64_t EndAll(Duration time, bool after_handshake) {
     const uint64_t before = dials_;
     for (const Time end = now_ + time; now_ < end;) {
       Wait(10ms);
@@ -63,25 +63,25 @@ TEST_F(DialerTest, ARefusalIsNotRepeatedAtOnce) {
 }
 
 TEST_F(DialerTest, BacksOffFromAPeerThatKeepsRefusingAfterTheHandshake) {
-  EXPECT_GE(Refuse(2s, true), 7);
-  Refuse(60s, true);
-  EXPECT_NEAR(Refuse(100s, true), 20, 4);
+  EXPECT_GE(EndAll(2s, true), 7);
+  EndAll(60s, true);
+  EXPECT_NEAR(EndAll(100s, true), 20, 4);
 }
 
 TEST_F(DialerTest, DoesNotBackOffFromAPeerThatIsDown) {
-  Refuse(60s, true);
-  Refuse(6s, false);
-  EXPECT_NEAR(Refuse(100s, false), 400, 30);
+  EndAll(60s, true);
+  EndAll(6s, false);
+  EXPECT_NEAR(EndAll(100s, false), 400, 30);
 }
 
 TEST_F(DialerTest, ALinkThatLastedIsDialledAgainAtOnce) {
-  Refuse(60s, true);
+  EndAll(60s, true);
   Wait(dialer_.NextWake() - now_);
   const uint64_t accepted = dials_;
   ASSERT_EQ(dialer_.OnOpen(LinkId{accepted}), "a:1");
   Wait(1200ms);
   dialer_.OnClose(now_, LinkId{accepted});
-  EXPECT_GE(Refuse(2s, true), 7);
+  EXPECT_GE(EndAll(2s, true), 7);
 }
 
 }  // namespace

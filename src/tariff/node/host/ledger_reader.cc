@@ -111,8 +111,8 @@ absl::Status LedgerReader::CheckUnreplaced(const std::vector<uint64_t>& numbers)
   if (numbers.empty()) return absl::OkStatus();
   openings_.erase(openings_.begin(), openings_.lower_bound(numbers.front()));
   std::optional<uint64_t> replaced;
-  for (auto read = openings_.rbegin(); read != openings_.rend(); ++read) {
-    const auto& [number, opening] = *read;
+  for (auto read = openings_.end(); read != openings_.begin();) {
+    const auto& [number, opening] = *--read;
     if (number > numbers.back()) replaced = number;
     if (!std::ranges::binary_search(numbers, number)) continue;
     const absl::StatusOr<format::Segment> segment = Open(number);

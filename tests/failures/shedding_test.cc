@@ -1,4 +1,6 @@
 // Who loses what when lanes or processors run short, or one surface takes more than its share.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
@@ -42,6 +44,14 @@ TEST(Shedding, AtTheHardLimitTheLeastWorthIsRefusedFirst) {
   EXPECT_GT(refused[0], 0.95);
   EXPECT_LT(refused[2], 0.03);
   EXPECT_LT(refused[3], 0.01);
+}
+
+TEST(Shedding, UnderALongDeadlineTheLeastWorthIsStillRefusedFirst) {
+  Trial trial(Script(16s, "deadline_ms = 2500\nregions.east = { hosts = { gen2 = 2 }, rate = 900 }"));
+  trial.run().Finish();
+  const std::array refused = RefusedByQuartile(Between(trial, 9s, 16s));
+  EXPECT_GT(refused[0], 0.6);
+  EXPECT_LT(refused[3], 0.05);
 }
 
 class Squeeze : public ::testing::Test {
@@ -96,17 +106,23 @@ constexpr int kFeed = 0;
 constexpr int kBatch = 1;
 
 // Feed's 300 requests a second could fill all six hosts with depth.
-Trial BesideFeed(double rate, double value, std::optional<double> share) {
+Scenario FeedAndBatch(double rate, double value) {
+  return Script(8s, absl::StrCat("surfaces.feed = { share = ", 300 / (300 + rate),
+                                 ", value_median = 1, value_sigma = 0.9 }\n", "surfaces.batch = { share = ",
+                                 rate / (300 + rate), ", value_median = ", value, ", value_sigma = 0.9 }\n",
+                                 "regions.east = { hosts = { gen2 = 6 }, rate = ", 300 + rate, " }"));
+}
+
+sim::Options WithBatchShare(std::optional<double> share) {
   sim::Options options;
   options.edit_policy = [share](wire::Policy& policy) {
     if (share) (*policy.mutable_shares())["surface/batch"] = *share;
   };
-  return Trial(Script(8s, absl::StrCat("surfaces.feed = { share = ", 300 / (300 + rate),
-                                       ", value_median = 1, value_sigma = 0.9 }\n",
-                                       "surfaces.batch = { share = ", rate / (300 + rate),
-                                       ", value_median = ", value, ", value_sigma = 0.9 }\n",
-                                       "regions.east = { hosts = { gen2 = 6 }, rate = ", 300 + rate, " }")),
-               options);
+  return options;
+}
+
+Trial BesideFeed(double rate, double value, std::optional<double> share) {
+  return Trial(FeedAndBatch(rate, value), WithBatchShare(share));
 }
 
 TEST(Shares, ASurfaceThatOverstatesItsValuesLeavesTheOthersTheirDepth) {
@@ -116,6 +132,53 @@ TEST(Shares, ASurfaceThatOverstatesItsValuesLeavesTheOthersTheirDepth) {
   EXPECT_LT(ShareOf(Between(without, 4s, 8s, kFeed), Deep), 0.05);
   EXPECT_GT(ShareOf(Between(with, 4s, 8s, kFeed), Deep), 0.5);
   EXPECT_EQ(with.Unanswered(), 0);
+}
+
+class Understating final : public ValueModel {
+ public:
+  explicit Understating(ValueModel& truth) : truth_(truth) {}
+
+  void Adopt(const Catalog& catalog) override { truth_.Adopt(catalog); }
+  absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
+                        std::span<float> item_cost_us) override {
+    absl::Status estimated = truth_.Estimate(request, quality, item_cost_us);
+    for (float& cost : item_cost_us) cost /= request.surface() == "batch" ? 4 : 1;
+    return estimated;
+  }
+
+ private:
+  ValueModel& truth_;
+};
+
+// Lanes that the surface's requests kept busy from second 3 on.
+double LanesOf(int surface, const Scenario& scenario, const sim::Options& options) {
+  struct Sink final : RunSink {
+    void Add(const RecordRow& row) override { surfaces[row.request.id] = row.request.surface; }
+    void Add(const GrantRow& row) override {
+      spent[row.request_id] += row.start >= 3s ? Seconds(row.duration) : 0;
+    }
+    void Add(const ChangeRow& /*row*/) override {}
+    void Add(const VictimRow& /*row*/) override {}
+
+    std::map<uint64_t, int> surfaces;
+    std::map<uint64_t, double> spent;
+  } sink;
+  sim::Simulation(scenario, options, {&sink}).Finish();
+  double spent = 0;
+  for (const auto& [id, its] : sink.surfaces) spent += its == surface ? sink.spent[id] : 0;
+  return spent / Seconds(scenario.duration - 3s);
+}
+
+// The others then buy less, and the lane time that they leave goes to that surface.
+TEST(KnownBug, ASurfaceWhoseCostsTheValueModelUnderstatesPassesItsShare) {
+  sim::Options options = WithBatchShare(0.3);
+  options.wrap_value_model = [](const Node&, ValueModel& truth) {
+    return std::make_unique<Understating>(truth);
+  };
+  const double honest = LanesOf(kBatch, FeedAndBatch(200, 1000), WithBatchShare(0.3));
+  const double understated = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
+  EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(understated, 1.2 * honest), "understated");
 }
 
 TEST(Shares, ASurfaceThatFloodsLosesOnlyItsOwnBaselines) {

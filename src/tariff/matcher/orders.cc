@@ -30,7 +30,12 @@ void Orders::Survey(Time now) {
   for (const PoolView& pool : roster_.views()) {
     for (const HostView& host : pool.hosts) lanes += host.usable ? host.rate : 0;
   }
-  shares_.Survey(now, *mesh_.snapshot(), lanes, crowded_);
+  const wire::TenantLoad* partners = &wire::TenantLoad::default_instance();
+  for (const Peer* peer : mesh_.peers()) {
+    if (peer->Is(wire::Hello::MATCHER) && now - peer->heard_at < 3 * kBeatPeriod)
+      partners = &peer->beat.tenants();
+  }
+  shares_.Survey(now, *mesh_.snapshot(), lanes, crowded_, *partners);
 }
 
 Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trusted) {
@@ -164,7 +169,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const bool calls = std::ranges::max(pool.call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
                        (calls ? dispatcher_.deadline() / 3 : Duration::zero());
-  shares_.Charge(order.message.work().tenant(), match.cost);
+  shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
 
   wire::Work& work = *order.message.mutable_work();
   work.set_time_left_us(
@@ -232,12 +237,19 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
     answered_at_ = now;
     if (std::exchange(order->on_trial, false)) trials_.OnAnswer(order->message.work());
     if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
+    if (!reply.provisional() && reply.has_lane_us()) Settle(*order, {Millis(Duration(reply.lane_us()))});
     books_.OnAnswer(now, *order, reply);
   }
   reply.clear_load();
   reply.set_transit_us(transit.count());
   const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);
   Forward(now, *order, std::move(message));
+}
+
+void Orders::Settle(const Order& order, Compute taken) {
+  const wire::Work& work = order.message.work();
+  const Compute more = taken - order.trade.match.cost;
+  shares_.Settle(work.tenant(), more, work.baseline_only() ? more : Compute{});
 }
 
 void Orders::Refuse(Time now, Order& order, bool still_trying) {

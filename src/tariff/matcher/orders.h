@@ -26,6 +26,8 @@ class Orders final : private Dispatcher::Hop {
   void Adopt(const Snapshot& snapshot, std::optional<int> cell);
   // A few times a second.
   void Survey(Time now);
+  // For the cell's other matcher.
+  const wire::TenantLoad& tenant_load() const { return shares_.load(); }
   Dispatcher& dispatcher() { return dispatcher_; }
   const Dispatcher& dispatcher() const { return dispatcher_; }
   // Of any version so far.
@@ -69,6 +71,8 @@ class Orders final : private Dispatcher::Hop {
   bool Stranded(const Order& order) const;
   // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
   bool AtLimit() const { return crowded_ && 2 * roster_.usable() > usual_hosts_; }
+  // Charges the tenant for the lane time that the order took, in place of the forecast.
+  void Settle(const Order& order, Compute taken);
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
 

@@ -5,40 +5,58 @@
 
 #include "tariff/mesh/value_ranks.h"
 #include "tariff/policy/snapshot.h"
+#include "tariff/wire/link.pb.h"
 
 namespace tariff {
 
 // Holds each tenant, a caller or surface with a share in the policy, to that share of a cell's lane time
 // while others want the rest. What it takes beyond that is a debt. As the debt grows, its requests lose their
-// depth, and then are refused, each time in rising order of its own values. So overstating them gains it
-// nothing.
+// depth. As that of its baselines alone grows, they are refused. Both go in rising order of its own values,
+// so overstating them gains it nothing.
 class TenantShares {
  public:
   enum class Verdict { kAnyDepth, kBaselineOnly, kRefused };
 
-  // `lanes` is the lane time that the cell may spend in each unit of time.
-  void Survey(Time now, const Snapshot& snapshot, float lanes, bool crowded);
+  // `lanes` is the lane time that the cell may spend in each unit of time. Both matchers may feed it, so each
+  // takes the part of a share that it has of the tenant's requests.
+  void Survey(Time now, const Snapshot& snapshot, float lanes, bool crowded,
+              const wire::TenantLoad& partners);
+  const wire::TenantLoad& load() const { return load_; }
   // A `tenant` is as in `Work`, and may be empty.
   Verdict Judge(Time now, const std::string& tenant, float value);
-  void Charge(const std::string& tenant, Compute cost);
+  // By the forecast. `baseline` is a part of `cost`.
+  void Charge(const std::string& tenant, Compute cost, Compute baseline);
+  // Corrects the tenant's debt by what a host measured. What the others want stays as forecast, since they
+  // may have got less for want of room.
+  void Settle(const std::string& tenant, Compute more, Compute more_baseline);
 
  private:
+  struct Use {
+    Compute spent;
+    uint64_t requests = 0;
+  };
   struct Account {
+    // However small the share, it has room for a few baselines at once.
+    Compute BaselineUnit() const { return std::max(most_debt, baseline * 4); }
+    void Owe(Compute cost, Compute of_baseline);
+
     ValueRanks ranks{1};
     // The lanes that it may keep busy, and the debt at which it has no depth left.
     float lanes = 0;
     Compute most_debt{1};
     // In units of that.
     float debt = 0;
+    // The debt of its baselines alone, in their unit, and what one of them costs.
+    float baseline_debt = 0;
+    Compute baseline;
     Time paid_at;
-    Compute spent;
-    uint64_t requests = 0;
+    Use use;
   };
 
   std::map<std::string, Account> accounts_;
   // By all, since the last survey.
-  Compute spent_;
-  uint64_t requests_ = 0;
+  Use use_;
+  wire::TenantLoad load_;
   Time surveyed_at_ = kLongAgo;
 };
 

@@ -1,0 +1,11 @@
+# A tenant escaped its share by stating low costs
+
+- **Found by** an independent, model-run check of budgets.
+- **How it showed.** A tenant with a share of 0.2 that stated a quarter of its costs took 60 to 70% of a cell.
+- **Cause.** The matcher charged its forecast, which came from the tenant's own figures.
+- **Fix.** Each final answer states the lane time that it took, and the matcher corrects the charge by that. Hosts of 0.2.0 state none, so their work
+  is charged as forecast.
+- **Test.** `TenantShares.GoByTheLaneTimeThatWasTaken`
+- **Still open.** Where the value model, and not the caller, understates one surface's costs fourfold, that surface takes 3.2 lanes against an honest
+  1.6 (simulated; 2.7 in 0.2.0). The others buy less, and the rule that wastes no idle lane time hands it on. Counting the others by what they were
+  measured to take was tried, and did not help. `KnownBug.ASurfaceWhoseCostsTheValueModelUnderstatesPassesItsShare`

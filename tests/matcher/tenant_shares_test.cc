@@ -1,0 +1,92 @@
+#include "tariff/matcher/tenant_shares.h"
+
+#include <gtest/gtest.h>
+
+#include "tariff/policy/allowances.h"
+#include "tariff/policy/file/policy_file.h"
+
+namespace tariff {
+namespace {
+
+constexpr float kLanes = 4;
+constexpr int kMillis = 20'000;
+constexpr Compute kBaselineCost{2};
+
+struct Traffic {
+  double share = 0.2;
+  double requests_a_second = 100;
+  Compute deep_cost{70};
+  double on_standby = 0;
+  // Of the true costs.
+  float forecast = 1;
+};
+
+struct Served {
+  double lanes = 0;
+  double refused = 0;  // as a share
+};
+
+// The others fill the cell, through its owner.
+Served Serve(const Traffic& traffic) {
+  wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
+  const std::string tenant = "surface/ads";
+  (*policy.mutable_shares())[tenant] = traffic.share;
+  const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
+  std::array<TenantShares, 2> seats;
+  Random random(1);
+  Served served;
+  for (int ms = -2000; ms < kMillis; ++ms) {
+    if (ms == 0) served = {};
+    const Time now = Time() + FromMillis(2000 + ms);
+    for (const int seat : {0, 1}) {
+      if (ms % 250 == 0) seats[seat].Survey(now, *snapshot, kLanes, false, seats[1 - seat].load());
+    }
+    seats[0].Judge(now, "", 1);
+    seats[0].Charge("", {kLanes}, {1});
+    if (random.Uniform() >= traffic.requests_a_second / 1000) continue;
+    TenantShares& shares = seats[random.Uniform() < traffic.on_standby ? 1 : 0];
+    const TenantShares::Verdict verdict = shares.Judge(now, tenant, static_cast<float>(random.Uniform()));
+    if (verdict == TenantShares::Verdict::kRefused) {
+      served.refused += 1000 / (traffic.requests_a_second * kMillis);
+      continue;
+    }
+    const Compute cost = verdict == TenantShares::Verdict::kAnyDepth ? traffic.deep_cost : kBaselineCost;
+    shares.Charge(tenant, cost * traffic.forecast, kBaselineCost * traffic.forecast);
+    const Compute more = cost * (1 - traffic.forecast);
+    shares.Settle(tenant, more, verdict == TenantShares::Verdict::kAnyDepth ? Compute{} : more);
+    served.lanes += cost.amount / kMillis;
+  }
+  return served;
+}
+
+TEST(TenantShares, DepthNeverGetsBaselinesRefused) {
+  for (const double share : {0.003, 0.03, 0.2}) {
+    SCOPED_TRACE(share);
+    const Served served = Serve({.share = share, .requests_a_second = share * kLanes * 1000 / 2 / 4});
+    EXPECT_EQ(served.refused, 0);
+    EXPECT_NEAR(served.lanes, share * kLanes, 0.05 * share * kLanes + 70.0 / kMillis);
+  }
+}
+
+TEST(TenantShares, BaselinesBeyondTheShareAreRefused) {
+  const Served served = Serve({.requests_a_second = 800});
+  EXPECT_NEAR(served.refused, 0.5, 0.03);
+  EXPECT_NEAR(served.lanes, 0.8, 0.04);
+}
+
+TEST(TenantShares, GoByTheLaneTimeThatWasTaken) {
+  for (const float forecast : {0.02F, 0.25F, 2.F})
+    EXPECT_NEAR(Serve({.forecast = forecast}).lanes, 0.8, 0.08) << forecast;
+}
+
+TEST(TenantShares, HoldThroughEitherMatcherOrBoth) {
+  for (const double on_standby : {0.0, 0.1, 0.5, 1.0}) {
+    SCOPED_TRACE(on_standby);
+    const Served served = Serve({.on_standby = on_standby});
+    EXPECT_EQ(served.refused, 0);
+    EXPECT_NEAR(served.lanes, 0.8, 0.08);
+  }
+}
+
+}  // namespace
+}  // namespace tariff

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "check/honest_run.h"
+#include "failures/liar.h"
 #include "lab/check/audit.h"
 #include "lab/sim/simulation.h"
 
@@ -111,8 +112,26 @@ Verdict SimulateWith(BrokenStore::Flaw flaw) {
   return Simulate(parts);
 }
 
-TEST(BrokenSystem, AStoreWithStaleReads) {
-  EXPECT_THAT(SimulateWith(BrokenStore::Flaw::kStaleReads).broken, Contains("operations_not_linearizable"));
+TEST(RealRoles, PassOnNoStaleReadOfTheStore) {
+  EXPECT_THAT(SimulateWith(BrokenStore::Flaw::kStaleReads).broken,
+              testing::Not(Contains("operations_not_linearizable")));
+}
+
+// Their reads stay one change behind.
+TEST(BrokenSystem, CoordinatorsWithStaleReads) {
+  std::deque<Liar> liars;
+  Parts parts;
+  parts.coordinator = [&](CoordinatorConfig config, Network& network, Store& store) {
+    const auto lag = [newest = wire::State(), stale = wire::State()](wire::Message& message) mutable {
+      if (!message.admin_response().has_state()) return;
+      wire::State& read = *message.mutable_admin_response()->mutable_state();
+      if (newest.change().version() != read.change().version()) stale = newest;
+      newest = read;
+      if (stale.version() != 0) read = stale;
+    };
+    return MakeCoordinator(std::move(config), liars.emplace_back(network, lag), store);
+  };
+  EXPECT_THAT(Simulate(parts).broken, Contains("operations_not_linearizable"));
 }
 
 TEST(BrokenSystem, AStoreThatForgetsAnAcknowledgedBudget) {

@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each design decision: the problem, the options with their numbers, and the wrong guesses. An entry records
-what was true when it was measured. `docs/` describes the product as it is.
+what was true when it was measured. `docs/` describes the product as it is. [bugs/](bugs) has a file for each bug: who found it, how it showed, its cause,
+its fix and its test.
 
 | area | entries |
 | --- | --- |

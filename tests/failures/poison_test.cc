@@ -1,5 +1,7 @@
 // Requests that harm whichever host they reach.
-#include "failures/trial.h"
+#include <gtest/gtest-spi.h>
+
+#include "failures/ward.h"
 
 namespace tariff::lab {
 namespace {
@@ -73,6 +75,24 @@ TEST(Poison, ARequestThatCrashesRankersTakesThreeHostsOfTheFleet) {
   trial.run().Finish();
   EXPECT_EQ(dying.size(), 3);
   EXPECT_EQ(trial.Unanswered(2200ms), 0);
+}
+
+TEST(KnownBug, ARequestThatHangsRankersTakesEveryHostThatItIsTriedOn) {
+  std::array<std::unique_ptr<Patient>, 30> patients;
+  bool sent = false;
+  std::optional<uint64_t> poison;
+  sim::Options options = Ward(patients);
+  options.wrap_ranker = FailingOn([&](const Node& host, uint64_t request) {
+                          if (sent && !poison) poison = request;
+                          if (request == poison) patients[host.number]->ailment = Ailment::kHangs;
+                          return false;
+                        }).wrap_ranker;
+  Trial trial(Script(3s, "deadline_ms = 500\nregions.east = { hosts = { gen2 = 30 }, rate = 100 }"), options);
+  trial.run().RunUntil(2s);
+  sent = true;
+  trial.run().Finish();
+  const auto hung = std::ranges::count_if(patients, [](const auto& patient) { return patient->hung() > 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(hung, 3), "hung");
 }
 
 }  // namespace

@@ -80,6 +80,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
     Record(now, *job, {.reason = reason});
     return listener_.OnRefusal(now, *job, reason);
   }
+  job->Withdraw(failing_.WithdrawnFrom(now, job->kind(), job->snapshot().catalog(), pace_.keys()));
   if (!knows_places_) job->SplitAtDepths();
   const Compute by_clock = lanes_.ByClock(now, job->due() - now);
   if (trial) job->TryBaseline(Compute{Millis(job->due() - now)} * kTrialBaseline, pace_);

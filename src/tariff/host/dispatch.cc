@@ -18,6 +18,10 @@ constexpr float kSharesOfFixed = 8;
 constexpr float kShareOfTime = 0.17F;
 // Short work goes ahead of longer work while that can still end this many deadlines before it is due.
 constexpr float kReserve = 0.5F;
+// In deadlines: what a job can lose on many lanes, to the ends of its stages and to others' calls.
+constexpr float kPackingLoss = 0.3F;
+// A job that lacks that much passes those whose steps are worth this many times less.
+constexpr float kMuchBetter = 2;
 // In deadlines: baselines wait for a call that cannot be interrupted, so none is longer.
 constexpr float kLongestCall = 0.25F;
 // Work that takes this much longer than expected is still over when an emulated lane wakes.
@@ -112,6 +116,21 @@ const std::shared_ptr<Job>* NextOptional(const Workload& work) {
     if (!job->has_baseline() || !MayRun(*job)) continue;
     if (job->Left() < shortest) next = &job;
     shortest = std::min({shortest, job->Left(), job->spare() - reserve});
+  }
+  if (next == nullptr) return nullptr;
+  // Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work.
+  const Compute loss{kPackingLoss * Millis(work.deadline) * rate *
+                     (1 - 1 / static_cast<float>(work.lanes.count()))};
+  const std::optional<Knapsack::Standing>& lesser = (*next)->standing();
+  if (!lesser || work.lanes.count() == 1) return next;
+  Price to_beat = lesser->best * kMuchBetter;
+  for (const auto& job : work.jobs) {
+    const std::optional<Knapsack::Standing>& standing = job->standing();
+    if (!standing || standing->slack >= loss || standing->least <= to_beat || !job->has_baseline() ||
+        !MayRun(*job))
+      continue;
+    next = &job;
+    to_beat = standing->best * kMuchBetter;
   }
   return next;
 }

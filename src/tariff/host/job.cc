@@ -37,6 +37,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       ranking_(ranking.release(), [catalog = snapshot_](Ranking* done) { delete done; }),
       servable_(allowed),
       allowed_(allowed),
+      kind_(KindOf(work)),
       sampled_(work.study().measure()),
       callers_costs_(work.study().cost_source() != 0),
       worth_(catalog().depth_count()),
@@ -53,6 +54,15 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
+}
+
+void Job::Withdraw(DepthSet depths) {
+  if (depths == 0) return;
+  withdrawn_ = allowed_ & depths;
+  // The judge's depth is none of the servable ones.
+  allowed_ &= servable_ & ~depths;
+  costed_ = false;
+  if (fixed_ && withdrawn_ != 0) stop_ = v1::Explanation::FAILURE;
 }
 
 void Job::SplitAtDepths() {
@@ -355,7 +365,11 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   }
   // Depths that never fitted were not offered to the knapsack.
   const bool more = !explanation.steps().empty() && !explanation.steps().rbegin()->bought();
-  explanation.set_stop(stop_ == v1::Explanation::DEEPEST && more ? v1::Explanation::DEADLINE : stop_);
+  explanation.set_stop(stop_);
+  if (stop_ != v1::Explanation::DEEPEST || !more) return;
+  const bool failing =
+      Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
+  explanation.set_stop(failing ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
 }
 
 }  // namespace tariff

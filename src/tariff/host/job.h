@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "tariff/economy/hull.h"
+#include "tariff/host/failing_scorers.h"
+#include "tariff/host/knapsack.h"
 #include "tariff/host/lanes.h"
 #include "tariff/host/pace.h"
 #include "tariff/host/progress.h"
@@ -52,6 +54,10 @@ class Job {
   const Snapshot& snapshot() const { return *snapshot_; }
   const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
 
+  // Requests of one kind are likely to fail alike.
+  RequestKind kind() const { return kind_; }
+  // Gives up these depths, since their scorers fail. Comes before it is aimed.
+  void Withdraw(DepthSet depths);
   // For lanes that do not know items' places.
   void SplitAtDepths();
   // Takes up a new pace, for the scorers that it has not tried itself.
@@ -73,6 +79,9 @@ class Job {
   // gives up worth that was planned before.
   bool Aim(int steps, v1::Explanation::Stop stop, Price price, Compute spare);
   Compute spare() const { return spare_; }
+  // As of the last solution.
+  const std::optional<Knapsack::Standing>& standing() const { return standing_; }
+  void set_standing(const std::optional<Knapsack::Standing>& standing) { standing_ = standing; }
   // The price that its last step cleared; without steps, the one that they failed to.
   Price cleared() const { return cleared_; }
   // A job that has not been aimed yet may still go deeper.
@@ -135,6 +144,8 @@ class Job {
   Progress progress_;
   DepthSet servable_;
   DepthSet allowed_;
+  DepthSet withdrawn_ = 0;
+  RequestKind kind_;
   bool fixed_ = false;
   bool has_baseline_ = false;
   bool aimed_ = false;
@@ -142,6 +153,7 @@ class Job {
   int target_ = kBaseline;
   Price cleared_;
   Compute spare_;
+  std::optional<Knapsack::Standing> standing_;
   Compute baseline_left_;
   Compute left_;
   std::optional<Ready> ready_;

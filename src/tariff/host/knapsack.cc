@@ -58,6 +58,9 @@ void Knapsack::Solve(const Terms& terms) {
     ++choice.steps;
     bought_ += step.cost;
     for (size_t job = step.job; job < left_.size(); ++job) left_[job] -= step.cost.amount;
+    if (fixed_[step.job]) continue;
+    const Price yield{-negated_yield};
+    choice.standing = {choice.standing ? choice.standing->best : yield, yield, left(step.job)};
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -21,10 +22,19 @@ class Knapsack {
     Compute committed;
     Compute horizon;
   };
+  // Of a job's bought steps, if they had to clear the price.
+  struct Standing {
+    // The worth per cost of the first and of the last.
+    Price best;
+    Price least;
+    // What they and better steps leave of its room.
+    Compute slack;
+  };
   struct Choice {
     // The job's first `steps` are bought.
     int steps = 0;
     Ledger::Step::Fate next = Ledger::Step::Fate::kKept;
+    std::optional<Standing> standing;
   };
 
   void Clear();

@@ -84,7 +84,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
         call.parts.size() == 1 && part.returned != 0 ? Compute{Millis(part.took)} - fixed : Compute{};
     job->Return(batch, part, std::max(own, Compute{}));
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
-      failing_.OnBatch(now, call.scorer, part.failed);
+      failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed);
     if (!part.failed) continue;
     totals_.ranker_failures += part.malformed.empty() ? 1 : 0;
     job->FailFrom(batch.begin + part.scored);
@@ -127,7 +127,7 @@ void Scheduler::Decide(Time now) {
   Expire(now);
   if (now >= stands_until_ || jobs_.size() <= kLongQueue) Solve(now);
   const auto on_failure = [&](const Job& job, ScorerKey scorer, const absl::Status& error) {
-    if (job.has_baseline()) failing_.OnBatch(now, scorer, true);
+    if (job.has_baseline()) failing_.OnBatch(now, scorer, job.kind(), job.origin().id, true);
     OnRankerError(now, error);
   };
   const Workload work{lanes_, pace_, jobs_, deadline_, on_failure};
@@ -185,6 +185,7 @@ void Scheduler::Solve(Time now) {
     const Knapsack::Choice& choice = knapsack_.choice(index);
     const Compute spare = knapsack_.left(index);
     const bool lost = job.Aim(choice.steps, StopFor(choice.next), knapsack_.cleared(), spare);
+    job.set_standing(choice.standing);
     totals_.cuts += lost ? 1 : 0;
     cut = cut || lost;
     if (!job.done() && spare < typical_baseline_ * kTightBaselines) {

@@ -1,0 +1,73 @@
+#include "tariff/host/failing_scorers.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "absl/functional/function_ref.h"
+#include "tariff/economy/random.h"
+
+namespace tariff {
+namespace {
+
+constexpr Duration kShortestSpell = FromMillis(30);
+constexpr Duration kLongestSpell = FromMillis(1000);
+// Sound requests among failing ones end a run before it has this many requests and has lasted this long.
+constexpr int kTellingRun = 4;
+constexpr Duration kTellingTime = FromMillis(1000);
+// Callers choose the surfaces.
+constexpr size_t kMostRuns = 4096;
+
+DepthSet DepthsUsing(const Catalog& catalog, std::span<const ScorerKey> keys,
+                     absl::FunctionRef<bool(ScorerKey)> is_failing) {
+  DepthSet depths = 0;
+  for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
+    if (is_failing(keys[scorer])) depths |= catalog.Using(scorer);
+  }
+  return depths & ~(DepthSet{1} << kBaseline);
+}
+
+}  // namespace
+
+RequestKind KindOf(const wire::Work& work) {
+  const std::hash<std::string> hash;
+  const auto order = static_cast<uint64_t>(std::ilogb(work.value()) >> 2);
+  return RequestKind{Random::Mix(Random::Mix(order + hash(work.tenant())) + hash(work.request().surface()))};
+}
+
+void FailingScorers::Spell::Renew(Time now) {
+  if (now < until) return;
+  length = std::clamp(2 * length, kShortestSpell, kLongestSpell);
+  until = now + length;
+}
+
+void FailingScorers::OnBatch(Time now, ScorerKey scorer, RequestKind kind, uint64_t request, bool failed) {
+  if (!failed) {
+    spells_.erase(scorer);
+    runs_.erase({scorer, kind});
+    return;
+  }
+  spells_[scorer].Renew(now);
+  if (runs_.size() >= kMostRuns) runs_.clear();
+  const auto [entry, is_new] = runs_.try_emplace({scorer, kind}, Run{.since = now});
+  Run& run = entry->second;
+  if (std::exchange(run.last_request, request) != request || is_new)
+    run.requests = std::min(run.requests + 1, kTellingRun);
+  if (run.requests == kTellingRun && now >= run.since + kTellingTime) run.spell.Renew(now);
+}
+
+DepthSet FailingScorers::Withdrawn(Time now, const Catalog& catalog, std::span<const ScorerKey> keys) const {
+  return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
+    const auto spell = spells_.find(scorer);
+    return spell != spells_.end() && now < spell->second.until;
+  });
+}
+
+DepthSet FailingScorers::WithdrawnFrom(Time now, RequestKind kind, const Catalog& catalog,
+                                       std::span<const ScorerKey> keys) const {
+  return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
+    const auto run = runs_.find({scorer, kind});
+    return run != runs_.end() && now < run->second.spell.until;
+  });
+}
+
+}  // namespace tariff

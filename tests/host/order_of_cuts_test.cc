@@ -1,0 +1,75 @@
+// A request loses no depth for the sake of lesser ones.
+#include "host/scheduler_rig.h"
+
+namespace tariff {
+namespace {
+
+class OrderOfCuts : public SchedulerRig {
+ protected:
+  static constexpr const char* kLadder = R"(
+      scorers.light.item_cost_us = 200
+      scorers.heavy.item_cost_us = 2000
+      depths.base = { stages = [{ light = 40 }], quality = 1 }
+      depths.wide = { stages = [{ light = 200 }], quality = 1.5 }
+      depths.deep = { stages = [{ light = 200 }, { heavy = 40 }], quality = 2 }
+      depths.deepest = { stages = [{ light = 400 }, { heavy = 100 }], quality = 2.6 })";
+
+  void Begin(int lanes) {
+    item_us_ = {{"light", 200}, {"heavy", 2000}};
+    Start(lanes, kLadder);
+  }
+  uint64_t AdmitWorth(float value, const std::string& surface = "") {
+    return Admit([&](wire::Work& work) {
+      work.set_value(value);
+      work.mutable_request()->set_surface(surface);
+    });
+  }
+  // The heavy scorer fails on that request alone.
+  void ServeFailing(float value, const std::string& surface = "") {
+    on_open_ = [](int stage) {
+      if (stage == 1) throw std::runtime_error("a feature is missing");
+    };
+    AdmitWorth(value, surface);
+    RunFor(FromMillis(40));
+    on_open_ = [](int) {};
+  }
+  std::string ServeSound(float value, const std::string& surface = "") {
+    const uint64_t id = AdmitWorth(value, surface);
+    RunFor(FromMillis(100));
+    return outcomes_[id];
+  }
+};
+
+TEST_F(OrderOfCuts, TheBestRequestOfABurstKeepsItsDepthThoughItComesLast) {
+  for (const int lanes : {3, 4, 8}) {
+    Begin(lanes);
+    for (int lesser = 2; lesser <= 3 * lanes; ++lesser) {
+      for (int count = 0; count < lesser; ++count) AdmitWorth(0.001F);
+      const uint64_t best = AdmitWorth(1000);
+      RunFor(FromMillis(1200));
+      EXPECT_EQ(outcomes_[best], "deepest") << lesser << " others on " << lanes << " lanes";
+    }
+  }
+}
+
+TEST_F(OrderOfCuts, RequestsThatFailTakeTheScorerOnlyFromTheirOwnKind) {
+  Begin(4);
+  for (int count = 0; count < 100; ++count) ServeFailing(1, "ads");
+  EXPECT_EQ(ServeSound(100, "ads"), "deepest");
+  EXPECT_EQ(ServeSound(1, "feed"), "deepest");
+  EXPECT_EQ(ServeSound(1, "ads"), "wide");
+  EXPECT_EQ(stop_, v1::Explanation::FAILURE);
+  RunFor(FromMillis(1000));
+  EXPECT_EQ(ServeSound(1, "ads"), "deepest");
+}
+
+TEST_F(OrderOfCuts, SoundRequestsAmongFailingOnesOfTheirKindKeepTheScorer) {
+  Begin(4);
+  for (int round = 0; round < 5; ++round) {
+    for (int count = 0; count < 20; ++count) ServeFailing(1);
+    EXPECT_EQ(ServeSound(1), "deepest");
+  }
+}
+
+}  // namespace
+}  // namespace tariff

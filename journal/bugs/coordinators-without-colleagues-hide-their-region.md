@@ -7,6 +7,7 @@ never served.
 
 **Cause.** They told routers that they reach control, though they could release no version. So the routers never turned to a neighbour.
 
-**Fix.** They say so only while they can release what they hold, or can answer by a poll.
+**Fix.** They say so only while they can release what they hold, or can answer by a poll. Half of the coordinators can release, and still hide
+their region from the other half. So those that hear no majority say that too, and routers then report through another region as well.
 
-**Test.** `Unheard.CoordinatorsThatHearNoColleagueDoNotHideTheirRegion`.
+**Tests.** `Unheard.CoordinatorsThatHearNoColleagueDoNotHideTheirRegion`, `SplitControl.*`.

@@ -22,6 +22,7 @@ class AnyNumber : public ::testing::Test {
     options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger*) {
       config.any_number = true;
       const uint32_t process = config.number;
+      config.origin = process + 1;
       std::unique_ptr<Host> host = MakeHost(std::move(config), network, ranker, lanes, nullptr);
       roles_[process] = dynamic_cast<const MeshRole*>(host.get());
       return host;
@@ -75,6 +76,32 @@ TEST_F(AnyNumber, StatusMissesAHostOnlyUntilItsNumberIsVacant) {
   const wire::FleetStatus status = trial_->Status();
   EXPECT_EQ(status.laggard_count(), 0);
   EXPECT_EQ(status.regions(0).classes(0).hosts(), 1);
+}
+
+TEST_F(AnyNumber, ADrainedHostStaysDrainedThroughAPauseOrARestart) {
+  for (const bool restart : {false, true}) {
+    Begin(45s);
+    const std::vector<NodeId>& hosts = trial_->run().fleet().layout().cells[0].hosts;
+    trial_->run().RunUntil(1s);
+    for (size_t index = 2; index < hosts.size(); ++index) trial_->engine().Kill(hosts[index]);
+    trial_->run().RunUntil(13s);
+    const auto [name, host] = *Serving().begin();
+    wire::AdminRequest request;
+    request.mutable_change()->mutable_drain()->add_names(name);
+    trial_->run().Ask(request, [](Time, const wire::AdminResponse&) {});
+    trial_->run().RunUntil(15s);
+    restart ? trial_->engine().Kill(host) : trial_->engine().Pause(host);
+    trial_->run().RunUntil(restart ? 16s : 27s);
+    restart ? trial_->engine().Start(host) : trial_->engine().Resume(host);
+    trial_->engine().Start(hosts[2]);
+    trial_->run().RunUntil(32s);
+    const double answers = trial_->Metric(host, "tariff_host_answers_total");
+    trial_->run().RunUntil(40s);
+    EXPECT_EQ(trial_->Metric(host, "tariff_host_answers_total"), answers);
+    EXPECT_GT(trial_->Metric(hosts[2], "tariff_host_answers_total"), 0);
+    const auto serving = Serving();
+    EXPECT_THAT(serving, ::testing::Contains(::testing::Pair(name, host)));
+  }
 }
 
 TEST_F(AnyNumber, NoTwoHostsEverServeUnderOne) {

@@ -52,5 +52,17 @@ TEST_F(MatchersBooks, ASampledRefusalIsLoggedWithItsReason) {
   EXPECT_NEAR(logged, 10, 2);
 }
 
+TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChanged) {
+  Order order = Take({}, 1, true);
+  wire::Work& work = *order.message.mutable_work();
+  work.mutable_study()->set_explained_for_log(true);
+  work.set_layout(work.layout() + 1);
+  wire::Reply reply;
+  reply.mutable_answer()->set_host("east/gen1/0");
+  reply.mutable_answer()->mutable_explanation()->set_cell_price(1);
+  books_.OnAnswer(Time{}, order, reply);
+  EXPECT_FALSE(reply.answer().has_explanation());
+}
+
 }  // namespace
 }  // namespace tariff

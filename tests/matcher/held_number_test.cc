@@ -26,7 +26,7 @@ TEST(Vacancies, ANumberThatAnotherCellMayStillHaveIsNotVacant) {
   const Time later = Time{} + std::chrono::minutes(1);
 
   EXPECT_EQ(vacancies.Answer(later, *Snapshot::Make(moved).value(), 1, host, claim), std::nullopt);
-  moved.mutable_plan()->clear_holds();
+  moved.mutable_plan()->clear_handovers();
   EXPECT_EQ(vacancies.Answer(later, *Snapshot::Make(moved).value(), 1, host, claim), 3U);
 }
 

@@ -8,7 +8,6 @@
 #include <set>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/policy/confirmation.h"
 
 namespace tariff {
 namespace {
@@ -156,25 +155,31 @@ class Surveyor {
     }
   }
 
-  // Whoever removes a cell must not stop it before it has confirmed that, or its allowance stays held. Later
-  // changes wait for it only while a gateway may still send it work.
+  // Whoever removes a cell must not stop it before it has confirmed that, or its allowance and its hosts'
+  // names stay held. Later changes wait for it only while a gateway may still send it work.
   void AddRemovedCells() {
     std::multimap<std::string, const wire::CellReport*> reports;
     for (const CellHeard& heard : view_.cells) {
       if (!snapshot_.FindCell(heard.report->cell())) reports.emplace(heard.report->cell(), heard.report);
     }
     std::set<std::string> named;
-    for (const wire::Plan::Hold& hold : snapshot_.plan().holds()) {
-      if (snapshot_.FindCell(hold.cell()) || std::ranges::count(policy_.retired(), hold.cell()) > 0) continue;
-      const auto [first, last] = reports.equal_range(hold.cell());
-      if (std::any_of(first, last, [&](const auto& seat) { return Confirms(*seat.second, hold); })) continue;
-      const int index = snapshot_.FindRegion(hold.region()).value_or(0);
-      if (hold.until() >= snapshot_.state().change().version() || oldest_gateway_ < hold.until())
-        regions_[index].in_force = std::min(regions_[index].in_force, hold.until() - 1);
-      if (!named.insert(hold.cell()).second) continue;
+    const auto await = [&](const std::string& name, const std::string& region, uint64_t until) {
+      if (snapshot_.FindCell(name) || std::ranges::count(policy_.retired(), name) > 0) return;
+      const auto [first, last] = reports.equal_range(name);
+      if (std::any_of(first, last, [&](const auto& seat) { return seat.second->settled_version() >= until; }))
+        return;
+      const int index = snapshot_.FindRegion(region).value_or(0);
+      if (until >= snapshot_.state().change().version() || oldest_gateway_ < until)
+        regions_[index].in_force = std::min(regions_[index].in_force, until - 1);
+      if (!named.insert(name).second) return;
       if (auto* cell = AddLaggard(
-              index, [&] { return hold.cell(); }, false, 0))
+              index, [&] { return name; }, false, 0))
         cell->set_removed(true);
+    };
+    for (const wire::Plan::Hold& hold : snapshot_.plan().holds())
+      await(hold.cell(), hold.region(), hold.until());
+    for (const wire::Plan::Handover& handover : snapshot_.plan().handovers()) {
+      if (!handover.from().empty()) await(handover.from(), handover.region(), handover.until());
     }
   }
 

@@ -134,6 +134,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
+    beat.set_apart(!quorum_.HearsMajority(now));
     beat.set_vouches(quorum_.caught_up());
     beat.set_firm(Number(quorum_.firm()));
   }

@@ -7,6 +7,7 @@
 #include "tariff/control/allotment.h"
 #include "tariff/control/routes.h"
 #include "tariff/control/withholding.h"
+#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
@@ -44,6 +45,18 @@ std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) 
   // Crews wait for this.
   inputs.push_back(census.supply.loads_settled ? 1 : 0);
   return inputs;
+}
+
+int EndHandovers(Time now, const wire::Policy& policy, const ReportBook& reports, wire::Plan& plan) {
+  const auto settled = [&](const std::string& cell) {
+    const wire::CellReport* owner = reports.Find(cell, 0);
+    return owner != nullptr ? owner->settled_version() : 0;
+  };
+  const auto runs = [&](const std::string& cell) {
+    const Time since = now - ReportBook::kFresh;
+    return reports.Find(cell, 0, since) != nullptr || reports.Find(cell, 1, since) != nullptr;
+  };
+  return tariff::EndHandovers(policy, settled, runs, plan);
 }
 
 // Returns whether any moved far.
@@ -129,7 +142,8 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   if (!due && !was_changed && now - counted_at_ < kGapPerCell * snapshot.policy().cells_size())
     return std::nullopt;
   wire::Plan plan = snapshot.plan();
-  const int released = ReleaseHolds(snapshot.policy(), reports, plan);
+  const int handed_over = EndHandovers(now, snapshot.policy(), reports, plan);
+  const int released = ReleaseHolds(snapshot.policy(), reports, plan) + handed_over;
   const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
   const bool news = freed || reports.news_at() > counted_at_;
   if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
@@ -153,7 +167,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
-  bool changed = released > 0 && !census.awaiting;
+  bool changed = handed_over > 0 || (released > 0 && !census.awaiting);
   const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;

@@ -42,6 +42,7 @@ class Quorum {
   // Whether it hears enough colleagues to release a version, and to finish a poll.
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;
+  bool HearsMajority(Time now) const { return Words(now).size() + 1 >= Majority(); }
   // Its version is as new as any that was released on the word of its predecessors.
   bool caught_up() const { return read_store_ || polled_; }
 

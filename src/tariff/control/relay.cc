@@ -52,6 +52,7 @@ class Relay final : public RouterRole {
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(!draining_ && ReachesControl(now));
     beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));
+    beat.set_apart(IsApart(now));
     beat.set_firm(firm_);
   }
   Time NextTick() const override { return std::min(tick_at_, NextUplinkTick()); }

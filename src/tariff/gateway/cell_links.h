@@ -1,16 +1,19 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "tariff/gateway/aperture.h"
+#include "tariff/gateway/widening.h"
 #include "tariff/mesh/subset.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
 
-// Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost.
+// Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost,
+// drained or crowded.
 class CellLinks {
  public:
   struct Link {
@@ -22,7 +25,8 @@ class CellLinks {
 
   void Adopt(const SnapshotPtr& snapshot, int home, RingPlace place);
   // Call it after Adopt, and a few times a second. Returns whether links() may have changed.
-  bool Update(Time now, Subset::Works cell_works);
+  bool Update(Time now, Subset::Works cell_works,
+              absl::FunctionRef<Crowding(const std::string& cell)> crowding);
   void GiveUp(Subset::Works is_lost) {
     for (auto& [name, region] : regions_) region.subset.GiveUp(is_lost);
   }
@@ -32,12 +36,15 @@ class CellLinks {
   struct Region {
     Aperture aperture;
     Subset subset;
+    Widening widening;
   };
 
   uint64_t seed_;
   SnapshotPtr snapshot_;
   RingPlace place_;
   std::map<std::string, Region> regions_;
+  // By itself, with its region, or host by host.
+  std::set<std::string> drained_;
   bool adopted_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "tariff/gateway/region_moves.h"
+#include "tariff/mesh/reach.h"
 
 namespace tariff {
 namespace {
@@ -15,6 +16,7 @@ constexpr float kAmpleBaselines = 3;
 // A stall costs a request its depth. Those above this rank have most to lose, and the rest can fill the
 // lanes.
 constexpr float kNeedsSteadyCell = 0.85F;
+constexpr float kMostForSecond = 0.9F;
 constexpr float kMostlySteady = 0.6F;
 constexpr Duration kStrainedFor = FromMillis(3000);
 
@@ -39,7 +41,9 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
     by_name_[cell.name()] = {region, regions_[region].cells.size()};
     regions_[region].cells.push_back({part});
     if (const auto known = names_before.find(cell.name()); known != names_before.end()) {
-      regions_[region].cells.back().lean = before[known->second.first].cells[known->second.second].lean;
+      const Cell& old = before[known->second.first].cells[known->second.second];
+      regions_[region].cells.back().lean = old.lean;
+      regions_[region].cells.back().crowding = old.crowding;
     }
     addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
   }
@@ -64,6 +68,12 @@ bool CellMap::Declines(const std::string& cell) const {
     linked = true;
   }
   return linked;
+}
+
+Crowding CellMap::CrowdingOf(const std::string& cell) const {
+  const auto found = by_name_.find(cell);
+  return found == by_name_.end() ? Crowding{}
+                                 : regions_[found->second.first].cells[found->second.second].crowding;
 }
 
 void CellMap::Seat() {
@@ -97,6 +107,29 @@ Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) cons
   return standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ? standby : owner;
 }
 
+void CellMap::FindSecond(Cell& cell, bool desperate) const {
+  cell.second = nullptr;
+  cell.second_share = 0;
+  Peer* other = cell.matchers[cell.active == cell.matchers[0] ? 1 : 0];
+  if (cell.active == nullptr || cell.active->beat.cell().unreached().empty() || !Takes(other, desperate))
+    return;
+  const wire::CellLoad& first = cell.active->beat.cell();
+  const wire::CellLoad& second = other->beat.cell();
+  const float own = second.capacity() * ShareBeyond(second, first);
+  if (!(own > 0)) return;
+  cell.second = other;
+  // If it has all of the active one's hosts too, it would mostly feed those, and is only for the overflow.
+  if (ShareBeyond(first, second) > 0)
+    cell.second_share = std::min(own / (own + first.capacity()), kMostForSecond);
+}
+
+void CellMap::NoteCrowding(Cell& cell) const {
+  const bool crowded = cell.active->beat.cell().crowded();
+  if (cell.crowding.met_at == kNever) cell.crowding = {.met_at = now_, .had_room = !crowded};
+  // Queues that come of a lack of processor time would only grow with more links.
+  if (crowded && cell.active->lag() < rhythm_.patience / 2) cell.crowding.at = now_;
+}
+
 CellMap& CellMap::Refreshed(Time now) {
   if (!std::exchange(stale_, false) && now < now_ + rhythm_.patience) return *this;
   now_ = now;
@@ -122,7 +155,7 @@ Turnout CellMap::TurnoutOf(const Region& region) const {
   Turnout sum;
   for (const Cell& cell : region.cells) {
     if (cell.active == nullptr) continue;
-    sum.capacity += cell.active->beat.cell().capacity();
+    sum.capacity += cell.capacity();
     // The region's own gateways may have chosen the other matcher.
     for (const Peer* matcher : cell.matchers) {
       if (matcher == cell.active || (Takes(matcher, false) && !matcher->Doubtful(now_, rhythm_)))
@@ -147,8 +180,11 @@ RegionSet CellMap::Weigh(bool desperate) {
   for (size_t index = 0; index < regions_.size(); ++index) {
     Region& region = regions_[index];
     const bool open = desperate || reopenings_[index].Open(now_, Present(region));
-    for (Cell& cell : region.cells)
+    for (Cell& cell : region.cells) {
       cell.active = open && cell.part > 0 ? Active(cell.matchers, desperate) : nullptr;
+      FindSecond(cell, desperate);
+      if (cell.active != nullptr) NoteCrowding(cell);
+    }
     Weigh(region);
     if (region.best != nullptr) serving |= RegionSet{1} << index;
   }
@@ -175,7 +211,7 @@ void CellMap::Weigh(Region& region) {
     if (cell.active != nullptr) {
       const wire::CellLoad& load = cell.active->beat.cell();
       const float lean = cell.lean.Follow(now_, load.price() > 0 ? income / priced / load.price() : 1);
-      const float weight = cell.part * load.capacity() * lean;
+      const float weight = cell.part * cell.capacity() * lean;
       const float bounded = weight > 0 && weight < 1e12F ? weight : 1e-3F;
       total += bounded;
       // The hosts often share their owner's machine.
@@ -201,9 +237,9 @@ Peer* CellMap::Pick(int region, Duration time_left, float rank) {
   const auto weight = regions_[region].few_unsteady && rank > kNeedsSteadyCell ? &Cell::steady_weight
                                                                                : &Cell::cumulative_weight;
   const auto point = static_cast<float>(picks_.Next()) * cells.back().*weight;
-  Peer* picked = std::ranges::find_if(cells, [&](const Cell& cell) {
-                   return cell.active != nullptr && cell.*weight >= point;
-                 })->active;
+  const Cell& cell = *std::ranges::find_if(
+      cells, [&](const Cell& one) { return one.active != nullptr && one.*weight >= point; });
+  Peer* picked = cell.second_share > 0 && random_.Uniform() < cell.second_share ? cell.second : cell.active;
   if (!picked->IsOutlier(now_, *regions_[region].best, time_left, random_.Uniform(), rhythm_)) return picked;
   Peer* better = Best(time_left, [&](const Peer& matcher) { return matcher.region == region; });
   return better != nullptr ? better : picked;
@@ -217,25 +253,30 @@ Duration CellMap::Wait(const Peer& matcher) {
 Peer* CellMap::Best(Duration time_left, Filter eligible) {
   Peer* best = nullptr;
   std::tuple<bool, bool, Duration> best_rank;
+  const auto consider = [&](Peer& matcher, Duration extra) {
+    if (matcher.round_trip() >= time_left) return;
+    const std::tuple rank(!Roomy(matcher, time_left), matcher.round_trip() + Wait(matcher) >= time_left,
+                          Score(matcher) + Wait(matcher) + extra);
+    if (best != nullptr && rank >= best_rank) return;
+    best = &matcher;
+    best_rank = rank;
+  };
   for (const Region& region : regions_) {
     for (const Cell& cell : region.cells) {
       if (cell.active == nullptr) continue;
       // Chance spreads the work of a peer that has failed over those that are as good.
       Duration extra = FromMillis(Millis(rhythm_.pulse) * random_.Uniform() / 2);
+      if (cell.second != nullptr && eligible(*cell.second))
+        consider(*cell.second, extra + (cell.second_share > 0 ? Duration{} : 2 * rhythm_.patience));
       Peer* matcher = cell.active;
       Peer* partner = cell.matchers[matcher == cell.matchers[0] ? 1 : 0];
       if (!eligible(*matcher)) {
         if (matcher->beat.cell().crowded() || !Takes(partner, false) || !eligible(*partner)) continue;
         std::swap(matcher, partner);
       }
-      // Both have the same hosts, so the second helps only if the first was itself at fault.
+      // Where both have the same hosts, the second helps only if the first was itself at fault.
       if (partner != nullptr && !partner->Ejected(now_) && !eligible(*partner)) extra += 2 * rhythm_.patience;
-      if (matcher->round_trip() >= time_left) continue;
-      const std::tuple rank(!Roomy(*matcher, time_left), matcher->round_trip() + Wait(*matcher) >= time_left,
-                            Score(*matcher) + Wait(*matcher) + extra);
-      if (best != nullptr && rank >= best_rank) continue;
-      best = matcher;
-      best_rank = rank;
+      consider(*matcher, extra);
     }
   }
   return best;
@@ -254,10 +295,12 @@ bool CellMap::Roomy(const Peer& matcher, Duration time_left) const {
 }
 
 bool CellMap::AnyRoom(Duration time_left, Filter eligible) const {
+  const auto has_room = [&](const Peer* matcher) {
+    return matcher != nullptr && Roomy(*matcher, time_left) && eligible(*matcher);
+  };
   return std::ranges::any_of(regions_, [&](const Region& region) {
-    return std::ranges::any_of(region.cells, [&](const Cell& cell) {
-      return cell.active != nullptr && Roomy(*cell.active, time_left) && eligible(*cell.active);
-    });
+    return std::ranges::any_of(
+        region.cells, [&](const Cell& cell) { return has_room(cell.active) || has_room(cell.second); });
   });
 }
 

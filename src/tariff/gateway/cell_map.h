@@ -40,6 +40,7 @@ class CellMap {
   bool Works(const std::string& cell) const;
   // Whether all its matchers that are linked, at least one, say that they do neither.
   bool Declines(const std::string& cell) const;
+  Crowding CrowdingOf(const std::string& cell) const;
   RegionSet serving() const { return serving_; }
   RegionSet lost() const { return static_cast<RegionSet>((uint64_t{1} << regions_.size()) - 1) & ~serving_; }
   // Whether none has for longer than its links take to return, as after a pause of this gateway.
@@ -77,10 +78,17 @@ class CellMap {
     float part = 0;
     std::array<Peer*, 2> matchers{};
     Peer* active = nullptr;
+    // The other matcher, if it has hosts that the active one cannot reach. It gets this share of the cell's
+    // first attempts.
+    Peer* second = nullptr;
+    float second_share = 0;
     // Up to this cell: of all that serve, and of the steady ones.
     float cumulative_weight = 0;
     float steady_weight = 0;
     Lean lean{};
+    Crowding crowding{};
+
+    float capacity() const { return active->beat.cell().capacity() / (1 - second_share); }
   };
   struct Region {
     std::vector<Cell> cells;
@@ -96,6 +104,8 @@ class CellMap {
   bool Takes(const Peer* matcher, bool desperate) const;
   // Which of a cell's matchers takes its work, if either.
   Peer* Active(const std::array<Peer*, 2>& matchers, bool desperate) const;
+  void FindSecond(Cell& cell, bool desperate) const;
+  void NoteCrowding(Cell& cell) const;
   Turnout TurnoutOf(const Region& region) const;
   // Returns the regions that serve.
   RegionSet Weigh(bool desperate);

@@ -147,9 +147,11 @@ void Gateway::OnGatewayList(Time now, const Peer& coordinator, const wire::Gatew
 
 void Gateway::Relink(Time now) {
   // Silence may come of a lack of processor time, which new links would worsen. A cell's own word does not.
-  if (cells(now).Strained(now))
+  if (cells(now).Strained(now) || cells(now).desperate())
     links_.GiveUp([this, now](const std::string& cell) { return cells(now).Declines(cell); });
-  if (!links_.Update(now, [this, now](const std::string& cell) { return cells(now).Works(cell); })) return;
+  const auto works = [this, now](const std::string& cell) { return cells(now).Works(cell); };
+  const auto crowding = [this, now](const std::string& cell) { return cells(now).CrowdingOf(cell); };
+  if (!links_.Update(now, works, crowding)) return;
   std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, links_.links());
   addresses.insert(addresses.end(), config_.coordinators.begin(), config_.coordinators.end());
   KeepLinks(now, addresses);

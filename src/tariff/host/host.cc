@@ -37,12 +37,13 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_hardware(config.hardware);
   hello.set_lanes(lanes.count());
   hello.set_claims(config.any_number);
+  if (config.any_number) hello.set_origin(config.origin);
   for (const std::string& scorer : ranker.Scorers()) hello.add_scorers(scorer);
   return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
                     config.seed);
 }
 
-// A host takes versions only from its two matchers, so it never had one that both of them lack.
+// A name belongs to one cell at a time, so its hosts never served on a version that both matchers lack.
 bool BothVouch(const std::vector<Peer*>& matchers, Version version) {
   std::array<bool, 2> vouches{};
   for (const Peer* matcher : matchers) {
@@ -227,7 +228,9 @@ void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
   if (!number) claim_.Renounce();
   // Another process may have had a newer version under that number.
   current_ = seated_ = false;
-  Reintroduce(now, WithNumber(self(), number, config_.seed));
+  wire::Hello hello = WithNumber(self(), number, config_.seed);
+  if (!self().unnumbered()) hello.set_former_number(self().number());
+  Reintroduce(now, std::move(hello));
   Announce(now);
 }
 
@@ -305,7 +308,7 @@ void HostRole::Begin(Time now, wire::Work& work, Duration time_left) {
   // With so little time, a baseline that may be late is better than a refusal.
   const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), *std::move(ranking), work,
-                                   depths_ & ~Withdrawn(now), scheduler_.pace());
+                                   depths_, scheduler_.pace());
   if (v1::Explanation* explanation = job->explanation()) {
     explanation->set_cell_price(work.price());
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);

@@ -17,6 +17,8 @@ struct HostConfig {
   uint32_t number = 0;
   // In place of that, it takes any number that is vacant in its cell.
   bool any_number = false;
+  // Tells its restarts from other hosts, so that it stays drained under `any_number`. 0 if nothing does.
+  uint64_t origin = 0;
   // HOST:PORT of its cell's two matchers.
   std::vector<std::string> matchers;
   uint64_t seed = 0;

@@ -63,7 +63,7 @@ void Lending::Regroup(const Snapshot& snapshot, std::optional<int> cell) {
       if (old_pool < std::ssize(old_firsts))
         was = old_firsts[old_pool] + (number - old_hosts[old_firsts[old_pool]].number);
       const bool known = was < old_hosts.size() && old_hosts[was].pool == old_pool;
-      hosts_.push_back(known ? old_hosts[was] : Host{.number = number});
+      hosts_.push_back(known ? old_hosts[was] : Host{.number = number, .earlier_paid_at = leases_end_at_});
       hosts_.back().pool = pool;
     }
   }

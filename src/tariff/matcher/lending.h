@@ -56,7 +56,9 @@ class Lending {
   // The lease that a host gets when it asks for one, or zero.
   Duration Grant(Time now, Place place, Duration asked);
   // When the work that this seat ever sent to the host is paid for.
-  Time PaidAt(Place place) const { return std::max(At(place).leases.paid_at(), PredecessorEnds()); }
+  Time PaidAt(Place place) const {
+    return std::max({At(place).leases.paid_at(), At(place).earlier_paid_at, PredecessorEnds()});
+  }
 
   // Whether a promise binds it. Hosts may then have more than the plan gives them.
   bool bound(Time now) const { return now < bound_until_; }
@@ -76,6 +78,8 @@ class Lending {
     double most = 0;
     double reach = 0;
     HostLeases leases;
+    // For the leases that it may have had here before it was last listed.
+    Time earlier_paid_at = kLongAgo;
     // The most that the standby may have let it count on, or may yet.
     double standby_held = 0;
     // The share that the standby was last sent.

@@ -1,9 +1,12 @@
 #include "tariff/matcher/matcher.h"
 
+#include "absl/strings/str_cat.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/vacancies.h"
+#include "tariff/mesh/reach.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/policy/confirmation.h"
+#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
@@ -32,6 +35,14 @@ bool MattersToHosts(const Snapshot& state, const Snapshot& slice_before, const S
   const auto allowances = [](const Snapshot& of) { return of.plan().cells(0).SerializeAsString(); };
   return state.DividesBudgets() || Version{state.state().change().version()} > slice_before.version() ||
          allowances(slice) != allowances(slice_before);
+}
+
+std::string WhyItWaits(const wire::Plan::Handover& handover) {
+  if (handover.from().empty()) return "the planner has yet to hear of its cell";
+  return absl::StrCat(
+      "both matchers of ", handover.from(),
+      " must first confirm that it has left them. If they are gone for good, remove that cell "
+      "and list it under `retired`");
 }
 
 class Matcher final : public RouterRole {
@@ -70,6 +81,12 @@ class Matcher final : public RouterRole {
   bool OnPeerUp(Time now, Peer& peer) override {
     if (IsPartner(peer)) Meet(now, &peer);
     if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;
+    const wire::Hello& host = peer.hello;
+    if (const auto* handover =
+            HandoverOf(snapshot()->plan(), host.region(), host.hardware(), host.number())) {
+      network().Refuse(peer.link, WhyItWaits(*handover));
+      return false;
+    }
     if (!roster_.Join(now, peer)) return false;
     vacancies_.OnJoin(peer.hello);
     orders_.dispatcher().Add(peer);
@@ -92,6 +109,7 @@ class Matcher final : public RouterRole {
   }
   void OnTick(Time now) override;
 
+  void DescribeReach(wire::CellLoad& load);
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void OnClaim(Time now, const Peer& host, wire::Message&& message);
   void OnPartnerBeat(Time now, const Peer& partner);
@@ -263,11 +281,22 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_reaches_control(ReachesControl(now));
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.Describe(trader_.market(), *beat.mutable_cell());
+  DescribeReach(*beat.mutable_cell());
   beat.mutable_cell()->set_crowded(orders_.crowded());
   beat.mutable_cell()->set_wait_ms(Millis(wait_));
   beat.mutable_cell()->set_gathering(gathering_);
   beat.mutable_cell()->set_lag_ms(Millis(orders_.lag()));
   beat.mutable_cell()->set_turnout(static_cast<float>(books_.Turnout(now)));
+}
+
+void Matcher::DescribeReach(wire::CellLoad& load) {
+  size_t index = 0;
+  for (int pool = 0; pool < std::ssize(roster_.views()); ++pool) {
+    const auto& hosts = roster_.views()[pool].hosts;
+    for (int offset = 0; offset < std::ssize(hosts); ++offset, ++index) {
+      if (hosts[offset].rate > 0) NoteReach(index, roster_.HostAt({pool, offset}) != nullptr, load);
+    }
+  }
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {

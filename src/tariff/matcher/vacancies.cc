@@ -5,6 +5,7 @@
 
 #include "tariff/matcher/leases.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
@@ -12,22 +13,17 @@ namespace {
 // Hosts that start together are each suggested another number.
 constexpr Duration kSuggestionLasts = std::chrono::seconds(2);
 
-// The cell that had the number before may not know that it has lost it.
-bool IsHeldElsewhere(const Snapshot& snapshot, const wire::Policy::Cell& home, const std::string& hardware,
-                     uint32_t number) {
-  return std::ranges::any_of(snapshot.plan().holds(), [&](const wire::Plan::Hold& hold) {
-    return hold.left() && number - hold.hosts().first() < hold.hosts().count() &&
-           hold.hosts().hardware() == hardware && hold.region() == home.region() &&
-           hold.cell() != home.name();
-  });
-}
-
 }  // namespace
 
 void Vacancies::Start(Time now) { opens_at_ = now + WithDrift(kNumberKept); }
 
 void Vacancies::OnJoin(const wire::Hello& host) {
-  numbers_[host.name()].vacant_at = kNever;
+  for (auto& [name, number] : numbers_) {
+    if (number.origin == host.origin() && number.vacant_at != kNever) number.origin = 0;
+  }
+  Number& taken = numbers_[host.name()];
+  taken.vacant_at = kNever;
+  taken.origin = host.origin();
   if (host.claims()) {
     claiming_.insert(host.hardware());
   } else {
@@ -49,20 +45,34 @@ void Vacancies::OnLeave(Time now, const wire::Hello& host) {
   numbers_[host.name()].vacant_at = now + WithDrift(kNumberKept);
 }
 
+std::optional<uint32_t> Vacancies::DrainedAs(const Snapshot& snapshot, const wire::Policy::Pool& pool,
+                                             const wire::Hello& host) {
+  for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
+    const std::string name = HostName(host.region(), host.hardware(), number);
+    if (!snapshot.IsDrained(name)) continue;
+    const Number& known = numbers_[name];
+    const bool was_its = host.has_former_number() ? host.former_number() == number
+                                                  : host.origin() != 0 && known.origin == host.origin();
+    if (was_its && known.vacant_at != kNever) return number;
+  }
+  return std::nullopt;
+}
+
 std::optional<uint32_t> Vacancies::Answer(Time now, const Snapshot& snapshot, int cell,
                                           const wire::Hello& host, const wire::Claim& claim) {
   const wire::Policy::Cell& home = snapshot.policy().cells(cell);
   const auto pool = std::ranges::find(home.pools(), host.hardware(), &wire::Policy::Pool::hardware);
   if (now < opens_at_ || pool == home.pools().end() || home.region() != host.region()) return std::nullopt;
   const Snapshot::Seat seat{cell, static_cast<int>(pool - home.pools().begin())};
+  const std::optional<uint32_t> drained = DrainedAs(snapshot, *pool, host);
   // Those that the plan gives an allowance come first, since they keep it while a matcher is down.
   std::optional<std::tuple<Time, bool, uint32_t>> best;
   for (uint32_t number = pool->first(); number - pool->first() < pool->count(); ++number) {
     if (claim.has_number() && claim.number() != number) continue;
     const std::string name = HostName(home.region(), host.hardware(), number);
     const Number& known = numbers_[name];
-    if (now < known.vacant_at || snapshot.IsDrained(name) ||
-        IsHeldElsewhere(snapshot, home, host.hardware(), number))
+    if (now < known.vacant_at || (drained ? number != *drained : snapshot.IsDrained(name)) ||
+        HandoverOf(snapshot.plan(), home.region(), host.hardware(), number) != nullptr)
       continue;
     const std::tuple rank(std::max(known.suggested_at, now - kSuggestionLasts),
                           snapshot.Allowance(seat, number) == 0, number);

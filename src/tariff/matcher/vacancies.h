@@ -28,7 +28,13 @@ class Vacancies {
   struct Number {
     Time vacant_at = kLongAgo;
     Time suggested_at = kLongAgo;
+    // Of the host that had it last, unless that has since had another.
+    uint64_t origin = 0;
   };
+
+  // The drained number that this host had, and so must take again.
+  std::optional<uint32_t> DrainedAs(const Snapshot& snapshot, const wire::Policy::Pool& pool,
+                                    const wire::Hello& host);
 
   Time opens_at_;
   // The classes whose latest host claimed its number.

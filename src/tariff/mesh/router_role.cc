@@ -32,6 +32,25 @@ Peer* RouterRole::PickUplink(Time now) {
   return choices.empty() ? nullptr : choices[turn_++ % choices.size()];
 }
 
+bool RouterRole::IsApart(Time now) const {
+  return std::ranges::none_of(coordinators(),
+                              [&](const Peer* peer) { return Leads(now, *peer) && !peer->beat.apart(); });
+}
+
+Peer* RouterRole::PickAbroad(Time now) {
+  if (!snapshot()) return nullptr;
+  const auto region_of = [&](const wire::Hello& node) -> const std::string& {
+    const std::optional<int> cell = snapshot()->FindCell(node.cell());
+    return cell ? snapshot()->policy().cells(*cell).region() : node.region();
+  };
+  std::vector<Peer*> choices;
+  for (Peer* peer : peers()) {
+    if (!peer->IsControl() && Leads(now, *peer) && region_of(peer->hello) != region_of(self()))
+      choices.push_back(peer);
+  }
+  return choices.empty() ? nullptr : choices[turn_++ % choices.size()];
+}
+
 void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
   for (const Peer* peer : coordinators()) {
     if (IsFresh(now, *peer)) SendCopy(*peer, report);
@@ -40,8 +59,9 @@ void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
 
 void RouterRole::Report(Time now, const wire::Message& report) {
   SendToCoordinators(now, report);
-  if (ReachesControl(now)) return;
-  if (const Peer* neighbour = PickUplink(now)) SendCopy(*neighbour, report);
+  if (ReachesControl(now) && !IsApart(now)) return;
+  if (const Peer* neighbour = ReachesControl(now) ? PickAbroad(now) : PickUplink(now))
+    SendCopy(*neighbour, report);
 }
 
 void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& message) {

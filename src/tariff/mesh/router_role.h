@@ -24,6 +24,8 @@ class RouterRole : public MeshRole {
   RouterRole(Network& network, wire::Hello self, uint64_t seed);
 
   bool ReachesControl(Time now) const;
+  // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
+  bool IsApart(Time now) const;
   void Report(Time now, const wire::Message& report);
   // Asks the control plane for its version, and retries until OnRead.
   void Read(Time now);
@@ -51,6 +53,8 @@ class RouterRole : public MeshRole {
   void StartRead(Time now);
   // Takes turns among coordinators that reach the store, or else among neighbours that reach one.
   Peer* PickUplink(Time now);
+  // Among neighbours in other regions that reach one.
+  Peer* PickAbroad(Time now);
 
   Random random_;
   uint64_t turn_ = 0;

@@ -8,7 +8,7 @@
 namespace tariff {
 
 bool Subset::Update(Time now, const std::vector<std::string>& order, size_t size, Duration deadline,
-                    Works works) {
+                    Works works, size_t extra) {
   const Members before = std::exchange(members_, {});
   const std::span regulars = std::span(order).first(std::min(size, order.size()));
   size_t lost = 0;
@@ -19,7 +19,7 @@ bool Subset::Update(Time now, const std::vector<std::string>& order, size_t size
     members_[name] = {is_lost ? Place::kLost : Place::kRegular, seen_at};
     lost += is_lost ? 1 : 0;
   }
-  AddSpares(now, std::span(order).subspan(regulars.size()), lost, before, works);
+  AddSpares(now, std::span(order).subspan(regulars.size()), lost + extra, before, works);
 
   const bool was_replaced = replaced_;
   replaced_ = std::ranges::any_of(members_, [&](const auto& member) { return works(member.first); });

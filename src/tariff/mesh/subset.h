@@ -11,7 +11,7 @@
 namespace tariff {
 
 // Which of many peers a node links to: the first few in an order of its own, and a spare for each of those
-// that is lost. That is at most twice `size`, and for a moment those that are leaving.
+// that is lost. Without extras that is at most twice `size`, and for a moment those that are leaving.
 class Subset {
  public:
   using Works = absl::FunctionRef<bool(const std::string& member)>;
@@ -32,8 +32,9 @@ class Subset {
   using Members = std::map<std::string, Member>;
 
   // Call it a few times a second. `order` has no member twice. Work that was sent ends within `deadline`.
-  // Returns whether any member or place has changed.
-  bool Update(Time now, const std::vector<std::string>& order, size_t size, Duration deadline, Works works);
+  // `extra` spares are kept beside those for the lost. Returns whether any member or place has changed.
+  bool Update(Time now, const std::vector<std::string>& order, size_t size, Duration deadline, Works works,
+              size_t extra = 0);
   // A regular for which this holds is lost at the next Update, without the wait.
   void GiveUp(Works is_lost) {
     for (auto& [name, member] : members_) {

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "tariff/policy/handovers.h"
 #include "tariff/policy/host_ranges.h"
 #include "tariff/policy/loans.h"
 #include "tariff/policy/places.h"
@@ -517,6 +518,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   CutToFit(policy, plan);
   allowances::FavourBaselines(policy, uncut, plan);
   HoldWhatEnded(before, after);
+  HandOver(before, after);
   return after;
 }
 

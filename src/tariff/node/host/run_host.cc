@@ -1,5 +1,7 @@
 #include "tariff/node/host/run_host.h"
 
+#include <sys/utsname.h>
+
 #include "absl/strings/str_cat.h"
 #include "tariff/host/contain.h"
 #include "tariff/node/host/host_process.h"
@@ -8,9 +10,22 @@
 #include "tariff/node/host/thread_lanes.h"
 
 namespace tariff {
+namespace {
+
+// A host that starts on the same machine with the same addresses and ledger is the same host.
+HostOptions WithOrigin(HostOptions options, const std::string& ranker) {
+  utsname machine{};
+  uname(&machine);
+  options.host.origin =
+      std::hash<std::string>()(absl::StrCat(machine.nodename, " ", options.node.bind, " ", options.node.http,
+                                            " ", ranker, " ", options.ledger.string()));
+  return options;
+}
+
+}  // namespace
 
 absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& ranker) {
-  absl::StatusOr<HostProcess> process = HostProcess::Make(options);
+  absl::StatusOr<HostProcess> process = HostProcess::Make(WithOrigin(options, ""));
   if (!process.ok()) return process.status();
   // These are asked again below, where nothing could come of an error.
   const absl::Status described = Contain([&] {
@@ -27,7 +42,7 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
 }
 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {
-  absl::StatusOr<HostProcess> process = HostProcess::Make(options);
+  absl::StatusOr<HostProcess> process = HostProcess::Make(WithOrigin(options, address));
   if (!process.ok()) return process.status();
   absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address);
   if (!ranker.ok()) return ranker.status();

@@ -1,0 +1,119 @@
+#include "tariff/policy/handovers.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+
+namespace tariff {
+namespace {
+
+using Handover = wire::Plan::Handover;
+// Region, class and number.
+using HostKey = std::tuple<std::string_view, std::string_view, uint32_t>;
+
+struct Way {
+  std::string_view from;
+  std::string_view to;
+  uint64_t until = 0;
+
+  bool operator==(const Way&) const = default;
+};
+using Ways = std::map<HostKey, Way>;
+
+void ForEachHost(const std::string& region, const wire::Policy::Pool& hosts,
+                 absl::FunctionRef<void(const HostKey&)> visit) {
+  for (uint32_t offset = 0; offset < hosts.count(); ++offset)
+    visit({region, hosts.hardware(), hosts.first() + offset});
+}
+
+void ForEachHost(const wire::Policy& policy,
+                 absl::FunctionRef<void(const HostKey&, const std::string& cell)> visit) {
+  for (const wire::Policy::Cell& cell : policy.cells()) {
+    for (const wire::Policy::Pool& pool : cell.pools())
+      ForEachHost(cell.region(), pool, [&](const HostKey& host) { visit(host, cell.name()); });
+  }
+}
+
+bool SameCells(const wire::Policy& one, const wire::Policy& other) {
+  return std::ranges::equal(one.cells(), other.cells(), [](const auto& a, const auto& b) {
+    return a.SerializeAsString() == b.SerializeAsString();
+  });
+}
+
+// The cell that has each host. That is not the one that lists it, until a handover has ended.
+Ways Owners(const wire::State& state, uint64_t next_version) {
+  Ways ways;
+  for (const Handover& handover : state.plan().handovers()) {
+    ForEachHost(handover.region(), handover.hosts(), [&](const HostKey& host) {
+      ways[host] = {handover.from(), {}, handover.until()};
+    });
+  }
+  ForEachHost(state.policy(), [&](const HostKey& host, const std::string& cell) {
+    ways.try_emplace(host, Way{cell, {}, next_version});
+  });
+  return ways;
+}
+
+void Record(const Ways& ways, wire::Plan& plan) {
+  const Ways::value_type* last = nullptr;
+  for (const auto& entry : ways) {
+    const auto& [region, hardware, number] = entry.first;
+    const Way& way = entry.second;
+    if (way.from == way.to) continue;
+    if (last == nullptr || last->second != way || last->first != HostKey(region, hardware, number - 1)) {
+      Handover& handover = *plan.add_handovers();
+      handover.set_region(std::string(region));
+      handover.mutable_hosts()->set_hardware(std::string(hardware));
+      handover.mutable_hosts()->set_first(number);
+      handover.set_from(std::string(way.from));
+      handover.set_to(std::string(way.to));
+      handover.set_until(way.until);
+    }
+    wire::Policy::Pool& hosts = *plan.mutable_handovers()->rbegin()->mutable_hosts();
+    hosts.set_count(hosts.count() + 1);
+    last = &entry;
+  }
+}
+
+}  // namespace
+
+void HandOver(const wire::State& before, wire::State& after) {
+  if (SameCells(before.policy(), after.policy())) {
+    *after.mutable_plan()->mutable_handovers() = before.plan().handovers();
+    return;
+  }
+  std::set<std::string_view> old_cells;
+  for (const wire::Policy::Cell& cell : before.policy().cells()) old_cells.insert(cell.name());
+  Ways ways = Owners(before, after.version());
+  ForEachHost(after.policy(), [&](const HostKey& host, const std::string& cell) {
+    // A new cell may never start, and could then not give its hosts back.
+    if (ways.contains(host) || !old_cells.contains(cell)) ways[host].to = cell;
+  });
+  after.mutable_plan()->clear_handovers();
+  Record(ways, *after.mutable_plan());
+}
+
+int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
+                 absl::FunctionRef<bool(const std::string& cell)> runs, wire::Plan& plan) {
+  const auto has_ended = [&](const Handover& handover) {
+    const bool given_up = handover.from().empty() || settled(handover.from()) >= handover.until() ||
+                          std::ranges::count(policy.retired(), handover.from()) > 0;
+    return given_up && (handover.to().empty() || runs(handover.to()));
+  };
+  auto& handovers = *plan.mutable_handovers();
+  const int before = handovers.size();
+  handovers.erase(std::remove_if(handovers.begin(), handovers.end(), has_ended), handovers.end());
+  return before - handovers.size();
+}
+
+const Handover* HandoverOf(const wire::Plan& plan, std::string_view region, std::string_view hardware,
+                           uint32_t number) {
+  const auto found = std::ranges::find_if(plan.handovers(), [&](const Handover& handover) {
+    return number - handover.hosts().first() < handover.hosts().count() &&
+           handover.hosts().hardware() == hardware && handover.region() == region;
+  });
+  return found == plan.handovers().end() ? nullptr : &*found;
+}
+
+}  // namespace tariff

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/functional/function_ref.h"
+#include "tariff/wire/state.pb.h"
+
+// A host's name belongs to one cell at a time, whatever mix of versions is in force. Its two matchers can
+// then vouch for its version, know what it has spent, and grant its number.
+namespace tariff {
+
+// Sets the handovers of `after`, whose policy has replaced that of `before`.
+void HandOver(const wire::State& before, wire::State& after);
+
+// Removes the handovers that both of their cells are ready for, and returns how many. `settled` gives a
+// cell's settled version, and `runs` whether it is heard.
+int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
+                 absl::FunctionRef<bool(const std::string& cell)> runs, wire::Plan& plan);
+
+// What keeps the cell that lists this host from having it, or null.
+const wire::Plan::Handover* HandoverOf(const wire::Plan& plan, std::string_view region,
+                                       std::string_view hardware, uint32_t number);
+
+}  // namespace tariff

@@ -1,0 +1,164 @@
+// Hosts change cell. A name belongs to one cell at a time, so its version, its spend and its number stay
+// whole.
+#include "failures/reshaping.h"
+#include "tariff/policy/allowances.h"
+#include "tariff/policy/handovers.h"
+
+namespace tariff::lab {
+namespace {
+
+// Host 2 starts in the second of two cells.
+class Handover : public ::testing::Test {
+ protected:
+  void Begin(Duration duration, int rate = 100, uint64_t seed = 1) {
+    Scenario scenario = Script(duration, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 4 }, rate = " +
+                                             std::to_string(rate) + " }");
+    scenario.seed = seed;
+    sim::Options options = WithFirstPolicy([](wire::Policy& policy) { policy.set_host_budget(0.3); });
+    options.parts.host = [this](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                                Ledger* ledger) {
+      if (config.number == kMoved && !matchers_.empty()) config.matchers = matchers_;
+      return MakeHost(std::move(config), network, ranker, lanes, ledger);
+    };
+    trial_.emplace(std::move(scenario), options);
+    trial_->Until(3s);
+  }
+  NodeId host() { return trial_->Find(Kind::kHost, kMoved); }
+  void ListIn(int cell) {
+    trial_->Edit([&](wire::Policy& policy) {
+      const uint32_t kept = cell == 0 ? 3 : 2;
+      FirstPool(policy, 0).set_count(kept);
+      FirstPool(policy, 1).set_first(kept);
+      FirstPool(policy, 1).set_count(4 - kept);
+    });
+  }
+  void RestartIn(int cell) {
+    matchers_ = trial_->run().fleet().layout().Addresses(trial_->cell(cell).matchers);
+    trial_->engine().Kill(host());
+    trial_->engine().Start(host());
+  }
+  void Wait(Duration length) { trial_->Until(trial_->run().now() + length); }
+  void CutOffSecondCellsRouters() {
+    trial_->Partition({});
+    const Cell& cell = trial_->cell(1);
+    std::set<sim::MachineId> away(cell.matchers.begin(), cell.matchers.end());
+    away.insert(trial_->Find(Kind::kGateway));
+    const Layout& layout = trial_->run().fleet().layout();
+    trial_->engine().paths().SetLoss([away, &layout](sim::MachineId from, sim::MachineId to) {
+      const auto is_cut = [&](sim::MachineId id) {
+        return id < layout.size() && layout.nodes[id].IsProcess() && layout.nodes[id].kind != Kind::kHost;
+      };
+      return is_cut(from) && is_cut(to) && away.contains(from) != away.contains(to) ? 1.0 : 0.0;
+    });
+  }
+
+  static constexpr uint32_t kMoved = 2;
+  std::vector<std::string> matchers_;
+  std::optional<Reshaping> trial_;
+};
+
+TEST_F(Handover, AHostThatReturnsToACellThatIsCutOffServesNoOlderVersion) {
+  Begin(20s);
+  CutOffSecondCellsRouters();
+  Wait(2s);
+  ListIn(0);
+  RestartIn(0);
+  Wait(4s);
+  ListIn(1);
+  RestartIn(1);
+  Wait(4s);
+  trial_->Partition({});
+  trial_->Finish();
+  EXPECT_EQ(trial_->Figure("host_version_reversions"), 0);
+  EXPECT_GT(trial_->Answers(host(), 17s, 20s), 0);
+}
+
+TEST_F(Handover, AMovedHostSoonServes) {
+  Begin(30s, 400);
+  for (int turn = 0; turn < 8; ++turn) {
+    ListIn(turn % 2);
+    RestartIn(turn % 2);
+    Wait(2500ms);
+    EXPECT_TRUE(trial_->Serving(host())) << turn;
+    Wait(turn * 30ms);
+  }
+  trial_->Finish();
+  EXPECT_EQ(trial_->Figure("host_version_reversions"), 0);
+}
+
+TEST_F(Handover, AMovedHostWaitsUntilItsPredecessorsWorkIsPaidFor) {
+  Begin(5s, 400);
+  ListIn(0);
+  RestartIn(0);
+  for (int step = 0; step < 30; ++step) {
+    Wait(10ms);
+    ASSERT_FALSE(trial_->Serving(host())) << step;
+  }
+}
+
+TEST_F(Handover, AHostThatIsListedAgainAtOnceWaitsToo) {
+  Begin(5s, 400);
+  ListIn(0);
+  ListIn(1);
+  RestartIn(1);
+  while (trial_->run().now() < 3350ms) {
+    Wait(10ms);
+    ASSERT_FALSE(trial_->Serving(host()));
+  }
+}
+
+TEST_F(Handover, TheHostsOfADeadCellServeInAnotherOnceItIsRetired) {
+  Begin(12s);
+  for (const NodeId matcher : trial_->cell(1).matchers) trial_->engine().Kill(matcher);
+  trial_->Edit([](wire::Policy& policy) {
+    policy.add_retired(policy.cells(1).name());
+    policy.mutable_cells()->RemoveLast();
+    FirstPool(policy, 0).set_count(4);
+  });
+  RestartIn(0);
+  trial_->run().Finish();
+  EXPECT_GT(trial_->Answers(host(), 6s, 7s), 0);
+}
+
+TEST_F(Handover, HostsComeBackFromACellThatNeverStarted) {
+  Begin(12s);
+  const wire::Policy first = trial_->newest().policy();
+  trial_->Edit([](wire::Policy& policy) {
+    wire::Policy::Cell& cell = *policy.mutable_cells(1);
+    cell.set_name("unborn");
+    cell.set_matchers(0, "nowhere:1");
+    cell.set_matchers(1, "nowhere:2");
+    FirstPool(policy, 1).set_count(3);
+  });
+  Wait(3s);
+  trial_->Edit([&](wire::Policy& policy) { policy = first; });
+  EXPECT_EQ(trial_->newest().plan().handovers_size(), 0);
+  RestartIn(1);
+  trial_->run().Finish();
+  EXPECT_GT(trial_->Answers(host(), 9s, 12s), 0);
+}
+
+TEST(Handovers, WaitForTheCellThatHadTheHostsLastHoweverTheyAreListedSince) {
+  const Scenario scenario = Script(3s, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 6 }, rate = 1 }");
+  wire::State state = FirstState(FirstPolicy(scenario, Layout(scenario)));
+  wire::Policy policy = state.policy();
+  const std::string last = policy.cells(2).name();
+  policy.mutable_cells()->RemoveLast();
+  state = WithPolicy(state, policy);
+  FirstPool(policy, 1).set_count(3);
+  state = WithPolicy(state, policy);
+  const auto waits = [&](uint32_t number) {
+    return HandoverOf(state.plan(), "east", "gen2", number) != nullptr;
+  };
+  EXPECT_FALSE(waits(3));
+  for (const uint64_t version : {1, 2}) {
+    EXPECT_TRUE(waits(4) && waits(5));
+    const auto settled = [&](const std::string& cell) { return cell == last ? version : 9; };
+    EndHandovers(
+        policy, settled, [](const std::string&) { return true; }, *state.mutable_plan());
+  }
+  EXPECT_EQ(state.plan().handovers_size(), 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -1,1 +1,1 @@
-tariff_test(failures_test tariff_sim tariff_check)
+tariff_test(failures_test tariff_sim tariff_rivals tariff_check)

@@ -1,0 +1,68 @@
+// Open bugs: hosts have room, and nothing reaches them.
+#include <gtest/gtest-spi.h>
+
+#include "failures/reshaping.h"
+
+namespace tariff::lab {
+namespace {
+
+constexpr std::string_view kTwoRegions = R"(
+    regions.east = { hosts = { gen2 = 6 }, rate = 150, rtt_ms = { west = 30 } }
+    regions.west = { hosts = { gen2 = 6 }, rate = 150 })";
+
+// Routers cannot read the store themselves.
+TEST(KnownBug, MatchersThatRestartWhileNoCoordinatorRunsServeNothingThoughTheStoreIsUp) {
+  Trial trial(Script(9s, kOneRegion, R"({ at_s = 2, for_s = 4, do = "kill", role = "control" },
+                                        { at_s = 3, for_s = 0.2, do = "kill", role = "router" })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(0s, 2700ms) + trial.Unanswered(8s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s, 6s), 0), "Unanswered");
+}
+
+// East takes the store's majority and half of the coordinators with it. It might as well be cut off, and
+// have given west's allowance away.
+TEST(KnownBug, MatchersThatRestartAfterOneOfTwoRegionsIsLostServeNothing) {
+  Trial trial(Script(7s, kTwoRegions, R"({ at_s = 2, do = "kill", role = "all", region = "east" },
+      { at_s = 4, for_s = 0.2, do = "kill", role = "router", region = "west" })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(3s, 3700ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(6s), 0), "Unanswered");
+}
+
+// West's cells wait for their paused hosts, and its gateways for most of the cells.
+TEST(KnownBug, ARegionThatHasJustReturnedIsNotUsedWhenTheOnlyOtherOneStops) {
+  Trial trial(Script(7s, R"(
+      cell_hosts = 3
+      min_entry_routers = 10
+      regions.east = { hosts = { gen2 = 30 }, rate = 1200, rtt_ms = { west = 60 } }
+      regions.west = { hosts = { gen2 = 24 }, rate = 600 })",
+                     R"({ at_s = 2, for_s = 3, do = "kill", role = "router", region = "west" },
+                        { at_s = 3, do = "pause", region = "west", fraction = 0.4, pick = 2 },
+                        { at_s = 5.2, for_s = 1, do = "pause", role = "all", region = "east" })"));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s), 0), "Unanswered");
+}
+
+// Only matchers give hosts work.
+TEST(KnownBug, ACellWithBothMatchersDownServesNothing) {
+  Trial trial(Script(4s, kOneRegion));
+  trial.run().RunUntil(2s);
+  for (const int seat : {0, 1}) trial.engine().Kill(trial.Find(Kind::kMatcher, seat));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(3s), 0), "Unanswered");
+}
+
+// The dead cell may only be cut off, and spending. Baselines need two thirds of the budget.
+TEST(KnownBug, ASilentCellKeepsMostOfADividedBudgetWhileTheOthersRefuse) {
+  Reshaping trial(Script(10s, R"(
+      cell_hosts = 3
+      regions.east = { hosts = { gen2 = 12 }, budget = 0.3, rate = 800 })"));
+  trial.Until(3s);
+  for (const int cell : {0, 1, 2}) trial.KillCell(cell);
+  trial.run().Finish();
+  EXPECT_LT(trial.Lanes(8s, 10s), 1.05 * 0.3 * 12);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(8s), 0), "Unanswered");
+}
+
+}  // namespace
+}  // namespace tariff::lab

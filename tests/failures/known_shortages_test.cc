@@ -1,0 +1,118 @@
+// Open bugs: processes that stall, and processors or lanes that run short.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
+#include "failures/trial.h"
+#include "lab/rivals/allocators.h"
+
+namespace tariff::lab {
+namespace {
+
+// Nothing can be handed over while the caller's thread stands still, and its margin covers only stalls like
+// those that it has seen. This freeze is well under the deadline.
+TEST(KnownBug, ACallerThatFreezesGetsLateAnswers) {
+  Trial trial(Script(4s, "regions.east = { hosts = { gen2 = 6 }, rate = 2500 }"));
+  trial.run().RunUntil(3s);
+  const auto callers = trial.run().fleet().MachinesOf(Kind::kUsers);
+  for (const sim::Machine* caller : callers) trial.engine().Pause(caller->id());
+  trial.run().RunUntil(3100ms);
+  for (const sim::Machine* caller : callers) trial.engine().Resume(caller->id());
+  trial.run().Finish();
+  const auto late = [&](Duration from, Duration to) {
+    return std::ranges::count_if(trial.records(), [&](const RecordRow& row) {
+      return row.received >= from && row.received < to && row.received - row.request.due > 180ms;
+    });
+  };
+  EXPECT_EQ(late(0s, 3s) + late(3120ms, 1h), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late(3s, 3120ms), 0), "late");
+}
+
+// Replies bring the news as late as the delay itself. The cores would do for over a quarter of the requests.
+TEST(KnownBug, ASuddenShortageOfProcessorTimeFirstRefusesTheMostValuableToo) {
+  Trial trial(Script(4s, "regions.east = { hosts = { gen1 = 24, gen2 = 24, gen3 = 12 }, rate = 3000 }",
+                     R"({ at_s = 3, do = "squeeze", cores = 0.3 })"),
+              {{.machines = sim::Machines::kOne}});
+  trial.run().Finish();
+  double valuable = 0;
+  double refused = 0;
+  for (const RecordRow& row : trial.records()) {
+    if (row.request.due < 3s || row.request.due > 3400ms || row.request.value < 4) continue;
+    ++valuable;
+    refused += row.outcome != RecordRow::Outcome::kAnswered ? 1 : 0;
+  }
+  ASSERT_GT(valuable, 50);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refused / valuable, 0.1), "refused");
+}
+
+// Hosts have room for six times the baselines, and no stall lasts half of the deadline.
+TEST(KnownBug, RoutersThatKeepStallingRefuseThoughHostsHaveRoom) {
+  Trial trial(Script(6s, kOneRegion,
+                     R"({ at_s = 2, do = "stall", role = "router", length_ms = [60, 85], share = 0.7 })"));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(), 0), "Unanswered");
+}
+
+// Beats to all of them fill the matcher's thread.
+TEST(KnownBug, HundredsOfGatewaysForOneCellCollapseIt) {
+  Trial trial(Script(3s, "min_entry_routers = 500\n" + std::string(kOneRegion)));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(2s), 0), "Unanswered");
+}
+
+// A baseline takes five sixths of the deadline, and ten times as many come as before.
+TEST(KnownBug, OverloadWastesLanesWhereABaselineTakesMuchOfTheDeadline) {
+  Trial trial(Script(8s, R"(
+      deadline_ms = 60
+      classes.slow = { lanes = 1, speed = { light = 0.06, medium = 0.1, large = 0.1, rerank = 0.1 } }
+      regions.east = { hosts = { slow = 12 }, rate = [[2, 50], [2.1, 500]] })"));
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(trial.Figure("goodput"), 0.9), "goodput");
+}
+
+// Six hosts fit 1,800 baselines a second, and processors are free.
+TEST(KnownBug, FullLanesAreCalledAShortageOfProcessorTimeWhileHostsStall) {
+  int overloaded = 0;
+  sim::Options options;
+  options.machines = sim::Machines::kFree;
+  options.on_response = [&](const Request&, Duration, const v1::RankResponse& response) {
+    overloaded += response.refusal().reason() == v1::Refusal::OVERLOADED ? 1 : 0;
+  };
+  Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }",
+                     R"({ at_s = 1, do = "stall", length_ms = [20, 60], share = 0.1 })"),
+              options);
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(overloaded, trial.Unanswered() / 10), "overloaded");
+}
+
+// The region spends far less than its budget, since three of its four cells mostly stand still.
+TEST(KnownBug, StallingHostsAreReportedAsTheHardLimit) {
+  Trial trial(Script(8s, "cell_hosts = 3\nregions.east = { hosts = { gen2 = 12 }, rate = 2400 }",
+                     R"({ at_s = 1, do = "stall", fraction = 0.75, length_ms = [100, 300], share = 0.8 })"));
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Figure("hard_limit_falsely_named"), 0), "falsely_named");
+}
+
+// Each host gets a request a second, as at ten times Fennel, and baselines need a tenth of the budget.
+TEST(KnownBug, ADeepCutCostsASparselyUsedFleetMuchOfItsShare) {
+  Trial trial(Script(5s, "regions.east = { hosts = { gen1 = 80, gen2 = 80, gen3 = 40 }, rate = 200 }",
+                     R"({ at_s = 2, do = "budget", value = 0.03 })"));
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(trial.Figure("share_of_optimum"), 0.95), "share_of_optimum");
+}
+
+// West has imported from east while its own users were away. Gateways' plans and counts are 5 s old.
+TEST(KnownBug, GatewaysWithOldNewsGoOnSendingToARegionWhoseUsersHaveReturned) {
+  Trial trial(Script(26s, R"(
+      regions.east = { hosts = { gen2 = 12 }, rate = 1000, rtt_ms = { west = 25 } }
+      regions.west = { hosts = { gen2 = 12 }, rate = [[12, 100], [12.5, 1000]] })"),
+              {{.parts = MakeParts("stale-everything").value()}});
+  trial.run().Finish();
+  const auto inflow = [&](Duration from) {
+    return static_cast<double>(trial.Sum(from, from + 3s, kWest).inflow);
+  };
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(inflow(13s) / inflow(23s), 1.1), "inflow");
+}
+
+}  // namespace
+}  // namespace tariff::lab

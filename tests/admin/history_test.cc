@@ -18,12 +18,20 @@ class HistoryTest : public testing::Test {
 
   uint64_t SetBudget(double share) {
     wire::ChangeRequest request;
-    request.set_id(state_.version());
     request.mutable_budget()->set_share(share);
+    return Make(request);
+  }
+  void ApplyUnchanged() {
+    wire::ChangeRequest request;
+    *request.mutable_apply()->mutable_policy() = state_.policy();
+    Make(request);
+  }
+  uint64_t Make(wire::ChangeRequest request) {
+    request.set_id(state_.version());
     const Proposal proposal = Propose(*Snapshot::Make(state_).value(), request, "ada").value();
     state_ = WithPolicy(state_, proposal.policy.value_or(wire::Policy()));
     *state_.mutable_change() = proposal.change;
-    Store();
+    if (proposal.change.version() == state_.version()) Store();
     return state_.version();
   }
   uint64_t Plan() {
@@ -77,6 +85,17 @@ TEST_F(HistoryTest, AnUndoPassesOverBreaksThatLostNoChange) {
   EXPECT_EQ(Before(), 0.8);
   SetBudget(0.3);
   EXPECT_EQ(Before(), 0.5);
+}
+
+TEST_F(HistoryTest, AnIdleApplyBeforeABreakIsNotTakenForALostChange) {
+  SetBudget(0.8);
+  SetBudget(0.5);
+  for (int again = 0; again < 2; ++again) {
+    ApplyUnchanged();
+    ApplyUnchanged();
+    Break(entries_.size());
+    EXPECT_EQ(Before(), 0.8);
+  }
 }
 
 TEST_F(HistoryTest, AnUndoFailsWhereTheLastChangeIsLost) {

@@ -74,6 +74,13 @@ absl::string_view View(std::string_view text) { return {text.data(), text.size()
 
 void EnterInHistory(wire::State& state, const std::string& author, const std::string& summary) {
   wire::Change& change = *state.mutable_change();
+  // Receipts after the last change are of applies that made no difference. Just below a break, they would
+  // pass for changes that the history has lost.
+  while (!change.recent_ids().empty() && !change.recent_versions().empty() &&
+         *change.recent_versions().rbegin() > change.version()) {
+    change.mutable_recent_ids()->RemoveLast();
+    change.mutable_recent_versions()->RemoveLast();
+  }
   change.set_version(state.version());
   change.set_author(author);
   change.set_summary(summary);

@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/store.h"
 #include "tariff/store/seal.h"
+#include "tariff/wire/learning.pb.h"
 
 namespace tariff::store {
 namespace {
@@ -236,7 +237,11 @@ etcd::RangeRequest ListModels() {
 
 bool IsModel(std::string_view value, uint64_t number) {
   const Seal seal = SealOn(value, number);
-  return seal == Seal::kIntact || (seal == Seal::kAbsent && !value.starts_with(kModelMark));
+  if (seal != Seal::kAbsent) return seal == Seal::kIntact;
+  // One of release 0.2.0 has no seal, but begins with its number.
+  wire::Model head;
+  head.set_number(number);
+  return number != 0 && value.starts_with(head.SerializeAsString());
 }
 
 absl::Status CheckModels(const etcd::RangeResponse& response) {

@@ -19,6 +19,9 @@ using Sums = google::protobuf::Map<uint64_t, uint32_t>;
 constexpr size_t kHeadSize = 128 << 10;
 // A record may leave this much of its pages unused.
 constexpr int64_t kSlack = 4096;
+// A refill by release 0.1.0 passes over this many versions. It makes no entry, and goes on naming a change
+// that the store may lack.
+constexpr uint64_t kUnmarkedLeap = 1 << 20;
 
 std::string_view ValueOf(const Keyspace& keys, const std::string& key) {
   const auto found = keys.values.find(key);
@@ -32,12 +35,14 @@ std::pair<uint64_t, uint64_t> Span(const Sums& sums) {
 }
 
 // Each change names the one before it, back to a break such as a restore, or to the oldest that is kept.
-bool IsChained(uint64_t change, const std::map<uint64_t, uint64_t>& previous) {
-  for (auto entry = previous.rbegin(); change != 0 && entry != previous.rend(); ++entry) {
-    if (entry->first != change) return false;
-    change = entry->second;
+bool IsChained(const wire::State& newest, const std::map<uint64_t, uint64_t>& previous) {
+  std::pair<uint64_t, uint64_t> link(newest.version(), newest.change().version());
+  const auto may_be_break = [&] { return link.second == 0 || link.first >= link.second + kUnmarkedLeap; };
+  for (const auto& entry : std::views::reverse(previous)) {
+    if (entry.first != link.second) return may_be_break();
+    link = entry;
   }
-  return change == 0 || !previous.empty();
+  return !previous.empty() || may_be_break();
 }
 
 bool Lacks(const Holdings& later, const Holdings& earlier) {
@@ -96,7 +101,7 @@ Holdings TakeStock(const Keyspace& keys) {
              newest.ok() && IsVersion(state, number)) {
     holdings.set_version(std::max(holdings.version(), newest->version()));
     holdings.set_fleet(newest->fleet());
-    sound &= holdings.version() == newest->version() && IsChained(newest->change().version(), previous);
+    sound &= holdings.version() == newest->version() && IsChained(*newest, previous);
   } else if (newest.ok() && IsSealed(state)) {
     holdings.set_version(std::max(holdings.version(), newest->version()));
     holdings.set_harm(Holdings::MISCOUNTS);

@@ -63,6 +63,15 @@ TEST_F(UnderDelay, DepthReturnsIfACollapseLeavesTheMachinesSlowerForGood) {
   EXPECT_LT(pressure_.Level(now_), 0.01);
 }
 
+TEST_F(UnderDelay, RefusalsHoldBetweenThePeaksOfACollapse) {
+  Run(2s, [] { return 2ms; });
+  for (int peak = 0; peak < 5; ++peak) {
+    Run(150ms, [] { return 150ms; });
+    Run(400ms, [] { return 35ms; });
+  }
+  EXPECT_GT(pressure_.Shed(now_), 0.3);
+}
+
 TEST(Pressure, GatewaysThatSeeTheSameDelayAgreeWhateverTheySawBefore) {
   std::array<Pressure, 2> gateways;
   Time now{1s};

@@ -22,16 +22,31 @@ constexpr float kNoise = 0.3F;  // of that, tolerated
 // It ends even if the delay stays, which may by then be the usual one.
 constexpr Duration kLongestWary = std::chrono::seconds(20);
 constexpr Duration kMemory = FromMillis(700);
+// In a collapse, refusals follow the peaks of the delay: up within this time, and down by so much a second
+// until the queues have gone. At their mean, they would let each next peak build up.
+constexpr Duration kRise = FromMillis(150);
+constexpr float kFall = 0.5F;
 // The usual transit is the mean of about this many intervals outside a collapse.
 constexpr float kUsualIntervals = 100;
 
 }  // namespace
 
+bool Pressure::Wary(Time now) const { return now < collapsed_at_ + kLongestWary; }
+
+float Pressure::Remember(Time now, float target, Duration elapsed) const {
+  const auto toward = [&](Duration memory) {
+    return std::lerp(recent_, target, std::min(Millis(elapsed) / Millis(memory), 1.F));
+  };
+  if (!Wary(now) || target < 1) return std::max(toward(kMemory), 0.F);
+  return target > recent_ ? toward(target > 1 ? kRise : kMemory)
+                          : std::max(target, recent_ - kFall * Millis(elapsed) / 1000);
+}
+
 float Pressure::Target(Time now, float mean, Duration deadline) {
   means_[intervals_++ % means_.size()] = mean;
   const float standing = std::ranges::min(means_);
   if (standing > kCollapse) collapsed_at_ = now;
-  const bool wary = now < collapsed_at_ + kLongestWary;
+  const bool wary = Wary(now);
   if (level_ > 0 || collapsed_at_ == now) raised_at_ = now;
   if (now > raised_at_ + kWindow) collapsed_at_ = kLongAgo;
   const float slack = std::max(kWary, Millis(kLeastWary) / Millis(deadline));
@@ -47,7 +62,7 @@ void Pressure::Add(Time now, Duration transit, Duration deadline) {
   if (now - updated_at_ >= kWindow) level_ = recent_ = 0;
   const Duration elapsed = std::min({now - std::exchange(updated_at_, now), deadline / 2, kMemory});
   const float target = Target(now, std::exchange(sum_, 0.F) / std::exchange(count_, 0.F), deadline);
-  recent_ = std::max(std::lerp(recent_, target, Millis(elapsed) / Millis(kMemory)), 0.F);
+  recent_ = Remember(now, target, elapsed);
   level_ = std::max(target, recent_);
 }
 

@@ -33,9 +33,12 @@ class Pressure {
  private:
   // `mean` is an interval's transit, as a share of the deadline. Below 0 in a calm, which hastens the fall.
   float Target(Time now, float mean, Duration deadline);
+  bool Wary(Time now) const;
+  // The next `recent_`.
+  float Remember(Time now, float target, Duration elapsed) const;
 
   float level_ = 0;
-  // The mean target, lately.
+  // The mean target, lately. While a collapse refuses requests, nearer its peaks.
   float recent_ = 0;
   float usual_ = 0;
   Time updated_at_ = kLongAgo;

@@ -69,5 +69,19 @@ TEST(LinkClock, ALinkThatHasBecomeSlowerIsChargedOnce) {
   }
 }
 
+TEST(Detour, IsADelayThatComesAtOnceAndStaysTheSame) {
+  const auto after = [](std::initializer_list<int> waits_ms) {
+    Detour detour;
+    Time now{};
+    for (const int ms : waits_ms) detour.Add(now += FromMillis(250), FromMillis(1 + ms), FromMillis(ms));
+    return Millis(detour.get());
+  };
+  EXPECT_FLOAT_EQ(after({0, 50, 100, 101, 130, 100}), 100);
+  EXPECT_FLOAT_EQ(after({0, 50, 100, 101, 130, 100, 160, 0}), 0);
+  // Queues build up, or swing.
+  EXPECT_FLOAT_EQ(after({0, 20, 40, 60, 60, 60, 60, 60, 60, 60, 60, 60, 60}), 0);
+  EXPECT_FLOAT_EQ(after({0, 60, 70, 55, 80, 62, 50, 66, 58}), 0);
+}
+
 }  // namespace
 }  // namespace tariff

@@ -128,8 +128,8 @@ float Calls::Shed(Time now) {
 void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
   auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id()));
-  const Duration transit =
-      Duration(reply.transit_us()) + matcher.clock.waited() + (call != nullptr ? call->waited : Duration{});
+  const Duration below = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
+  const Duration transit = std::max(below, Duration::zero()) + (call != nullptr ? call->waited : Duration{});
   if (call == nullptr || !call->answered()) NoteTransit(now, matcher.region, transit);
   if (call == nullptr) return;
   if (reply.has_error()) return Reject(now, *call, reply.error());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 namespace tariff {
@@ -15,6 +16,11 @@ constexpr Duration kLongestTrip = std::chrono::seconds(60);
 constexpr Duration kOutage = FromMillis(200);
 // Less than this is no lasting change of a link.
 constexpr Duration kJitter = FromMillis(5);
+// A detour shows in this many round trips, so far apart, of which three quarters differ by this part of it at
+// most.
+constexpr size_t kDetourTrips = 4;
+constexpr Duration kDetourStep = FromMillis(150);
+constexpr int kDetourPart = 16;
 constexpr float kLagMemoryMs = 500;
 constexpr Duration kLagStep = FromMillis(100);
 // A router that others avoid has only beats to go by, and a few of those may all be prompt by chance.
@@ -48,6 +54,21 @@ Duration LeastOffset::Add(Time now, int64_t offset_us) {
   return Duration(static_cast<int64_t>(offset - least_us_));
 }
 
+void Detour::Add(Time now, Duration trip, Duration waits) {
+  length_ = std::min(length_, waits);
+  if (waits <= length_ + kJitter) count_ = 0;
+  if (waits <= length_ + kJitter || count_ == trips_.size() || now < sampled_at_ + kDetourStep) return;
+  sampled_at_ = now;
+  trips_[count_++] = trip;
+  // The first may have met the new route in one direction only.
+  const std::span later = std::span(trips_).subspan(1, count_ - 1);
+  if (later.size() < kDetourTrips) return;
+  const Duration least = std::ranges::min(later);
+  const Duration found = waits - (trip - least);
+  const auto alike = [&](Duration other) { return other - least <= (found - length_) / kDetourPart; };
+  if (4 * std::ranges::count_if(later, alike) >= 3 * std::ssize(later)) length_ = std::max(length_, found);
+}
+
 Duration LinkClock::Observe(Time now, int64_t sent_us) {
   last_sent_us_ = std::clamp(sent_us, -kStampLimit, kStampLimit);
   waited_ = offset_.Add(now, Stamp(now) - last_sent_us_);
@@ -64,7 +85,9 @@ void LinkClock::OnEcho(Time now, int64_t echo_us) {
   echo_us = std::clamp(echo_us, -kStampLimit, kStampLimit);
   const Duration trip(Stamp(now) - echo_us);
   round_trip_.Add(trip);
-  uncharged_.Add(offset_.at() ? trip - their_offset_.Add(now, last_sent_us_ - echo_us) : trip);
+  const Duration their_wait = offset_.at() ? their_offset_.Add(now, last_sent_us_ - echo_us) : Duration{};
+  uncharged_.Add(trip - their_wait);
+  detour_.Add(now, trip, their_wait + waited_);
 }
 
 Duration LinkClock::UnchargedTrip() const {

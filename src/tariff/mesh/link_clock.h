@@ -73,6 +73,22 @@ class LeastOffset {
   double least_us_ = 0;
 };
 
+// What a link's round trip has gained by a change of route, and both ends still take for a wait. That comes
+// at one stroke and then stays the same, which no queue does.
+class Detour {
+ public:
+  // `waits` is the part of this round trip that is taken for waiting.
+  void Add(Time now, Duration trip, Duration waits);
+  Duration get() const { return length_; }
+
+ private:
+  Duration length_{};
+  Time sampled_at_ = kLongAgo;
+  // Since the waits were last no more than the detour.
+  std::array<Duration, 8> trips_{};
+  size_t count_ = 0;
+};
+
 // Tells how long a message waited in buffers, from the sender's stamps and without synchronised clocks:
 // the fastest message so far waited for nothing. The clocks' rates may differ by 0.2%.
 class LinkClock {
@@ -87,6 +103,7 @@ class LinkClock {
   // What to take off the time that a request is given. When a link has become slower, the other end takes the
   // extra time on the way there for a wait, and takes that off itself.
   Duration UnchargedTrip() const;
+  Duration detour() const { return detour_.get(); }
   // What Observe last returned.
   Duration waited() const { return waited_; }
   // Whether that message was held up by a pause or a cut, and so says nothing of the time since.
@@ -101,6 +118,7 @@ class LinkClock {
   // As the other end sees this one's stamps, and the round trip without the waits that it finds.
   LeastOffset their_offset_;
   RoundTrip uncharged_;
+  Detour detour_;
 };
 
 }  // namespace tariff

@@ -135,6 +135,38 @@ TEST(Database, EverythingOutlivesRestartsOfAllWithOneDiskDamagedEachTime) {
   }
 }
 
+TEST(Database, WritesInTheLogAreKeptThoughTheDatabaseClaimsToHaveAppliedThem) {
+  const std::string field = "consistent_index";
+  for (const bool raced : {false, true}) {
+    Members members(1);
+    Fill(members);
+    const fs::path file = members.DatabaseOf(0);
+    std::string lagging = ReadFile(file).value();
+    std::string index;
+    {
+      Client client(members.access());
+      client.Append("skipped");
+      AwaitDatabases(members, kChanges + 1);
+      const std::string later = ReadFile(file).value();
+      for (size_t at = 0; (at = later.find(field, at + 1)) != std::string::npos;)
+        index = std::max(index, later.substr(at + field.size(), 8));
+      // This one lost the race, and must not win it in the replay.
+      if (raced) {
+        ASSERT_TRUE(
+            absl::IsAborted(client.Swap(kChanges, MakeVersion(kChanges + 1, "late", true, kChanges))));
+        client.Append("planned", false);
+      }
+    }
+    const std::string everything = Everything(members.access());
+    members.KillAll();
+    for (size_t at = 0; (at = lagging.find(field, at + 1)) != std::string::npos;)
+      lagging.replace(at + field.size(), index.size(), index);
+    ASSERT_TRUE(WriteFile(file, lagging).ok());
+    members.StartAll();
+    EXPECT_TRUE(Everything(members.access()) == everything) << raced;
+  }
+}
+
 TEST(Database, ALongerLogThatHasNoMoreWritesDoesNotMakeADamagedMemberTheLastHolder) {
   Members members(3, Members::kGuarded, {"--election-ms=3000"});
   Fill(members);

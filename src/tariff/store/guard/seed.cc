@@ -81,12 +81,61 @@ absl::Status Supersede(Rpc& rpc, const Snapshot& last, const SeedSource& source)
   return response.ok() ? OutcomeIn(*response, last.version(), version, 0) : response.status();
 }
 
-absl::StatusOr<std::unique_ptr<Child>> Open(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
-                                            int lock) {
+absl::StatusOr<std::unique_ptr<Child>> Launch(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
+                                              int lock) {
   if (absl::Status prepared = Prepare(options, source, lock); !prepared.ok()) return prepared;
   auto etcd = Child::Start(RunPrivate(ReplaysLog(source)), lock, kScratch);
   const absl::Status serves = etcd.ok() ? AwaitState(rpc, **etcd).status() : etcd.status();
   return serves.ok() ? std::move(etcd) : serves;
+}
+
+// The writes to make again on the copy's database, if the private etcd's replay has passed over a version.
+// It skips the log up to an index in the database, which no checksum covers.
+absl::StatusOr<std::vector<etcd::TxnRequest>> WritesToRepeat(Rpc& rpc, const Copy& copy) {
+  const absl::StatusOr<etcd::StatusResponse> member = rpc.Await(PrivateUrl(), kStatus, {}, kSlowStep);
+  if (!member.ok()) return member.status();
+  // Under an alarm, etcd refuses what it has logged.
+  if (!member->errors().empty() || copy.holdings.harm() != Holdings::NONE)
+    return std::vector<etcd::TxnRequest>();
+  const absl::StatusOr<std::string> database = ReadFile(copy.database());
+  if (!database.ok()) return database.status();
+  Keyspace before = ReadKeyspace(*database);
+  std::vector<etcd::TxnRequest> writes = WritesAfter(copy.data(), before.values[kStateKey]);
+  std::map<std::string, std::string> due = {{kVersionKey, before.values[kVersionKey]}};
+  for (const etcd::TxnRequest& write : writes) {
+    const auto holds = [&](const etcd::TxnRequest::Compare& compare) {
+      return compare.key() == kVersionKey && compare.value() == due[kVersionKey];
+    };
+    if (std::ranges::none_of(write.compare(), holds)) continue;
+    for (const etcd::TxnRequest::Op& op : write.success()) due[op.put().key()] = op.put().value();
+  }
+  const absl::StatusOr<std::string> replayed = FetchDatabase(rpc, PrivateUrl());
+  if (!replayed.ok()) return replayed.status();
+  Keyspace after = ReadKeyspace(*replayed);
+  const auto is_there = [&](const auto& put) { return after.values[put.first] == put.second; };
+  // A snapshot from the leader may have taken it further.
+  if (after.values[kVersionKey] > due[kVersionKey] || std::ranges::all_of(due, is_there)) writes.clear();
+  return writes;
+}
+
+absl::StatusOr<std::unique_ptr<Child>> Open(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
+                                            int lock) {
+  auto etcd = Launch(options, rpc, source, lock);
+  if (!etcd.ok() || !ReplaysLog(source)) return etcd;
+  const auto writes = WritesToRepeat(rpc, *source.copy);
+  if (!writes.ok()) return writes.status();
+  if (writes->empty()) return etcd;
+  spdlog::warn("etcd passed over writes in its log; making them again");
+  etcd->reset();
+  SeedSource without_log = source;
+  without_log.copy->damage = wire::GuardReport::HOLE;
+  etcd = Launch(options, rpc, without_log, lock);
+  if (!etcd.ok()) return etcd;
+  for (const etcd::TxnRequest& write : *writes) {
+    const absl::Status made = rpc.Await(PrivateUrl(), kTxn, write, kSlowStep).status();
+    if (!made.ok()) return made;
+  }
+  return etcd;
 }
 
 // An operator who accepts a loss would rather have what can be read than no store.

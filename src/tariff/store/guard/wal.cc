@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cstring>
 #include <fstream>
+#include <functional>
+#include <map>
 #include <optional>
 #include <set>
 #include <vector>
@@ -33,6 +35,8 @@ constexpr uint64_t kMaxRecord = uint64_t{16} << 20;
 // A crash loses whole sectors, and etcd writes into space that is filled with zeros.
 constexpr size_t kSector = 512;
 constexpr off_t kSegmentSize = 64'000'000;
+// In etcd's InternalRaftRequest.
+constexpr int kAlarmField = 10;
 
 struct Frame {
   size_t size = 0;  // with its word and padding; 0 if the word makes no sense
@@ -86,10 +90,22 @@ absl::StatusOr<std::string> ReadSegment(const fs::path& path) {
   return bytes;
 }
 
-bool Writes(const etcd::WalEntry& entry) {
+etcd::LoggedRequest RequestIn(const etcd::WalEntry& entry) {
   etcd::LoggedRequest request;
-  return entry.type() == etcd::WalEntry::NORMAL && request.ParseFromString(entry.data()) &&
-         std::ranges::any_of(request.txn().success(), &etcd::TxnRequest::Op::has_put);
+  if (entry.type() != etcd::WalEntry::NORMAL || !request.ParseFromString(entry.data())) request.Clear();
+  return request;
+}
+
+bool Writes(const etcd::LoggedRequest& request) {
+  return std::ranges::any_of(request.txn().success(), &etcd::TxnRequest::Op::has_put);
+}
+
+bool IsAlarm(const etcd::LoggedRequest& request) {
+  const auto& unknown = etcd::LoggedRequest::GetReflection()->GetUnknownFields(request);
+  for (int index = 0; index < unknown.field_count(); ++index) {
+    if (unknown.field(index).number() == kAlarmField) return true;
+  }
+  return false;
 }
 
 struct Log {
@@ -104,6 +120,7 @@ struct Log {
   size_t size = 0;
   // Whether an entry has been read since the last damage.
   bool end_known = true;
+  std::function<void(const etcd::WalEntry&)> on_entry;
 
   // Takes records from `size` on, until one is unreadable.
   void Follow(std::string_view bytes) {
@@ -139,10 +156,11 @@ struct Log {
       if (!etcd::WalEntry::Type_IsValid(entry.type()) || entry.term() == 0) return false;
       // Entries that are not in the log may have been writes.
       const bool follows = last_entry.index != 0 && entry.index() == last_entry.index + 1;
-      last_entry = {
-          entry.term(), entry.index(), Report::INTACT,
-          follows && !Writes(entry) ? last_entry.last_write : std::pair(entry.term(), entry.index())};
+      last_entry = {entry.term(), entry.index(), Report::INTACT,
+                    follows && !Writes(RequestIn(entry)) ? last_entry.last_write
+                                                         : std::pair(entry.term(), entry.index())};
       end_known = true;
+      if (on_entry) on_entry(entry);
     }
     if (etcd::WalSnapshot at; is(etcd::WalRecord::SNAPSHOT, at))
       snapshots.push_back({at.term(), at.index(), Report::INTACT, {at.term(), at.index()}});
@@ -192,8 +210,9 @@ std::set<fs::path> LastSegments(const fs::path& data) {
 }
 
 // As far as etcd would read it.
-Log ReadReplayable(const fs::path& data) {
+Log ReadReplayable(const fs::path& data, std::function<void(const etcd::WalEntry&)> on_entry = nullptr) {
   Log log;
+  log.on_entry = std::move(on_entry);
   for (const fs::path& file : LastSegments(data)) {
     log.file = file;
     log.size = 0;
@@ -232,6 +251,27 @@ LogEnd ReadLogEnd(const fs::path& data) {
   if (!log.end_known || log.member_id == 0 || log.state.commit() > end.index) end.damage = Report::END_LOST;
   end.index = std::max(end.index, log.state.commit());
   return end;
+}
+
+std::vector<etcd::TxnRequest> WritesAfter(const fs::path& data, std::string_view value) {
+  std::map<uint64_t, etcd::LoggedRequest> requests;
+  ReadReplayable(data, [&](const etcd::WalEntry& entry) {
+    // A later leader's entry replaces the rest of the log.
+    requests.erase(requests.lower_bound(entry.index()), requests.end());
+    etcd::LoggedRequest request = RequestIn(entry);
+    if (Writes(request) || IsAlarm(request)) requests[entry.index()] = std::move(request);
+  });
+  const auto stored = std::ranges::find_if(requests, [&](const auto& logged) {
+    return std::ranges::any_of(logged.second.txn().success(),
+                               [&](const auto& op) { return op.has_put() && op.put().value() == value; });
+  });
+  if (stored != requests.end()) requests.erase(requests.begin(), std::next(stored));
+  std::vector<etcd::TxnRequest> writes;
+  for (auto& [index, request] : requests) {
+    if (IsAlarm(request)) return {};
+    writes.push_back(std::move(*request.mutable_txn()));
+  }
+  return writes;
 }
 
 bool LogHasEntries(const fs::path& data) { return ReadReplayable(data).End().index > 0; }

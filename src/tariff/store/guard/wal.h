@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <vector>
 
 #include "absl/status/statusor.h"
+#include "tariff/wire/etcd.pb.h"
 #include "tariff/wire/guard.pb.h"
 
 // etcd's write-ahead log, in its data folder.
@@ -21,6 +23,10 @@ struct LogEnd {
 // The last entry that the log is known to have held, committed or not. A write that a crash cut short is no
 // damage, and is left out as etcd would leave it out. etcd must not be running.
 LogEnd ReadLogEnd(const std::filesystem::path& data);
+
+// The writes, committed or not, that an intact log holds after the one that stored `value`, or all if it has
+// no such one. None if an alarm came or went meanwhile, since etcd may then have refused any of them.
+std::vector<wire::etcd::TxnRequest> WritesAfter(const std::filesystem::path& data, std::string_view value);
 
 // Whether a running etcd has logged any entry, or a snapshot in their place.
 bool LogHasEntries(const std::filesystem::path& data);

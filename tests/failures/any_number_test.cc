@@ -1,4 +1,6 @@
 // Hosts that are given no number, as by an autoscaler.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <set>
 
@@ -102,6 +104,28 @@ TEST_F(AnyNumber, ADrainedHostStaysDrainedThroughAPauseOrARestart) {
     const auto serving = Serving();
     EXPECT_THAT(serving, ::testing::Contains(::testing::Pair(name, host)));
   }
+}
+
+using KnownBugOfAnyNumber = AnyNumber;
+
+TEST_F(KnownBugOfAnyNumber, ADrainedHostThatRestartsWithBothMatchersWorksAgain) {
+  Begin(35s);
+  const Cell& cell = trial_->run().fleet().layout().cells[0];
+  trial_->run().RunUntil(1s);
+  for (size_t index = 2; index < cell.hosts.size(); ++index) trial_->engine().Kill(cell.hosts[index]);
+  trial_->run().RunUntil(13s);
+  const auto [name, host] = *Serving().begin();
+  wire::AdminRequest request;
+  request.mutable_change()->mutable_drain()->add_names(name);
+  trial_->run().Ask(request, [](Time, const wire::AdminResponse&) {});
+  trial_->run().RunUntil(15s);
+  for (const NodeId node : {host, cell.matchers[0], cell.matchers[1]}) {
+    trial_->engine().Kill(node);
+    trial_->engine().Start(node);
+  }
+  trial_->run().RunUntil(34s);
+  const double answers = trial_->Metric(host, "tariff_host_answers_total");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answers, 0), "answers");
 }
 
 TEST_F(AnyNumber, NoTwoHostsEverServeUnderOne) {

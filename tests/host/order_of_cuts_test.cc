@@ -1,4 +1,6 @@
 // A request loses no depth for the sake of lesser ones.
+#include <gtest/gtest-spi.h>
+
 #include "host/scheduler_rig.h"
 
 namespace tariff {
@@ -69,6 +71,14 @@ TEST_F(OrderOfCuts, SoundRequestsAmongFailingOnesOfTheirKindKeepTheScorer) {
     for (int count = 0; count < 20; ++count) ServeFailing(1);
     EXPECT_EQ(ServeSound(1), "deepest");
   }
+}
+
+using KnownBugOfCuts = OrderOfCuts;
+
+TEST_F(KnownBugOfCuts, ARareSoundRequestAmongFailingOnesOfItsKindLosesTheScorer) {
+  Begin(4);
+  for (int count = 0; count < 100; ++count) ServeFailing(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ServeSound(1), "deepest"), "deepest");
 }
 
 }  // namespace

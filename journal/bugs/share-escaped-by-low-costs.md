@@ -5,7 +5,5 @@
 - **Cause.** The matcher charged its forecast, which came from the tenant's own figures.
 - **Fix.** Each final answer states the lane time that it took, and the matcher corrects the charge by that. Hosts of 0.2.0 state none, so their work
   is charged as forecast.
-- **Test.** `TenantShares.GoByTheLaneTimeThatWasTaken`
-- **Still open.** Where the value model, and not the caller, understates one surface's costs fourfold, that surface takes 3.2 lanes against an honest
-  1.6 (simulated; 2.7 in 0.2.0). The others buy less, and the rule that wastes no idle lane time hands it on. Counting the others by what they were
-  measured to take was tried, and did not help. `KnownBug.ASurfaceWhoseCostsTheValueModelUnderstatesPassesItsShare`
+- **Test.** `TenantShares.GoByTheLaneTimeThatWasTaken`,
+  `Shares.ASurfaceWhoseCostsTheValueModelUnderstatesIsHeldToItsShare`. The second held only once [both matchers](share-lost-on-the-standby.md) kept one share.

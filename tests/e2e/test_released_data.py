@@ -22,6 +22,8 @@ class Release:
     def __init__(self, name):
         self.folder = ROOT / "tests/released" / name
         self.history = [entry["change"] for entry in self.json("history.json")["entries"]]
+        # With room for all that the absent region may be spending.
+        self.roomy_budget = {"0.1.0": 0.8, "0.2.0": 1}[name]
 
     def json(self, name):
         return json.loads((self.folder / name).read_text())
@@ -74,9 +76,12 @@ def assert_whole(fleet, release):
         assert kept[-len(release.json("models.json")["models"]):] == release.json("models.json")["models"]
 
 
-def assert_serves(fleet):
+def assert_serves(fleet, release):
     """The store was left in the middle of a cut, which must not hold up what follows."""
-    fleet.tariff("budget", 1)  # with room for all that the absent region may be spending
+    policy = fleet.folder / "shown.toml"
+    policy.write_text(fleet.tariff("policy", "show"))
+    fleet.tariff("policy", "apply", policy)
+    fleet.tariff("budget", release.roomy_budget)
     matchers = [f"{fleet.ip}:{port}" for port in (7410, 7411)]
     for seat, address in enumerate(matchers):
         place = ["--cell", "local-0", "--seat", seat, "--listen", address]
@@ -97,7 +102,7 @@ def test_a_members_folder_opens_with_its_history(fleet, release):
     assert len(fleet.history()) == len(release.history)
     fleet.tariff("policy", "rollback", release.history[2]["version"], "--exact")
     assert_policy(fleet, release, release.history[2]["version"])
-    assert_serves(fleet)
+    assert_serves(fleet, release)
 
 
 def test_a_backup_restores_with_its_history(fleet, release):
@@ -106,7 +111,7 @@ def test_a_backup_restores_with_its_history(fleet, release):
     fleet.tariff("store", "restore", release.folder / "backup.db")
     fleet.start_coordinator()
     assert_whole(fleet, release)
-    assert_serves(fleet)
+    assert_serves(fleet, release)
 
 
 def test_a_policy_file_means_what_it_meant(fleet, release):

@@ -27,19 +27,7 @@ class WithoutControlPlane : public ::testing::Test {
   NodeId host_ = trial_.Find(Kind::kHost);
 };
 
-// The most valuable request that got only the baseline, as a share of the value that arrives in 3 s.
-double DearestBaseline(const Trial& trial, Duration run) {
-  double dearest = 0;
-  double all = 0;
-  for (const RecordRow& row : trial.records()) {
-    all += row.request.value;
-    if (row.candidates == 200 && row.model == 0) dearest = std::max(dearest, row.request.value);
-  }
-  return dearest / (all * 3 / Seconds(run));
-}
-
-// What the few requests in flight are worth varies widely, so the loss is a mean over seeds. One request can
-// be worth a seventh of 3 s, so each seed's own bound leaves one out.
+// What the few requests in flight are worth varies widely, so the loss is a mean over seeds.
 TEST(StandbyMatcher, TakesOverWithoutTheControlPlane) {
   constexpr int kSeeds = 16;
   double worst = 0;
@@ -52,7 +40,7 @@ TEST(StandbyMatcher, TakesOverWithoutTheControlPlane) {
     trial.engine().Pause(trial.Find(Kind::kMatcher, 0));
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(), 0);
-    EXPECT_GT(trial.Figure("worst_3s_share") + DearestBaseline(trial, scenario.duration), 0.89);
+    EXPECT_GT(trial.Figure("worst_3s_share"), 0.89);
     worst += trial.Figure("worst_3s_share") / kSeeds;
   }
   EXPECT_GT(worst, 0.94);

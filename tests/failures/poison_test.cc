@@ -77,22 +77,36 @@ TEST(Poison, ARequestThatCrashesRankersTakesThreeHostsOfTheFleet) {
   EXPECT_EQ(trial.Unanswered(2200ms), 0);
 }
 
-TEST(KnownBug, ARequestThatHangsRankersTakesEveryHostThatItIsTriedOn) {
+// Of 30 hosts, those whose ranker one request leaves with this ailment.
+int64_t HostsTakenBy(Ailment ailment) {
   std::array<std::unique_ptr<Patient>, 30> patients;
   bool sent = false;
   std::optional<uint64_t> poison;
+  const sim::Options picky = FailingOn([&](const Node& host, uint64_t request) {
+    if (sent && !poison) poison = request;
+    if (request == poison) patients[host.number]->ailment = ailment;
+    return false;
+  });
   sim::Options options = Ward(patients);
-  options.wrap_ranker = FailingOn([&](const Node& host, uint64_t request) {
-                          if (sent && !poison) poison = request;
-                          if (request == poison) patients[host.number]->ailment = Ailment::kHangs;
-                          return false;
-                        }).wrap_ranker;
+  options.wrap_ranker = picky.wrap_ranker;
   Trial trial(Script(3s, "deadline_ms = 500\nregions.east = { hosts = { gen2 = 30 }, rate = 100 }"), options);
   trial.run().RunUntil(2s);
+  for (int number = 0; number < std::ssize(patients); ++number)
+    patients[number]->machine = &trial.engine().machine(trial.Find(Kind::kHost, number));
   sent = true;
   trial.run().Finish();
-  const auto hung = std::ranges::count_if(patients, [](const auto& patient) { return patient->hung() > 0; });
+  return std::ranges::count(patients, ailment, [](const auto& patient) { return patient->ailment; });
+}
+
+TEST(KnownBug, ARequestThatHangsRankersTakesEveryHostThatItIsTriedOn) {
+  const int64_t hung = HostsTakenBy(Ailment::kHangs);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(hung, 3), "hung");
+}
+
+// The host outlives such a ranker, and its calls fail from then on.
+TEST(KnownBug, ARequestThatCrashesGrpcRankersTakesEveryOneThatItIsTriedOn) {
+  const int64_t crashed = HostsTakenBy(Ailment::kFails);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(crashed, 3), "crashed");
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // Who loses what when lanes or processors run short, or one surface takes more than its share.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
@@ -169,8 +167,7 @@ double LanesOf(int surface, const Scenario& scenario, const sim::Options& option
   return spent / Seconds(scenario.duration - 3s);
 }
 
-// The others then buy less, and the lane time that they leave goes to that surface.
-TEST(KnownBug, ASurfaceWhoseCostsTheValueModelUnderstatesPassesItsShare) {
+TEST(Shares, ASurfaceWhoseCostsTheValueModelUnderstatesIsHeldToItsShare) {
   sim::Options options = WithBatchShare(0.3);
   options.wrap_value_model = [](const Node&, ValueModel& truth) {
     return std::make_unique<Understating>(truth);
@@ -178,7 +175,7 @@ TEST(KnownBug, ASurfaceWhoseCostsTheValueModelUnderstatesPassesItsShare) {
   const double honest = LanesOf(kBatch, FeedAndBatch(200, 1000), WithBatchShare(0.3));
   const double understated = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
   EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(understated, 1.2 * honest), "understated");
+  EXPECT_LT(understated, 1.2 * honest);
 }
 
 TEST(Shares, ASurfaceThatFloodsLosesOnlyItsOwnBaselines) {

@@ -279,6 +279,8 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
     return;
   }
   beat.set_reaches_control(ReachesControl(now));
+  if (&peer == partner_ && !orders_.tenant_load().tenants().empty())
+    *beat.mutable_tenants() = orders_.tenant_load();
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.Describe(trader_.market(), *beat.mutable_cell());
   DescribeReach(*beat.mutable_cell());

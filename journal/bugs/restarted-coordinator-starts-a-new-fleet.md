@@ -5,11 +5,11 @@
 **How it showed.** With an emptied store, a coordinator that had just restarted stored the first policy under a new identity. Its colleagues then
 took the store for another fleet's, and never refilled it.
 
-**Cause.** The first policy is written at once, by whoever finds the store empty.
+**Cause.** The first policy was written at once, by whoever found the store empty.
 
-**Fix.** In part. A majority that knew this store refills over such a lone version 1, so no change is lost. The lone coordinator, and any node
-that took its policy, must be restarted. Making it wait for its colleagues works, but delays every start by a moment, and two simulated fault
-tests then refuse one and two requests.
+**Fix.** It hears its colleagues first, and waits while routers of a fleet reach it: see
+[the bug that the first, partial fix led to](returning-coordinator-replaces-the-policy.md). One that is cut off from all but the store can still
+write version 1, and a majority that knew this store refills over that.
 
-**Test.** `LoneCoordinator.RefillsOverAFirstPolicyThatARestartedColleagueWroteAlone`; what is open,
-`KnownBug.ARestartedCoordinatorStartsNoNewFleetBesideARunningOne`.
+**Test.** `EmptiedStore.GetsNoFirstPolicyFromARestartedCoordinatorThatHearsOnlyRouters`,
+`LoneCoordinator.RefillsOverAFirstPolicyThatARestartedColleagueWroteAlone`.

@@ -1,29 +1,71 @@
-#include <gtest/gtest-spi.h>
-
+// An empty store is no proof that the fleet is new.
 #include "control/small_fleet.h"
 
 namespace tariff {
 namespace {
 
 class EmptiedStore : public SmallFleet {
- public:
-  // Whether it gets a version from a restarted coordinator while the others are paused.
-  bool IsFilledByALoneCoordinator() {
-    SetBudget(0.5);
-    for (const NodeId node : std::span(coordinators_).subspan(1)) engine().Pause(node);
-    store().Rewind(0);
-    Restart({coordinators_[0]});
-    RunFor(10s);
-    return store().newest() != nullptr;
+ protected:
+  void KillAll(std::initializer_list<Kind> kinds) {
+    for (const Kind kind : kinds) {
+      for (const NodeId node : All(kind)) engine().Kill(node);
+    }
   }
 
- private:
-  void TestBody() override {}
+  void ExpectRefilled() {
+    ASSERT_NE(store().newest(), nullptr);
+    EXPECT_EQ(store().newest()->state().fleet(), fleet_);
+    EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
+    EXPECT_NE(SetBudget(0.6), 0);
+  }
+
+  const uint64_t fleet_ = store().newest()->state().fleet();
+  const std::span<const NodeId> others_ = std::span(coordinators_).subspan(1);
 };
 
-TEST(KnownBug, ARestartedCoordinatorStartsNoNewFleetBesideARunningOne) {
-  const bool new_fleet = EmptiedStore().IsFilledByALoneCoordinator();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(new_fleet), "new_fleet");
+TEST_F(EmptiedStore, GetsNoFirstPolicyFromARestartedCoordinatorThatHearsOnlyRouters) {
+  SetBudget(0.5);
+  for (const NodeId node : others_) engine().Pause(node);
+  store().Rewind(0);
+  Restart({coordinators_[0]});
+  RunFor(10s);
+  EXPECT_EQ(store().newest(), nullptr);
+  for (const NodeId node : others_) engine().Resume(node);
+  RunFor(4s);
+  ExpectRefilled();
+}
+
+TEST_F(EmptiedStore, GetsThePolicyOfTheOnlySurvivorThoughTheOthersHearItLate) {
+  SetBudget(0.5);
+  KillAll({Kind::kMatcher, Kind::kGateway});
+  for (const NodeId node : others_) engine().Kill(node);
+  store().Rewind(0);
+  RunFor(4s);
+  Cut([&](NodeId a, NodeId b) { return a == coordinators_[0] && Is(b, Kind::kCoordinator); });
+  for (const NodeId node : others_) engine().Start(node);
+  RunFor(1s);
+  Heal();
+  RunFor(8s);
+  ExpectRefilled();
+}
+
+TEST_F(EmptiedStore, GetsAFirstPolicyAtOnceIfNoCoordinatorHasAVersion) {
+  KillAll({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  store().Rewind(0);
+  Restart(coordinators_);
+  RunFor(1s);
+  ASSERT_NE(store().newest(), nullptr);
+  EXPECT_NE(store().newest()->state().fleet(), fleet_);
+}
+
+TEST_F(EmptiedStore, GetsAFirstPolicyFromACoordinatorThatHearsNobodyOnlyAfterAWait) {
+  KillAll({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  store().Rewind(0);
+  engine().Start(coordinators_[0]);
+  RunFor(3s);
+  EXPECT_EQ(store().newest(), nullptr);
+  RunFor(3s);
+  EXPECT_NE(store().newest(), nullptr);
 }
 
 }  // namespace

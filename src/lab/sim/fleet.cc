@@ -101,6 +101,8 @@ std::shared_ptr<Role> Fleet::BootCoordinator(NodeId id, Machine& machine) {
   config.region = scenario_.regions[node.region].name;
   config.peers = layout_.PeersOf(id);
   config.first_policy = first_policy_;
+  // Like a daemon, a restarted one cannot know whether the fleet is new, and brings an identity of its own.
+  if (machine.life() > 1) config.new_fleet = uint64_t{machine.life()} << 32 | static_cast<uint32_t>(id);
   config.seed = machine.random().Next();
   std::unique_ptr<Store> store = store_->Connect(machine);
   std::unique_ptr<Role> role = parts().coordinator(std::move(config), machine.network(), *store);

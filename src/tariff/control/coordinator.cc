@@ -41,6 +41,8 @@ constexpr Duration kLongestYield = 2000ms;
 constexpr Duration kWarmUp = 1500ms;
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = 500ms;
+// An empty store gets no first policy for this long while a colleague is unheard.
+constexpr Duration kAlone = 4000ms;
 
 // Whether a region's hosts have no allowance, and only holds stand in the way.
 bool AwaitsAllowances(const Snapshot& snapshot) {
@@ -159,6 +161,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
       Adopt(now, std::exchange(offered_, nullptr));
   }
   void Share(Time now);
+  bool MayStartFleet(Time now) const;
   bool MayRefill(Time now) const;
   void Refill(Time now, Version stored);
   void Govern(Time now);
@@ -198,6 +201,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   Time started_at_;
+  // When a peer last showed that a fleet is running.
+  Time fleet_seen_at_ = kLongAgo;
   Time warm_at_;
   Time tick_at_ = kNever;
   Time ticked_at_;
@@ -227,6 +232,7 @@ void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
 }
 
 void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  if (peer.version != Version{}) fleet_seen_at_ = now;
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
@@ -393,9 +399,23 @@ void MeshCoordinator::Share(Time now) {
   }
 }
 
+// The store may only have lost its disks, and any colleague may be the last to hold the policy.
+bool MeshCoordinator::MayStartFleet(Time now) const {
+  // Only what makes a whole fleet at once, and so knows it to be new, leaves the identity as it is.
+  if (config_.new_fleet == CoordinatorConfig().new_fleet) return true;
+  std::set<std::string_view> others;
+  for (const Peer* peer : coordinators()) {
+    if (peer->version != Version{}) return false;
+    if (peer->hello.name() != config_.name) others.insert(peer->hello.name());
+  }
+  if (others.size() >= quorum_.others()) return true;
+  // A new fleet's coordinators may start one by one.
+  return std::max(store_.behind_since(), fleet_seen_at_) <= now - kAlone;
+}
+
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
 bool MeshCoordinator::MayRefill(Time now) const {
-  if (!snapshot()) return true;
+  if (!snapshot()) return MayStartFleet(now);
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
   const Assent assent = quorum_.HoldsNewest(now, since);

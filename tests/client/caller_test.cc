@@ -81,6 +81,29 @@ TEST(Deadline, OfThePolicyOutlastsAGatewayThatHasNone) {
   EXPECT_EQ(hear(1s, true), 180ms);
 }
 
+TEST(Deadline, IsThatOfTheGatewaysInUseAndNotOfOneThatIsCutOff) {
+  VanishingNetwork network;
+  const auto caller = MakeCaller({.gateways = {{"127.0.0.1:1"}, {"127.0.0.1:2"}}, .seed = 1}, network);
+  const Time now{1s};
+  caller->Start(now);
+  caller->OnWake(now);
+  for (const uint64_t link : {1, 2}) caller->OnOpen(now, LinkId{link}, {});
+  const auto hear = [&](uint64_t link, Duration trip, bool serving, Duration deadline) {
+    wire::Message message;
+    message.mutable_response()->set_tag(uint64_t{1} << 63 | static_cast<uint64_t>(Stamp(now - trip)));
+    message.mutable_response()->mutable_pulse()->set_serving(serving);
+    message.mutable_response()->mutable_pulse()->set_deadline_us(deadline.count());
+    caller->OnMessage(now, LinkId{link}, std::move(message));
+    return caller->PolicyDeadline();
+  };
+  EXPECT_EQ(hear(1, 1ms, true, 180ms), 180ms);
+  EXPECT_EQ(hear(2, 40ms, false, 20ms), 180ms);
+  caller->Rank(now, {}, now + 180ms, [](Time, v1::RankResponse&&) {});
+  EXPECT_EQ(hear(2, 40ms, true, 20ms), 180ms);
+  hear(1, 1ms, false, 180ms);
+  EXPECT_EQ(hear(2, 40ms, true, 500ms), 500ms);
+}
+
 // A caller with one gateway, which serves and is 1 ms away.
 class OneLink : public testing::Test {
  protected:
@@ -144,6 +167,20 @@ TEST_F(OneLink, ABaselineThatStandsInForALostGatewaysAnswerSaysSo) {
   Hear(baseline);
   caller_->OnClose(now_, LinkId{1});
   EXPECT_EQ(response_->answer().explanation().stop(), v1::Explanation::FAILURE);
+}
+
+TEST_F(OneLink, AGatewayThatSpeaksButIsBehindIsNotUnreachable) {
+  for (const bool speaks : {false, true}) {
+    Ask(180ms);
+    v1::RankResponse behind;
+    behind.mutable_pulse()->set_serving(true);
+    behind.mutable_pulse()->set_deadline_us(180'000);
+    while (!response_) {
+      if (speaks) Hear(behind);
+      caller_->OnWake(now_ += 1ms);
+    }
+    EXPECT_EQ(response_->refusal().reason(), speaks ? v1::Refusal::OVERLOADED : v1::Refusal::UNREACHABLE);
+  }
 }
 
 TEST_F(OneLink, ACancelledRequestLeavesNothing) {

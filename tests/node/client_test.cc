@@ -1,5 +1,6 @@
 #include "tariff/node/client.h"
 
+#include <future>
 #include <thread>
 
 #include "net/harness.h"
@@ -112,6 +113,44 @@ TEST_F(ClientTest, ADeadlineDoesNotWaitBehindTheLoopsOtherWork) {
   loop.Stop();
   loop.Run();
   EXPECT_THAT(jobs_at_response, testing::AnyOf(0, 1));
+}
+
+TEST_F(ClientTest, AFloodOfTasksLeavesTheSocketsTheirTurn) {
+  Loop loop;
+  const std::unique_ptr<LoopClient> client = LoopClient::Make(loop, options_).value();
+  while (!client->Serving()) {
+    loop.Stop();
+    loop.Run();
+  }
+  bool served = false;
+  loop.Post([&] {
+    client->Rank(Request(1), Now() + kPatience,
+                 [&](Time, v1::RankResponse&& response) { served = response.has_answer(); });
+  });
+  for (int job = 0; job < 5000; ++job) {
+    loop.Post([&] {
+      if (!served) std::this_thread::sleep_for(2ms);
+    });
+  }
+  loop.Stop();
+  loop.Run();
+  EXPECT_TRUE(served);
+}
+
+TEST_F(ClientTest, ABurstThatCouldNotBeEndedInTimeIsRefusedUnsent) {
+  std::unique_ptr<Client> client = Client::Make(options_).value();
+  ASSERT_TRUE(client->AwaitServing(kPatience));
+  std::promise<void> posted;
+  client->Rank(Request(0), 0ms, [all = posted.get_future().share()](v1::RankResponse&&) { all.wait(); });
+  int overloaded = 0;
+  for (int id = 0; id < 90'000; ++id) {
+    client->Rank({}, 100ms, [&](v1::RankResponse&& response) {
+      overloaded += response.refusal().reason() == v1::Refusal::OVERLOADED ? 1 : 0;
+    });
+  }
+  posted.set_value();
+  client.reset();
+  EXPECT_GT(overloaded, 20'000);
 }
 
 TEST_F(ClientTest, BadOptionsAreNamed) {

@@ -70,6 +70,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& open) override;
 
   bool Admits(Request& request, const Gateway& gateway);
+  bool Believed(const Gateway& gateway) const;
   void OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response);
   void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
   // Why a request that nobody refused has no answer.
@@ -90,6 +91,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   ValueRanks ranks_;
   HandOver hand_over_;
   std::optional<Duration> policy_deadline_;
+  int region_in_use_ = -1;
   Time ping_at_ = kNever;
   Time ran_at_ = kLongAgo;
 };
@@ -212,6 +214,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   const Duration trip = gateway.round_trip();
   const bool may_bounce = first && trip < rhythm().pulse && gateways_.several();
   if (first) hand_over_.OnWay(gateway.way());
+  if (first) region_in_use_ = gateway.region;
   v1::RankRequest& call = *open.message.mutable_call();
   // A gateway that sheds is slow for its queues, which may have grown since the trip was measured.
   const bool queues = static_cast<Gateway&>(gateway).shed_share > 0;
@@ -238,6 +241,16 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
 }
 
+// A gateway that is cut off keeps an old policy. The one that counts is that of the gateways in use.
+bool CallerRole::Believed(const Gateway& gateway) const {
+  const auto standing = [this](const Gateway& one) {
+    return one.usable() ? 1 + (one.region == region_in_use_ ? 1 : 0) : 0;
+  };
+  return !policy_deadline_ || std::ranges::none_of(gateways_.all(), [&](const auto& other) {
+    return standing(*other) > standing(gateway);
+  });
+}
+
 void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response) {
   const v1::Pulse& pulse = response.pulse();
   const bool was_usable = gateway.usable();
@@ -245,7 +258,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   gateway.onward = std::chrono::milliseconds(pulse.onward_ms());
   gateway.stated_lag = StatedLag(pulse.lag_ms());
   gateway.shed_share = pulse.shed_share();
-  if (!pulse.without_policy()) {
+  if (!pulse.without_policy() && Believed(gateway)) {
     policy_deadline_ = Duration(pulse.deadline_us());
     dispatcher_.SetDeadline(*policy_deadline_);
   }
@@ -295,7 +308,11 @@ v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const 
     return !gateway->silent() && now - gateway->heard_at < 2 * kBeatPeriod &&
            gateway->clock.round_trip().known() && gateway->round_trip() < usual;
   });
-  if (!heard) return v1::Refusal::UNREACHABLE;
+  // One that was given up on, and speaks again, is working off what it was sent.
+  const bool behind = std::ranges::any_of(gateways_.all(), [&](const auto& gateway) {
+    return gateway->heard_at > gateway->silent_since && now - gateway->heard_at < rhythm().patience;
+  });
+  if (!heard) return behind ? v1::Refusal::OVERLOADED : v1::Refusal::UNREACHABLE;
   if (!Serving()) return v1::Refusal::NO_HOST;
   return dispatcher_.lag() > usual / 3 ? v1::Refusal::OVERLOADED : v1::Refusal::NO_TIME;
 }

@@ -31,7 +31,11 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
 void Calls::Start(Time now, Inquiry& call, const std::string& caller) {
   wire::Work& work = *call.message.mutable_work();
   std::string tenant = standings_.TenantOf(caller, work.request().surface());
-  call.rank = standings_.Add(tenant, work.value(), now < pressed_until_ || cells(now).AnyUnsteady());
+  const bool pressed = now < pressed_until_;
+  call.rank = standings_.Add(tenant, work.value(), pressed || cells(now).AnyUnsteady());
+  // An experiment's value is not the caller's.
+  if (pressed && !work.study().holdout() && !work.study().has_explored_depth())
+    parts_.streams.OnRanked(now, call.caller.stream, work.request(), call.rank);
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
   call.waits = call.waits && !cells(now).LongEmpty(now);
   dispatcher_.Start(now, call);

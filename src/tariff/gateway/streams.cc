@@ -8,6 +8,7 @@ namespace {
 // Smaller changes wait for the next pulse.
 constexpr Duration kWander = FromMillis(2);
 constexpr float kShedStep = 0.05F;
+constexpr uint64_t kRequestsAReview = 16;
 // Each takes a write, so this is about a twentieth of the thread's time.
 constexpr size_t kToldAtOnce = 64;
 constexpr Duration kTellingPeriod = FromMillis(16);
@@ -89,6 +90,15 @@ Streams::Wait Streams::OnRequest(Time now, LinkId link, const wire::Message& mes
   return waited;
 }
 
+void Streams::OnRanked(Time now, LinkId link, const v1::RankRequest& request, float rank) {
+  Stream& stream = Open(link, false);
+  if (!stream.place) return;
+  stream.shed_share.Add(now, request, rank);
+  if (stream.received % kRequestsAReview == 0 &&
+      std::abs(stream.shed_share.Of(now, news_.shed_share) - stream.told_shed_share) > 2 * kShedStep)
+    Pulse(now, stream, 0);
+}
+
 void Streams::OnOpen(const Addressee& caller) {
   Open(caller.stream, false).calls.emplace(caller.tag, caller.call);
 }
@@ -149,7 +159,8 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse) {
   pulse.set_serving(told_.serving);
   pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
   pulse.set_lag_ms(Millis(news_.lag + stream.link_lag.get()));
-  pulse.set_shed_share(news_.shed_share);
+  stream.told_shed_share = stream.shed_share.Of(now, news_.shed_share);
+  pulse.set_shed_share(stream.told_shed_share);
   pulse.set_deadline_us(deadline_.count());
   pulse.set_without_policy(!told_deadline_);
   *response.mutable_pulse() = std::move(pulse);

@@ -6,6 +6,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "tariff/gateway/shed_share.h"
 #include "tariff/mesh/upstream.h"
 
 namespace tariff {
@@ -51,6 +52,8 @@ class Streams {
   // Replies with `pulse` and the news.
   void OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse);
   Wait OnRequest(Time now, LinkId link, const wire::Message& message);
+  // `rank` is where a request of that link stands in the order of shedding.
+  void OnRanked(Time now, LinkId link, const v1::RankRequest& request, float rank);
   // Notes a call that a cancel with its tag would mean. Callers need not make tags unique.
   void OnOpen(const Addressee& caller);
   std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag) const;
@@ -74,6 +77,8 @@ class Streams {
     Lag link_lag;
     // The last announcement that it has heard.
     uint64_t told = 0;
+    ShedShare shed_share;
+    float told_shed_share = 0;
     absl::btree_set<std::pair<uint64_t, uint64_t>> calls;  // tag and call
     // Its place in `pulsed_`.
     std::optional<size_t> place;

@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <ctime>
+#include <deque>
 #include <mutex>
 #include <system_error>
 
@@ -59,14 +60,22 @@ class Mailbox {
     tasks_.push_back(std::move(task));
   }
 
-  std::vector<Loop::Task> Take() {
+  std::deque<Loop::Task> Take() {
     const std::lock_guard lock(mutex_);
     eventfd_t rings = 0;
     eventfd_read(doorbell_, &rings);
     return std::exchange(tasks_, {});
   }
 
-  std::vector<Loop::Task> Close() {
+  // They stay ahead of those that have come since.
+  void PutBack(std::deque<Loop::Task> tasks) {
+    const std::lock_guard lock(mutex_);
+    std::ranges::move(tasks_, std::back_inserter(tasks));
+    tasks_.swap(tasks);
+    eventfd_write(doorbell_, 1);
+  }
+
+  std::deque<Loop::Task> Close() {
     const std::lock_guard lock(mutex_);
     doorbell_ = -1;
     return std::exchange(tasks_, {});
@@ -75,7 +84,7 @@ class Mailbox {
  private:
   std::mutex mutex_;
   int doorbell_;
-  std::vector<Loop::Task> tasks_;
+  std::deque<Loop::Task> tasks_;
 };
 
 class SideThread : public asio::thread_pool {
@@ -87,9 +96,15 @@ Loop::Loop() : epoll_(Checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")), e
   const int doorbell = Checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
   mailbox_ = std::make_shared<Mailbox>(doorbell);
   doorbell_ = std::make_unique<Watch>(*this, Descriptor(doorbell), [this](uint32_t /*events*/) {
-    for (const Task& task : mailbox_->Take()) {
-      task();
+    // A flood of tasks must not keep the sockets unread, or peers would seem silent.
+    const Time until = Now() + quantum_;
+    for (std::deque<Task> tasks = mailbox_->Take(); !tasks.empty();) {
+      tasks.front()();
+      tasks.pop_front();
       KeepDeadlines();
+      if (tasks.empty() || Now() < until) continue;
+      Hurry();
+      return mailbox_->PutBack(std::move(tasks));
     }
   });
   for (Queue& queue : std::span(queues_).subspan(1)) {

@@ -13,6 +13,10 @@ namespace {
 
 // Room for the fields that the library sets.
 constexpr size_t kAddedBytes = 64;
+// Of the client's thread. It owes more than `kBurst` only in a burst, and a longer beginning met a stall.
+constexpr Duration kRefusalTime{1};
+constexpr Duration kBurst = FromMillis(2);
+constexpr Duration kLongestBeginning{50};
 
 v1::RankResponse ResponseTo(const v1::RankRequest& request) {
   v1::RankResponse response;
@@ -102,13 +106,31 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
   timeout = std::clamp<Duration>(timeout, {}, std::chrono::hours(1));
   if (request.has_time_left_us()) timeout = std::clamp(Duration(request.time_left_us()), {}, timeout);
   request.set_time_left_us(timeout.count());
+  ++waiting_;
   loop_.Post([this, request = std::move(request), called = Now(), timeout, done = std::move(done)]() mutable {
-    client_->Rank(std::move(request), called + timeout,
-                  [this, done = std::move(done)](Time, v1::RankResponse&& response) {
-                    done(std::move(response));
-                    if (--in_flight_ == 0 && closing_) loop_.Stop();
-                  });
+    Begin(std::move(request), called, timeout,
+          [this, done = std::move(done)](Time, v1::RankResponse&& response) {
+            done(std::move(response));
+            if (--in_flight_ == 0 && closing_) loop_.Stop();
+          });
   });
+}
+
+// Requests that come together fall due together, and cannot all be ended in the last moment. Ending one takes
+// no longer than beginning it, so each is due earlier by what those before it took to begin.
+void Client::Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done) {
+  const Time now = Now();
+  if (!request.has_report())
+    timeout = std::min(timeout, client_->caller().PolicyDeadline().value_or(timeout));
+  if (called > last_called_) ending_ -= std::min(ending_, called - std::exchange(last_called_, called));
+  const Duration owed = ending_ + kRefusalTime * static_cast<int64_t>(--waiting_);
+  if (owed > kBurst && now - called + owed > timeout * 2 / 3) {
+    v1::RankResponse refusal = ResponseTo(request);
+    refusal.mutable_refusal()->set_reason(v1::Refusal::OVERLOADED);
+    return done(now, std::move(refusal));
+  }
+  client_->Rank(std::move(request), called + timeout - ending_, std::move(done));
+  ending_ += std::min(Now() - now, kLongestBeginning);
 }
 
 v1::RankResponse Client::Rank(v1::RankRequest request, Duration timeout) {

@@ -67,17 +67,24 @@ class Client {
   bool AwaitServing(Duration timeout);
   // Calls `done` once, within the least of `timeout`, `time_left_us` and the policy's deadline. It runs on
   // the client's thread, so it must be quick and must not call the blocking Rank. A refusal for too many
-  // requests comes from inside this call.
+  // requests comes from inside this call. What a burst has beyond that thread's strength is OVERLOADED.
   void Rank(v1::RankRequest request, Duration timeout, std::function<void(v1::RankResponse&&)> done);
   // Blocks for at most `timeout`.
   v1::RankResponse Rank(v1::RankRequest request, Duration timeout);
 
  private:
   Client() = default;
+  // On the client's thread.
+  void Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done);
 
   Loop loop_;
   std::unique_ptr<LoopClient> client_;
   std::atomic<size_t> in_flight_ = 0;
+  // Of those, the ones that the client's thread has yet to begin.
+  std::atomic<size_t> waiting_ = 0;
+  // How long it would take to end the requests that fall due together with the last one.
+  Duration ending_{};
+  Time last_called_ = kLongAgo;
   std::atomic<bool> closing_ = false;
   std::thread thread_;
 };

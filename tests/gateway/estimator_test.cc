@@ -74,5 +74,56 @@ TEST_F(WithoutQualities, AnUnknownNameDrawsAWarning) {
             "the estimate names the scorer 'lihgt', which the policy lacks");
 }
 
+class CostsOnly final : public ValueModel {
+ public:
+  void Adopt(const Catalog& /*catalog*/) override {}
+  absl::Status Estimate(const v1::RankRequest& /*request*/, std::span<float> quality,
+                        std::span<float> item_cost_us) override {
+    if (deep) quality[1] = *deep;
+    item_cost_us[0] = 7;
+    return absl::OkStatus();
+  }
+
+  std::optional<float> deep;
+};
+
+TEST(Estimator, AModelMayLeaveTheQualitiesToThePolicy) {
+  for (const bool stated : {false, true}) {
+    wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
+    for (int depth = 0; stated && depth < 2; ++depth) policy.mutable_depths(depth)->set_quality(1 + depth);
+    CostsOnly model;
+    Estimator estimator(&model);
+    estimator.Adopt(Snapshot::Make(FirstState(policy)).value());
+    for (const float value : {100.F, 0.F, 3.F}) {
+      if (value == 3) model.deep = 5;
+      wire::Work work;
+      work.mutable_request()->set_value(value);
+      ASSERT_TRUE(estimator.Estimate(work).ok());
+      EXPECT_EQ(work.value(), value);
+      EXPECT_EQ(work.item_cost_us(0), 7);
+      EXPECT_FLOAT_EQ(work.gain(1), stated ? model.deep.value_or(2) - 1 : std::log(2.F));
+      EXPECT_FALSE(estimator.FellBack(work));
+    }
+  }
+}
+
+TEST(Estimator, GatewaysWithOneSeedGiveReceiptsThatDiffer) {
+  const auto receipt = [](uint64_t key) {
+    Estimator estimator(nullptr, 1);
+    estimator.Adopt(
+        Snapshot::Make(FirstState(LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value()))
+            .value());
+    wire::Work work;
+    work.set_key(key);
+    work.mutable_request()->set_receipt(true);
+    EXPECT_TRUE(estimator.Estimate(work).ok());
+    v1::Answer answer;
+    answer.set_depth("200_none");
+    estimator.OnAnswer(work, answer);
+    return answer.receipt();
+  };
+  EXPECT_NE(receipt(1), receipt(2)) << "the learner would take the second for a repeat";
+}
+
 }  // namespace
 }  // namespace tariff

@@ -61,5 +61,64 @@ TEST(Experiments, ARequestThatCannotGetTheHoldoutsDepthIsOnNeitherSide) {
   EXPECT_GT(held_out, 10);
 }
 
+// Of 4,000 requests that are thought to gain nothing, how many get the deep depth where it takes this price.
+int Deepened(const wire::State& state, float explore_share, float price) {
+  Experiments experiments(1);
+  experiments.Adopt(Snapshot::Make(state).value());
+  const std::vector<Compute> costs = Catalog(state.policy()).StatedCosts();
+  wire::Guidance guidance;
+  for (const float share : {0.F, 0.F, explore_share}) guidance.add_explore(share);
+  int deepened = 0;
+  for (int turn = 0; turn < 4000; ++turn) {
+    wire::Work work;
+    work.mutable_gain()->Resize(3, 0);
+    experiments.Assign(guidance, 0b111, 1, work);
+    const bool bought = work.value() * work.gain(kDeep) > price * (costs[kDeep] - costs[kBaseline]).amount;
+    deepened += bought ? 1 : 0;
+    v1::Answer answer;
+    answer.set_depth(bought ? "deep" : "200_none");
+    experiments.OnAnswer(work, answer);
+  }
+  return deepened;
+}
+
+TEST(Experiments, ExplorersThatAreCutOutbidThePriceWithinTheirShareOfLaneTime) {
+  wire::State state = FirstState(ThreeDepths());
+  state.mutable_plan()->mutable_regions(0)->set_price(0.2);
+  // A tenth of the lane time buys this many steps of 6 ms beside baselines of 1 ms.
+  EXPECT_NEAR(Deepened(state, 0.1, 0.2), 74, 8);
+  EXPECT_NEAR(Deepened(state, 0.1, 2), 74, 8) << "a host's price may be above the plan's";
+  EXPECT_EQ(Deepened(state, 0.1, 100), 0);
+}
+
+TEST(Experiments, ExplorersAndTheHoldoutClearAFloor) {
+  wire::Policy policy = ThreeDepths();
+  policy.add_price_floors()->set_price(0.2);
+  EXPECT_GT(Deepened(FirstState(policy), 0.1, 0.2), 60);
+  policy.mutable_learning()->set_holdout_depth("deep");
+  policy.mutable_learning()->set_holdout_share(0.5);
+  EXPECT_NEAR(Deepened(FirstState(policy), 0, 0.2), 2000, 100);
+}
+
+TEST(Experiments, AJudgeTakesAtMostItsShareOfTheRequests) {
+  wire::Policy policy = ThreeDepths();
+  policy.mutable_learning()->set_judge("large");
+  policy.mutable_learning()->set_judge_items(1);
+  policy.mutable_learning()->set_judge_share(0.1);
+  Experiments experiments(1);
+  experiments.Adopt(Snapshot::Make(FirstState(policy)).value());
+  wire::Guidance guidance;
+  guidance.set_answer_share(1);
+  v1::Answer deepest;
+  deepest.set_depth("deep");
+  for (int turn = 0; turn < 10'000; ++turn) {
+    wire::Work work;
+    work.mutable_gain()->Resize(3, 0);
+    experiments.Assign(guidance, 0b111, 1, work);
+    experiments.OnAnswer(work, deepest);
+  }
+  EXPECT_NEAR(experiments.explored(), 1000, 100);
+}
+
 }  // namespace
 }  // namespace tariff

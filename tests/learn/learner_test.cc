@@ -184,5 +184,18 @@ TEST(Learner, FindsHowCostsVaryAndLeavesTheirMeanToTheHosts) {
   }
 }
 
+TEST(Learner, ExploresADepthThatTheEstimatesRuleOut) {
+  PaperMarket market(3);
+  PaperLoop loop(market);
+  loop.supplied = PaperMarket::TrueGains;
+  loop.Step(13'000, 1, [&](wire::Sample& sample, auto&) {
+    sample = market.Observe(market.Draw(1).front(), static_cast<int>(sample.id() % 5), 1);
+    const std::vector<float> gains = PaperMarket::TrueGains(market.Draw(1).front());
+    const ByScorer steps = StepsTo(market.catalog(), gains, static_cast<int>(sample.depth()));
+    sample.mutable_supplied_steps()->Add(steps.begin(), steps.begin() + market.catalog().scorer_count());
+  });
+  EXPECT_GT(loop.Guide().explore(5), 0) << "its one scorer has outcomes enough";
+}
+
 }  // namespace
 }  // namespace tariff

@@ -37,6 +37,21 @@ TEST_F(Learned, OutlivesAChangeOfTheDepths) {
   EXPECT_NEAR(after.back(), before[9] + 0.25, 1e-5);
 }
 
+TEST_F(Learned, OnePartsWinAfterAChangeOfTheDepthsKeepsTheOthers) {
+  PaperMarket wider(1, 3, fennel::kDepthCount + 3);
+  Round round{.snapshot = wider.snapshot(), .incumbent = loop_.model()};
+  for (const PaperMarket::Request& request : wider.Draw(2000)) {
+    wire::Sample sample = wider.Observe(request, static_cast<int>(wider.random().Next() % 10), 0.1);
+    sample.mutable_supplied_steps()->Resize(wider.catalog().scorer_count(), 0);
+    round.outcomes[1].push_back(std::make_shared<const wire::Sample>(sample));
+  }
+  const wire::Model next = round.Run().better.value();
+  EXPECT_TRUE(next.supplied().has_gain());
+  EXPECT_THAT(
+      GainsOf(next, wider.catalog(), request_),
+      testing::Pointwise(testing::FloatNear(1e-5), GainsOf(loop_.model(), wider.catalog(), request_)));
+}
+
 TEST_F(Learned, ADamagedOneIsRefusedOrStaysFinite) {
   const std::string whole = loop_.model().SerializeAsString();
   int refused = 0;

@@ -231,6 +231,10 @@ std::string WhyItStopped(const v1::Explanation& explanation) {
       return "its caller or surface is over its share of compute";
     case v1::Explanation::PRESSURE:
       return "Tariff's own processes are short of processor time";
+    case v1::Explanation::HOLDOUT:
+      return "its user is in the holdout";
+    case v1::Explanation::EXPLORED:
+      return "that depth was drawn at random, to learn from";
     case v1::Explanation::FAILURE:
       return "the ranker failed or the host went silent after this depth";
     default:

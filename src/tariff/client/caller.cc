@@ -314,7 +314,12 @@ v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const 
   });
   if (!heard) return behind ? v1::Refusal::OVERLOADED : v1::Refusal::UNREACHABLE;
   if (!Serving()) return v1::Refusal::NO_HOST;
-  return dispatcher_.lag() > usual / 3 ? v1::Refusal::OVERLOADED : v1::Refusal::NO_TIME;
+  // A gateway that sheds is short of processor time, and so are the requests that it let in.
+  const bool shed = std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
+    const Gateway* gateway = gateways_.Find(attempt.link);
+    return gateway != nullptr && gateway->shed_share > 0;
+  });
+  return shed || dispatcher_.lag() > usual / 3 ? v1::Refusal::OVERLOADED : v1::Refusal::NO_TIME;
 }
 
 void CallerRole::Finish(Time now, OpenRequest& open) {

@@ -19,8 +19,9 @@ class ValueModel {
 
   // Writes the expected quality of each depth, and the microseconds that an item takes in each scorer
   // at speed 1. `quality` arrives as NaN and `item_cost_us` as the policy's figures; a depth left at NaN
-  // gets the policy's mean gain. InvalidArgument goes back to the caller as a malformed request. After
-  // any other error, a throw or nonsense, the request is served at a depth that ignores its value.
+  // gets the policy's mean gain, and the baseline its quality, so a model may estimate only costs.
+  // InvalidArgument goes back to the caller as a malformed request. After any other error, a throw or
+  // nonsense, the request is served at a depth that ignores its value.
   virtual absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
                                 std::span<float> item_cost_us) = 0;
 };

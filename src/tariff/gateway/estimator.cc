@@ -1,8 +1,8 @@
 #include "tariff/gateway/estimator.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
-#include <limits>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
@@ -19,6 +19,8 @@ constexpr float kCostTolerance = 1000;
 // Hosts learn to multiply a cost that is far too low, and so would think the same once the model was mended.
 constexpr float kBaselineCostTolerance = 8;
 constexpr float kValueMemory = 2000;
+// The NaN that qualities arrive as. One that the model computes has other bits, and is counted as a fault.
+constexpr uint32_t kUnwritten = 0x7fc07a21;
 
 template <class... Parts>
 absl::Status Malformed(const Parts&... parts) {
@@ -128,10 +130,13 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
 
 bool Estimator::Write(wire::Work& work, bool from_caller) {
   const Catalog& catalog = snapshot_->catalog();
-  bool sound = std::abs(quality_[kBaseline]) <= kMaxQuality;
+  if (std::isnan(quality_[kBaseline]) && catalog.states_quality())
+    quality_[kBaseline] = static_cast<float>(snapshot_->policy().depths(kBaseline).quality());
+  bool sound = !(std::abs(quality_[kBaseline]) > kMaxQuality);
   work.mutable_gain()->Resize(catalog.depth_count(), 0);
   float* const gain = work.mutable_gain()->mutable_data();
-  for (const int index : catalog.parents_first()) {
+  gain[kBaseline] = 0;
+  for (const int index : std::span(catalog.parents_first()).subspan(1)) {
     gain[index] = quality_[index] - quality_[kBaseline];
     if (std::isnan(gain[index])) {
       const Depth& depth = catalog.depths()[index];
@@ -158,7 +163,7 @@ bool Estimator::Write(wire::Work& work, bool from_caller) {
 absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   const v1::RankRequest& request = work.request();
   if (absl::Status checked = Check(request); !checked.ok()) return checked;
-  std::ranges::fill(quality_, std::numeric_limits<float>::quiet_NaN());
+  std::ranges::fill(quality_, std::bit_cast<float>(kUnwritten));
   std::ranges::transform(catalog().scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
   offered_ = ~DepthSet{0};
   absl::Status estimated;
@@ -175,10 +180,16 @@ absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   valued_ = std::min(valued_ + 1, kValueMemory);
   mean_value_ += (value - mean_value_) / valued_;
   work.set_value(value);
-  if (!estimated.ok() || !Write(work, request.has_estimate())) FillBlind(work);
+  const bool no_qualities = std::ranges::all_of(quality_, [](float quality) { return std::isnan(quality); });
+  const bool unwritten = std::bit_cast<uint32_t>(quality_[kBaseline]) == kUnwritten;
+  const bool sound =
+      estimated.ok() && (request.has_estimate() || model_ready_) && Write(work, request.has_estimate());
+  left_alone_ = sound && unwritten;
+  if (!sound || no_qualities || std::isnan(quality_[kBaseline])) FillBlind(work);
+  if (sound) std::ranges::copy(item_cost_us_, work.mutable_item_cost_us()->begin());
   gain_repeats_.Add(work.gain());
   cost_repeats_.Add(work.item_cost_us());
-  Refine(work);
+  Refine(work, sound);
   work.mutable_request()->clear_estimate();
   return absl::OkStatus();
 }
@@ -191,7 +202,7 @@ void Estimator::FillBlind(wire::Work& work) const {
   std::ranges::copy(guess_, work.mutable_gain()->begin());
 }
 
-void Estimator::Refine(wire::Work& work) {
+void Estimator::Refine(wire::Work& work, bool sound) {
   const bool supplied = !work.blind();
   const std::span gains(work.mutable_gain()->mutable_data(), work.gain_size());
   ByDepth before;
@@ -204,19 +215,19 @@ void Estimator::Refine(wire::Work& work) {
   if (~offered_ != 0) work.mutable_study()->set_partial(true);
   observer_.Count(work, offered_);
   // With no model at all, the caller's value is the only guide there will be.
-  if (FellBack(work)) work.set_value(mean_value_);
+  if (model_ != nullptr && !sound) work.set_value(mean_value_);
 
   experiments_.Assign(observer_.guidance(), offered_, mean_value_, work);
   if (work.study().judge() || observer_.Draw(work.study().has_explored_depth() || work.study().holdout())) {
     work.mutable_study()->set_measure(true);
   }
   if (learned_.HasGains(supplied)) work.mutable_study()->set_model(observer_.model().origin());
-  if (supplied && (work.study().measure() || work.request().receipt())) {
-    wire::Study& study = *work.mutable_study();
-    study.mutable_supplied_gain()->Add(before.begin(), before.begin() + std::ssize(gains));
-    study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
-    study.set_supplied_baseline(quality_[kBaseline]);
-  }
+  if (!sound || !(work.study().measure() || work.request().receipt())) return;
+  wire::Study& study = *work.mutable_study();
+  study.mutable_supplied_cost_us()->Add(item_cost_us_.begin(), item_cost_us_.end());
+  if (!supplied) return;
+  study.mutable_supplied_gain()->Add(before.begin(), before.begin() + std::ssize(gains));
+  study.set_supplied_baseline(quality_[kBaseline]);
 }
 
 void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estimate) {
@@ -226,7 +237,7 @@ void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estim
 
 void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
   scales_.OnAnswer(work, answer.measured());
-  experiments_.OnAnswer(answer);
+  experiments_.OnAnswer(work, answer);
   observer_.OnAnswer(work, answer);
   Complete(work, answer);
 }

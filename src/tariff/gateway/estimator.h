@@ -20,8 +20,9 @@ class Estimator {
   void Adopt(const SnapshotPtr& snapshot);
   // Fills in the estimate of `work.request()`. An error says why the request is malformed.
   absl::Status Estimate(wire::Work& work, std::string_view caller = {});
-  // Whether the model failed on that work. Without a model, blind work is no fault.
-  bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind(); }
+  // Whether the model failed on the work that was last estimated. Without a model, or with one that leaves
+  // the qualities alone, blind work is no fault.
+  bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind() && !left_alone_; }
   // Learns from the final answer to `work`, and completes it.
   void OnAnswer(const wire::Work& work, v1::Answer& answer);
   // For every answer that goes to the caller, since it may have to make do with a provisional one.
@@ -49,8 +50,8 @@ class Estimator {
   // False if the figures are nonsense.
   bool Write(wire::Work& work, bool from_caller);
   void FillBlind(wire::Work& work) const;
-  // Applies the learned model, and any experiment.
-  void Refine(wire::Work& work);
+  // Applies the learned model, and any experiment. A `sound` estimate that is blind has only costs.
+  void Refine(wire::Work& work, bool sound);
   void LayOutModel();
 
   ValueModel* model_;
@@ -61,6 +62,7 @@ class Estimator {
   std::vector<float> item_cost_us_;
   // The depths that the request in hand may be served at.
   DepthSet offered_ = 0;
+  bool left_alone_ = false;
   float mean_value_ = 0;
   float valued_ = 0;
   std::vector<float> guess_;

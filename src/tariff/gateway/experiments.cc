@@ -1,7 +1,9 @@
 #include "tariff/gateway/experiments.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "tariff/economy/estimate.h"
 #include "tariff/learn/sample.h"
@@ -9,9 +11,15 @@
 namespace tariff {
 namespace {
 
-// The holdout and judged requests bid this many times the mean value, so that no price that others pay stops
-// them.
+// The holdout and judged requests bid this many times the mean value, and the floor, so that no price that
+// others pay stops them.
 constexpr float kHighBid = 100;
+// After this many cuts a depth's explorers bid twice the price, and twice that for each further `kDoubling`.
+constexpr float kPatience = 8;
+constexpr float kDoubling = 4;
+constexpr float kMostCuts = kPatience + 5 * kDoubling;
+// The cuts that are forgotten for each explorer that gets its depth.
+constexpr float kRelief = 0.125F;
 constexpr float kCostMemory = 100;
 // Keeps the holdout apart from any other split of users by the same hash.
 constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
@@ -19,7 +27,15 @@ constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
 }  // namespace
 
 void Experiments::Adopt(const SnapshotPtr& snapshot) {
+  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout())
+    cuts_.assign(snapshot->catalog().depth_count(), 0);
   snapshot_ = snapshot;
+  floor_ = {};
+  for (const wire::Policy::PriceFloor& floor : snapshot->policy().price_floors())
+    floor_ = std::max(floor_, Price{static_cast<float>(floor.price())});
+  price_ = floor_;
+  for (const wire::Plan::Region& region : snapshot->plan().regions())
+    price_ = std::max(price_, Price{static_cast<float>(region.price())});
   costs_ = snapshot->catalog().StatedCosts();
   holdout_depth_ = snapshot->catalog().FindDepth(snapshot->policy().learning().holdout_depth());
   judging_cost_.reset();
@@ -32,17 +48,28 @@ void Experiments::Adopt(const SnapshotPtr& snapshot) {
   }
 }
 
-void Experiments::OnAnswer(const v1::Answer& answer) {
-  if (!judging_cost_) return;
-  const Compute cost = costs_[snapshot_->catalog().FindDepth(answer.depth()).value_or(kBaseline)];
-  mean_cost_ += (cost - mean_cost_) / kCostMemory;
+void Experiments::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
+  if (!work.study().has_propensity() && !judging_cost_) return;
+  const int served = snapshot_->catalog().FindDepth(answer.depth()).value_or(kBaseline);
+  mean_cost_ += (costs_[served] - mean_cost_) / kCostMemory;
+  credit_ = std::min(credit_ + costs_[served] * exploring_, std::ranges::max(costs_) * 2);
+  if (const uint32_t depth = work.study().explored_depth(); depth != kBaseline && depth < cuts_.size())
+    cuts_[depth] = std::clamp(cuts_[depth] + (std::cmp_equal(served, depth) ? -kRelief : 1), 0.F, kMostCuts);
+}
+
+Price Experiments::RaisedBid(int depth) {
+  const Compute cost = costs_[depth] - costs_[kBaseline];
+  if (cuts_[depth] < kPatience || credit_ < cost) return {};
+  credit_ -= cost;
+  return price_ * std::exp2(1 + (cuts_[depth] - kPatience) / kDoubling);
 }
 
 float Experiments::JudgedShare(const wire::Guidance& guidance) const {
   const wire::Policy::Learning& settings = snapshot_->policy().learning();
   if (settings.has_frozen_model()) return 0;
-  return static_cast<float>(settings.judge_share()) * (mean_cost_ / *judging_cost_) *
-         KeptShare(guidance.answer_share(), true);
+  // The share bounds both the lane time that is judged and the requests.
+  const float by_depth = std::min(mean_cost_ / *judging_cost_, 1 / static_cast<float>(costs_.size()));
+  return static_cast<float>(settings.judge_share()) * by_depth * KeptShare(guidance.answer_share(), true);
 }
 
 void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value,
@@ -58,14 +85,16 @@ void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float
     if (Random::ToUnit(draw) < snapshot_->policy().learning().holdout_share()) {
       work.mutable_study()->set_holdout(true);
       work.set_value(high_bid);
-      return Steer(*holdout_depth_, offered, guidance.least_gain(), work);
+      return Steer(*holdout_depth_, offered, guidance.least_gain(), floor_ * kHighBid, work);
     }
   }
+  exploring_ = std::accumulate(guidance.explore().begin(), guidance.explore().end(), 0.F);
   if (!Explore(guidance, offered, work)) return;
   ++explored_;
   work.mutable_study()->set_judge(judging_cost_.has_value());
   work.set_value(judging_cost_ ? high_bid : std::max(work.value(), mean_value));
-  Steer(static_cast<int>(work.study().explored_depth()), offered, guidance.least_gain(), work);
+  const auto depth = static_cast<int>(work.study().explored_depth());
+  Steer(depth, offered, guidance.least_gain(), judging_cost_ ? floor_ * kHighBid : RaisedBid(depth), work);
 }
 
 bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work) {
@@ -86,10 +115,12 @@ bool Experiments::Explore(const wire::Guidance& guidance, DepthSet offered, wire
   return false;
 }
 
-void Experiments::Steer(int depth, DepthSet offered, float least_gain, wire::Work& work) const {
-  const float gain = std::max({std::ranges::max(work.gain()), least_gain, 1 / kMaxQuality});
-  std::ranges::fill(*work.mutable_gain(), 0);
+void Experiments::Steer(int depth, DepthSet offered, float least_gain, Price least_bid,
+                        wire::Work& work) const {
   const Compute whole = costs_[depth] - costs_[kBaseline];
+  const float bid = work.value() > 0 ? std::min((least_bid * whole).amount / work.value(), kMaxQuality) : 0;
+  const float gain = std::max({std::ranges::max(work.gain()), least_gain, bid, 1 / kMaxQuality});
+  std::ranges::fill(*work.mutable_gain(), 0);
   for (; depth != kBaseline; depth = snapshot_->catalog().depths()[depth].parent) {
     if (!Has(offered, depth)) continue;
     // Convex, so that a depth on the way is only where a cut stops.

@@ -17,7 +17,7 @@ class Experiments {
   void Adopt(const SnapshotPtr& snapshot);
   // `offered` are the depths that the caller's estimate allows.
   void Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value, wire::Work& work);
-  void OnAnswer(const v1::Answer& answer);
+  void OnAnswer(const wire::Work& work, const v1::Answer& answer);
   uint64_t explored() const { return explored_; }
 
  private:
@@ -25,12 +25,24 @@ class Experiments {
   bool Explore(const wire::Guidance& guidance, DepthSet offered, wire::Work& work);
   // By depth.
   float JudgedShare(const wire::Guidance& guidance) const;
-  // Makes the way to `depth` one step, which gains as much as the best depth would have.
-  void Steer(int depth, DepthSet offered, float least_gain, wire::Work& work) const;
+  // What an explorer of `depth` bids at least. An underrated depth would otherwise never be tried.
+  Price RaisedBid(int depth);
+  // Makes the way to `depth` one step, which gains as much as the best depth would have, or else what
+  // `least_bid` takes.
+  void Steer(int depth, DepthSet offered, float least_gain, Price least_bid, wire::Work& work) const;
 
   Random random_;
   SnapshotPtr snapshot_;
   std::vector<Compute> costs_;
+  // The highest of the policy's floors, and of those and the plan's prices.
+  Price floor_;
+  Price price_;
+  // By depth: how many explorers have lately failed to get it.
+  std::vector<float> cuts_;
+  // The share of requests that explore. Raised bids may buy as much of the lane time, and this is what is
+  // left.
+  float exploring_ = 0;
+  Compute credit_;
   std::optional<int> holdout_depth_;
   // Under a judge, at the policy's figures: what judging each depth once would cost, and an answer's mean
   // cost.

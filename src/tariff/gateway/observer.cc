@@ -58,7 +58,8 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
   const v1::RankRequest& request = work.request();
   const wire::Study& study = work.study();
   wire::Sample sample;
-  sample.set_id(random_.Next());
+  // The key keeps ids apart where gateways, or runs of one, have the same seed.
+  sample.set_id(random_.Next() ^ Random::Mix(work.key()));
   sample.set_layout(work.layout());
   sample.set_depth(depth);
   sample.mutable_features()->Reserve(request.features_size());

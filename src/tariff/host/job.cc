@@ -52,6 +52,9 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   if (work.has_fixed_depth() && work.fixed_depth() < worth_.size())
     FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(*snapshot_, work));
   if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
+  if (!fixed_) DropLeftOut(work);
+  if (!fixed_ && work.study().holdout()) steered_ = v1::Explanation::HOLDOUT;
+  if (!fixed_ && work.study().has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
 }
@@ -125,6 +128,15 @@ void Job::FixAt(int depth, v1::Explanation::Stop why) {
     worth_[depth] = {std::sqrt(costs_[depth] / costs_[kBaseline])};
   }
   allowed_ &= path;
+}
+
+// A depth that the estimate leaves out has its parent's gain. It is passed on the way, and never answered at.
+void Job::DropLeftOut(const wire::Work& work) {
+  if (!work.study().partial()) return;
+  for (int depth = 1; depth < work.gain_size(); ++depth) {
+    if (work.gain(depth) == work.gain(catalog().depths()[depth].parent)) allowed_ &= ~(DepthSet{1} << depth);
+  }
+  servable_ &= allowed_;
 }
 
 void Job::AddJudge(const wire::Work& work) {
@@ -357,7 +369,7 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
          ConcaveHull(worth_, extra, bought ? before : after, bought ? Worth{} : worth_[reached_depth])) {
       v1::Explanation::Step& shown = *explanation.add_steps();
       shown.set_depth(catalog().depths()[step.depth].name);
-      shown.set_worth(fixed_ ? 0 : step.worth.amount);
+      shown.set_worth(fixed_ || steered_ ? 0 : step.worth.amount);
       shown.set_cost_ms(step.cost.amount);
       shown.set_bought(bought);
     }
@@ -365,7 +377,7 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   }
   // Depths that never fitted were not offered to the knapsack.
   const bool more = !explanation.steps().empty() && !explanation.steps().rbegin()->bought();
-  explanation.set_stop(stop_);
+  explanation.set_stop(stop_ == v1::Explanation::DEEPEST ? steered_.value_or(stop_) : stop_);
   if (stop_ != v1::Explanation::DEEPEST || !more) return;
   const bool failing =
       Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));

@@ -121,6 +121,7 @@ class Job {
  private:
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth, v1::Explanation::Stop why);
+  void DropLeftOut(const wire::Work& work);
   void AddJudge(const wire::Work& work);
   bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
   int best() const { return Judged() ? catalog().depths().back().parent : best_; }
@@ -158,6 +159,8 @@ class Job {
   Compute left_;
   std::optional<Ready> ready_;
   v1::Explanation::Stop stop_ = v1::Explanation::DEEPEST;
+  // The experiment that chose its depth, by making up the worths.
+  std::optional<v1::Explanation::Stop> steered_;
 
   absl::Status status_;
   Duration spent_{};

@@ -1,14 +1,23 @@
 #include "tariff/learn/exploration.h"
 
+#include <algorithm>
 #include <bit>
+#include <cmath>
 #include <numeric>
 #include <span>
 
 namespace tariff {
 namespace {
 
-// A depth with this many outcomes is known well enough, beside its neighbours, to tell whether it might pay.
-constexpr double kEnoughOutcomes = 30;
+// A depth is known well enough, beside its neighbours, to tell whether it might pay, once a gain would be
+// this many standard errors. That takes a number of outcomes between these two.
+constexpr double kErrors = 4;
+constexpr double kLeastOutcomes = 30;
+constexpr double kMostOutcomes = 2000;
+// Estimates that nothing has contradicted are checked once the market has had this many outcomes for each
+// depth, and at this share of the usual pace.
+constexpr size_t kMarketsChance = 500;
+constexpr double kTrustedPace = 0.25;
 // A scorer is abandoned when the latest outcomes use it this many times less than expected.
 constexpr double kAbandoned = 8;
 constexpr size_t kLatest = 500;
@@ -39,8 +48,13 @@ Counts CountLast(std::span<const wire::Sample* const> outcomes, size_t most) {
 
 }  // namespace
 
+double EnoughOutcomes(std::optional<float> noise, float gain) {
+  if (!noise) return kMostOutcomes;
+  return std::clamp(std::pow(kErrors * *noise / (gain + 1e-300), 2), kLeastOutcomes, kMostOutcomes);
+}
+
 std::vector<float> PlanExploration(const Catalog& catalog, const std::vector<const wire::Sample*>& outcomes,
-                                   bool trusted) {
+                                   double enough, bool trusted) {
   const DepthSet enabled = catalog.enabled();
   const Counts all = CountLast(outcomes, outcomes.size());
   const Counts recent = CountLast(outcomes, kRecent);
@@ -54,11 +68,13 @@ std::vector<float> PlanExploration(const Catalog& catalog, const std::vector<con
   // Where each answer comes with its baseline's quality, the baseline needs no outcomes of its own.
   const bool paired = !outcomes.empty() && outcomes.back()->has_baseline_quality();
   const auto lack = [&](DepthSet depths) {
-    return std::max(0.0, 1 - (all.Bought(depths) + all.Explored(depths)) / kEnoughOutcomes);
+    return std::max(0.0, 1 - (all.Bought(depths) + all.Explored(depths)) / enough);
   };
-  for (int depth = paired ? 1 : 0; !trusted && depth < catalog.depth_count(); ++depth) {
+  const double trusted_pace = outcomes.size() >= kMarketsChance * parts.size() ? kTrustedPace : 0;
+  const double pace = trusted ? trusted_pace : 1;
+  for (int depth = paired ? 1 : 0; depth < catalog.depth_count(); ++depth) {
     const DepthSet one = enabled & DepthSet{1} << depth;
-    spread(one, lack(one) / std::popcount(enabled));
+    spread(one, pace * lack(one) / std::popcount(enabled));
   }
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
     const DepthSet depths = catalog.Using(scorer) & enabled;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "tariff/economy/estimate.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/learn/regression.h"
 
@@ -14,6 +15,10 @@ using Eigen::VectorXf;
 using Use = Regression::Use;
 
 constexpr size_t kLeastRows = 100;
+// Outcomes that are nearly all alike may be rare events, whose rate and noise they do not show yet. So a fit
+// waits for this many events, or this many outcomes.
+constexpr double kLeastEvents = 10;
+constexpr size_t kRowsWithoutEvents = 10'000;
 // Outcomes drift with the hour, and so do depths. Each of this many spans of time gets a level of its own.
 constexpr int kSpans = 8;
 // Two depths whose items of one scorer differ by e to this power are about half alike.
@@ -50,6 +55,13 @@ std::vector<MatrixXd> DepthPatterns(const Catalog& catalog) {
   return Patterns(covariances);
 }
 
+// About how many of the outcomes make up their variance: a third under normal noise, and else the clicks.
+double Events(const VectorXf& outcomes) {
+  const Eigen::ArrayXd squares = (outcomes.cast<double>().array() - outcomes.cast<double>().mean()).square();
+  return outcomes.minCoeff() < outcomes.maxCoeff() ? squares.sum() * squares.sum() / squares.square().sum()
+                                                   : 0;
+}
+
 // The samples as rows. Where the baseline's quality is known too, the target is the difference and needs no
 // level.
 class GainRows {
@@ -57,6 +69,7 @@ class GainRows {
   GainRows(const Catalog& catalog, const LearnedModel& incumbent, Samples samples);
 
   size_t size() const { return places_.size(); }
+  bool enough() const { return enough_; }
   Fitted FitWith(const std::vector<size_t>& changes);
   // The place of the likeliest change after the last one, if it is beyond chance.
   std::optional<size_t> FindChange(const std::vector<size_t>& changes, const VectorXf& residuals) const;
@@ -77,6 +90,7 @@ class GainRows {
   bool trusted_;
   std::vector<float> blind_gains_;
   std::vector<size_t> places_;
+  bool enough_ = false;
   MatrixXf steps_;  // by row and scorer
   double prior_ratio_ = 1;
   double ratio_deviation_ = 1;
@@ -94,7 +108,8 @@ GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Sample
   std::array<std::vector<float>, 2> outcomes;
   for (const SamplePtr& sample : samples)
     outcomes[sample->has_baseline_quality()].push_back(Outcome(*sample));
-  const std::array fences{Fence(std::move(outcomes[0])), Fence(std::move(outcomes[1]))};
+  const float usual = LargestStatedGain(catalog);
+  const std::array fences{Fence(std::move(outcomes[0]), usual), Fence(std::move(outcomes[1]), usual)};
   const EstimateFence estimates(samples, std::max(fences[0].Reach(), fences[1].Reach()));
   std::vector<float> targets;
   for (size_t place = 0; place < samples.size(); ++place) {
@@ -107,9 +122,11 @@ GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Sample
     problem_.rows.push_back(&sample);
     problem_.cells.push_back(static_cast<int>(sample.depth()) + (paired ? catalog.depth_count() : 0));
   }
-  if (size() < kLeastRows) return;
-
   problem_.targets = VectorXf::Map(targets.data(), std::ssize(targets));
+  enough_ =
+      size() >= kLeastRows && (size() >= kRowsWithoutEvents || Events(problem_.targets) >= kLeastEvents);
+  if (!enough_) return;
+
   problem_.incumbent.resize(std::ssize(targets));
   steps_.resize(std::ssize(targets), catalog.scorer_count());
   for (int row = 0; row < steps_.rows(); ++row) {
@@ -247,13 +264,15 @@ GainFit FitGains(const Catalog& catalog, const LearnedModel& incumbent, Samples 
                  std::vector<size_t> changes) {
   if (samples.size() < kLeastRows || catalog.depth_count() == 1) return {std::nullopt, std::move(changes)};
   GainRows rows(catalog, incumbent, samples);
-  if (rows.size() < kLeastRows) return {std::nullopt, std::move(changes)};
+  if (!rows.enough()) return {.changes = std::move(changes), .lacks_events = rows.size() >= kLeastRows};
   Fitted fitted = rows.FitWith(changes);
   if (const std::optional<size_t> change = rows.FindChange(changes, fitted.residuals)) {
     changes.push_back(*change);
     fitted = rows.FitWith(changes);
   }
-  return {rows.Finish(std::move(fitted)), std::move(changes)};
+  const double noise = std::sqrt(fitted.residuals.cast<double>().array().square().mean());
+  if (!(noise <= 10 * kMaxQuality)) return {std::nullopt, std::move(changes)};
+  return {rows.Finish(std::move(fitted)), std::move(changes), static_cast<float>(noise)};
 }
 
 std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedModel& incumbent,

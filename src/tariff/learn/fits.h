@@ -16,6 +16,10 @@ struct GainFit {
   // The places in the samples at which what some scorer adds changed abruptly. Only the samples since the
   // last say what it adds now, but all show how gains vary with the features.
   std::vector<size_t> changes;
+  // The deviation of the outcomes from the function. It is finite.
+  float noise = 0;
+  // There is no function, though there are outcomes enough, since nearly all are alike.
+  bool lacks_events = false;
 };
 
 // Fits what each depth gains. `changes` are those found before, and at most one more is found.

@@ -46,7 +46,7 @@ std::optional<wire::LearningStatus::Holdout> MeasureLift(const Catalog& catalog,
   std::vector<float> outcomes;
   outcomes.reserve(samples.size());
   for (const wire::Sample* sample : samples) outcomes.push_back(sample->quality());
-  const Fence fence(std::move(outcomes));
+  const Fence fence(std::move(outcomes), LargestStatedGain(catalog));
   const std::vector<Compute> costs = catalog.StatedCosts();
   wire::LearningStatus::Holdout holdout;
   Side held;

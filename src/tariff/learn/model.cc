@@ -45,6 +45,28 @@ std::vector<int> Columns(const std::vector<Named>& list,
   return columns;
 }
 
+google::protobuf::RepeatedField<float> Picked(const google::protobuf::RepeatedField<float>& numbers,
+                                              std::span<const int> columns, float otherwise) {
+  google::protobuf::RepeatedField<float> picked;
+  for (const int column : columns) picked.Add(column < 0 ? otherwise : numbers[column]);
+  return picked;
+}
+
+// The lists hold, for each new output and scorer, the old one that it takes, or -1.
+void Select(std::span<const int> outputs, std::span<const int> scorers, wire::Function& function) {
+  for (wire::Function::Term& term : *function.mutable_terms())
+    *term.mutable_weights() = Picked(term.weights(), outputs, 0);
+  if (!function.ratios().empty()) *function.mutable_ratios() = Picked(function.ratios(), scorers, 1);
+}
+
+void AddConstants(std::span<const float> constants, wire::Function& function) {
+  auto& terms = *function.mutable_terms();
+  const auto found = std::ranges::find(terms, 0, &wire::Function::Term::inputs_size);
+  auto& weights = *(found != terms.end() ? *found : *terms.Add()).mutable_weights();
+  weights.Resize(static_cast<int>(constants.size()), 0);
+  std::ranges::transform(weights, constants, weights.begin(), std::plus());
+}
+
 int LastScorer(const Depth& depth) { return depth.stages.back().scorer; }
 
 }  // namespace
@@ -67,12 +89,40 @@ ByScorer StepsTo(const Catalog& catalog, absl::Span<const float> gains, int dept
   return steps;
 }
 
-LearnedModel::Table::Table(const wire::Function& function, std::span<const int> columns)
-    : inputs(function.inputs().begin(), function.inputs().end()), constants(columns.size()) {
+wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog) {
+  const std::vector<int> scorers = Columns(catalog.scorers(), model.scorers());
+  std::vector<int> depths = Columns(catalog.depths(), model.depths());
+  // Gains are over the baseline, and say nothing of another.
+  const bool same_baseline = depths[kBaseline] == kBaseline;
+  std::vector<float> stated(depths.size());
+  for (const int index : catalog.parents_first()) {
+    if (depths[index] >= 0) continue;
+    const Depth& depth = catalog.depths()[index];
+    depths[index] = depths[depth.parent];
+    stated[index] = stated[depth.parent] + depth.blind_gain - catalog.depths()[depth.parent].blind_gain;
+  }
+  wire::Model carried = model;
+  carried.clear_depths();
+  carried.clear_scorers();
+  for (const Depth& depth : catalog.depths()) carried.add_depths(depth.name);
+  for (const Scorer& scorer : catalog.scorers()) carried.add_scorers(scorer.name);
+  const auto carry = [&](wire::Model::Head& head) {
+    if (!same_baseline) head.clear_gain();
+    if (head.has_gain()) Select(depths, scorers, *head.mutable_gain());
+    if (head.has_cost()) Select(scorers, {}, *head.mutable_cost());
+  };
+  if (carried.has_blind()) carry(*carried.mutable_blind());
+  if (carried.has_supplied()) carry(*carried.mutable_supplied());
+  if (carried.blind().has_gain()) AddConstants(stated, *carried.mutable_blind()->mutable_gain());
+  return carried;
+}
+
+LearnedModel::Table::Table(const wire::Function& function, int count)
+    : inputs(function.inputs().begin(), function.inputs().end()), outputs(count) {
   for (const wire::Function::Term& term : function.terms()) {
     auto place = factors.emplace_back().begin();
     ForEachFactor(term.inputs(), [&](int input, int degree) { *place++ = input * kMaxDegree + degree; });
-    for (const int column : columns) weights.push_back(column < 0 ? 0 : term.weights(column));
+    weights.insert(weights.end(), term.weights().begin(), term.weights().end());
   }
 }
 
@@ -84,39 +134,24 @@ void LearnedModel::Table::Evaluate(const Subject& subject, float value, std::spa
     const float x = Scale(input.knots(), RawInput(input, subject, value));
     for (int degree = 1; degree <= kMaxDegree; ++degree) *next++ = Legendre(degree, x);
   }
-  std::ranges::copy(constants, out.begin());
+  std::fill_n(out.begin(), outputs, 0.F);
   const float* row = weights.data();
   for (const auto& [a, b, c] : factors) {
     const float term = polynomials[a] * polynomials[b] * polynomials[c];
-    for (size_t output = 0; output < constants.size(); ++output) out[output] += term * row[output];
-    row += constants.size();
+    for (int output = 0; output < outputs; ++output) out[output] += term * row[output];
+    row += outputs;
   }
 }
 
 LearnedModel::LearnedModel(const wire::Model& model, const Catalog& catalog) {
-  const std::vector<int> scorers = Columns(catalog.scorers(), model.scorers());
-  const std::vector<int> known = Columns(catalog.depths(), model.depths());
-  // Gains are over the baseline, and say nothing of another.
-  const bool same_baseline = known[kBaseline] == kBaseline;
-  std::vector<int> depths = known;
-  std::vector<float> stated(depths.size());
-  for (const int index : catalog.parents_first()) {
-    if (known[index] >= 0) continue;
-    const Depth& depth = catalog.depths()[index];
-    depths[index] = depths[depth.parent];
-    stated[index] = stated[depth.parent] + depth.blind_gain - catalog.depths()[depth.parent].blind_gain;
-  }
+  const wire::Model carried = CarriedOver(model, catalog);
   for (const bool supplied : {false, true}) {
-    const wire::Model::Head& from = supplied ? model.supplied() : model.blind();
+    const wire::Model::Head& from = supplied ? carried.supplied() : carried.blind();
     Head& head = heads_[supplied];
-    if (from.has_cost()) head.cost.emplace(from.cost(), scorers);
-    if (!from.has_gain() || !same_baseline) continue;
-    head.gain.emplace(from.gain(), depths);
-    if (!supplied) head.gain->constants = stated;
-    for (size_t scorer = 0; scorer < scorers.size(); ++scorer) {
-      const bool learned = scorers[scorer] >= 0 && !from.gain().ratios().empty();
-      head.ratios[scorer] = learned ? from.gain().ratios(scorers[scorer]) : 1;
-    }
+    if (from.has_cost()) head.cost.emplace(from.cost(), catalog.scorer_count());
+    if (from.has_gain()) head.gain.emplace(from.gain(), catalog.depth_count());
+    head.ratios.fill(1);
+    std::ranges::copy(from.gain().ratios(), head.ratios.begin());
   }
 }
 

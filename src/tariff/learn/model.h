@@ -21,6 +21,9 @@ absl::Status CheckModel(const wire::Model& model);
 // What each scorer adds to `gains` on the way to `depth`.
 ByScorer StepsTo(const Catalog& catalog, absl::Span<const float> gains, int depth);
 
+// The model under this catalog's names, where it predicts what a LearnedModel makes of the original.
+wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog);
+
 // A learned model, laid out for one catalog. Outputs are matched by name, so a model outlives a change of the
 // depths: one that it does not know gains what its parent does, plus the supplied or stated step.
 class LearnedModel {
@@ -43,8 +46,7 @@ class LearnedModel {
 
  private:
   struct Table {
-    // `columns` holds, for each output, the function's that it takes, or -1.
-    Table(const wire::Function& function, std::span<const int> columns);
+    Table(const wire::Function& function, int count);
 
     template <class Subject>
     void Evaluate(const Subject& subject, float value, std::span<float> out) const;
@@ -53,7 +55,7 @@ class LearnedModel {
     // By term: places in the list of 1 and the inputs' polynomials.
     std::vector<std::array<uint8_t, kMaxDegree>> factors;
     std::vector<float> weights;  // [term][output]
-    std::vector<float> constants;
+    int outputs;
   };
   struct Head {
     std::optional<Table> gain;

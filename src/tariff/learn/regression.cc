@@ -274,7 +274,11 @@ void Test(const Regression& problem, const VectorXf& own, const VectorXf& before
   const Eigen::ArrayXd saved = before(tested).cast<double>().array().square() - errors;
   function.set_error(static_cast<float>(errors.mean()));
   function.set_error_before(static_cast<float>(errors.mean() + saved.mean()));
-  function.set_z(static_cast<float>(saved.sum() / std::sqrt(saved.square().sum() + 1e-300)));
+  // The tested rows may happen to lack the rare outcomes that are most of the noise.
+  const double noise = own.cast<double>().array().square().mean();
+  const double expected = 4 * noise * (before(tested) - own(tested)).cast<double>().squaredNorm();
+  function.set_z(
+      static_cast<float>(saved.sum() / std::sqrt(std::max(saved.square().sum(), expected) + 1e-300)));
 }
 
 }  // namespace

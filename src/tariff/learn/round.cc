@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "tariff/economy/estimate.h"
 #include "tariff/learn/exploration.h"
 #include "tariff/learn/fits.h"
 #include "tariff/learn/holdout.h"
@@ -22,27 +23,29 @@ wire::Model::Head& HeadOf(wire::Model& model, bool supplied) {
   return supplied ? *model.mutable_supplied() : *model.mutable_blind();
 }
 
-template <class Named>
-bool SameNames(const std::vector<Named>& list, const google::protobuf::RepeatedPtrField<std::string>& names) {
-  return std::ranges::equal(list, names, {}, &Named::name);
-}
-
 bool Beats(const std::optional<wire::Function>& fit, const wire::Function& before) {
   if (!fit || fit->error() > (1 - kLeastSaving) * fit->error_before()) return false;
   const bool more = before.fitted_on() > 0 && fit->fitted_on() >= kMoreSamples * before.fitted_on();
   return fit->z() > (more ? 0 : kClearWin);
 }
 
-wire::Model EmptyModel(const Catalog& catalog) {
-  wire::Model model;
-  for (const Depth& depth : catalog.depths()) model.add_depths(depth.name);
-  for (const Scorer& scorer : catalog.scorers()) model.add_scorers(scorer.name);
-  return model;
+// The size of the gains that the policy or the estimates in force speak of.
+float UsualGain(const Catalog& catalog, const LearnedModel& in_force,
+                const std::vector<const wire::Sample*>& all) {
+  double sum = 0;
+  size_t count = 0;
+  for (auto sample = all.rbegin(); sample != all.rend() && count < kSamplesForRatios; ++sample) {
+    if ((*sample)->depth() == kBaseline) continue;
+    sum += in_force.Gain(catalog, **sample);
+    ++count;
+  }
+  return std::max(LargestStatedGain(catalog),
+                  count > 0 ? static_cast<float>(std::abs(sum) / static_cast<double>(count)) : 0);
 }
 
 // By scorer: the slope of what the fit has it add against what was supplied.
 std::vector<float> GainRatios(const Catalog& catalog, const wire::Function& fit, Samples samples) {
-  wire::Model model = EmptyModel(catalog);
+  wire::Model model = CarriedOver({}, catalog);
   *model.mutable_supplied()->mutable_gain() = fit;
   if (!CheckModel(model).ok()) return {};
   const LearnedModel learned(model, catalog);
@@ -68,19 +71,18 @@ std::vector<float> GainRatios(const Catalog& catalog, const wire::Function& fit,
 Round::Result Round::Run() const {
   const Catalog& catalog = snapshot->catalog();
   const LearnedModel in_force(incumbent, catalog);
-  // A model has one list of names, so after a change of the depths, the parts that do not win again are
-  // dropped.
-  const bool same_names =
-      SameNames(catalog.depths(), incumbent.depths()) && SameNames(catalog.scorers(), incumbent.scorers());
-  wire::Model next = same_names ? incumbent : EmptyModel(catalog);
+  wire::Model next = CarriedOver(incumbent, catalog);
   Result result;
   bool won = false;
+  float noise = 0;
+  bool rare = false;
   std::vector<const wire::Sample*> all;
   for (const bool supplied : {false, true}) {
     wire::Model::Head& head = HeadOf(next, supplied);
     GainFit fit = FitGains(catalog, in_force, outcomes[supplied], changes[supplied]);
     result.changes[supplied] = std::move(fit.changes);
-    if (fit.function) result.least_gain = kLeastGainOverSpread * std::sqrt(fit.function->error());
+    noise = std::max(noise, fit.noise);
+    rare |= fit.lacks_events;
     if (fit.function && supplied) result.gain_ratios = GainRatios(catalog, *fit.function, outcomes[supplied]);
     if (Beats(fit.function, head.gain())) {
       *head.mutable_gain() = *std::move(fit.function);
@@ -90,8 +92,6 @@ Round::Result Round::Run() const {
   }
   for (const bool supplied : {false, true}) {
     wire::Model::Head& head = HeadOf(next, supplied);
-    // A cost alone is not worth the loss of the gains.
-    if (!same_names && !won && (in_force.HasGains(false) || in_force.HasGains(true))) break;
     std::optional<wire::Function> fit = FitCosts(catalog, in_force, costs[supplied]);
     if (Beats(fit, head.cost())) {
       *head.mutable_cost() = *std::move(fit);
@@ -100,8 +100,11 @@ Round::Result Round::Run() const {
   }
   if (won && CheckModel(next).ok()) result.better = std::move(next);
   if (all.empty()) return result;
+  result.least_gain = std::min(kLeastGainOverSpread * noise, kMaxQuality);
+  const double enough =
+      EnoughOutcomes(rare ? std::nullopt : std::optional(noise), UsualGain(catalog, in_force, all));
   // Supplied estimates are trusted until they have been beaten.
-  result.exploration = PlanExploration(catalog, all, outcomes[0].empty() && !in_force.HasGains(true));
+  result.exploration = PlanExploration(catalog, all, enough, outcomes[0].empty() && !in_force.HasGains(true));
   result.holdout = MeasureLift(catalog, snapshot->policy().learning(), all);
   return result;
 }

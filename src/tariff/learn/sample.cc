@@ -18,6 +18,12 @@ constexpr float kSpreadQuantile = 0.8F;
 // In spreads, of which one is 1.3 deviations of a normal distribution.
 constexpr float kFarOut = 8;
 constexpr float kAbsurd = 50;
+// A size recurs if this many outcomes reach it, and one in this many.
+constexpr size_t kLeastRecurring = 3;
+constexpr size_t kRarest = 5000;
+// It is then put at this many spreads, unless it is beyond belief, as a stand-in for "unknown" would be.
+constexpr float kRecurring = kFarOut / 2;
+constexpr float kBeyondBelief = 1e4F;
 
 std::string Checksum(std::string_view bytes) {
   const uLong sum = crc32_z(0, reinterpret_cast<const Bytef*>(bytes.data()), bytes.size());
@@ -96,10 +102,25 @@ absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::stri
   return sample;
 }
 
-Fence::Fence(std::vector<float> outcomes) : median_(Quantile(outcomes, 0.5F)) {
+float LargestStatedGain(const Catalog& catalog) {
+  float largest = 0;
+  for (const Depth& depth : catalog.depths()) largest = std::max(largest, std::abs(depth.blind_gain));
+  return largest;
+}
+
+Fence::Fence(std::vector<float> outcomes, float usual) : median_(Quantile(outcomes, 0.5F)) {
+  const auto recurring = static_cast<ptrdiff_t>(std::max(kLeastRecurring, outcomes.size() / kRarest));
   for (float& outcome : outcomes) outcome = std::abs(outcome - median_);
   std::erase(outcomes, 0.F);
   spread_ = Quantile(outcomes, kSpreadQuantile);
+  std::erase_if(outcomes, [&](float size) { return size <= kRecurring * spread_; });
+  std::ranges::sort(outcomes);
+  // Each kind of event that is believed makes a larger one credible.
+  while (true) {
+    const auto credible = std::ranges::upper_bound(outcomes, kBeyondBelief * std::max(spread_, usual));
+    if (credible - outcomes.begin() < recurring || credible[-recurring] / kRecurring <= spread_) return;
+    spread_ = credible[-recurring] / kRecurring;
+  }
 }
 
 std::optional<float> Fence::Admit(float outcome) const {

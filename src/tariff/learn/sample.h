@@ -37,11 +37,15 @@ inline float KeptShare(float wanted, bool rare) { return std::min(1.F, rare ? 20
 // A quarter of all samples are never fitted on, by any learner.
 inline bool IsHeldOut(const wire::Sample& sample) { return sample.id() % 4 == 0; }
 
+// The most that the policy says any depth gains or loses.
+float LargestStatedGain(const Catalog& catalog);
+
 // Keeps absurd outcomes out of a mean. It goes by the spread of those that differ from the median, so rare
-// events among zeros are not absurd.
+// events among zeros are not absurd. Nor is a size that recurs, such as a click's among small credits, unless
+// it is thousands of times both that spread and `usual`.
 class Fence {
  public:
-  explicit Fence(std::vector<float> outcomes);
+  explicit Fence(std::vector<float> outcomes, float usual = 0);
 
   // Nothing for an absurd outcome. One that is merely far out is drawn in.
   std::optional<float> Admit(float outcome) const;

@@ -1,6 +1,7 @@
 #include "tariff/gateway/shed_share.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <ranges>
 
@@ -8,6 +9,8 @@ namespace tariff {
 namespace {
 
 constexpr size_t kRemembered = 64;
+// In standard errors.
+constexpr float kChance = 2;
 constexpr float kLeast = 1e-6F;
 // Some always come, to show where the caller stands.
 constexpr float kMost = 0.95F;
@@ -33,7 +36,11 @@ float ShedShare::Of(Time now, float shed) const {
   }
   const auto refused = std::ranges::count_if(
       fresh, [&](const Entry& entry) { return entry.rank < shed && entry.value < passes; });
-  return std::clamp(static_cast<float>(refused) / std::max(all, 1.F), kLeast, kMost);
+  if (refused == 0) return kLeast;
+  // So few requests give only a rough share. For a caller like the others, the gateway's own is the better
+  // one.
+  const float own = static_cast<float>(refused) / all;
+  return std::abs(own - shed) < kChance * std::sqrt(shed * (1 - shed) / all) ? shed : std::min(own, kMost);
 }
 
 }  // namespace tariff

@@ -50,6 +50,14 @@ TEST_F(CallersCosts, AreBelievedAtFirstOnlyIfSomewhatDearer) {
   EXPECT_NEAR(Send({1e8F, 200}, "wild").item_cost_us(0), 80, 1);
 }
 
+TEST_F(CallersCosts, AreBelievedWholeWhileNoAnswerComes) {
+  for (int request = 0; request < 40; ++request) Send({1000, 200});
+  const wire::Work trial = Send({1000, 200});
+  EXPECT_EQ(trial.item_cost_us(0), 1000);
+  Answer(trial, {10, 0});
+  EXPECT_NEAR(Send({1000, 200}).item_cost_us(0), 10, 1) << "it was only another unit";
+}
+
 TEST_F(CallersCosts, OneWildStatementIsBoundedAndMovesNoOther) {
   for (int request = 0; request < 100; ++request) Answer(Send({10, 200}), {10, 200});
   EXPECT_LT(Send({1e8F, 200}).item_cost_us(0), 330);

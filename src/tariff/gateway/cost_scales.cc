@@ -12,6 +12,8 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxSources = 4096;
+// In a `cost_source`: the costs went uncorrected.
+constexpr uint32_t kAsStated = 2;
 // Logarithms of 3, 8 and 32. A call that cannot be stopped has room to take ten times its forecast, so a cost
 // is never put more than 8 times too low by one statement.
 constexpr float kFar = 1.1F;
@@ -22,6 +24,9 @@ constexpr float kFarSpreads = 4;
 constexpr int kStrays = 3;
 constexpr float kStatementsKept = 64;
 constexpr float kMeasurementsKept = 8;
+// A source that has had no answer in this many requests may be as dear as it says. Its baselines then run
+// only on trial, which corrects a mere unit and costs the others little.
+constexpr float kUnanswered = 32;
 // A scorer that is thought too dear is not run, so what was measured of it lapses after this many answers.
 constexpr float kLapse = 32;
 // With only one source, hosts' pace could explain its costs as well. This leaves the level to them.
@@ -61,7 +66,8 @@ float CostScales::Scale::OnStated(float figure) {
 uint64_t CostScales::Correct(std::string_view caller, std::string_view surface,
                              std::span<float> item_cost_us) {
   const std::hash<std::string_view> hash;
-  const auto key = static_cast<uint32_t>(Random::Mix(Random::Mix(hash(caller)) + hash(surface))) | 1U;
+  const auto key =
+      (static_cast<uint32_t>(Random::Mix(Random::Mix(hash(caller)) + hash(surface))) | 1U) & ~kAsStated;
   if (sources_.size() >= kMaxSources && !sources_.contains(key)) sources_.clear();
   Source& source = sources_[key];
   std::array<float, kMaxScorers> own{};
@@ -72,7 +78,9 @@ uint64_t CostScales::Correct(std::string_view caller, std::string_view surface,
   Scale& baseline = source.scales[baseline_scorer_];
   if (baseline.measured == 0) baseline.dearness = std::clamp(baseline.stated, 0.F, kMostError);
   const float unit = baseline.stated - baseline.dearness;
-  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
+  const bool believed =
+      baseline.measured == 0 && baseline.statements > kUnanswered && baseline.stated > kMostError;
+  for (size_t scorer = 0; scorer < scorers_.size() && !believed; ++scorer) {
     Scale& scale = source.scales[scorer];
     if (scale.measured == 0 && &scale != &baseline) {
       const float doubt = scale.unmeasured >= kLapse ? kMostError : 0;
@@ -81,12 +89,12 @@ uint64_t CostScales::Correct(std::string_view caller, std::string_view surface,
     const float ratio = std::exp(std::min(scale.dearness + own[scorer], kDearest));
     item_cost_us[scorer] = std::clamp(scorers_[scorer].item_cost_us * ratio, kMinItemCostUs, kMaxItemCostUs);
   }
-  return (uint64_t{++source.requests} << 32) | key;
+  return (uint64_t{++source.requests} << 32) | key | (believed ? kAsStated : 0);
 }
 
 void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) {
   const uint64_t mark = work.study().cost_source();
-  const auto found = sources_.find(static_cast<uint32_t>(mark));
+  const auto found = sources_.find(static_cast<uint32_t>(mark) & ~kAsStated);
   if (found == sources_.end() || work.layout() != layout_ ||
       std::cmp_not_equal(measured.item_cost_us_size(), scorers_.size())) {
     return;
@@ -96,7 +104,8 @@ void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) 
   const float weight = 1 / (1 + static_cast<float>(since));
   for (int scorer = 0; scorer < measured.item_cost_us_size(); ++scorer) {
     Scale& scale = found->second.scales[scorer];
-    const float error = std::log(measured.item_cost_us(scorer) / work.item_cost_us(scorer));
+    const float correction = (mark & kAsStated) != 0 ? scale.dearness - scale.stated : 0;
+    const float error = std::log(measured.item_cost_us(scorer) / work.item_cost_us(scorer)) - correction;
     if (!std::isfinite(error)) {
       scale.unmeasured += weight;
       if (scale.unmeasured >= kLapse) scale.measured = 0;

@@ -16,7 +16,8 @@ namespace tariff {
 //
 // A source is a caller and a surface. Its statements say only how each request compares with its others.
 // What its usual request costs against the policy's figure comes from the hosts' measurements. Until there
-// are some, a source is believed if it says that it is somewhat dearer, and never that it is cheaper.
+// are some, a source is believed if it says that it is somewhat dearer, and never that it is cheaper. If none
+// come, it is believed whole.
 class CostScales {
  public:
   void Adopt(const Catalog& catalog);

@@ -157,7 +157,8 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   if (region.spend() >= kSpent * allowed) return cap;
   if (refuses) return RefusedFor(seen.traffic);
   if (seen.pressure > 0) return Status::PROCESSOR_TIME;
-  if (snapshot.plan().regions(index).withheld() > 0) return Status::WITHHELD;
+  if (!snapshot.plan().holds().empty() && snapshot.plan().regions(index).withheld() > 0)
+    return Status::WITHHELD;
   if (floored) return Status::PRICE_FLOOR;
   if (region.spend() >= kNearlySpent * allowed) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.

@@ -35,6 +35,26 @@ bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
   return false;
 }
 
+// The hold, less the hosts that a matcher knows to have a later version. A loan could be among the others
+// only while that matcher is bound.
+wire::Plan::Hold Unreached(Time now, wire::Plan::Hold hold, const ReportBook& reports) {
+  for (uint32_t seat = 0; seat < kSeats && !hold.left(); ++seat) {
+    const wire::CellReport* report = reports.Find(hold.cell(), seat, now - ReportBook::kFresh);
+    if (report == nullptr || report->version() < hold.until() || report->bound()) continue;
+    const wire::CellReport::Pool* pool = PoolIn(*report, hold.hosts().hardware());
+    if (pool == nullptr || pool->oldest_version() < hold.until() ||
+        pool->live_hosts() + pool->silent_size() < hold.hosts().count())
+      continue;
+    std::set<uint32_t> excluded(hold.granted().excluded().begin(), hold.granted().excluded().end());
+    const std::set<uint32_t> silent(pool->silent().begin(), pool->silent().end());
+    for (uint32_t number = hold.hosts().first(); number < allowances::End(hold.hosts()); ++number) {
+      if (!silent.contains(number)) excluded.insert(number);
+    }
+    hold.mutable_granted()->mutable_excluded()->Assign(excluded.begin(), excluded.end());
+  }
+  return hold;
+}
+
 class Enumerator {
  public:
   Enumerator(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,
@@ -48,6 +68,8 @@ class Enumerator {
         even_(FirstState(policy_).plan()) {}
 
   Census Take() &&;
+  // See ResumeAfterRestore.
+  std::optional<wire::Plan> Resumed() &&;
 
  private:
   // A pool's hosts, and its lanes: those that the plan grants, and the most that its live hosts could spend.
@@ -83,7 +105,7 @@ class Enumerator {
   // The plan with only the holds that nobody is there to confirm.
   wire::Plan FindStuck();
   void SetBudgets(const wire::Plan& stuck);
-  void SetExcess(const wire::Plan& stuck);
+  void SetExcess(wire::Plan stuck);
   bool IsShort(int cell, int pool) const {
     return even_.cells(cell).pools(pool).allowance() < policy_.host_budget() || fleet_short_;
   }
@@ -323,14 +345,65 @@ void Enumerator::SetBudgets(const wire::Plan& stuck) {
   budgets.fleet -= std::max(0.0, committed.fleet - granted.fleet);
 }
 
-void Enumerator::SetExcess(const wire::Plan& stuck) {
+std::optional<wire::Plan> Enumerator::Resumed() && {
+  FindStuck();
+  if (census_.awaiting) return std::nullopt;
+  const std::vector<allowances::Place> places = allowances::Places(policy_);
+  std::vector<double> even(policy_.cells_size());
+  for (const allowances::Place& place : places) even[place.cell] += place.GrantedLanes(even_);
+  wire::Plan wanted = plan_;
+  for (const allowances::Place& place : places) {
+    const double lanes = place.lanes * static_cast<double>(place.Included(place.In(plan_)).size());
+    if (lanes == 0 || even[place.cell] == 0 || snapshot_.IsCellDrained(place.cell) ||
+        !reports_.Hears(*place.home, now_ - ReportBook::kFresh))
+      continue;
+    const double before = LanesBeforeRestore(now_, place.home->name(), reports_);
+    const double part = place.GrantedLanes(even_) * (before > 0 ? before / even[place.cell] : 1);
+    place.In(wanted).set_allowance(std::min(part / lanes, policy_.host_budget()));
+  }
+  allowances::CutToFit(policy_, wanted);
+  for (const allowances::Place& place : places) {
+    const wire::Plan::Pool& pool = place.In(plan_);
+    const double allowance = std::max(pool.allowance(), place.In(wanted).allowance());
+    (place.In(wanted) = pool).set_allowance(allowance);
+  }
+  const LaneTotals budgets = Budgets(policy_);
+  const LaneTotals granted = Granted(policy_, wanted);
+  const LaneTotals committed = Committed(policy_, wanted);
+  if (granted.fleet > budgets.fleet * allowances::kRounding) return std::nullopt;
+  std::optional<wire::Plan> resumed;
+  for (const allowances::Place& place : places) {
+    const double budget = budgets.regions[place.region];
+    // Otherwise the usual steps give about as much, and nothing would be withheld.
+    const bool frozen = committed.regions[place.region] > kMostMadeUp * budget ||
+                        committed.fleet > kMostMadeUp * budgets.fleet;
+    if (!frozen || granted.regions[place.region] > budget * allowances::kRounding ||
+        place.In(wanted).allowance() <= place.In(plan_).allowance() * allowances::kRounding)
+      continue;
+    if (!resumed) resumed = plan_;
+    place.In(*resumed) = place.In(wanted);
+  }
+  return resumed;
+}
+
+void Enumerator::SetExcess(wire::Plan stuck) {
+  std::vector<double> gained(policy_.regions_size());
   for (const allowances::Place& place : allowances::Places(policy_)) {
     const std::string& cell = place.home->name();
-    if (!reports_.Hears(*place.home, now_ - ReportBook::kFresh) ||
-        covered_.contains({cell, place.hosts->hardware()}))
+    if (!reports_.Hears(*place.home, now_ - ReportBook::kFresh)) continue;
+    if (!covered_.contains({cell, place.hosts->hardware()})) {
+      census_.in_reach[place.region] += place.GrantedLanes(plan_);
+      gained[place.region] += place.GrantedLanes(plan_);
       continue;
-    census_.in_reach[place.region] += place.GrantedLanes(plan_);
+    }
+    const Sighting sighting = Sight(now_, cell, *place.hosts, reports_, 0);
+    if (sighting.live_hosts == 0) continue;
+    for (const uint32_t number : place.Included(place.In(plan_))) {
+      if (!std::ranges::binary_search(sighting.silent, number))
+        census_.in_reach[place.region] += place.lanes * place.In(plan_).allowance();
+    }
   }
+  for (wire::Plan::Hold& hold : *stuck.mutable_holds()) hold = Unreached(now_, hold, reports_);
   LaneTotals& excess = census_.excess;
   const LaneTotals ceilings = Ceilings(policy_, stuck);
   const LaneTotals budgets = BudgetsWithLeavers(policy_, stuck);
@@ -346,7 +419,6 @@ void Enumerator::SetExcess(const wire::Plan& stuck) {
       unknown.insert(snapshot_.FindRegion(hold.region()).value_or(-1));
   }
   if (unknown.empty()) return;
-  std::vector<double> gained = census_.in_reach;
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
     const std::string& name = policy_.cells(cell).name();
     const auto held = covered_.lower_bound({name, ""});
@@ -354,10 +426,13 @@ void Enumerator::SetExcess(const wire::Plan& stuck) {
       gained[snapshot_.RegionOf(cell)] -= LanesBeforeRestore(now_, name, reports_);
   }
   for (const int region : unknown) {
-    if (region >= 0 && snapshot_.budget_shares().regions[region] < policy_.host_budget())
+    if (region < 0) continue;
+    if (snapshot_.budget_shares().regions[region] < policy_.host_budget() ||
+        policy_.regions(region).has_budget_lanes())
       excess.regions[region] = std::max(excess.regions[region], gained[region]);
   }
-  if (fleet_short_) excess.fleet = std::max(excess.fleet, std::accumulate(gained.begin(), gained.end(), 0.0));
+  if (fleet_short_ || policy_.has_fleet_budget_lanes())
+    excess.fleet = std::max(excess.fleet, std::accumulate(gained.begin(), gained.end(), 0.0));
 }
 
 }  // namespace
@@ -372,6 +447,13 @@ int ReleaseHolds(const wire::Policy& policy, const ReportBook& reports, wire::Pl
                              }),
               holds.end());
   return before - holds.size();
+}
+
+bool ResumeAfterRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
+  if (std::ranges::count(plan.holds(), plan.restored_version(), &wire::Plan::Hold::until) == 0) return false;
+  std::optional<wire::Plan> resumed = Enumerator(now, snapshot, plan, reports, false).Resumed();
+  if (resumed) plan = *std::move(resumed);
+  return resumed.has_value();
 }
 
 std::vector<wire::Plan::Cell> Census::Wanted(const std::vector<double>& allowances) const {

@@ -11,6 +11,11 @@ namespace tariff {
 // Removes from `plan` the holds that reports confirm to have ended. Returns how many.
 int ReleaseHolds(const wire::Policy& policy, const ReportBook& reports, wire::Plan& plan);
 
+// A restore holds all that a silent cell could spend, which may leave the others nothing. This gives them
+// what they had before, or else an even part, and the census then finds the excess. Returns whether `plan`
+// changed.
+bool ResumeAfterRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan);
+
 // What the fleet's hosts can do, by the latest reports.
 struct Census {
   Supply supply;

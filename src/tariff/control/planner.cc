@@ -150,12 +150,13 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool urgent = due || was_changed || freed;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
+  const bool resumed = ResumeAfterRestore(now, snapshot, reports, plan);
   Census census = TakeCensus(now, snapshot, plan, reports, busy);
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
   std::vector<double> inputs = InputsOf(census, demand);
   const Duration gap = snapshot.version() == version_ ? kLongestGap : kStepGap;
-  if (!urgent && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
+  if (!urgent && !resumed && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
   inputs_ = std::move(inputs);
   version_ = snapshot.version();
   released_ = released;
@@ -167,7 +168,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
-  bool changed = handed_over > 0 || (released > 0 && !census.awaiting);
+  bool changed = resumed || handed_over > 0 || (released > 0 && !census.awaiting);
   const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;

@@ -71,8 +71,11 @@ void Lending::Regroup(const Snapshot& snapshot, std::optional<int> cell) {
 }
 
 void Lending::NoteHolds(const Snapshot& snapshot, std::optional<int> cell) {
-  if (version_ != Version{} && version_ < Version{snapshot.plan().restored_version()})
+  const uint64_t restored = snapshot.plan().restored_version();
+  // A cell that has missed one restore still spends what it had before that one.
+  if (version_ != Version{} && version_ < Version{restored} && !restore_unconfirmed_)
     before_restore_ = std::accumulate(planned_.begin(), planned_.end(), 0.0);
+  restore_unconfirmed_ = std::ranges::count(snapshot.plan().holds(), restored, &wire::Plan::Hold::until) > 0;
   contested_ = cell && !MayLend(snapshot.policy(), snapshot.plan(), *cell);
 }
 

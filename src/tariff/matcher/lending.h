@@ -117,6 +117,7 @@ class Lending {
   // No host may get more than its planned share. See MayLend.
   bool contested_ = false;
   std::optional<double> before_restore_;
+  bool restore_unconfirmed_ = false;
   // Of a lease, and of a promise.
   Duration longest_lease_{};
   std::vector<Host> hosts_;

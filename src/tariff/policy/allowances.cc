@@ -552,6 +552,10 @@ wire::State RestoredState(const wire::State& backup, Version version) {
     if (most.fleet > budgets.fleet * kRounding ||
         most.regions[place.region] > budgets.regions[place.region] * kRounding) {
       Lower(place, Pool(), state);
+    } else if (state.policy().has_fleet_budget_lanes() ||
+               state.policy().regions(place.region).has_budget_lanes()) {
+      // Lost versions may have added hosts, and so divided this budget.
+      AddHold(place, whole, state);
     }
   }
   allowances::MergeHolds(*state.mutable_plan());

@@ -262,7 +262,8 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   for (const auto& region : plan().regions()) {
     wire::Plan::Region& planned = *slice.mutable_plan()->add_regions();
     *planned.mutable_class_prices() = region.class_prices();
-    planned.set_withheld(region.withheld());
+    // A planner that does not know the field passes it on after its cause has gone.
+    if (!plan().holds().empty()) planned.set_withheld(region.withheld());
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
   return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr));

@@ -103,12 +103,8 @@ TEST(KnownBug, ADeadCellsHostsCountTwiceIfTheyMoveAsTheHostBudgetChanges) {
   policy.mutable_cells()->RemoveLast();
   FirstPool(policy, 0).set_count(8);
   policy.set_host_budget(0.85);
-  wire::State state = WithPolicy(TwoCells(), policy);
-  std::vector<wire::Plan::Cell> wanted(1);
-  wanted[0].add_pools()->set_allowance(0.85);
-  Grant(wanted, state);
-  const double granted = Granted(policy, state.plan()).fleet;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(granted, 8 * 0.85, 1e-6), "granted");
+  const double counted = Ceilings(policy, WithPolicy(TwoCells(), policy).plan()).fleet;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counted, 8 * 0.9), "counted");
 }
 
 }  // namespace

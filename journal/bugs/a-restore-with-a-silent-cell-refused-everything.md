@@ -13,3 +13,4 @@ answers or is retired. As after such a cut, the budget is passed if the silent c
 fit.
 
 **Test.** `SilentCell.ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesAfterARestore`.
+`SilentCell.ALoneMatcher*` shows that the allowance goes to the hosts that are heard.

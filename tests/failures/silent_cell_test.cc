@@ -61,6 +61,20 @@ TEST(SilentCell, ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesAfterA
   EXPECT_LE(trial.MostLanes(2s, 16s), 1.05 * 3.6);
 }
 
+TEST(SilentCell, ALoneMatcherWithMostHostsAbsentServesBaselinesAfterARestore) {
+  Reshaping trial(Script(18s, "regions.east = { hosts = { gen2 = 4 }, rate = 300 }"),
+                  WithFirstPolicy([](wire::Policy& policy) {
+                    policy.set_fleet_budget_lanes(2);
+                    FirstPool(policy, 0).set_count(24);
+                  }));
+  trial.Until(8s);
+  trial.engine().Kill(trial.cell(0).matchers[1]);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 9s);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(15s), 0);
+  EXPECT_LE(trial.MostLanes(2s, 18s), 1.05 * 2);
+}
+
 TEST(SilentCell, ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor) {
   Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(4.5));
   Restore(trial, GrowAndCutOffTheSecondCell(trial), Version{1000}, 10s);

@@ -351,9 +351,16 @@ std::optional<wire::Plan> Enumerator::Resumed() && {
   const std::vector<allowances::Place> places = allowances::Places(policy_);
   std::vector<double> even(policy_.cells_size());
   for (const allowances::Place& place : places) even[place.cell] += place.GrantedLanes(even_);
-  wire::Plan wanted = plan_;
+  // A lone matcher lends nothing, so what silent hosts got would be lost.
+  wire::Plan crewed = plan_;
   for (const allowances::Place& place : places) {
-    const double lanes = place.lanes * static_cast<double>(place.Included(place.In(plan_)).size());
+    const Sighting sighting = Sight(now_, place.home->name(), *place.hosts, reports_, 0);
+    if (wire::Plan::Pool& pool = place.In(crewed); pool.allowance() == 0 && sighting.live_hosts > 0)
+      pool.mutable_excluded()->Assign(sighting.silent.begin(), sighting.silent.end());
+  }
+  wire::Plan wanted = crewed;
+  for (const allowances::Place& place : places) {
+    const double lanes = place.lanes * static_cast<double>(place.Included(place.In(crewed)).size());
     if (lanes == 0 || even[place.cell] == 0 || snapshot_.IsCellDrained(place.cell) ||
         !reports_.Hears(*place.home, now_ - ReportBook::kFresh))
       continue;
@@ -363,7 +370,7 @@ std::optional<wire::Plan> Enumerator::Resumed() && {
   }
   allowances::CutToFit(policy_, wanted);
   for (const allowances::Place& place : places) {
-    const wire::Plan::Pool& pool = place.In(plan_);
+    const wire::Plan::Pool& pool = place.In(crewed);
     const double allowance = std::max(pool.allowance(), place.In(wanted).allowance());
     (place.In(wanted) = pool).set_allowance(allowance);
   }
@@ -452,8 +459,9 @@ int ReleaseHolds(const wire::Policy& policy, const ReportBook& reports, wire::Pl
 bool ResumeAfterRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
   if (std::ranges::count(plan.holds(), plan.restored_version(), &wire::Plan::Hold::until) == 0) return false;
   std::optional<wire::Plan> resumed = Enumerator(now, snapshot, plan, reports, false).Resumed();
-  if (resumed) plan = *std::move(resumed);
-  return resumed.has_value();
+  if (!resumed) return false;
+  plan = *std::move(resumed);
+  return true;
 }
 
 std::vector<wire::Plan::Cell> Census::Wanted(const std::vector<double>& allowances) const {

@@ -77,6 +77,27 @@ TEST(Poison, ARequestThatCrashesRankersTakesThreeHostsOfTheFleet) {
   EXPECT_EQ(trial.Unanswered(2200ms), 0);
 }
 
+TEST(Poison, NoRequestIsTakenForItWhenARacksHostsDieOneByOne) {
+  for (const Duration gap : {4ms, 8ms, 15ms}) {
+    sim::Options options;
+    int condemned = 0;
+    options.on_response = [&](const Request&, Duration, const v1::RankResponse& response) {
+      condemned += response.refusal().reason() == v1::Refusal::RANKER_FAILED ? 1 : 0;
+    };
+    Trial trial(Script(3s, R"(
+        classes.slow = { lanes = 4, speed = { light = 0.03, medium = 0.03, large = 0.03, rerank = 0.03 } }
+        regions.east = { hosts = { slow = 8 }, rate = 150, rtt_ms = { west = 10 } }
+        regions.west = { hosts = { slow = 16 }, rate = 10 })"),
+                options);
+    for (int host = 0; host < 8; ++host) {
+      trial.run().RunUntil(2s + host * gap);
+      trial.engine().Kill(trial.Find(Kind::kHost, host));
+    }
+    trial.run().Finish();
+    EXPECT_EQ(condemned, 0) << Millis(gap);
+  }
+}
+
 // Of 30 hosts, those whose ranker one request leaves with this ailment.
 int64_t HostsTakenBy(Ailment ailment) {
   std::array<std::unique_ptr<Patient>, 30> patients;

@@ -1,5 +1,6 @@
 #include "tariff/gateway/cost_scales.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "policy/sample_policy.h"
@@ -88,6 +89,15 @@ TEST_F(CallersCosts, AScorerThatWasOnceMeasuredTooDearToRunIsOfferedAgain) {
   EXPECT_GT(Send({10, 200}).item_cost_us(1), 3000);
   for (int request = 0; request < 40; ++request) Answer(Send({10, 200}), {10, 0});
   EXPECT_NEAR(Send({10, 200}).item_cost_us(1), 200, 1);
+}
+
+using KnownBugOfCosts = CallersCosts;
+
+// The first cost is in milliseconds, and the second is left at the policy's figure.
+TEST_F(KnownBugOfCosts, AScorerThatACallerInAnotherUnitLeavesOutSeemsTooDearForGood) {
+  for (int request = 0; request < 200; ++request) Answer(Send({0.01F, 200}), {10, 0});
+  const float left_out = Send({0.01F, 200}).item_cost_us(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(left_out, 200, 100), "left_out");
 }
 
 }  // namespace

@@ -346,11 +346,11 @@ TEST_F(HostRule, ARequestThatThreePeersDiedHoldingGoesToNoMore) {
   for (int peer = 0; peer < 6; ++peer) AddPeer().heard_at = now_;
   Request(/*waits=*/true);
   for (int peer = 0; peer < 3; ++peer) {
-    Wait(peer < 2 ? 2ms : 12ms);
+    Wait(peer < 2 ? 2ms : 32ms);
     peers_[peer].serving = false;
     dispatcher_.Remove(now_, peers_[peer]);
   }
-  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "2 send 1 b", "14 send 1 c", "16 finish 1 RANKER_FAILED"));
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "2 send 1 b", "34 send 1 c", "36 finish 1 RANKER_FAILED"));
 }
 
 TEST_F(HostRule, ARequestOutlivesARackWhoseHostsDieMomentsApart) {
@@ -361,7 +361,7 @@ TEST_F(HostRule, ARequestOutlivesARackWhoseHostsDieMomentsApart) {
     peers_[peer].serving = false;
     dispatcher_.Remove(now_, peers_[peer]);
   }
-  Wait(5ms);
+  Wait(25ms);
   EXPECT_TRUE(Answer(peers_.back(), 1));
 }
 

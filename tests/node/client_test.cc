@@ -91,9 +91,11 @@ TEST_F(ClientTest, RefusesWhenNoGatewayAnswers) {
   options_.certs.clear();
   const std::unique_ptr<Client> client = Client::Make(options_).value();
   EXPECT_FALSE(client->AwaitServing(20ms));
-  const v1::RankResponse response = client->Rank(Request(1), 300ms);
-  // On a stalled machine, the time may run out before the request is even looked at.
-  EXPECT_THAT(response.refusal().reason(), testing::AnyOf(v1::Refusal::UNREACHABLE, v1::Refusal::NO_TIME));
+  const std::array reasons{client->Rank(Request(1), 300ms).refusal().reason(),
+                           client->Rank(Request(2), 300ms).refusal().reason()};
+  // On a stalled machine, the time may run out before a request is even looked at.
+  EXPECT_THAT(reasons, testing::Each(testing::AnyOf(v1::Refusal::UNREACHABLE, v1::Refusal::NO_TIME)));
+  EXPECT_THAT(reasons, testing::Contains(v1::Refusal::UNREACHABLE));
 }
 
 TEST_F(ClientTest, ADeadlineDoesNotWaitBehindTheLoopsOtherWork) {

@@ -35,7 +35,7 @@ Upstream* Dispatcher::Find(LinkId link) const {
 void Dispatcher::Remove(Time now, Upstream& peer) {
   if (by_link_.erase(peer.link) == 0) return;
   std::erase(peers_, &peer);
-  survey_at_ = now;
+  survey_at_ = removed_at_ = now;
   const std::vector<uint64_t> ids = requests_.On(peer.link);
   if (ids.empty()) return;
   trouble_at_ = now;
@@ -51,9 +51,9 @@ void Dispatcher::OnLost(Time now, OpenRequest& request, const Upstream& peer) co
   attempt.timed_out = peer.silent();
   // A peer that was gone before the request got there did not die of it.
   if (peer.silent() || now - attempt.at <= peer.round_trip() / 2) return;
-  // A rack's nodes die moments apart, so the last try waits until that is over.
+  // A rack's nodes die moments apart, so the last try waits to see whether they go on dying without it.
   if (++request.deaths == kMostDeaths - 1)
-    request.held_until = now + std::min(rhythm_.pulse, (request.due - now) / 8);
+    request.held_until = now + std::min(rhythm_.patience, (request.due - now) / 5);
 }
 
 void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
@@ -243,6 +243,8 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request) {
     return may_answer ? requests_.SetResend(request, kNever) : Finish(now, request);
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
+  if (std::exchange(request.held_until, kLongAgo) != kLongAgo && removed_at_ > request.attempts.back().at)
+    request.deaths = 0;
   // With another attempt still open, the work may run twice.
   if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && Send(now, request)) {
     if (may_answer) budget_.Spend();

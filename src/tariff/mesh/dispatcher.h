@@ -139,6 +139,7 @@ class Dispatcher {
   Lateness usual_silence_;
   Lag lag_;
   Time trouble_at_ = kLongAgo;
+  Time removed_at_ = kLongAgo;
   // The end of this node's last stall.
   Time stalled_at_ = kLongAgo;
   // When a probe or an ejection may run out.

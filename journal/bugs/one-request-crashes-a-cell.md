@@ -8,7 +8,7 @@
 
 **Fix.** A request counts the nodes that died while they held it, and gateways and matchers pass the count on. At three it is refused with
 `RANKER_FAILED`, which no hop retries. So that a dying rack does not condemn sound requests, a node that was gone before the request reached it does
-not count, and the third try waits a pulse. That costs a request that has lost two nodes up to 10 ms. An attempt that timed out now counts among the
+not count, and the third try [waits](a-dying-rack-condemned-sound-requests.md). An attempt that timed out now counts among the
 four even after its link has closed.
 
 **Tests.** `HostRule.ARequestThatThreePeersDied*`, `HostRule.ARequestOutlivesARack*`, `OneGateway.ARequestThatHostsDiedHolding*`,

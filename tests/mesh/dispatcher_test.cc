@@ -350,7 +350,8 @@ TEST_F(HostRule, ARequestThatThreePeersDiedHoldingGoesToNoMore) {
     peers_[peer].serving = false;
     dispatcher_.Remove(now_, peers_[peer]);
   }
-  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "2 send 1 b", "34 send 1 c", "36 finish 1 RANKER_FAILED"));
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "2 send 1 b", "34 send 1 c", "36 probe d", "36 probe e",
+                                  "36 probe f", "36 finish 1 RANKER_FAILED"));
 }
 
 TEST_F(HostRule, ARequestOutlivesARackWhoseHostsDieMomentsApart) {

@@ -79,8 +79,9 @@ def assert_whole(fleet, release):
 def assert_serves(fleet, release):
     """The store was left in the middle of a cut, which must not hold up what follows."""
     policy = fleet.folder / "shown.toml"
-    policy.write_text(fleet.tariff("policy", "show"))
+    policy.write_text(fleet.tariff("policy", "show").replace("sample_share = 0.01", "sample_share = 0.02"))
     fleet.tariff("policy", "apply", policy)
+    assert "sample_share = 0.02" in fleet.tariff("policy", "show")
     fleet.tariff("budget", release.roomy_budget)
     matchers = [f"{fleet.ip}:{port}" for port in (7410, 7411)]
     for seat, address in enumerate(matchers):

@@ -1,4 +1,6 @@
 // A host's forecast never keeps out for good the work that would correct it.
+#include <gtest/gtest-spi.h>
+
 #include "absl/strings/str_format.h"
 #include "host/scheduler_rig.h"
 
@@ -60,6 +62,32 @@ TEST_P(Forecasts, AScorerThatThePolicyOverstatesIsTried) {
   Start(1, Policy(false, 5000));
   Deep(5 * 65);
   EXPECT_EQ(Deep(20), 20);
+}
+
+TEST_F(SchedulerRig, ATrialThatCanNeverStartTakesFewRequestsDepth) {
+  item_us_["heavy"] = 990'000;
+  Start(1, R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 990000
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.good = { stages = [{ light = 400 }], quality = 2 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 1 }], quality = 50 })");
+  scheduler_->lanes().SetAllowance(now_, 0.9);
+  int good = 0;
+  for (int request = 0; request < 300; ++request) good += Serve() == "good" ? 1 : 0;
+  EXPECT_GT(good, 270);
+}
+
+using KnownBugOfTrials = SchedulerRig;
+
+TEST_F(KnownBugOfTrials, AScorerThatThePolicyOverstatesIsNeverTriedUnderALowBudget) {
+  Start(1, R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 10000
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
+  scheduler_->lanes().SetAllowance(now_, 0.3);
+  int deep = 0;
+  for (int request = 0; request < 300; ++request) deep += Serve() == "deep" ? 1 : 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(deep, 0), "deep");
 }
 
 TEST_P(Forecasts, ATrialIsAnsweredIfItsForecastWasWrongAndHandedBackEarlyIfNot) {

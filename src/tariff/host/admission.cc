@@ -17,6 +17,8 @@ constexpr size_t kMaxJobs = 4096;
 // Work on trial is planned at these shares of the time that its request has left.
 constexpr float kTrialBaseline = 0.25F;
 constexpr float kTrialDepth = 0.8F;
+constexpr Duration kShortestTrialGap = FromMillis(20);
+constexpr Duration kLongestTrialGap = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -84,8 +86,14 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   if (!knows_places_) job->SplitAtDepths();
   const Compute by_clock = lanes_.ByClock(now, job->due() - now);
   if (trial) job->TryBaseline(Compute{Millis(job->due() - now)} * kTrialBaseline, pace_);
-  if (jobs_.empty() && lanes_.Committed(now) == Compute{})
-    job->TryNeglected(now, by_clock * kTrialDepth, pace_);
+  if (jobs_.empty() && lanes_.Committed(now) == Compute{} && now >= tried_at_ + trial_gap_) {
+    // A trial may never start, and then measures nothing, so they come ever more seldom.
+    if (job->TryNeglected(now, by_clock * kTrialDepth, pace_)) {
+      const bool again = now < tried_at_ + 2 * kLongestTrialGap;
+      trial_gap_ = again ? std::min(2 * trial_gap_, kLongestTrialGap) : kShortestTrialGap;
+      tried_at_ = now;
+    }
+  }
   job->Arrive(now);
   jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {

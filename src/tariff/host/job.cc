@@ -99,7 +99,8 @@ void Job::TryBaseline(Compute room, const Pace& pace) {
   Reprice(pace);
 }
 
-void Job::TryNeglected(Time now, Compute room, const Pace& pace) {
+bool Job::TryNeglected(Time now, Compute room, const Pace& pace) {
+  bool tries = false;
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     if (!pace.Neglected(now, keys_[scorer]) || Has(catalog().Using(scorer), kBaseline)) continue;
     int cheapest = kBaseline;
@@ -114,7 +115,9 @@ void Job::TryNeglected(Time now, Compute room, const Pace& pace) {
     const Compute others = CostOf(cheapest);
     discounts_[scorer] = others < room ? (room - others) / (whole - others) : 1;
     Reprice(pace);
+    tries = true;
   }
+  return tries;
 }
 
 // Only the depths on the way count, each with a worth that ignores value and grows more slowly than cost.

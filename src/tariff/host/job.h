@@ -66,7 +66,8 @@ class Job {
   void TryBaseline(Compute room, const Pace& pace);
   bool on_trial() const { return discounts_[catalog().depths()[kBaseline].stages.front().scorer] < 1; }
   // The same for each neglected scorer, if none of its depths would fit in `room`.
-  void TryNeglected(Time now, Compute room, const Pace& pace);
+  // Returns whether there is one.
+  bool TryNeglected(Time now, Compute room, const Pace& pace);
 
   bool has_baseline() const { return has_baseline_; }
   bool on_a_lane() const { return progress_.OnALane(); }

@@ -111,6 +111,9 @@ class Scheduler {
   Pace pace_;
   bool knows_places_;
   FailingScorers failing_;
+  // Of the scorers that have been neglected.
+  Time tried_at_ = kLongAgo;
+  Duration trial_gap_{};
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
   std::vector<Leaving> leaving_;

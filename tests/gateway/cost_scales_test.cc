@@ -93,6 +93,18 @@ TEST_F(CallersCosts, AScorerThatWasOnceMeasuredTooDearToRunIsOfferedAgain) {
 
 using KnownBugOfCosts = CallersCosts;
 
+// Its host sizes and meters the call by that figure.
+TEST_F(KnownBugOfCosts, ARequestThatIsTrulyFarDearerIsForecastAtUnderATenthOfItsCost) {
+  const float forecast = Send({2000, 200}).item_cost_us(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(forecast, 2000 / 10), "forecast");
+}
+
+TEST_F(KnownBugOfCosts, AScorerThatIsTrulyTooDearSeemsCheapAgainOnceItIsNotRun) {
+  for (int request = 0; request < 200; ++request) Answer(Send({600, 12'000}), {600, 0});
+  const float forecast = Send({600, 12'000}).item_cost_us(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(forecast, 12'000 / 4), "forecast");
+}
+
 // The first cost is in milliseconds, and the second is left at the policy's figure.
 TEST_F(KnownBugOfCosts, AScorerThatACallerInAnotherUnitLeavesOutSeemsTooDearForGood) {
   for (int request = 0; request < 200; ++request) Answer(Send({0.01F, 200}), {10, 0});

@@ -90,6 +90,18 @@ TEST_F(KnownBugOfTrials, AScorerThatThePolicyOverstatesIsNeverTriedUnderALowBudg
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(deep, 0), "deep");
 }
 
+TEST_F(KnownBugOfTrials, AnItemThatIsTrulyLongerThanTheDeadlineIsRunAndHoldsTheLane) {
+  item_us_["heavy"] = 250'000;
+  Start(1, R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 250000
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 1 }], quality = 2 })");
+  int hopeless = 0;
+  on_batch_ = [&](const Batch& batch, BatchResult& /*result*/) { hopeless += batch.stage; };
+  for (int request = 0; request < 300; ++request) Serve();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopeless, 0), "hopeless");
+}
+
 TEST_P(Forecasts, ATrialIsAnsweredIfItsForecastWasWrongAndHandedBackEarlyIfNot) {
   Start(1, Policy(true));
   const auto overstate = [](wire::Work& work) { work.set_item_cost_us(1, 5000); };

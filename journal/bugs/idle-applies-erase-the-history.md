@@ -8,6 +8,6 @@ to go back to.
 **Cause.** Each was stored as a change.
 
 **Fix.** Such an apply still makes a version, which `--wait` can wait for, but not a change. The election does not take it for a sign of the
-planner.
+planner. At first that also dropped the apply's `-m`, which 0.2.0 recorded. So one with a reason is a change, unless it repeats the author and reason of the last.
 
-**Test.** `ChangeTest.AnApplyThatMakesNoDifferenceIsNoChange`, `Unheard.AppliesThatChangeNothingAreNoSignOfThePlanner`.
+**Test.** `ChangeTest.AnApplyThatMakesNoDifferenceIsNoChange`, `ChangeTest.TheReasonOfAnApplyThatMakesNoDifferenceIsRecordedOnce`, `Unheard.AppliesThatChangeNothingAreNoSignOfThePlanner`.

@@ -47,6 +47,7 @@ class ChangeTest : public testing::Test {
   }
   void Plan() { Store(policy(), stored_->state().change()); }
   const wire::Policy& policy() const { return stored_->policy(); }
+  const wire::Change& last() const { return stored_->state().change(); }
   uint64_t version() const { return Number(stored_->version()); }
 
   void SetOverrides() {
@@ -348,6 +349,20 @@ TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceIsNoChange) {
   wire::ChangeRequest guarded = Request("budget { share: 0.6 }");
   guarded.set_if_version(cut);
   EXPECT_EQ(Submit(guarded).status(), absl::OkStatus());
+}
+
+TEST_F(ChangeTest, TheReasonOfAnApplyThatMakesNoDifferenceIsRecordedOnce) {
+  wire::ChangeRequest idle = Apply(policy());
+  for (const char* reason : {"checked before the launch", "hourly"}) {
+    idle.set_reason(reason);
+    const uint64_t first = version() + 1;
+    for (int again = 0; again < 3; ++again) {
+      idle.set_id(version() + 100);
+      ASSERT_TRUE(Submit(idle).ok());
+      EXPECT_EQ(last().version(), first);
+      EXPECT_EQ(last().reason(), reason);
+    }
+  }
 }
 
 }  // namespace

@@ -234,8 +234,11 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
     return meant;
 
   const uint64_t version = Number(current.version()) + 1;
-  // A job that applies one file every hour must not push the real changes out of the history.
-  const bool idle = request.has_apply() && request.id() != 0 && result->differences().empty();
+  // A job that applies one file every hour must not push the real changes out of the history. But a reason
+  // that the history lacks would be lost.
+  const bool said =
+      request.reason().empty() || (request.reason() == change.reason() && author == change.author());
+  const bool idle = request.has_apply() && request.id() != 0 && result->differences().empty() && said;
   if (!idle) {
     change.set_previous_version(change.version());
     change.set_version(version);

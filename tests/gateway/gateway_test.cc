@@ -241,10 +241,10 @@ TEST_F(OneGateway, ARequestThatHostsDiedHoldingIsSentOnWithItsCountAndThenNoMore
   Ask(caller);
   wire::Reply reply;
   reply.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
-  reply.set_deaths(2);
+  reply.set_casualties(2);
   Reply(reply);
-  EXPECT_EQ(works_.at(1).deaths(), 2);
-  reply.set_deaths(3);
+  EXPECT_EQ(works_.at(1).casualties(), 2);
+  reply.set_casualties(3);
   Reply(reply);
   Wait(100ms);
   EXPECT_THAT(works_, SizeIs(2));

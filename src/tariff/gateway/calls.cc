@@ -109,7 +109,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
   work.set_may_bounce(may_bounce);
-  work.set_deaths(call.deaths);
+  work.set_casualties(call.deaths);
   parts_.mesh.SendCopy(matcher, call.message);
   return may_bounce;
 }
@@ -139,7 +139,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   if (reply.has_error()) return Reject(now, *call, reply.error());
   if (!reply.has_answer()) {
     using enum Dispatcher::Refused;
-    call->deaths = std::max(call->deaths, reply.deaths());
+    call->deaths = std::max(call->deaths, reply.casualties());
     const v1::Refusal::Reason stated = reply.refusal().reason();
     const bool full = stated == v1::Refusal::OVER_HARD_LIMIT;
     // Queues that a lack of processor time has built are no fault of the hosts' budget.

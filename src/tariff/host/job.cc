@@ -273,6 +273,7 @@ Batch Job::Take(int items) {
 void Job::Return(const Batch& batch, const BatchResult& result, Compute items_took) {
   progress_.Return({batch.begin, batch.end}, result.scored);
   spent_ += result.took;
+  lost_a_call_ = lost_a_call_ || result.lost;
   costed_ = false;
   has_baseline_ = has_baseline_ || progress_.Completes(catalog().depths()[kBaseline]);
   for (int depth = target_; depth != kBaseline; depth = catalog().depths()[depth].parent) {

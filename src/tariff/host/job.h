@@ -71,6 +71,8 @@ class Job {
 
   bool has_baseline() const { return has_baseline_; }
   bool on_a_lane() const { return progress_.OnALane(); }
+  // The ranker died under one of its calls, or never ended one.
+  bool lost_a_call() const { return lost_a_call_; }
   // What no lane has taken: of the baseline, and of all the way to the target.
   Compute BaselineLeft() const { return baseline_left_; }
   Compute Left() const { return left_; }
@@ -164,6 +166,7 @@ class Job {
   std::optional<v1::Explanation::Stop> steered_;
 
   absl::Status status_;
+  bool lost_a_call_ = false;
   Duration spent_{};
 
   std::array<ScorerKey, kMaxScorers> keys_{};

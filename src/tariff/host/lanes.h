@@ -45,6 +45,8 @@ struct BatchResult {
   Time started;
   Duration took{};
   bool failed = false;
+  // Set with `failed`, if the ranker died under the call or never ended it.
+  bool lost = false;
   // Set with `failed`, if the fault is the request's and not the ranker's.
   std::string malformed{};
   // How many of the scored items came back, if the ranker may leave some out.

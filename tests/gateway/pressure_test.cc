@@ -72,6 +72,17 @@ TEST_F(UnderDelay, RefusalsHoldBetweenThePeaksOfACollapse) {
   EXPECT_GT(pressure_.Shed(now_), 0.3);
 }
 
+// Callers avoid a gateway for some seconds after it has had trouble.
+TEST_F(UnderDelay, TheEndOfAnOldShortageDoesNotRefuseAfterASilence) {
+  for (Duration length = 300ms; length < 330ms; length += 1ms) {
+    Run(length, [] { return 180ms; });
+    now_ += 3s;
+    highest_ = 0;
+    Run(1s, [] { return 1ms; });
+    EXPECT_EQ(highest_, 0);
+  }
+}
+
 TEST(Pressure, GatewaysThatSeeTheSameDelayAgreeWhateverTheySawBefore) {
   std::array<Pressure, 2> gateways;
   Time now{1s};

@@ -56,10 +56,15 @@ float Pressure::Target(Time now, float mean, Duration deadline) {
 }
 
 void Pressure::Add(Time now, Duration transit, Duration deadline) {
+  // What came before a silence says nothing of the time after it.
+  if (now - updated_at_ >= kWindow) {
+    level_ = recent_ = sum_ = count_ = 0;
+    means_ = {};
+    collapsed_at_ = kLongAgo;
+  }
   sum_ += std::min(Millis(transit) / Millis(deadline), 1.F);
   count_ += 1;
   if (now - updated_at_ < deadline / kIntervalsADeadline) return;
-  if (now - updated_at_ >= kWindow) level_ = recent_ = 0;
   const Duration elapsed = std::min({now - std::exchange(updated_at_, now), deadline / 2, kMemory});
   const float target = Target(now, std::exchange(sum_, 0.F) / std::exchange(count_, 0.F), deadline);
   recent_ = Remember(now, target, elapsed);

@@ -1,8 +1,8 @@
-# One request can crash many gRPC rankers (open)
+# One request could crash many gRPC rankers
 
 - **Found by** an independent, model-run check of the gateways' fixes.
 - **How it showed.** One request took the rankers of 10 and 12 of 16 hosts.
-- **Cause.** Only a link that closes counts towards the bound of three deaths. A host outlives its gRPC ranker, and refuses as for any failure.
-- **Fix.** None yet. The host should count a death when a connection that was up breaks under the call. A ranker that was already gone must not
-  count, or a restart of a cell's rankers would refuse sound requests.
-- **Test.** `KnownBug.ARequestThatCrashesGrpcRankersTakesEveryOneThatItIsTriedOn`
+- **Cause.** Only a link that closed counted towards the bound of three. A host outlives its gRPC ranker, and refused as for any failure.
+- **Fix.** A host's refusal counts a casualty if a connection that was up broke under the call, or the call never ended. A ranker that was already gone does not
+  count, so a restart of a cell's rankers refuses no sound request.
+- **Tests.** `Poison/OneRequest.CrashesThreeGrpcRankersAtMost*`, `StreamTest.ACallIsLostIf*`.

@@ -1,6 +1,5 @@
 // Requests that harm whichever host they reach.
-#include <gtest/gtest-spi.h>
-
+#include "absl/strings/str_cat.h"
 #include "failures/ward.h"
 
 namespace tariff::lab {
@@ -98,36 +97,102 @@ TEST(Poison, NoRequestIsTakenForItWhenARacksHostsDieOneByOne) {
   }
 }
 
-// Of 30 hosts, those whose ranker one request leaves with this ailment.
-int64_t HostsTakenBy(Ailment ailment) {
-  std::array<std::unique_ptr<Patient>, 30> patients;
-  bool sent = false;
-  std::optional<uint64_t> poison;
-  const sim::Options picky = FailingOn([&](const Node& host, uint64_t request) {
-    if (sent && !poison) poison = request;
-    if (request == poison) patients[host.number]->ailment = ailment;
-    return false;
-  });
-  sim::Options options = Ward(patients);
-  options.wrap_ranker = picky.wrap_ranker;
-  Trial trial(Script(3s, "deadline_ms = 500\nregions.east = { hosts = { gen2 = 30 }, rate = 100 }"), options);
-  trial.run().RunUntil(2s);
-  for (int number = 0; number < std::ssize(patients); ++number)
-    patients[number]->machine = &trial.engine().machine(trial.Find(Kind::kHost, number));
-  sent = true;
-  trial.run().Finish();
-  return std::ranges::count(patients, ailment, [](const auto& patient) { return patient->ailment; });
+// A fleet of 30 hosts whose rankers one request makes ill.
+class Outbreak {
+ public:
+  Outbreak(Ailment ailment, int deadline_ms, int cell_hosts)
+      : ailment_(ailment),
+        trial_(Script(2500ms + 1ms * deadline_ms,
+                      absl::StrCat("deadline_ms = ", deadline_ms, "\ncell_hosts = ", cell_hosts,
+                                   "\nregions.east = { hosts = { gen2 = 30 }, rate = 100 }")),
+               Options()) {
+    trial_.run().RunUntil(2s);
+    for (int number = 0; number < std::ssize(patients_); ++number)
+      patients_[number]->machine = &trial_.engine().machine(trial_.Find(Kind::kHost, number));
+    sent_ = true;
+  }
+
+  // Each host that the request reaches stops that much later, and exits after dumping its core.
+  size_t HostsTaken(std::optional<Duration> crash_after = {}, Duration dumps_for = {}) {
+    size_t stopped = 0;
+    size_t dead = 0;
+    for (Duration now = 2s; crash_after && now < 3s; trial_.run().RunUntil(now += 500us)) {
+      for (; stopped < taken_.size() && now >= taken_[stopped].at + *crash_after; ++stopped)
+        trial_.engine().Pause(trial_.Find(Kind::kHost, taken_[stopped].number));
+      for (; dead < stopped && now >= taken_[dead].at + *crash_after + dumps_for; ++dead)
+        trial_.engine().Kill(trial_.Find(Kind::kHost, taken_[dead].number));
+    }
+    trial_.run().Finish();
+    return taken_.size();
+  }
+
+ private:
+  struct Taken {
+    int number = 0;
+    Duration at{};
+  };
+
+  sim::Options Options() {
+    sim::Options options = Ward(patients_);
+    options.wrap_ranker = FailingOn([this](const Node& host, uint64_t request) {
+                            if (sent_ && !poison_) poison_ = request;
+                            Ailment& ailment = patients_[host.number]->ailment;
+                            if (request != poison_ || ailment != Ailment::kNone) return false;
+                            ailment = ailment_;
+                            taken_.push_back({host.number, trial_.run().now()});
+                            return false;
+                          }).wrap_ranker;
+    return options;
+  }
+
+  Ailment ailment_;
+  std::array<std::unique_ptr<Patient>, 30> patients_;
+  bool sent_ = false;
+  std::optional<uint64_t> poison_;
+  std::vector<Taken> taken_;
+  Trial trial_;
+};
+
+// By deadline and the hosts of a cell.
+class OneRequest : public testing::TestWithParam<std::tuple<int, int>> {
+ protected:
+  static Outbreak Of(Ailment ailment) { return {ailment, std::get<0>(GetParam()), std::get<1>(GetParam())}; }
+  static auto AFew() { return testing::AllOf(testing::Ge(1), testing::Le(3)); }
+};
+
+TEST_P(OneRequest, HangsThreeRankersAtMost) { EXPECT_THAT(Of(Ailment::kHangs).HostsTaken(), AFew()); }
+
+TEST_P(OneRequest, CrashesThreeGrpcRankersAtMost) { EXPECT_THAT(Of(Ailment::kDies).HostsTaken(), AFew()); }
+
+TEST_P(OneRequest, CrashesThreeHostsAtMostHoweverSlowly) {
+  for (const Duration after : {0ms, 25ms, 60ms, 100ms}) {
+    for (const Duration dump : {0ms, 50ms, 400ms})
+      EXPECT_THAT(Of(Ailment::kHangs).HostsTaken(after, dump), AFew())
+          << Millis(after) << " " << Millis(dump);
+  }
 }
 
-TEST(KnownBug, ARequestThatHangsRankersTakesEveryHostThatItIsTriedOn) {
-  const int64_t hung = HostsTakenBy(Ailment::kHangs);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(hung, 3), "hung");
-}
+INSTANTIATE_TEST_SUITE_P(Poison, OneRequest,
+                         testing::Combine(testing::Values(180, 500, 2000), testing::Values(5, 100)));
 
-// The host outlives such a ranker, and its calls fail from then on.
-TEST(KnownBug, ARequestThatCrashesGrpcRankersTakesEveryOneThatItIsTriedOn) {
-  const int64_t crashed = HostsTakenBy(Ailment::kFails);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(crashed, 3), "crashed");
+// Whatever befalls a whole cell's hosts or rankers, at once or in turn, is not the fault of their requests.
+TEST(Poison, NoRequestIsTakenForItWhenACellFails) {
+  for (const std::string fault : {"pause", "hang", "die"}) {
+    for (const Duration gap : {0ms, 4ms, 15ms}) {
+      std::array<std::unique_ptr<Patient>, 24> patients;
+      Trial trial(Script(3s, "cell_hosts = 8\nregions.east = { hosts = { gen2 = 24 }, rate = 600 }"),
+                  Ward(patients));
+      for (int number = 0; number < 8; ++number) {
+        trial.run().RunUntil(2s + number * gap);
+        const NodeId host = trial.Find(Kind::kHost, number);
+        patients[number]->machine = &trial.engine().machine(host);
+        if (fault == "pause") trial.engine().Pause(host);
+        if (fault != "pause") patients[number]->ailment = fault == "hang" ? Ailment::kHangs : Ailment::kDies;
+      }
+      trial.run().Finish();
+      EXPECT_EQ(trial.Unanswered(1s), 0) << fault << " " << Millis(gap);
+    }
+  }
 }
 
 }  // namespace

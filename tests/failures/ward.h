@@ -6,7 +6,8 @@
 
 namespace tariff::lab {
 
-enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs, kOneRequestHangs };
+// kDies is a gRPC ranker's end under its next call. It fails from then on.
+enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs, kOneRequestHangs, kDies };
 
 // Stands between a host and its ranker and lanes.
 class Patient final : public Ranker, public Lanes {
@@ -31,6 +32,9 @@ class Patient final : public Ranker, public Lanes {
     if (ailment == Ailment::kFails ||
         (ailment == Ailment::kLargeModelFails && batch.scorer == fennel::kLarge)) {
       machine->After(50us, [this, lane](Time then) { Fail(then, lane); });
+    } else if (ailment == Ailment::kDies) {
+      ailment = Ailment::kFails;
+      machine->After(50us, [this, lane](Time then) { Fail(then, lane, /*lost=*/true); });
     } else if (ailment == Ailment::kHangs || batch.ranking == poison_) {
       hung_.push_back(lane);
     } else {
@@ -52,9 +56,9 @@ class Patient final : public Ranker, public Lanes {
   sim::Machine* machine = nullptr;
 
  private:
-  void Fail(Time now, int lane) {
+  void Fail(Time now, int lane, bool lost = false) {
     ++failures;
-    host->OnCallDone(now, lane, {{.started = now, .failed = true}});
+    host->OnCallDone(now, lane, {{.started = now, .failed = true, .lost = lost}});
   }
 
   Ranker& ranker_;

@@ -244,7 +244,7 @@ TEST_F(OneGateway, ARequestThatHostsDiedHoldingIsSentOnWithItsCountAndThenNoMore
   reply.set_casualties(2);
   Reply(reply);
   EXPECT_EQ(works_.at(1).casualties(), 2);
-  reply.set_casualties(3);
+  reply.set_casualties(1);
   Reply(reply);
   Wait(100ms);
   EXPECT_THAT(works_, SizeIs(2));

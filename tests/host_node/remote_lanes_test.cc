@@ -194,6 +194,23 @@ TEST_F(StreamTest, ALaneCarriesOnAfterEachKindOfFailureAndCallsNoRequestMalforme
   }
 }
 
+TEST_F(StreamTest, ACallIsLostIfItsRankerHangsOrDiesUnderItButNotIfThatWasGone) {
+  constexpr uint64_t kDeadly = 666;
+  Connect(
+      [this](GrpcCall& call, std::string_view message) {
+        v1::ScoreCall asked;
+        asked.ParseFromArray(message.data(), static_cast<int>(message.size()));
+        if (asked.requests(0).request().request_id() != kDeadly) return Respond(call, message);
+        loop_.Post([this] { server_.reset(); });
+      },
+      milliseconds(500));
+  EXPECT_TRUE(Score({kHangs})[0].lost);
+  EXPECT_FALSE(Score({kEndsTheStream})[0].lost);
+  EXPECT_TRUE(Score({kDeadly})[0].lost);
+  EXPECT_TRUE(Score({kSound})[0].failed);
+  EXPECT_FALSE(result_[0].lost);
+}
+
 TEST_F(StreamTest, ACallThatTheHostWasSlowToSendDoesNotFail) {
   Connect(Respond, milliseconds(300));
   loop_.Defer([] { std::this_thread::sleep_for(milliseconds(400)); });

@@ -224,6 +224,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   call.set_margin_us(std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left)).count());
   call.set_may_bounce(may_bounce);
   call.set_duplicate(!first);
+  call.set_casualties(open.casualties());
   network_.SendCopy(gateway.link, open.message);
   return may_bounce;
 }
@@ -270,7 +271,7 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   if (was_usable != gateway.usable()) gateways_.Invalidate();
   if (pulse.struggling()) {
     dispatcher_.OnRefusal(now, gateway, response.tag(), v1::Refusal::NO_TIME,
-                          Dispatcher::Refused::kStillTrying);
+                          Dispatcher::Refused::kStillTrying, response.casualties());
   }
 }
 
@@ -283,7 +284,8 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
     if (!request->answered()) *request->held.mutable_refusal() = response.refusal();
     const v1::Refusal& refusal = response.refusal();
     const bool bounced = refusal.gateway_cut_off() && refusal.reason() == v1::Refusal::OVER_HARD_LIMIT;
-    return dispatcher_.OnRefusal(now, gateway, request->id, refusal.reason(), bounced ? kBounced : kFinally);
+    return dispatcher_.OnRefusal(now, gateway, request->id, refusal.reason(), bounced ? kBounced : kFinally,
+                                 response.casualties());
   }
   if (dispatcher_.OnAnswer(now, gateway, request->id, response.provisional()) == nullptr) return;
   response.set_request_id(request->held.request_id());

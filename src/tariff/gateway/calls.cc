@@ -109,7 +109,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_sent_us(Stamp(now));
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
   work.set_may_bounce(may_bounce);
-  work.set_casualties(call.deaths);
+  work.set_casualties(call.casualties());
   parts_.mesh.SendCopy(matcher, call.message);
   return may_bounce;
 }
@@ -139,7 +139,6 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   if (reply.has_error()) return Reject(now, *call, reply.error());
   if (!reply.has_answer()) {
     using enum Dispatcher::Refused;
-    call->deaths = std::max(call->deaths, reply.casualties());
     const v1::Refusal::Reason stated = reply.refusal().reason();
     const bool full = stated == v1::Refusal::OVER_HARD_LIMIT;
     // Queues that a lack of processor time has built are no fault of the hosts' budget.
@@ -148,7 +147,8 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     const auto reason =
         starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
     return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,
-                                 reply.provisional() ? kStillTrying : (full ? kBounced : kFinally));
+                                 reply.provisional() ? kStillTrying : (full ? kBounced : kFinally),
+                                 reply.casualties());
   }
   if (dispatcher_.OnAnswer(now, matcher, reply.id(), reply.provisional()) == nullptr) return;
   wire::Message message;
@@ -180,6 +180,7 @@ void Calls::Finish(Time now, OpenRequest& request) {
   refusal.set_reason(call.reason);
   refusal.set_region(call.region >= 0 ? snapshot_->policy().regions(call.region).name() : region_);
   refusal.set_gateway_cut_off(map.CutOff());
+  if (call.caller.provisional) message.mutable_response()->set_casualties(call.own_casualties);
   Respond(now, call, std::move(message));
 }
 

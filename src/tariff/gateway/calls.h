@@ -79,7 +79,7 @@ class Calls final : private Dispatcher::Hop {
   void OnHealth(Time /*now*/, Upstream& /*peer*/) override { parts_.cells.Invalidate(); }
   void Warn(Time now, OpenRequest& request) override {
     if (const auto& call = static_cast<Inquiry&>(request); !DeniesCopy(now, call))
-      parts_.streams.Warn(now, call.caller);
+      parts_.streams.Warn(now, call.caller, call.own_casualties);
   }
   void Finish(Time now, OpenRequest& request) override;
 

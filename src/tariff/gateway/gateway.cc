@@ -214,6 +214,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   // Only a caller that keeps its own time asks again.
   call.waits = !keeps_time;
   call.may_bounce = request->may_bounce();
+  call.earlier_casualties = StatedCasualties(request->casualties());
   wire::Work& work = *call.message.mutable_work();
   // A caller that repeats a key by mistake must not get another user's answer.
   const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id());
@@ -221,6 +222,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   work.set_retry(request->duplicate());
   request->clear_copy_key();
   request->clear_duplicate();
+  request->clear_casualties();
   request->clear_may_bounce();
   request->clear_margin_us();
   request->clear_tag();

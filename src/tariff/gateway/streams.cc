@@ -143,17 +143,19 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   network_.Send(to.stream, std::move(message));
 }
 
-void Streams::Warn(Time now, const Addressee& to) {
+void Streams::Warn(Time now, const Addressee& to, uint32_t casualties) {
   const auto found = streams_.find(to.stream);
   v1::Pulse pulse;
   pulse.set_struggling(true);
-  if (to.provisional && found != streams_.end()) Pulse(now, *found->second, to.tag, std::move(pulse));
+  if (to.provisional && found != streams_.end())
+    Pulse(now, *found->second, to.tag, std::move(pulse), casualties);
 }
 
-void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse) {
+void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uint32_t casualties) {
   wire::Message message;
   v1::RankResponse& response = *message.mutable_response();
   response.set_tag(tag);
+  response.set_casualties(casualties);
   response.set_received(stream.received);
   response.set_sent_us(Stamp(now));
   pulse.set_serving(told_.serving);

@@ -63,7 +63,7 @@ class Streams {
   // `first` is whether the request has had no response before.
   void Respond(Time now, const Addressee& to, bool first, wire::Message&& message);
   // Tells a caller that takes pulses that it had better try another gateway too.
-  void Warn(Time now, const Addressee& to);
+  void Warn(Time now, const Addressee& to, uint32_t casualties);
 
   Time NextPulse() const { return std::min(pulse_at_, untold_ > 0 ? tell_at_ : kNever); }
   void SendPulses(Time now);
@@ -87,7 +87,7 @@ class Streams {
   Stream& Open(LinkId link, bool wants_pulses);
   Wait Waited(Time now, Stream& stream, const wire::Message& message);
   void TellSome(Time now);
-  void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {});
+  void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {}, uint32_t casualties = 0);
 
   Network& network_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Stream>> streams_;

@@ -120,7 +120,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnAnswer(Time now, Job& job, bool provisional) override;
   void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) override {
     ++refusals_;
-    Reply(now, job.origin(), RefusalFor(reason));
+    wire::Message message = RefusalFor(reason);
+    if (job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse))
+      message.mutable_reply()->set_casualties(1);
+    Reply(now, job.origin(), std::move(message));
   }
   void OnMalformed(Time now, const Job::Origin& origin, std::string cause) override {
     wire::Message message;

@@ -359,6 +359,14 @@ Time MeteredLanes::HungAt(Duration patience) const {
   return hung_at;
 }
 
+bool MeteredLanes::Hangs(Time now, const Job& job, Duration patience) const {
+  return std::ranges::any_of(states_, [&](const State& state) {
+    return state.running && now >= OverdueAt(*state.running) + patience &&
+           std::ranges::any_of(state.running->parts,
+                               [&](const Part& part) { return part.job.get() == &job; });
+  });
+}
+
 int MeteredLanes::Working(Time now) const {
   return static_cast<int>(std::ranges::count_if(states_, [&](const State& state) {
     return !state.running || now < state.running->start + kWindow / 4 ||

@@ -123,6 +123,8 @@ class MeteredLanes {
 
   // When every lane will be so far past its call's limit that the ranker must have hung.
   Time HungAt(Duration patience) const;
+  // Whether one of the job's calls is that far past its limit.
+  bool Hangs(Time now, const Job& job, Duration patience) const;
   // Lanes that are not hung.
   int Working(Time now) const;
 

@@ -50,7 +50,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.gateway_id = work.id();
   order.waited = waited;
   order.may_bounce = work.may_bounce();
-  order.deaths = work.casualties();
+  order.earlier_casualties = StatedCasualties(work.casualties());
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
   if (size() > kMaxOpen) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
   if (size() > kMaxOpen || !trusted || !in_policy_ || time_left <= Duration::zero()) {
@@ -229,7 +229,8 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
     return dispatcher_.OnRefusal(now, host, reply.id(), reason,
-                                 reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally);
+                                 reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
+                                 reply.casualties());
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
@@ -260,7 +261,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   if (!order.replied) books_.OnRefusal(order, order.reason);
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
-  message.mutable_reply()->set_casualties(order.deaths);
+  message.mutable_reply()->set_casualties(order.own_casualties);
   message.mutable_reply()->mutable_refusal()->set_reason(order.reason);
   const bool stalled = order.reason == v1::Refusal::OVER_HARD_LIMIT && roster_.Stalls(now);
   message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);

@@ -35,25 +35,62 @@ Upstream* Dispatcher::Find(LinkId link) const {
 void Dispatcher::Remove(Time now, Upstream& peer) {
   if (by_link_.erase(peer.link) == 0) return;
   std::erase(peers_, &peer);
-  survey_at_ = removed_at_ = now;
+  survey_at_ = now;
+  blame_.OnLoss(now, peer, deadline_);
   const std::vector<uint64_t> ids = requests_.On(peer.link);
   if (ids.empty()) return;
   trouble_at_ = now;
   Probe(now, peer.zone);
   for (const uint64_t id : ids) {
-    if (OpenRequest* request = requests_.Find(id)) OnLost(now, *request, peer);
-    OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally);
+    OpenRequest* request = requests_.Find(id);
+    if (request == nullptr) continue;
+    Attempt& attempt = *request->On(peer.link);
+    attempt.timed_out = peer.silent();
+    // A peer that was gone before the request got there did not die of it. A host that dumps core is silent
+    // first, but a silent router is far more often cut off.
+    if (peer.silent() ? kind_ == Peers::kHosts : now - attempt.at > peer.round_trip() / 2)
+      OnLost(now, *request, attempt);
+    OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally, attempt.casualties);
   }
 }
 
-void Dispatcher::OnLost(Time now, OpenRequest& request, const Upstream& peer) const {
-  Attempt& attempt = *request.On(peer.link);
-  attempt.timed_out = peer.silent();
-  // A peer that was gone before the request got there did not die of it.
-  if (peer.silent() || now - attempt.at <= peer.round_trip() / 2) return;
+void Dispatcher::OnLost(Time now, OpenRequest& request, Attempt& attempt) const {
+  attempt.lost = true;
+  CountCasualties(request);
   // A rack's nodes die moments apart, so the last try waits to see whether they go on dying without it.
-  if (++request.deaths == kMostDeaths - 1)
+  if ((kind_ == Peers::kHosts ? request.casualties() : request.deaths) == kMostCasualties - 1)
     request.held_until = now + std::min(rhythm_.patience, (request.due - now) / 5);
+}
+
+void Dispatcher::CountCasualties(OpenRequest& request) const {
+  if (request.attempts.empty()) return;
+  request.own_casualties = 0;
+  if (kind_ == Peers::kRouters) {
+    for (const Attempt& attempt : request.attempts) request.own_casualties += attempt.casualties;
+    request.deaths = blame_.Unexcused(request, peers_, false, 0);
+    return;
+  }
+  // One that speaks and does not answer may hang, or be about to crash.
+  for (const Attempt& attempt : request.attempts) {
+    const Upstream* host = attempt.open() && !attempt.lost ? Find(attempt.link) : nullptr;
+    request.own_casualties += host != nullptr && !host->silent() ? 1 : 0;
+  }
+  // The cell's other matcher may have had it, or have it now.
+  const uint32_t explained = request.earlier_casualties + (request.warned ? 1 : 0);
+  request.own_casualties += blame_.Unexcused(request, peers_, true, explained);
+}
+
+bool Dispatcher::MayRisk(const OpenRequest& request) const {
+  // Only one node may make the last try. A matcher leaves it to the gateway if that may be making it already,
+  // or if two hosts stall, since their whole cell may.
+  const bool stall = request.own_casualties > 1 && std::ranges::any_of(request.attempts, &Attempt::open);
+  const bool yields = kind_ == Peers::kHosts && request.own_casualties > 0 && (request.warned || stall);
+  return std::max(request.casualties() + (yields ? 1 : 0), request.deaths) < kMostCasualties;
+}
+
+void Dispatcher::Warn(Time now, OpenRequest& request) {
+  const bool news = std::exchange(request.told_casualties, request.own_casualties) != request.own_casualties;
+  if (!std::exchange(request.warned, true) || news) hop_.Warn(now, request);
 }
 
 void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit) {
@@ -201,6 +238,7 @@ bool Dispatcher::IsQueued(const OpenRequest& request) const {
 
 void Dispatcher::Start(Time now, OpenRequest& request) {
   budget_.OnRequest(now, deadline_);
+  request.started = now;
   MoveOn(now, request);
 }
 
@@ -208,7 +246,7 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   const auto spent = std::ranges::count_if(request.attempts, [&](const Attempt& attempt) {
     return attempt.state != State::kBounced && (attempt.timed_out || Find(attempt.link) != nullptr);
   });
-  const bool may_go = std::cmp_less(spent, kMostAttempts) && request.deaths < kMostDeaths;
+  const bool may_go = std::cmp_less(spent, kMostAttempts) && MayRisk(request);
   Upstream* peer = may_go ? hop_.Choose(now, request) : nullptr;
   if (peer == nullptr) return false;
   if (now >= survey_at_) Survey(now);
@@ -219,6 +257,7 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   const bool may_bounce = hop_.Send(now, request, *peer);
   request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
   Arm(request, request.attempts.back(), *peer);
+  if (kind_ == Peers::kHosts) ++request.own_casualties;
   if (now < trouble_at_ + deadline_ && !request.avoids) SendTwice(now, request, *peer);
   return true;
 }
@@ -238,21 +277,22 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
 
 void Dispatcher::MoveOn(Time now, OpenRequest& request) {
   const bool may_answer = request.Has(State::kReplaced);
-  if (request.deaths >= kMostDeaths) {
-    request.reason = v1::Refusal::RANKER_FAILED;
-    return may_answer ? requests_.SetResend(request, kNever) : Finish(now, request);
+  CountCasualties(request);
+  if (!may_answer && std::max(request.casualties(), request.deaths) >= kMostCasualties) {
+    // Near its deadline, its hosts may only have been slow.
+    if (now + rhythm_.pulse < request.due) request.reason = v1::Refusal::RANKER_FAILED;
+    return Finish(now, request);
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
-  if (std::exchange(request.held_until, kLongAgo) != kLongAgo && removed_at_ > request.attempts.back().at)
-    request.deaths = 0;
   // With another attempt still open, the work may run twice.
   if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && Send(now, request)) {
     if (may_answer) budget_.Spend();
+    if (request.warned) Warn(now, request);
     return;
   }
   if (!may_answer && !(request.waits && MayPass(request.reason))) return Finish(now, request);
   requests_.SetResend(request, now + rhythm_.pulse);
-  if (!std::exchange(request.warned, true)) hop_.Warn(now, request);
+  Warn(now, request);
 }
 
 void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
@@ -268,13 +308,14 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (quiet) Probe(now, peer.zone);
   const bool affords =
       budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
+  CountCasualties(request);
   const bool sent = affords && Send(now, request);
   if (sent) budget_.Spend();
   if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.
   const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout();
-  if ((!sent || afterwards < deadline_ / 2) && !std::exchange(request.warned, true)) hop_.Warn(now, request);
+  if (!sent || afterwards < deadline_ / 2 || request.warned) Warn(now, request);
 }
 
 OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {
@@ -301,7 +342,9 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   return request;
 }
 
-void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how) {
+void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
+                           uint32_t casualties) {
+  if (kind_ == Peers::kHosts && casualties > 0) blame_.OnLoss(now, peer, deadline_);
   OpenRequest* request = requests_.Find(id);
   Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
   if (attempt == nullptr || !attempt->open()) return;
@@ -312,6 +355,8 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
     attempt->state = how == Refused::kBounced && attempt->may_bounce ? State::kBounced : State::kEnded;
     attempt->at = now;
   }
+  if (kind_ == Peers::kRouters) attempt->casualties = StatedCasualties(casualties);
+  if (kind_ == Peers::kHosts && casualties > 0) OnLost(now, *request, *attempt);
   attempt->failed = kind_ == Peers::kHosts && reason == v1::Refusal::RANKER_FAILED;
   if (attempt->failed && peer.suspect_until == kNever) OnFailure(now, peer);
   if (attempt->failed) peer.suspect_until = std::max(peer.suspect_until, now + kWindow);
@@ -333,6 +378,7 @@ bool Dispatcher::Expire(Time now) {
   const bool any = requests_.NextDue() <= now;
   // The peers know the deadline, and need no cancel.
   while (OpenRequest* request = requests_.FirstDue(now)) {
+    if (!request->answered()) CountCasualties(*request);
     // One peer was full, but the one that then took it was not.
     if (request->reason == v1::Refusal::OVER_HARD_LIMIT &&
         std::ranges::any_of(request->attempts, &Attempt::open))

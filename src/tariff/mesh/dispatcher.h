@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "tariff/mesh/blame.h"
 #include "tariff/mesh/requests.h"
 #include "tariff/mesh/retry_budget.h"
 #include "tariff/mesh/upstream.h"
@@ -21,8 +22,9 @@ namespace tariff {
 // 4. Budget. Those resends are paid from a RetryBudget. Those after a closed link are free.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
-// 7. Blame. A request that three nodes have died holding is sent to no more. A host whose ranker fails is
-//    ejected only once another has served the same request.
+// 7. Blame. A host that has a request, or crashed or hung with it, is its casualty, unless others fail too.
+//    All hops share that count, and at three the request is sent to no more. So it is after three routers
+//    have died with it. A host whose ranker fails is ejected only once another has served the same request.
 class Dispatcher {
  public:
   // What differs from hop to hop. Only Finish may call back.
@@ -37,7 +39,8 @@ class Dispatcher {
     virtual void Probe(Time now, Upstream& peer) = 0;
     // The peer has been ejected, put in doubt, or restored.
     virtual void OnHealth(Time now, Upstream& peer) = 0;
-    // The request has no good way left here, though an attempt may still answer.
+    // The request has no good way left here, though an attempt may still answer. It comes again whenever the
+    // request's own casualties change.
     virtual void Warn(Time now, OpenRequest& request) = 0;
     // The request has been closed without a final answer.
     virtual void Finish(Time now, OpenRequest& request) = 0;
@@ -74,7 +77,8 @@ class Dispatcher {
   // The request, if this answer is to be passed on: the first, or the winner's final one. The caller closes
   // it after a final answer.
   OpenRequest* OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional);
-  void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how);
+  void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
+                 uint32_t casualties = 0);
   // Cancels the attempts that are open.
   std::unique_ptr<OpenRequest> Close(OpenRequest& request);
   void Finish(Time now, OpenRequest& request) { hop_.Finish(now, *Close(request)); }
@@ -100,10 +104,13 @@ class Dispatcher {
  private:
   // Bounces do not count, nor do links that closed before they timed out.
   static constexpr size_t kMostAttempts = 4;
-  static constexpr uint32_t kMostDeaths = 3;
 
   Upstream* Find(LinkId link) const;
-  void OnLost(Time now, OpenRequest& request, const Upstream& peer) const;
+  void OnLost(Time now, OpenRequest& request, Attempt& attempt) const;
+  void CountCasualties(OpenRequest& request) const;
+  // Whether those counts allow another attempt.
+  bool MayRisk(const OpenRequest& request) const;
+  void Warn(Time now, OpenRequest& request);
   Duration Timeout() const;
   // A way is of use only if it leaves a baseline some time.
   Time LastUseful(const OpenRequest& request) const { return request.due - rhythm_.pulse / 2; }
@@ -132,6 +139,7 @@ class Dispatcher {
   std::vector<Upstream*> peers_;
   absl::flat_hash_map<LinkId, Upstream*> by_link_;
   RetryBudget budget_;
+  Blame blame_;
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
   // Beyond the round trip, the 95th percentiles of the time to a first answer, and to word of a request.
@@ -139,7 +147,6 @@ class Dispatcher {
   Lateness usual_silence_;
   Lag lag_;
   Time trouble_at_ = kLongAgo;
-  Time removed_at_ = kLongAgo;
   // The end of this node's last stall.
   Time stalled_at_ = kLongAgo;
   // When a probe or an ejection may run out.

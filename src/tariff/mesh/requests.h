@@ -30,6 +30,12 @@ constexpr bool MayPass(v1::Refusal::Reason reason) {
   return reason == v1::Refusal::NO_TIME || reason == v1::Refusal::NO_HOST || reason == v1::Refusal::DRAINING;
 }
 
+// A request that may have crashed or hung this many nodes is sent to no more.
+inline constexpr uint32_t kMostCasualties = 3;
+
+// For a count that has crossed a socket.
+constexpr uint32_t StatedCasualties(uint32_t count) { return std::min(count, kMostCasualties); }
+
 // One sending of a request to one peer.
 struct Attempt {
   enum class State {
@@ -54,6 +60,10 @@ struct Attempt {
   bool timed_out = false;
   // Its host's ranker failed on it.
   bool failed = false;
+  // Its peer died holding it, or its host's ranker died or hung on it.
+  bool lost = false;
+  // As its router last stated them.
+  uint32_t casualties = 0;
 
   bool open() const { return state == State::kAwaited || state == State::kReplaced; }
 };
@@ -71,6 +81,7 @@ struct OpenRequest {
   Attempt* On(LinkId link) { return const_cast<Attempt*>(std::as_const(*this).On(link)); }
   bool Has(Attempt::State state) const { return std::ranges::count(attempts, state, &Attempt::state) > 0; }
   bool answered() const { return winner != LinkId{}; }
+  uint32_t casualties() const { return earlier_casualties + own_casualties; }
 
   uint64_t id = 0;
   Time due;
@@ -85,8 +96,14 @@ struct OpenRequest {
   bool waits = false;
   // Its sender has been told to try elsewhere too.
   bool warned = false;
-  // How many nodes have died while they held it, at this hop and those before and after.
+  // The hosts that it may have crashed or hung: before it came here, and since.
+  uint32_t earlier_casualties = 0;
+  uint32_t own_casualties = 0;
+  // The latter, as its sender was last told.
+  uint32_t told_casualties = 0;
+  // The routers that it may have crashed.
   uint32_t deaths = 0;
+  Time started;
   // It is not sent again before this.
   Time held_until = kLongAgo;
   // A region that the next attempt must leave.

@@ -54,4 +54,6 @@ void GrpcChannel::Open(std::string_view method, const std::shared_ptr<GrpcCall>&
   connections_.back()->Call(method, deadline, call);
 }
 
+bool GrpcChannel::Broken() const { return !connections_.empty() && connections_.back()->Broken(); }
+
 }  // namespace tariff

@@ -28,6 +28,8 @@ class GrpcChannel {
   void Call(std::string_view method, const google::protobuf::MessageLite& request, Time deadline, Done done);
   // Starts a call of any kind.
   void Open(std::string_view method, const std::shared_ptr<GrpcCall>& call, Time deadline = kNever);
+  // Whether the latest call's connection was up, and has ended. A server that was gone already breaks none.
+  bool Broken() const;
 
  private:
   class Unary;

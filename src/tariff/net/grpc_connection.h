@@ -103,6 +103,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
 
   // Whether a client may start another call.
   bool Usable() const;
+  // Whether a client's connection has ended, after the server had spoken on it.
+  bool Broken() const { return heard_ && !stream_; }
   bool idle() const { return calls_.empty(); }
   void Call(std::string_view method, Time deadline, const GrpcCallPtr& call);
   // A server tells the client to make new calls elsewhere. Those already on their way are still served.

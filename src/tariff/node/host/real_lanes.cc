@@ -53,7 +53,7 @@ void RealLanes::Finished(int lane, const CallOutcome& outcome) {
         outcome.started + std::chrono::round<Duration>(own_so_far * scale) + rest * items_so_far / all_items;
     const int scored = slice.status.ok() || outcome.ends_at_failure ? slice.end - slice.begin : 0;
     const size_t index = result.size();
-    result.push_back({.scored = scored, .started = start, .took = end - start});
+    result.push_back({.scored = scored, .started = start, .took = end - start, .lost = outcome.lost});
     if (index < outcome.returned.size()) result.back().returned = std::min(outcome.returned[index], scored);
     if (!slice.status.ok()) Blame(slice.status, result.back());
     start = end;

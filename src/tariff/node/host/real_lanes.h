@@ -16,6 +16,8 @@ struct CallOutcome {
   absl::InlinedVector<Slice, 1> slices;
   // Whether that holds even for a slice that failed. Otherwise none of its items counts.
   bool ends_at_failure = false;
+  // The ranker died under the call, or never ended it.
+  bool lost = false;
   // For the first so many slices, how many items came back.
   absl::InlinedVector<int, 1> returned;
   Time started;

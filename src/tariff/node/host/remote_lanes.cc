@@ -127,6 +127,8 @@ class RemoteLanes::Lane {
     CallOutcome outcome = *std::exchange(outcome_, std::nullopt);
     // The ranker works on while the host stands still, so that time counts too.
     outcome.took = std::min(now, deadline_) - outcome.started;
+    outcome.lost =
+        !status.ok() && (channel_.Broken() || now >= deadline_ || absl::IsDeadlineExceeded(status));
     response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
     call_ = {};
     owner_.Finished(number_, outcome);

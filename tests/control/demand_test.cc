@@ -47,6 +47,14 @@ class Demand : public testing::Test {
   DemandCurves curves_;
 };
 
+TEST_F(Demand, OneCallersWildCostCountsForLittle) {
+  wire::Work wild = requests_.front();
+  wild.mutable_study()->set_cost_source(1);
+  wild.set_item_cost_us(0, 1e8F);
+  curves_.Add(Record({&wild, 1}));
+  EXPECT_LE(curves_.row(0).item_cost_us[0], 33 * catalog().scorers()[0].item_cost_us);
+}
+
 TEST_F(Demand, CurvesOfTwoCellsAddUpToWhatTheirRequestsWouldBuy) {
   curves_.Add(Record(std::span(requests_).first(1000)));
   curves_.Add(Record(std::span(requests_).subspan(1000)));

@@ -1,6 +1,6 @@
 #include "tariff/gateway/cost_scales.h"
 
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "policy/sample_policy.h"
@@ -16,7 +16,7 @@ class CallersCosts : public testing::Test {
   wire::Work Send(std::array<float, 2> costs, std::string_view surface = "feed") {
     wire::Work work;
     work.set_layout(snapshot_->catalog().layout());
-    work.mutable_study()->set_cost_source(scales_.Correct("caller", surface, costs));
+    scales_.Correct("caller", surface, stated_, costs, *work.mutable_study());
     work.mutable_item_cost_us()->Add(costs.begin(), costs.end());
     return work;
   }
@@ -27,6 +27,13 @@ class CallersCosts : public testing::Test {
     scales_.OnAnswer(work, measured);
   }
 
+  // What its host sizes and meters the scorer's first call by.
+  static float Metered(const wire::Work& work, int scorer) {
+    const auto& feared = work.study().feared_cost_us();
+    return std::max(work.item_cost_us(scorer), feared.empty() ? 0 : feared[scorer]);
+  }
+
+  CostScales::Scorers stated_ = 0b11;
   SnapshotPtr snapshot_ = SampleSnapshot();
   CostScales scales_;
 };
@@ -53,15 +60,17 @@ TEST_F(CallersCosts, AreBelievedAtFirstOnlyIfSomewhatDearer) {
 
 TEST_F(CallersCosts, AreBelievedWholeWhileNoAnswerComes) {
   for (int request = 0; request < 40; ++request) Send({1000, 200});
+  EXPECT_LT(Send({1000, 200}).item_cost_us(0), 100) << "it may be a burst";
+  scales_.Tick(Time() + std::chrono::seconds(1));
   const wire::Work trial = Send({1000, 200});
-  EXPECT_EQ(trial.item_cost_us(0), 1000);
+  EXPECT_FLOAT_EQ(trial.item_cost_us(0), 1000);
   Answer(trial, {10, 0});
   EXPECT_NEAR(Send({1000, 200}).item_cost_us(0), 10, 1) << "it was only another unit";
 }
 
-TEST_F(CallersCosts, OneWildStatementIsBoundedAndMovesNoOther) {
+TEST_F(CallersCosts, OneWildStatementMovesNoOther) {
   for (int request = 0; request < 100; ++request) Answer(Send({10, 200}), {10, 200});
-  EXPECT_LT(Send({1e8F, 200}).item_cost_us(0), 330);
+  Send({1e8F, 200});
   EXPECT_NEAR(Send({10, 200}).item_cost_us(0), 10, 1);
 }
 
@@ -91,25 +100,64 @@ TEST_F(CallersCosts, AScorerThatWasOnceMeasuredTooDearToRunIsOfferedAgain) {
   EXPECT_NEAR(Send({10, 200}).item_cost_us(1), 200, 1);
 }
 
-using KnownBugOfCosts = CallersCosts;
-
-// Its host sizes and meters the call by that figure.
-TEST_F(KnownBugOfCosts, ARequestThatIsTrulyFarDearerIsForecastAtUnderATenthOfItsCost) {
-  const float forecast = Send({2000, 200}).item_cost_us(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(forecast, 2000 / 10), "forecast");
+TEST_F(CallersCosts, ARequestThatIsTrulyFarDearerIsMeteredAtItsCost) {
+  EXPECT_NEAR(Metered(Send({2000, 200}), 0), 2000, 20) << "as a source's first";
+  for (const float unit : {1e-3F, 1.F, 1e3F}) {
+    const std::string surface = std::to_string(unit);
+    for (int round = 0; round < 5; ++round) {
+      for (int request = 0; request < 100; ++request)
+        Answer(Send({10 * unit, 200 * unit}, surface), {10, 200});
+      for (int in_a_row = 0; in_a_row < 6; ++in_a_row) {
+        const wire::Work work = Send({2000 * unit, 40'000 * unit}, surface);
+        EXPECT_GT(Metered(work, 0), 1900) << unit;
+        EXPECT_GT(Metered(work, 1), 38'000) << unit;
+      }
+    }
+  }
 }
 
-TEST_F(KnownBugOfCosts, AScorerThatIsTrulyTooDearSeemsCheapAgainOnceItIsNotRun) {
-  for (int request = 0; request < 200; ++request) Answer(Send({600, 12'000}), {600, 0});
-  const float forecast = Send({600, 12'000}).item_cost_us(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(forecast, 12'000 / 4), "forecast");
+TEST_F(CallersCosts, AStatementFarBelowTheUsualIsMeteredAtTheUsual) {
+  for (int request = 0; request < 100; ++request) Answer(Send({200, 200}), {200, 200});
+  for (int request = 0; request < 5; ++request) EXPECT_GT(Metered(Send({0.2F, 200}), 0), 180);
+}
+
+TEST_F(CallersCosts, AScorerThatIsTrulyTooDearIsSeldomProbedAndNeverInsistedOn) {
+  int probes = 0;
+  for (int request = 0; request < 2000; ++request) {
+    const wire::Work work = Send({600, 12'000});
+    const bool probe = request > 0 && work.item_cost_us(1) < 12'000 / 4;
+    probes += probe ? 1 : 0;
+    EXPECT_GT(Metered(work, 1), 10'000);
+    EXPECT_FALSE(work.study().insist());
+    Answer(work, {600, probe ? 12'000.F : 0});
+  }
+  EXPECT_THAT(probes, testing::AllOf(testing::Ge(1), testing::Le(3)));
 }
 
 // The first cost is in milliseconds, and the second is left at the policy's figure.
-TEST_F(KnownBugOfCosts, AScorerThatACallerInAnotherUnitLeavesOutSeemsTooDearForGood) {
+TEST_F(CallersCosts, AScorerThatIsLeftOutIsNotInTheCallersUnit) {
+  stated_ = 0b01;
   for (int request = 0; request < 200; ++request) Answer(Send({0.01F, 200}), {10, 0});
-  const float left_out = Send({0.01F, 200}).item_cost_us(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(left_out, 200, 100), "left_out");
+  EXPECT_NEAR(Send({0.01F, 200}).item_cost_us(1), 200, 100);
+}
+
+TEST_F(CallersCosts, AScorerThatIsOverstatedBeyondAnyRoomIsInsistedOnAndThenKnown) {
+  for (int request = 0; request < 50; ++request) {
+    const wire::Work work = Send({10, 2e7F});
+    Answer(work, {10, work.study().insist() ? 200.F : 0});
+  }
+  EXPECT_NEAR(Metered(Send({10, 2e7F}), 1), 200, 10);
+}
+
+TEST_F(CallersCosts, ABaselineThatIsNeverAnsweredIsInsistedOnEverMoreSeldom) {
+  std::vector<int> insisted;
+  for (int request = 1; request <= 1000; ++request) {
+    const wire::Work work = Send({1e7F, 200});
+    if (!work.study().insist()) continue;
+    insisted.push_back(request);
+    EXPECT_LT(work.item_cost_us(0), 100);
+  }
+  EXPECT_THAT(insisted, testing::ElementsAre(3, 12, 48, 192, 768));
 }
 
 }  // namespace

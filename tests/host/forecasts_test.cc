@@ -1,6 +1,4 @@
 // A host's forecast never keeps out for good the work that would correct it.
-#include <gtest/gtest-spi.h>
-
 #include "absl/strings/str_format.h"
 #include "host/scheduler_rig.h"
 
@@ -77,9 +75,7 @@ TEST_F(SchedulerRig, ATrialThatCanNeverStartTakesFewRequestsDepth) {
   EXPECT_GT(good, 270);
 }
 
-using KnownBugOfTrials = SchedulerRig;
-
-TEST_F(KnownBugOfTrials, AScorerThatThePolicyOverstatesIsNeverTriedUnderALowBudget) {
+TEST_F(SchedulerRig, AScorerThatThePolicyOverstatesIsTriedUnderALowBudget) {
   Start(1, R"(scorers.light.item_cost_us = 50
       scorers.heavy.item_cost_us = 10000
       depths.base = { stages = [{ light = 100 }], quality = 1 }
@@ -87,10 +83,10 @@ TEST_F(KnownBugOfTrials, AScorerThatThePolicyOverstatesIsNeverTriedUnderALowBudg
   scheduler_->lanes().SetAllowance(now_, 0.3);
   int deep = 0;
   for (int request = 0; request < 300; ++request) deep += Serve() == "deep" ? 1 : 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(deep, 0), "deep");
+  EXPECT_GT(deep, 200);
 }
 
-TEST_F(KnownBugOfTrials, AnItemThatIsTrulyLongerThanTheDeadlineIsRunAndHoldsTheLane) {
+TEST_F(SchedulerRig, AnItemThatIsLongerThanTheDeadlineIsNotTriedOnALoneLaneInUse) {
   item_us_["heavy"] = 250'000;
   Start(1, R"(scorers.light.item_cost_us = 50
       scorers.heavy.item_cost_us = 250000
@@ -99,7 +95,21 @@ TEST_F(KnownBugOfTrials, AnItemThatIsTrulyLongerThanTheDeadlineIsRunAndHoldsTheL
   int hopeless = 0;
   on_batch_ = [&](const Batch& batch, BatchResult& /*result*/) { hopeless += batch.stage; };
   for (int request = 0; request < 300; ++request) Serve();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hopeless, 0), "hopeless");
+  EXPECT_EQ(hopeless, 0);
+
+  item_us_["heavy"] = 500;
+  RunFor(seconds(3));
+  EXPECT_EQ(Serve(), "deep") << "a quiet host can risk it";
+}
+
+TEST_P(Forecasts, ATrialThatIsNotBoughtIsExplainedByItsForecast) {
+  Start(1, Policy(false, 5000));
+  RunFor(seconds(16));
+  scheduler_->SetTerms(now_, snapshot_->deadline(), {1000});
+  EXPECT_EQ(Serve(), "base");
+  EXPECT_EQ(explanation_.stop(), v1::Explanation::DEADLINE);
+  ASSERT_EQ(explanation_.steps_size(), 1);
+  EXPECT_NEAR(explanation_.steps(0).cost_ms(), 500, 50);
 }
 
 TEST_P(Forecasts, ATrialIsAnsweredIfItsForecastWasWrongAndHandedBackEarlyIfNot) {

@@ -119,7 +119,9 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     job.Answer(answer);
     if (provisional) return;
     outcomes_[job.origin().id] = answer.depth();
-    stop_ = answer.explanation().stop();
+    explanation_ = answer.explanation();
+    stop_ = explanation_.stop();
+    measured_ = answer.measured();
   }
   void OnRefusal(Time /*now*/, const Job& job, v1::Refusal::Reason reason) override {
     outcomes_[job.origin().id] = v1::Refusal::Reason_Name(reason);
@@ -148,7 +150,10 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   SnapshotPtr snapshot_;
   std::vector<Call> calls_;
   std::map<uint64_t, std::string> outcomes_;
+  // Of the last answer.
+  v1::Explanation explanation_;
   v1::Explanation::Stop stop_{};
+  v1::Measured measured_;
   std::vector<v1::Refusal::Reason> recorded_;
   std::optional<Scheduler> scheduler_;
 

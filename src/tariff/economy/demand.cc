@@ -10,6 +10,8 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxKeys = 4096;
+// A caller's cost counts up to this many times the policy's, or one request could outweigh a region's.
+constexpr float kDearest = 32;
 constexpr float kVanished = 0.02F;
 // The shares of the deadline at which a request counts as older. The first is early enough that a lost
 // region's users, who cannot go as far, are not taken for local ones. It is late enough that the margin which
@@ -111,7 +113,7 @@ std::span<float> DemandCurves::SumsOf(uint32_t key) {
   return std::span(sums_).subspan(place->second, width());
 }
 
-void DemandCurves::Add(DemandKey key, const wire::Work& work) {
+void DemandCurves::Add(DemandKey key, const Catalog& catalog, const wire::Work& work) {
   const std::span<float> sums = SumsOf(key.bits);
   if (sums.empty()) return;
   sums[0] += 1;
@@ -120,7 +122,11 @@ void DemandCurves::Add(DemandKey key, const wire::Work& work) {
   const float* item_cost_us = work.item_cost_us().data();
   const float* gain = work.gain().data();
   const float value = work.value();
-  for (size_t scorer = 0; scorer < scorers_; ++scorer) sums[2 + scorer] += item_cost_us[scorer];
+  const bool callers = work.study().cost_source() != 0;
+  for (size_t scorer = 0; scorer < scorers_; ++scorer) {
+    const float cost = item_cost_us[scorer];
+    sums[2 + scorer] += callers ? std::min(cost, kDearest * catalog.scorers()[scorer].item_cost_us) : cost;
+  }
   for (size_t depth = 0; depth < depths_; ++depth) sums[2 + scorers_ + depth] += value * gain[depth];
 }
 
@@ -186,7 +192,7 @@ DemandCurves::Row DemandCurves::row(int index) const {
 
 void DemandRecorder::Add(const Catalog& catalog, const wire::Work& work) {
   curves_.Follow(catalog);
-  curves_.Add(DemandKey::Of(work.entry_region(), work.segment()), work);
+  curves_.Add(DemandKey::Of(work.entry_region(), work.segment()), catalog, work);
   ++count_;
 }
 

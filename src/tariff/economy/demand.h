@@ -82,8 +82,8 @@ class DemandCurves {
   void Follow(const Catalog& catalog);
   // Numbers its keys by these regions from now on, and drops the rows of any other.
   void FollowRegions(const std::vector<std::string>& regions);
-  // `work` follows the layout.
-  void Add(DemandKey key, const wire::Work& work);
+  // `work` follows the layout, which is the catalog's.
+  void Add(DemandKey key, const Catalog& catalog, const wire::Work& work);
   // Ignores demand of another layout, and rows that make no sense.
   void Add(const wire::Demand& demand);
   // `other` numbers the regions alike.

@@ -1,6 +1,7 @@
 #include "tariff/gateway/cost_scales.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <utility>
@@ -12,25 +13,38 @@ namespace tariff {
 namespace {
 
 constexpr size_t kMaxSources = 4096;
-// In a `cost_source`: the costs went uncorrected.
-constexpr uint32_t kAsStated = 2;
-// Logarithms of 3, 8 and 32. A call that cannot be stopped has room to take ten times its forecast, so a cost
-// is never put more than 8 times too low by one statement.
+// Logarithms of 1.5, 3, 8 and 32.
+constexpr float kDearer = 0.4F;
 constexpr float kFar = 1.1F;
-constexpr float kMostError = 2.08F;
-constexpr float kDearest = 3.47F;
+constexpr float kMostGuessed = 2.08F;
+constexpr float kMostStray = 3.47F;
 constexpr float kFarSpreads = 4;
-// So many far statements in a row are a change of scale.
+// So many far statements in a row may be a change of unit.
 constexpr int kStrays = 3;
 constexpr float kStatementsKept = 64;
 constexpr float kMeasurementsKept = 8;
-// A source that has had no answer in this many requests may be as dear as it says. Its baselines then run
-// only on trial, which corrects a mere unit and costs the others little.
-constexpr float kUnanswered = 32;
-// A scorer that is thought too dear is not run, so what was measured of it lapses after this many answers.
+// A source that has had no answer in this many requests and this long may be as dear as it says. Its
+// baselines then run only on trial.
+constexpr uint32_t kUnanswered = 32;
+constexpr Duration kUnansweredFor = FromMillis(700);
+// What was measured of a scorer lapses after this many answers without it.
 constexpr float kLapse = 32;
+// Calls that requests share do not show what each one costs, so one request in this many runs alone.
+constexpr uint32_t kAloneEvery = 32;
+// A round of probes has at most this many, and hosts insist on those after the first few. Each wait between
+// rounds is eight times the last.
+constexpr int kMostTries = 32;
+constexpr int kPoliteTries = 4;
+constexpr int kInsistentRounds = 2;
+constexpr int kMostRounds = 6;
 // With only one source, hosts' pace could explain its costs as well. This leaves the level to them.
 constexpr float kLeak = 0.02F;
+
+// 3, 12, 48 and so on.
+bool TimeToInsist(uint32_t unanswered) {
+  const uint32_t times = unanswered / kStrays;
+  return unanswered % kStrays == 0 && std::has_single_bit(times) && std::countr_zero(times) % 2 == 0;
+}
 
 }  // namespace
 
@@ -41,80 +55,184 @@ void CostScales::Adopt(const Catalog& catalog) {
   if (!std::ranges::equal(scorers_, catalog.scorers(), same)) sources_.clear();
   scorers_ = catalog.scorers();
   layout_ = catalog.layout();
-  baseline_scorer_ = catalog.depths()[kBaseline].stages.front().scorer;
+  in_baseline_.reset();
+  for (const Stage& stage : catalog.depths()[kBaseline].stages) in_baseline_.set(stage.scorer);
+  first_scorer_ = catalog.depths()[kBaseline].stages.front().scorer;
 }
 
-float CostScales::Scale::OnStated(float figure) {
-  const float error = figure - stated;
+bool CostScales::Habit::Breaks(float figure) {
+  const float error = figure - stated_;
   const int side = error > 0 ? 1 : -1;
-  if (strays * side <= 0) spread_before = spread;
-  const bool far = std::abs(error) > std::max(kFar, kFarSpreads * spread_before);
-  strays = far ? side + (strays * side > 0 ? strays : 0) : 0;
-  if (statements == 0 || std::abs(strays) >= kStrays) {
-    *this = {.stated = figure, .statements = 1};
-    return 0;
+  if (strays_ * side <= 0) spread_before_ = spread_;
+  const bool far = std::abs(error) > std::max(kFar, kFarSpreads * spread_before_);
+  strays_ = far ? side + (strays_ * side > 0 ? strays_ : 0) : 0;
+  const bool broken = std::abs(strays_) >= kStrays;
+  if (statements_ == 0 || broken) {
+    *this = {};
+    stated_ = figure;
+    statements_ = 1;
+    return broken;
   }
-  const float bounded = std::clamp(error, -kMostError, kDearest);
-  statements = std::min(statements + 1, kStatementsKept);
-  stated += bounded / statements;
-  spread += (std::abs(bounded) - spread) / statements;
-  // Until the usual statement has settled, a request's cost is not to move with it.
-  dearness += statements < kStatementsKept ? bounded / statements : 0;
-  return std::clamp(figure - stated, -kMostError, kDearest);
+  const float bounded = std::clamp(error, -kMostGuessed, kMostStray);
+  statements_ = std::min(statements_ + 1, kStatementsKept);
+  stated_ += bounded / statements_;
+  spread_ += (std::abs(bounded) - spread_) / statements_;
+  return false;
 }
 
-uint64_t CostScales::Correct(std::string_view caller, std::string_view surface,
-                             std::span<float> item_cost_us) {
+bool CostScales::Probes::Due(uint32_t request) {
+  if (request - latest < wait) return false;
+  if (tries == 0) rounds = std::min(rounds + 1, kMostRounds);
+  ++tries;
+  latest = request;
+  // Unless its answer says that the scorer did not run.
+  wait = static_cast<uint32_t>(kLapse) << (3 * rounds);
+  return true;
+}
+
+void CostScales::Probes::OnAnswer(uint32_t request, bool ran) {
+  if (request != latest || tries == 0) return;
+  if (ran || tries >= kMostTries) {
+    tries = 0;
+  } else {
+    wait = 0;
+  }
+}
+
+// A statement far below the usual may be in a new unit.
+CostScales::Forecast CostScales::Scale::Believe(float figure) const {
+  const float believed = figure - unit;
+  const float planned = std::max(believed, std::min(usual, 0.F) - kMostGuessed);
+  return {planned, believed < usual - kFar ? usual : planned};
+}
+
+CostScales::Forecast CostScales::Scale::Guess(float figure, float guessed) const {
+  const float planned = std::max(figure - guessed, 0.F);
+  return {planned, std::max({planned, usual, figure - std::min(unit, 0.F)})};
+}
+
+void CostScales::Scale::OnMeasured(float shown_unit, float cost) {
+  measured = unmeasured >= kLapse ? 1 : std::min(measured + 1, kMeasurementsKept);
+  unmeasured = 0;
+  const auto step = [&](float error) {
+    return measured > 1 ? std::clamp(error, -kFar, kFar) / measured : error;
+  };
+  usual += step(cost - usual);
+  unit += step(shown_unit + kLeak * usual - unit);
+}
+
+bool CostScales::ForecastBaseline(const Source& source, Scorers stated, const Figures& figures,
+                                  Forecasts& of) const {
+  const bool turn = TimeToInsist(source.unanswered);
+  const bool hopeless = source.unanswered > kUnanswered && now_ - source.unanswered_since > kUnansweredFor;
+  bool insist = false;
+  const auto forecast = [&](size_t scorer, float guessed_unit) {
+    const Scale& scale = source.scales[scorer];
+    const bool guess = scale.measured == 0;
+    Forecast& it = of[scorer] =
+        guess ? scale.Guess(figures[scorer], guessed_unit) : scale.Believe(figures[scorer]);
+    const bool insists = turn && (guess || hopeless) && it.feared > kMostGuessed;
+    if (insists || (guess && !hopeless)) it.planned = std::min(it.planned, kMostGuessed);
+    insist = insist || insists;
+  };
+  forecast(first_scorer_, 0);
+  const float unit = stated[first_scorer_] ? figures[first_scorer_] - of[first_scorer_].planned : 0;
+  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
+    if (in_baseline_[scorer] && scorer != first_scorer_) forecast(scorer, stated[scorer] ? unit : 0);
+  }
+  return insist;
+}
+
+bool CostScales::ForecastDepths(Source& source, Scorers stated, const Figures& figures, Forecasts& of) const {
+  const Scale& first = source.scales[first_scorer_];
+  const float baseline = of[first_scorer_].planned;
+  const float unit = first.measured > 0 ? first.unit : figures[first_scorer_] - baseline;
+  bool insist = false;
+  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
+    if (in_baseline_[scorer]) continue;
+    Scale& scale = source.scales[scorer];
+    const bool alike = stated[scorer] && stated[first_scorer_];
+    Forecast guess = scale.Guess(figures[scorer], alike ? unit : 0);
+    if (alike && first.measured > 0) guess.feared = std::max(guess.planned, scale.usual);
+    Forecast& it = of[scorer] = scale.measured > 0 ? scale.Believe(figures[scorer]) : guess;
+    if (scale.unmeasured < kLapse) continue;
+    it.planned = std::min(it.planned, guess.planned);
+    if (it.feared < kDearer || !scale.probes.Due(source.requests)) continue;
+    // A statement that the baseline bears out is not worth the risk of an item that there is no room for.
+    const bool odd =
+        guess.planned > std::max(baseline, 0.F) + kFar && scale.probes.rounds <= kInsistentRounds;
+    insist = insist || (scale.probes.tries > kPoliteTries && (odd || it.feared > guess.planned + kFar));
+    it.planned = std::min(it.planned, 0.F);
+  }
+  return insist;
+}
+
+void CostScales::Correct(std::string_view caller, std::string_view surface, Scorers stated,
+                         std::span<float> item_cost_us, wire::Study& study) {
   const std::hash<std::string_view> hash;
-  const auto key =
-      (static_cast<uint32_t>(Random::Mix(Random::Mix(hash(caller)) + hash(surface))) | 1U) & ~kAsStated;
+  const uint64_t name = Random::Mix(Random::Mix(hash(caller)) + hash(surface));
+  const auto key = static_cast<uint32_t>(Random::Mix(name + stated.to_ullong())) | 1U;
   if (sources_.size() >= kMaxSources && !sources_.contains(key)) sources_.clear();
   Source& source = sources_[key];
-  std::array<float, kMaxScorers> own{};
-  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer)
-    own[scorer] =
-        source.scales[scorer].OnStated(std::log(item_cost_us[scorer] / scorers_[scorer].item_cost_us));
-
-  Scale& baseline = source.scales[baseline_scorer_];
-  if (baseline.measured == 0) baseline.dearness = std::clamp(baseline.stated, 0.F, kMostError);
-  const float unit = baseline.stated - baseline.dearness;
-  const bool believed =
-      baseline.measured == 0 && baseline.statements > kUnanswered && baseline.stated > kMostError;
-  for (size_t scorer = 0; scorer < scorers_.size() && !believed; ++scorer) {
+  ++source.requests;
+  if (source.unanswered++ == 0) source.unanswered_since = now_;
+  Figures figures{};
+  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
+    figures[scorer] = std::log(item_cost_us[scorer] / scorers_[scorer].item_cost_us);
     Scale& scale = source.scales[scorer];
-    if (scale.measured == 0 && &scale != &baseline) {
-      const float doubt = scale.unmeasured >= kLapse ? kMostError : 0;
-      scale.dearness = std::clamp(scale.stated - unit - doubt, 0.F, kDearest);
-    }
-    const float ratio = std::exp(std::min(scale.dearness + own[scorer], kDearest));
-    item_cost_us[scorer] = std::clamp(scorers_[scorer].item_cost_us * ratio, kMinItemCostUs, kMaxItemCostUs);
+    if (!scale.habit.Breaks(figures[scorer])) continue;
+    scale.measured = 0;
+    scale.since = source.requests;
+    if (in_baseline_[scorer]) source.unanswered = kStrays;
   }
-  return (uint64_t{++source.requests} << 32) | key | (believed ? kAsStated : 0);
+
+  Forecasts of{};
+  const bool on_baseline = ForecastBaseline(source, stated, figures, of);
+  const bool on_depths = ForecastDepths(source, stated, figures, of);
+  study.set_insist(on_baseline || on_depths);
+  study.set_cost_source((uint64_t{source.requests} << 32) | key);
+  for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
+    const auto cost = [&](float figure) {
+      return std::clamp(scorers_[scorer].item_cost_us * std::exp(figure), kMinItemCostUs, kMaxItemCostUs);
+    };
+    auto [planned, feared] = of[scorer];
+    // The host is to insist on nothing else.
+    if (on_baseline && !in_baseline_[scorer]) planned = feared;
+    study.add_cost_shift(std::log(item_cost_us[scorer] / cost(planned)));
+    item_cost_us[scorer] = cost(planned);
+    const bool alone = source.requests % kAloneEvery == 1 && source.scales[scorer].unmeasured > 0;
+    if (feared < planned + kDearer && !alone) continue;
+    study.mutable_feared_cost_us()->Resize(static_cast<int>(scorers_.size()), 0);
+    study.set_feared_cost_us(static_cast<int>(scorer), cost(feared));
+  }
 }
 
 void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) {
-  const uint64_t mark = work.study().cost_source();
-  const auto found = sources_.find(static_cast<uint32_t>(mark) & ~kAsStated);
+  const wire::Study& study = work.study();
+  const auto found = sources_.find(static_cast<uint32_t>(study.cost_source()));
   if (found == sources_.end() || work.layout() != layout_ ||
-      std::cmp_not_equal(measured.item_cost_us_size(), scorers_.size())) {
+      std::cmp_not_equal(measured.item_cost_us_size(), scorers_.size()) ||
+      study.cost_shift_size() != measured.item_cost_us_size()) {
     return;
   }
-  // The requests that were sent meanwhile have the same error, and together they are to correct it once.
-  const uint32_t since = found->second.requests - static_cast<uint32_t>(mark >> 32);
-  const float weight = 1 / (1 + static_cast<float>(since));
+  Source& source = found->second;
+  const auto request = static_cast<uint32_t>(study.cost_source() >> 32);
+  const uint32_t later = source.requests - request;
   for (int scorer = 0; scorer < measured.item_cost_us_size(); ++scorer) {
-    Scale& scale = found->second.scales[scorer];
-    const float correction = (mark & kAsStated) != 0 ? scale.dearness - scale.stated : 0;
-    const float error = std::log(measured.item_cost_us(scorer) / work.item_cost_us(scorer)) - correction;
+    Scale& scale = source.scales[scorer];
+    if (later > source.requests - scale.since) continue;
+    if (std::cmp_equal(scorer, first_scorer_)) source.unanswered = 0;
+    const float cost = measured.item_cost_us(scorer);
+    const float error = std::log(cost / work.item_cost_us(scorer));
+    scale.probes.OnAnswer(request, std::isfinite(error));
     if (!std::isfinite(error)) {
-      scale.unmeasured += weight;
-      if (scale.unmeasured >= kLapse) scale.measured = 0;
+      // The requests that were sent meanwhile count as one.
+      scale.unmeasured += 1 / (1 + static_cast<float>(later));
       continue;
     }
-    scale.unmeasured = 0;
-    scale.measured = std::min(scale.measured + weight, kMeasurementsKept);
-    const float step = (error - kLeak * scale.dearness) * weight / std::max(scale.measured, 1.F);
-    scale.dearness = std::clamp(scale.dearness + step, -kDearest, kDearest);
+    const float figure = std::log(cost / scorers_[scorer].item_cost_us);
+    if (figure < kDearer) scale.probes = {};
+    scale.OnMeasured(study.cost_shift(scorer) - error, figure);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -14,43 +15,90 @@ namespace tariff {
 // Brings callers' costs into the policy's unit. A host has one pace for all its callers, so one that stated
 // its costs on another scale would move everyone's forecasts.
 //
-// A source is a caller and a surface. Its statements say only how each request compares with its others.
-// What its usual request costs against the policy's figure comes from the hosts' measurements. Until there
-// are some, a source is believed if it says that it is somewhat dearer, and never that it is cheaper. If none
-// come, it is believed whole.
+// A source is a caller, a surface and the scorers that it states. The hosts' measurements give its unit, and
+// in that unit it is believed however dear. Where a cost is a guess, the request also carries the most that
+// it may be instead, and its host begins with a call that is short even then. So a guess can be hopeful.
 class CostScales {
  public:
+  using Scorers = std::bitset<kMaxScorers>;
+
   void Adopt(const Catalog& catalog);
-  // Corrects a request's costs, by scorer. Returns its `Study.cost_source`.
-  uint64_t Correct(std::string_view caller, std::string_view surface, std::span<float> item_cost_us);
+  // A few times a second.
+  void Tick(Time now) { now_ = now; }
+  // Corrects a request's costs, by scorer. Those not `stated` are the policy's.
+  void Correct(std::string_view caller, std::string_view surface, Scorers stated,
+               std::span<float> item_cost_us, wire::Study& study);
   void OnAnswer(const wire::Work& work, const v1::Measured& measured);
 
  private:
-  // Of one scorer. Figures are logarithms of multiples of the policy's.
-  struct Scale {
-    // Returns how far the statement is from the usual one.
-    float OnStated(float figure);
+  // Figures are logarithms of multiples of the policy's.
+  struct Forecast {
+    float planned = 0;
+    float feared = 0;
+  };
+  // What a source usually states of one scorer.
+  class Habit {
+   public:
+    // Returns whether so many statements in a row have been far from it that the unit may have changed.
+    bool Breaks(float figure);
 
-    // What the source usually states, how far it strays from that, and from how many statements.
-    float stated = 0;
-    float spread = 0;
-    float statements = 0;
+   private:
+    float stated_ = 0;
+    float spread_ = 0;
+    float statements_ = 0;
     // How many in a row have been far above it, or below if negative, by the spread before them.
-    int strays = 0;
-    float spread_before = 0;
-    // What such a request costs, the weight of its measurements, and that of answers since the last.
-    float dearness = 0;
+    int strays_ = 0;
+    float spread_before_ = 0;
+  };
+  // A scorer that is thought too dear is not run, so nothing would refute that. Now and then, requests are
+  // therefore planned at the policy's figure, one at a time, until one runs it.
+  struct Probes {
+    bool Due(uint32_t request);
+    void OnAnswer(uint32_t request, bool ran);
+
+    int rounds = 0;
+    // In this round.
+    int tries = 0;
+    uint32_t latest = 0;
+    uint32_t wait = 0;
+  };
+  // Of one scorer.
+  struct Scale {
+    Forecast Believe(float figure) const;
+    // Before any measurement, by the `guessed` unit.
+    Forecast Guess(float figure, float guessed) const;
+    void OnMeasured(float shown_unit, float cost);
+
+    Habit habit;
+    // Statements over true costs, and the usual true cost.
+    float unit = 0;
+    float usual = 0;
+    // The measurements of this unit, and the weight of the answers since the last.
     float measured = 0;
     float unmeasured = 0;
+    // The first request that was stated in it.
+    uint32_t since = 0;
+    Probes probes;
   };
   struct Source {
     std::array<Scale, kMaxScorers> scales;
     uint32_t requests = 0;
+    // Since its last answer, and when the first of those came.
+    uint32_t unanswered = 0;
+    Time unanswered_since;
   };
+  using Figures = std::array<float, kMaxScorers>;
+  using Forecasts = std::array<Forecast, kMaxScorers>;
 
+  // Both return whether the host is to insist.
+  bool ForecastBaseline(const Source& source, Scorers stated, const Figures& figures, Forecasts& of) const;
+  bool ForecastDepths(Source& source, Scorers stated, const Figures& figures, Forecasts& of) const;
+
+  Time now_;
   uint64_t layout_ = 0;
   std::vector<Scorer> scorers_;
-  int baseline_scorer_ = 0;
+  Scorers in_baseline_;
+  size_t first_scorer_ = 0;
   absl::flat_hash_map<uint32_t, Source> sources_;
 };
 

@@ -117,6 +117,7 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
                        " is out of range: ", found->second);
     }
     item_cost_us_[scorer] = found->second;
+    stated_.set(scorer);
     ++known;
   }
   if (known < estimate.quality().size() + estimate.item_cost_us().size()) {
@@ -166,6 +167,7 @@ absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   std::ranges::fill(quality_, std::bit_cast<float>(kUnwritten));
   std::ranges::transform(catalog().scorers(), item_cost_us_.begin(), &Scorer::item_cost_us);
   offered_ = ~DepthSet{0};
+  stated_.reset();
   absl::Status estimated;
   if (request.has_estimate()) {
     estimated = ReadCallers(request.estimate(), work);
@@ -173,8 +175,8 @@ absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
     estimated = Guarded([&] { return model_->Estimate(request, quality_, item_cost_us_); });
   }
   if (absl::IsInvalidArgument(estimated)) return estimated;
-  if (!request.estimate().item_cost_us().empty())
-    work.mutable_study()->set_cost_source(scales_.Correct(caller, request.surface(), item_cost_us_));
+  if (stated_.any())
+    scales_.Correct(caller, request.surface(), stated_, item_cost_us_, *work.mutable_study());
 
   const float value = WeightedValue(*snapshot_, request);
   valued_ = std::min(valued_ + 1, kValueMemory);
@@ -257,6 +259,7 @@ void Estimator::LayOutModel() {
 }
 
 void Estimator::Tick(Time now, MeshRole& mesh) {
+  scales_.Tick(now);
   if (snapshot_) observer_.Tick(now, mesh);
 }
 

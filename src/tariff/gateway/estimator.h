@@ -62,6 +62,7 @@ class Estimator {
   std::vector<float> item_cost_us_;
   // The depths that the request in hand may be served at.
   DepthSet offered_ = 0;
+  CostScales::Scorers stated_;
   bool left_alone_ = false;
   float mean_value_ = 0;
   float valued_ = 0;

@@ -17,6 +17,10 @@ constexpr size_t kMaxJobs = 4096;
 // Work on trial is planned at these shares of the time that its request has left.
 constexpr float kTrialBaseline = 0.25F;
 constexpr float kTrialDepth = 0.8F;
+// In deadlines: baselines wait for an item on trial, so none is longer, but after this many items' quiet.
+constexpr float kLongestTrialItem = 0.25F;
+constexpr float kQuietItems = 10;
+constexpr float kItemOverrun = 1.5F;
 constexpr Duration kShortestTrialGap = FromMillis(20);
 constexpr Duration kLongestTrialGap = std::chrono::seconds(5);
 
@@ -75,6 +79,33 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
   return why;
 }
 
+void Scheduler::PlanTrials(Time now, Job& job, bool of_baseline) {
+  const Duration time_left = job.due() - now;
+  const Compute longest{kLongestTrialItem * Millis(deadline_)};
+  // An item that waited for the meter would hold up the work behind it.
+  const auto metered = [&](Compute item) {
+    const Compute needed = std::min(item * kItemOverrun, Compute{Millis(kWindow)});
+    return lanes_.ForBaselines(now, FromMillis(needed.amount) + Duration(1), needed) >= item * kItemOverrun;
+  };
+  const auto bearable = [&](Compute item, bool optional) {
+    return item <= FearedCosts::ShortCall({}) ||
+           (item <= (optional ? longest : Compute{Millis(time_left)}) && metered(item));
+  };
+  job.WeighFears(bearable, pace_);
+  if (of_baseline) job.TryBaseline(Compute{Millis(time_left)} * kTrialBaseline, bearable, pace_);
+  if (!jobs_.empty() || lanes_.Committed(now) > Compute{} || now < tried_at_ + trial_gap_) return;
+  // A longer item needs another lane for the baselines, or a time when they hardly come.
+  const auto harmless = [&](Compute item, bool /*optional*/) {
+    const bool spared = lanes_.Width(now) > 1 || Millis(now - baseline_at_) > kQuietItems * item.amount;
+    return (item <= longest || spared) && metered(item);
+  };
+  if (!job.TryNeglected(now, OutlookAt(now).Room(time_left) * kTrialDepth, harmless, pace_)) return;
+  // A trial may never start, and then measures nothing, so they come ever more seldom.
+  const bool again = now < tried_at_ + 2 * kLongestTrialGap;
+  trial_gap_ = again ? std::min(2 * trial_gap_, kLongestTrialGap) : kShortestTrialGap;
+  tried_at_ = now;
+}
+
 void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial) {
   if (hung_ || jobs_.size() >= kMaxJobs) {
     // A ranker that hangs may only have stalled, so the request is worth sending again.
@@ -84,16 +115,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   }
   job->Withdraw(failing_.WithdrawnFrom(now, job->kind(), job->snapshot().catalog(), pace_.keys()));
   if (!knows_places_) job->SplitAtDepths();
-  const Compute by_clock = lanes_.ByClock(now, job->due() - now);
-  if (trial) job->TryBaseline(Compute{Millis(job->due() - now)} * kTrialBaseline, pace_);
-  if (jobs_.empty() && lanes_.Committed(now) == Compute{} && now >= tried_at_ + trial_gap_) {
-    // A trial may never start, and then measures nothing, so they come ever more seldom.
-    if (job->TryNeglected(now, by_clock * kTrialDepth, pace_)) {
-      const bool again = now < tried_at_ + 2 * kLongestTrialGap;
-      trial_gap_ = again ? std::min(2 * trial_gap_, kLongestTrialGap) : kShortestTrialGap;
-      tried_at_ = now;
-    }
-  }
+  PlanTrials(now, *job, trial);
   job->Arrive(now);
   jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {

@@ -38,6 +38,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       servable_(allowed),
       allowed_(allowed),
       kind_(KindOf(work)),
+      feared_(work),
       sampled_(work.study().measure()),
       callers_costs_(work.study().cost_source() != 0),
       worth_(catalog().depth_count()),
@@ -80,6 +81,7 @@ void Job::Reprice(const Pace& pace) {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const ScorerKey key = keys_[scorer];
     unit_costs_.call[scorer] = pace.HopedShareOfFixed(key) * discounts_[scorer];
+    if (feared_.any()) short_calls_[scorer] = FearedCosts::ShortCall(pace.Fixed(key));
     if (Tried(scorer)) continue;
     paces_[scorer] = pace.Of(key);
     unit_costs_.item[scorer] = estimated_item_costs_[scorer] * pace.HopedOf(key) * discounts_[scorer];
@@ -92,17 +94,40 @@ Compute Job::CostOf(int depth) const {
   return progress_.Remaining(catalog().depths()[depth], unit_costs_).value_or(Compute{});
 }
 
-void Job::TryBaseline(Compute room, const Pace& pace) {
+Compute Job::ItemCost(int scorer) const {
+  const Compute forecast =
+      Tried(scorer) ? unit_costs_.item[scorer] : estimated_item_costs_[scorer] * paces_[scorer];
+  return std::max(forecast, feared_.Of(scorer) * paces_[scorer]);
+}
+
+void Job::WeighFears(Bearable bearable, const Pace& pace) {
+  if (!feared_.any()) return;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (!Doubted(scorer) || bearable(ItemCost(scorer), !InBaseline(scorer))) continue;
+    if (feared_.insistent()) {
+      feared_.Set(scorer, short_calls_[scorer] / paces_[scorer]);
+    } else {
+      estimated_item_costs_[scorer] = feared_.Of(scorer);
+    }
+  }
+  Reprice(pace);
+}
+
+void Job::TryBaseline(Compute room, Bearable bearable, const Pace& pace) {
   if (BaselineLeft() <= room) return;
+  // Its gateway has it insist, should that be the only way.
+  const auto too_long = [&](const Stage& stage) { return !bearable(ItemCost(stage.scorer), true); };
+  if (callers_costs_ && std::ranges::any_of(catalog().depths()[kBaseline].stages, too_long)) return;
   for (const Stage& stage : catalog().depths()[kBaseline].stages)
     discounts_[stage.scorer] = room / BaselineLeft();
   Reprice(pace);
 }
 
-bool Job::TryNeglected(Time now, Compute room, const Pace& pace) {
+bool Job::TryNeglected(Time now, Compute room, Bearable bearable, const Pace& pace) {
   bool tries = false;
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
-    if (!pace.Neglected(now, keys_[scorer]) || Has(catalog().Using(scorer), kBaseline)) continue;
+    if (!pace.Neglected(now, keys_[scorer]) || InBaseline(scorer) || !bearable(ItemCost(scorer), true))
+      continue;
     int cheapest = kBaseline;
     for (DepthSet rest = allowed_ & catalog().Using(scorer); rest != 0; rest &= rest - 1) {
       const int depth = std::countr_zero(rest);
@@ -166,16 +191,20 @@ void Job::Refresh() {
   if (!status_.ok() || (has_baseline_ && target_ == best_)) return;
   if (const std::optional<Progress::Claim> claim = progress_.Next(aim())) {
     const Stage& stage = aim().stages[claim->stage];
-    const bool untried = !Tried(stage.scorer);
-    const Compute planned = unit_costs_.item[stage.scorer];
-    const Compute item_cost = untried ? estimated_item_costs_[stage.scorer] * paces_[stage.scorer] : planned;
+    const bool alone = feared_.Alone(stage.scorer);
+    if (alone && on_a_lane()) return;
+    const Compute item_cost = ItemCost(stage.scorer);
+    auto items = static_cast<float>(claim->items.size());
+    if (feared_.Of(stage.scorer) > Compute{})
+      items = std::clamp(short_calls_[stage.scorer] / item_cost, 1.F, items);
     ready_ = {.scorer = keys_[stage.scorer],
-              .items = claim->items.size(),
+              .items = static_cast<int>(items),
               .item_cost = item_cost,
               .stage_items = stage.items,
               .later_stages = static_cast<int>(aim().stages.size()) - claim->stage - 1,
-              .untried = untried,
-              .hoped = planned < item_cost};
+              .untried = !Tried(stage.scorer),
+              .hoped = unit_costs_.item[stage.scorer] < item_cost,
+              .alone = alone};
   }
 }
 
@@ -262,6 +291,7 @@ Batch Job::Take(int items) {
   claim.items.end = claim.items.begin + items;
   const int scorer = aim().stages[claim.stage].scorer;
   const Compute cost = ready_.value_or(Ready{}).item_cost * static_cast<float>(items);
+  last_scorer_ = scorer;
   progress_.Take(aim(), claim);
   if (has_baseline_) progress_.Commit();
   costed_ = false;
@@ -270,8 +300,9 @@ Batch Job::Take(int items) {
           scorer};
 }
 
-void Job::Return(const Batch& batch, const BatchResult& result, Compute items_took) {
+void Job::Return(const Batch& batch, const BatchResult& result, std::optional<Compute> items_took) {
   progress_.Return({batch.begin, batch.end}, result.scored);
+  const bool last = progress_.EndsStage(aim(), batch.stage);
   spent_ += result.took;
   lost_a_call_ = lost_a_call_ || result.lost;
   costed_ = false;
@@ -288,11 +319,19 @@ void Job::Return(const Batch& batch, const BatchResult& result, Compute items_to
 
   if (result.scored > 0) {
     // A request's first items tell what the rest of them cost better than any estimate does.
-    Compute& measured = measured_[batch.scorer];
-    measured += std::max(items_took, kLeastCost);
     Compute& item_cost = unit_costs_.item[batch.scorer];
-    item_cost += (items_took / static_cast<float>(result.scored) - item_cost) *
-                 (items_took / (measured + kEstimateWeight));
+    const auto scored = static_cast<float>(result.scored);
+    if (items_took && feared_.Alone(batch.scorer)) {
+      const float pace = paces_[batch.scorer];
+      const bool shown = feared_.OnCall(batch.scorer, item_cost / pace, *items_took / (scored * pace),
+                                        Compute{Millis(result.took)} / (scored * pace));
+      if (!shown && !last) items_took.reset();
+    }
+    if (items_took) timed_.set(batch.scorer);
+    const Compute took = items_took.value_or(Compute{});
+    Compute& measured = measured_[batch.scorer];
+    measured += std::max(took, kLeastCost);
+    item_cost += (took / scored - item_cost) * (took / (measured + kEstimateWeight));
   }
   Refresh();
 }
@@ -338,8 +377,16 @@ int Job::Answer(v1::Answer& answer) {
 }
 
 void Job::MeasureCosts(v1::Measured& measured) const {
-  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
-    measured.add_item_cost_us(Tried(scorer) ? unit_costs_.item[scorer].amount * 1e3F / paces_[scorer] : 0);
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    Compute cost;
+    if (callers_costs_ ? timed_[scorer] : Tried(scorer)) {
+      cost = unit_costs_.item[scorer] / paces_[scorer];
+    } else if (scorer == last_scorer_ && on_a_lane()) {
+      // The call has outlasted its request, so the fear was right.
+      cost = feared_.Stated(scorer);
+    }
+    measured.add_item_cost_us(cost.amount * 1e3F);
+  }
 }
 
 // A figure that the ranking fails to give is only missing from a sample.
@@ -357,7 +404,16 @@ void Job::MeasureQuality(v1::Measured& measured) const {
 // The steps up to the depth that was reached, and those that would have come next.
 void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   std::array<Compute, kMaxDepths> costs{};
-  catalog().Costs(unit_costs_.item, unit_costs_.call, costs);
+  // A trial's discount is no forecast.
+  Progress::Costs forecast = unit_costs_;
+  DepthSet untried = 0;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (discounts_[scorer] == 1 || Tried(scorer)) continue;
+    forecast.item[scorer] = forecast.item[scorer] / discounts_[scorer];
+    forecast.call[scorer] = forecast.call[scorer] / discounts_[scorer];
+    untried |= catalog().Using(scorer);
+  }
+  catalog().Costs(forecast.item, forecast.call, costs);
   Compute from = costs[kBaseline];
   const Compute reached = costs[reached_depth];
   DepthSet before = 0;
@@ -382,7 +438,12 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   // Depths that never fitted were not offered to the knapsack.
   const bool more = !explanation.steps().empty() && !explanation.steps().rbegin()->bought();
   explanation.set_stop(stop_ == v1::Explanation::DEEPEST ? steered_.value_or(stop_) : stop_);
-  if (stop_ != v1::Explanation::DEEPEST || !more) return;
+  if (!more) return;
+  const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
+  if (stop_ == v1::Explanation::PRICE && !fixed_ &&
+      Has(untried, catalog().FindDepth(next->depth()).value_or(0)))
+    explanation.set_stop(v1::Explanation::DEADLINE);
+  if (stop_ != v1::Explanation::DEEPEST) return;
   const bool failing =
       Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
   explanation.set_stop(failing ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);

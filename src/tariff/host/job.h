@@ -1,11 +1,14 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <memory>
 #include <optional>
 
+#include "absl/functional/function_ref.h"
 #include "tariff/economy/hull.h"
 #include "tariff/host/failing_scorers.h"
+#include "tariff/host/feared_costs.h"
 #include "tariff/host/knapsack.h"
 #include "tariff/host/lanes.h"
 #include "tariff/host/pace.h"
@@ -25,7 +28,7 @@ class Job {
   struct Ready {
     ScorerKey scorer{};
     int items = 0;
-    // As measured, whatever was hoped for.
+    // As measured or feared, whatever was hoped for.
     Compute item_cost;
     // Of the whole stage, and how many stages follow.
     int stage_items = 0;
@@ -34,9 +37,13 @@ class Job {
     bool untried = false;
     // They were planned at a lower cost than that.
     bool hoped = false;
+    // Their call is to be shared with no other request.
+    bool alone = false;
 
     Compute cost() const { return item_cost * static_cast<float>(items); }
   };
+  // Whether the host can risk one item of this length, for a baseline or for optional work.
+  using Bearable = absl::FunctionRef<bool(Compute item, bool optional)>;
 
   // `work` and `pace` follow the snapshot's catalog. `allowed` are the depths that this host may serve.
   Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking, const wire::Work& work,
@@ -62,12 +69,14 @@ class Job {
   void SplitAtDepths();
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
+  // Plans by what is feared of a scorer, if not even one item could be tried. Comes before any trial.
+  void WeighFears(Bearable bearable, const Pace& pace);
   // Plans as if the baseline cost at most `room`, until its own items show what they cost.
-  void TryBaseline(Compute room, const Pace& pace);
+  void TryBaseline(Compute room, Bearable bearable, const Pace& pace);
   bool on_trial() const { return discounts_[catalog().depths()[kBaseline].stages.front().scorer] < 1; }
   // The same for each neglected scorer, if none of its depths would fit in `room`.
   // Returns whether there is one.
-  bool TryNeglected(Time now, Compute room, const Pace& pace);
+  bool TryNeglected(Time now, Compute room, Bearable bearable, const Pace& pace);
 
   bool has_baseline() const { return has_baseline_; }
   bool on_a_lane() const { return progress_.OnALane(); }
@@ -102,10 +111,11 @@ class Job {
   absl::Status Open();
   // Hands a lane the first `items` that are ready.
   Batch Take(int items);
-  // Notes what a lane did, and learns this request's cost from `items_took`, unless that is 0.
-  void Return(const Batch& batch, const BatchResult& result, Compute items_took);
-  // These two number scorers as the job's own catalog does.
+  // Notes what a lane did, and learns this request's cost from `items_took`, if that is known.
+  void Return(const Batch& batch, const BatchResult& result, std::optional<Compute> items_took);
+  // These three number scorers as the job's own catalog does.
   bool Tried(int scorer) const { return measured_[scorer] != Compute{}; }
+  bool Doubted(int scorer) const { return feared_.Doubted(scorer); }
   // Of this many items, before the host's pace counts.
   Compute Estimate(int scorer, int items) const {
     return estimated_item_costs_[scorer] * static_cast<float>(items);
@@ -130,6 +140,9 @@ class Job {
   int best() const { return Judged() ? catalog().depths().back().parent : best_; }
   Compute CostOf(int depth) const;
   absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
+  // Of one item, as it is to be metered.
+  Compute ItemCost(int scorer) const;
+  bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
   void Recost();
   // After any change of progress or aim.
   void Refresh();
@@ -177,6 +190,12 @@ class Job {
   // By scorer: the measured pace, until it tried that scorer.
   std::array<float, kMaxScorers> paces_{};
   std::array<Compute, kMaxScorers> measured_{};
+  // The scorers whose cost its own calls have shown, and the one that it last called.
+  std::bitset<kMaxScorers> timed_;
+  int last_scorer_ = 0;
+  FearedCosts feared_;
+  // By scorer: the longest call at a feared cost.
+  std::array<Compute, kMaxScorers> short_calls_{};
   bool sampled_ = false;
   bool callers_costs_ = false;
   absl::InlinedVector<Worth, 32> worth_;

@@ -182,7 +182,8 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   const float scale = key == baseline_ ? 1 : host_.factor();
   const float work = scored->amount * known.stated;
   const float took = Millis(call.took);
-  const float hoped = work * HopedFactor(key) + HopedFixed(key).amount;
+  // A trial's call may overturn even the policy's figure.
+  const float hoped = (Neglected(now, key) ? 0 : work * HopedFactor(key)) + HopedFixed(key).amount;
   if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
   tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took), hoped / scale);
   return hoping;

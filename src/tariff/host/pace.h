@@ -47,6 +47,8 @@ class Pace {
   // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
   bool Neglected(Time now, ScorerKey key) const;
 
+  bool Unmeasured(ScorerKey key) const { return (key == baseline_ ? host_ : At(key).tracker).fresh(); }
+
   // As measured.
   float Of(ScorerKey key) const { return At(key).stated * Factor(key); }
   Compute Fixed(ScorerKey key) const;

@@ -38,6 +38,10 @@ class Progress {
   bool Completes(const Depth& depth) const;
   // Whether the depth lies on the way so far, and needs no item of the open stage from `item` on.
   bool EndsBefore(const Depth& depth, int item) const;
+  // Whether the depth needs no more items of that stage, which is the open one.
+  bool EndsStage(const Depth& depth, int stage) const {
+    return stage >= std::ssize(depth.stages) || Untaken(depth.stages[stage].items) == 0;
+  }
   bool OnALane() const { return !running_.empty(); }
 
   // The next items on the way to `depth`. Nothing if lanes must first finish what they hold.

@@ -56,6 +56,7 @@ void Scheduler::DoubtPace(Time now) {
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
   Pace::Observation seen{.requests = static_cast<int>(call.parts.size())};
   bool telling = true;
+  const bool first = !lanes_.interruptible() && pace_.Unmeasured(call.scorer);
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
@@ -68,21 +69,24 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     // A caller's overstatement is for its gateway to mend, and must not make everyone's work seem cheap.
     const Duration expected = batch.expected * part.scored / batch.size();
     if (job->callers_costs() && part.took * kOverstated < expected) telling = false;
+    // Nor must a guess, unless nothing is known yet of what a call costs by itself.
+    if (job->Doubted(batch.scorer) && !first) telling = false;
     seen.asked += job->Estimate(batch.scorer, part.scored);
     seen.returned += job->Estimate(batch.scorer, part.returned.value_or(part.scored));
     seen.took += part.took;
   }
   const Compute fixed_before = pace_.Fixed(call.scorer);
   const bool news = telling && pace_.Observe(now, call.scorer, seen);
-  const Compute fixed = news ? pace_.Fixed(call.scorer) : fixed_before;
-  for (size_t index = 0; news && index < jobs_.size(); ++index) jobs_[index]->Reprice(pace_);
+  const bool guessed = first && call.parts.front().job->Doubted(call.parts.front().batch.scorer);
+  const Compute fixed = news || guessed ? pace_.Fixed(call.scorer) : fixed_before;
+  for (size_t index = 0; (news || guessed) && index < jobs_.size(); ++index) jobs_[index]->Reprice(pace_);
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
     // A call that found no items says nothing of their cost.
-    const Compute own =
-        call.parts.size() == 1 && part.returned != 0 ? Compute{Millis(part.took)} - fixed : Compute{};
-    job->Return(batch, part, std::max(own, Compute{}));
+    const Compute own = std::max(Compute{Millis(part.took)} - fixed, Compute{});
+    job->Return(batch, part,
+                call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed);
     if (!part.failed) continue;
@@ -97,7 +101,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   const MeteredLanes::Part& front = call.parts.front();
   const bool slow = result.front().scored < front.batch.size() ||
                     Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs ||
-                    front.job->on_trial();
+                    front.job->on_trial() || front.job->Doubted(front.batch.scorer);
   // A job that has failed must not be refused for another reason.
   if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
   if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
@@ -154,26 +158,34 @@ void Scheduler::Expire(Time now) {
   }
 }
 
+Scheduler::Outlook Scheduler::OutlookAt(Time now) const {
+  return {.working = static_cast<float>(lanes_.Working(now)),
+          .width = static_cast<float>(lanes_.Width(now)),
+          .allowance = static_cast<float>(lanes_.paced()),
+          .duty = lanes_.Duty(now),
+          .baseline_load = baseline_load_,
+          .balance = lanes_.Balance(now)};
+}
+
+Compute Scheduler::Outlook::Room(Duration time_left) const {
+  const Compute span{Millis(time_left) - kSlackMs};
+  const Compute by_then = std::min(span * width * duty, span * working * allowance + balance);
+  return by_then * kPlannedShare - span * baseline_load * kComingBaselines;
+}
+
 void Scheduler::Solve(Time now) {
   stands_until_ = now + std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / kSolutionsADeadline);
   unsolved_ = false;
   Compute committed = lanes_.Committed(now);
   for (const JobPtr& job : jobs_) committed += job->BaselineLeft();
-  const auto working = static_cast<float>(lanes_.Working(now));
-  const auto width = static_cast<float>(lanes_.Width(now));
-  const auto allowance = static_cast<float>(lanes_.paced());
-  const float duty = lanes_.Duty(now);
-  const Compute balance = lanes_.Balance(now);
+  const Outlook outlook = OutlookAt(now);
   knapsack_.Clear();
   for (const JobPtr& job : jobs_) {
-    const Compute span{Millis(job->due() - now) - kSlackMs};
-    const Compute by_then = std::min(span * width * duty, span * working * allowance + balance);
     // The little that is always left lets a job wait for its last items, which are on a lane already.
-    const Compute room = std::max(
-        by_then * kPlannedShare - span * baseline_load_ * kComingBaselines - committed, Compute{0.01F});
+    const Compute room = std::max(outlook.Room(job->due() - now) - committed, Compute{0.01F});
     knapsack_.Add(job->StepsWithin(room), room, job->fixed());
   }
-  const float rate = std::min(allowance, duty) * static_cast<float>(lanes_.count());
+  const float rate = std::min(outlook.allowance, outlook.duty) * static_cast<float>(lanes_.count());
   const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
   knapsack_.Solve({cell_price_, floor, committed + lanes_.Deficit(now),
                    Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}});

@@ -80,8 +80,22 @@ class Scheduler {
     JobPtr job;
     std::optional<v1::Refusal::Reason> refusal{};
   };
+  // What the lanes can be expected to do.
+  struct Outlook {
+    float working = 0;
+    float width = 0;
+    float allowance = 0;
+    float duty = 0;
+    float baseline_load = 0;
+    Compute balance;
+
+    // The work that can be planned within this time.
+    Compute Room(Duration time_left) const;
+  };
 
   // admission.cc
+  // Decides which of the job's forecasts are put to the test.
+  void PlanTrials(Time now, Job& job, bool of_baseline);
   // Why the baselines due by `by`, which cost `needed` with the `job`'s, cannot be done by then.
   // The meters are slow to ask, so a pass over the queue carries the `room` that they last gave. Lanes
   // are taken to get `duty` of the clock.
@@ -97,6 +111,7 @@ class Scheduler {
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);
+  Outlook OutlookAt(Time now) const;
   void Solve(Time now);
   void Retire(Time now);
   void Leave(Time now, Leaving leaving);

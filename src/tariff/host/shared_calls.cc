@@ -24,6 +24,7 @@ struct Queue {
   Compute cost;
   int items = 0;
   Time end_by = kNever;
+  bool alone = false;
 
   Duration length() const { return FromMillis((fixed + cost).amount * kCallOverrun); }
   // A call of all of it that starts later makes some of it late.
@@ -54,15 +55,20 @@ Time EndBy(const Workload& work, const Job& job, const Job::Ready& ready) {
   return job.arrived() + std::min(within, (job.due() - job.arrived()) / 2) - later;
 }
 
-Queues Survey(const Workload& work) {
+// Of the jobs that are to run `alone`, or of the others.
+Queues Survey(const Workload& work, bool alone) {
   Queues queues;
   for (const auto& job : work.jobs) {
     const std::optional<Job::Ready>& ready = job->ready();
-    if (!ready) continue;
+    if (!ready || ready->alone != alone) continue;
     const Time end_by = EndBy(work, *job, *ready);
     const auto add_to = [&](Queue& queue, Time by) {
-      queue = {ready->scorer, work.pace.Fixed(ready->scorer), queue.cost + ready->cost(),
-               queue.items + ready->items, std::min(queue.end_by, by)};
+      queue = {ready->scorer,
+               work.pace.Fixed(ready->scorer),
+               queue.cost + ready->cost(),
+               queue.items + ready->items,
+               std::min(queue.end_by, by),
+               alone};
     };
     const size_t place = queues.PlaceOf(ready->scorer);
     // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
@@ -87,7 +93,9 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
   for (const bool optional : {false, true}) {
     for (const auto& job : work.jobs) {
       const std::optional<Job::Ready> ready = job->ready();
-      if (!ready || ready->scorer != queue.scorer || job->has_baseline() != optional) continue;
+      if (!ready || ready->scorer != queue.scorer || job->has_baseline() != optional ||
+          ready->alone != queue.alone)
+        continue;
       if (optional && !with_optional) break;
       const float fitting =
           std::min(Compute{Millis(room)} / ready->item_cost + 0.5F, static_cast<float>(places));
@@ -120,12 +128,23 @@ Time TryRun(Time now, const Workload& work, const Queue& queue, bool with_option
   return now;
 }
 
-}  // namespace
+// Returns when to try again.
+Time StartLoneCalls(Time now, const Workload& work) {
+  Time again = kNever;
+  for (const auto& job : work.jobs) {
+    if (!job->ready().value_or(Job::Ready{}).alone || !work.lanes.AnyIdle()) continue;
+    Workload own = work;
+    own.jobs = {&job, 1};
+    const Time ready = TryRun(now, own, Survey(own, true).all.front(), job->has_baseline());
+    if (ready > now) again = std::min(again, ready);
+  }
+  return again;
+}
 
-Time StartSharedCalls(Time now, const Workload& work) {
+Time StartCallsOfMany(Time now, const Workload& work) {
   Time ready = now;
   while (ready == now && work.lanes.AnyIdle()) {
-    Queues queues = Survey(work);
+    Queues queues = Survey(work, false);
     if (queues.all.empty()) break;
     const Queue& fullest = *std::ranges::max_element(queues.all, {}, &Queue::cost);
     const Queue& urgent = *std::ranges::min_element(queues.all, {}, &Queue::start_by);
@@ -144,6 +163,13 @@ Time StartSharedCalls(Time now, const Workload& work) {
     }
   }
   return ready > now ? ready : kNever;
+}
+
+}  // namespace
+
+Time StartSharedCalls(Time now, const Workload& work) {
+  const Time again = StartLoneCalls(now, work);
+  return std::min(again, StartCallsOfMany(now, work));
 }
 
 }  // namespace tariff

@@ -1,0 +1,94 @@
+// A cost that a gateway only guessed is tested by a short call, whichever way the truth lies.
+#include "host/scheduler_rig.h"
+
+namespace tariff {
+namespace {
+
+enum class Calls { kInterruptible, kWhole, kShared };
+
+class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
+ protected:
+  static constexpr int kLight = 0;
+  static constexpr int kHeavy = 1;
+
+  void Begin(bool warm = true) {
+    interruptible_ = GetParam() == Calls::kInterruptible;
+    batch_items_ = GetParam() == Calls::kShared ? 1000 : 0;
+    call_ = interruptible_ ? Duration{} : Duration(500);
+    Start(1, R"(scorers.light.item_cost_us = 50
+        scorers.heavy.item_cost_us = 500
+        depths.base = { stages = [{ light = 100 }], quality = 1 }
+        depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
+    scheduler_->lanes().SetAllowance(now_, 0.3);
+    for (int request = 0; warm && request < 20; ++request) Serve();
+    on_batch_ = [this](const Batch&, BatchResult& result) { spent_ += result.took; };
+  }
+  static std::function<void(wire::Work&)> Feared(int scorer, float item_us, bool insist = false) {
+    return [=](wire::Work& work) {
+      wire::Study& study = *work.mutable_study();
+      study.set_cost_source(1);
+      study.mutable_feared_cost_us()->Resize(2, 0);
+      study.set_feared_cost_us(scorer, item_us);
+      study.set_insist(insist);
+    };
+  }
+
+  Duration spent_{};
+};
+INSTANTIATE_TEST_SUITE_P(, Fears, testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
+
+TEST_P(Fears, ATrueOneOfTheBaselineCostsOneItemAndLeavesThePaceAlone) {
+  Begin();
+  item_us_["light"] = 10'000;
+  for (int request = 0; request < 10; ++request) EXPECT_EQ(Serve(Feared(kLight, 10'000)), "NO_TIME");
+  EXPECT_LE(spent_, FromMillis(10 * 11));
+  EXPECT_NEAR(scheduler_->pace().Of(kLight), 1, 0.1);
+}
+
+TEST_P(Fears, ATrueOneOfADepthCostsOneItemAndIsReported) {
+  Begin();
+  item_us_["heavy"] = 15'000;
+  EXPECT_EQ(Serve(Feared(kHeavy, 15'000)), "base");
+  EXPECT_LE(spent_, FromMillis(22));
+  EXPECT_NEAR(measured_.item_cost_us(kHeavy), 15'000, 1500);
+}
+
+TEST_P(Fears, AFalseOneCostsNoDepthEvenOnANewHost) {
+  for (const bool warm : {true, false}) {
+    Begin(warm);
+    EXPECT_EQ(Serve(Feared(kLight, 50'000)), "deep");
+    EXPECT_NEAR(measured_.item_cost_us(kLight), 50, 15);
+  }
+}
+
+TEST_P(Fears, AnItemThatThereIsNoRoomForRunsOnlyIfItIsInsistedOn) {
+  Begin();
+  EXPECT_EQ(Serve(Feared(kLight, 5e5F)), "NO_TIME");
+  EXPECT_EQ(spent_, Duration{});
+  EXPECT_EQ(Serve(Feared(kHeavy, 5e5F)), "base");
+  EXPECT_EQ(Serve(Feared(kLight, 5e5F, true)), "deep");
+  EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "deep");
+}
+
+TEST_P(Fears, ACallThatOutlastsItsRequestIsReportedAsFeared) {
+  Begin();
+  item_us_["heavy"] = 500'000;
+  EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "base");
+  EXPECT_FLOAT_EQ(measured_.item_cost_us(kHeavy), 5e5F);
+}
+
+TEST_P(Fears, ARequestThatIsToRunAloneSharesNoCall) {
+  Begin();
+  calls_.clear();
+  Admit();
+  const uint64_t alone = Admit(Feared(kLight, 50));
+  Admit();
+  Admit();
+  RunFor(FromMillis(200));
+  EXPECT_NE(outcomes_[alone], "NO_TIME");
+  EXPECT_GE(std::ranges::count_if(calls_, [](const Call& call) { return call.scorer == kLight; }), 2);
+  for (const Call& call : calls_) EXPECT_LE(call.batches.size(), call.scorer == kLight ? 3 : 4);
+}
+
+}  // namespace
+}  // namespace tariff

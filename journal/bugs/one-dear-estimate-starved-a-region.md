@@ -6,6 +6,6 @@
 
 **Cause.** The request was counted as demand at its stated cost: 20,000 lane-seconds of baselines.
 
-**Fix.** A gateway passes on no caller's cost above 32 times the policy's figure, and a run of such statements is taken for a change of unit.
+**Fix.** No caller's cost counts as demand above 32 times the policy's figure, and a run of such statements is taken for a change of unit.
 
-**Tests.** `CallersCosts.OneWildStatementIsBoundedAndMovesNoOther`, `CallersCosts.AreBelievedAtFirstOnlyIfSomewhatDearer`.
+**Tests.** `Demand.OneCallersWildCostCountsForLittle`, `CallersCosts.AreBelievedAtFirstOnlyIfSomewhatDearer`.

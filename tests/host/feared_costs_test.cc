@@ -79,15 +79,17 @@ TEST_P(Fears, ACallThatOutlastsItsRequestIsReportedAsFeared) {
 
 TEST_P(Fears, ARequestThatIsToRunAloneSharesNoCall) {
   Begin();
-  calls_.clear();
-  Admit();
-  const uint64_t alone = Admit(Feared(kLight, 50));
-  Admit();
-  Admit();
-  RunFor(FromMillis(200));
-  EXPECT_NE(outcomes_[alone], "NO_TIME");
-  EXPECT_GE(std::ranges::count_if(calls_, [](const Call& call) { return call.scorer == kLight; }), 2);
-  for (const Call& call : calls_) EXPECT_LE(call.batches.size(), call.scorer == kLight ? 3 : 4);
+  for (const bool alone : {true, false}) {
+    Admit([](wire::Work& work) { work.set_value(0); });
+    Admit([](wire::Work& work) { work.set_value(0); });
+    Admit([&](wire::Work& work) {
+      Feared(kLight, alone ? 50 : 0)(work);
+      work.set_value(0);
+    });
+    Admit([](wire::Work& work) { work.set_value(0); });
+    RunFor(FromMillis(1200));
+    EXPECT_NEAR(measured_.item_cost_us(kLight), alone || batch_items_ == 0 ? 50 : 0, 10) << alone;
+  }
 }
 
 }  // namespace

@@ -121,7 +121,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     outcomes_[job.origin().id] = answer.depth();
     explanation_ = answer.explanation();
     stop_ = explanation_.stop();
-    measured_ = answer.measured();
+    if (answer.has_measured()) measured_ = answer.measured();
   }
   void OnRefusal(Time /*now*/, const Job& job, v1::Refusal::Reason reason) override {
     outcomes_[job.origin().id] = v1::Refusal::Reason_Name(reason);

@@ -125,7 +125,7 @@ TEST_F(CallersCosts, AScorerThatIsTrulyTooDearIsSeldomProbedAndNeverInsistedOn) 
   int probes = 0;
   for (int request = 0; request < 2000; ++request) {
     const wire::Work work = Send({600, 12'000});
-    const bool probe = request > 0 && work.item_cost_us(1) < 12'000 / 4;
+    const bool probe = request > 0 && work.item_cost_us(1) < 3000;
     probes += probe ? 1 : 0;
     EXPECT_GT(Metered(work, 1), 10'000);
     EXPECT_FALSE(work.study().insist());

@@ -49,6 +49,24 @@ TEST_F(EmptiedStore, GetsThePolicyOfTheOnlySurvivorThoughTheOthersHearItLate) {
   ExpectRefilled();
 }
 
+TEST_F(EmptiedStore, GetsThePolicyOfTheOnlySurvivorThoughItIsPausedOrCutOffForLong) {
+  SetBudget(0.5);
+  KillAll({Kind::kMatcher, Kind::kGateway});
+  for (const bool paused : {true, false}) {
+    if (paused) engine().Pause(coordinators_[0]);
+    if (!paused) Cut([&](NodeId a, NodeId) { return a == coordinators_[0]; });
+    for (const NodeId node : others_) engine().Kill(node);
+    store().Rewind(0);
+    for (const NodeId node : others_) engine().Start(node);
+    RunFor(30s);
+    ASSERT_EQ(store().newest(), nullptr) << paused;
+    paused ? engine().Resume(coordinators_[0]) : Heal();
+    RunFor(8s);
+    ASSERT_NE(store().newest(), nullptr) << paused;
+  }
+  ExpectRefilled();
+}
+
 TEST_F(EmptiedStore, GetsAFirstPolicyAtOnceIfNoCoordinatorHasAVersion) {
   KillAll({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
   store().Rewind(0);

@@ -38,6 +38,62 @@ TEST_F(LostStore, IsRefilledByAMajorityWhileOneCoordinatorIsDead) {
   EXPECT_NE(SetBudget(0.6), 0);
 }
 
+// One coordinator is away while the store and the others return from an older disk.
+class ForkedStore : public SmallFleet {
+ protected:
+  uint64_t Change(double share) {
+    wire::AdminRequest request;
+    request.mutable_change()->set_id(++changes_);
+    request.mutable_change()->set_unix_ms(static_cast<int64_t>(changes_));
+    request.mutable_change()->mutable_budget()->set_share(share);
+    return Ask(request).changed().version();
+  }
+  void Fork(int lost_changes) {
+    Change(0.9);
+    const size_t old_disk = store().versions().size();
+    for (int step = 1; step <= lost_changes; ++step) Change(step == lost_changes ? 0.8 : 0.9 - step * 0.001);
+    RunFor(1s);
+    engine().Pause(late_);
+    lost_ = store().newest()->version();
+    std::vector<NodeId> restarted(coordinators_.begin(), coordinators_.end() - 1);
+    for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
+      std::ranges::copy(All(kind), back_inserter(restarted));
+    for (const NodeId node : restarted) engine().Kill(node);
+    store().Rewind(old_disk);
+    Restart(restarted);
+    RunFor(2s);
+  }
+  double BudgetAfterItsReturn() {
+    engine().Resume(late_);
+    RunFor(6s);
+    EXPECT_GT(store().newest()->version(), lost_);
+    return store().newest()->policy().fleet_budget();
+  }
+
+  const NodeId late_ = coordinators_.back();
+  Version lost_{};
+  uint64_t changes_ = 100;
+};
+
+class ForkedStoreThatLost : public ForkedStore, public testing::WithParamInterface<int> {};
+
+TEST_P(ForkedStoreThatLost, KeepsAChangeThatItHasAcknowledgedSince) {
+  Fork(GetParam());
+  const uint64_t cut = Change(0.3);
+  ASSERT_GT(cut, 0);
+  ASSERT_LT(store().newest()->version(), lost_);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(store().newest()->state().change().summary(), HasSubstr("are lost"));
+}
+
+TEST_P(ForkedStoreThatLost, IsRefilledIfItHasAcknowledgedNone) {
+  Fork(GetParam());
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+}
+
+// The second is more than a version has receipts for.
+INSTANTIATE_TEST_SUITE_P(, ForkedStoreThatLost, testing::Values(30, 80));
+
 TEST_F(LostStore, NamesAndKeepsRefusingRoutersWhoseVersionsNumberIsUsedAgain) {
   const size_t old_disk = store().versions().size();
   for (int step = 0; step < 12; ++step) SetBudget(0.99 - step * 0.001);

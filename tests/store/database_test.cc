@@ -6,6 +6,7 @@
 #include "tariff/disk/files.h"
 #include "tariff/economy/random.h"
 #include "tariff/store/guard/holdings.h"
+#include "tariff/store/guard/seed.h"
 #include "tariff/store/schema.h"
 #include "tariff/store/seal.h"
 
@@ -135,36 +136,69 @@ TEST(Database, EverythingOutlivesRestartsOfAllWithOneDiskDamagedEachTime) {
   }
 }
 
-TEST(Database, WritesInTheLogAreKeptThoughTheDatabaseClaimsToHaveAppliedThem) {
+// A lone member dies with a database from before `write`, and an applied index from after it.
+void ExpectKeptThoughPassedOver(const std::function<void(Members&, Client&)>& write) {
   const std::string field = "consistent_index";
-  for (const bool raced : {false, true}) {
-    Members members(1);
-    Fill(members);
-    const fs::path file = members.DatabaseOf(0);
-    std::string lagging = ReadFile(file).value();
-    std::string index;
-    {
-      Client client(members.access());
-      client.Append("skipped");
-      AwaitDatabases(members, kChanges + 1);
-      const std::string later = ReadFile(file).value();
-      for (size_t at = 0; (at = later.find(field, at + 1)) != std::string::npos;)
-        index = std::max(index, later.substr(at + field.size(), 8));
-      // This one lost the race, and must not win it in the replay.
-      if (raced) {
-        ASSERT_TRUE(
-            absl::IsAborted(client.Swap(kChanges, MakeVersion(kChanges + 1, "late", true, kChanges))));
-        client.Append("planned", false);
-      }
-    }
-    const std::string everything = Everything(members.access());
-    members.KillAll();
-    for (size_t at = 0; (at = lagging.find(field, at + 1)) != std::string::npos;)
-      lagging.replace(at + field.size(), index.size(), index);
-    ASSERT_TRUE(WriteFile(file, lagging).ok());
-    members.StartAll();
-    EXPECT_TRUE(Everything(members.access()) == everything) << raced;
-  }
+  Members members(1);
+  Fill(members);
+  const fs::path file = members.DatabaseOf(0);
+  std::string lagging = ReadFile(file).value();
+  Client client(members.access());
+  write(members, client);
+  Rpc rpc(members.access());
+  const std::string later = FetchDatabase(rpc, UrlOf(members.access().members[0], Port::kClient)).value();
+  std::string index;
+  for (size_t at = 0; (at = later.find(field, at + 1)) != std::string::npos;)
+    index = std::max(index, later.substr(at + field.size(), 8));
+  const std::string everything = Everything(members.access());
+  members.KillAll();
+  for (size_t at = 0; (at = lagging.find(field, at + 1)) != std::string::npos;)
+    lagging.replace(at + field.size(), index.size(), index);
+  ASSERT_TRUE(WriteFile(file, lagging).ok());
+  members.StartAll();
+  EXPECT_TRUE(Everything(members.access()) == everything);
+}
+
+void SetAlarm(const Members& members, etcd::AlarmRequest::Action action) {
+  etcd::AlarmRequest request;
+  request.set_action(action);
+  request.set_member_id(1);
+  request.set_kind(etcd::Alarm::NOSPACE);
+  Rpc rpc(members.access());
+  ASSERT_TRUE(rpc.Await(UrlOf(members.access().members[0], Port::kClient), kAlarm, request).ok());
+}
+
+TEST(Database, WritesInTheLogAreKeptThoughTheDatabaseClaimsToHaveAppliedThem) {
+  ExpectKeptThoughPassedOver([](Members&, Client& client) { client.Append("skipped"); });
+  ExpectKeptThoughPassedOver([](Members&, Client& client) {
+    client.Append("skipped");
+    // This one lost the race, and must not win it in the replay.
+    ASSERT_TRUE(absl::IsAborted(client.Swap(kChanges, MakeVersion(kChanges + 1, "late", true, kChanges))));
+    client.Append("planned", false);
+  });
+}
+
+TEST(Database, AModelThatTheReplayPassesOverIsKept) {
+  ExpectKeptThoughPassedOver(
+      [](Members&, Client& client) { ASSERT_TRUE(client.SaveModel(kChanges + 1, "skipped").ok()); });
+}
+
+TEST(Database, AWriteThatTheReplayPassesOverIsKeptBesideAQuotaAlarmAndARefusedOneIsNot) {
+  ExpectKeptThoughPassedOver([](Members& members, Client& client) {
+    SetAlarm(members, etcd::AlarmRequest::ACTIVATE);
+    // The guard may end the alarm first, and the write then counts.
+    Rpc rpc(members.access());
+    const SnapshotPtr refused = MakeVersion(kChanges + 1, "refused", true, kChanges);
+    rpc.Await(UrlOf(members.access().members[0], Port::kClient), kTxn,
+              WriteVersion(Version{kChanges}, *refused, 1))
+        .IgnoreError();
+    SetAlarm(members, etcd::AlarmRequest::DEACTIVATE);
+    client.Append("skipped");
+  });
+  ExpectKeptThoughPassedOver([](Members& members, Client& client) {
+    client.Append("skipped");
+    SetAlarm(members, etcd::AlarmRequest::ACTIVATE);
+  });
 }
 
 TEST(Database, ALongerLogThatHasNoMoreWritesDoesNotMakeADamagedMemberTheLastHolder) {

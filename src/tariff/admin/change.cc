@@ -269,6 +269,20 @@ bool IsPlan(const wire::State& state) {
          std::ranges::count(state.change().recent_versions(), state.version()) == 0;
 }
 
+bool HasLaterChange(const Snapshot& stored, const Snapshot& lost) {
+  const wire::Change& kept = stored.state().change();
+  const wire::Change& other = lost.state().change();
+  if (kept.recent_ids().empty() || kept.recent_versions().empty()) return false;
+  if (std::ranges::count(other.recent_ids(), *kept.recent_ids().rbegin()) > 0) return false;
+  const uint64_t version = *kept.recent_versions().rbegin();
+  const bool forgotten = version <= other.forgotten_version();
+  if (!forgotten && version > lost.plan().restored_version()) return true;
+  // The receipt may only be too old, or from before a restore. A refill has no time, and drops only idle
+  // applies.
+  if (other.unix_ms() == 0) return !forgotten && version <= kept.version();
+  return kept.unix_ms() > other.unix_ms();
+}
+
 void ClearOverrides(Policy& policy) {
   policy.clear_drained();
   policy.clear_price_floors();

@@ -41,7 +41,7 @@ constexpr Duration kLongestYield = 2000ms;
 constexpr Duration kWarmUp = 1500ms;
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = 500ms;
-// An empty store gets no first policy for this long while a colleague is unheard.
+// An empty store gets no first policy for this long while a colleague is not running.
 constexpr Duration kAlone = 4000ms;
 
 // Whether a region's hosts have no allowance, and only holds stand in the way.
@@ -162,6 +162,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void Share(Time now);
   bool MayStartFleet(Time now) const;
+  // The address of one that may be running, and is not heard, or null.
+  const std::string* SilentColleague(Time now) const;
   bool MayRefill(Time now) const;
   void Refill(Time now, Version stored);
   void Govern(Time now);
@@ -329,6 +331,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     return fail(absl::PermissionDeniedError("only an operator's certificate may ask this"));
   }
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
+  if (const std::string* silent = !snapshot() && store_.Behind() ? SilentColleague(now) : nullptr) {
+    return fail(absl::UnavailableError(
+        absl::StrCat("the store is empty, and the coordinator at ", *silent,
+                     " may hold the policy but does not answer; reach it, or take it out of --peers")));
+  }
   if (request.has_status()) {
     if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
     wire::AdminResponse response;
@@ -410,7 +417,15 @@ bool MeshCoordinator::MayStartFleet(Time now) const {
   }
   if (others.size() >= quorum_.others()) return true;
   // A new fleet's coordinators may start one by one.
-  return std::max(store_.behind_since(), fleet_seen_at_) <= now - kAlone;
+  return std::max(store_.behind_since(), fleet_seen_at_) <= now - kAlone && SilentColleague(now) == nullptr;
+}
+
+const std::string* MeshCoordinator::SilentColleague(Time now) const {
+  const auto silent = std::ranges::find_if(config_.peers, [&](const std::string& address) {
+    return std::ranges::count(coordinators(), address, &Peer::address) == 0 &&
+           !dialer().FindsNobody(now, address);
+  });
+  return silent == config_.peers.end() ? nullptr : &*silent;
 }
 
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
@@ -429,8 +444,15 @@ bool MeshCoordinator::MayRefill(Time now) const {
 void MeshCoordinator::Refill(Time now, Version stored) {
   wire::State state;
   std::string summary = "the first policy";
-  if (snapshot()) {
-    state = RestoredState(snapshot()->state(), Version{Number(version()) + kLostVersions});
+  const Version above{Number(version()) + kLostVersions};
+  if (const SnapshotPtr& kept = store_.last_read();
+      snapshot() && kept && HasLaterChange(*kept, *snapshot())) {
+    state = RestoredState(kept->state(), above);
+    summary =
+        absl::StrCat("kept version ", Number(stored), ", which was changed after the store had lost version ",
+                     Number(version()), "; the changes that only that one had are lost");
+  } else if (snapshot()) {
+    state = RestoredState(snapshot()->state(), above);
     summary = absl::StrCat("refilled from the coordinator's version ", Number(version()), "; the store had ",
                            stored == Version{} ? "none" : absl::StrCat(Number(stored)));
   } else if (const std::optional<wire::Policy>& policy = config_.first_policy) {

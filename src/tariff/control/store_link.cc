@@ -66,6 +66,7 @@ void StoreLink::StartRead(Time now) {
     if (absl::Status usable = read.ok() ? Vet(*read) : absl::OkStatus(); !usable.ok()) read = usable;
     if (read.ok()) {
       reached_at_ = at;
+      last_read_ = *read;
       const Version stored = *read ? (*read)->version() : Version{false_start ? 1U : 0U};
       if (false_start) stored_fleet_ = known_->state().fleet();
       behind_ = stored < known || !*read ? std::optional(stored) : std::nullopt;

@@ -34,6 +34,8 @@ class StoreLink {
   // What the last read found, if it started after a version was known and still found less: the
   // store has lost versions, or has never had any.
   std::optional<Version> Behind() const { return behind_; }
+  // The version that it found, or null.
+  const SnapshotPtr& last_read() const { return last_read_; }
   // When the first of the reads in a row that found it so ended.
   Time behind_since() const { return behind_since_; }
   // The newest version that the coordinator has from any source, or null.
@@ -58,6 +60,7 @@ class StoreLink {
   Time read_at_ = kLongAgo;
   Time reached_at_ = kLongAgo;
   SnapshotPtr known_;
+  SnapshotPtr last_read_;
   std::optional<Version> behind_;
   Time behind_since_ = kNever;
 };

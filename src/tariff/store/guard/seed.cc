@@ -89,32 +89,46 @@ absl::StatusOr<std::unique_ptr<Child>> Launch(const GuardOptions& options, Rpc& 
   return serves.ok() ? std::move(etcd) : serves;
 }
 
-// The writes to make again on the copy's database, if the private etcd's replay has passed over a version.
-// It skips the log up to an index in the database, which no checksum covers.
+// The key of the newest model, or nothing.
+std::string NewestModel(const Keyspace& keys) {
+  std::string newest;
+  for (const auto& [key, value] : keys.values) {
+    if (key.starts_with(kModelPrefix)) newest = key;
+  }
+  return newest;
+}
+
+// The writes to make again on the copy's database, if the private etcd's replay has passed over a version or
+// a model. It skips the log up to an index in the database, which no checksum covers.
 absl::StatusOr<std::vector<etcd::TxnRequest>> WritesToRepeat(Rpc& rpc, const Copy& copy) {
-  const absl::StatusOr<etcd::StatusResponse> member = rpc.Await(PrivateUrl(), kStatus, {}, kSlowStep);
-  if (!member.ok()) return member.status();
-  // Under an alarm, etcd refuses what it has logged.
-  if (!member->errors().empty() || copy.holdings.harm() != Holdings::NONE)
-    return std::vector<etcd::TxnRequest>();
+  if (copy.holdings.harm() != Holdings::NONE) return std::vector<etcd::TxnRequest>();
   const absl::StatusOr<std::string> database = ReadFile(copy.database());
   if (!database.ok()) return database.status();
   Keyspace before = ReadKeyspace(*database);
-  std::vector<etcd::TxnRequest> writes = WritesAfter(copy.data(), before.values[kStateKey]);
+  std::vector<etcd::TxnRequest> writes;
   std::map<std::string, std::string> due = {{kVersionKey, before.values[kVersionKey]}};
-  for (const etcd::TxnRequest& write : writes) {
-    const auto holds = [&](const etcd::TxnRequest::Compare& compare) {
-      return compare.key() == kVersionKey && compare.value() == due[kVersionKey];
-    };
-    if (std::ranges::none_of(write.compare(), holds)) continue;
-    for (const etcd::TxnRequest::Op& op : write.success()) due[op.put().key()] = op.put().value();
+  // Each write of a model drops old ones, so only the newest is sure to be there.
+  std::string model = NewestModel(before);
+  for (etcd::TxnRequest& write : WritesAfter(copy.data(), before.values[kStateKey])) {
+    if (write.compare().empty()) continue;
+    const etcd::TxnRequest::Compare& compare = write.compare(0);
+    if (compare.key() == kVersionKey && compare.value() == due[kVersionKey]) {
+      for (const etcd::TxnRequest::Op& op : write.success()) due[op.put().key()] = op.put().value();
+    } else if (compare.key().starts_with(kModelPrefix) && compare.key() > model) {
+      due.erase(std::exchange(model, compare.key()));
+      due[model] = write.success(0).put().value();
+    } else {
+      continue;
+    }
+    writes.push_back(std::move(write));
   }
   const absl::StatusOr<std::string> replayed = FetchDatabase(rpc, PrivateUrl());
   if (!replayed.ok()) return replayed.status();
   Keyspace after = ReadKeyspace(*replayed);
-  const auto is_there = [&](const auto& put) { return after.values[put.first] == put.second; };
   // A snapshot from the leader may have taken it further.
-  if (after.values[kVersionKey] > due[kVersionKey] || std::ranges::all_of(due, is_there)) writes.clear();
+  const bool further = after.values[kVersionKey] > due[kVersionKey] || NewestModel(after) > model;
+  const auto is_there = [&](const auto& put) { return after.values[put.first] == put.second; };
+  if (further || std::ranges::all_of(due, is_there)) writes.clear();
   return writes;
 }
 
@@ -131,6 +145,7 @@ absl::StatusOr<std::unique_ptr<Child>> Open(const GuardOptions& options, Rpc& rp
   without_log.copy->damage = wire::GuardReport::HOLE;
   etcd = Launch(options, rpc, without_log, lock);
   if (!etcd.ok()) return etcd;
+  if (absl::Status cleared = ClearSpaceAlarms(rpc, PrivateUrl()); !cleared.ok()) return cleared;
   for (const etcd::TxnRequest& write : *writes) {
     const absl::Status made = rpc.Await(PrivateUrl(), kTxn, write, kSlowStep).status();
     if (!made.ok()) return made;

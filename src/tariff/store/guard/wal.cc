@@ -35,8 +35,6 @@ constexpr uint64_t kMaxRecord = uint64_t{16} << 20;
 // A crash loses whole sectors, and etcd writes into space that is filled with zeros.
 constexpr size_t kSector = 512;
 constexpr off_t kSegmentSize = 64'000'000;
-// In etcd's InternalRaftRequest.
-constexpr int kAlarmField = 10;
 
 struct Frame {
   size_t size = 0;  // with its word and padding; 0 if the word makes no sense
@@ -98,14 +96,6 @@ etcd::LoggedRequest RequestIn(const etcd::WalEntry& entry) {
 
 bool Writes(const etcd::LoggedRequest& request) {
   return std::ranges::any_of(request.txn().success(), &etcd::TxnRequest::Op::has_put);
-}
-
-bool IsAlarm(const etcd::LoggedRequest& request) {
-  const auto& unknown = etcd::LoggedRequest::GetReflection()->GetUnknownFields(request);
-  for (int index = 0; index < unknown.field_count(); ++index) {
-    if (unknown.field(index).number() == kAlarmField) return true;
-  }
-  return false;
 }
 
 struct Log {
@@ -259,18 +249,30 @@ std::vector<etcd::TxnRequest> WritesAfter(const fs::path& data, std::string_view
     // A later leader's entry replaces the rest of the log.
     requests.erase(requests.lower_bound(entry.index()), requests.end());
     etcd::LoggedRequest request = RequestIn(entry);
-    if (Writes(request) || IsAlarm(request)) requests[entry.index()] = std::move(request);
+    if (Writes(request) || request.has_alarm()) requests[entry.index()] = std::move(request);
   });
-  const auto stored = std::ranges::find_if(requests, [&](const auto& logged) {
-    return std::ranges::any_of(logged.second.txn().success(),
+  std::vector<etcd::TxnRequest> writes;
+  // By member and kind. etcd logs writes during an alarm, and then refuses them.
+  std::set<std::pair<uint64_t, int>> alarms;
+  bool saw_alarm = false;
+  for (auto& [index, request] : requests) {
+    const etcd::AlarmRequest& alarm = request.alarm();
+    if (alarm.action() == etcd::AlarmRequest::ACTIVATE) {
+      saw_alarm = true;
+      alarms.emplace(alarm.member_id(), alarm.kind());
+    } else if (alarm.action() == etcd::AlarmRequest::DEACTIVATE) {
+      // It is older than this part of the log.
+      if (!std::exchange(saw_alarm, true)) writes.clear();
+      alarms.erase({alarm.member_id(), alarm.kind()});
+    } else if (request.has_txn() && alarms.empty()) {
+      writes.push_back(std::move(*request.mutable_txn()));
+    }
+  }
+  const auto stored = std::ranges::find_if(writes, [&](const etcd::TxnRequest& write) {
+    return std::ranges::any_of(write.success(),
                                [&](const auto& op) { return op.has_put() && op.put().value() == value; });
   });
-  if (stored != requests.end()) requests.erase(requests.begin(), std::next(stored));
-  std::vector<etcd::TxnRequest> writes;
-  for (auto& [index, request] : requests) {
-    if (IsAlarm(request)) return {};
-    writes.push_back(std::move(*request.mutable_txn()));
-  }
+  if (stored != writes.end()) writes.erase(writes.begin(), std::next(stored));
   return writes;
 }
 

@@ -25,7 +25,7 @@ struct LogEnd {
 LogEnd ReadLogEnd(const std::filesystem::path& data);
 
 // The writes, committed or not, that an intact log holds after the one that stored `value`, or all if it has
-// no such one. None if an alarm came or went meanwhile, since etcd may then have refused any of them.
+// no such one. Those that etcd refused because of an alarm are left out.
 std::vector<wire::etcd::TxnRequest> WritesAfter(const std::filesystem::path& data, std::string_view value);
 
 // Whether a running etcd has logged any entry, or a snapshot in their place.

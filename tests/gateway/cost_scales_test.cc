@@ -55,7 +55,7 @@ TEST_F(CallersCosts, ComeToTheTruthInAnyUnitAndKeepTheirProportions) {
 TEST_F(CallersCosts, AreBelievedAtFirstOnlyIfSomewhatDearer) {
   EXPECT_NEAR(Send({0.01F, 30}, "low").item_cost_us(0), 10, 0.1);
   EXPECT_NEAR(Send({70, 200}, "dear").item_cost_us(0), 70, 0.1);
-  EXPECT_NEAR(Send({1e8F, 200}, "wild").item_cost_us(0), 80, 1);
+  EXPECT_NEAR(Send({1e8F, 200}, "wild").item_cost_us(0), 10, 1);
 }
 
 TEST_F(CallersCosts, AreBelievedWholeWhileNoAnswerComes) {

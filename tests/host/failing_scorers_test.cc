@@ -1,6 +1,5 @@
 #include "tariff/host/failing_scorers.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "policy/sample_policy.h"
@@ -9,7 +8,7 @@ namespace tariff {
 namespace {
 
 // Requests of 64 kinds come in turn, 20 a second, and each that tries the scorer fails.
-TEST(KnownBug, AScorerThatFailsForEveryoneIsStillTriedByVariedRequests) {
+TEST(FailingScorers, OneThatFailsForEveryoneIsSeldomTriedByVariedRequests) {
   const SnapshotPtr snapshot = SampleSnapshot();
   const std::array<ScorerKey, 2> keys{0, 1};
   FailingScorers failing;
@@ -21,7 +20,14 @@ TEST(KnownBug, AScorerThatFailsForEveryoneIsStillTriedByVariedRequests) {
     failing.OnBatch(now, keys[1], kind, request, true);
     ++tried;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(tried, 120), "tried");
+  EXPECT_LT(tried, 120);
+
+  const Time now = Time() + FromMillis(50) * 600;
+  failing.OnBatch(now, keys[1], RequestKind{0}, 600, true);
+  EXPECT_NE(failing.WithdrawnFrom(now, RequestKind{63}, snapshot->catalog(), keys), 0);
+  EXPECT_EQ(failing.WithdrawnFrom(now, RequestKind{64}, snapshot->catalog(), keys), 0) << "it never failed";
+  failing.OnBatch(now, keys[1], RequestKind{64}, 601, false);
+  EXPECT_EQ(failing.WithdrawnFrom(now, RequestKind{63}, snapshot->catalog(), keys), 0);
 }
 
 }  // namespace

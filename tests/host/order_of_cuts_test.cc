@@ -16,9 +16,13 @@ class OrderOfCuts : public SchedulerRig {
       depths.deep = { stages = [{ light = 200 }, { heavy = 40 }], quality = 2 }
       depths.deepest = { stages = [{ light = 400 }, { heavy = 100 }], quality = 2.6 })";
 
-  void Begin(int lanes) {
+  // Off the way to the heavy scorer.
+  static constexpr const char* kBranch = R"(
+      depths.aside = { stages = [{ light = 200 }, { light = 20 }], quality = 1.7 })";
+
+  void Begin(int lanes, const std::string& more = "") {
     item_us_ = {{"light", 200}, {"heavy", 2000}};
-    Start(lanes, kLadder);
+    Start(lanes, kLadder + more);
   }
   uint64_t AdmitWorth(float value, const std::string& surface = "") {
     return Admit([&](wire::Work& work) {
@@ -28,8 +32,8 @@ class OrderOfCuts : public SchedulerRig {
   }
   // The heavy scorer fails on that request alone.
   void ServeFailing(float value, const std::string& surface = "") {
-    on_open_ = [](int stage) {
-      if (stage == 1) throw std::runtime_error("a feature is missing");
+    on_open_ = [this](int /*stage*/) {
+      if (opened_ == "heavy") throw std::runtime_error("a feature is missing");
     };
     AdmitWorth(value, surface);
     RunFor(FromMillis(40));
@@ -55,28 +59,46 @@ TEST_F(OrderOfCuts, TheBestRequestOfABurstKeepsItsDepthThoughItComesLast) {
 }
 
 TEST_F(OrderOfCuts, RequestsThatFailTakeTheScorerOnlyFromTheirOwnKind) {
-  Begin(4);
+  Begin(4, kBranch);
   for (int count = 0; count < 100; ++count) ServeFailing(1, "ads");
   EXPECT_EQ(ServeSound(100, "ads"), "deepest");
   EXPECT_EQ(ServeSound(1, "feed"), "deepest");
-  EXPECT_EQ(ServeSound(1, "ads"), "wide");
+  EXPECT_EQ(ServeSound(1, "ads"), "aside");
   EXPECT_EQ(stop_, v1::Explanation::FAILURE);
   RunFor(FromMillis(1000));
   EXPECT_EQ(ServeSound(1, "ads"), "deepest");
 }
 
 TEST_F(OrderOfCuts, SoundRequestsAmongFailingOnesOfTheirKindKeepTheScorer) {
-  Begin(4);
+  Begin(4, kBranch);
   for (int round = 0; round < 5; ++round) {
     for (int count = 0; count < 20; ++count) ServeFailing(1);
     EXPECT_EQ(ServeSound(1), "deepest");
   }
 }
 
+TEST_F(OrderOfCuts, ARareSoundRequestAmongFailingOnesKeepsTheScorerIfTryingItLosesNothing) {
+  Begin(4);
+  for (int count = 0; count < 100; ++count) ServeFailing(1);
+  EXPECT_EQ(ServeSound(1), "deepest");
+}
+
+TEST_F(OrderOfCuts, AScorerThatFailsSlowlyIsNotTriedForNothing) {
+  Begin(4);
+  int failures = 0;
+  on_batch_ = [&](const Batch& batch, BatchResult& result) {
+    if (batch.stage == 0) return;
+    result = {.started = result.started, .took = FromMillis(50), .failed = true};
+    ++failures;
+  };
+  for (int count = 0; count < 100; ++count) EXPECT_EQ(Serve(), "wide");
+  EXPECT_LT(failures, 40);
+}
+
 using KnownBugOfCuts = OrderOfCuts;
 
-TEST_F(KnownBugOfCuts, ARareSoundRequestAmongFailingOnesOfItsKindLosesTheScorer) {
-  Begin(4);
+TEST_F(KnownBugOfCuts, ARareSoundRequestAmongFailingOnesLosesTheScorerToAnotherBranch) {
+  Begin(4, kBranch);
   for (int count = 0; count < 100; ++count) ServeFailing(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ServeSound(1), "deepest"), "deepest");
 }

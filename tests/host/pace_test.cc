@@ -10,15 +10,19 @@ namespace tariff {
 namespace {
 
 // A pace whose scorers have the keys 0 and 1, of which the first is the baseline's.
-Pace MakePace(bool calls_cost, float second_speed = 1) {
+Catalog MakeCatalog(const char* baseline = "first") {
   wire::Policy policy;
   for (const char* name : {"first", "second"}) {
     policy.add_scorers()->set_name(name);
     policy.mutable_scorers()->rbegin()->set_item_cost_us(10);
   }
-  policy.add_depths()->add_stages()->set_scorer("first");
+  policy.add_depths()->add_stages()->set_scorer(baseline);
+  return Catalog(policy);
+}
+
+Pace MakePace(bool calls_cost, float second_speed = 1) {
   Pace pace(calls_cost);
-  pace.Adopt({}, Catalog(policy), std::array{1.F, second_speed});
+  pace.Adopt({}, MakeCatalog(), std::array{1.F, second_speed});
   return pace;
 }
 
@@ -53,6 +57,28 @@ TEST_F(PaceTest, OneScorersWrongCostLeavesTheOthersAlone) {
   Observe(50, 1, 6);
   EXPECT_NEAR(pace_.Of(0), 1, 0.05);
   EXPECT_NEAR(pace_.Of(1), 6, 0.3);
+}
+
+TEST_F(PaceTest, EveryScorerKeepsItsFigureWhenAnotherBecomesTheBaselines) {
+  for (const double first : {0.05, 20.0}) {
+    pace_ = MakePace(false);
+    Observe(100, 0, first);
+    Observe(100, 1, 1);
+    pace_.Adopt(now_, MakeCatalog("second"), std::array{1.F, 1.F});
+    for (int call = 0; call < 50; ++call) {
+      EXPECT_NEAR(pace_.Of(0) / first, 1, 0.2);
+      EXPECT_NEAR(pace_.Of(1), 1, 0.2);
+      Observe(1, 1, 1);
+    }
+    Observe(8, 1, 2.5);
+    EXPECT_NEAR(pace_.Of(0) / first, 2.5, 0.5) << "the new one now stands for the host";
+  }
+}
+
+TEST_F(PaceTest, AnOverstatedBaselineDoesNotSizeAnotherScorersFirstCall) {
+  Observe(100, 0, 0.05);
+  EXPECT_NEAR(pace_.Of(1), 2, 0.1);
+  EXPECT_LT(pace_.HopedOf(1), 0.2);
 }
 
 TEST_F(PaceTest, OneWildBatchMovesLittle) {

@@ -26,6 +26,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   struct ScriptedRanking final : Ranking {
     void Open(const Depth& depth, int stage) override {
       scorer = catalog->scorers()[depth.stages[stage].scorer].name;
+      rig->opened_ = scorer;
       rig->on_open_(stage);
     }
     absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
@@ -148,6 +149,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
 
   Time now_{std::chrono::seconds(100)};
   SnapshotPtr snapshot_;
+  // The scorer of the stage that was last opened.
+  std::string opened_;
   std::vector<Call> calls_;
   std::map<uint64_t, std::string> outcomes_;
   // Of the last answer.

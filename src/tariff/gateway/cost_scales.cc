@@ -132,7 +132,8 @@ bool CostScales::ForecastBaseline(const Source& source, Scorers stated, const Fi
     Forecast& it = of[scorer] =
         guess ? scale.Guess(figures[scorer], guessed_unit) : scale.Believe(figures[scorer]);
     const bool insists = turn && (guess || hopeless) && it.feared > kMostGuessed;
-    if (insists || (guess && !hopeless)) it.planned = std::min(it.planned, kMostGuessed);
+    // So high a figure is more likely another unit.
+    if ((insists || (guess && !hopeless)) && it.planned > kMostGuessed) it.planned = 0;
     insist = insist || insists;
   };
   forecast(first_scorer_, 0);

@@ -79,6 +79,16 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
   return why;
 }
 
+// This request may be a sound one among failing ones, so it tries them anyway if that costs nobody anything.
+void Scheduler::WithdrawFailing(Time now, Job& job) {
+  const Catalog& catalog = job.snapshot().catalog();
+  const DepthSet failing = failing_.WithdrawnFrom(now, job.kind(), catalog, pace_.keys());
+  if (failing == 0) return;
+  const bool spare = std::ssize(jobs_) < lanes_.Width(now);
+  if (!spare || (failing & failing_.Costly(catalog, pace_.keys())) != 0 || !job.CanRisk(failing))
+    job.Withdraw(failing);
+}
+
 void Scheduler::PlanTrials(Time now, Job& job, bool of_baseline) {
   const Duration time_left = job.due() - now;
   const Compute longest{kLongestTrialItem * Millis(deadline_)};
@@ -113,7 +123,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
     Record(now, *job, {.reason = reason});
     return listener_.OnRefusal(now, *job, reason);
   }
-  job->Withdraw(failing_.WithdrawnFrom(now, job->kind(), job->snapshot().catalog(), pace_.keys()));
+  WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
   PlanTrials(now, *job, trial);
   job->Arrive(now);

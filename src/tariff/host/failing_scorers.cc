@@ -14,6 +14,9 @@ constexpr Duration kLongestSpell = FromMillis(1000);
 // Sound requests among failing ones end a run before it has this many requests and has lasted this long.
 constexpr int kTellingRun = 4;
 constexpr Duration kTellingTime = FromMillis(1000);
+// The same for a whole scorer, in kinds. A kind's own failure counts this long.
+constexpr int kTellingKinds = 3;
+constexpr Duration kFailureCounts = std::chrono::seconds(30);
 // Callers choose the surfaces.
 constexpr size_t kMostRuns = 4096;
 
@@ -40,25 +43,31 @@ void FailingScorers::Spell::Renew(Time now) {
   until = now + length;
 }
 
-void FailingScorers::OnBatch(Time now, ScorerKey scorer, RequestKind kind, uint64_t request, bool failed) {
+void FailingScorers::OnBatch(Time now, ScorerKey scorer, RequestKind kind, uint64_t request, bool failed,
+                             bool costly) {
   if (!failed) {
-    spells_.erase(scorer);
+    outages_.erase(scorer);
     runs_.erase({scorer, kind});
     return;
   }
-  spells_[scorer].Renew(now);
+  Outage& outage = outages_.try_emplace(scorer, Outage{.since = now}).first->second;
+  outage.for_matchers.Renew(now);
+  outage.costly = costly;
   if (runs_.size() >= kMostRuns) runs_.clear();
   const auto [entry, is_new] = runs_.try_emplace({scorer, kind}, Run{.since = now});
   Run& run = entry->second;
   if (std::exchange(run.last_request, request) != request || is_new)
     run.requests = std::min(run.requests + 1, kTellingRun);
   if (run.requests == kTellingRun && now >= run.since + kTellingTime) run.spell.Renew(now);
+  if (std::exchange(run.last_at, now) < outage.since || is_new)
+    outage.kinds = std::min(outage.kinds + 1, kTellingKinds);
+  if (outage.kinds == kTellingKinds && now >= outage.since + kTellingTime) outage.for_kinds.Renew(now);
 }
 
 DepthSet FailingScorers::Withdrawn(Time now, const Catalog& catalog, std::span<const ScorerKey> keys) const {
   return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
-    const auto spell = spells_.find(scorer);
-    return spell != spells_.end() && now < spell->second.until;
+    const auto outage = outages_.find(scorer);
+    return outage != outages_.end() && now < outage->second.for_matchers.until;
   });
 }
 
@@ -66,7 +75,18 @@ DepthSet FailingScorers::WithdrawnFrom(Time now, RequestKind kind, const Catalog
                                        std::span<const ScorerKey> keys) const {
   return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
     const auto run = runs_.find({scorer, kind});
-    return run != runs_.end() && now < run->second.spell.until;
+    if (run == runs_.end()) return false;
+    const auto outage = outages_.find(scorer);
+    return now < run->second.spell.until ||
+           (outage != outages_.end() && now < outage->second.for_kinds.until &&
+            run->second.last_at >= std::max(outage->second.since, now - kFailureCounts));
+  });
+}
+
+DepthSet FailingScorers::Costly(const Catalog& catalog, std::span<const ScorerKey> keys) const {
+  return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
+    const auto outage = outages_.find(scorer);
+    return outage != outages_.end() && outage->second.costly;
   });
 }
 

@@ -69,6 +69,21 @@ void Job::Withdraw(DepthSet depths) {
   if (fixed_ && withdrawn_ != 0) stop_ = v1::Explanation::FAILURE;
 }
 
+bool Job::CanRisk(DepthSet depths) const {
+  int fallback = kBaseline;
+  for (DepthSet rest = allowed_ & ~depths; rest != 0; rest &= rest - 1) {
+    if (worth_[std::countr_zero(rest)] > worth_[fallback]) fallback = std::countr_zero(rest);
+  }
+  for (DepthSet rest = allowed_ & depths; rest != 0; rest &= rest - 1) {
+    const int depth = std::countr_zero(rest);
+    if (worth_[depth] > worth_[fallback] &&
+        !IsPrefix(catalog().depths()[fallback].stages, catalog().depths()[depth].stages)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void Job::SplitAtDepths() {
   for (int depth = 0; depth < catalog().depth_count(); ++depth) {
     if (depth == kBaseline || Has(allowed_, depth))

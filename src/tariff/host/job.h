@@ -65,6 +65,9 @@ class Job {
   RequestKind kind() const { return kind_; }
   // Gives up these depths, since their scorers fail. Comes before it is aimed.
   void Withdraw(DepthSet depths);
+  // Whether the best of its other depths lies on the way to each of these, so that their failure loses it
+  // nothing.
+  bool CanRisk(DepthSet depths) const;
   // For lanes that do not know items' places.
   void SplitAtDepths();
   // Takes up a new pace, for the scorers that it has not tried itself.

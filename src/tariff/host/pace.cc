@@ -24,6 +24,8 @@ constexpr Duration kNeglect = std::chrono::seconds(15);
 constexpr float kSlow = 1.25F;
 // A call that takes under this share of its forecast overturns a figure in doubt.
 constexpr float kQuick = 0.75F;
+// A new baseline's scorer is measured against the old one for this many calls, before it stands for the host.
+constexpr int kCallsToRebase = 16;
 constexpr float kReturnedMemory = 0.99F;
 constexpr float kCompanionsMemory = 0.1F;
 
@@ -100,11 +102,24 @@ void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds
       known_.push_back({scorer.name, scorer.item_cost_us, 1 / speeds[index], Tracker(now)});
   }
   const ScorerKey baseline = keys_[catalog.depths()[kBaseline].stages.front().scorer];
-  if (std::exchange(baseline_, baseline) != baseline) {
-    for (Known& known : known_) known.tracker = Tracker(now);
-  }
+  if (std::exchange(next_baseline_, baseline) != baseline) next_baselines_calls_ = 0;
+  if (host_.fresh() && At(baseline).tracker.fresh()) baseline_ = baseline;
   for (int index = 0; index < catalog.scorer_count(); ++index)
     Restate(keys_[index], catalog.scorers()[index].item_cost_us, 1 / speeds[index]);
+}
+
+// No scorer's figure changes.
+void Pace::Rebase() {
+  Tracker& next = At(next_baseline_).tracker;
+  const float by = next.factor();
+  const float before = host_.factor();
+  Tracker former = std::exchange(host_, std::exchange(next, Tracker()));
+  host_.Scale(before);
+  former.Scale(1 / before);
+  At(std::exchange(baseline_, next_baseline_)).tracker = former;
+  for (Known& known : known_) {
+    if (!known.tracker.fresh()) known.tracker.Scale(1 / by);
+  }
 }
 
 // The work takes as long as before, so a measured factor makes up for a change of the policy's figures.
@@ -140,6 +155,12 @@ void Pace::Doubt(Time now, Duration longest) {
 
 bool Pace::Neglected(Time now, ScorerKey key) const {
   return key != baseline_ && now - At(key).tracker.at() > kNeglect;
+}
+
+// A host that seems far faster than its class may only have a baseline that the policy overstates.
+float Pace::Of(ScorerKey key) const {
+  const bool unproved = key != baseline_ && At(key).tracker.fresh() && host_.factor() < 1 / kSlowHost;
+  return At(key).stated * (unproved ? 1 : Factor(key));
 }
 
 Compute Pace::Fixed(ScorerKey key) const {
@@ -186,6 +207,7 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   const float hoped = (Neglected(now, key) ? 0 : work * HopedFactor(key)) + HopedFixed(key).amount;
   if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
   tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took), hoped / scale);
+  if (key == next_baseline_ && key != baseline_ && ++next_baselines_calls_ >= kCallsToRebase) Rebase();
   return hoping;
 }
 

@@ -50,7 +50,7 @@ class Pace {
   bool Unmeasured(ScorerKey key) const { return (key == baseline_ ? host_ : At(key).tracker).fresh(); }
 
   // As measured.
-  float Of(ScorerKey key) const { return At(key).stated * Factor(key); }
+  float Of(ScorerKey key) const;
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
@@ -108,6 +108,7 @@ class Pace {
 
   Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }
   const Known& At(ScorerKey key) const { return known_[static_cast<size_t>(key)]; }
+  void Rebase();
   void Restate(ScorerKey key, float item_cost_us, float stated);
   // The cost of the items that the call scored, unless it says nothing new.
   std::optional<Compute> Scored(ScorerKey key, const Observation& call);
@@ -120,7 +121,10 @@ class Pace {
   std::vector<Known> known_;
   std::vector<ScorerKey> keys_;
   Tracker host_;
+  // The scorer that `host_` follows, and the policy's.
   ScorerKey baseline_{};
+  ScorerKey next_baseline_{};
+  int next_baselines_calls_ = 0;
 };
 
 }  // namespace tariff

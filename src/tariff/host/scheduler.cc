@@ -75,6 +75,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     seen.returned += job->Estimate(batch.scorer, part.returned.value_or(part.scored));
     seen.took += part.took;
   }
+  const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
   const Compute fixed_before = pace_.Fixed(call.scorer);
   const bool news = telling && pace_.Observe(now, call.scorer, seen);
   const bool guessed = first && call.parts.front().job->Doubted(call.parts.front().batch.scorer);
@@ -88,7 +89,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     job->Return(batch, part,
                 call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
-      failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed);
+      failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
     if (!part.failed) continue;
     totals_.ranker_failures += part.malformed.empty() ? 1 : 0;
     job->FailFrom(batch.begin + part.scored);
@@ -99,9 +100,8 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace_.Fixed(call.scorer).amount));
   ++totals_.calls;
   const MeteredLanes::Part& front = call.parts.front();
-  const bool slow = result.front().scored < front.batch.size() ||
-                    Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs ||
-                    front.job->on_trial() || front.job->Doubted(front.batch.scorer);
+  const bool slow = result.front().scored < front.batch.size() || overran || front.job->on_trial() ||
+                    front.job->Doubted(front.batch.scorer);
   // A job that has failed must not be refused for another reason.
   if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
   if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);

@@ -94,6 +94,7 @@ class Scheduler {
   };
 
   // admission.cc
+  void WithdrawFailing(Time now, Job& job);
   // Decides which of the job's forecasts are put to the test.
   void PlanTrials(Time now, Job& job, bool of_baseline);
   // Why the baselines due by `by`, which cost `needed` with the `job`'s, cannot be done by then.

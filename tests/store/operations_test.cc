@@ -281,6 +281,26 @@ TEST_F(FullDisk, TheRoomThatAMemberAsksForIncludesTheDatabase) {
               testing::ContainsRegex("needs (1[6][5-9]|1[7-9][0-9]|2[0-9][0-9])"));
 }
 
+TEST_F(FullDisk, OneThatIsReadOnlyIsNamedAndTheMemberTakesNoSeat) {
+  Members members(3);
+  members.Create();
+  Client(members.access()).Append("kept");
+  members.Kill(0);
+  members.wrapper = {"unshare",
+                     "-rm",
+                     "sh",
+                     "-c",
+                     R"(mount --bind "$0" "$0" && mount -o remount,bind,ro "$0" && exec "$@")",
+                     members.DiskOf(0)};
+  members.Start(0);
+  EXPECT_TRUE(members.Says(0, "Read-only file system"));
+  EXPECT_EQ(members.ReportOf(0).member_id(), 0);
+  members.wrapper.clear();
+  for (const int member : {1, 2}) members.Kill(member);
+  members.StartAll();
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "kept");
+}
+
 TEST_F(FullDisk, TheMemberSaysSoAndRejoinsOnceThereIsRoom) {
   Members members(3);
   members.Start(0, {"--new"});

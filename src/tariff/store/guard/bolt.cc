@@ -26,7 +26,8 @@ struct BranchElement {
   uint64_t child;
 };
 struct LeafElement {
-  uint32_t is_bucket;
+  // 1 for a bucket.
+  uint32_t flags;
   uint32_t offset;
   uint32_t key_size;
   uint32_t value_size;
@@ -67,6 +68,12 @@ T At(std::string_view bytes, size_t offset = 0) {
 
 int64_t MainOf(std::string_view revision) { return static_cast<int64_t>(be64toh(At<uint64_t>(revision))); }
 
+// etcd parses a revision as it starts, and later looks it up as it would write it.
+bool IsRevision(std::string_view bytes) {
+  return bytes.size() == kRevisionSize && bytes[sizeof(int64_t)] == '_' && MainOf(bytes) >= 0 &&
+         MainOf(bytes.substr(sizeof(int64_t) + 1)) >= 0;
+}
+
 // The first two pages are written in turn, and the later of those that are intact counts.
 std::optional<Meta> NewestMeta(std::string_view file) {
   std::optional<Meta> newest;
@@ -87,25 +94,47 @@ class Tree {
  public:
   using Visit = std::function<bool(std::string_view key, std::string_view value, bool is_bucket)>;
 
-  Tree(std::string_view file, size_t page_size) : file_(file), page_size_(page_size) {}
+  Tree(std::string_view file, const Meta& meta)
+      : file_(file), page_size_(meta.page_size), pages_(std::min(meta.pages, file.size() / page_size_)) {}
+
+  bool WalkRoot(uint64_t id, const Visit& visit) {
+    Cursor cursor{.visit = visit};
+    return Walk(id, cursor, 0);
+  }
 
   bool WalkBucket(std::string_view bucket, const Visit& visit) {
     if (bucket.size() < sizeof(BucketHead)) return false;
-    const uint64_t root = At<BucketHead>(bucket).root;
-    return root == 0 ? WalkPage(bucket.substr(sizeof(BucketHead)), visit, 0) : Walk(root, visit, 0);
-  }
-
-  bool Walk(uint64_t id, const Visit& visit, int depth) {
-    if (id >= file_.size() / page_size_ || depth > kDeepest || !seen_.insert(id).second) return false;
-    const auto head = At<PageHead>(file_, id * page_size_);
-    const size_t size = (size_t{1} + head.overflow) * page_size_;
-    const std::string_view page = file_.substr(id * page_size_, size);
-    return WalkPage(page, visit, depth) && head.id == id && head.count > 0 && page.size() == size;
+    if (const uint64_t root = At<BucketHead>(bucket).root; root != 0) return WalkRoot(root, visit);
+    const std::string_view page = bucket.substr(sizeof(BucketHead));
+    Cursor cursor{.visit = visit};
+    return At<PageHead>(page).kind == kLeaf && WalkPage(page, cursor, 0);
   }
 
  private:
+  // etcd finds a key by bisection, so one that is out of order is lost to it, or hides others.
+  struct Cursor {
+    const Visit& visit;
+    // The next key is above the one, and not below the other, which a branch has stated.
+    std::string_view last{};
+    std::string_view least{};
+  };
+
+  bool Walk(uint64_t id, Cursor& cursor, int depth) {
+    if (id >= file_.size() / page_size_ || depth > kDeepest || !seen_.insert(id).second) return false;
+    const auto head = At<PageHead>(file_, id * page_size_);
+    const std::string_view page = file_.substr(id * page_size_, (size_t{1} + head.overflow) * page_size_);
+    return WalkPage(page, cursor, depth) && head.id == id && head.count > 0 && Occupy(id, head.overflow);
+  }
+
+  bool Occupy(uint64_t first, uint32_t more) {
+    if (first + more >= pages_) return false;
+    bool vacant = true;
+    for (uint64_t id = first; id <= first + more; ++id) vacant &= occupied_.insert(id).second;
+    return vacant;
+  }
+
   // The keys and values follow the elements without a gap, so a wrong count or size shows.
-  bool WalkPage(std::string_view page, const Visit& visit, int depth) {
+  bool WalkPage(std::string_view page, Cursor& cursor, int depth) {
     const auto head = At<PageHead>(page);
     if (head.kind != kBranch && head.kind != kLeaf) return false;
     size_t next = sizeof head + head.count * sizeof(LeafElement);
@@ -114,16 +143,21 @@ class Tree {
       const auto branch = At<BranchElement>(page, at);
       const auto element =
           head.kind == kLeaf ? At<LeafElement>(page, at) : LeafElement{0, branch.offset, branch.key_size, 0};
-      const size_t key = at + element.offset;
-      sound &= key == next;
-      next = key + element.key_size + element.value_size;
+      const size_t start = at + element.offset;
+      sound &= start == next;
+      next = start + element.key_size + element.value_size;
       if (next > page.size()) {
         sound = false;
-      } else if (head.kind == kBranch) {
-        sound &= Walk(branch.child, visit, depth + 1);
+        continue;
+      }
+      const std::string_view key = page.substr(start, element.key_size);
+      sound &= cursor.last < key && std::exchange(cursor.least, key) <= key;
+      if (head.kind == kBranch) {
+        sound &= Walk(branch.child, cursor, depth + 1);
       } else {
-        sound &= visit(page.substr(key, element.key_size),
-                       page.substr(key + element.key_size, element.value_size), element.is_bucket != 0);
+        cursor.last = key;
+        sound &=
+            cursor.visit(key, page.substr(start + key.size(), element.value_size), (element.flags & 1) != 0);
       }
     }
     return sound;
@@ -131,24 +165,25 @@ class Tree {
 
   std::string_view file_;
   size_t page_size_;
+  size_t pages_;
   std::set<uint64_t> seen_;
+  std::set<uint64_t> occupied_;
 };
 
 }  // namespace
 
 Keyspace ReadKeyspace(std::string_view file) {
   Keyspace keys;
-  std::string_view last;
   const auto on_record = [&](std::string_view revision, std::string_view bytes, bool is_bucket) {
     keys.used = true;
     const bool deletion = revision.size() == kRevisionSize + 1 && revision.back() == 't';
+    if (deletion) revision.remove_suffix(1);
     wire::etcd::KeyValue record;
     if (!record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
     // A damaged tag makes a field unknown, or repeats one.
     record.DiscardUnknownFields();
-    const bool sound =
-        std::exchange(last, revision) < revision && !is_bucket && record.ByteSizeLong() == bytes.size() &&
-        (deletion || (revision.size() == kRevisionSize && MainOf(revision) == record.revision()));
+    const bool sound = !is_bucket && record.ByteSizeLong() == bytes.size() && IsRevision(revision) &&
+                       (deletion || MainOf(revision) == record.revision());
     if (deletion) {
       keys.values.erase(record.key());
     } else {
@@ -156,20 +191,20 @@ Keyspace ReadKeyspace(std::string_view file) {
     }
     return sound;
   };
-  const auto on_setting = [&](std::string_view name, std::string_view value, bool /*is_bucket*/) {
+  const auto on_setting = [&](std::string_view name, std::string_view value, bool is_bucket) {
     keys.used |= name == "scheduledCompactRev" && MainOf(value) > 1;
-    return true;
+    return !is_bucket;
   };
   const std::optional<Meta> meta = NewestMeta(file);
   if (!meta) return {.values = {}, .whole = false};
-  Tree tree(file, meta->page_size);
+  Tree tree(file, *meta);
   bool has_records = false;
   const auto on_bucket = [&](std::string_view name, std::string_view bucket, bool is_bucket) {
     has_records |= name == "key";
-    if (name == "meta") return tree.WalkBucket(bucket, on_setting);
-    return is_bucket && (name != "key" || tree.WalkBucket(bucket, on_record));
+    // The other buckets are etcd's own. It copies them to every member, and dies or hangs on a bad one.
+    return tree.WalkBucket(bucket, name == "key" ? Tree::Visit(on_record) : on_setting) && is_bucket;
   };
-  keys.whole = tree.Walk(meta->buckets.root, on_bucket, 0) && has_records;
+  keys.whole = tree.WalkRoot(meta->buckets.root, on_bucket) && has_records;
   return keys;
 }
 

@@ -170,6 +170,11 @@ void Discard(const Copy& copy, const Copy& successor) {
 }
 
 absl::Status CheckRoom(uintmax_t bytes) {
+  // A file system turns read-only after an error.
+  if (access(".", W_OK) != 0) {
+    return absl::ResourceExhaustedError("the disk takes no writes: " +
+                                        std::error_code(errno, std::generic_category()).message());
+  }
   std::error_code error;
   const uintmax_t free_mb = fs::space(".", error).available >> 20;
   const uintmax_t needed_mb = kRoomMb + (bytes >> 20);

@@ -257,7 +257,7 @@ class Guard {
     const absl::StatusOr<etcd::MemberAddResponse> added = rpc_.Await(sponsor_, kMemberAdd, request);
     if (!added.ok()) return added.status();
     absl::StatusOr<Copy> copy = MakeCopy(added->member().id(), Sponsor(view_)->founding());
-    if (!copy.ok()) return copy.status();
+    if (!copy.ok()) return absl::ResourceExhaustedError(copy.status().message());
     running_ = *std::move(copy);
     *self_.mutable_founding() = running_->founding;
     self_.set_member_id(added->member().id());

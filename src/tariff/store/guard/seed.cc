@@ -183,6 +183,20 @@ absl::StatusOr<std::unique_ptr<Child>> OpenWhatIsSound(const GuardOptions& optio
   return etcd;
 }
 
+// Whatever our own reading of the file has missed, this etcd can read all of it.
+absl::Status CheckReadable(Rpc& rpc, const Keyspace& keys) {
+  for (const auto& [key, value] : keys.values) {
+    etcd::RangeRequest request;
+    request.set_key(key);
+    request.set_serializable(true);
+    request.set_keys_only(true);
+    const absl::StatusOr<etcd::RangeResponse> found = rpc.Await(PrivateUrl(), kRange, request, kSlowStep);
+    if (!found.ok()) return found.status();
+    if (found->kvs_size() != 1) return absl::DataLossError("this member's database is damaged");
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, const SeedSource& source,
@@ -200,8 +214,10 @@ absl::StatusOr<std::string> MakeSeed(const GuardOptions& options, Rpc& rpc, cons
   }
   absl::StatusOr<std::string> seed = status.ok() ? FetchDatabase(rpc, url) : status;
   if (!seed.ok()) return seed;
-  const Holdings holdings = TakeStock(ReadKeyspace(*seed));
+  const Keyspace keys = ReadKeyspace(*seed);
+  const Holdings holdings = TakeStock(keys);
   if (holdings.harm() != Holdings::NONE) return absl::DataLossError("this member's database is damaged");
+  if (absl::Status readable = CheckReadable(rpc, keys); !readable.ok()) return readable;
   if (!source.above && Refute(source.witnesses, holdings))
     return absl::DataLossError("this member's database is damaged: the others have what it lacks");
   return seed;

@@ -243,6 +243,20 @@ TEST_F(LedgerFileTest, UsesTheMemoryThatItsUnitKeeps) {
   EXPECT_EQ(read_.ids.size(), 1000U);
 }
 
+TEST_F(LedgerFileTest, LosesNothingIfItsMemoryIsAnOrdinaryVolume) {
+  const fs::path volume = folder_.string() + "-volume";
+  fs::create_directories(volume);
+  setenv("TARIFF_LEDGER_MEMORY", volume.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  auto writer = *LedgerWriter::Open(folder_, kRoomy);
+  unsetenv("TARIFF_LEDGER_MEMORY");  // NOLINT(concurrency-mt-unsafe)
+  AwaitSaved(1);
+  WriteGrants(*writer, 100'000);
+  writer.reset();
+  fs::remove_all(volume);
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_EQ(read_.ids.size(), 100'000U);
+}
+
 // A store to a mapped file turns the disk's error into a SIGBUS, as it does the file's truncation.
 TEST_F(LedgerFileTest, OutlivesADiskThatTakesItsPagesAway) {
   for (const char* memory : {"/dev/shm", "/none"}) {

@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "The fleet spends over 105% of its budget."
           runbook: docs/runbook.md#tarifffleetoverbudget
+      - alert: TariffGatewaysMissing
+        expr: min by (region) (tariff_region_gateways_lost) == 1
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "All gateways of {{ $labels.region }} are silent."
+          runbook: docs/runbook.md#tariffgatewaysmissing
       - alert: TariffHostsMissing
         expr: >-
           sum by (region) (max by (region, class) (tariff_class_live_hosts))

@@ -16,6 +16,8 @@ tests:
       - {series: 'tariff_fleet_change_version{instance="b"}', values: 3x90}
       - {series: 'tariff_region_version{instance="a", region="east"}', values: 8x90}
       - {series: 'tariff_region_version{instance="b", region="east"}', values: 3x90}
+      - {series: 'tariff_region_gateways_lost{instance="a", region="east"}', values: 0x90}
+      - {series: 'tariff_region_gateways_lost{instance="b", region="east"}', values: 1x90}
       - {series: 'tariff_class_hosts{instance="b", region="east", class="gen1"}', values: 10x90}
       - {series: 'tariff_class_live_hosts{instance="a", region="east", class="gen1"}', values: 9x90}
       - {series: 'tariff_class_live_hosts{instance="b", region="east", class="gen1"}', values: 0x90}
@@ -48,6 +50,7 @@ tests:
       - {series: 'tariff_region_version{region="west"}', values: 7x90}
       - {series: 'tariff_class_hosts{region="east", class="gen1"}', values: 10x90}
       - {series: 'tariff_class_live_hosts{region="east", class="gen1"}', values: 7x90}
+      - {series: 'tariff_region_gateways_lost{region="west"}', values: 1x90}
       - {series: 'tariff_region_answers_per_second{region="east"}', values: 0x90}
       - {series: 'tariff_region_refusals_per_second{region="east"}', values: 50x90}
       - {series: 'tariff_region_answers_per_second{region="west"}', values: 1000x90}
@@ -71,6 +74,7 @@ tests:
           - {labels: '{alertname="TariffRefusing", region="east"}', value: 1}
           - {labels: '{alertname="TariffRegionOverBudget", region="east"}', value: 1}
           - {labels: '{alertname="TariffFleetOverBudget"}', value: 1}
+          - {labels: '{alertname="TariffGatewaysMissing", region="west"}', value: 1}
           - {labels: '{alertname="TariffHostsMissing", region="east"}', value: 1}
           - {labels: '{alertname="TariffChangeNotInForce", region="east"}', value: 1}
           - {labels: '{alertname="TariffStoreUnreachable"}', value: 1}

@@ -46,6 +46,8 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
   if (region.has_spend()) sink.Gauge("tariff_region_spend_lanes", "Lanes kept busy.", region.spend(), labels);
   sink.Gauge("tariff_region_unknown_hosts", "Hosts that no matcher reports, and that spend leaves out.",
              region.unknown_hosts(), labels);
+  sink.Gauge("tariff_region_gateways_lost", "1 if it has had gateways, and all are silent.",
+             region.silent_gateways() > 0 && !region.has_traffic(), labels);
   sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
   sink.Gauge("tariff_region_stranded_lanes", "Budget that silent hosts hold.", region.stranded(), labels);
   sink.Gauge("tariff_region_pressure", "Shortage of Tariff's own processor time; above 1, it refuses.",

@@ -19,6 +19,13 @@ struct Traffic {
   double on_standby = 0;
   // Of the true costs.
   float forecast = 1;
+  // The lanes that the others want, and their seat.
+  float others = kLanes;
+  int others_seat = 0;
+  // All requests change seats this often.
+  int switch_ms = INT32_MAX;
+  // A survey finds only these lanes at the start of the count.
+  float lanes_at_start = kLanes;
 };
 
 struct Served {
@@ -26,7 +33,6 @@ struct Served {
   double refused = 0;  // as a share
 };
 
-// The others fill the cell, through its owner.
 Served Serve(const Traffic& traffic) {
   wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
   const std::string tenant = "surface/ads";
@@ -39,12 +45,14 @@ Served Serve(const Traffic& traffic) {
     if (ms == 0) served = {};
     const Time now = Time() + FromMillis(2000 + ms);
     for (const int seat : {0, 1}) {
-      if (ms % 250 == 0) seats[seat].Survey(now, *snapshot, kLanes, false, seats[1 - seat].load());
+      const float lanes = ms == 0 ? traffic.lanes_at_start : kLanes;
+      if (ms % 250 == 0) seats[seat].Survey(now, *snapshot, lanes, false, seats[1 - seat].load());
     }
-    seats[0].Judge(now, "", 1);
-    seats[0].Charge("", {kLanes}, {1});
+    const int turn = (ms + 2100) / traffic.switch_ms % 2;
+    seats[traffic.others_seat ^ turn].Judge(now, "", 1);
+    seats[traffic.others_seat ^ turn].Charge("", {traffic.others}, {traffic.others / kLanes});
     if (random.Uniform() >= traffic.requests_a_second / 1000) continue;
-    TenantShares& shares = seats[random.Uniform() < traffic.on_standby ? 1 : 0];
+    TenantShares& shares = seats[(random.Uniform() < traffic.on_standby ? 1 : 0) ^ turn];
     const TenantShares::Verdict verdict = shares.Judge(now, tenant, static_cast<float>(random.Uniform()));
     if (verdict == TenantShares::Verdict::kRefused) {
       served.refused += 1000 / (traffic.requests_a_second * kMillis);
@@ -85,6 +93,30 @@ TEST(TenantShares, HoldThroughEitherMatcherOrBoth) {
     const Served served = Serve({.on_standby = on_standby});
     EXPECT_EQ(served.refused, 0);
     EXPECT_NEAR(served.lanes, 0.8, 0.08);
+  }
+}
+
+TEST(TenantShares, WhatTheOthersLeaveIsFreeThroughWhicheverMatcherTheyCome) {
+  for (const int seat : {0, 1}) {
+    SCOPED_TRACE(seat);
+    const Served served =
+        Serve({.share = 0.1, .requests_a_second = 700, .others = 0.7F, .others_seat = seat});
+    EXPECT_EQ(served.refused, 0);
+    EXPECT_NEAR(served.lanes, 0.8 * kLanes - 0.7, 0.1);
+  }
+}
+
+TEST(TenantShares, AChangeOfMatchersRefusesNothingWithinTheShare) {
+  const Served served = Serve({.share = 0.45, .requests_a_second = 800, .switch_ms = 4000});
+  EXPECT_EQ(served.refused, 0);
+  EXPECT_NEAR(served.lanes, 1.8, 0.18);
+}
+
+TEST(TenantShares, AMomentWithFewHostsCostsNoDepthAfterwards) {
+  for (const float lanes : {0.F, 0.002F}) {
+    const Served served = Serve({.requests_a_second = 10, .lanes_at_start = lanes});
+    EXPECT_EQ(served.refused, 0);
+    EXPECT_GT(served.lanes, 0.95 * Serve({.requests_a_second = 10}).lanes) << lanes;
   }
 }
 

@@ -13,7 +13,7 @@ namespace tariff {
 // and what it sends beyond its share of the requests goes first.
 class Standings {
  public:
-  explicit Standings(uint64_t seed) : rest_{ValueRanks(seed)} {}
+  explicit Standings(uint64_t seed) : rest_{ValueRanks(seed)}, all_(seed + 1) {}
 
   void Adopt(const wire::Policy& policy) {
     const auto& shares = policy.shares();
@@ -34,7 +34,12 @@ class Standings {
     Tenant& own = tenant.empty() ? rest_ : tenants_.at(tenant);
     own.ranks.Add(value);
     for (auto& [name, other] : tenants_) other.sent += kMemory * ((&other == &own ? 1.F : 0.F) - other.sent);
-    return wanted ? std::max(1 - (1 - own.ranks.Of(value)) * std::max(own.sent / own.share, 1.F), 0.F) : 1;
+    if (!wanted) return 1;
+    if (tenants_.empty()) return own.ranks.Of(value);
+    // A share sets only the order. Ranks stay even, so that as many are shed as without it.
+    const float standing = 1 - (1 - own.ranks.Of(value)) * std::max(own.sent / own.share, 1.F);
+    all_.Add(standing);
+    return all_.Of(standing);
   }
 
  private:
@@ -48,6 +53,7 @@ class Standings {
 
   std::map<std::string, Tenant> tenants_;
   Tenant rest_;
+  ValueRanks all_;
 };
 
 }  // namespace tariff

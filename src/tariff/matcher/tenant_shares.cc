@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "tariff/mesh/silence.h"
+
 namespace tariff {
 namespace {
 
@@ -10,14 +12,22 @@ namespace {
 // none, and the price falls to where they buy only while lanes idle.
 constexpr float kIdleShare = 0.2F;
 // A tenant may run this many deadlines ahead of its share before all its depth is gone.
-constexpr float kDeadlinesOfDebt = 2;
+constexpr int kDeadlinesOfDebt = 2;
 // Baselines come in bursts, so they may run further ahead. Beyond the most, their debt is forgiven.
 constexpr float kRefusedFrom = 1.5F;
 constexpr float kMostOwed = kRefusedFrom + 1;
-// In running means.
+// The news that a tenant has changed matchers can take this long, and its baselines must not pay for that.
+constexpr Duration kLeastBaselineDebt = 2 * kBeatPeriod;
+// In running means. A period with this many requests counts for half, so a change of matchers shows at once.
 constexpr float kNewestWeight = 0.25F;
+constexpr float kTellingRequests = 10;
 // Requests a second that count as none.
 constexpr float kNoRequests = 1;
+
+float Stated(const google::protobuf::Map<std::string, float>& figures, const std::string& tenant) {
+  const auto found = figures.find(tenant);
+  return found != figures.end() && found->second > 0 ? found->second : 0;
+}
 
 }  // namespace
 
@@ -28,26 +38,33 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
   if (std::erase_if(accounts_, [&](const auto& entry) { return !shares.contains(entry.first); }) > 0)
     load_.Clear();
   const auto rate = [&](float before, const Use& use) {
-    return std::lerp(before, 1000 * static_cast<float>(use.requests) / period_ms, kNewestWeight);
+    const auto requests = static_cast<float>(use.requests);
+    const float evidence = std::max(requests, before * period_ms / 1000);
+    const float weight = std::max(kNewestWeight, evidence / (evidence + kTellingRequests));
+    return std::lerp(before, 1000 * requests / period_ms, weight);
   };
   const Use all = std::exchange(use_, {});
   load_.set_all(rate(load_.all(), all));
   for (const auto& [tenant, share] : shares) {
+    // A cell without hosts has nothing to share out, and may have them back before the next survey.
+    if (lanes <= 0 && !accounts_.contains(tenant)) continue;
     Account& account = accounts_[tenant];
     const Use own = std::exchange(account.use, {});
     float& here = (*load_.mutable_tenants())[tenant];
     here = rate(here, own);
-    const float there = partners.tenants().contains(tenant) ? partners.tenants().at(tenant) : 0;
-    // What the others leave idle is known only if they all come here.
-    const bool others_there = partners.all() - there >= kNoRequests;
-    const float others = (all.spent - own.spent).amount / period_ms;
-    const float left = crowded || others_there ? 0 : (1 - kIdleShare) * lanes - others;
-    // A matcher that has had none of its requests of late must be ready for all of them.
-    const float part = here < kNoRequests ? 1 : here / (here + there);
+    const float others = (*load_.mutable_others_lanes())[tenant] = (all.spent - own.spent).amount / period_ms;
+    if (lanes <= 0) continue;
+    const float there = Stated(partners.tenants(), tenant);
+    const float left =
+        crowded ? 0 : (1 - kIdleShare) * lanes - others - Stated(partners.others_lanes(), tenant);
     // Alone, it needs no limit but the cell's own.
-    const bool alone = own.requests == all.requests && !others_there;
-    account.lanes = alone ? 2 * lanes : part * std::max(static_cast<float>(share) * lanes, left);
-    account.most_debt = {kDeadlinesOfDebt * Millis(snapshot.deadline()) * account.lanes + 1};
+    const bool alone = own.requests == all.requests && partners.all() - there < kNoRequests;
+    const float whole = alone ? 2 * lanes : std::max(static_cast<float>(share) * lanes, left);
+    // A matcher that has had none of its requests of late must be ready for all of them.
+    account.SetLanes(alone || here < kNoRequests ? whole : whole * here / (here + there),
+                     snapshot.deadline());
+    account.baseline_unit = {whole *
+                             Millis(std::max(kDeadlinesOfDebt * snapshot.deadline(), kLeastBaselineDebt))};
   }
 }
 
@@ -79,6 +96,13 @@ void TenantShares::Charge(const std::string& tenant, Compute cost, Compute basel
 void TenantShares::Settle(const std::string& tenant, Compute more, Compute more_baseline) {
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
   if (found != accounts_.end()) found->second.Owe(more, more_baseline);
+}
+
+void TenantShares::Account::SetLanes(float now_lanes, Duration deadline) {
+  lanes = now_lanes;
+  const Compute before = std::exchange(most_debt, {lanes * Millis(kDeadlinesOfDebt * deadline) + 1});
+  // Up to 1 the debt is a level, which stays. The rest is lane time, however slowly it was being paid.
+  if (debt > 1) debt = 1 + (debt - 1) * (before / most_debt);
 }
 
 void TenantShares::Account::Owe(Compute cost, Compute of_baseline) {

@@ -37,7 +37,8 @@ class TenantShares {
   };
   struct Account {
     // However small the share, it has room for a few baselines at once.
-    Compute BaselineUnit() const { return std::max(most_debt, baseline * 4); }
+    Compute BaselineUnit() const { return std::max(baseline_unit, baseline * 4); }
+    void SetLanes(float now_lanes, Duration deadline);
     void Owe(Compute cost, Compute of_baseline);
 
     ValueRanks ranks{1};
@@ -48,6 +49,7 @@ class TenantShares {
     float debt = 0;
     // The debt of its baselines alone, in their unit, and what one of them costs.
     float baseline_debt = 0;
+    Compute baseline_unit{1};
     Compute baseline;
     Time paid_at;
     Use use;

@@ -290,7 +290,7 @@ def test_sigterm_ends_a_busy_stream_with_a_response_to_all_that_was_read(protos,
     node.stop(0)
 
 
-def test_a_proxy_that_has_no_policy_waits_for_no_longer_than_a_default_one_allows(protos, fleet):
+def test_a_proxy_that_has_no_policy_refuses_at_once(protos, fleet):
     address, nowhere = f"{fleet.ip}:12103", f"{fleet.ip}:12104"
     node = dataclasses.replace(fleet.find("gateway")[0], name="lone", kind="extra",
                                log=str(fleet.folder / "lone.log"),
@@ -305,7 +305,7 @@ def test_a_proxy_that_has_no_policy_waits_for_no_longer_than_a_default_one_allow
         return time.monotonic() - began
 
     assert min(seconds() for _ in range(5)) < 0.05
-    assert min(seconds(timeout=30) for _ in range(5)) < 0.25
+    assert min(seconds(timeout=30) for _ in range(5)) < 0.05
     node.stop()
 
 

@@ -24,6 +24,9 @@ class ScriptedServer {
   ~ScriptedServer() { loop_.Stop(); }
 
   const std::string& address() const { return listener_->address(); }
+  // Only from its script.
+  void GoAway() { connections_.back()->GoAway(); }
+  size_t connections() const { return connections_.size(); }
 
  private:
   struct Served final : GrpcCall {
@@ -209,6 +212,19 @@ TEST_F(StreamTest, ACallIsLostIfItsRankerHangsOrDiesUnderItButNotIfThatWasGone) 
   EXPECT_TRUE(Score({kDeadly})[0].lost);
   EXPECT_TRUE(Score({kSound})[0].failed);
   EXPECT_FALSE(result_[0].lost);
+}
+
+TEST_F(StreamTest, ALaneLeavesAStreamWhoseRankerSaysGoAwayOnceItHasItsResponse) {
+  std::atomic<size_t> connections = 0;
+  Connect([&](GrpcCall& call, std::string_view message) {
+    connections = server_->connections();
+    server_->GoAway();
+    Respond(call, message);
+  });
+  for (size_t calls = 1; calls <= 3; ++calls) {
+    EXPECT_FALSE(Score({kSound})[0].failed);
+    EXPECT_EQ(connections, calls);
+  }
 }
 
 TEST_F(StreamTest, ACallThatTheHostWasSlowToSendDoesNotFail) {

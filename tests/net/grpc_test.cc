@@ -169,6 +169,22 @@ TEST_F(GrpcTest, AStreamCarriesMoreThanItsWindowAndOutlastsADrain) {
   EXPECT_THAT(caller.closed, IsEmpty());
 }
 
+TEST_F(GrpcTest, ANodeThatStartsTakesNoCallUntilItServesOrHasHadTimeTo) {
+  Echo();
+  gateway_.serving = false;
+  const Time began = Now();
+  front_->AwaitRole();
+  EXPECT_TRUE(Rank(Request(1)).ok());
+  EXPECT_GE(Now() - began, 500ms);
+
+  front_->AwaitRole();
+  channel_ = std::make_unique<GrpcChannel>(loop_, address_, as_client_);
+  Timer serve(loop_, [&](Time) { gateway_.serving = true; });
+  serve.Set(Now() + 100ms);
+  EXPECT_TRUE(Rank(Request(2)).ok());
+  EXPECT_TRUE(gateway_.serving);
+}
+
 TEST_F(GrpcTest, ADrainEndsAStreamAfterAllThatWasWrittenToIt) {
   Echo();
   const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);

@@ -104,6 +104,40 @@ TEST_F(OddCaller, LosesOnlyTheCallsThatHaveOneFieldTooLongToDecode) {
               ElementsAre(1, 97, 99));
 }
 
+TEST_F(OddCaller, IsToldThatANameTooLongToDecodeIsOverTheLimit) {
+  std::string frames = Preface() + Call(1, {{std::string(80'000, 'z'), "x"}});
+  frames += Call(3, {{std::string(80'000, '~'), "x"}});
+  const RawPeer peer(loop_, front_->address(), {}, frames);
+  for (const uint8_t stream : {1, 3}) {
+    // The response's headers end the stream. A reset would come instead.
+    const auto has = [&](uint8_t type, uint8_t flags) {
+      return peer.heard.find(Frame(type, flags, stream).substr(3)) != std::string::npos;
+    };
+    const uint8_t whole = NGHTTP2_FLAG_END_STREAM | NGHTTP2_FLAG_END_HEADERS;
+    RunUntil([&] { return has(NGHTTP2_HEADERS, whole) || has(NGHTTP2_RST_STREAM, 0); });
+    EXPECT_TRUE(has(NGHTTP2_HEADERS, whole)) << int{stream};
+  }
+}
+
+TEST_F(OddCaller, CostsFewFieldsToDecodeHoweverLongOneIs) {
+  // A field whose value has 2 to the 22nd bytes, and 127 more.
+  const std::string block =
+      LongFields().Replace(std::string("\0\1a\x7f\x80\x80\x80\2", 8) + std::string((1 << 22) + 127, 'x'));
+  nghttp2_hd_inflater* inflater = nullptr;
+  nghttp2_hd_inflate_new(&inflater);
+  int fields = 0;
+  for (size_t at = 0; at < block.size(); ++fields) {
+    nghttp2_nv field;
+    int flags = 0;
+    const ssize_t read = nghttp2_hd_inflate_hd2(
+        inflater, &field, &flags, reinterpret_cast<const uint8_t*>(&block[at]), block.size() - at, 1);
+    ASSERT_GT(read, 0);
+    at += read;
+  }
+  nghttp2_hd_inflate_del(inflater);
+  EXPECT_LT(fields, 6000);
+}
+
 TEST_F(OddCaller, IsRejectedUnparsedForAHeapOfTinyPartsButNotForAFullReport) {
   const auto connection = GrpcConnection::Dial(loop_, front_->address(), {});
   const auto call = Start(*connection, kRankStreamMethod);

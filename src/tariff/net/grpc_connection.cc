@@ -84,6 +84,9 @@ struct GrpcConnection::Callbacks {
     GrpcConnection& self = Of(user);
     const nghttp2_frame_hd& head = frame->hd;
     if (head.type == NGHTTP2_SETTINGS) self.OnSettings();
+    if (head.type == NGHTTP2_GOAWAY && !self.serves_) {
+      for (const auto& [id, call] : decltype(calls_)(self.calls_)) call->OnGoAway();
+    }
     if (head.type != NGHTTP2_HEADERS && head.type != NGHTTP2_DATA) return 0;
     if (head.type == NGHTTP2_HEADERS && frame->headers.cat == NGHTTP2_HCAT_REQUEST)
       self.Accept(head.stream_id);

@@ -42,6 +42,8 @@ class GrpcCall {
   // At a server, the call has arrived. At a client that dialled for it, the server has spoken.
   virtual void OnStart(Time /*now*/) {}
   virtual void OnMessage(Time now, std::string_view message) = 0;
+  // At a client: the server is stopping, and wants no more than what it has been sent.
+  virtual void OnGoAway() {}
   // At a server: the client will send no more.
   virtual void OnHalfClose(Time /*now*/) {}
   // At a server: the client has sent what cannot be read, and nothing after it will be.

@@ -12,6 +12,8 @@ constexpr size_t kConnectionBytes = 48 << 10;
 // Each takes a write, and responses must not wait behind thousands.
 constexpr int kSentAwayAtOnce = 48;
 constexpr Duration kSendAwayPeriod = std::chrono::milliseconds(1);
+constexpr Duration kLongestStart = std::chrono::milliseconds(500);
+constexpr Duration kStartPoll = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -68,7 +70,20 @@ void GrpcFront::OnHeld(ptrdiff_t change) {
   shedding_ = false;
 }
 
+void GrpcFront::AwaitRole() {
+  accepts_by_ = Now() + kLongestStart;
+  listener_->PauseUntil(accepts_by_);
+  await_role_.Set(Now());
+}
+
+void GrpcFront::AcceptOnceServing(Time now) {
+  if (now >= accepts_by_) return;
+  board_.attached() && board_.role().Serving() ? listener_->PauseUntil(now)
+                                               : await_role_.Set(now + kStartPoll);
+}
+
 void GrpcFront::Drain() {
+  await_role_.Cancel();
   listener_.reset();
   for (const auto& [key, connection] : connections_) staying_.push_back(connection);
   SendSomeAway(Now());

@@ -31,10 +31,13 @@ class GrpcFront {
   GrpcFront(Switchboard& board, size_t memory_mb);
 
   void Accept(std::unique_ptr<Stream> stream);
+  // For a node that starts: accepts nobody until the role serves, or has had half a second to. A client with
+  // other addresses stays with those meanwhile.
+  void AwaitRole();
   // Stops listening, and tells clients to make new calls elsewhere.
   void Drain();
   // For when the role owes no response. Ends every call with UNAVAILABLE, and says whether all that was
-  // written to them has been sent.
+  // written to them has arrived.
   bool WindUp();
   void Collect(MetricSink& sink) const;
   const std::string& address() const { return address_; }
@@ -45,6 +48,7 @@ class GrpcFront {
  private:
   void OnHeld(ptrdiff_t change);
   void SendSomeAway(Time now);
+  void AcceptOnceServing(Time now);
 
   Switchboard& board_;
   const size_t max_buffered_;
@@ -58,6 +62,8 @@ class GrpcFront {
   std::unique_ptr<Listener> listener_;
   // Those that have yet to hear of the drain.
   std::vector<std::weak_ptr<GrpcConnection>> staying_;
+  Time accepts_by_;
+  Timer await_role_{board_.loop(), [this](Time now) { AcceptOnceServing(now); }};
   Timer send_away_{board_.loop(), [this](Time now) { SendSomeAway(now); }};
 };
 

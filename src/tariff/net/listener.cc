@@ -82,6 +82,11 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(Loop& loop, const std::
   return listener;
 }
 
+void Listener::PauseUntil(Time until) {
+  for (const auto& port : ports_) port->Await(0);
+  resume_.Set(until);
+}
+
 void Listener::AcceptSome(Watch& port) {
   for (int tries = 0, accepted = 0; tries < kTriesPerTurn && accepted < kAcceptsPerTurn; ++tries) {
     Endpoint peer;
@@ -90,8 +95,7 @@ void Listener::AcceptSome(Watch& port) {
     if (!socket && (errno == EAGAIN || errno == ECONNABORTED)) return;
     if (!socket) {
       WarnRarely(absl::StrCat("cannot accept on ", address_, ": ", LastError()));
-      port.Await(0);
-      return resume_.Set(Now() + kPauseOnError);
+      return PauseUntil(Now() + kPauseOnError);
     }
     // After a pause the queue is full of attempts that were given up, and the live ones are behind them.
     if (options_.tls && HasHungUp(socket.get())) continue;

@@ -27,6 +27,8 @@ class Listener {
   static absl::StatusOr<std::unique_ptr<Listener>> Open(Loop& loop, const std::string& address,
                                                         StreamOptions options, Accept accept,
                                                         ListenLimits limits = {});
+  // Leaves connections waiting in the system's queue until then.
+  void PauseUntil(Time until);
   const std::string& address() const { return address_; }
 
  private:

@@ -20,6 +20,8 @@ class LongFields {
 
   void Read(uint8_t byte);
   void ReadMoreLength(uint8_t byte);
+  // Adds a field of many bytes to the stand-in, if the string has that many left.
+  void Fill();
   void EndPart() { next_ = strings_ > 0 ? Next::kLength : Next::kField; }
 
   Next next_ = Next::kField;
@@ -27,6 +29,7 @@ class LongFields {
   int strings_ = 0;
   uint64_t length_ = 0;
   int shift_ = 0;
+  bool huffman_ = false;
   // While a field is overwritten: the rest of its stand-in, backwards.
   bool replacing_ = false;
   std::string stand_in_;

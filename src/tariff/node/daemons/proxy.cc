@@ -9,7 +9,7 @@
 namespace tariff {
 namespace {
 
-// The most that a request gets until a gateway has stated the policy's deadline. It is a policy's default.
+// What pulses state until a gateway has stated the policy's deadline. It is a policy's default.
 constexpr Duration kDefaultDeadline = std::chrono::milliseconds(180);
 // Calls that were on their way when the drain began arrive within this.
 constexpr Duration kLinger = std::chrono::milliseconds(250);
@@ -89,8 +89,8 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const bool pulses = request.provisional();
   if (pulses && ++call.awaiting == 1) pulsed_.insert(link);
   if (now - kLinger > drain_at_) return Respond(now, link, pulses, Refusal(request, v1::Refusal::DRAINING));
-  // No wait is known to be short enough for it.
-  if (!request.has_time_left_us() && !client_.caller().PolicyDeadline())
+  // No gateway serves, and no wait for one is known to be short enough.
+  if (!client_.caller().PolicyDeadline())
     return Respond(now, link, pulses, Refusal(request, v1::Refusal::UNREACHABLE));
   const Duration given = request.has_time_left_us()
                              ? std::clamp(Duration(request.time_left_us()), Duration::zero(), Deadline())
@@ -144,6 +144,7 @@ absl::Status RunProxy(Node& node, ProxyOptions options) {
   if (!opened.ok()) return opened.status();
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, in plaintext", front.address());
+  front.AwaitRole();
   node.on_drain = [&] { front.Drain(); };
   node.wind_up = [&] { return front.WindUp(); };
   node.collect = [&](MetricSink& sink) { front.Collect(sink); };

@@ -24,6 +24,7 @@ absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   if (!opened.ok()) return opened.status();
   GrpcFront& front = **opened;
   spdlog::info("serving gRPC on {}, {}", front.address(), tls ? "with mutual TLS" : "in plaintext");
+  front.AwaitRole();
   node.on_drain = [&] { front.Drain(); };
   node.wind_up = [&] { return front.WindUp(); };
   node.collect = [&](MetricSink& sink) { front.Collect(sink); };

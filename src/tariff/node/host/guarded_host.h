@@ -42,6 +42,7 @@ class GuardedHost final : public Role {
   bool Serving() const override { return Enter()->Serving(); }
   void Drain(Time now) override { Enter(now)->Drain(now); }
   bool Drained() const override { return Enter()->Drained(); }
+  Duration LongestRequest() const override { return Enter()->LongestRequest(); }
   void Collect(MetricSink& sink) const override { Enter()->Collect(sink); }
 
  private:

@@ -70,7 +70,15 @@ class RemoteLanes::Lane {
       Cancel();
     }
 
+    bool unwanted() const { return unwanted_; }
+
    private:
+    // A ranker that stops gracefully waits for its streams to end.
+    void OnGoAway() override {
+      unwanted_ = true;
+      if (lane_ != nullptr && !lane_->outcome_) std::exchange(lane_->stream_, nullptr)->Drop();
+    }
+
     void OnMessage(Time now, std::string_view message) override {
       if (lane_ == nullptr) return;
       lane_->outcome_ ? lane_->OnResponse(now, message) : std::exchange(lane_->stream_, nullptr)->Drop();
@@ -84,6 +92,7 @@ class RemoteLanes::Lane {
     }
 
     Lane* lane_;
+    bool unwanted_ = false;
   };
 
   // Slices that find no room go back to the host unscored.
@@ -131,6 +140,7 @@ class RemoteLanes::Lane {
         !status.ok() && (channel_.Broken() || now >= deadline_ || absl::IsDeadlineExceeded(status));
     response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
     call_ = {};
+    if (stream_ && stream_->unwanted()) std::exchange(stream_, nullptr)->Drop();
     owner_.Finished(number_, outcome);
   }
 

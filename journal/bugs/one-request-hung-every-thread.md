@@ -7,7 +7,7 @@
 **Cause.** A stage's shares went to all idle lanes at once. Only gRPC rankers had the rule that a scorer's first batch runs alone.
 
 **Fix.** The rule holds for all lanes. Where calls cost nothing the first batch is a millisecond, which earlier runs put at under 1% of the optimum
-at a 60 ms deadline. The one thread stays lost until its call returns: replacing it would leave work running outside the meter. A request that hangs
+at a 60 ms deadline. The one thread is [replaced](hung-thread-kept-its-lane.md) unless it spins. A request that hangs
 only after its first batch can still hold several.
 
 **Tests.** `RankerFaults.ARequestThatHangsHoldsOneThreadAndIsEndedWhenDue`.

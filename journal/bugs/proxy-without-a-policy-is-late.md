@@ -6,7 +6,7 @@
 
 **Cause.** It assumed a deadline of 1 s.
 
-**Fix.** Until it has heard the policy, it refuses at once a request that states no time, and gives any other at most 180 ms, a policy's default. Its
-pulses say `without_policy`. The cost: such a request is refused even if a gateway is a moment away, so wait for `ready` or the health check.
+**Fix.** Until it has heard the policy, it refuses every request at once, since no wait is known to be short enough. Its
+pulses say `without_policy`. The cost: a request is refused even if a gateway is a moment away, so wait for `ready` or the health check.
 
 **Tests.** `test_a_proxy_that_has_no_policy_*`.

@@ -4,7 +4,9 @@
 - **A router's or coordinator's key** can pass on a version that was never stored, since versions are not signed. Such a key can now be revoked, but nodes keep the false version until they restart.
   Signing was weighed and not built: matchers cut each host's slice out of the version, so the signer would have to sign every cell's slice of every version, and matchers would still set hosts' shares.
   A coordinator's key is the signer's, so nothing can protect against it. Test, expected to fail: `KnownBug.AStolenRouterKeyGivesHostsAVersionThatWasNeverStored`.
-- **Any local user** can call a gateway that lacks `--tls`. Checking the caller's user was weighed and not built: the package's gateway runs as a user of its own, so every local caller would be shut out.
+- **Any local user** can call a gateway that lacks `--tls`. No default can stop that and keep documented programs working. The manual's first example is a stock
+  client with no key on loopback, of any user: the package's nodes run as a user of their own, and a proxy serves a whole machine. An intruder can run that same program, so
+  the bytes, the address and the user that the kernel reports are all ones that the gateway must serve. Only a secret or a list of users tells them apart, and the operator must give either; `--tls` is the first.
   Test, expected to fail: `test_a_local_user_without_a_key_is_not_served`.
 - **No fix is possible** for the rest. A request's value and its outcome are known only to its caller, so a false one looks like a true one; shares bound the harm of the first.
   A fresh node knows only its certificates and addresses, so it cannot tell two fleets apart that share them.

@@ -104,15 +104,15 @@ TEST(Deadline, IsThatOfTheGatewaysInUseAndNotOfOneThatIsCutOff) {
   EXPECT_EQ(hear(2, 40ms, true, 500ms), 500ms);
 }
 
-// A caller with one gateway, which serves and is 1 ms away.
+// A caller with one gateway, which serves.
 class OneLink : public testing::Test {
  protected:
-  OneLink() {
+  explicit OneLink(Duration round_trip = 1ms) {
     caller_->Start(now_);
     caller_->OnWake(now_);
     caller_->OnOpen(now_, LinkId{1}, {});
     v1::RankResponse pong;
-    pong.set_tag(uint64_t{1} << 63 | static_cast<uint64_t>(Stamp(now_ - 1ms)));
+    pong.set_tag(uint64_t{1} << 63 | static_cast<uint64_t>(Stamp(now_ - round_trip)));
     pong.mutable_pulse()->set_serving(true);
     pong.mutable_pulse()->set_deadline_us(180'000);
     Hear(pong);
@@ -146,6 +146,20 @@ TEST_F(OneLink, ARequestHasTheLeastOfItsTimeoutItsTimeLeftAndThePolicysDeadline)
   Ask(180ms, 40ms);
   EXPECT_LT(Await(), 40ms);
   Ask(1s);
+  EXPECT_LT(Await(), 180ms);
+}
+
+class OneLongLink : public OneLink {
+ protected:
+  OneLongLink() : OneLink(200ms) {}
+};
+
+TEST_F(OneLongLink, ACallerWithTimeToSpareHasItsRoundTripBesideThePolicysDeadline) {
+  Ask(1s);
+  const Duration taken = Await();
+  EXPECT_GT(taken, 340ms);
+  EXPECT_LT(taken, 380ms);
+  Ask(180ms);
   EXPECT_LT(Await(), 180ms);
 }
 

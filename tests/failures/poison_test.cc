@@ -175,6 +175,18 @@ TEST_P(OneRequest, CrashesThreeHostsAtMostHoweverSlowly) {
 INSTANTIATE_TEST_SUITE_P(Poison, OneRequest,
                          testing::Combine(testing::Values(180, 500, 2000), testing::Values(5, 100)));
 
+// Each cell has hardly a host to spare that could excuse the others.
+TEST(Poison, NoRequestIsTakenForItWhenARegionOfSmallCellsPauses) {
+  for (const int cell_hosts : {3, 4}) {
+    Trial trial(Script(3s, absl::StrCat("cell_hosts = ", cell_hosts, R"(
+        regions.east = { hosts = { gen2 = 12 }, rate = 600, rtt_ms = { west = 20 } }
+        regions.west = { hosts = { gen2 = 12 }, rate = 100 })"),
+                       R"({ at_s = 2, do = "pause", role = "host", region = "east" })"));
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(1s), 0) << cell_hosts;
+  }
+}
+
 // Whatever befalls a whole cell's hosts or rankers, at once or in turn, is not the fault of their requests.
 TEST(Poison, NoRequestIsTakenForItWhenACellFails) {
   for (const std::string fault : {"pause", "hang", "die"}) {

@@ -46,6 +46,7 @@ struct Recorder : Role {
   bool Serving() const override { return serving; }
   void Drain(Time /*now*/) override {}
   bool Drained() const override { return true; }
+  Duration LongestRequest() const override { return longest_request; }
   void Collect(MetricSink& /*sink*/) const override {}
 
   void Saw(Time now) { EXPECT_GE(now, std::exchange(latest, now)); }
@@ -59,6 +60,7 @@ struct Recorder : Role {
   Time wake_at = kNever;
   Time latest = kLongAgo;
   bool serving = true;
+  Duration longest_request{};
 };
 
 // A role on its switchboard.

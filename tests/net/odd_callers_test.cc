@@ -4,6 +4,7 @@
 #include "absl/strings/str_cat.h"
 #include "net/calls.h"
 #include "net/harness.h"
+#include "tariff/net/endpoint.h"
 #include "tariff/net/frame_filter.h"
 #include "tariff/net/grpc_front.h"
 #include "tariff/net/grpc_link.h"
@@ -155,6 +156,52 @@ TEST_F(OddCaller, IsRejectedUnparsedForAHeapOfTinyPartsButNotForAFullReport) {
   ASSERT_TRUE(RunUntil([&] { return call->responses == 2; }));
   EXPECT_EQ(call->last.request_id(), 2);
   EXPECT_THAT(call->last.error(), testing::HasSubstr("far more"));
+}
+
+TEST_F(OddCaller, ThatUploadsSlowlyIsRefusedByThePolicysDeadlineUnlessItReports) {
+  gateway_.longest_request = 50ms;
+  v1::RankRequest large;
+  large.mutable_report()->add_outcomes()->set_receipt(std::string(9000, 'r'));
+  const std::string report = Call(1, {}, large.SerializeAsString());
+  const std::string request = Call(3, {}, Request(3, 9000).SerializeAsString());
+  // A frame must arrive whole before the next, so the report's end is held back in a frame of its own.
+  const auto beginning = [](const std::string& call, uint8_t stream) {
+    const size_t data = 9 + static_cast<uint8_t>(call[2]);
+    return call.substr(0, data) + Frame(NGHTTP2_DATA, 0, stream, call.substr(data + 9, 1000));
+  };
+  const RawPeer peer(loop_, front_->address(), {}, Preface() + beginning(report, 1) + beginning(request, 3));
+  const auto responded = [&](uint8_t stream) {
+    return peer.heard.find(Frame(NGHTTP2_HEADERS, NGHTTP2_FLAG_END_HEADERS, stream).substr(3)) !=
+           std::string::npos;
+  };
+  EXPECT_TRUE(RunUntil([&] { return responded(3); }));
+  EXPECT_FALSE(responded(1));
+}
+
+TEST_F(OddCaller, LosesNoResponseToADrainByReadingSlowlyAndWritingOn) {
+  gateway_.on_message = [this](LinkId link, const wire::Message&) {
+    gateway_.board.Send(link, Answer(Request(1, 60'000)));
+  };
+  const Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+  SetSocketOption(socket.get(), SOL_SOCKET, SO_RCVBUF, 2048);
+  const Endpoint server = Resolve(front_->address())->front();
+  ASSERT_EQ(connect(socket.get(), server.data(), server.size()), 0);
+  const auto write = [&](const std::string& bytes) {
+    send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  };
+  write(Preface() + Call(1));
+  ASSERT_TRUE(RunUntil([&] { return !gateway_.messages.empty(); }));
+  front_->Drain();
+  size_t heard = 0;
+  RunUntil([&] {
+    if (front_ && front_->WindUp()) front_.reset();
+    write(Frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, "12345678"));
+    std::array<char, 1024> some{};
+    const ssize_t size = recv(socket.get(), some.data(), some.size(), MSG_DONTWAIT);
+    heard += std::max<ssize_t>(size, 0);
+    return size == 0 || (size < 0 && errno != EAGAIN);
+  });
+  EXPECT_GT(heard, 60'000);
 }
 
 TEST_F(OddCaller, CannotNestUnknownFieldsTooDeepForTheNextHop) {

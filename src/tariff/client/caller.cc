@@ -58,6 +58,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Cancel(uint64_t request) override {
     if (OpenRequest* open = dispatcher_.requests().Find(request)) dispatcher_.Close(*open);
   }
+  Duration LongestWait() const override;
   std::optional<Duration> PolicyDeadline() const override { return policy_deadline_; }
 
  private:
@@ -143,12 +144,21 @@ void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
   network_.Send(at.link, std::move(message));
 }
 
+Duration CallerRole::LongestWait() const {
+  if (!policy_deadline_) return Duration::max();
+  Duration nearest = Duration::max();
+  for (const auto& gateway : gateways_.all()) {
+    if (gateway->clock.round_trip().known()) nearest = std::min(nearest, gateway->round_trip());
+    if (nearest < rhythm().pulse) return *policy_deadline_;
+  }
+  return *policy_deadline_ + (nearest != Duration::max() ? nearest : Duration{});
+}
+
 uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
   const Duration stated = request.has_time_left_us()
                               ? std::max(Duration(request.time_left_us()), Duration::zero())
                               : Duration::max();
-  const Duration longest =
-      request.has_report() ? Duration::max() : policy_deadline_.value_or(Duration::max());
+  const Duration longest = request.has_report() ? Duration::max() : LongestWait();
   const Duration allowed = std::min({deadline - now, stated, longest});
   deadline = now + allowed;
   auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));

@@ -25,10 +25,12 @@ class Caller : public Role {
   using Done = std::function<void(Time now, v1::RankResponse&& response)>;
 
   // Calls `done` once, with an answer, refusal or error, perhaps from inside this call. That is before
-  // `deadline`, and within the request's `time_left_us` and the policy's deadline. Returns a name for Cancel.
+  // `deadline`, and within the request's `time_left_us` and LongestWait(). Returns a name for Cancel.
   virtual uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
   // Stops a request that is still open, whose `done` is then dropped.
   virtual void Cancel(uint64_t request) = 0;
+  // The policy's deadline, which runs at the gateway. A distant caller has its round trip there as well.
+  virtual Duration LongestWait() const = 0;
   // Once a gateway has stated it.
   virtual std::optional<Duration> PolicyDeadline() const = 0;
 };

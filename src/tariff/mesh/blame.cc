@@ -4,26 +4,50 @@
 
 namespace tariff {
 
-void Blame::OnLoss(Time now, const Upstream& peer, Duration memory) {
-  std::erase_if(losses_, [&](const Loss& loss) { return loss.link == peer.link || loss.at < now - memory; });
+void Blame::OnLoss(Time now, const Upstream& peer) {
+  std::erase_if(losses_,
+                [&](const Loss& loss) { return loss.link == peer.link || loss.at < now - deadline_; });
   losses_.push_back({peer.link, std::min(now, peer.silent_since)});
 }
 
-uint32_t Blame::Unexcused(const OpenRequest& request, std::span<Upstream* const> peers, bool silence_counts,
-                          uint32_t explained) const {
-  const auto excuses = [&](LinkId link, Time at) {
-    return at >= request.started && request.On(link) == nullptr;
-  };
+// It would have answered a probe at once. And its timeout ran from its last word, a pulse or so before its
+// end.
+Time Blame::GoneBy(const Upstream& peer) const {
+  const Rhythm rhythm = Rhythm::For(deadline_);
+  const Time by_timeout = peer.silent_since - rhythm.patience / 2;
+  return peer.probed_at != kNever ? std::min(by_timeout, peer.probed_at + rhythm.pulse / 2) : by_timeout;
+}
+
+bool Blame::MayHaveFelled(Time now, const Attempt& attempt, const Upstream& peer) const {
+  if (!peer.silent()) return now - attempt.at > peer.round_trip() / 2;
+  return silence_counts_ && (peer.read >= attempt.number || GoneBy(peer) >= attempt.at);
+}
+
+uint32_t Blame::Unexcused(const OpenRequest& request, std::span<Upstream* const> peers, uint32_t earlier,
+                          Time shared_since) const {
   int64_t with = std::ranges::count_if(request.attempts, &Attempt::lost);
-  int64_t without =
-      std::ranges::count_if(losses_, [&](const Loss& loss) { return excuses(loss.link, loss.at); });
+  int64_t without = 0;
+  bool may_be_shared = false;
+  const auto count_without = [&](Time noticed, Time gone_by) {
+    if (noticed < request.started) return;
+    ++without;
+    may_be_shared = may_be_shared || gone_by - Rhythm::For(deadline_).pulse / 2 > shared_since;
+  };
+  for (const Loss& loss : losses_) {
+    const Attempt* attempt = request.On(loss.link);
+    if (attempt == nullptr || !attempt->lost) count_without(loss.at, loss.at);
+  }
   for (const Upstream* peer : peers) {
     if (!peer->silent()) continue;
     const Attempt* attempt = request.On(peer->link);
-    with += silence_counts && attempt != nullptr && attempt->open() ? 1 : 0;
-    without += excuses(peer->link, peer->silent_since) ? 1 : 0;
+    if (attempt != nullptr && attempt->open() && MayHaveFelled(peer->silent_since, *attempt, *peer)) {
+      ++with;
+    } else if (attempt == nullptr || (silence_counts_ && !attempt->lost)) {
+      count_without(peer->silent_since, GoneBy(*peer));
+    }
   }
-  return static_cast<uint32_t>(with - std::clamp<int64_t>(without - explained, 0, with));
+  return static_cast<uint32_t>(with -
+                               std::clamp<int64_t>(without - earlier - (may_be_shared ? 1 : 0), 0, with));
 }
 
 }  // namespace tariff

@@ -12,13 +12,19 @@ namespace tariff {
 // do. Each peer that is lost without the request excuses one that was lost with it.
 class Blame {
  public:
-  // The peer's link has closed, or its ranker has lost a call. That is remembered for `memory`.
-  void OnLoss(Time now, const Upstream& peer, Duration memory);
+  // A host that is silent may be dumping core. A router is far more often cut off.
+  explicit Blame(bool silence_counts) : silence_counts_(silence_counts) {}
 
-  // How many of the request's peers have been lost with it and are not excused. `silence_counts` for one
-  // that still owes an answer. Other senders of the request may have brought down `explained` more.
-  uint32_t Unexcused(const OpenRequest& request, std::span<Upstream* const> peers, bool silence_counts,
-                     uint32_t explained) const;
+  void SetDeadline(Duration deadline) { deadline_ = deadline; }
+  // The peer's link has closed, or its ranker has lost a call.
+  void OnLoss(Time now, const Upstream& peer);
+  // Of a peer that is silent, or whose link has just closed. One that was gone before the request got there
+  // did not fail of it.
+  bool MayHaveFelled(Time now, const Attempt& attempt, const Upstream& peer) const;
+  // How many of the request's peers have been lost with it and are not excused. Its other copies may have
+  // taken `earlier` of the same peers, and one more from `shared_since`.
+  uint32_t Unexcused(const OpenRequest& request, std::span<Upstream* const> peers, uint32_t earlier,
+                     Time shared_since) const;
 
  private:
   struct Loss {
@@ -26,6 +32,11 @@ class Blame {
     Time at;
   };
 
+  // A silent peer had stopped by then.
+  Time GoneBy(const Upstream& peer) const;
+
+  bool silence_counts_;
+  Duration deadline_ = std::chrono::seconds(1);
   // One for each link.
   std::vector<Loss> losses_;
 };

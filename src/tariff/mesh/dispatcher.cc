@@ -20,6 +20,7 @@ Attempt* Awaited(OpenRequest& request) {
 void Dispatcher::SetDeadline(Duration deadline) {
   deadline_ = deadline;
   rhythm_ = Rhythm::For(deadline);
+  blame_.SetDeadline(deadline);
 }
 
 void Dispatcher::Add(Upstream& peer) {
@@ -36,7 +37,7 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
   if (by_link_.erase(peer.link) == 0) return;
   std::erase(peers_, &peer);
   survey_at_ = now;
-  blame_.OnLoss(now, peer, deadline_);
+  blame_.OnLoss(now, peer);
   const std::vector<uint64_t> ids = requests_.On(peer.link);
   if (ids.empty()) return;
   trouble_at_ = now;
@@ -46,10 +47,7 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
     if (request == nullptr) continue;
     Attempt& attempt = *request->On(peer.link);
     attempt.timed_out = peer.silent();
-    // A peer that was gone before the request got there did not die of it. A host that dumps core is silent
-    // first, but a silent router is far more often cut off.
-    if (peer.silent() ? kind_ == Peers::kHosts : now - attempt.at > peer.round_trip() / 2)
-      OnLost(now, *request, attempt);
+    if (blame_.MayHaveFelled(now, attempt, peer)) OnLost(now, *request, attempt);
     OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally, attempt.casualties);
   }
 }
@@ -67,7 +65,7 @@ void Dispatcher::CountCasualties(OpenRequest& request) const {
   request.own_casualties = 0;
   if (kind_ == Peers::kRouters) {
     for (const Attempt& attempt : request.attempts) request.own_casualties += attempt.casualties;
-    request.deaths = blame_.Unexcused(request, peers_, false, 0);
+    request.deaths = blame_.Unexcused(request, peers_, 0, kNever);
     return;
   }
   // One that speaks and does not answer may hang, or be about to crash.
@@ -76,8 +74,8 @@ void Dispatcher::CountCasualties(OpenRequest& request) const {
     request.own_casualties += host != nullptr && !host->silent() ? 1 : 0;
   }
   // The cell's other matcher may have had it, or have it now.
-  const uint32_t explained = request.earlier_casualties + (request.warned ? 1 : 0);
-  request.own_casualties += blame_.Unexcused(request, peers_, true, explained);
+  const Time shared_since = request.warned ? request.warned_at : kNever;
+  request.own_casualties += blame_.Unexcused(request, peers_, request.earlier_casualties, shared_since);
 }
 
 bool Dispatcher::MayRisk(const OpenRequest& request) const {
@@ -89,6 +87,7 @@ bool Dispatcher::MayRisk(const OpenRequest& request) const {
 }
 
 void Dispatcher::Warn(Time now, OpenRequest& request) {
+  if (!request.warned) request.warned_at = now;
   const bool news = std::exchange(request.told_casualties, request.own_casualties) != request.own_casualties;
   if (!std::exchange(request.warned, true) || news) hop_.Warn(now, request);
 }
@@ -344,7 +343,7 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
 
 void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
                            uint32_t casualties) {
-  if (kind_ == Peers::kHosts && casualties > 0) blame_.OnLoss(now, peer, deadline_);
+  if (kind_ == Peers::kHosts && casualties > 0) blame_.OnLoss(now, peer);
   OpenRequest* request = requests_.Find(id);
   Attempt* attempt = request != nullptr ? request->On(peer.link) : nullptr;
   if (attempt == nullptr || !attempt->open()) return;

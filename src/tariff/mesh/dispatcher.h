@@ -139,7 +139,7 @@ class Dispatcher {
   std::vector<Upstream*> peers_;
   absl::flat_hash_map<LinkId, Upstream*> by_link_;
   RetryBudget budget_;
-  Blame blame_;
+  Blame blame_{kind_ == Peers::kHosts};
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});
   // Beyond the round trip, the 95th percentiles of the time to a first answer, and to word of a request.

@@ -96,6 +96,7 @@ struct OpenRequest {
   bool waits = false;
   // Its sender has been told to try elsewhere too.
   bool warned = false;
+  Time warned_at = kLongAgo;
   // The hosts that it may have crashed or hung: before it came here, and since.
   uint32_t earlier_casualties = 0;
   uint32_t own_casualties = 0;

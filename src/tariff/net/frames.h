@@ -34,7 +34,11 @@ class Deframer {
   }
   // The memory that it holds for an unfinished frame.
   size_t held() const { return header_.empty() ? 0 : body_.capacity(); }
-  // Frees that. It must not be fed again.
+  // The body so far of that frame, if it has this type.
+  std::string_view Unfinished(uint8_t type) const {
+    return header_.starts_with(static_cast<char>(type)) ? body_ : std::string_view();
+  }
+  // Frees the frame. It must not be fed again.
   void Abandon() {
     header_.clear();
     std::string().swap(body_);

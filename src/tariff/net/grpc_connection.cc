@@ -377,6 +377,7 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
     return listening();
   });
   if (!status.ok()) Fail(call, status);
+  if (serves_ && listening()) call.OnPart(now_, call.deframer_.Unfinished(kUncompressed));
   Account(call);
 }
 

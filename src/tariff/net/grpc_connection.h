@@ -42,6 +42,8 @@ class GrpcCall {
   // At a server, the call has arrived. At a client that dialled for it, the server has spoken.
   virtual void OnStart(Time /*now*/) {}
   virtual void OnMessage(Time now, std::string_view message) = 0;
+  // At a server: the beginning of an uncompressed message that has yet to arrive whole.
+  virtual void OnPart(Time /*now*/, std::string_view /*beginning*/) {}
   // At a client: the server is stopping, and wants no more than what it has been sent.
   virtual void OnGoAway() {}
   // At a server: the client will send no more.
@@ -113,8 +115,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   void GoAway();
   // A server ends each call, after what was written to it.
   void FinishCalls(const absl::Status& status);
-  // Whether every call has ended, and the socket has taken all that was written.
-  bool Sent() const { return calls_.empty() && (!stream_ || stream_->Unsent() == 0); }
+  // Whether every call has ended, and the other end has all that was written.
+  bool Sent() const { return calls_.empty() && (!stream_ || stream_->Delivered()); }
 
   // The memory in its calls and their unfinished and unread messages.
   size_t held() const { return reported_; }

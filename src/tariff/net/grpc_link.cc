@@ -90,6 +90,7 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
   }
 
   bool open() const { return open_; }
+  Duration LongestRequest() const { return board_.attached() ? board_.role().LongestRequest() : Duration{}; }
   RequestMemory::Account& account() { return account_; }
 
  private:
@@ -124,8 +125,21 @@ class UnaryCall final : public ServedCall {
   // A busy client sends a call's headers long before its message.
   void OnStart(Time now) override {
     started_ = arrived();
-    // An eighth of its time is the most that a gateway keeps for responding.
-    if (deadline() != kNever) overdue_.Set(std::max(now, deadline() - (deadline() - started_) / 8));
+    RefuseBefore(now, deadline());
+  }
+
+  // A report is not held to the policy's deadline, so a request must first show itself.
+  void OnPart(Time now, std::string_view beginning) override {
+    if (open() || beginning.size() <= 2 * inspected_) return;
+    inspected_ = beginning.size();
+    const Duration longest = LongestRequest();
+    if (longest > Duration::zero() && ReachesPayload(beginning))
+      RefuseBefore(now, std::min(deadline(), started_ + longest));
+  }
+
+  // An eighth of its time is the most that a gateway keeps for responding.
+  void RefuseBefore(Time now, Time due) {
+    if (due != kNever) overdue_.Set(std::max(now, due - (due - started_) / 8));
   }
 
   // This also stops the upload, so a backlog need not be read to be refused.
@@ -158,6 +172,7 @@ class UnaryCall final : public ServedCall {
   }
 
   Time started_;
+  size_t inspected_ = 0;
   Timer overdue_;
 };
 

@@ -50,4 +50,14 @@ bool HasTooManyParts(std::string_view request) {
   return cost > kMostCost;
 }
 
+bool ReachesPayload(std::string_view beginning) {
+  CodedInputStream input(reinterpret_cast<const uint8_t*>(beginning.data()),
+                         static_cast<int>(beginning.size()));
+  for (uint32_t tag = 0; (tag = input.ReadTag()) != 0;) {
+    if (WireFormatLite::GetTagFieldNumber(tag) == v1::RankRequest::kPayloadFieldNumber) return true;
+    if (!WireFormatLite::SkipField(&input, tag)) break;
+  }
+  return false;
+}
+
 }  // namespace tariff

@@ -1,6 +1,8 @@
 #include "tariff/net/stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -109,6 +111,11 @@ class TcpStream final : public Stream {
   }
 
   size_t Unsent() const override { return plaintext_.size() + wire_.size(); }
+  bool Delivered() const override {
+    int unacknowledged = 0;
+    if (socket_ && ready_) ioctl(socket_->number(), SIOCOUTQ, &unacknowledged);
+    return Unsent() == 0 && unacknowledged == 0;
+  }
   bool Blocked() const override { return blocked_; }
   bool Sated() const override { return blocked_ || written_ >= kFlushBytes; }
 

@@ -68,6 +68,8 @@ class Stream {
   virtual void ReadBeside(size_t size, std::string& into) = 0;
   // Bytes that the socket has yet to take.
   virtual size_t Unsent() const = 0;
+  // Whether the other end has acknowledged all that was written. Until then, closing can lose some.
+  virtual bool Delivered() const { return Unsent() == 0; }
   // Whether the socket is full.
   virtual bool Blocked() const = 0;
   // In OnFlush: whether to write no more, because the socket is full or others must have their turn. OnFlush

@@ -120,8 +120,7 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
 // no longer than beginning it, so each is due earlier by what those before it took to begin.
 void Client::Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done) {
   const Time now = Now();
-  if (!request.has_report())
-    timeout = std::min(timeout, client_->caller().PolicyDeadline().value_or(timeout));
+  if (!request.has_report()) timeout = std::min(timeout, client_->caller().LongestWait());
   if (called > last_called_) ending_ -= std::min(ending_, called - std::exchange(last_called_, called));
   const Duration owed = ending_ + kRefusalTime * static_cast<int64_t>(--waiting_);
   if (owed > kBurst && now - called + owed > timeout * 2 / 3) {

@@ -65,7 +65,7 @@ class Client {
 
   // Blocks until some gateway takes requests, and says whether one did in time.
   bool AwaitServing(Duration timeout);
-  // Calls `done` once, within the least of `timeout`, `time_left_us` and the policy's deadline. It runs on
+  // Calls `done` once, within the least of `timeout`, `time_left_us` and Caller::LongestWait. It runs on
   // the client's thread, so it must be quick and must not call the blocking Rank. A refusal for too many
   // requests comes from inside this call. What a burst has beyond that thread's strength is OVERLOADED.
   void Rank(v1::RankRequest request, Duration timeout, std::function<void(v1::RankResponse&&)> done);

@@ -1,4 +1,4 @@
-"""Open bugs of plain gRPC callers, whose time only their gateway keeps."""
+"""Plain gRPC callers, whose time only their gateway keeps."""
 
 import contextlib
 import signal
@@ -75,10 +75,9 @@ def test_a_direct_call_gets_a_response_in_time_though_its_gateway_stalls(protos,
     promise(taken < DEADLINE_S, f"the response took {taken:.2f} s")
 
 
-@known_bug("an upload is refused only near its gRPC timeout, and not at the policy's deadline")
 def test_a_large_call_whose_upload_queues_gets_a_response_in_time(protos, gateway):
     with narrow_link(gateway.address, bytes_a_second=128 << 10) as address:
         api = connected(protos, address)
         taken = seconds_until_a_response(api, api.request(payload=bytes(256 << 10)))
         api.channel.close()
-    promise(taken < 2 * DEADLINE_S, f"the response took {taken:.2f} s")
+    assert taken < 2 * DEADLINE_S

@@ -38,6 +38,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       servable_(allowed),
       allowed_(allowed),
       kind_(KindOf(work)),
+      tenant_(work.tenant()),
       feared_(work),
       sampled_(work.study().measure()),
       callers_costs_(work.study().cost_source() != 0),
@@ -58,6 +59,27 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   if (!fixed_ && work.study().has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
+}
+
+void Job::Arrive(Time now) {
+  arrived_ = now;
+  charged_.all = charged_.baseline = FromMillis(BaselineLeft().amount);
+}
+
+void Job::Close(bool answered) {
+  closed_ = true;
+  if (answered) charged_ = spent_;
+}
+
+std::optional<wire::Overage> Job::TakeOverage() {
+  if (!closed_ || tenant_.empty() || spent_.all <= charged_.all) return std::nullopt;
+  const Spend before = std::exchange(charged_, spent_);
+  const Duration more = spent_.all - before.all;
+  wire::Overage overage;
+  overage.set_tenant(tenant_);
+  overage.set_lane_us(more.count());
+  overage.set_baseline_us(std::clamp(spent_.baseline - before.baseline, Duration::zero(), more).count());
+  return overage;
 }
 
 void Job::Withdraw(DepthSet depths) {
@@ -318,7 +340,8 @@ Batch Job::Take(int items) {
 void Job::Return(const Batch& batch, const BatchResult& result, std::optional<Compute> items_took) {
   progress_.Return({batch.begin, batch.end}, result.scored);
   const bool last = progress_.EndsStage(aim(), batch.stage);
-  spent_ += result.took;
+  spent_.all += result.took;
+  if (!has_baseline_) spent_.baseline += result.took;
   lost_a_call_ = lost_a_call_ || result.lost;
   costed_ = false;
   has_baseline_ = has_baseline_ || progress_.Completes(catalog().depths()[kBaseline]);

@@ -51,7 +51,7 @@ class Job {
 
   const Origin& origin() const { return origin_; }
   Time due() const { return due_; }
-  void Arrive(Time now) { arrived_ = now; }
+  void Arrive(Time now);
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
@@ -124,7 +124,11 @@ class Job {
     return estimated_item_costs_[scorer] * static_cast<float>(items);
   }
 
-  Duration spent() const { return spent_; }
+  Duration spent() const { return spent_.all; }
+  // It has left the host. If `answered`, the answer states what it has spent so far.
+  void Close(bool answered);
+  // Once it has left: what its tenant has yet to be charged, if anything.
+  std::optional<wire::Overage> TakeOverage();
 
   // Has the ranking conclude at the baseline, or else at the best depth so far. An error is the first that
   // came of it. The job then has a shallower answer, unless its status says that it has none.
@@ -183,7 +187,15 @@ class Job {
 
   absl::Status status_;
   bool lost_a_call_ = false;
-  Duration spent_{};
+  struct Spend {
+    Duration all{};
+    Duration baseline{};
+  };
+  Spend spent_;
+  // What its matcher knows of.
+  Spend charged_;
+  std::string tenant_;
+  bool closed_ = false;
 
   std::array<ScorerKey, kMaxScorers> keys_{};
   std::array<Compute, kMaxScorers> estimated_item_costs_{};

@@ -28,6 +28,7 @@ constexpr double kBusiest = 0.9;
 constexpr Duration kLeastOverrun = FromMillis(2);
 constexpr Duration kOverrunRepeats = FromMillis(100);
 constexpr Duration kOverrunRetry = FromMillis(2);
+constexpr Duration kLongestRepayment = std::chrono::seconds(10);
 constexpr Duration kLeaseRetry = FromMillis(50);
 // The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
 constexpr float kDutyMemoryMs = 300;
@@ -116,8 +117,11 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   if (slowdown > 1) {
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
     fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
+  } else if (!interruptible()) {
+    fits =
+        std::max(fits, state.window.WhenFits(now, kWindowLimit, headroom_.LeastRoom(wish.fixed + shortest)));
   }
-  const Time start = wish.optional ? state.pacer.WhenReady(now, length) : now;
+  const Time start = wish.optional ? std::max(state.pacer.WhenReady(now, length), RepaidAt(state)) : now;
   if (fits > now || start > now + (interruptible() ? kLongestRest : Duration::zero())) {
     return {.start = std::max(fits, start)};
   }
@@ -208,6 +212,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     state.window.Record(result.front().started, took);
     state.pacer.Record(result.front().started, took);
     state.whole_pacer.Record(result.front().started, took);
+    NoteOwed(state, result.front().started, took);
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
     if (overran_by_ >= kLeastOverrun) overran_at_ = now;
@@ -217,6 +222,23 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
   --running_;
   latest_ = lane;
   return std::exchange(state.running, std::nullopt);
+}
+
+Time MeteredLanes::RepaidAt(const State& state) const {
+  if (state.owed == Duration::zero() || allowance_ <= 0) return kLongAgo;
+  return state.owed_at + FromSeconds(std::min(Seconds(state.owed) / allowance_, Seconds(kLongestRepayment)));
+}
+
+int MeteredLanes::Repaying(Time now) const {
+  return static_cast<int>(
+      std::ranges::count_if(states_, [&](const State& state) { return now < RepaidAt(state); }));
+}
+
+void MeteredLanes::NoteOwed(State& state, Time start, Duration took) const {
+  const Duration left = Times(std::max(RepaidAt(state), start) - start, allowance_);
+  const bool owes = left > Duration::zero() || took > Times(kWindow, kWindowLimit * allowance_);
+  state.owed = owes ? left + Times(took, 1 - allowance_) : Duration::zero();
+  state.owed_at = start + took;
 }
 
 void MeteredLanes::NoteDuty(Time now, Duration held, Duration took) {
@@ -316,7 +338,9 @@ Compute MeteredLanes::ByClock(Time now, Duration span) const {
 
 Compute MeteredLanes::Balance(Time now) const {
   Compute balance;
-  for (const State& state : states_) balance += state.pacer.Balance(state.Metered(now));
+  for (const State& state : states_) {
+    if (now >= RepaidAt(state)) balance += state.pacer.Balance(state.Metered(now));
+  }
   return balance;
 }
 

@@ -125,8 +125,9 @@ class MeteredLanes {
   Time HungAt(Duration patience) const;
   // Whether one of the job's calls is that far past its limit.
   bool Hangs(Time now, const Job& job, Duration patience) const;
-  // Lanes that are not hung.
+  // Lanes that are not hung, and those that are to do no optional work until they have repaid an overrun.
   int Working(Time now) const;
+  int Repaying(Time now) const;
 
  private:
   struct State {
@@ -135,6 +136,10 @@ class MeteredLanes {
     // The same with nothing withheld, which tells whether baselines overdraw the allowance.
     Pacer whole_pacer;
     std::optional<Running> running;
+    // What is still owed for a call that was more than a whole window's allowance, as of `owed_at`. The
+    // window and the pacer would forget it.
+    Duration owed{};
+    Time owed_at = kLongAgo;
 
     // Its meters know nothing of a running call, so they are asked about the time before it.
     Time Metered(Time now) const { return running ? std::min(now, running->start) : now; }
@@ -142,6 +147,9 @@ class MeteredLanes {
 
   // Hung lanes aside.
   int Busy(Time now) const { return running_ - (count() - Working(now)); }
+  // Optional work waits until then.
+  Time RepaidAt(const State& state) const;
+  void NoteOwed(State& state, Time start, Duration took) const;
   void Repace(Time now);
   Permit Ask(Time now, int lane, const Wish& wish);
   // Whether the lanes' windows together have room for a call, if one has overrun and this one may too.

@@ -88,6 +88,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     const Compute own = std::max(Compute{Millis(part.took)} - fixed, Compute{});
     job->Return(batch, part,
                 call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
+    NoteOverage(*job);
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
     if (!part.failed) continue;
@@ -105,6 +106,20 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   // A job that has failed must not be refused for another reason.
   if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
   if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
+}
+
+void Scheduler::NoteOverage(Job& job) {
+  std::optional<wire::Overage> more = job.TakeOverage();
+  if (!more) return;
+  const auto sum = std::ranges::find(overages_, more->tenant(), &wire::Overage::tenant);
+  if (sum == overages_.end()) return overages_.push_back(*std::move(more));
+  sum->set_lane_us(sum->lane_us() + more->lane_us());
+  sum->set_baseline_us(sum->baseline_us() + more->baseline_us());
+}
+
+void Scheduler::MoveOveragesTo(wire::Reply& reply) {
+  for (wire::Overage& overage : overages_) *reply.add_overages() = std::move(overage);
+  overages_.clear();
 }
 
 void Scheduler::OnRankerError(Time now, const absl::Status& error) {
@@ -159,7 +174,7 @@ void Scheduler::Expire(Time now) {
 }
 
 Scheduler::Outlook Scheduler::OutlookAt(Time now) const {
-  return {.working = static_cast<float>(lanes_.Working(now)),
+  return {.working = static_cast<float>(std::max(lanes_.Working(now) - lanes_.Repaying(now), 0)),
           .width = static_cast<float>(lanes_.Width(now)),
           .allowance = static_cast<float>(lanes_.paced()),
           .duty = lanes_.Duty(now),
@@ -244,9 +259,12 @@ void Scheduler::SendFailure(Time now, const Job& job) {
 void Scheduler::Send(Time now) {
   for (const Leaving& leaving : std::exchange(leaving_, {})) {
     Job& job = *leaving.job;
+    const bool answered = !leaving.refusal && Conclude(now, job, false);
+    job.Close(answered);
+    NoteOverage(job);
     if (leaving.refusal) {
       listener_.OnRefusal(now, job, *leaving.refusal);
-    } else if (Conclude(now, job, false)) {
+    } else if (answered) {
       listener_.OnAnswer(now, job, false);
     } else {
       SendFailure(now, job);
@@ -268,9 +286,14 @@ void Scheduler::Send(Time now) {
 
 void Scheduler::Cancel(Time now, const Job::Origin& origin) {
   const auto which = [&](const Job::Origin& other) { return other.id == origin.id; };
-  for (const JobPtr& job : jobs_) {
-    if (which(job->origin())) lanes_.Interrupt(now, *job);
-  }
+  const auto drop = [&](Job& job) {
+    if (!which(job.origin())) return;
+    lanes_.Interrupt(now, job);
+    job.Close(false);
+    NoteOverage(job);
+  };
+  for (const JobPtr& job : jobs_) drop(*job);
+  for (const Leaving& leaving : leaving_) drop(*leaving.job);
   std::erase_if(leaving_, [&](const Leaving& leaving) { return which(leaving.job->origin()); });
   if (std::erase_if(jobs_, [&](const JobPtr& job) { return which(job->origin()); }) > 0) Decide(now);
 }
@@ -293,6 +316,7 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   Compute baselines{Millis(lanes_.Occupied(now)) * static_cast<float>(lanes_.count() * lanes_.allowance())};
   for (const JobPtr& job : jobs_) baselines += job->BaselineLeft();
   load.set_short_of_cores(stretch > kShortOfCores);
+  load.set_pace_unproved(pace_.Unproved());
   load.set_backlog_ms(Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced()));
   load.set_baseline_ms(baselines.amount * stretch);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));

@@ -62,6 +62,8 @@ class Scheduler {
   Time NextWake() const;
 
   void Describe(Time now, wire::HostLoad& load);
+  // Each is given once.
+  void MoveOveragesTo(wire::Reply& reply);
   Compute Backlog(Time now) const;
   Price cleared() const { return knapsack_.cleared(); }
   bool hung() const { return hung_; }
@@ -109,6 +111,7 @@ class Scheduler {
   void NoteBaseline(Time now, Compute cost);
 
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
+  void NoteOverage(Job& job);
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);
@@ -133,6 +136,8 @@ class Scheduler {
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
   std::vector<Leaving> leaving_;
+  // One for each tenant.
+  std::vector<wire::Overage> overages_;
 
   Duration deadline_{1};
   Price floor_;

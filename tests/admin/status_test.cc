@@ -422,6 +422,7 @@ TEST_F(StatusTest, ARegionIsDrainedByWhateverNames) {
 
 TEST_F(StatusTest, DoesNotBlameDemandForDepthThatIsWithheld) {
   state_.mutable_plan()->mutable_regions(kEast)->set_withheld(0.5);
+  state_.mutable_plan()->set_withheld_version(state_.version() + 1);
   EXPECT_NE(EastLimit(2), Status::WITHHELD) << "hosts withhold only while there is a hold";
   wire::Policy policy = state_.policy();
   policy.set_fleet_budget(0.1);

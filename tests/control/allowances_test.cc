@@ -7,7 +7,10 @@
 
 #include "control/paper_fleet.h"
 #include "tariff/control/census.h"
+#include "tariff/control/returns.h"
+#include "tariff/policy/former_budgets.h"
 #include "tariff/policy/loans.h"
+#include "tariff/policy/places.h"
 
 namespace tariff {
 namespace {
@@ -72,7 +75,10 @@ double MostSpent(const std::map<std::string, Exposure>& cells) {
 // version, and so knows without the holds what each host may be spending.
 class Chaos {
  public:
-  explicit Chaos(uint64_t seed) : random_(seed) { Store(FirstState(SmallPolicy())); }
+  // With `silent`, the planner also takes cuts for missed, and cells return what they had before a restore.
+  explicit Chaos(uint64_t seed, bool silent = false) : random_(seed), silent_(silent) {
+    Store(FirstState(SmallPolicy()));
+  }
 
   void Step() {
     const double draw = random_.Uniform();
@@ -167,17 +173,39 @@ class Chaos {
     Store(next);
   }
 
+  void TellOfRestore(const std::string& name, wire::CellReport& report) const {
+    const auto had = before_restore_.find(name);
+    if (had == before_restore_.end() || had->second == 0) return;
+    const Snapshot& lost = *versions_[had->second - 1];
+    const std::optional<int> cell = lost.FindCell(name);
+    if (!cell) return;
+    wire::CellReport::BeforeRestore& before = *report.mutable_before_restore();
+    before.set_restored_version(newest().plan().restored_version());
+    for (const allowances::Place& place : allowances::Places(lost.policy())) {
+      if (place.cell == *cell) before.set_granted(before.granted() + place.GrantedLanes(lost.plan()));
+    }
+    if (report.settled_version() >= before.restored_version()) before.set_returned(before.granted());
+    const LaneTotals ceilings = Ceilings(lost.policy(), lost.plan());
+    before.set_region(ceilings.regions[lost.RegionOf(*cell)]);
+    before.set_fleet(ceilings.fleet);
+  }
+
   void Plan() {
     ReportBook reports;
     for (const auto& [cell, seats] : fed_) {
       wire::CellReport report;
       report.set_cell(cell);
       report.set_settled_version(std::ranges::min(seats));
+      if (silent_) TellOfRestore(cell, report);
       reports.Add(Time{}, report);
     }
     wire::State next = newest();
     next.set_version(next.version() + 1);
     ReleaseHolds(next.policy(), reports, *next.mutable_plan());
+    if (silent_) {
+      CountReturns(Time{}, *versions_.back(), reports, /*guess=*/false, *next.mutable_plan());
+      if (Below(2) == 0) MarkMissedCuts(newest().plan(), *next.mutable_plan());
+    }
     std::vector<wire::Plan::Cell> wanted(next.plan().cells().begin(), next.plan().cells().end());
     for (int cell = 0; cell < std::ssize(wanted); ++cell) {
       for (int index = 0; index < wanted[cell].pools_size(); ++index) {
@@ -206,10 +234,13 @@ class Chaos {
            versions_[backup - 1]->policy().SerializeAsString() == newest().policy().SerializeAsString()) {
       --backup;
     }
+    for (const auto& [cell, seats] : fed_) before_restore_[cell] = seats[0];
     Store(RestoredState(versions_[backup]->state(), Version{versions_.size() + 1}));
   }
 
   Random random_;
+  bool silent_;
+  std::map<std::string, uint64_t> before_restore_;  // by cell
   std::vector<SnapshotPtr> versions_;
   std::vector<std::vector<bool>> lends_;                // by version and cell
   std::map<std::string, std::array<uint64_t, 2>> fed_;  // by cell and seat
@@ -227,6 +258,16 @@ TEST(Allowances, FitTheBudgetsUnderAnyMixOfVersions) {
     raises += chaos.raises();
   }
   EXPECT_GT(raises, 500);
+}
+
+TEST(Allowances, FitTheBudgetsWhileCellsMissCutsAndRestores) {
+  for (uint64_t seed = 100; seed < 160; ++seed) {
+    Chaos chaos(seed, /*silent=*/true);
+    for (int step = 0; step < 200; ++step) {
+      chaos.Step();
+      ASSERT_NO_FATAL_FAILURE(chaos.Check()) << "seed " << seed << ", step " << step;
+    }
+  }
 }
 
 TEST(Allowances, AnOperatorsCutAppliesInTheSameVersion) {

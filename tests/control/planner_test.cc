@@ -288,13 +288,16 @@ TEST(Planner, OthersMakeUpForASmallCutThatMissesARegionButNotForALargeOne) {
     fleet.mute = {fleet.snapshot().policy().cells(0).name()};
     fleet.RunUntil(4);
     fleet.Change([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
-    const double share = Granted(fleet.snapshot().policy(), fleet.plan()).regions[kWest];
+    const LaneTotals cut = Granted(fleet.snapshot().policy(), fleet.plan());
     fleet.RunUntil(12);
     const wire::Policy& policy = fleet.snapshot().policy();
     if (budget > 0.8) {
       EXPECT_LE(Ceilings(policy, fleet.plan()).fleet, 1.001 * Budgets(policy).fleet);
     } else {
-      EXPECT_NEAR(Granted(policy, fleet.plan()).regions[kWest], share, 1e-6);
+      const LaneTotals granted = Granted(policy, fleet.plan());
+      EXPECT_NEAR(granted.fleet, cut.fleet, 1e-6);
+      EXPECT_NEAR(granted.regions[kEast], cut.regions[kEast], 1e-6);
+      EXPECT_GT(fleet.plan().regions(kWest).withheld(), 0);
     }
   }
 }

@@ -1,6 +1,4 @@
 // Hosts that are given no number, as by an autoscaler.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 #include <set>
 
@@ -106,9 +104,7 @@ TEST_F(AnyNumber, ADrainedHostStaysDrainedThroughAPauseOrARestart) {
   }
 }
 
-using KnownBugOfAnyNumber = AnyNumber;
-
-TEST_F(KnownBugOfAnyNumber, ADrainedHostThatRestartsWithBothMatchersWorksAgain) {
+TEST_F(AnyNumber, ADrainedHostStaysDrainedIfItRestartsWithBothMatchers) {
   Begin(35s);
   const Cell& cell = trial_->run().fleet().layout().cells[0];
   trial_->run().RunUntil(1s);
@@ -125,7 +121,8 @@ TEST_F(KnownBugOfAnyNumber, ADrainedHostThatRestartsWithBothMatchersWorksAgain) 
   }
   trial_->run().RunUntil(34s);
   const double answers = trial_->Metric(host, "tariff_host_answers_total");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answers, 0), "answers");
+  EXPECT_EQ(answers, 0);
+  EXPECT_THAT(Serving(), ::testing::Contains(::testing::Pair(name, host)));
 }
 
 TEST_F(AnyNumber, NoTwoHostsEverServeUnderOne) {

@@ -93,6 +93,159 @@ TEST(SilentCell, IsStillMadeUpForAfterASecondRestore) {
   EXPECT_GT(trial.Lanes(23s, 26s), 0.85 * 3);
 }
 
+// On either side of a cut, baselines need more than the allowance.
+constexpr std::string_view kTwoBusyCells = R"(
+  cell_hosts = 4
+  regions.east = { hosts = { gen2 = 8 }, rate = 1600 }
+)";
+
+TEST(SilentCell, NotEvenBaselinesPassTheBudgetAfterARestore) {
+  for (const double budget : {3.0, 4.5}) {
+    Reshaping trial(Script(16s, kTwoBusyCells), WithASmallSecondCell(budget));
+    Restore(trial, GrowAndCutOffTheSecondCell(trial), Version{1000}, 10s);
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(2s, 16s), 1.05 * budget);
+    EXPECT_GT(trial.Lanes(13s, 16s), 0.95 * trial.Lanes(9s, 10s));
+  }
+}
+
+TEST(SilentCell, ACutAfterARestoreIsMadeUpFor) {
+  Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(4.2));
+  Restore(trial, GrowAndCutOffTheSecondCell(trial), Version{1000}, 10s);
+  trial.Until(14s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3.2); });
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(16s, 20s), 1.05 * 3.2);
+  EXPECT_EQ(trial.Unanswered(13s), 0);
+}
+
+TEST(SilentCell, ARestoreThatUndoesARaiseIsMadeUpFor) {
+  Reshaping trial(Script(18s, kTwoCells),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3.2); }));
+  const wire::State backup = trial.newest();
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(4.2); });
+  trial.Until(8s);
+  trial.CutOffCell(1);
+  Restore(trial, backup, Version{1000}, 10s);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(14s, 18s), 1.05 * 3.2);
+  EXPECT_EQ(trial.Unanswered(13s), 0);
+}
+
+TEST(SilentCell, LeavesTheOthersTheirDepthAndAnyRaiseAfterARestoreThoughTheyRestart) {
+  Reshaping trial(Script(22s, kTwoCells),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3.6); }));
+  trial.Until(4s);
+  trial.KillCell(1);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 6s);
+  trial.Until(10s);
+  for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Kill(matcher);
+  for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Start(matcher);
+  trial.Until(17s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(4.6); });
+  trial.run().Finish();
+  EXPECT_NEAR(trial.Lanes(14s, 17s), 1.8, 0.1);
+  EXPECT_NEAR(trial.Lanes(19s, 22s), 2.8, 0.15);
+}
+
+// The second cell is dead or cut off, and the first forgets what it had.
+void RestoreAndForget(Reshaping& trial, const wire::State& backup) {
+  Restore(trial, backup, Version{1000}, 10s);
+  for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Kill(matcher);
+  trial.Until(13s);
+  for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Start(matcher);
+}
+
+TEST(SilentCell, LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad) {
+  Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(3));
+  const wire::State backup = GrowAndCutOffTheSecondCell(trial);
+  trial.KillCell(1);
+  trial.Partition({});
+  RestoreAndForget(trial, backup);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(17s), 0);
+  EXPECT_LT(trial.Lanes(17s, 20s), 1.2);
+}
+
+// The planner sees the same as in the test above.
+TEST(KnownBug, BaselinesPassTheBudgetAfterARestoreIfNoMatcherRecallsWhatItsCellHad) {
+  Reshaping trial(Script(20s, kTwoBusyCells), WithASmallSecondCell(3));
+  RestoreAndForget(trial, GrowAndCutOffTheSecondCell(trial));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(17s, 20s), 1.05 * 3), "MostLanes");
+}
+
+TEST(SilentCell, ItsStandbyMayBeFeedingHostsThatTheBackupLacks) {
+  for (const bool forget : {false, true}) {
+    Reshaping trial(Script(20s, "regions.east = { hosts = { gen2 = 8 }, rate = 200 }"),
+                    WithFirstPolicy([](wire::Policy& policy) {
+                      policy.set_fleet_budget_lanes(3);
+                      FirstPool(policy, 0).set_count(4);
+                    }));
+    const wire::State backup = trial.newest();
+    trial.Edit([](wire::Policy& policy) { FirstPool(policy, 0).set_count(8); });
+    trial.Until(8s);
+    std::set<sim::MachineId> away(trial.cell(0).hosts.begin() + 4, trial.cell(0).hosts.end());
+    away.insert({trial.cell(0).matchers[1], trial.Find(Kind::kGateway)});
+    trial.Partition(away);
+    Restore(trial, backup, Version{1000}, 10s);
+    if (forget) trial.engine().Kill(trial.cell(0).matchers[0]);
+    trial.Until(13s);
+    if (forget) trial.engine().Start(trial.cell(0).matchers[0]);
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3) << forget;
+    EXPECT_EQ(trial.Unanswered(17s), 0) << forget;
+  }
+}
+
+TEST(SilentCell, ADeadHostAndARegionsCoordinatorsDoNotStopTheRestAfterARestore) {
+  for (const bool forget : {false, true}) {
+    Reshaping trial(Script(22s, R"(
+      fleet_budget = 0.4
+      regions.east = { hosts = { gen2 = 4 }, rate = 100, rtt_ms = { west = 30 } }
+      regions.west = { hosts = { gen2 = 4 }, rate = 0 })",
+                           R"({ at_s = 4, do = "kill", role = "all", region = "west" },
+                              { at_s = 8, for_s = 4, do = "kill", role = "control", region = "east" })"));
+    trial.Until(6s);
+    trial.engine().Kill(trial.cell(0).hosts[0]);
+    const wire::State backup = trial.newest();
+    forget ? RestoreAndForget(trial, backup) : Restore(trial, backup, Version{1000}, 10s);
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(19s), 0) << forget;
+  }
+}
+
+TEST(SilentCell, AllowanceStillMovesAmongTheOthersAfterACutThatItMissed) {
+  Reshaping trial(Script(22s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 480 }"));
+  trial.Until(3s);
+  trial.KillCell(2);
+  for (const double budget : {0.5, 0.35}) {
+    trial.Until(trial.run().now() + 3s);
+    trial.Edit([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
+  }
+  trial.Until(12s);
+  trial.Edit([](wire::Policy& policy) { policy.add_drained("east-0"); });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(17s), 0);
+  EXPECT_LT(trial.Lanes(17s, 22s), 1.7) << "depth is withheld";
+}
+
+TEST(SilentCell, ACutIsMadeUpForThoughBaselinesGatherOnOneClass) {
+  Reshaping trial(Script(24s, R"(
+      classes.cpu = { speed = { light = 1, medium = 0.3, large = 0.3, rerank = 0.3 } }
+      classes.gpu = { speed = { light = 0.5, medium = 3, large = 3, rerank = 3 } }
+      cell_hosts = 4
+      regions.east = { hosts = { cpu = 6, gpu = 6 }, rate = 400 })"));
+  trial.Until(3s);
+  trial.KillCell(2);
+  trial.Until(6s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(0.51); });
+  trial.run().Finish();
+  EXPECT_LE(trial.Lanes(15s, 24s) + 4 * 0.9, 1.02 * 0.51 * 12);
+  EXPECT_GE(trial.Lanes(15s, 24s) + 4 * 0.9, 0.93 * 0.51 * 12);
+  EXPECT_EQ(trial.Unanswered(8s), 0);
+}
+
 wire::State TwoCells() {
   const Scenario scenario = Script(3s, kTwoCells);
   return FirstState(FirstPolicy(scenario, Layout(scenario)));
@@ -107,18 +260,38 @@ TEST(SilentCell, HostsWithholdNothingOnceNoHoldIsLeft) {
   policy.set_fleet_budget(0.4);
   wire::State state = WithPolicy(TwoCells(), policy);
   state.mutable_plan()->mutable_regions(0)->set_withheld(1);
+  state.mutable_plan()->set_withheld_version(state.version());
   EXPECT_EQ(WithheldByHosts(state), 1);
   state.mutable_plan()->clear_holds();
   EXPECT_EQ(WithheldByHosts(state), 0);
+  // A planner that does not know of the share has passed it on.
+  policy.set_fleet_budget(0.3);
+  EXPECT_EQ(WithheldByHosts(WithPolicy(state, policy)), 0);
 }
 
-TEST(KnownBug, ADeadCellsHostsCountTwiceIfTheyMoveAsTheHostBudgetChanges) {
+TEST(SilentCell, ItsHostsCountOnceIfTheyMoveAsTheHostBudgetChanges) {
+  for (const double host_budget : {0.85, 0.95}) {
+    wire::Policy policy = TwoCells().policy();
+    policy.mutable_cells()->RemoveLast();
+    FirstPool(policy, 0).set_count(8);
+    policy.set_host_budget(host_budget);
+    const wire::State moved = WithPolicy(TwoCells(), policy);
+    EXPECT_NEAR(Ceilings(policy, moved.plan()).fleet, 8 * 0.9, 1e-6);
+    policy.set_deadline_ms(200);
+    EXPECT_NEAR(Ceilings(policy, WithPolicy(moved, policy).plan()).fleet, 8 * 0.9, 1e-6);
+  }
+}
+
+TEST(SilentCell, ThatLendsKeepsItsPartIfTheHostBudgetFallsToItsAllowance) {
   wire::Policy policy = TwoCells().policy();
+  policy.set_fleet_budget(0.5);
+  const wire::State lending = FirstState(policy);
   policy.mutable_cells()->RemoveLast();
   FirstPool(policy, 0).set_count(8);
-  policy.set_host_budget(0.85);
-  const double counted = Ceilings(policy, WithPolicy(TwoCells(), policy).plan()).fleet;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counted, 8 * 0.9), "counted");
+  policy.set_host_budget(0.5);
+  wire::State moved = WithPolicy(lending, policy);
+  moved.mutable_plan()->mutable_cells(0)->mutable_pools(0)->clear_excluded();
+  EXPECT_NEAR(Ceilings(policy, moved.plan()).fleet, 12 * 0.5, 1e-6);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/confirmation.h"
 
 namespace tariff {
 namespace {
@@ -157,7 +158,7 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   if (region.spend() >= kSpent * allowed) return cap;
   if (refuses) return RefusedFor(seen.traffic);
   if (seen.pressure > 0) return Status::PROCESSOR_TIME;
-  if (!snapshot.plan().holds().empty() && snapshot.plan().regions(index).withheld() > 0)
+  if (snapshot.plan().regions(index).withheld() > 0 && IsWithholding(snapshot.plan()))
     return Status::WITHHELD;
   if (floored) return Status::PRICE_FLOOR;
   if (region.spend() >= kNearlySpent * allowed) return cap;

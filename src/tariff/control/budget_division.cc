@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <utility>
 
 #include "tariff/control/reserves.h"
+#include "tariff/policy/reach.h"
 
 namespace tariff {
 namespace {
@@ -23,6 +25,8 @@ constexpr double kShortLoad = 1.1;
 // What is then left for a lane: in baselines a second, and as a divisor.
 constexpr double kFewestBaselines = 2.5;
 constexpr double kDeepestYield = 10;
+// The share of a region's requests that may lack the time for a trip that the others are counted on to make.
+constexpr double kShortOfTime = 0.1;
 
 // Of one scorer: lanes of speed 1 for its items, and calls a millisecond.
 struct Need {
@@ -148,6 +152,36 @@ void PutBaselinesFirst(std::span<const double> needs, Supply& supply) {
   }
 }
 
+// `live` is by region.
+std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids, const Supply& supply,
+                            std::span<const double> live) {
+  // By entry region, and how many regions are within either reach.
+  std::map<std::pair<int, int>, std::pair<Duration, ByScorer>> groups;
+  for (const Bid& bid : bids) {
+    const int home = bid.key.entry_region();
+    const Duration left = FromMillis(bid.time_left_ms);
+    int reached = 0;
+    for (int region = 0; region < std::ssize(live); ++region) {
+      for (const Duration reach :
+           {PlannedReach(snapshot.deadline(), left), StrainedReach(snapshot.deadline(), left)})
+        reached += snapshot.RoundTrip(home, region) <= reach ? 1 : 0;
+    }
+    auto& [time_left, work] = groups[{home, reached}];
+    time_left = left;
+    AddBaselines(snapshot, bid, work);
+  }
+  std::vector<Origin> origins;
+  for (const auto& [key, group] : groups) {
+    Origin& origin = origins.emplace_back(Origin{key.first, group.first, std::vector<double>(live.size())});
+    for (const Seller& seller : supply.sellers) {
+      if (seller.live_lanes > 0)
+        origin.needs[seller.region] +=
+            seller.live_lanes / live[seller.region] * LanesOn(seller, group.second);
+    }
+  }
+  return origins;
+}
+
 // Prices in an overload tell how far a region is oversold, and not where lane time answers the most. So the
 // reserves take all that silent hosts do not hold.
 std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids) {
@@ -161,10 +195,28 @@ std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply
       budgets.fleet -= lot.charged_lanes * lot.allowance;
   }
   return DivideForBaselines(snapshot.policy(), sources, std::move(demand), budgets,
-                            Granted(snapshot.policy(), snapshot.plan()).regions);
+                            Granted(snapshot.policy(), snapshot.plan()).regions,
+                            TimesLeft(bids, snapshot.policy().regions_size()));
 }
 
 }  // namespace
+
+std::vector<Duration> TimesLeft(std::span<const Bid> bids, int regions) {
+  std::vector<double> unseen(regions);
+  std::vector<const Bid*> sorted;
+  for (const Bid& bid : bids) {
+    unseen[bid.key.entry_region()] += kShortOfTime * bid.rate;
+    sorted.push_back(&bid);
+  }
+  std::ranges::stable_sort(sorted, {}, &Bid::time_left_ms);
+  std::vector<Duration> times(regions);
+  for (const Bid* bid : sorted) {
+    const int home = bid->key.entry_region();
+    if (unseen[home] > 0) times[home] = FromMillis(bid->time_left_ms);
+    unseen[home] -= bid->rate;
+  }
+  return times;
+}
 
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply) {
   const size_t regions = supply.budgets.regions.size();
@@ -177,14 +229,7 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
     AddBaselines(snapshot, bid, baselines[regions]);
   }
   std::vector<double> live(regions);
-  // [region][origin]: the lanes that the origin's baselines would take there.
-  std::vector<std::vector<double>> by_origin(regions, std::vector<double>(regions));
   for (const Seller& seller : supply.sellers) live[seller.region] += seller.live_lanes;
-  for (const Seller& seller : supply.sellers) {
-    const double part = seller.live_lanes > 0 ? seller.live_lanes / live[seller.region] : 0;
-    for (size_t origin = 0; origin < regions; ++origin)
-      by_origin[seller.region][origin] += part * LanesOn(seller, baselines[origin]);
-  }
   std::vector<double> even = Granted(snapshot.policy(), FirstState(snapshot.policy()).plan()).regions;
   for (size_t region = 0; region < regions; ++region) even[region] *= live[region] > 0 ? 1 : 0;
   const double total = std::accumulate(even.begin(), even.end(), 0.0);
@@ -195,7 +240,8 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   const std::vector<double> loads = Loads(supply, baselines, even);
   const std::vector<double> when_short =
       loads.back() > kBusyLoad ? ShortReserves(snapshot, supply, bids) : even;
-  const std::vector<double> usual = UsualReserves(snapshot, by_origin, even, granted);
+  const std::vector<double> usual =
+      UsualReserves(snapshot, Origins(snapshot, bids, supply, live), even, granted);
   for (size_t region = 0; region < regions; ++region) {
     if (even[region] == 0) continue;
     supply.loads[region] = std::max(loads.back(), loads[region]);

@@ -27,6 +27,9 @@ struct Division {
 // hardware means refusals now, so the reserves and the lots' least allowances shrink.
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply);
 
+// By entry region: the time that nearly all of its requests have left, or 0 if it has none.
+std::vector<Duration> TimesLeft(std::span<const Bid> bids, int regions);
+
 // By seller. `bids` is not empty.
 std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supply& supply,
                                             std::span<const Bid> bids);

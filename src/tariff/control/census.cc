@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numeric>
 #include <set>
 #include <utility>
 
 #include "tariff/control/sighting.h"
 #include "tariff/policy/confirmation.h"
+#include "tariff/policy/former_budgets.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -27,12 +28,23 @@ constexpr double kMostPassedOn = 0.1;
 // A pool with silent hosts has its class's allowance while the others could take this much more.
 constexpr double kRoomToShare = 1.25;
 
-bool HasEnded(const wire::Plan::Hold& hold, const ReportBook& reports) {
+bool HasEnded(const wire::Plan::Hold& hold, const wire::Plan& plan, const ReportBook& reports) {
+  // A silent matcher may be feeding hosts that a backup does not list.
+  if (const wire::CellReport* owner = reports.Find(hold.cell(), 0);
+      IsOfTheRestore(hold, plan) &&
+      (owner == nullptr || std::max(owner->agreed_version(), owner->settled_version()) < hold.until()))
+    return false;
   for (uint32_t seat = 0; seat < kSeats; ++seat) {
     const wire::CellReport* report = reports.Find(hold.cell(), seat);
     if (report != nullptr && Confirms(*report, hold)) return true;
   }
   return false;
+}
+
+// The pool that has any of its hosts now, or null.
+const wire::Policy::Pool* PoolOf(const Snapshot& snapshot, const wire::Plan::Hold& hold) {
+  const std::optional<int> cell = snapshot.FindCell(hold.cell());
+  return cell ? allowances::PoolWithAnyOf(snapshot.policy().cells(*cell), hold) : nullptr;
 }
 
 // The hold, less the hosts that a matcher knows to have a later version. A loan could be among the others
@@ -68,8 +80,6 @@ class Enumerator {
         even_(FirstState(policy_).plan()) {}
 
   Census Take() &&;
-  // See ResumeAfterRestore.
-  std::optional<wire::Plan> Resumed() &&;
 
  private:
   // A pool's hosts, and its lanes: those that the plan grants, and the most that its live hosts could spend.
@@ -136,9 +146,11 @@ Census Enumerator::Take() && {
   census_.supply.budgets = Budgets(policy_);
   census_.excess.regions.resize(policy_.regions_size());
   census_.in_reach.resize(policy_.regions_size());
+  census_.spend_in_reach.resize(policy_.regions_size());
   if (const wire::Plan stuck = FindStuck(); !stuck.holds().empty()) {
     SetBudgets(stuck);
     SetExcess(stuck);
+    if (std::ranges::count(frozen_, true) > 0) census_.frozen_by = stuck;
   }
   for (int cell = 0; cell < policy_.cells_size(); ++cell) {
     std::optional<int> mainstay;
@@ -312,18 +324,19 @@ int Enumerator::Join(const Lot& part, bool shared) {
 wire::Plan Enumerator::FindStuck() {
   wire::Plan stuck;
   for (const wire::Plan::Hold& hold : plan_.holds()) {
-    const std::optional<int> cell = snapshot_.FindCell(hold.cell());
-    const wire::Policy::Pool* hosts = cell ? allowances::PoolWithAnyOf(policy_.cells(*cell), hold) : nullptr;
-    const bool all_live =
-        hosts != nullptr && Sight(now_, hold.cell(), *hosts, reports_, 0).live_hosts == hosts->count();
-    if (reports_.Lends(hold.cell(), now_ - ReportBook::kFresh) || (!hold.left() && all_live)) {
+    if (!IsStuck(now_, snapshot_, reports_, hold)) {
       census_.awaiting = true;
       continue;
     }
     *stuck.add_holds() = hold;
-    if (hosts != nullptr) covered_.emplace(hold.cell(), hosts->hardware());
+    if (const wire::Policy::Pool* hosts = PoolOf(snapshot_, hold))
+      covered_.emplace(hold.cell(), hosts->hardware());
   }
-  if (!stuck.holds().empty()) *stuck.mutable_cells() = plan_.cells();
+  if (stuck.holds().empty()) return stuck;
+  *stuck.mutable_cells() = plan_.cells();
+  stuck.set_restored_version(plan_.restored_version());
+  *stuck.mutable_restore() = plan_.restore();
+  *stuck.mutable_former_budgets() = plan_.former_budgets();
   return stuck;
 }
 
@@ -345,65 +358,17 @@ void Enumerator::SetBudgets(const wire::Plan& stuck) {
   budgets.fleet -= std::max(0.0, committed.fleet - granted.fleet);
 }
 
-std::optional<wire::Plan> Enumerator::Resumed() && {
-  FindStuck();
-  if (census_.awaiting) return std::nullopt;
-  const std::vector<allowances::Place> places = allowances::Places(policy_);
-  std::vector<double> even(policy_.cells_size());
-  for (const allowances::Place& place : places) even[place.cell] += place.GrantedLanes(even_);
-  // A lone matcher lends nothing, so what silent hosts got would be lost.
-  wire::Plan crewed = plan_;
-  for (const allowances::Place& place : places) {
-    const Sighting sighting = Sight(now_, place.home->name(), *place.hosts, reports_, 0);
-    if (wire::Plan::Pool& pool = place.In(crewed); pool.allowance() == 0 && sighting.live_hosts > 0)
-      pool.mutable_excluded()->Assign(sighting.silent.begin(), sighting.silent.end());
-  }
-  wire::Plan wanted = crewed;
-  for (const allowances::Place& place : places) {
-    const double lanes = place.lanes * static_cast<double>(place.Included(place.In(crewed)).size());
-    if (lanes == 0 || even[place.cell] == 0 || snapshot_.IsCellDrained(place.cell) ||
-        !reports_.Hears(*place.home, now_ - ReportBook::kFresh))
-      continue;
-    const double before = LanesBeforeRestore(now_, place.home->name(), reports_);
-    const double part = place.GrantedLanes(even_) * (before > 0 ? before / even[place.cell] : 1);
-    place.In(wanted).set_allowance(std::min(part / lanes, policy_.host_budget()));
-  }
-  allowances::CutToFit(policy_, wanted);
-  for (const allowances::Place& place : places) {
-    const wire::Plan::Pool& pool = place.In(crewed);
-    const double allowance = std::max(pool.allowance(), place.In(wanted).allowance());
-    (place.In(wanted) = pool).set_allowance(allowance);
-  }
-  const LaneTotals budgets = Budgets(policy_);
-  const LaneTotals granted = Granted(policy_, wanted);
-  const LaneTotals committed = Committed(policy_, wanted);
-  if (granted.fleet > budgets.fleet * allowances::kRounding) return std::nullopt;
-  std::optional<wire::Plan> resumed;
-  for (const allowances::Place& place : places) {
-    const double budget = budgets.regions[place.region];
-    // Otherwise the usual steps give about as much, and nothing would be withheld.
-    const bool frozen = committed.regions[place.region] > kMostMadeUp * budget ||
-                        committed.fleet > kMostMadeUp * budgets.fleet;
-    if (!frozen || granted.regions[place.region] > budget * allowances::kRounding ||
-        place.In(wanted).allowance() <= place.In(plan_).allowance() * allowances::kRounding)
-      continue;
-    if (!resumed) resumed = plan_;
-    place.In(*resumed) = place.In(wanted);
-  }
-  return resumed;
-}
-
 void Enumerator::SetExcess(wire::Plan stuck) {
-  std::vector<double> gained(policy_.regions_size());
   for (const allowances::Place& place : allowances::Places(policy_)) {
     const std::string& cell = place.home->name();
     if (!reports_.Hears(*place.home, now_ - ReportBook::kFresh)) continue;
+    const Sighting sighting = Sight(now_, cell, *place.hosts, reports_, snapshot_.catalog().layout());
+    if (sighting.fullest != nullptr && std::isfinite(sighting.fullest->spend()))
+      census_.spend_in_reach[place.region] += sighting.fullest->spend();
     if (!covered_.contains({cell, place.hosts->hardware()})) {
       census_.in_reach[place.region] += place.GrantedLanes(plan_);
-      gained[place.region] += place.GrantedLanes(plan_);
       continue;
     }
-    const Sighting sighting = Sight(now_, cell, *place.hosts, reports_, 0);
     if (sighting.live_hosts == 0) continue;
     for (const uint32_t number : place.Included(place.In(plan_))) {
       if (!std::ranges::binary_search(sighting.silent, number))
@@ -414,32 +379,16 @@ void Enumerator::SetExcess(wire::Plan stuck) {
   LaneTotals& excess = census_.excess;
   const LaneTotals ceilings = Ceilings(policy_, stuck);
   const LaneTotals budgets = BudgetsWithLeavers(policy_, stuck);
+  // Neither is made up for by lower allowances.
+  const bool missed = LastMissedCut(stuck) > 0;
+  const bool restored = IsRestoreOpen(stuck);
+  const LaneTotals& shares = snapshot_.budget_shares();
   for (int region = 0; region < policy_.regions_size(); ++region) {
-    if (frozen_[region]) excess.regions[region] = ceilings.regions[region] - budgets.regions[region];
+    if (frozen_[region] || missed || (restored && MayBindRegion(policy_, shares, region)))
+      excess.regions[region] = ceilings.regions[region] - budgets.regions[region];
   }
-  if (std::ranges::count(frozen_, false) == 0) excess.fleet = ceilings.fleet - budgets.fleet;
-
-  // A backup cannot tell how a cell has grown since. It may have all that the others did not.
-  std::set<int> unknown;
-  for (const wire::Plan::Hold& hold : stuck.holds()) {
-    if (hold.until() == plan_.restored_version())
-      unknown.insert(snapshot_.FindRegion(hold.region()).value_or(-1));
-  }
-  if (unknown.empty()) return;
-  for (int cell = 0; cell < policy_.cells_size(); ++cell) {
-    const std::string& name = policy_.cells(cell).name();
-    const auto held = covered_.lower_bound({name, ""});
-    if (held == covered_.end() || held->first != name)
-      gained[snapshot_.RegionOf(cell)] -= LanesBeforeRestore(now_, name, reports_);
-  }
-  for (const int region : unknown) {
-    if (region < 0) continue;
-    if (snapshot_.budget_shares().regions[region] < policy_.host_budget() ||
-        policy_.regions(region).has_budget_lanes())
-      excess.regions[region] = std::max(excess.regions[region], gained[region]);
-  }
-  if (fleet_short_ || policy_.has_fleet_budget_lanes())
-    excess.fleet = std::max(excess.fleet, std::accumulate(gained.begin(), gained.end(), 0.0));
+  if (std::ranges::count(frozen_, false) == 0 || missed || (restored && MayBindFleet(policy_, shares)))
+    excess.fleet = ceilings.fleet - budgets.fleet;
 }
 
 }  // namespace
@@ -450,18 +399,20 @@ int ReleaseHolds(const wire::Policy& policy, const ReportBook& reports, wire::Pl
   holds.erase(std::remove_if(holds.begin(), holds.end(),
                              [&](const wire::Plan::Hold& hold) {
                                return std::ranges::count(policy.retired(), hold.cell()) > 0 ||
-                                      HasEnded(hold, reports);
+                                      HasEnded(hold, plan, reports);
                              }),
               holds.end());
   return before - holds.size();
 }
 
-bool ResumeAfterRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
-  if (std::ranges::count(plan.holds(), plan.restored_version(), &wire::Plan::Hold::until) == 0) return false;
-  std::optional<wire::Plan> resumed = Enumerator(now, snapshot, plan, reports, false).Resumed();
-  if (!resumed) return false;
-  plan = *std::move(resumed);
-  return true;
+bool IsStuck(Time now, const Snapshot& snapshot, const ReportBook& reports, const wire::Plan::Hold& hold) {
+  // A version that is agreed and not settled is not firm, and may never be.
+  if (reports.Lends(hold.cell(), now - ReportBook::kFresh) &&
+      reports.Find(hold.cell(), 0)->agreed_version() < hold.until())
+    return false;
+  const wire::Policy::Pool* hosts = PoolOf(snapshot, hold);
+  return hold.left() || IsOfTheRestore(hold, snapshot.plan()) || hosts == nullptr ||
+         Sight(now, hold.cell(), *hosts, reports, 0).live_hosts < hosts->count();
 }
 
 std::vector<wire::Plan::Cell> Census::Wanted(const std::vector<double>& allowances) const {

@@ -11,10 +11,8 @@ namespace tariff {
 // Removes from `plan` the holds that reports confirm to have ended. Returns how many.
 int ReleaseHolds(const wire::Policy& policy, const ReportBook& reports, wire::Plan& plan);
 
-// A restore holds all that a silent cell could spend, which may leave the others nothing. This gives them
-// what they had before, or else an even part, and the census then finds the excess. Returns whether `plan`
-// changed.
-bool ResumeAfterRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan);
+// Whether nobody is there to confirm it.
+bool IsStuck(Time now, const Snapshot& snapshot, const ReportBook& reports, const wire::Plan::Hold& hold);
 
 // What the fleet's hosts can do, by the latest reports.
 struct Census {
@@ -43,6 +41,10 @@ struct Census {
   // the lanes granted to the cells that could spend less instead.
   LaneTotals excess;
   std::vector<double> in_reach;
+  // By region: what those cells have spent of late.
+  std::vector<double> spend_in_reach;
+  // The plan with only the holds that nobody can confirm, if they keep allowances from moving.
+  wire::Plan frozen_by;
 
   // The pools with these allowances, which are by lot.
   std::vector<wire::Plan::Cell> Wanted(const std::vector<double>& allowances) const;

@@ -68,7 +68,9 @@ LineUp LineUpOf(const Place& place, const Pool& present, const Pool& wanted, con
   for (const uint32_t number : place.Included(wanted)) {
     const bool gone = std::ranges::binary_search(counted.gone, number);
     Rank rank = gone || std::ranges::binary_search(counted.silent, number) ? kAway : kReady;
-    if (!std::ranges::binary_search(present.excluded(), number)) rank = kMember;
+    if (!std::ranges::binary_search(present.excluded(), number) &&
+        (present.allowance() > 0 || rank == kReady))
+      rank = kMember;
     if (rank == kMember && gone && replace) rank = counts[kReplaced] == 0 ? kReplaced : kGoneMember;
     ++counts[rank];
     ranked.emplace_back(rank, place.Turn(number), number);

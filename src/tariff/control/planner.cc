@@ -2,12 +2,16 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <utility>
 
 #include "tariff/control/allotment.h"
+#include "tariff/control/returns.h"
 #include "tariff/control/routes.h"
-#include "tariff/control/withholding.h"
+#include "tariff/control/sighting.h"
+#include "tariff/policy/former_budgets.h"
 #include "tariff/policy/handovers.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -59,6 +63,36 @@ int EndHandovers(Time now, const wire::Policy& policy, const ReportBook& reports
   return tariff::EndHandovers(policy, settled, runs, plan);
 }
 
+// Returns whether `plan` changed.
+bool AccountForRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
+  if (!IsRestoreOpen(plan)) return false;
+  // Nothing is guessed while the last cells may yet confirm.
+  const bool guess = std::ranges::all_of(plan.holds(), [&](const wire::Plan::Hold& hold) {
+    return !IsOfTheRestore(hold, plan) || IsStuck(now, snapshot, reports, hold);
+  });
+  return CountReturns(now, snapshot, reports, guess, plan);
+}
+
+// So that a drain follows its host even if both matchers forget who that was. Returns whether `plan` changed.
+bool NoteDrainedHosts(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
+  if (snapshot.policy().drained().empty()) return false;
+  std::map<std::string, wire::DrainedHost> hosts;
+  for (const wire::DrainedHost& host : plan.drained_hosts()) hosts.emplace(host.name(), host);
+  for (const wire::Policy::Cell& cell : snapshot.policy().cells()) {
+    for (uint32_t seat = 0; seat < kSeats; ++seat) {
+      const wire::CellReport* report = reports.Find(cell.name(), seat, now - ReportBook::kFresh);
+      if (report == nullptr) continue;
+      for (const wire::DrainedHost& host : report->drained_hosts()) {
+        if (snapshot.IsDrained(host.name())) hosts.emplace(host.name(), host);
+      }
+    }
+  }
+  if (std::ssize(hosts) == plan.drained_hosts_size()) return false;
+  plan.clear_drained_hosts();
+  for (const auto& [name, host] : hosts) *plan.add_drained_hosts() = host;
+  return true;
+}
+
 // Returns whether any moved far.
 bool SetPrices(const Supply& supply, const Equilibrium& equilibrium, double reluctance, wire::Plan& plan) {
   bool moved = false;
@@ -102,6 +136,8 @@ void NoteBaselines(const Snapshot& snapshot, const Supply& supply, std::span<con
     wire::Plan::Region& region = *plan.mutable_regions(bid.key.entry_region());
     region.set_demand(region.demand() + bid.rate);
   }
+  for (int index = 0; const Duration left : TimesLeft(bids, plan.regions_size()))
+    plan.mutable_regions(index++)->set_time_left_ms(Millis(left));
   const std::vector<BaselineSource> sources = BaselineSources(snapshot, supply, bids);
   for (size_t index = 0; index < sources.size(); ++index) {
     plan.mutable_regions(sources[index].region)
@@ -150,13 +186,18 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool urgent = due || was_changed || freed;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
-  const bool resumed = ResumeAfterRestore(now, snapshot, reports, plan);
+  const bool returned = AccountForRestore(now, snapshot, reports, plan);
+  bool noted = NoteDrainedHosts(now, snapshot, reports, plan) || returned;
   Census census = TakeCensus(now, snapshot, plan, reports, busy);
+  if (MarkMissedCuts(census.frozen_by, plan)) {
+    census = TakeCensus(now, snapshot, plan, reports, busy);
+    noted = true;
+  }
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
   std::vector<double> inputs = InputsOf(census, demand);
   const Duration gap = snapshot.version() == version_ ? kLongestGap : kStepGap;
-  if (!urgent && !resumed && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
+  if (!urgent && !noted && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
   inputs_ = std::move(inputs);
   version_ = snapshot.version();
   released_ = released;
@@ -168,7 +209,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
-  bool changed = resumed || handed_over > 0 || (released > 0 && !census.awaiting);
+  bool changed = noted || handed_over > 0 || (released > 0 && !census.awaiting);
   const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;
@@ -189,7 +230,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   changed =
       SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
   changed = Allot(census, allowances, reluctance, next) || changed;
-  changed = Withhold(census, snapshot.policy(), *next.mutable_plan()) || changed;
+  changed = withholding_.Update(now, census, next) || changed;
   if (!changed && !due) return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;
   planned_at_ = now;

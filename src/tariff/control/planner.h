@@ -6,6 +6,7 @@
 #include "tariff/control/census.h"
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/solver.h"
+#include "tariff/control/withholding.h"
 
 namespace tariff {
 
@@ -27,6 +28,7 @@ class Planner {
   bool HasMoved(const std::vector<double>& inputs) const;
   double RecentPlans(Time now) const;
 
+  Withholding withholding_;
   // As of the last solve.
   std::vector<double> inputs_;
   Version version_{};

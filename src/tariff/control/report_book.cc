@@ -17,6 +17,8 @@ void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
   report.set_serving(news.serving());
   report.set_bound(news.bound());
   report.set_paired(news.paired());
+  report.clear_before_restore();
+  if (news.has_before_restore()) *report.mutable_before_restore() = news.before_restore();
   for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
     const wire::CellReport::Pool* counted = PoolIn(news, pool.hardware());
     if (counted == nullptr) continue;

@@ -1,7 +1,6 @@
 #include "tariff/control/sighting.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "tariff/policy/confirmation.h"
@@ -62,16 +61,6 @@ Sighting Sight(Time now, const std::string& cell, const wire::Policy::Pool& host
   failing.erase(std::unique(failing.begin(), failing.end()), failing.end());
   sighting.unable = Either(sighting.unable, failing);
   return sighting;
-}
-
-double LanesBeforeRestore(Time now, const std::string& cell, const ReportBook& reports) {
-  std::optional<double> least;
-  for (uint32_t seat = 0; seat < kSeats; ++seat) {
-    const wire::CellReport* report = reports.Find(cell, seat, now - ReportBook::kFresh);
-    if (report != nullptr && report->has_lanes_before_restore())
-      least = std::min(least.value_or(report->lanes_before_restore()), report->lanes_before_restore());
-  }
-  return std::max(0.0, least.value_or(0));
 }
 
 }  // namespace tariff

@@ -32,7 +32,4 @@ struct Sighting {
 Sighting Sight(Time now, const std::string& cell, const wire::Policy::Pool& hosts, const ReportBook& reports,
                uint64_t layout);
 
-// What the cell was granted before the last restore, or 0 if its matchers do not say.
-double LanesBeforeRestore(Time now, const std::string& cell, const ReportBook& reports);
-
 }  // namespace tariff

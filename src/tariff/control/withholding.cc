@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "tariff/policy/places.h"
 
@@ -11,6 +12,14 @@ namespace {
 // Shares are whole multiples of this, so that noise in demand makes no versions.
 constexpr int kSteps = 50;
 constexpr double kNegligible = 1e-6;
+// Reports of spend cover about two seconds.
+constexpr Duration kSettling = FromMillis(2500);
+// In shares of the allowances: how far spend may be above its mark, and below it, before a share is
+// corrected.
+constexpr double kMostOver = 0.015;
+constexpr double kMostUnder = 0.05;
+// Hosts whose baselines fill what is left to them save nothing more.
+constexpr double kRiseForExcess = 1.5;
 
 // By region: the share of its allowances that its own baselines leave.
 std::vector<double> OptionalShares(const wire::Policy& policy, const wire::Plan& plan) {
@@ -28,9 +37,8 @@ std::vector<double> OptionalShares(const wire::Policy& policy, const wire::Plan&
   return shares;
 }
 
-}  // namespace
-
-bool Withhold(const Census& census, const wire::Policy& policy, wire::Plan& plan) {
+// By region: the share that would do if baselines were spread evenly over its hosts.
+std::vector<double> Reckon(const Census& census, const wire::Policy& policy, const wire::Plan& plan) {
   const std::vector<double>& lanes = census.in_reach;
   std::vector<double> shares(lanes.size());
   for (size_t region = 0; region < lanes.size(); ++region) {
@@ -50,13 +58,49 @@ bool Withhold(const Census& census, const wire::Policy& policy, wire::Plan& plan
       if (saved >= census.excess.fleet) break;
     }
   }
+  for (double& share : shares) share = std::max(share, even);
+  return shares;
+}
+
+// The share of their allowances by which the cells in reach spend more than the region's budget or the
+// fleet's leaves them.
+double Overspend(const Census& census, int region) {
+  const auto over = [](double spend, double lanes, double excess) {
+    return excess > kNegligible && lanes > 0 ? (spend + excess - lanes) / lanes : -1;
+  };
+  const auto sum = [](const std::vector<double>& lanes) {
+    return std::accumulate(lanes.begin(), lanes.end(), 0.0);
+  };
+  return std::max(over(census.spend_in_reach[region], census.in_reach[region], census.excess.regions[region]),
+                  over(sum(census.spend_in_reach), sum(census.in_reach), census.excess.fleet));
+}
+
+double Correction(double overspend) {
+  if (overspend > kMostOver) return kRiseForExcess * overspend;
+  return overspend < -kMostUnder ? overspend : 0;
+}
+
+}  // namespace
+
+bool Withholding::Update(Time now, const Census& census, wire::State& state) {
+  wire::Plan& plan = *state.mutable_plan();
+  const std::vector<double> reckoned = Reckon(census, state.policy(), plan);
+  const bool settled = now >= changed_at_ + kSettling;
+  if (corrections_.size() != reckoned.size()) corrections_.assign(reckoned.size(), 0);
   bool changed = false;
   for (int index = 0; index < plan.regions_size(); ++index) {
-    const double share = std::max(shares[index], even);
     const double old = plan.regions(index).withheld();
-    changed = changed || share > old || (share < old && (share == 0 || old - share > 2.5 / kSteps));
+    // Baselines gather on the classes and regions that suit them, so only what is spent can tell.
+    double& more = corrections_[index];
+    if (settled && old >= reckoned[index]) more += Correction(Overspend(census, index));
+    more = reckoned[index] > 0 ? std::clamp(more, 0.0, 1 - reckoned[index]) : 0;
+    double share = std::ceil(kSteps * (reckoned[index] + more) - kNegligible) / kSteps;
+    if (share > 0 && share < old && old - share < 2.5 / kSteps) share = old;
+    changed = changed || share != old;
     plan.mutable_regions(index)->set_withheld(share);
   }
+  plan.set_withheld_version(state.version());
+  if (changed) changed_at_ = now;
   return changed;
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 #include "tariff/economy/meter.h"
 #include "tariff/economy/random.h"
@@ -70,17 +69,8 @@ void Lending::Regroup(const Snapshot& snapshot, std::optional<int> cell) {
   if (std::exchange(layout_, layout) != layout) regrouped_ = snapshot.version();
 }
 
-void Lending::NoteHolds(const Snapshot& snapshot, std::optional<int> cell) {
-  const uint64_t restored = snapshot.plan().restored_version();
-  // A cell that has missed one restore still spends what it had before that one.
-  if (version_ != Version{} && version_ < Version{restored} && !restore_unconfirmed_)
-    before_restore_ = std::accumulate(planned_.begin(), planned_.end(), 0.0);
-  restore_unconfirmed_ = std::ranges::count(snapshot.plan().holds(), restored, &wire::Plan::Hold::until) > 0;
-  contested_ = cell && !MayLend(snapshot.policy(), snapshot.plan(), *cell);
-}
-
 void Lending::Adopt(Time now, const Snapshot& snapshot, std::optional<int> cell) {
-  NoteHolds(snapshot, cell);
+  contested_ = cell && !MayLend(snapshot.policy(), snapshot.plan(), *cell);
   version_ = snapshot.version();
   longest_lease_ = std::max(longest_lease_, LongestLease(snapshot.longest_deadline()));
   bound_until_ = std::max(bound_until_, PredecessorEnds());

@@ -68,8 +68,6 @@ class Lending {
   Version agreed() const { return agreed_; }
   // Nor will a successor.
   Version settled() const { return settled_; }
-  // The plan's total before the store was last restored, if the matcher ran then.
-  std::optional<double> before_restore() const { return before_restore_; }
 
  private:
   struct Host {
@@ -94,7 +92,6 @@ class Lending {
   const Host& At(Place place) const { return hosts_[firsts_[place.first] + place.second]; }
   Place PlaceOf(size_t index) const { return {hosts_[index].pool, index - firsts_[hosts_[index].pool]}; }
   Time PredecessorEnds() const { return started_at_ + WithDrift(longest_lease_); }
-  void NoteHolds(const Snapshot& snapshot, std::optional<int> cell);
   void Regroup(const Snapshot& snapshot, std::optional<int> cell);
   std::vector<double> Shares() const;
   void SetShares(Time now, const std::vector<double>& shares);
@@ -116,8 +113,6 @@ class Lending {
   bool divided_ = false;
   // No host may get more than its planned share. See MayLend.
   bool contested_ = false;
-  std::optional<double> before_restore_;
-  bool restore_unconfirmed_ = false;
   // Of a lease, and of a promise.
   Duration longest_lease_{};
   std::vector<Host> hosts_;

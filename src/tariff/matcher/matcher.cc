@@ -1,6 +1,7 @@
 #include "tariff/matcher/matcher.h"
 
 #include "absl/strings/str_cat.h"
+#include "tariff/matcher/before_restore.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/vacancies.h"
 #include "tariff/mesh/reach.h"
@@ -82,6 +83,7 @@ class Matcher final : public RouterRole {
     if (IsPartner(peer)) Meet(now, &peer);
     if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;
     const wire::Hello& host = peer.hello;
+    before_restore_.OnHost(peer.version);
     if (const auto* handover =
             HandoverOf(snapshot()->plan(), host.region(), host.hardware(), host.number())) {
       network().Refuse(peer.link, WhyItWaits(*handover));
@@ -127,6 +129,7 @@ class Matcher final : public RouterRole {
   MatcherConfig config_;
   Roster roster_;
   Vacancies vacancies_;
+  BeforeRestore before_restore_{config_.cell};
   Trader trader_;
   Books books_;
   Orders orders_;
@@ -171,6 +174,10 @@ void Matcher::OnVersion(Time now) {
   cell_ = state.FindCell(config_.cell);
   const SnapshotPtr before = std::exchange(slice_, cell_ ? state.SliceFor(*cell_) : nullptr);
   if (!before || !slice_ || MattersToHosts(state, *before, *slice_)) matters_ = version();
+  before_restore_.Adopt(snapshot(), trusted_);
+  for (const Peer* peer : peers()) {
+    if (peer->Is(wire::Hello::HOST)) before_restore_.OnHost(peer->version);
+  }
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
@@ -415,6 +422,7 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
   roster_.CountHeads(now, report);
+  before_restore_.Describe(now, roster_, report);
   return message;
 }
 
@@ -440,11 +448,9 @@ void Matcher::SendReport(Time now) {
   wire::Message message = CountHeads(now);
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_period_us(period.count());
-  if (const std::optional<double> lanes = roster_.lending().before_restore())
-    report.set_lanes_before_restore(*lanes);
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
-  if (cell_) vacancies_.Describe(now, snapshot()->policy().cells(*cell_).region(), report);
+  if (cell_) vacancies_.Describe(now, *snapshot(), *cell_, report);
   Report(now, message);
 }
 

@@ -416,6 +416,14 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   report.set_oldest_version(Number(oldest_live));
 }
 
+Version Roster::Acknowledged(Time now, const std::string& hardware, uint32_t number) const {
+  const auto view = std::ranges::find(views_, hardware, &PoolView::hardware);
+  if (view == views_.end()) return {};
+  const std::vector<Member>& members = pools_[view - views_.begin()].hosts;
+  const uint32_t offset = number - members.front().number;
+  return offset < members.size() ? members[offset].attendance.Acknowledged(now) : Version{};
+}
+
 void Roster::CountHeads(Time now, wire::CellReport& report) const {
   for (size_t index = 0; index < pools_.size(); ++index) {
     wire::CellReport::Pool& pool = *report.add_pools();

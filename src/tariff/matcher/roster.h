@@ -66,6 +66,8 @@ class Roster {
   // Of a baseline, on any usable host. At most a second.
   Duration ShortestWait(Time now) const;
   void Describe(const Market& market, wire::CellLoad& load) const;
+  // The version that the host says it keeps to, if it is the cell's.
+  Version Acknowledged(Time now, const std::string& hardware, uint32_t number) const;
   // Adds the pools to a report, with only who is there and what is settled.
   void CountHeads(Time now, wire::CellReport& report) const;
   // Fills in the rest of those pools.

@@ -13,6 +13,13 @@ namespace {
 // Hosts that start together are each suggested another number.
 constexpr Duration kSuggestionLasts = std::chrono::seconds(2);
 
+// Of the host that had this number when it was drained, or 0.
+uint64_t PlannedOrigin(const Snapshot& snapshot, const std::string& name) {
+  const auto& hosts = snapshot.plan().drained_hosts();
+  const auto found = std::ranges::lower_bound(hosts, name, {}, &wire::DrainedHost::name);
+  return found != hosts.end() && found->name() == name ? found->origin() : 0;
+}
+
 }  // namespace
 
 void Vacancies::Start(Time now) { opens_at_ = now + WithDrift(kNumberKept); }
@@ -31,7 +38,15 @@ void Vacancies::OnJoin(const wire::Hello& host) {
   }
 }
 
-void Vacancies::Describe(Time now, const std::string& region, wire::CellReport& report) const {
+void Vacancies::Describe(Time now, const Snapshot& snapshot, int cell, wire::CellReport& report) const {
+  const std::string& region = snapshot.policy().cells(cell).region();
+  for (const std::string& name : snapshot.policy().drained()) {
+    const auto known = numbers_.find(name);
+    if (known == numbers_.end() || known->second.origin == 0 || PlannedOrigin(snapshot, name) != 0) continue;
+    wire::DrainedHost& host = *report.add_drained_hosts();
+    host.set_name(name);
+    host.set_origin(known->second.origin);
+  }
   for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
     if (!claiming_.contains(pool.hardware())) continue;
     for (const uint32_t number : pool.silent()) {
@@ -51,8 +66,9 @@ std::optional<uint32_t> Vacancies::DrainedAs(const Snapshot& snapshot, const wir
     const std::string name = HostName(host.region(), host.hardware(), number);
     if (!snapshot.IsDrained(name)) continue;
     const Number& known = numbers_[name];
+    const uint64_t origin = known.origin != 0 ? known.origin : PlannedOrigin(snapshot, name);
     const bool was_its = host.has_former_number() ? host.former_number() == number
-                                                  : host.origin() != 0 && known.origin == host.origin();
+                                                  : host.origin() != 0 && origin == host.origin();
     if (was_its && known.vacant_at != kNever) return number;
   }
   return std::nullopt;

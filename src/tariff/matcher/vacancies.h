@@ -21,8 +21,9 @@ class Vacancies {
   // Suggests a number to a claim without one. Otherwise grants its number, or nothing.
   std::optional<uint32_t> Answer(Time now, const Snapshot& snapshot, int cell, const wire::Hello& host,
                                  const wire::Claim& claim);
-  // Tells which of the report's silent numbers are vacant, in the pools whose hosts claim theirs.
-  void Describe(Time now, const std::string& region, wire::CellReport& report) const;
+  // Tells which of the report's silent numbers are vacant, in the pools whose hosts claim theirs, and who had
+  // the drained ones.
+  void Describe(Time now, const Snapshot& snapshot, int cell, wire::CellReport& report) const;
 
  private:
   struct Number {

@@ -11,10 +11,12 @@
 #include <string_view>
 #include <tuple>
 
+#include "tariff/policy/former_budgets.h"
 #include "tariff/policy/handovers.h"
 #include "tariff/policy/host_ranges.h"
 #include "tariff/policy/loans.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
@@ -88,13 +90,17 @@ class Claims {
   std::vector<double> most_;
 };
 
+bool IsWhole(const Pool& granted, double host_budget) {
+  return granted.allowance() == host_budget && granted.excluded().empty();
+}
+
 // Says whose claims on one host overlap, and whose add up.
 class Spenders {
  public:
   Spenders(const wire::Policy& policy, const wire::Plan& plan)
       : policy_(policy), shares_(BudgetShares(policy)) {
     for (const Hold& hold : plan.holds()) {
-      if (!IsWhole(hold.granted())) lenders_.insert(hold.cell());
+      if (!IsWhole(hold.granted(), HostBudgetOf(hold, policy, plan))) lenders_.insert(hold.cell());
     }
   }
 
@@ -108,9 +114,6 @@ class Spenders {
     const bool lent =
         region == policy_.regions_size() || IsDivided(policy_, shares_, region) || HasLent(hold.cell());
     return lent ? std::string_view(hold.cell()) : std::string_view();
-  }
-  bool IsWhole(const Pool& granted) const {
-    return granted.allowance() == policy_.host_budget() && granted.excluded().empty();
   }
 
  private:
@@ -136,7 +139,15 @@ LaneTotals Total(const wire::Policy& policy, ClaimBook& book) {
   return totals;
 }
 
-LaneTotals CeilingsOf(const wire::Policy& policy, const wire::Plan& plan, bool with_leavers) {
+LaneTotals Plus(LaneTotals totals, const LaneTotals& more) {
+  std::ranges::transform(totals.regions, more.regions, totals.regions.begin(), std::plus());
+  totals.fleet += more.fleet;
+  return totals;
+}
+
+// Without what a restore has lost track of, nor the holds up to the version `after`.
+LaneTotals CeilingsOf(const wire::Policy& policy, const wire::Plan& plan, bool with_leavers,
+                      uint64_t after = 0) {
   const Spenders spenders(policy, plan);
   ClaimBook book;
   for (const Place& place : Places(policy)) {
@@ -144,7 +155,7 @@ LaneTotals CeilingsOf(const wire::Policy& policy, const wire::Plan& plan, bool w
                                                                                   place.In(plan));
   }
   for (const Hold& hold : plan.holds()) {
-    if (hold.left() && !with_leavers) continue;
+    if ((hold.left() && !with_leavers) || hold.until() <= after || IsOfTheRestore(hold, plan)) continue;
     book[{hold.region(), hold.hosts().hardware(), spenders.Of(hold)}].Add(hold.hosts(), hold.lanes(),
                                                                           hold.granted());
   }
@@ -180,6 +191,20 @@ LaneTotals CutByRemovals(const wire::Policy& policy, const wire::Plan& plan) {
     cut.regions[region] = std::max(0.0, before.regions[region] - budgets.regions[region]);
   cut.fleet = std::max(0.0, before.fleet - budgets.fleet);
   return cut;
+}
+
+// What counts against the policy's budgets, of all but the holds up to the version `after`.
+LaneTotals CommittedAfter(uint64_t after, const wire::Policy& policy, const wire::Plan& plan) {
+  LaneTotals totals = CeilingsOf(policy, plan, /*with_leavers=*/true, after);
+  // Leavers that are left out bring no part of a budget.
+  if (after > 0 || std::ranges::none_of(plan.holds(), &Hold::left)) return totals;
+  const LaneTotals cut = CutByRemovals(policy, plan);
+  // The rest must fit by itself, for when the removals arrive.
+  const LaneTotals rest = CeilingsOf(policy, plan, /*with_leavers=*/false);
+  for (int region = 0; region < policy.regions_size(); ++region)
+    totals.regions[region] = std::max(totals.regions[region] - cut.regions[region], rest.regions[region]);
+  totals.fleet = std::max(totals.fleet - cut.fleet, rest.fleet);
+  return totals;
 }
 
 // A plan of the policy's shape, with no allowances and no prices.
@@ -335,6 +360,21 @@ void HoldWhatEnded(const wire::State& before, wire::State& after) {
   allowances::MergeHolds(*after.mutable_plan());
 }
 
+// What the plan remembers of earlier versions, but for its holds.
+void CarryRecords(const wire::State& before, wire::State& after) {
+  const wire::Plan& old = before.plan();
+  wire::Plan& plan = *after.mutable_plan();
+  plan.set_restored_version(old.restored_version());
+  if (IsRestoreOpen(old)) *plan.mutable_restore() = old.restore();
+  plan.set_withheld_version(old.withheld_version());
+  NoteFormerBudgets(before, after);
+  if (old.drained_hosts().empty()) return;
+  const std::set<std::string_view> drained(after.policy().drained().begin(), after.policy().drained().end());
+  for (const wire::DrainedHost& host : old.drained_hosts()) {
+    if (drained.contains(host.name())) *plan.add_drained_hosts() = host;
+  }
+}
+
 // The lanes that a place's holds count for one of its hosts.
 double Held(const std::vector<const Hold*>& holds, uint32_t number) {
   double most = 0;
@@ -353,7 +393,11 @@ void ReadmitHosts(const std::vector<wire::Plan::Cell>& wanted, wire::State& stat
   const LaneTotals cut = CutByRemovals(state.policy(), state.plan());
   const Spenders spenders(state.policy(), state.plan());
   HostRanges<Hold> ranges;
-  for (const Hold& hold : state.plan().holds()) ranges.Add(hold.region(), hold.hosts(), hold);
+  const uint64_t missed = LastMissedCut(state.plan());
+  for (const Hold& hold : state.plan().holds()) {
+    if (hold.until() > missed && !IsOfTheRestore(hold, state.plan()))
+      ranges.Add(hold.region(), hold.hosts(), hold);
+  }
   for (const Place& place : Places(state.policy())) {
     Pool& pool = place.In(*state.mutable_plan());
     const Pool& target = wanted[place.cell].pools(place.pool);
@@ -398,17 +442,18 @@ void Raise(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
     return low * kRounding >= budget ? 0 : (budget - low) / (high - low);
   };
   std::vector<double> fractions;
-  double fleet = from.fleet;
-  for (size_t region = 0; region < budgets.regions.size(); ++region) {
+  for (size_t region = 0; region < budgets.regions.size(); ++region)
     fractions.push_back(fraction(from.regions[region], to.regions[region], budgets.regions[region]));
-    fleet += fractions.back() * (to.regions[region] - from.regions[region]);
-  }
-  for (const Place& place : places) {
-    Pool& pool = place.In(*state.mutable_plan());
+  const auto step = [&](const Place& place, double part) {
     const double target = place.In(raised).allowance();
-    const double part = fractions[place.region] * fraction(from.fleet, fleet, budgets.fleet);
-    pool.set_allowance(part == 1 ? target : std::min(target, std::lerp(pool.allowance(), target, part)));
-  }
+    return part == 1 ? target : std::min(target, std::lerp(place.In(state.plan()).allowance(), target, part));
+  };
+  for (const Place& place : places) place.In(raised).set_allowance(step(place, fractions[place.region]));
+  // The fleet's figure is not the sum of the regions', since former budgets cover other holds in each.
+  const bool whole = std::ranges::all_of(fractions, [](double part) { return part == 1; });
+  const double part =
+      fraction(from.fleet, whole ? to.fleet : Committed(state.policy(), raised).fleet, budgets.fleet);
+  for (const Place& place : places) place.In(*state.mutable_plan()).set_allowance(step(place, part));
 }
 
 }  // namespace
@@ -447,19 +492,27 @@ LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan) {
 }
 
 LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan) {
-  return CeilingsOf(policy, plan, /*with_leavers=*/true);
+  return Plus(CeilingsOf(policy, plan, /*with_leavers=*/true), UnreturnedLanes(policy, plan).spent);
 }
 
 LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan) {
-  LaneTotals totals = Ceilings(policy, plan);
-  if (std::ranges::none_of(plan.holds(), &Hold::left)) return totals;
-  const LaneTotals cut = CutByRemovals(policy, plan);
-  // The rest must fit by itself, for when the removals arrive.
-  const LaneTotals rest = CeilingsOf(policy, plan, /*with_leavers=*/false);
-  for (int region = 0; region < policy.regions_size(); ++region)
-    totals.regions[region] = std::max(totals.regions[region] - cut.regions[region], rest.regions[region]);
-  totals.fleet = std::max(totals.fleet - cut.fleet, rest.fleet);
-  return totals;
+  const uint64_t missed = LastMissedCut(plan);
+  LaneTotals totals = CommittedAfter(missed, policy, plan);
+  const LaneTotals budgets = missed > 0 ? Budgets(policy) : LaneTotals();
+  // Cells may hear of the cuts in turn, and what they spend must fit the looser budget at each stage.
+  for (uint64_t after = 0; const wire::Plan::FormerBudgets& former : plan.former_budgets()) {
+    if (!former.missed() || former.until() > missed) continue;
+    const LaneTotals ceilings =
+        CeilingsOf(policy, plan, /*with_leavers=*/true, std::exchange(after, former.until()));
+    const LaneTotals looser = Looser(policy, former, budgets);
+    for (int region = 0; region < policy.regions_size(); ++region) {
+      totals.regions[region] =
+          std::max(totals.regions[region],
+                   ceilings.regions[region] - looser.regions[region] + budgets.regions[region]);
+    }
+    totals.fleet = std::max(totals.fleet, ceilings.fleet - looser.fleet + budgets.fleet);
+  }
+  return Plus(totals, UnreturnedLanes(policy, plan).reserved);
 }
 
 bool MayLend(const wire::Policy& policy, const wire::Plan& plan, int cell) {
@@ -498,7 +551,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   *plan.mutable_holds() = before.plan().holds();
   plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
   CarryPricesAndRoutes(before, after);
-  plan.set_restored_version(before.plan().restored_version());
+  CarryRecords(before, after);
 
   const Spenders old_spenders(before.policy(), before.plan());
   const Spenders spenders(policy, plan);
@@ -508,7 +561,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
     std::vector<const Place*> sources = old_ranges.Overlapping(place.home->region(), *place.hosts);
     std::erase_if(sources, [&](const Place* old) {
       const bool unlent = old_spenders.Of(*old).empty() && spenders.Of(place).empty() &&
-                          old_spenders.IsWhole(old->In(before.plan()));
+                          IsWhole(old->In(before.plan()), before.policy().host_budget());
       return old->home->name() != place.home->name() && !unlent;
     });
     Pool& pool = place.In(plan) = Inherit(place, sources, before.plan());
@@ -540,25 +593,39 @@ void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
 wire::State RestoredState(const wire::State& backup, Version version) {
   wire::State state = backup;
   state.set_version(Number(version));
-  state.mutable_plan()->clear_planner();
-  state.mutable_plan()->set_restored_version(state.version());
-  const std::vector<Place> places = Places(backup.policy());
-  Pool whole;
-  whole.set_allowance(backup.policy().host_budget());
-  for (const Place& place : places) place.In(*state.mutable_plan()) = whole;
-  const LaneTotals most = Committed(state.policy(), state.plan());
-  const LaneTotals budgets = Budgets(state.policy());
-  for (const Place& place : places) {
-    if (most.fleet > budgets.fleet * kRounding ||
-        most.regions[place.region] > budgets.regions[place.region] * kRounding) {
-      Lower(place, Pool(), state);
-    } else if (state.policy().has_fleet_budget_lanes() ||
-               state.policy().regions(place.region).has_budget_lanes()) {
-      // Lost versions may have added hosts, and so divided this budget.
-      AddHold(place, whole, state);
-    }
+  const wire::Policy& policy = state.policy();
+  wire::Plan& plan = *state.mutable_plan();
+  plan.clear_planner();
+  plan.clear_restore();
+  plan.clear_former_budgets();
+  plan.set_restored_version(state.version());
+  const LaneTotals shares = BudgetShares(policy);
+  const LaneTotals budgets = Budgets(policy);
+  const LaneTotals ceilings = Ceilings(policy, backup.plan());
+  const bool fleet = MayBindFleet(policy, shares);
+  const auto may_bind = [&](int region) { return fleet || MayBindRegion(policy, shares, region); };
+  if (fleet) plan.mutable_restore()->add_accounts()->set_most(std::max(budgets.fleet, ceilings.fleet));
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    if (!may_bind(region)) continue;
+    wire::Plan::Restore::Account& account = *plan.mutable_restore()->add_accounts();
+    account.set_region(policy.regions(region).name());
+    account.set_most(std::max(budgets.regions[region], ceilings.regions[region]));
   }
-  allowances::MergeHolds(*state.mutable_plan());
+  // The accounts cover these.
+  const auto is_covered = [&](const Hold& hold) {
+    const int region = IndexOf(policy.regions(), hold.region());
+    return !hold.left() && region < policy.regions_size() && may_bind(region);
+  };
+  auto& holds = *plan.mutable_holds();
+  holds.erase(std::remove_if(holds.begin(), holds.end(), is_covered), holds.end());
+  Pool whole;
+  whole.set_allowance(policy.host_budget());
+  std::vector<wire::Plan::Cell> wanted(plan.cells().begin(), plan.cells().end());
+  for (const Place& place : Places(policy)) {
+    *wanted[place.cell].mutable_pools(place.pool) = may_bind(place.region) ? Pool() : whole;
+    if (may_bind(place.region)) place.In(plan) = whole;
+  }
+  Grant(wanted, state);
   return state;
 }
 

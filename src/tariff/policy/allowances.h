@@ -47,7 +47,8 @@ LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan);
 // hosts, so one that has changed cell under a divided budget counts in both.
 LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan);
 // What of the ceilings counts against the policy's budgets. To remove hosts cuts a budget that is a share,
-// and until that arrives, the part that left with them covers their holds.
+// and until that arrives, the part that left with them covers their holds. So does the former budget
+// for those of a cut that the planner has found to be missed.
 LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan);
 
 // Version 1: a region's hosts share its budget evenly, and requests are served at home.
@@ -66,7 +67,7 @@ void PassOnRaises(const wire::State& before, wire::State& after);
 void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state);
 
 // A backup as `version`, which is above any that was lost. Those may have divided the budgets in any way, so
-// where a budget has to be divided, allowances start from 0 and rise as cells confirm.
+// where a budget may bind, allowances start from 0 and rise as cells return what they had.
 wire::State RestoredState(const wire::State& backup, Version version);
 
 }  // namespace tariff

@@ -32,7 +32,11 @@ std::vector<BaselineSource> SourcesOf(const wire::Policy& policy, const wire::Pl
 std::vector<std::optional<double>> ShortRegions(const wire::Policy& policy, const wire::Plan& uncut,
                                                 const wire::Plan& plan) {
   std::vector<double> demand;
-  for (const wire::Plan::Region& region : plan.regions()) demand.push_back(region.demand());
+  std::vector<Duration> times_left;
+  for (const wire::Plan::Region& region : plan.regions()) {
+    demand.push_back(region.demand());
+    times_left.push_back(FromMillis(region.time_left_ms()));
+  }
   std::vector<double> fitting(demand.size());
   for (const BaselineSource& source : SourcesOf(policy, plan))
     fitting[source.region] += kBusyLoad * source.lanes * source.yield;
@@ -44,7 +48,8 @@ std::vector<std::optional<double>> ShortRegions(const wire::Policy& policy, cons
   if (all_fitting == 0 || before.fleet <= after.fleet * kRounding) return kept;
   if (all_fitting < std::accumulate(demand.begin(), demand.end(), 0.0) &&
       after.fleet * kRounding >= budgets.fleet) {
-    std::ranges::copy(DivideForBaselines(policy, SourcesOf(policy, uncut), demand, budgets), kept.begin());
+    std::ranges::copy(DivideForBaselines(policy, SourcesOf(policy, uncut), demand, budgets, {}, times_left),
+                      kept.begin());
     return kept;
   }
   for (size_t region = 0; region < kept.size(); ++region) {

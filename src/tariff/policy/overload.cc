@@ -29,7 +29,8 @@ struct Taker {
 };
 
 std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSource> sources,
-                          const LaneTotals& budgets, std::span<const double> granted) {
+                          const LaneTotals& budgets, std::span<const double> granted,
+                          std::span<const Duration> times_left) {
   std::vector<Taker> takers(policy.regions_size());
   for (const BaselineSource& source : sources) {
     if (source.lanes <= 0) continue;
@@ -45,7 +46,9 @@ std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSo
     taker.staying = granted.empty() ? 0 : granted[region];
     taker.origins.push_back(region);
     for (int other = 0; other < policy.regions_size(); ++other) {
-      if (other != region && StatedRoundTrip(policy, region, other) <= PlannedReach(deadline, deadline))
+      const Duration left =
+          times_left.empty() || times_left[other] <= Duration::zero() ? deadline : times_left[other];
+      if (other != region && StatedRoundTrip(policy, region, other) <= PlannedReach(deadline, left))
         taker.origins.push_back(other);
     }
   }
@@ -72,8 +75,9 @@ double Gain(const Taker& taker, std::span<const double> unserved) {
 // Hands the budget out in slices, so as to raise the answers plus each region's logarithm of its lanes.
 std::vector<double> DivideForBaselines(const wire::Policy& policy, std::span<const BaselineSource> sources,
                                        std::vector<double> demand, const LaneTotals& budgets,
-                                       std::span<const double> granted) {
-  std::vector<Taker> takers = Takers(policy, sources, budgets, granted);
+                                       std::span<const double> granted,
+                                       std::span<const Duration> times_left) {
+  std::vector<Taker> takers = Takers(policy, sources, budgets, granted, times_left);
   double best_yield = 0;
   for (const BaselineSource& source : sources) best_yield = std::max(best_yield, source.yield);
   const double slice = budgets.fleet / kSlices;

@@ -20,9 +20,10 @@ struct BaselineSource {
 // By region: a division of the fleet's budget that is as even as it can be while it answers nearly the most
 // requests. A silent region takes its part with it, so none gets more than is worth that risk. `demand` is
 // requests a second, by the region where they enter. Regions keep what they are `granted` unless moving it
-// clearly pays.
+// clearly pays. `times_left` is by region too; where it is 0, requests have the whole deadline.
 std::vector<double> DivideForBaselines(const wire::Policy& policy, std::span<const BaselineSource> sources,
                                        std::vector<double> demand, const LaneTotals& budgets,
-                                       std::span<const double> granted = {});
+                                       std::span<const double> granted = {},
+                                       std::span<const Duration> times_left = {});
 
 }  // namespace tariff

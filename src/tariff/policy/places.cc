@@ -6,6 +6,8 @@
 #include <string_view>
 #include <tuple>
 
+#include "tariff/policy/restore.h"
+
 namespace tariff::allowances {
 namespace {
 
@@ -88,6 +90,10 @@ void MergeHolds(wire::Plan& plan) {
   int size = 0;
   for (int index = 0; index < holds.size(); ++index) {
     Hold& hold = holds[index];
+    if (IsOfTheRestore(hold, plan)) {
+      holds.SwapElements(size++, index);
+      continue;
+    }
     Kept& kept = by_hosts[HostsOf(hold)];
     if (kept.count < most) {
       kept = {kept.count + 1, &hold};

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/policy/confirmation.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -262,8 +263,7 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   for (const auto& region : plan().regions()) {
     wire::Plan::Region& planned = *slice.mutable_plan()->add_regions();
     *planned.mutable_class_prices() = region.class_prices();
-    // A planner that does not know the field passes it on after its cause has gone.
-    if (!plan().holds().empty()) planned.set_withheld(region.withheld());
+    if (region.withheld() > 0 && IsWithholding(plan())) planned.set_withheld(region.withheld());
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
   return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr));

@@ -1,0 +1,76 @@
+#include "tariff/policy/former_budgets.h"
+
+#include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
+
+namespace tariff {
+namespace {
+
+using Former = wire::Plan::FormerBudgets;
+
+bool HasHoldIn(uint64_t after, uint64_t until, const wire::Plan& plan) {
+  return std::ranges::any_of(plan.holds(), [&](const wire::Plan::Hold& hold) {
+    return hold.until() > after && hold.until() <= until && !IsOfTheRestore(hold, plan);
+  });
+}
+
+}  // namespace
+
+void NoteFormerBudgets(const wire::State& before, wire::State& after) {
+  wire::Plan& plan = *after.mutable_plan();
+  for (uint64_t from = 0; const Former& former : before.plan().former_budgets()) {
+    if (HasHoldIn(std::exchange(from, former.until()), former.until(), before.plan()))
+      *plan.add_former_budgets() = former;
+  }
+  const LaneTotals old = Budgets(before.policy());
+  Former former;
+  former.set_until(after.version());
+  former.set_host_share(before.policy().host_budget());
+  former.set_fleet_lanes(old.fleet);
+  for (int index = 0; index < before.policy().regions_size(); ++index) {
+    Former::Region& region = *former.add_regions();
+    region.set_name(before.policy().regions(index).name());
+    region.set_lanes(old.regions[index]);
+  }
+  const LaneTotals budgets = Budgets(after.policy());
+  const LaneTotals looser = Looser(after.policy(), former, budgets);
+  if (looser.fleet != budgets.fleet || looser.regions != budgets.regions ||
+      former.host_share() != after.policy().host_budget())
+    *plan.add_former_budgets() = std::move(former);
+}
+
+double HostBudgetOf(const wire::Plan::Hold& hold, const wire::Policy& policy, const wire::Plan& plan) {
+  for (const Former& former : plan.former_budgets()) {
+    if (hold.until() <= former.until()) return former.host_share();
+  }
+  return policy.host_budget();
+}
+
+bool MarkMissedCuts(const wire::Plan& stuck, wire::Plan& plan) {
+  bool marked = false;
+  for (uint64_t from = 0; Former & former : *plan.mutable_former_budgets()) {
+    if (!HasHoldIn(std::exchange(from, former.until()), former.until(), stuck) || former.missed()) continue;
+    former.set_missed(true);
+    marked = true;
+  }
+  return marked;
+}
+
+uint64_t LastMissedCut(const wire::Plan& plan) {
+  uint64_t last = 0;
+  for (const Former& former : plan.former_budgets()) {
+    if (former.missed() && HasHoldIn(last, former.until(), plan)) last = former.until();
+  }
+  return last;
+}
+
+LaneTotals Looser(const wire::Policy& policy, const Former& former, LaneTotals budgets) {
+  budgets.fleet = std::max(budgets.fleet, former.fleet_lanes());
+  for (const Former::Region& region : former.regions()) {
+    if (const int index = allowances::IndexOf(policy.regions(), region.name()); index < policy.regions_size())
+      budgets.regions[index] = std::max(budgets.regions[index], region.lanes());
+  }
+  return budgets;
+}
+
+}  // namespace tariff

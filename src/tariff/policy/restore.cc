@@ -1,0 +1,86 @@
+#include "tariff/policy/restore.h"
+
+#include <map>
+#include <numeric>
+
+#include "tariff/policy/places.h"
+
+namespace tariff {
+namespace {
+
+using Account = wire::Plan::Restore::Account;
+
+const Account* AccountOf(const wire::Plan& plan, const std::string& region) {
+  const auto found = std::ranges::find(plan.restore().accounts(), region, &Account::region);
+  return found == plan.restore().accounts().end() ? nullptr : &*found;
+}
+
+double Spent(const Account& account) {
+  return std::max(0.0, (account.has_seen() ? account.seen() : account.most()) - account.returned());
+}
+
+double Possible(const Account& account) {
+  return std::max(Spent(account), account.most() - account.returned());
+}
+
+double Reserved(double possible, const Account& account, double budget) {
+  return std::max(0.0, std::min(possible, budget - account.usable()));
+}
+
+double Sum(const std::vector<double>& lanes) { return std::accumulate(lanes.begin(), lanes.end(), 0.0); }
+
+}  // namespace
+
+bool IsRestoreOpen(const wire::Plan& plan) {
+  return std::ranges::any_of(plan.holds(), [&](const auto& hold) { return IsOfTheRestore(hold, plan); });
+}
+
+bool IsGuessed(const wire::Plan& plan) {
+  return IsRestoreOpen(plan) && std::ranges::any_of(plan.restore().accounts(), [](const Account& account) {
+           return account.usable() > account.returned() * allowances::kRounding;
+         });
+}
+
+bool MayBindRegion(const wire::Policy& policy, const LaneTotals& shares, int region) {
+  return shares.regions[region] * allowances::kRounding < policy.host_budget() ||
+         policy.regions(region).has_budget_lanes();
+}
+
+bool MayBindFleet(const wire::Policy& policy, const LaneTotals& shares) {
+  return shares.fleet * allowances::kRounding < policy.host_budget() || policy.has_fleet_budget_lanes();
+}
+
+Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan) {
+  const LaneTotals none{std::vector<double>(policy.regions_size())};
+  Unreturned lanes{none, none};
+  // By region: all the lanes of the hosts that have not confirmed. Any that the backup lacks bring their part
+  // of a share.
+  std::map<std::string_view, double> open;
+  double all_open = 0;
+  for (const wire::Plan::Hold& hold : plan.holds()) {
+    if (!IsOfTheRestore(hold, plan)) continue;
+    const double listed = static_cast<double>(hold.hosts().count()) * hold.lanes();
+    open[hold.region()] += listed;
+    all_open += listed;
+  }
+  if (open.empty()) return lanes;
+  const LaneTotals budgets = Budgets(policy);
+  const LaneTotals shares = BudgetShares(policy);
+  const Account* fleet = AccountOf(plan, "");
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    const Account* account = AccountOf(plan, policy.regions(region).name());
+    if (account == nullptr || !open.contains(account->region())) continue;
+    const Account& bound = fleet != nullptr ? *fleet : *account;
+    lanes.spent.regions[region] = std::min(Spent(*account), Spent(bound));
+    double possible = std::min(Possible(*account), Possible(bound));
+    if (!MayBindRegion(policy, shares, region)) possible = std::min(possible, open[account->region()]);
+    lanes.reserved.regions[region] = Reserved(possible, *account, budgets.regions[region]);
+  }
+  lanes.spent.fleet = fleet != nullptr ? Spent(*fleet) : Sum(lanes.spent.regions);
+  lanes.reserved.fleet =
+      fleet != nullptr ? Reserved(Possible(*fleet), *fleet, budgets.fleet) : Sum(lanes.reserved.regions);
+  if (!MayBindFleet(policy, shares)) lanes.reserved.fleet = std::min(lanes.reserved.fleet, all_open);
+  return lanes;
+}
+
+}  // namespace tariff

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "tariff/policy/allowances.h"
+
+// What cells may be spending under versions that the store has lost. model/restore.pml has the argument.
+namespace tariff {
+
+inline bool IsOfTheRestore(const wire::Plan::Hold& hold, const wire::Plan& plan) {
+  return hold.until() == plan.restored_version();
+}
+// Whether some cell has yet to confirm the last restore.
+bool IsRestoreOpen(const wire::Plan& plan);
+// Whether the plan's allowances rest on a guess at what some cell had before it.
+bool IsGuessed(const wire::Plan& plan);
+
+// Whether a budget could be less than the hosts can spend, if there were more than the policy lists.
+bool MayBindRegion(const wire::Policy& policy, const LaneTotals& shares, int region);
+bool MayBindFleet(const wire::Policy& policy, const LaneTotals& shares);
+
+// The lanes of the cells that have not confirmed the restore.
+struct Unreturned {
+  // By the newest figures that any matcher had.
+  LaneTotals spent;
+  // What may not be granted. A version that only those cells had may have given them more, but the rest of
+  // the budget stays usable even after a cut.
+  LaneTotals reserved;
+};
+Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan);
+
+}  // namespace tariff

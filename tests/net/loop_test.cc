@@ -139,6 +139,22 @@ TEST_F(LoopTest, AfterAStallWhatIsLongOverdueEndsBeforeAnyInput) {
   EXPECT_EQ(role.messages_at_end, 0);
 }
 
+// Otherwise a timeout would fire while the reply that it awaits lay unread.
+TEST_F(LoopTest, ATimerThatFallsDueInAnothersStallWaitsForTheInput) {
+  int inputs = 0;
+  std::optional<int> inputs_at_timeout;
+  Timer timeout(loop_, [&](Time) { inputs_at_timeout = inputs; });
+  Timer stalls(loop_, [&](Time) {
+    timeout.Set(Now() + 1ms);
+    Flood(1, /*slow=*/false, [&] { ++inputs; });
+    std::this_thread::sleep_for(50ms);
+  });
+  timeout.Set(Now() + std::chrono::hours(1));
+  stalls.Set(Now());
+  ASSERT_TRUE(RunUntil([&] { return inputs_at_timeout.has_value(); }));
+  EXPECT_EQ(inputs_at_timeout, 1);
+}
+
 TEST_F(LoopTest, SlowDescriptorsYieldToInputAndTimersAndAllGetTheirTurn) {
   int steps = 0;
   int steps_at_input = -1;

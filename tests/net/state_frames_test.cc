@@ -1,10 +1,12 @@
 #include "tariff/net/state_frames.h"
 
+#include <google/protobuf/io/coded_stream.h>
 #include <gtest/gtest.h>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/wire/packed.pb.h"
 
 namespace tariff {
 namespace {
@@ -72,16 +74,33 @@ TEST(StateFrames, CopiesOfTheLastTwoVersionsAreNotParsedAgain) {
   EXPECT_EQ(end.Read(older).value(), first.lock());
 }
 
+SnapshotPtr WithReason(size_t bytes) {
+  wire::State state = ManyCells(4)->state();
+  state.mutable_change()->set_reason(std::string(bytes, 'x'));
+  return Snapshot::Make(state).value();
+}
+
+// The size that a reader is told to inflate all but the cells to.
+size_t Unpacked(const Snapshot& snapshot) {
+  wire::PackedState packed;
+  EXPECT_TRUE(packed.ParseFromString(snapshot.packing().abridged()));
+  uint32_t size = 0;
+  google::protobuf::io::CodedInputStream::ReadLittleEndian32FromArray(
+      reinterpret_cast<const uint8_t*>(packed.remainder().data()), &size);
+  return size;
+}
+
 TEST(StateFrames, OneThatIsCutShortOrTooLargeIsRefused) {
   const std::string body = End().Write(ManyCells(4));
   for (size_t size = 0; size < body.size(); size += size + 100 < body.size() ? 97 : 1) {
     EXPECT_FALSE(End().Read(body.substr(0, size)).ok()) << size;
   }
-  wire::State large = ManyCells(4)->state();
-  large.mutable_change()->set_reason(std::string(kMaxUnpackedBytes - large.ByteSizeLong() - 16, 'x'));
-  EXPECT_TRUE(End().Read(End().Write(Snapshot::Make(large).value())).ok());
-  large.mutable_change()->set_reason(std::string(kMaxUnpackedBytes, 'x'));
-  EXPECT_FALSE(End().Read(End().Write(Snapshot::Make(large).value())).ok());
+  const size_t fits =
+      kMaxUnpackedBytes / 2 + kMaxUnpackedBytes - Unpacked(*WithReason(kMaxUnpackedBytes / 2));
+  const SnapshotPtr largest = WithReason(fits);
+  ASSERT_EQ(Unpacked(*largest), kMaxUnpackedBytes);
+  EXPECT_TRUE(End().Read(End().Write(largest)).ok());
+  EXPECT_FALSE(End().Read(End().Write(WithReason(fits + 1))).ok());
 }
 
 TEST(StateFrames, AWholeStateInASliceFrameIsRefusedAndSpoilsNoLaterCopy) {

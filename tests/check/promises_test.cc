@@ -244,6 +244,21 @@ TEST(Overload, TheSecondAfterASqueezeMakesUpForNoOther) {
   EXPECT_THAT(run.Judged().broken, Contains("goodput"));
 }
 
+TEST(Overload, SecondsUnderPressureDoNotRaiseTheGoodputOfTheOthers) {
+  Scenario scenario = SmallScenario();
+  for (Region& region : scenario.regions) region.rate = {{3, 400}, {3.001, 1600}, {9, 1600}, {9.001, 400}};
+  HonestRun run(scenario);
+  // Its allocator serves about 0.93 of what fits, which is more than is owed under the squeeze.
+  Event& squeeze = run.scenario.events.emplace_back();
+  squeeze.kind = Event::Kind::kSqueeze;
+  squeeze.role = Event::Role::kMachine;
+  squeeze.at = 3s;
+  squeeze.end = 7s;
+  squeeze.cores = 1.5;
+  const Verdict verdict = run.Judged();
+  EXPECT_THAT(verdict.missed, Contains("goodput")) << ToJson(verdict);
+}
+
 TEST(Overload, ExcusesRefusalsButNotLowGoodput) {
   Scenario scenario = SmallScenario();
   for (Region& region : scenario.regions) region.rate = {{3, 400}, {3.001, 1600}, {6, 1600}, {6.001, 400}};

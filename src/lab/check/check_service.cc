@@ -1,6 +1,7 @@
 // Every request was sent, and got an answer or an excusable refusal in time.
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <numeric>
 
 #include "absl/strings/str_format.h"
@@ -107,12 +108,12 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
     sum.answered += pressed ? std::min<double>(second.on_time, owed) : second.on_time;
     sum.owed += owed;
   }
-  if (starved.owed > 0 && starved.answered < kLeastGoodput * starved.owed)
-    return findings.Promise("goodput", starved.answered / starved.owed, false);
-  if (calm.owed > 0 && calm.answered < kLeastGoodput * calm.owed)
-    return findings.Promise("goodput", calm.answered / calm.owed, false);
   if (calm.owed + starved.owed == 0) return;
-  const double goodput = (calm.answered + starved.answered) / (calm.owed + starved.owed);
+  double goodput = std::numeric_limits<double>::infinity();
+  for (const Sum& sum : {calm, starved}) {
+    if (sum.owed > 0) goodput = std::min(goodput, sum.answered / sum.owed);
+  }
+  if (goodput < kLeastGoodput) return findings.Promise("goodput", goodput, false);
   findings.Target("goodput", goodput, goodput >= kTargetGoodput);
 }
 

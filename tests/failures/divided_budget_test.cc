@@ -151,13 +151,14 @@ TEST(DividedBudget, ACellThatWasWhollySilentServesAgainWithoutThePlanner) {
 TEST(DividedBudget, ACutStopsDepthAndBindsBaselinesAtOnce) {
   for (
       const std::string fault :
-      {"", R"(, { at_s = 4.2, for_s = 4, fraction = 0.99, do = "kill", role = "control" })",
+      {"", R"(, { at_s = 4.2, for_s = 4, do = "kill", role = "control" })",
+       R"(, { at_s = 4.2, for_s = 4, fraction = 0.99, do = "kill", role = "control" })",
        R"(, { at_s = 4.2, for_s = 4, fraction = 0.99, do = "isolate", role = "router", from = "control" })"}) {
     SCOPED_TRACE(fault);
     Trial trial(Script(10s, "regions.east = { hosts = { gen2 = 6 }, rate = 900 }",
                        R"({ at_s = 4, do = "budget", value = 0.27 })" + fault));
     trial.FinishAndCheck();
-    EXPECT_EQ(trial.Unanswered(0s, 3800ms), 0);
+    EXPECT_EQ(trial.Unanswered(0s, 4s), 0);
     EXPECT_TRUE(std::ranges::none_of(trial.records(), [](const RecordRow& row) {
       return row.request.due >= 5s && row.request.due < 6s &&
              (row.candidates > 200 || row.model > 0 || row.rerank);

@@ -56,7 +56,7 @@ TEST_P(Stalls, OfAllAtOnceCostNoAnswerAndLittleWorth) {
   EXPECT_GT(trial_.Figure("share_of_optimum"), 0.9);
 }
 
-TEST(StalledGateway, ItsRequestsAndTheirSecondCopiesMeetDifferentHosts) {
+TEST(StalledGateway, NoHostRunsABaselineTwiceForItsRequestsAndTheirSecondCopies) {
   Trial trial(Script(20s, kOneRegion));
   Random random(1);
   while (trial.run().now() < 19s) {
@@ -64,7 +64,7 @@ TEST(StalledGateway, ItsRequestsAndTheirSecondCopiesMeetDifferentHosts) {
     Stall(trial, {trial.Find(Kind::kGateway, static_cast<int>(trial.run().now() / 1100ms % 2))}, random);
   }
   trial.FinishAndCheck();
-  // The losing copy is cancelled, though some are over by then.
+  // There were second copies. The losing one is cancelled, though some are over by then.
   EXPECT_GT(trial.Metric(Kind::kHost, "tariff_host_answers_total") +
                 trial.Metric(Kind::kHost, "tariff_host_cancels_total"),
             trial.Figure("requests") + 10);

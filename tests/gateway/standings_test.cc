@@ -28,7 +28,7 @@ TEST(Standings, ACallerThatFloodsAndOverstatesIsShedFirst) {
     ++shed_by_a_little;
     EXPECT_TRUE(batch && value < 300) << value;
   }
-  EXPECT_LT(shed[0], 40);
+  EXPECT_EQ(shed[0], 0);
   EXPECT_NEAR(shed[1], 1800, 100);
   EXPECT_NEAR(shed_by_a_little, 200, 50);
 }

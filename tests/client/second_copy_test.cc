@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tariff/client/caller.h"
@@ -73,6 +74,16 @@ TEST_F(SecondCopy, IsCancelledSoTheBaselineStandsInIfThatOneNeverEnds) {
   Answer(1, "shallow", false);
   while (result_.empty()) Wake();
   EXPECT_EQ(result_, "baseline");
+}
+
+using KnownBugOfSecondCopies = SecondCopy;
+
+// Its answer crossed the cancel, and is dropped.
+TEST_F(KnownBugOfSecondCopies, ADeeperAnswerThatHasArrivedDoesNotStandIn) {
+  Answer(0, "baseline", true);
+  Answer(1, "shallow", false);
+  while (result_.empty()) Wake();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_, "shallow"), "baseline");
 }
 
 TEST_F(SecondCopy, ThatAnswersFirstIsNotHeldUp) {

@@ -124,21 +124,27 @@ void CheckOptionalWork(const Evidence& evidence, Findings& findings) {
   const auto sum = [](const auto& series, int from, int to) {
     return std::accumulate(series.begin() + from, series.begin() + to, 0.0);
   };
-  double optional = 0;
-  double total = 0;
+  struct Spend {
+    double optional = 0;
+    double total = 0;
+    double share() const { return optional / std::max(total, 1.0); }
+  } calm, starved;
   for (int index = 0; index < evidence.summary.regions_size(); ++index) {
     const summary::Region& region = evidence.summary.regions(index);
     for (int first = 0; first < region.refusals_size(); first += kTenths) {
       const auto tenths = region.refusals().begin() + first;
-      if (std::count(tenths, tenths + kTenths, 0) > 0 || Starved(evidence.scenario, index, first / kTenths))
-        continue;
-      optional += sum(region.optional_spend(), first + kEdge, first + kTenths - kEdge);
-      total += sum(region.spend(), (first + kEdge) * kSteps, (first + kTenths - kEdge) * kSteps);
+      if (std::count(tenths, tenths + kTenths, 0) > 0) continue;
+      Spend& spend = Starved(evidence.scenario, index, first / kTenths) ? starved : calm;
+      spend.optional += sum(region.optional_spend(), first + kEdge, first + kTenths - kEdge);
+      spend.total += sum(region.spend(), (first + kEdge) * kSteps, (first + kTenths - kEdge) * kSteps);
     }
   }
-  const double share = optional / std::max(total, 1.0);
-  findings.Promise("optional_share_while_refusing", share,
-                   share <= kMostOptionalWhileRefusing || optional <= kLeftoverUs);
+  findings.Promise("optional_share_while_refusing", calm.share(),
+                   calm.share() <= kMostOptionalWhileRefusing || calm.optional <= kLeftoverUs);
+  if (starved.total > 0) {
+    findings.Target("optional_share_under_pressure", starved.share(),
+                    starved.share() <= kMostOptionalWhileRefusing);
+  }
 }
 
 }  // namespace

@@ -54,8 +54,8 @@ TEST(KnownBug, RoutersThatKeepStallingRefuseThoughHostsHaveRoom) {
 }
 
 // Beats to all of them fill the matcher's thread.
-TEST(KnownBug, HundredsOfGatewaysForOneCellCollapseIt) {
-  Trial trial(Script(3s, "min_entry_routers = 500\n" + std::string(kOneRegion)));
+TEST(KnownBug, ThousandsOfGatewaysForOneCellCollapseIt) {
+  Trial trial(Script(3s, "min_entry_routers = 2000\n" + std::string(kOneRegion)));
   trial.run().Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(2s), 0), "Unanswered");
 }
@@ -68,29 +68,6 @@ TEST(KnownBug, OverloadWastesLanesWhereABaselineTakesMuchOfTheDeadline) {
       regions.east = { hosts = { slow = 12 }, rate = [[2, 50], [2.1, 500]] })"));
   trial.Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(trial.Figure("goodput"), 0.9), "goodput");
-}
-
-// Six hosts fit 1,800 baselines a second, and processors are free.
-TEST(KnownBug, FullLanesAreCalledAShortageOfProcessorTimeWhileHostsStall) {
-  int overloaded = 0;
-  sim::Options options;
-  options.machines = sim::Machines::kFree;
-  options.on_response = [&](const Request&, Duration, const v1::RankResponse& response) {
-    overloaded += response.refusal().reason() == v1::Refusal::OVERLOADED ? 1 : 0;
-  };
-  Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }",
-                     R"({ at_s = 1, do = "stall", length_ms = [20, 60], share = 0.1 })"),
-              options);
-  trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(overloaded, trial.Unanswered() / 10), "overloaded");
-}
-
-// The region spends far less than its budget, since three of its four cells mostly stand still.
-TEST(KnownBug, StallingHostsAreReportedAsTheHardLimit) {
-  Trial trial(Script(8s, "cell_hosts = 3\nregions.east = { hosts = { gen2 = 12 }, rate = 2400 }",
-                     R"({ at_s = 1, do = "stall", fraction = 0.75, length_ms = [100, 300], share = 0.8 })"));
-  trial.Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Figure("hard_limit_falsely_named"), 0), "falsely_named");
 }
 
 // Each host gets a request a second, as at ten times Fennel, and baselines need a tenth of the budget.

@@ -19,6 +19,8 @@ constexpr Duration kBetweenMachines{750};
 constexpr Duration kJitterBetweenMachines{500};
 constexpr StallPattern kStolen{Duration(1000), Duration(8000), 0.03};
 constexpr double kRatePerCore = 1000;
+// Its beats alone cost a gateway as much as this many requests a second.
+constexpr double kIdleGateway = 40;
 constexpr double kLeastCores = 2;
 constexpr double kHostWeight = 335 / 1024.0;  // nice 5
 
@@ -60,7 +62,7 @@ MachineRoom::MachineRoom(const Scenario& scenario, Layout& layout, Machines mach
     const std::vector<NodeId> gateways = layout.Find(Node::Kind::kGateway, region);
     for (const NodeId id : gateways) {
       for_gateways[layout.nodes[id].machine] +=
-          scenario.regions[region].PeakRate() / static_cast<double>(gateways.size());
+          std::max(scenario.regions[region].PeakRate() / static_cast<double>(gateways.size()), kIdleGateway);
     }
   }
   for (int m = 0; m < count_; ++m) {

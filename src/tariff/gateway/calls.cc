@@ -142,8 +142,10 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
     const v1::Refusal::Reason stated = reply.refusal().reason();
     const bool full = stated == v1::Refusal::OVER_HARD_LIMIT;
     // Queues that a lack of processor time has built are no fault of the hosts' budget.
-    const bool starved =
-        reply.short_of_cores() || transit > deadline() / 3 || pressures_.at(matcher.region).Level(now) >= 1;
+    if (reply.short_of_cores()) starved_cells_.Note(now, matcher);
+    const bool starved = reply.short_of_cores() ||
+                         (full && starved_cells_.Burden(now, matcher, parts_.mesh.peers())) ||
+                         transit > deadline() / 3 || pressures_.at(matcher.region).Level(now) >= 1;
     const auto reason =
         starved && (full || stated == v1::Refusal::NO_TIME) ? v1::Refusal::OVERLOADED : stated;
     return dispatcher_.OnRefusal(now, matcher, reply.id(), reason,

@@ -8,6 +8,7 @@
 #include "tariff/gateway/estimator.h"
 #include "tariff/gateway/pressure.h"
 #include "tariff/gateway/standings.h"
+#include "tariff/gateway/starved_cells.h"
 #include "tariff/gateway/streams.h"
 #include "tariff/gateway/tally.h"
 #include "tariff/mesh/dispatcher.h"
@@ -106,6 +107,7 @@ class Calls final : private Dispatcher::Hop {
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Standings standings_;
   std::array<Pressure, kMaxRegions> pressures_;
+  StarvedCells starved_cells_;
   Time pressed_until_ = kLongAgo;
   Time plain_until_ = kLongAgo;
 };

@@ -12,6 +12,9 @@ constexpr Duration kDebtRepaid = FromMillis(90);
 // Reported spend covers four usual periods, or more of the short ones that follow a leap in demand.
 constexpr Duration kSpendWindow = FromMillis(1900);
 constexpr Duration kStallsRepeat = FromMillis(1000);
+// Hosts that have lately spent this much of their allowances are at their limit, whether or not they stall.
+constexpr float kNearLimit = 0.8F;
+constexpr Duration kBusyMemory = FromMillis(500);
 
 // Hosts' figures cross a socket.
 float Sane(float figure, float most) { return figure >= 0 ? std::min(figure, most) : 0; }
@@ -203,7 +206,10 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   // Only a version that the host stands on counts: one that has just started may hold an older one.
   member.version = std::max(member.version, peer.version);
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
-  pools_[pool].spent_us += load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
+  const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
+  pools_[pool].spent_us += spent_us;
+  busy_lanes_ = BusyLanes(now) + static_cast<float>(spent_us) / static_cast<float>(kBusyMemory.count());
+  busy_at_ = now;
   member.spent_us = load.spent_us();
   host.depths = member.depths & ~load.failing_depths();
   member.cell_price = {Sane(load.cell_price(), 1e25F)};
@@ -307,13 +313,20 @@ bool Roster::Crowded(Time now, Duration wait) const {
 
 bool Roster::Stalls(Time now) const {
   int balance = 0;
-  for (const Pool& pool : pools_) {
-    for (const Member& member : pool.hosts) {
-      if (member.peer != nullptr && member.permitted && !member.attendance.Silent(now))
-        balance += now < member.peer->timed_out_at + kStallsRepeat ? 1 : -1;
+  float allowed = 0;
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    for (size_t offset = 0; offset < pools_[index].hosts.size(); ++offset) {
+      const Member& member = pools_[index].hosts[offset];
+      if (member.peer == nullptr || !member.permitted || member.attendance.Silent(now)) continue;
+      balance += now < member.peer->timed_out_at + kStallsRepeat ? 1 : -1;
+      allowed += views_[index].hosts[offset].rate;
     }
   }
-  return balance > 0;
+  return balance > 0 && BusyLanes(now) < kNearLimit * allowed;
+}
+
+float Roster::BusyLanes(Time now) const {
+  return busy_lanes_ * std::exp(-Millis(now - busy_at_) / Millis(kBusyMemory));
 }
 
 Duration Roster::ShortestWait(Time now) const {

@@ -61,7 +61,8 @@ class Roster {
   bool AwaitsAllowance() const;
   // Whether a baseline would wait this long on every host.
   bool Crowded(Time now, Duration wait) const;
-  // Whether most of the hosts that work have timed out of late and come back, as on machines that stall.
+  // Whether most of the hosts that work have timed out of late and come back, as on machines that stall,
+  // and that keeps them well below their limit.
   bool Stalls(Time now) const;
   // Of a baseline, on any usable host. At most a second.
   Duration ShortestWait(Time now) const;
@@ -112,6 +113,8 @@ class Roster {
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   void AdoptPool(Time now, int index, Pool* old, PoolView* old_view);
   void TakeShare(Place place);
+  // Over the last moment, as the hosts state it.
+  float BusyLanes(Time now) const;
   // Whether its share is better spent by another host, since its ranker fails.
   bool Benched(Time now, const Member& member) const;
   void Refresh(Time now, Place place);
@@ -127,6 +130,8 @@ class Roster {
   absl::flat_hash_map<LinkId, Place> places_;
   int usable_ = 0;
   int expected_ = 0;
+  float busy_lanes_ = 0;
+  Time busy_at_ = kLongAgo;
 };
 
 }  // namespace tariff

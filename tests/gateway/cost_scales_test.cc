@@ -149,15 +149,43 @@ TEST_F(CallersCosts, AScorerThatIsOverstatedBeyondAnyRoomIsInsistedOnAndThenKnow
   EXPECT_NEAR(Metered(Send({10, 2e7F}), 1), 200, 10);
 }
 
-TEST_F(CallersCosts, ABaselineThatIsNeverAnsweredIsInsistedOnEverMoreSeldom) {
-  std::vector<int> insisted;
-  for (int request = 1; request <= 1000; ++request) {
-    const wire::Work work = Send({1e7F, 200});
-    if (!work.study().insist()) continue;
-    insisted.push_back(request);
-    EXPECT_LT(work.item_cost_us(0), 100);
+TEST_F(CallersCosts, ABaselineThatIsNeverAnsweredIsInsistedOnEverMoreSeldomButForAnOutage) {
+  for (const bool outage : {false, true}) {
+    int insisted = 0;
+    for (int request = 0; request < 1000; ++request) {
+      scales_.Tick(Time() + FromMillis(100) * request);
+      if (!outage) Answer(Send({10, 200}), {10, 200});
+      const wire::Work work = Send({1e7F, 200}, outage ? "cut off" : "hopeless");
+      if (!work.study().insist()) continue;
+      ++insisted;
+      EXPECT_LT(work.item_cost_us(0), 100);
+    }
+    EXPECT_EQ(insisted, outage ? 100 : 5);
   }
-  EXPECT_THAT(insisted, testing::ElementsAre(3, 12, 48, 192, 768));
+}
+
+TEST_F(CallersCosts, AFewDearRequestsInARowAreNotInsistedOnNorFearedInAnotherUnit) {
+  for (const float times : {4.F, 1e4F}) {
+    for (int request = 0; request < 1000; ++request) {
+      scales_.Tick(Time() + FromMillis(20) * request);
+      const float size = request % 100 >= 97 ? times : 1;
+      const wire::Work work = Send({1e4F * size, 2e5F * size}, std::to_string(times));
+      if (size < 10) Answer(work, {10 * size, 200 * size});
+      EXPECT_FALSE(work.study().insist());
+      if (request == 0) continue;
+      EXPECT_LT(Metered(work, 0), 60 * size) << request;
+    }
+  }
+}
+
+TEST_F(CallersCosts, ThatVaryWidelyAndTrulyAreSoonNoLongerFeared) {
+  for (int request = 0; request < 500; ++request) {
+    const float size = request % 5 == 0 ? 1 : 12;
+    const wire::Work work = Send({10 * size, 200 * size});
+    Answer(work, {10 * size, 200 * size});
+    if (request <= 50) continue;
+    EXPECT_THAT(work.study().feared_cost_us(), testing::IsEmpty());
+  }
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 #include "tariff/gateway/cost_scales.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 #include <functional>
 #include <utility>
@@ -29,8 +28,15 @@ constexpr uint32_t kUnanswered = 32;
 constexpr Duration kUnansweredFor = FromMillis(700);
 // What was measured of a scorer lapses after this many answers without it.
 constexpr float kLapse = 32;
-// Calls that requests share do not show what each one costs, so one request in this many runs alone.
+// Calls that requests share do not show what each one costs, so one request in this many runs alone, this
+// seldom at most.
 constexpr uint32_t kAloneEvery = 32;
+constexpr Duration kAloneGap = std::chrono::seconds(1);
+// A source that was answered before must go without for this long, or a few dear requests would be insisted
+// on.
+constexpr Duration kNewUnitAfter = FromMillis(400);
+constexpr Duration kShortestInsistGap = std::chrono::seconds(1);
+constexpr Duration kLongestInsistGap = std::chrono::minutes(10);
 // A round of probes has at most this many, and hosts insist on those after the first few. Each wait between
 // rounds is eight times the last.
 constexpr int kMostTries = 32;
@@ -39,12 +45,6 @@ constexpr int kInsistentRounds = 2;
 constexpr int kMostRounds = 6;
 // With only one source, hosts' pace could explain its costs as well. This leaves the level to them.
 constexpr float kLeak = 0.02F;
-
-// 3, 12, 48 and so on.
-bool TimeToInsist(uint32_t unanswered) {
-  const uint32_t times = unanswered / kStrays;
-  return unanswered % kStrays == 0 && std::has_single_bit(times) && std::countr_zero(times) % 2 == 0;
-}
 
 }  // namespace
 
@@ -103,12 +103,14 @@ void CostScales::Probes::OnAnswer(uint32_t request, bool ran) {
 CostScales::Forecast CostScales::Scale::Believe(float figure) const {
   const float believed = figure - unit;
   const float planned = std::max(believed, std::min(usual, 0.F) - kMostGuessed);
-  return {planned, believed < usual - kFar ? usual : planned};
+  return {planned, believed < std::min(usual, least.value_or(usual)) - kFar ? usual : planned};
 }
+
+float CostScales::Scale::FormerUnit(float figure) const { return figure - unit > -kMostStray ? unit : 0; }
 
 CostScales::Forecast CostScales::Scale::Guess(float figure, float guessed) const {
   const float planned = std::max(figure - guessed, 0.F);
-  return {planned, std::max({planned, usual, figure - std::min(unit, 0.F)})};
+  return {planned, std::max({planned, usual, figure - FormerUnit(figure)})};
 }
 
 void CostScales::Scale::OnMeasured(float shown_unit, float cost) {
@@ -121,9 +123,16 @@ void CostScales::Scale::OnMeasured(float shown_unit, float cost) {
   unit += step(shown_unit + kLeak * usual - unit);
 }
 
+// A turn after which nobody was answered may have been lost in an outage, and lengthens no wait.
+bool CostScales::MayInsist(const Source& source) const {
+  const Duration gap = answers_ == source.answers_then ? kShortestInsistGap : source.insist_gap;
+  return source.unanswered >= kStrays && now_ >= source.insisted_at + gap &&
+         (!source.answered || now_ >= source.unanswered_since + kNewUnitAfter);
+}
+
 bool CostScales::ForecastBaseline(const Source& source, Scorers stated, const Figures& figures,
                                   Forecasts& of) const {
-  const bool turn = TimeToInsist(source.unanswered);
+  const bool turn = MayInsist(source);
   const bool hopeless = source.unanswered > kUnanswered && now_ - source.unanswered_since > kUnansweredFor;
   bool insist = false;
   const auto forecast = [&](size_t scorer, float guessed_unit) {
@@ -136,10 +145,12 @@ bool CostScales::ForecastBaseline(const Source& source, Scorers stated, const Fi
     if ((insists || (guess && !hopeless)) && it.planned > kMostGuessed) it.planned = 0;
     insist = insist || insists;
   };
-  forecast(first_scorer_, 0);
-  const float unit = stated[first_scorer_] ? figures[first_scorer_] - of[first_scorer_].planned : 0;
+  forecast(first_scorer_, source.scales[first_scorer_].FormerUnit(figures[first_scorer_]));
+  const float unit = figures[first_scorer_] - of[first_scorer_].planned;
   for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
-    if (in_baseline_[scorer] && scorer != first_scorer_) forecast(scorer, stated[scorer] ? unit : 0);
+    if (!in_baseline_[scorer] || scorer == first_scorer_) continue;
+    const bool alike = stated[scorer] && stated[first_scorer_];
+    forecast(scorer, alike ? unit : source.scales[scorer].FormerUnit(figures[scorer]));
   }
   return insist;
 }
@@ -183,14 +194,22 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
     Scale& scale = source.scales[scorer];
     if (!scale.habit.Breaks(figures[scorer])) continue;
     scale.measured = 0;
+    scale.least.reset();
     scale.since = source.requests;
-    if (in_baseline_[scorer]) source.unanswered = kStrays;
   }
 
   Forecasts of{};
   const bool on_baseline = ForecastBaseline(source, stated, figures, of);
   const bool on_depths = ForecastDepths(source, stated, figures, of);
   study.set_insist(on_baseline || on_depths);
+  if (on_baseline) {
+    const bool outage = std::exchange(source.answers_then, answers_) == answers_;
+    source.insist_gap =
+        std::clamp(source.insist_gap * (outage ? 1 : 4), kShortestInsistGap, kLongestInsistGap);
+    source.insisted_at = now_;
+  }
+  const bool turn_alone = source.requests % kAloneEvery == 1 && now_ >= source.alone_at + kAloneGap;
+  if (turn_alone) source.alone_at = now_;
   study.set_cost_source((uint64_t{source.requests} << 32) | key);
   for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
     const auto cost = [&](float figure) {
@@ -201,7 +220,7 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
     if (on_baseline && !in_baseline_[scorer]) planned = feared;
     study.add_cost_shift(std::log(item_cost_us[scorer] / cost(planned)));
     item_cost_us[scorer] = cost(planned);
-    const bool alone = source.requests % kAloneEvery == 1 && source.scales[scorer].unmeasured > 0;
+    const bool alone = turn_alone && source.scales[scorer].unmeasured > 0;
     if (feared < planned + kDearer && !alone) continue;
     study.mutable_feared_cost_us()->Resize(static_cast<int>(scorers_.size()), 0);
     study.set_feared_cost_us(static_cast<int>(scorer), cost(feared));
@@ -209,6 +228,7 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
 }
 
 void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) {
+  ++answers_;
   const wire::Study& study = work.study();
   const auto found = sources_.find(static_cast<uint32_t>(study.cost_source()));
   if (found == sources_.end() || work.layout() != layout_ ||
@@ -222,7 +242,11 @@ void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) 
   for (int scorer = 0; scorer < measured.item_cost_us_size(); ++scorer) {
     Scale& scale = source.scales[scorer];
     if (later > source.requests - scale.since) continue;
-    if (std::cmp_equal(scorer, first_scorer_)) source.unanswered = 0;
+    if (std::cmp_equal(scorer, first_scorer_)) {
+      source.unanswered = 0;
+      source.answered = true;
+      if (study.insist()) source.insist_gap = {};
+    }
     const float cost = measured.item_cost_us(scorer);
     const float error = std::log(cost / work.item_cost_us(scorer));
     scale.probes.OnAnswer(request, std::isfinite(error));
@@ -233,6 +257,9 @@ void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) 
     }
     const float figure = std::log(cost / scorers_[scorer].item_cost_us);
     if (figure < kDearer) scale.probes = {};
+    const float believed = figure - error + study.cost_shift(scorer) - scale.unit;
+    if (scale.measured > 0 && (figure < believed + kFar || figure < scale.usual - kDearer))
+      scale.least = std::min(scale.least.value_or(believed), believed);
     scale.OnMeasured(study.cost_shift(scorer) - error, figure);
   }
 }

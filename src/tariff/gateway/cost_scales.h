@@ -2,6 +2,7 @@
 
 #include <array>
 #include <bitset>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -65,6 +66,8 @@ class CostScales {
   // Of one scorer.
   struct Scale {
     Forecast Believe(float figure) const;
+    // The last unit that was measured, unless the statement is absurdly low in it.
+    float FormerUnit(float figure) const;
     // Before any measurement, by the `guessed` unit.
     Forecast Guess(float figure, float guessed) const;
     void OnMeasured(float shown_unit, float cost);
@@ -73,6 +76,8 @@ class CostScales {
     // Statements over true costs, and the usual true cost.
     float unit = 0;
     float usual = 0;
+    // The lowest cost that it has stated and a host has borne out.
+    std::optional<float> least;
     // The measurements of this unit, and the weight of the answers since the last.
     float measured = 0;
     float unmeasured = 0;
@@ -86,15 +91,25 @@ class CostScales {
     // Since its last answer, and when the first of those came.
     uint32_t unanswered = 0;
     Time unanswered_since;
+    bool answered = false;
+    // When a host was last asked to insist on its baseline, the gateway's answers by then, and the wait for
+    // the next.
+    Time insisted_at = kLongAgo;
+    uint64_t answers_then = 0;
+    Duration insist_gap{};
+    Time alone_at = kLongAgo;
   };
   using Figures = std::array<float, kMaxScorers>;
   using Forecasts = std::array<Forecast, kMaxScorers>;
 
+  bool MayInsist(const Source& source) const;
   // Both return whether the host is to insist.
   bool ForecastBaseline(const Source& source, Scorers stated, const Figures& figures, Forecasts& of) const;
   bool ForecastDepths(Source& source, Scorers stated, const Figures& figures, Forecasts& of) const;
 
   Time now_;
+  // To any request.
+  uint64_t answers_ = 0;
   uint64_t layout_ = 0;
   std::vector<Scorer> scorers_;
   Scorers in_baseline_;

@@ -6,4 +6,10 @@
 - **Why no fix is possible.** The host learns a call's length only as it runs. One call of over `1.05 a` seconds breaks a lane's limit `a` by itself, so any host that starts a call can be made to overspend.
   For a mere tenfold, the host could keep room. But a baseline may be refused only at the hard limit, so in overload the host must start one that just fits, and any overrun of it passes the limit.
   Only a ranker that stops between items, or a weaker promise about baselines, avoids it.
+- **On real processes,** one request in 150 that was 110 times as dear, and did not say so, took a gRPC ranker at 0.3 to twice its budget in its worst second.
+- **What is mended.** A call longer than a second's allowance used to be forgotten with its window. The lane now does no optional work until it is repaid, for
+  10 s at most, which holds the mean (`Overruns.AreRepaidOutOfDepthWhichThenReturns`). The second itself, and ten seconds that end with it, still overspend.
+- **Tried and undone.** Baselines in overload left 1.4% of the allowance as room. The highest second of six simulated seeds went from 1.29, 1.16, 1.10 and 1.08
+  to 1.27, 1.16, 1.09 and 1.06 at the four allowances, and up to 5% more were refused.
+- **Not built:** a short first call for every request after an overrun. Each host would have to overspend once to learn of it, and every stall would then cost calls.
 - **Tests,** expected to fail: `KnownBug.ACallThatCannotBeStoppedAndTurnsFarSlowerOverspendsItsHost`, `KnownBug.ABaselineThatTurnsTenfoldSlowerInOverloadOverspendsItsHost`.

@@ -38,17 +38,6 @@ TEST(Overrun, OfCallsThatCannotBeStoppedByTenfoldKeepsAHostWithinItsBudget) {
   }
 }
 
-TEST(Overrun, OfABaselineByTenfoldInOverloadKeepsAHostWithinItsBudget) {
-  Trial trial(Script(
-      7s, R"(
-      classes.remote = { call_us = 1000, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
-      regions.east = { hosts = { remote = 8 }, rate = 2250 })",
-      R"({ at_s = 2, for_s = 0.3, do = "slow", factor = 0.1 }, { at_s = 3.5, for_s = 0.3, do = "slow", factor = 0.1 },
-         { at_s = 5, for_s = 0.3, do = "slow", factor = 0.1 })"));
-  trial.Finish();
-  EXPECT_LE(trial.Figure("host_spend_peak"), 1.05);
-}
-
 TEST(Overrun, OfADeepCutByACallThatCannotBeStoppedStaysWithinTheLedgersAllowance) {
   Trial trial(Script(7s, R"(
       classes.remote = { call_us = 1000, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }

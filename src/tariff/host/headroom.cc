@@ -11,8 +11,6 @@ constexpr double kSlowdown = 13;
 // Shares of the allowance: the room that the hard limit leaves anyway, and the most that is kept.
 constexpr double kSlack = 0.05;
 constexpr double kMostRoom = 0.25;
-// And the most that baselines leave when they fill the windows by themselves.
-constexpr double kOverloadRoom = 0.014;
 // However little the ranker charges for a call, the host does work for it.
 constexpr Duration kLeastFixed{300};
 constexpr double kLeastFixedParts = 4;
@@ -37,12 +35,6 @@ void Headroom::Plan(double allowance, int lanes, int busiest, Duration fixed) {
   feared_ = std::max(1.0, slowdown * room / (needs * longest));
   paced_ = std::min(1.0, 1 + kSlack - room);
   most_room_ = FromSeconds(Seconds(kWindow) * allowance / 2);
-  overload_room_ =
-      std::min(FromSeconds(kOverloadRoom * allowance / std::max(1 - allowance, 1e-3)), most_room_);
-}
-
-Duration Headroom::LeastRoom(Duration length) const {
-  return length + std::min(FromSeconds(Seconds(length) * (feared_ - 1)), overload_room_);
 }
 
 void Headroom::OnCallEnd(Time now, Duration expected, Duration took) {

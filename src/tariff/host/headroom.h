@@ -27,9 +27,6 @@ class Headroom {
   double Slowdown(Time now, bool optional) const;
   // The run that must fit in the window before a call of `length` starts.
   Duration Room(Time now, Duration length, bool optional) const;
-  // What a baseline waits for even in overload. It leaves so little of the hard limit unused that it covers
-  // a tenfold slowdown only at the higher allowances.
-  Duration LeastRoom(Duration length) const;
 
  private:
   double Feared(Time now, bool optional) const;
@@ -38,7 +35,6 @@ class Headroom {
   double paced_ = 1;
   double feared_ = 1;
   Duration most_room_ = kWindow;
-  Duration overload_room_{};
   Time optional_at_ = kLongAgo;
   // Calls have run over. Until then others may too, by as many times or for as long.
   struct {

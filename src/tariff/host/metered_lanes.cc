@@ -117,9 +117,6 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   if (slowdown > 1) {
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
     fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
-  } else if (!interruptible()) {
-    fits =
-        std::max(fits, state.window.WhenFits(now, kWindowLimit, headroom_.LeastRoom(wish.fixed + shortest)));
   }
   const Time start = wish.optional ? std::max(state.pacer.WhenReady(now, length), RepaidAt(state)) : now;
   if (fits > now || start > now + (interruptible() ? kLongestRest : Duration::zero())) {

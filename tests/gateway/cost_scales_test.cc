@@ -62,6 +62,7 @@ TEST_F(CallersCosts, AreBelievedWholeWhileNoAnswerComes) {
   for (int request = 0; request < 40; ++request) Send({1000, 200});
   EXPECT_LT(Send({1000, 200}).item_cost_us(0), 100) << "it may be a burst";
   scales_.Tick(Time() + std::chrono::seconds(1));
+  EXPECT_TRUE(Send({1000, 200}).study().insist());
   const wire::Work trial = Send({1000, 200});
   EXPECT_FLOAT_EQ(trial.item_cost_us(0), 1000);
   Answer(trial, {10, 0});

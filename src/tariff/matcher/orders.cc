@@ -180,6 +180,9 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_horizon(match.horizon);
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
   work.set_trial(order.on_trial && order.attempts.empty());
+  // One host at most takes that risk.
+  if (work.study().insist() && (!order.attempts.empty() || work.retry()))
+    work.mutable_study()->clear_insist();
   work.clear_fixed_depth();
   if (match.fixed) work.set_fixed_depth(match.depth);
   work.clear_hold_after_us();
@@ -224,6 +227,10 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   const Duration transit = std::min(Duration(reply.transit_us()) + host.clock.waited(), longest_deadline_);
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
+  const auto compute = [](uint64_t us) { return Compute{static_cast<float>(us) * 1e-3F}; };
+  for (const wire::Overage& overage : reply.overages())
+    shares_.Settle(overage.tenant(), compute(overage.lane_us()), compute(overage.baseline_us()));
+  reply.clear_overages();
   short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;

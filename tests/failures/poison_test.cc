@@ -177,7 +177,7 @@ INSTANTIATE_TEST_SUITE_P(Poison, OneRequest,
 
 // Each cell has hardly a host to spare that could excuse the others.
 TEST(Poison, NoRequestIsTakenForItWhenARegionOfSmallCellsPauses) {
-  for (const int cell_hosts : {3, 4}) {
+  for (const int cell_hosts : {1, 2, 3, 4}) {
     Trial trial(Script(3s, absl::StrCat("cell_hosts = ", cell_hosts, R"(
         regions.east = { hosts = { gen2 = 12 }, rate = 600, rtt_ms = { west = 20 } }
         regions.west = { hosts = { gen2 = 12 }, rate = 100 })"),

@@ -79,6 +79,12 @@ class Matcher final : public RouterRole {
     return peer.Is(wire::Hello::MATCHER) && peer.hello.cell() == config_.cell;
   }
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
+  bool HasNoPlaceFor(const wire::Hello& peer) const override {
+    if (peer.kind() != wire::Hello::HOST || peer.unnumbered()) return false;
+    const auto seat = snapshot()->FindHost(peer.region(), peer.hardware(), peer.number());
+    return !seat || seat->cell != cell_ ||
+           HandoverOf(snapshot()->plan(), peer.region(), peer.hardware(), peer.number()) != nullptr;
+  }
   bool OnPeerUp(Time now, Peer& peer) override {
     if (IsPartner(peer)) Meet(now, &peer);
     if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;

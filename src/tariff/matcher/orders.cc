@@ -269,7 +269,12 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
   message.mutable_reply()->set_casualties(order.own_casualties);
-  message.mutable_reply()->mutable_refusal()->set_reason(order.reason);
+  // A warning tells hosts that have stopped from those that are only busy.
+  const bool stopped = still_trying && std::ranges::any_of(order.attempts, [&](const Attempt& attempt) {
+                         const Peer* host = attempt.open() ? mesh_.FindPeer(attempt.link) : nullptr;
+                         return host != nullptr && host->silent();
+                       });
+  message.mutable_reply()->mutable_refusal()->set_reason(stopped ? v1::Refusal::NO_HOST : order.reason);
   const bool stalled = order.reason == v1::Refusal::OVER_HARD_LIMIT && roster_.Stalls(now);
   message.mutable_reply()->set_short_of_cores(short_of_cores_ > 0.5F || stalled);
   message.mutable_reply()->set_transit_us(dispatcher_.lag().count());

@@ -274,7 +274,26 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
   request.avoids.reset();
 }
 
-void Dispatcher::MoveOn(Time now, OpenRequest& request) {
+// A region's hosts may all have stopped while its matchers speak. So a request leaves it if it would have no
+// time to after trying another cell there, or has one try left. It does both if it has the tries, or if the
+// trip may take too long.
+bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled) {
+  if (troubled == nullptr || troubled->elsewhere == Duration::max()) return Send(now, request);
+  const Duration spare = LastUseful(request) - now - troubled->elsewhere;
+  const bool last_try = request.casualties() + 1 >= kMostCasualties;
+  if (!last_try && spare >= troubled->way() + Timeout() + rhythm_.patience) return Send(now, request);
+  request.avoids = troubled->region;
+  const bool left = Send(now, request);
+  request.avoids.reset();
+  if (!left) return Send(now, request);
+  const bool both = !last_try || spare < rhythm_.patience / 2;
+  if (both && budget_.Affords(Need::kGuess) && Send(now, request)) budget_.Spend();
+  // This gateway may be cut off from the other regions, and would find that out too late.
+  if (request.casualties() == 0 && !troubled->serving) Warn(now, request);
+  return true;
+}
+
+void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled) {
   const bool may_answer = request.Has(State::kReplaced);
   CountCasualties(request);
   if (!may_answer && std::max(request.casualties(), request.deaths) >= kMostCasualties) {
@@ -284,7 +303,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request) {
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
   // With another attempt still open, the work may run twice.
-  if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && Send(now, request)) {
+  if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
     if (may_answer) budget_.Spend();
     if (request.warned) Warn(now, request);
     return;
@@ -362,7 +381,8 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   if (request->answered()) return Finish(now, *request);
   // A bounce says only that there may be a better way.
   if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;
-  if (Awaited(*request) == nullptr) MoveOn(now, *request);
+  const bool hosts_stopped = how == Refused::kStillTrying && reason == v1::Refusal::NO_HOST;
+  if (Awaited(*request) == nullptr) MoveOn(now, *request, hosts_stopped ? &peer : nullptr);
 }
 
 std::unique_ptr<OpenRequest> Dispatcher::Close(OpenRequest& request) {

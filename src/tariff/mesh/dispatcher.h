@@ -126,8 +126,10 @@ class Dispatcher {
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
   // False if there is no way.
   bool Send(Time now, OpenRequest& request);
+  // The same, but it may leave the region of a `troubled` matcher, which has warned of silent hosts.
+  bool SendOn(Time now, OpenRequest& request, const Upstream* troubled);
   // For a request that awaits no attempt.
-  void MoveOn(Time now, OpenRequest& request);
+  void MoveOn(Time now, OpenRequest& request, const Upstream* troubled = nullptr);
   // Asks those that have been quiet for a sign of life.
   void Probe(Time now, int zone);
   void Review(Time now);

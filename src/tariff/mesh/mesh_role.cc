@@ -12,6 +12,9 @@ using std::chrono_literals::operator""ms;
 
 // Requests notice silence far sooner. Beats are for idle links, and hosts are many, so theirs are rare.
 constexpr Duration kHostBeatPeriod = 500ms;
+// A peer without a place is parked before it begins to back off, and remembered for longer than it ever does.
+constexpr Duration kParkedAfter = 2000ms;
+constexpr Duration kPlacelessMemory = 10'000ms;
 
 bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   switch (kind) {
@@ -127,6 +130,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   Link& from = *found->second;
   Peer& peer = from.peer;
   peer.heard_at = now;
+  if (from.parked) return;
   // An empty message keeps a link open while its hello has to wait. The end that waits answers it.
   if (message.body_case() == wire::Message::BODY_NOT_SET) {
     if (from.greeted && !from.heard) Send(peer, {});
@@ -175,9 +179,10 @@ void MeshRole::Admit(Time now, Link& link) {
   if (RefuseStranger(now, peer.link, peer.hello.fleet())) return;
   if (peer.Is(wire::Hello::HOST) && !Covers(peer.credential, peer.hello))
     return Refuse(now, peer.link, "its certificate is for " + peer.credential.name);
-  if (!MayActAs(peer.credential.kind, peer.hello.kind()) || !OnPeerUp(now, peer)) {
-    return Drop(now, peer.link);
-  }
+  if (!MayActAs(peer.credential.kind, peer.hello.kind())) return Drop(now, peer.link);
+  link.parked = HasNoPlaceFor(peer.hello) && KeepsComing(now, peer.hello.name());
+  if (link.parked) return;
+  if (!OnPeerUp(now, peer)) return Drop(now, peer.link);
   link.up = true;
   peer.heard_at = now;
   std::erase(greeting_, peer.link);
@@ -186,6 +191,12 @@ void MeshRole::Admit(Time now, Link& link) {
     coordinators_.push_back(&peer);
   Offer(peer);
   SendBeat(now, peer);
+}
+
+bool MeshRole::KeepsComing(Time now, const std::string& name) {
+  auto& [first, last] = placeless_.try_emplace(name, now, now).first->second;
+  last = now;
+  return now - first >= kParkedAfter;
 }
 
 void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
@@ -222,7 +233,13 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
   OfferVersion();
   for (const LinkId id : std::vector(greeting_)) {
     const auto found = links_.find(id);
-    if (found != links_.end() && !found->second->greeted) Greet(now, *found->second);
+    if (found == links_.end()) continue;
+    Link& link = *found->second;
+    if (!link.greeted) {
+      Greet(now, link);
+    } else if (link.parked && !HasNoPlaceFor(link.peer.hello)) {
+      Drop(now, id);
+    }
   }
 }
 
@@ -320,12 +337,13 @@ void MeshRole::OnWake(Time now) {
 void MeshRole::Sweep(Time now) {
   const bool is_host = self_.kind() == wire::Hello::HOST;
   sweep_at_ = now + (is_host ? kHostBeatPeriod : kBeatPeriod);
+  absl::erase_if(placeless_, [&](const auto& entry) { return now - entry.second.second > kPlacelessMemory; });
   std::vector<LinkId> dead;
   for (const LinkId link : greeting_) {
     const Link& waiting = *links_[link];
     if (now - waiting.peer.heard_at > kDeadAfter) {
       dead.push_back(link);
-    } else if (!waiting.greeted && now - waiting.peer.heard_at > kDeadAfter / 2) {
+    } else if (waiting.parked || (!waiting.greeted && now - waiting.peer.heard_at > kDeadAfter / 2)) {
       Send(waiting.peer, {});
     }
   }

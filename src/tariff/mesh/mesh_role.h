@@ -85,6 +85,10 @@ class MeshRole : public virtual Role {
   // Whether such a peer is of no use before the first version. It is then not greeted until that comes: if
   // it were refused, it would be back for another TLS handshake four times a second.
   virtual bool NeedsVersion(const Credential& /*peer*/) const { return false; }
+  // Whether the version has no place for such a peer. One that keeps coming back is left with its link open
+  // and unread, which is closed when it has a place. So it needs no handshakes to wait, and does not back
+  // off.
+  virtual bool HasNoPlaceFor(const wire::Hello& /*peer*/) const { return false; }
   // A peer's reference holds from OnPeerUp until OnPeerDown returns. Its kind matches its credential.
   // Returning false closes the link, without OnPeerDown.
   virtual bool OnPeerUp(Time now, Peer& peer) = 0;
@@ -132,12 +136,16 @@ class MeshRole : public virtual Role {
     bool greeted = false;
     bool heard = false;
     bool up = false;
+    // It is kept waiting for a place.
+    bool parked = false;
   };
 
   void OnHello(Time now, Link& link, wire::Hello&& hello);
   void Greet(Time now, Link& link);
   // Once both ends have said hello.
   void Admit(Time now, Link& link);
+  // Notes the attempt. The first few are refused as usual, which makes both ends' logs say why.
+  bool KeepsComing(Time now, const std::string& name);
   // Closes the link if `fleet` is known, and is not this node's.
   bool RefuseStranger(Time now, LinkId link, uint64_t fleet);
   void Forget(Time now, LinkId link);
@@ -155,6 +163,8 @@ class MeshRole : public virtual Role {
   std::vector<Peer*> peers_;
   std::vector<Peer*> coordinators_;
   std::vector<LinkId> greeting_;  // open, and not yet up
+  // By name, the first and the last of recent attempts by peers that have no place.
+  absl::flat_hash_map<std::string, std::pair<Time, Time>> placeless_;
   Time sweep_at_ = kNever;
   Time ran_at_ = kNever;
 };

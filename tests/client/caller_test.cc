@@ -1,5 +1,6 @@
 #include "tariff/client/caller.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tariff {
@@ -195,6 +196,21 @@ TEST_F(OneLink, AGatewayThatSpeaksButIsBehindIsNotUnreachable) {
     }
     EXPECT_EQ(response_->refusal().reason(), speaks ? v1::Refusal::OVERLOADED : v1::Refusal::UNREACHABLE);
   }
+}
+
+using KnownBugOfOneLink = OneLink;
+
+// So does one that works off a burst on a busy machine.
+TEST_F(KnownBugOfOneLink, AGatewayThatIsBehindAndSpeaksOnlyNowAndThenIsCalledUnreachable) {
+  Ask(180ms);
+  v1::RankResponse behind;
+  behind.mutable_pulse()->set_serving(true);
+  behind.mutable_pulse()->set_deadline_us(180'000);
+  for (int waited_ms = 0; !response_; ++waited_ms) {
+    if (waited_ms % 60 == 0) Hear(behind);
+    caller_->OnWake(now_ += 1ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(response_->refusal().reason(), v1::Refusal::UNREACHABLE), "UNREACHABLE");
 }
 
 TEST_F(OneLink, ACancelledRequestLeavesNothing) {

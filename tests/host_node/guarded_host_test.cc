@@ -32,6 +32,7 @@ class CountingHost final : public Host {
   bool Serving() const override { return calls_ == kLanes * kCalls; }
   void Drain(Time /*now*/) override {}
   bool Drained() const override { return false; }
+  Duration LongestRequest() const override { return std::chrono::seconds(30); }
   void Collect(MetricSink& /*sink*/) const override {}
 
  private:
@@ -42,6 +43,12 @@ class CountingHost final : public Host {
   Time wake_at_ = kNever;
   Time latest_ = kLongAgo;
 };
+
+TEST(GuardedHost, SaysHowLongADrainMustWaitForItsRequests) {
+  Loop loop;
+  EXPECT_EQ(GuardedHost(loop, std::make_unique<CountingHost>(loop)).LongestRequest(),
+            std::chrono::seconds(30));
+}
 
 TEST(GuardedHost, TakesCallsFromManyThreadsAndWakesTheLoopForWhatTheyLeave) {
   Loop loop;

@@ -1,11 +1,11 @@
-# The control plane waits after some faults (open)
+# The control plane waits after some faults (partly open)
 
 Found by the developers, who recorded each as a limit.
 
 - **A change waits while over half of the coordinators are down,** though the store is up. A version is released only once half hold it, so that nodes can restart while the store is down.
-  The design without that refused 63% of `dark_restarts`. No other was tried. Test, expected to fail: `KnownBug.AChangeWaitsWhileMostCoordinatorsAreDownThoughTheStoreIsUp`.
-- **A planner that dies beyond a cut is replaced after up to 30 s.** Its only sign of life is a plan every 20 s, and more of them would each be a version for the whole fleet. No other sign was tried.
-  Test, expected to fail: `KnownBug.APlannerThatDiesBeyondACutIsReplacedLate`.
-- **Inside etcd:** a rejoined member may serve no client for 7 s, the leader keeps 20 KB for each rejoin, and a member that dies as it changes identity can count twice. [The guard's notes](../store-guard.md) have what was tried. These have no test.
+  The design without that refused 63% of `dark_restarts`. No design has both: if one coordinator may release, a poll must reach all. Test, expected to fail: `KnownBug.AChangeWaitsWhileMostCoordinatorsAreDownThoughTheStoreIsUp`.
+- **A planner that died beyond a cut was replaced after up to 30 s (fixed).** Its only sign of life was a plan every 20 s. A coordinator beyond a cut now challenges a quiet planner by a version, which it must
+  answer with a plan in 1.5 s. That costs two versions every 2.5 s, but only while two sides reach the store and not each other. Test: `BeyondACut.APlannerThatDiesIsSoonReplaced`.
+- **Inside etcd:** a rejoined member may serve no client for 7 s, the leader keeps 20 KB for each rejoin, and a member that dies as it changes identity can count twice. [The guard's notes](../store-guard.md) have what was tried. The last needs an even number of members or two that rejoin at once: `KnownBug.TheSecondOfTwoRejoining*`. The first is a race inside etcd that no test brings about at will; clients ask another member.
 
 `tariff demo` was said never to finish starting on one core. It started in each of the tries, in 17 and 39 s, on one core of a busy machine.

@@ -9,7 +9,11 @@ they were taken back, and `pin --wait` said "in force" of a pin that no host had
 
 **Fix.** A coordinator checks such a router by a read of the store, since it may be only a moment ahead, and then remembers it. It is refused,
 and named in status and `--wait`, until a restore or refill passes over its number. Relays pass its reports on for that check. Jumping to the
-router's number would let a router's key steer the store. A router that no coordinator hears before the store reaches its number is not noticed;
-it takes the next version.
+router's number would let a router's key steer the store.
 
-**Test.** `LostStore.NamesAndKeepsRefusingRoutersWhoseVersionsNumberIsUsedAgain`.
+A model-run reading then found two gaps, which simulated runs showed. A router that nobody heard until the store had reached its very number passed for up to date. A coordinator in that place
+could build on its lost version. Each version now carries a random mark, which reports repeat. The router's report is dropped, and the store gets another version, which the router takes.
+The coordinator treats the store as behind, and [keeps whichever policy is later](late-refill-replaced-a-later-change.md). The store's swap still compares only numbers, so a coordinator writes only
+within 5 s of a call that showed its version to be there.
+
+**Test.** `LostStore.NamesAndKeepsRefusingRoutersWhoseVersionsNumberIsUsedAgain`, and `TwinVersion.*`.

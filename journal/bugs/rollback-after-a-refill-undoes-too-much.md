@@ -11,4 +11,6 @@ policy.
 one policy and no remembered change lies between. Otherwise the command exits with 2. A plan's version just below such a break is refused too, as
 it cannot be told from a lost one.
 
-**Test.** `HistoryTest.*`, and `test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk`.
+The commands of earlier releases still went wrong. So a coordinator now makes the same check for them, and refuses them the policy of a version in a gap.
+
+**Test.** `HistoryTest.*`, `LostStore.GivesTheRollbackOfAnEarlierRelease*`, and `test_a_rollback_after_a_refill_does_not_go_back_to_the_old_disk`.

@@ -1,5 +1,8 @@
 // A store that comes back empty or old, beside a running fleet.
+#include <gtest/gtest-spi.h>
+
 #include "control/small_fleet.h"
+#include "tariff/mesh/mesh_role.h"
 #include "tariff/wire/learning.pb.h"
 
 namespace tariff {
@@ -36,6 +39,40 @@ TEST_F(LostStore, IsRefilledByAMajorityWhileOneCoordinatorIsDead) {
   RunFor(4s);
   EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
   EXPECT_NE(SetBudget(0.6), 0);
+}
+
+TEST_F(LostStore, GivesTheRollbackOfAnEarlierReleaseNoPolicyFromBelowTheGap) {
+  const uint64_t kept = SetBudget(0.9);
+  const size_t old_disk = store().versions().size();
+  for (const double share : {0.8, 0.7}) SetBudget(share);
+  store().Rewind(old_disk);
+  RunFor(4s);
+  const auto policy_at = [&](uint64_t version) {
+    wire::AdminRequest request;
+    request.mutable_history()->set_at_most(version);
+    request.mutable_history()->set_with_policies(true);
+    return Ask(request);
+  };
+  const uint64_t refill = store().newest()->state().change().version();
+  EXPECT_THAT(policy_at(refill - 1).error(), HasSubstr("the history has a gap"));
+  EXPECT_EQ(policy_at(kept).history().entries(0).policy().fleet_budget(), 0.9);
+  EXPECT_EQ(policy_at(SetBudget(0.6) - 1).history().entries(0).policy().fleet_budget(), 0.7);
+}
+
+using KnownBugOfCommands = SmallFleet;
+
+// It drops what it does not know from what it prints. The read of 0.2.0, which does know, looks the same.
+TEST_F(KnownBugOfCommands, TheReadOfTheFirstReleaseIsGivenSettingsThatItHides) {
+  wire::AdminRequest change;
+  wire::ChangeRequest::Apply& apply = *change.mutable_change()->mutable_apply();
+  apply.set_knows_settings(true);
+  *apply.mutable_policy() = store().newest()->policy();
+  (*apply.mutable_policy()->mutable_shares())["caller/batch"] = 0.2;
+  ASSERT_TRUE(Ask(change).has_changed());
+  wire::AdminRequest read;
+  read.mutable_read();
+  const int hidden = Ask(read).state().policy().shares_size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden, 0), "hidden");
 }
 
 // One coordinator is away while the store and the others return from an older disk.
@@ -93,6 +130,49 @@ TEST_P(ForkedStoreThatLost, IsRefilledIfItHasAcknowledgedNone) {
 
 // The second is more than a version has receipts for.
 INSTANTIATE_TEST_SUITE_P(, ForkedStoreThatLost, testing::Values(30, 80));
+
+// The store counts up to the very number that these nodes hold, before anyone hears them.
+class TwinVersion : public ForkedStore {
+ protected:
+  void CountUpWithout(const std::vector<NodeId>& away) {
+    Change(0.9);
+    const size_t old_disk = store().versions().size();
+    for (int step = 1; step <= 30; ++step) Change(0.9 - step * 0.001);
+    RunFor(1s);
+    std::vector<NodeId> others;
+    for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost}) {
+      for (const NodeId node : All(kind)) {
+        const bool stays = std::ranges::count(away, node) > 0;
+        stays ? engine().Pause(node) : engine().Kill(node);
+        if (!stays && kind == Kind::kCoordinator) others.push_back(node);
+      }
+    }
+    RunFor(200ms);
+    lost_ = dynamic_cast<const MeshRole&>(*run_.fleet().role(away[0])).version();
+    store().Rewind(old_disk);
+    Restart(others);
+    RunFor(6s);
+    while (store().newest()->version() < lost_) Change(0.3 + 0.001 * static_cast<double>(changes_ % 2));
+    ASSERT_EQ(store().newest()->version(), lost_);
+    for (const NodeId node : away) engine().Resume(node);
+    RunFor(4s);
+  }
+  double BudgetAt(NodeId node) {
+    return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)).snapshot()->policy().fleet_budget();
+  }
+};
+
+TEST_F(TwinVersion, OfARouterIsReplaced) {
+  const NodeId gateway = All(Kind::kGateway).front();
+  CountUpWithout({gateway});
+  EXPECT_LT(BudgetAt(gateway), 0.4);
+}
+
+TEST_F(TwinVersion, OfACoordinatorIsReplacedAndNothingIsBuiltOnIt) {
+  CountUpWithout({late_});
+  for (const NodeId node : coordinators_) EXPECT_LT(BudgetAt(node), 0.4);
+  EXPECT_LT(store().newest()->policy().fleet_budget(), 0.4);
+}
 
 TEST_F(LostStore, NamesAndKeepsRefusingRoutersWhoseVersionsNumberIsUsedAgain) {
   const size_t old_disk = store().versions().size();

@@ -103,15 +103,32 @@ TEST_F(WithoutControlPlane, EveryRouterCanBeRestartedInTurn) {
   EXPECT_EQ(trial_.Unanswered(), 0);
 }
 
-// The gateways that would tell them a version may be behind.
-TEST_F(WithoutControlPlane, MatchersThatRestartTogetherWaitForTheStore) {
+// The gateways that would tell them a version may be behind, and too few hosts can bear witness.
+TEST_F(WithoutControlPlane, MatchersThatRestartTogetherWithHalfOfTheirHostsWaitForTheStore) {
+  for (const int host : {0, 1, 2}) trial_.engine().Kill(trial_.Find(Kind::kHost, host));
   trial_.engine().Kill(standby_);
   trial_.engine().Kill(owner_);
+  for (const int host : {0, 1, 2}) trial_.engine().Start(trial_.Find(Kind::kHost, host));
   trial_.engine().Start(standby_);
   EXPECT_FALSE(Restart(owner_));
   EXPECT_FALSE(trial_.Serving(standby_));
   trial_.run().Finish();
   EXPECT_EQ(trial_.Unanswered(15s), 0);
+}
+
+TEST(BeyondACut, APlannerThatDiesIsSoonReplaced) {
+  Trial trial(Script(70s, "regions.east = { hosts = { gen2 = 2 }, rate = 10 }"));
+  const auto planner = [&] { return trial.run().fleet().store().newest()->plan().planner(); };
+  trial.run().RunUntil(4s);
+  const NodeId one = trial.Find(Kind::kCoordinator, 0), other = trial.Find(Kind::kCoordinator, 1);
+  trial.engine().paths().SetLoss(
+      [=](NodeId from, NodeId to) { return std::minmax(from, to) == std::minmax(one, other) ? 1.0 : 0.0; });
+  // By then the one that does not plan has seen a plan arrive through the store alone.
+  trial.run().RunUntil(30s);
+  const std::string last = planner();
+  trial.engine().Kill(trial.run().fleet().layout().nodes[one].name == last ? one : other);
+  trial.run().RunUntil(35s);
+  EXPECT_NE(planner(), last);
 }
 
 TEST(WithoutTheStore, TenMinutesCostNoAnswers) {

@@ -1,5 +1,7 @@
 // Hosts change cell. A name belongs to one cell at a time, so its version, its spend and its number stay
 // whole.
+#include <gtest/gtest-spi.h>
+
 #include "failures/reshaping.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/handovers.h"
@@ -52,6 +54,36 @@ class Handover : public ::testing::Test {
     });
   }
 
+  // The backup lists the host in the first cell, and the second is cut off with it.
+  void MoveAndRestoreBehindACut(bool restart_matchers = false) {
+    ListIn(0);
+    RestartIn(0);
+    Wait(3s);
+    const wire::State backup = trial_->newest();
+    ListIn(1);
+    RestartIn(1);
+    Wait(3s);
+    CutOffSecondCellsRouters();
+    Wait(2s);
+    trial_->run().fleet().store().Restore(Snapshot::Make(RestoredState(backup, Version{1000})).value());
+    Wait(1s);
+    for (const NodeId matcher : trial_->cell(0).matchers) {
+      if (!restart_matchers) break;
+      trial_->engine().Kill(matcher);
+      trial_->engine().Start(matcher);
+    }
+    for (const int cell : {0, 1}) {
+      RestartIn(cell);
+      Wait(4s);
+    }
+    trial_->Partition({});
+    RestartIn(0);
+  }
+  double Reversions() {
+    trial_->Finish();
+    return trial_->Figure("host_version_reversions");
+  }
+
   static constexpr uint32_t kMoved = 2;
   std::vector<std::string> matchers_;
   std::optional<Reshaping> trial_;
@@ -71,6 +103,64 @@ TEST_F(Handover, AHostThatReturnsToACellThatIsCutOffServesNoOlderVersion) {
   trial_->Finish();
   EXPECT_EQ(trial_->Figure("host_version_reversions"), 0);
   EXPECT_GT(trial_->Answers(host(), 17s, 20s), 0);
+}
+
+TEST_F(Handover, AHostThatARestoreMovesBackServesNoOlderVersionInTheCellThatMissedIt) {
+  Begin(30s, 400);
+  MoveAndRestoreBehindACut();
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+  EXPECT_EQ(trial_->newest().unaware_cells_size(), 0);
+}
+
+using KnownBugOfHandovers = Handover;
+
+// Nothing that the restored cell then hears shows that the host was ever elsewhere.
+TEST_F(KnownBugOfHandovers, AHostThatARestoreMovesBackToRestartedMatchersCanServeAnOlderVersion) {
+  Begin(30s, 400);
+  MoveAndRestoreBehindACut(/*restart_matchers=*/true);
+  const double reversions = Reversions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reversions, 0), "reversions");
+}
+
+TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
+  Begin(12s, 400);
+  trial_->engine().Kill(trial_->Find(Kind::kCoordinator, 1));
+  Wait(3s);
+  ListIn(0);
+  RestartIn(0);
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(host()));
+}
+
+// Both matchers agree to a move that one coordinator and the host never hear of, and restart among those.
+TEST_F(Handover, MatchersThatForgetAMoveOnAPartialReadLetNoRestartedHostServe) {
+  Begin(25s, 400);
+  std::set<sim::MachineId> island = {trial_->Find(Kind::kCoordinator, 1), trial_->Find(Kind::kGateway),
+                                     host()};
+  trial_->Partition(island);
+  Wait(3s);
+  ListIn(0);
+  Wait(3s);
+  ASSERT_EQ(trial_->newest().plan().handovers_size(), 0);
+  for (const NodeId matcher : trial_->cell(1).matchers) {
+    trial_->engine().Kill(matcher);
+    island.insert(matcher);
+  }
+  trial_->Partition(island);
+  for (const NodeId matcher : trial_->cell(1).matchers) trial_->engine().Start(matcher);
+  Wait(3s);
+  ASSERT_TRUE(trial_->Serving(trial_->cell(1).matchers[0]));
+  for (const int cell : {0, 1}) {
+    trial_->engine().Kill(host());
+    cell == 0 ? void(island.erase(host())) : void(island.insert(host()));
+    trial_->Partition(island);
+    RestartIn(cell);
+    Wait(3s);
+    EXPECT_EQ(trial_->Serving(host()), cell == 0);
+  }
+  trial_->Finish();
+  EXPECT_EQ(trial_->Figure("host_version_reversions"), 0);
 }
 
 TEST_F(Handover, AMovedHostSoonServes) {

@@ -6,27 +6,13 @@
 namespace tariff::lab {
 namespace {
 
-constexpr std::string_view kTwoRegions = R"(
-    regions.east = { hosts = { gen2 = 6 }, rate = 150, rtt_ms = { west = 30 } }
-    regions.west = { hosts = { gen2 = 6 }, rate = 150 })";
-
-// Routers cannot read the store themselves.
-TEST(KnownBug, MatchersThatRestartWhileNoCoordinatorRunsServeNothingThoughTheStoreIsUp) {
+// No router has a version then, and they cannot read the store themselves.
+TEST(KnownBug, AllRoutersThatRestartWhileNoCoordinatorRunsServeNothingThoughTheStoreIsUp) {
   Trial trial(Script(9s, kOneRegion, R"({ at_s = 2, for_s = 4, do = "kill", role = "control" },
                                         { at_s = 3, for_s = 0.2, do = "kill", role = "router" })"));
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(0s, 2700ms) + trial.Unanswered(8s), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s, 6s), 0), "Unanswered");
-}
-
-// East takes the store's majority and half of the coordinators with it. It might as well be cut off, and
-// have given west's allowance away.
-TEST(KnownBug, MatchersThatRestartAfterOneOfTwoRegionsIsLostServeNothing) {
-  Trial trial(Script(7s, kTwoRegions, R"({ at_s = 2, do = "kill", role = "all", region = "east" },
-      { at_s = 4, for_s = 0.2, do = "kill", role = "router", region = "west" })"));
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(3s, 3700ms), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(6s), 0), "Unanswered");
 }
 
 // West's cells wait for their paused hosts, and its gateways for most of the cells.

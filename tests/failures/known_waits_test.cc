@@ -20,22 +20,5 @@ TEST(KnownBug, AChangeWaitsWhileMostCoordinatorsAreDownThoughTheStoreIsUp) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(acknowledged), "acknowledged");
 }
 
-TEST(KnownBug, APlannerThatDiesBeyondACutIsReplacedLate) {
-  Trial trial(Script(70s, "regions.east = { hosts = { gen2 = 2 }, rate = 10 }"));
-  const auto planner = [&] { return trial.run().fleet().store().newest()->plan().planner(); };
-  trial.run().RunUntil(4s);
-  const NodeId one = trial.Find(Kind::kCoordinator, 0), other = trial.Find(Kind::kCoordinator, 1);
-  trial.engine().paths().SetLoss(
-      [=](NodeId from, NodeId to) { return std::minmax(from, to) == std::minmax(one, other) ? 1.0 : 0.0; });
-  // By then the one that does not plan has seen a plan arrive through the store alone.
-  trial.run().RunUntil(30s);
-  const std::string last = planner();
-  trial.engine().Kill(trial.run().fleet().layout().nodes[one].name == last ? one : other);
-  trial.run().RunUntil(35s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(planner(), last), "planner()");
-  trial.run().RunUntil(65s);
-  EXPECT_NE(planner(), last);
-}
-
 }  // namespace
 }  // namespace tariff::lab

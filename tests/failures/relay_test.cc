@@ -41,8 +41,10 @@ TEST(Relays, RestartedNodesCatchUpThroughThemWithoutTheStore) {
   }
 }
 
+// Under a divided budget its hosts cannot bear witness.
 TEST(Relays, NoRestartedMatcherServesOnARelaysWordAlone) {
-  Trial trial(Script(7s, kRelayed, R"({ at_s = 4, for_s = 0.2, do = "kill", role = "router" })"));
+  Trial trial(Script(7s, "fleet_budget = 0.6\n" + std::string(kRelayed),
+                     R"({ at_s = 4, for_s = 0.2, do = "kill", role = "router" })"));
   trial.run().RunUntil(3900ms);
   for (const NodeId coordinator : trial.run().fleet().layout().Find(Kind::kCoordinator))
     trial.engine().Kill(coordinator);

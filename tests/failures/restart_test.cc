@@ -94,6 +94,18 @@ TEST(Restart, ARegionsBudgetMovesThoughItsCoordinatorsFailWithItsHosts) {
   EXPECT_EQ(trial.Unanswered(8s), 0);
 }
 
+TEST(Restart, ARegionsBudgetMovesThoughTheOtherCoordinatorsHaveRestartedSinceItsOwnFailed) {
+  Trial trial(Script(15s, R"(fleet_budget = 0.2
+      regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
+                     R"(
+      { at_s = 4, do = "kill", role = "control", region = "west" },
+      { at_s = 5, for_s = 0.2, do = "kill", role = "control", region = "east" },
+      { at_s = 8, do = "kill", role = "host", region = "west" })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(11s), 0);
+}
+
 TEST(Restart, ABudgetMovesWhileOneCoordinatorOfEachRegionIsDown) {
   Trial trial(Script(14s, R"(fleet_budget = 0.2
       regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }

@@ -3,6 +3,7 @@
 // roster continues its best log.
 #include "tariff/store/guard/rules.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -316,6 +317,19 @@ TEST(Rules, AFormerIdentityGoesFirstOnlyIfAQuorumStaysAMajorityOfAll) {
   EXPECT_EQ(next(5, 1), Action::kRemove);
   EXPECT_EQ(next(5, 2), Action::kAddLearner);
   EXPECT_EQ(next(4, 1), Action::kAddLearner);
+}
+
+// If it dies just then, it counts as two failures. To remove the former seat first would leave too few
+// voters.
+TEST(KnownBug, TheSecondOfTwoRejoiningMembersAsksForAVoteWhileItsFormerSeatHasOne) {
+  View view = Rejoining(5);
+  for (const int seat : {0, 1}) view.roster->at(seat).retired = true;
+  view.roster->push_back({.id = 9, .member = "0", .learner = true});
+  view.self.set_phase(Report::JOINING);
+  view.self.set_member_id(9);
+  view.caught_up = true;
+  const Action::Kind next = Decide(view).kind;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(next, Action::kPromote), "next");
 }
 
 TEST(Rules, AnAbandonedLearnerIsRetiredBeforeItIsRemoved) {

@@ -21,6 +21,7 @@
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
@@ -283,13 +284,16 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire:
 }
 
 bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
-  if (ahead_.Check(now, report.name(), report.region(), Version{report.version()})) return false;
+  if (ahead_.Check(now, report.name(), report.region(), Version{report.version()}) ||
+      store_.Disowns(Version{report.version()}, report.mark()))
+    return false;
   reports_.Add(now, report);
   return true;
 }
 
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
-  if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()}))
+  if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()}) ||
+      store_.Disowns(Version{report.version()}, report.mark()))
     return false;
   if (!reports_.Add(now, report)) return false;
   if (ReportBatch::IsUrgent(report)) {
@@ -470,20 +474,34 @@ void MeshCoordinator::Refill(Time now, Version stored) {
 
 void MeshCoordinator::Govern(Time now) {
   const Election::Hearing hearing = Listen(now);
-  if (election_.ShouldStand(now, hearing) && !IsPlanner()) {
+  const auto next_version = [&] {
     wire::State next = snapshot()->state();
     next.set_version(next.version() + 1);
-    return Publish(now, std::move(next), hearing);
+    return next;
+  };
+  if (const Election::Move move = election_.Decide(now, hearing);
+      move != Election::Move::kWait && !IsPlanner()) {
+    wire::State next = next_version();
+    if (move == Election::Move::kStand) return Publish(now, std::move(next), hearing);
+    next.set_challenge(next.version());
+    writing_ = true;
+    return store_.Swap(now, version(), std::move(next),
+                       [this](Time, const absl::Status&) { writing_ = false; });
   }
   // After a restore, a plan on rough counts of demand is better than none.
   if (now < warm_at_ && ShareOfCellsHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;
   if (!IsPlanner() || now < warm_at_ || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
-  const bool due = now - published_at_ >= period;
+  const bool due = now - published_at_ >= period || election_.challenged();
   std::optional<wire::State> next = planner_.Replan(now, *snapshot(), reports_, demand_, due);
   if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
-    if (!next) next.emplace(snapshot()->state()).set_version(Number(version()) + 1);
+    if (!next) next = next_version();
     *next->mutable_gateway_counts() = *std::move(counts);
+  }
+  const auto parted = [&](const std::string& cell) { return reports_.Parted(cell); };
+  if (auto unaware = StillUnaware(snapshot()->state(), parted)) {
+    if (!next) next = next_version();
+    *next->mutable_unaware_cells() = *std::move(unaware);
   }
   if (next) Publish(now, *std::move(next), hearing);
 }
@@ -491,6 +509,7 @@ void MeshCoordinator::Govern(Time now) {
 void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearing& hearing) {
   next.mutable_plan()->set_planner(config_.name);
   next.mutable_plan()->set_planner_peers(hearing.peers);
+  quorum_.NoteMembers(next);
   writing_ = true;
   unopposed_at_ = now;
   store_.Swap(now, version(), std::move(next), [this](Time at, const absl::Status& status) {

@@ -25,8 +25,12 @@ class Election {
   static constexpr Duration kSignOfLife = std::chrono::seconds(20);
 
   void OnVersion(Time now, const Snapshot& snapshot);
+  // A planner that is known only through the store is first *challenged*, by a version that it must answer
+  // with a plan.
+  enum class Move { kWait, kChallenge, kStand };
   // Called several times a second by a coordinator that is not the planner.
-  bool ShouldStand(Time now, const Hearing& hearing);
+  Move Decide(Time now, const Hearing& hearing);
+  bool challenged() const { return challenged_at_ != kNever; }
   // The coordinator has just started, was stalled or is cut off: silence so far proves nothing.
   void Restart(Time now);
   // It cannot reach the store, so the planner probably cannot either.
@@ -38,6 +42,8 @@ class Election {
   Time heard_at_ = kLongAgo;
   Time excused_until_ = kLongAgo;
   Time planned_at_ = kLongAgo;
+  // When the first challenge came that no plan has followed.
+  Time challenged_at_ = kNever;
   bool seen_version_ = false;
 };
 

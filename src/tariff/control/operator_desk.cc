@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/history.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
@@ -115,6 +116,18 @@ void OperatorDesk::History(const wire::AdminRequest::History& request, std::func
                               *history.add_entries()->mutable_change() = WithoutReceipts(change);
                             done(std::move(response));
                           });
+  }
+  // The commands of earlier releases take the next entry down for that version's policy, and may apply it.
+  if (!request.knows_gaps() && request.at_most() != 0) {
+    return store_.Changes(
+        HistoryStart({}), INT_MAX,
+        [this, request = request, done = std::move(done)](Time /*at*/, const auto& changes) mutable {
+          if (!changes.ok()) return done(Unavailable(changes.status()));
+          const absl::Status known = CheckOutsideGaps(*changes, Version{request.at_most()});
+          if (!known.ok()) return done(known);
+          request.set_knows_gaps(true);
+          History(request, std::move(done));
+        });
   }
   store_.History(HistoryStart(request), HistoryLimit(request),
                  [request, done = std::move(done)](Time /*at*/,

@@ -52,15 +52,12 @@ std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) 
 }
 
 int EndHandovers(Time now, const wire::Policy& policy, const ReportBook& reports, wire::Plan& plan) {
-  const auto settled = [&](const std::string& cell) {
-    const wire::CellReport* owner = reports.Find(cell, 0);
-    return owner != nullptr ? owner->settled_version() : 0;
-  };
+  const auto parted = [&](const std::string& cell) { return reports.Parted(cell); };
   const auto runs = [&](const std::string& cell) {
     const Time since = now - ReportBook::kFresh;
     return reports.Find(cell, 0, since) != nullptr || reports.Find(cell, 1, since) != nullptr;
   };
-  return tariff::EndHandovers(policy, settled, runs, plan);
+  return tariff::EndHandovers(policy, parted, runs, plan);
 }
 
 // Returns whether `plan` changed.

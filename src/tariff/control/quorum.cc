@@ -51,9 +51,24 @@ void Quorum::OnVersion(Time now) {
   RaiseFirm(now);
 }
 
+std::map<std::string, std::string> Quorum::Regions() const {
+  std::map<std::string, std::string> met;
+  for (const auto& [address, member] : members_) met[member.name] = member.region;
+  if (!mesh_.snapshot()) return met;
+  const auto& noted = mesh_.snapshot()->state().coordinators();
+  std::map<std::string, std::string> all(noted.begin(), noted.end());
+  return all.size() == size() && std::ranges::includes(all, met) ? all : met;
+}
+
+void Quorum::NoteMembers(wire::State& state) const {
+  if (members_.size() != size()) return;
+  state.clear_coordinators();
+  for (const auto& [address, member] : members_) (*state.mutable_coordinators())[member.name] = member.region;
+}
+
 bool Quorum::AreOneRegion(const std::set<std::string>& names) const {
   std::map<std::string, std::set<std::string>> regions;
-  for (const auto& [address, member] : members_) regions[member.region].insert(member.name);
+  for (const auto& [name, region] : Regions()) regions[region].insert(name);
   return std::ranges::any_of(regions, [&](const auto& region) { return region.second == names; });
 }
 
@@ -64,10 +79,11 @@ void Quorum::RaiseFirm(Time now) {
   if (held.size() < Half()) return;
   std::ranges::sort(held, std::greater());
   std::set<std::string> rest;
-  for (const auto& [address, member] : members_) rest.insert(member.name);
+  for (const auto& [name, region] : Regions()) rest.insert(name);
+  const bool knows_all = rest.size() == size();
   for (size_t index = 0; index < Half(); ++index) rest.erase(held[index].second);
   // A region's coordinators give no partial read by themselves, so its loss holds nothing up.
-  const bool half_do = members_.size() == size() && rest.size() == size() - Half() && AreOneRegion(rest);
+  const bool half_do = knows_all && rest.size() == size() - Half() && AreOneRegion(rest);
   const size_t needed = half_do ? Half() : Majority();
   if (held.size() < needed || held[needed - 1].first <= firm_) return;
   firm_ = held[needed - 1].first;

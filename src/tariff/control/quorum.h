@@ -53,6 +53,10 @@ class Quorum {
   // How many more the fleet has.
   size_t others() const { return size() - 1; }
 
+  // Records who the coordinators are, if it has met them all. One that restarts cannot meet those that are
+  // down.
+  void NoteMembers(wire::State& state) const;
+
   // Answers a router's read request by a poll that starts after this call.
   void Poll(Time now, LinkId link, uint64_t id);
   // Answers it with what the store or a poll has found.
@@ -78,7 +82,9 @@ class Quorum {
   size_t Majority() const { return size() - Half() + 1; }
   // By name, the latest beat of each colleague whose word still counts.
   std::map<std::string, const wire::Beat*> Words(Time now) const;
-  // Whether `names` are all the coordinators of one region, by those that it has met.
+  // By name, the regions of those that it has met, or of all if its version names them and is not outdated.
+  std::map<std::string, std::string> Regions() const;
+  // Whether `names` are all the coordinators of one region, by those that it knows of.
   bool AreOneRegion(const std::set<std::string>& names) const;
   void Release(Time now);
   void RaiseFirm(Time now);

@@ -14,6 +14,7 @@ void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
   report.set_sent_us(news.sent_us());
   report.set_settled_version(news.settled_version());
   report.set_agreed_version(news.agreed_version());
+  report.set_parted_version(news.parted_version());
   report.set_serving(news.serving());
   report.set_bound(news.bound());
   report.set_paired(news.paired());
@@ -72,6 +73,11 @@ const wire::CellReport* ReportBook::Find(const std::string& cell, uint32_t seat,
   if (found == cells_.end() || seat > 1) return nullptr;
   const Entry<wire::CellReport>& entry = found->second[seat];
   return entry.at == kLongAgo || entry.at < since ? nullptr : &entry.report;
+}
+
+uint64_t ReportBook::Parted(const std::string& cell) const {
+  const wire::CellReport* owner = Find(cell, 0);
+  return owner != nullptr ? std::max(owner->settled_version(), owner->parted_version()) : 0;
 }
 
 bool ReportBook::Lends(const std::string& cell, Time since) const {

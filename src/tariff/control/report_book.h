@@ -28,6 +28,8 @@ class ReportBook {
   const wire::CellReport* Find(const std::string& cell, uint32_t seat, Time since = kLongAgo) const;
   // Whether any of the cell's matchers has been.
   bool Hears(const wire::Policy::Cell& cell, Time since) const;
+  // The newest version that the cell has taken in so far that the hosts which it removed may serve elsewhere.
+  uint64_t Parted(const std::string& cell) const;
   // When news of hosts last came between reports.
   Time news_at() const { return news_at_; }
   // Whether the cell's matchers, by a report since then, work as a pair. They then lend, and confirm for

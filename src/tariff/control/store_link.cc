@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/random.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -16,8 +17,16 @@ constexpr Duration kUnreachableAfter = 1500ms;
 // Reads overlap, so that one that hangs holds up no other. Each that does spaces the next this much further,
 // or all would hang together and none see the store return.
 constexpr Duration kReadSpacing = 100ms;
+// A store needs longer than this to come back from an older disk and count up to the same number.
+constexpr Duration kMatchLasts = 5000ms;
 constexpr int kMaxReads = 8;
 constexpr size_t kMaxWaiting = 1 << 16;
+
+// Earlier releases make no marks.
+bool IsTwin(const SnapshotPtr& known, Version version, uint64_t mark) {
+  const uint64_t own = known ? known->state().mark() : 0;
+  return own != 0 && mark != 0 && mark != own && version == known->version();
+}
 
 // Whether `stored` was restored from a backup that has one of the fleet's matchers, and so is the fleet's
 // own.
@@ -58,8 +67,8 @@ void StoreLink::StartRead(Time now) {
   // Nodes vouch for their versions on the strength of a read that they asked for, and of a coordinator's
   // first.
   const auto ask = waiting_.empty() && EverReached() ? &Store::Probe : &Store::Read;
-  (store_.*ask)([this, known = known_ ? known_->version() : Version{}, readers = std::exchange(waiting_, {})](
-                    Time at, absl::StatusOr<SnapshotPtr> read) {
+  (store_.*ask)([this, now, known = known_ ? known_->version() : Version{},
+                 readers = std::exchange(waiting_, {})](Time at, absl::StatusOr<SnapshotPtr> read) {
     --reading_;
     const bool false_start = read.ok() && *read && IsFalseStart(**read);
     if (false_start) read = SnapshotPtr();
@@ -69,9 +78,12 @@ void StoreLink::StartRead(Time now) {
       last_read_ = *read;
       const Version stored = *read ? (*read)->version() : Version{false_start ? 1U : 0U};
       if (false_start) stored_fleet_ = known_->state().fleet();
-      behind_ = stored < known || !*read ? std::optional(stored) : std::nullopt;
+      const bool twin = *read && IsTwin(known_, stored, (*read)->state().mark());
+      behind_ = stored < known || !*read || twin ? std::optional(stored) : std::nullopt;
+      matched_at_ = behind_ ? kLongAgo : std::max(matched_at_, now);
       behind_since_ = behind_ ? std::min(behind_since_, at) : kNever;
       if (*read) on_version_(at, *read);
+      if (!behind_ && stored == disowned_) Renew(**read, (*read)->state().fleet());
     }
     for (const Reader& reader : readers) reader(at, read);
     Tick(at);
@@ -97,7 +109,8 @@ absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
   behind_since_ = kNever;
   // An identity that came only from a colleague may be another fleet's.
   if (fleet == 0 && (own == 0 || EverReached() || IsBackupOf(*stored, *known_))) {
-    Name(*stored, own == 0 ? new_fleet_ : own);
+    // No node learns a version without an identity, so none can carry one from fleet to fleet.
+    Renew(*stored, own == 0 ? new_fleet_ : own);
     return absl::UnavailableError("it is being given an identity");
   }
   return absl::FailedPreconditionError(
@@ -105,15 +118,20 @@ absl::Status StoreLink::Vet(const SnapshotPtr& stored) {
                    ", and the coordinator to ", FleetName(own), "; check --store and --peers"));
 }
 
-// No node learns a version without an identity, so none can carry one from fleet to fleet.
-void StoreLink::Name(const Snapshot& stored, uint64_t fleet) {
-  if (std::exchange(naming_, true)) return;
+bool StoreLink::Disowns(Version version, uint64_t mark) {
+  if (!IsTwin(known_, version, mark)) return false;
+  disowned_ = version;
+  return true;
+}
+
+void StoreLink::Renew(const Snapshot& stored, uint64_t fleet) {
+  if (std::exchange(renewing_, true)) return;
   wire::State next = stored.state();
   next.set_version(next.version() + 1);
   next.set_fleet(fleet);
   store_.Swap(stored.version(), *Snapshot::Make(std::move(next)),
               [this](Time at, const absl::Status& status) {
-                naming_ = false;
+                renewing_ = false;
                 if (status.ok()) StartRead(at);
               });
 }
@@ -123,18 +141,25 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
   if (stored_fleet_ != next.fleet() && (stored_fleet_ != 0 || expected != Version{})) {
     return done(now, absl::AbortedError("the store is not known to be this fleet's"));
   }
+  // The swap compares only numbers. A refill follows the read that found the store behind.
+  const bool refills = behind_ && next.version() != Number(expected) + 1;
+  if (expected != Version{} && !refills && matched_at_ < now - kMatchLasts)
+    return done(now, absl::AbortedError("the store is not known to have this version"));
+  next.set_mark(Random::Mix(new_fleet_ + Random::Mix(++writes_)));
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
   behind_.reset();
-  store_.Swap(expected, *made, [this, next = *made, done = std::move(done)](Time at, absl::Status status) {
-    if (status.ok()) {
-      reached_at_ = at;
-      behind_since_ = kNever;
-      stored_fleet_ = next->state().fleet();
-      on_version_(at, next);
-    }
-    done(at, std::move(status));
-  });
+  store_.Swap(expected, *made,
+              [this, now, next = *made, done = std::move(done)](Time at, absl::Status status) {
+                if (status.ok()) {
+                  reached_at_ = at;
+                  matched_at_ = std::max(matched_at_, now);
+                  behind_since_ = kNever;
+                  stored_fleet_ = next->state().fleet();
+                  on_version_(at, next);
+                }
+                done(at, std::move(status));
+              });
 }
 
 bool StoreLink::Reachable(Time now) const { return now - reached_at_ < kUnreachableAfter; }

@@ -24,15 +24,19 @@ class StoreLink {
   void Start(Time now);
   // `done` gets a linearizable read that starts after this call.
   void Read(Time now, Reader done);
-  // Aborted unless a read has shown that the store is this fleet's, or empty.
+  // Aborted unless a recent read has shown that the store is this fleet's, or empty.
   void Swap(Time now, Version expected, wire::State next, Store::Callback<absl::Status> done);
   // Starts the reads that are waiting, and a probe if one is due.
   void Tick(Time now);
 
+  // Whether a router's version only shares its number with the newest. The store then gets another version,
+  // which the router will take.
+  bool Disowns(Version version, uint64_t mark);
+
   bool Reachable(Time now) const;
   bool EverReached() const { return reached_at_ != kLongAgo; }
-  // What the last read found, if it started after a version was known and still found less: the
-  // store has lost versions, or has never had any.
+  // What the last read found, if it started after a version was known and still found less, or another of
+  // that number: the store has lost versions, or has never had any.
   std::optional<Version> Behind() const { return behind_; }
   // The version that it found, or null.
   const SnapshotPtr& last_read() const { return last_read_; }
@@ -47,18 +51,23 @@ class StoreLink {
   // Fails unless the fleet may build on what a read found.
   absl::Status Vet(const SnapshotPtr& stored);
   bool IsFalseStart(const Snapshot& stored) const;
-  void Name(const Snapshot& stored, uint64_t fleet);
+  // Stores it again, as the next version of this fleet.
+  void Renew(const Snapshot& stored, uint64_t fleet);
 
   Store& store_;
   uint64_t new_fleet_;
   // Of the version that the last read found: 0 if there was none, and absent if it could not be used.
   std::optional<uint64_t> stored_fleet_;
-  bool naming_ = false;
+  bool renewing_ = false;
+  Version disowned_{};
+  uint64_t writes_ = 0;
   Store::Callback<SnapshotPtr> on_version_;
   std::vector<Reader> waiting_;
   int reading_ = 0;
   Time read_at_ = kLongAgo;
   Time reached_at_ = kLongAgo;
+  // When the last call began that showed the store to have the known version, or a later one.
+  Time matched_at_ = kLongAgo;
   SnapshotPtr known_;
   SnapshotPtr last_read_;
   std::optional<Version> behind_;

@@ -8,6 +8,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/host/allowance.h"
 #include "tariff/host/contain.h"
+#include "tariff/host/held_pledges.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/number_claim.h"
 #include "tariff/host/runs.h"
@@ -108,7 +109,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
-  void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
+    pledges_.Repeat(now, peer.hello.seat(), beat);
     beat.set_vouches(current_);
     scheduler_.DoubtPace(now);
     if (now >= error_at_ + kErrorShown) error_.clear();
@@ -167,6 +169,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Runs runs_;
   Allowance allowance_;
   NumberClaim claim_;
+  HeldPledges pledges_;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -217,6 +220,7 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_lease() && current_) return allowance_.OnGrant(now, peer, message.lease());
   if (message.has_beat()) {
     claim_.OnBeat(now, peer.beat);
+    pledges_.Note(now, peer.hello.seat(), peer.beat);
     if (allowance_.OnBeat(now, peer)) SendBeats(now);
   }
   if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
@@ -231,6 +235,7 @@ void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
   if (!number) claim_.Renounce();
   // Another process may have had a newer version under that number.
   current_ = seated_ = false;
+  pledges_ = {};
   wire::Hello hello = WithNumber(self(), number, config_.seed);
   if (!self().unnumbered()) hello.set_former_number(self().number());
   Reintroduce(now, std::move(hello));

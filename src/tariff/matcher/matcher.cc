@@ -3,6 +3,8 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/matcher/before_restore.h"
 #include "tariff/matcher/orders.h"
+#include "tariff/matcher/pledges.h"
+#include "tariff/matcher/strays.h"
 #include "tariff/matcher/vacancies.h"
 #include "tariff/mesh/reach.h"
 #include "tariff/mesh/router_role.h"
@@ -38,12 +40,14 @@ bool MattersToHosts(const Snapshot& state, const Snapshot& slice_before, const S
          allowances(slice) != allowances(slice_before);
 }
 
+std::string WhyItWaitsFor(const std::string& cell, const char* news) {
+  return absl::StrCat("both matchers of ", cell, " must first confirm ", news,
+                      ". If they are gone for good, remove that cell and list it under `retired`");
+}
+
 std::string WhyItWaits(const wire::Plan::Handover& handover) {
   if (handover.from().empty()) return "the planner has yet to hear of its cell";
-  return absl::StrCat(
-      "both matchers of ", handover.from(),
-      " must first confirm that it has left them. If they are gone for good, remove that cell "
-      "and list it under `retired`");
+  return WhyItWaitsFor(handover.from(), "that it has left them");
 }
 
 class Matcher final : public RouterRole {
@@ -52,6 +56,7 @@ class Matcher final : public RouterRole {
       : RouterRole(network, HelloOf(config), config.seed),
         config_(std::move(config)),
         roster_(config_.seat == 0),
+        strays_(config_.cell),
         trader_(config_.make_market()),
         books_(config_, trader_.market()),
         orders_(*this, roster_, trader_, books_, config_.seed + 4) {}
@@ -61,6 +66,8 @@ class Matcher final : public RouterRole {
     Read(now);
     roster_.lending().Start(now);
     vacancies_.Start(now);
+    pledges_.Start(now);
+    started_at_ = now;
     surveyed_at_ = reported_at_ = now;
   }
   bool Serving() const override { return serving_; }
@@ -89,6 +96,12 @@ class Matcher final : public RouterRole {
     if (IsPartner(peer)) Meet(now, &peer);
     if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;
     const wire::Hello& host = peer.hello;
+    pledges_.OnHost(peer);
+    hosts_claim_ = hosts_claim_.value_or(false) || host.claims();
+    if (const std::string* cell = strays_.AwaitedFor(host)) {
+      network().Refuse(peer.link, WhyItWaitsFor(*cell, "the restore, since it may have had this host"));
+      return false;
+    }
     before_restore_.OnHost(peer.version);
     if (const auto* handover =
             HandoverOf(snapshot()->plan(), host.region(), host.hardware(), host.number())) {
@@ -136,6 +149,8 @@ class Matcher final : public RouterRole {
   Roster roster_;
   Vacancies vacancies_;
   BeforeRestore before_restore_{config_.cell};
+  Pledges pledges_;
+  Strays strays_;
   Trader trader_;
   Books books_;
   Orders orders_;
@@ -156,11 +171,16 @@ class Matcher final : public RouterRole {
 
   // Its version is as new as any that it had before it was restarted.
   bool vouches_ = false;
-  // The hosts of which that is known anyway, since they were no newer when they vouched for themselves.
+  // It has made a read, or met a partner that is informed. So it has every version that the two seats agreed
+  // on.
+  bool informed_ = false;
+  // The hosts of which the first is known anyway, since they were no newer when they vouched for themselves.
   absl::flat_hash_set<std::string> overtaken_;
   // Its version is as new as any that its cell has settled, so it may feed hosts.
   bool trusted_ = false;
-  // It was, until it was stopped. From then on its peers can show whether it has missed a version.
+  // Whether any host has claimed its number here. Absent until one has come.
+  std::optional<bool> hosts_claim_;
+  // It was trusted, until it was stopped. From then on its peers can show whether it has missed a version.
   Time relinked_at_ = kNever;
   // As the gateways were last told.
   bool serving_ = false;
@@ -171,6 +191,7 @@ class Matcher final : public RouterRole {
   Time hosts_since_ = kNever;
   int most_hosts_ = 0;
   Time drain_at_ = kNever;
+  Time started_at_;
   Time surveyed_at_;
   Time reported_at_;
 };
@@ -184,6 +205,8 @@ void Matcher::OnVersion(Time now) {
   for (const Peer* peer : peers()) {
     if (peer->Is(wire::Hello::HOST)) before_restore_.OnHost(peer->version);
   }
+  pledges_.Adopt(state, cell_);
+  strays_.Adopt(snapshot());
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
@@ -227,6 +250,7 @@ void Matcher::Lend(Time now) {
   TellHosts(now);
   if (std::optional<wire::Shares> shares = roster_.lending().TakeMessage(now);
       shares && partner_ != nullptr) {
+    if (config_.seat != 0) shares->set_firm(std::min(shares->firm(), Number(pledges_.Settleable(now))));
     wire::Message message;
     *message.mutable_shares() = *std::move(shares);
     Send(*partner_, std::move(message));
@@ -236,7 +260,8 @@ void Matcher::Lend(Time now) {
 }
 
 void Matcher::OnRead(Time now) {
-  vouches_ = true;
+  vouches_ = informed_ = true;
+  pledges_.OnRead();
   roster_.lending().OnRead();
   Trust(now);
   SendBeats(now);
@@ -287,11 +312,13 @@ void Matcher::Announce(Time now) {
 void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_trusted(trusted_);
   if (peer.Is(wire::Hello::HOST)) {
-    beat.set_vouches(vouches_ || overtaken_.contains(peer.hello.name()));
+    beat.set_vouches(vouches_ || (informed_ && overtaken_.contains(peer.hello.name())));
+    if (trusted_) pledges_.Give(now, peer, beat);
     roster_.StateTerms(now, peer, beat);
     return;
   }
   beat.set_reaches_control(ReachesControl(now));
+  beat.set_vouches(informed_ && IsPartner(peer));
   if (&peer == partner_ && !orders_.tenant_load().tenants().empty())
     *beat.mutable_tenants() = orders_.tenant_load();
   if (!peer.Is(wire::Hello::GATEWAY)) return;
@@ -350,6 +377,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (!from_host) roster_.lending().OnFirm(Version{peer.beat.firm()});
   if (from_host) {
     if (peer.beat.vouches() && peer.version <= version()) overtaken_.insert(peer.hello.name());
+    pledges_.OnHost(peer);
     orders_.OnBeat(now, peer);
     Announce(now);
   } else if (peer.Is(wire::Hello::GATEWAY)) {
@@ -370,6 +398,7 @@ void Matcher::OnClaim(Time now, const Peer& host, wire::Message&& message) {
 
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
   const bool fresh = partner.clock.waited() < kBeatPeriod;
+  informed_ = informed_ || (partner.beat.vouches() && partner.version <= version());
   if (!trusted_ && fresh && partner.beat.trusted() && partner.version <= version()) Trust(now);
 }
 
@@ -395,6 +424,10 @@ void Matcher::OnTick(Time now) {
   OnUplinkTick(now);
   const auto is_ahead = [&](const Peer* peer) { return peer->version > version(); };
   if (now >= relinked_at_ && std::ranges::none_of(peers(), is_ahead)) Trust(now);
+  // A read or a peer may have a newer version, so they get their chance first.
+  if (!trusted_ && relinked_at_ == kNever && now >= started_at_ + kRelinking &&
+      std::ranges::none_of(peers(), is_ahead) && pledges_.AreWitnesses(peers()))
+    Trust(now);
   if (now >= surveyed_at_ + 2 * kSurveyPeriod) roster_.ExcuseSilence(surveyed_at_, now);
   if (now >= surveyed_at_ + kSurveyPeriod) {
     const auto is_self = [&](const Peer* peer) {
@@ -421,7 +454,10 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_cell(config_.cell);
   report.set_seat(config_.seat);
   report.set_version(Number(version()));
-  report.set_settled_version(Number(roster_.lending().settled()));
+  report.set_settled_version(Number(std::min(roster_.lending().settled(), pledges_.Settleable(now))));
+  // A successor that has forgotten it vouches for no restarted host, but would let a running one keep its
+  // number.
+  if (!hosts_claim_.value_or(true)) report.set_parted_version(Number(roster_.lending().agreed()));
   report.set_agreed_version(Number(roster_.lending().agreed()));
   report.set_bound(roster_.lending().bound(now));
   report.set_paired(roster_.lending().paired(now));
@@ -436,7 +472,7 @@ wire::Message Matcher::CountHeads(Time now) {
 void Matcher::SendNews(Time now) {
   if (now < counted_at_ + kNewsPeriod) return;
   counted_at_ = now;
-  const wire::Message message = CountHeads(now);
+  wire::Message message = CountHeads(now);
   const wire::CellReport& report = message.cell_report();
   const auto ended = [&](const wire::Plan::Hold& hold) {
     return Confirms(report, hold) && !Confirms(news_, hold);

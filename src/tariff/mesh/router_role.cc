@@ -57,7 +57,10 @@ void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
   }
 }
 
-void RouterRole::Report(Time now, const wire::Message& report) {
+void RouterRole::Report(Time now, wire::Message& report) {
+  const uint64_t mark = snapshot() ? snapshot()->state().mark() : 0;
+  report.has_cell_report() ? report.mutable_cell_report()->set_mark(mark)
+                           : report.mutable_gateway_report()->set_mark(mark);
   SendToCoordinators(now, report);
   if (ReachesControl(now) && !IsApart(now)) return;
   if (const Peer* neighbour = ReachesControl(now) ? PickAbroad(now) : PickUplink(now))

@@ -26,7 +26,7 @@ class RouterRole : public MeshRole {
   bool ReachesControl(Time now) const;
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
-  void Report(Time now, const wire::Message& report);
+  void Report(Time now, wire::Message& report);
   // Asks the control plane for its version, and retries until OnRead.
   void Read(Time now);
   // The node's version is now at least any that a router had before Read.

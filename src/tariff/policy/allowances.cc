@@ -599,6 +599,8 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   plan.clear_restore();
   plan.clear_former_budgets();
   plan.set_restored_version(state.version());
+  state.clear_unaware_cells();
+  for (const wire::Policy::Cell& cell : policy.cells()) state.add_unaware_cells(cell.name());
   const LaneTotals shares = BudgetShares(policy);
   const LaneTotals budgets = Budgets(policy);
   const LaneTotals ceilings = Ceilings(policy, backup.plan());

@@ -107,6 +107,18 @@ int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const st
   return before - handovers.size();
 }
 
+std::optional<google::protobuf::RepeatedPtrField<std::string>> StillUnaware(
+    const wire::State& state, absl::FunctionRef<uint64_t(const std::string& cell)> parted) {
+  google::protobuf::RepeatedPtrField<std::string> rest;
+  for (const std::string& cell : state.unaware_cells()) {
+    if (parted(cell) < state.plan().restored_version() &&
+        std::ranges::count(state.policy().retired(), cell) == 0)
+      *rest.Add() = cell;
+  }
+  if (rest.size() == state.unaware_cells_size()) return std::nullopt;
+  return rest;
+}
+
 const Handover* HandoverOf(const wire::Plan& plan, std::string_view region, std::string_view hardware,
                            uint32_t number) {
   const auto found = std::ranges::find_if(plan.handovers(), [&](const Handover& handover) {

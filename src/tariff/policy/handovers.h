@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,12 @@ void HandOver(const wire::State& before, wire::State& after);
 // cell's settled version, and `runs` whether it is heard.
 int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
                  absl::FunctionRef<bool(const std::string& cell)> runs, wire::Plan& plan);
+
+// A restore forgets the handovers after its backup. So it lists all cells as unaware, until they have given
+// up what it took from them. This returns the rest of that list, if it has shrunk. `parted` is as `settled`
+// above.
+std::optional<google::protobuf::RepeatedPtrField<std::string>> StillUnaware(
+    const wire::State& state, absl::FunctionRef<uint64_t(const std::string& cell)> parted);
 
 // What keeps the cell that lists this host from having it, or null.
 const wire::Plan::Handover* HandoverOf(const wire::Plan& plan, std::string_view region,

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <string>
+
+#include "tariff/policy/snapshot.h"
+#include "tariff/wire/link.pb.h"
+
+namespace tariff {
+
+// The hosts that a restore has given back to a cell. The backup lacks the handovers that took them away, so a
+// cell that has not heard of the restore may still vouch for them. Only a matcher that ran before it can
+// tell.
+class Strays {
+ public:
+  explicit Strays(std::string cell) : cell_(std::move(cell)) {}
+
+  void Adopt(const SnapshotPtr& snapshot);
+  // A cell that must settle the restore before this one may have the host, or null.
+  const std::string* AwaitedFor(const wire::Hello& host) const;
+
+ private:
+  bool Had(const Snapshot& snapshot, const wire::Hello& host) const;
+
+  std::string cell_;
+  SnapshotPtr newest_;
+  // The versions on either side of the restore, until every cell has settled it.
+  SnapshotPtr before_;
+  SnapshotPtr after_;
+};
+
+}  // namespace tariff

@@ -54,7 +54,7 @@ censuses might meet the target, but would make plans later, so it was not tried.
 
 ## Also seen
 
-The share of optimum in this scenario is 0.93 to 0.94 at both sizes, and was before these changes. The answers' mean price is in the millions. Neither was looked into.
+The share of optimum in this scenario is 0.93 to 0.94 at both sizes, and was before these changes. The answers' mean price is in the millions. The first came from [cuts](bugs/a-deep-cut-spread-allowance-too-thin.md), and the second from [resting hosts](bugs/a-resting-host-stated-a-price-in-the-millions.md).
 
 ## A thousand gateways for each cell
 

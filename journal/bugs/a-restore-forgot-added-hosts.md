@@ -7,11 +7,16 @@ unchanged budget.
 
 **Cause.** The restored version held only the hosts that the backup knew, and the other cells got the rest.
 
-**Fix.** A silent cell may have all that the others did not. So matchers report what their cell had before the restore, and while any cell
-has not confirmed it, the others [withhold depth](a-cut-that-missed-a-region-overspent.md) beyond that. Granting them nothing would keep the
-ceiling exactly, but one dead cell would then stop the whole fleet after the very disaster that a restore is for.
+**Fix.** A silent cell may have all that the others did not. So matchers report what their cell had, the plan keeps the sums, and only that
+much is granted again (`policy/restore.h`, `model/restore.pml`). A first fix granted more and withheld the excess from depth. It let baselines
+pass the budget, did not make up for a later cut, and needed an exception to the rule for raises.
 
-**What remains.** Baselines are not withheld. They pass the budget if they need more than those cells had before the restore. A cell whose
-matchers both restarted since reports nothing, and counts as having had none.
+**What no design can do.** If the heard cells' matchers have restarted, no running process need know how the budget was divided. The planner sees
+the same whether the silent cell is dead or spends the whole budget. So it must refuse everything or risk passing the budget. We serve baselines,
+since a dead cell is the likely case after a disaster. They pass the budget only if they need more than those cells had.
 
-**Test.** `Reshaping.ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad`.
+**Cost.** A budget in lanes that the backup's hosts fit now also stops service for a moment at a restore. While a cell or one matcher is silent after
+it, what was not granted before stays idle.
+
+**Tests.** `Reshaping.ACellThatGrewAfterTheBackup*`, `SilentCell.NotEvenBaselines*`, `SilentCell.ACutAfterARestore*`, `SilentCell.ARestoreThatUndoes*` and
+`Allowances.FitTheBudgetsWhileCellsMiss*`. Expected to fail: `KnownBug.BaselinesPassTheBudgetAfterARestoreIfNoMatcherRecalls*`.

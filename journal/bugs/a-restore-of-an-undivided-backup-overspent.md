@@ -7,7 +7,6 @@ changed.
 
 **Cause.** The backup's hosts fitted the budget, so the restore made no hold, and the planner saw nothing to make up for.
 
-**Fix.** Under a budget in lanes a restore always makes holds, and lowers nothing if the hosts fit. While one is stuck, the others withhold
-what they gained. If their matchers have restarted and cannot say, that costs all depth until the silent cell answers or is retired.
+**Fix.** Under a budget in lanes a restore always starts allowances from 0, and [grants what cells return](a-restore-forgot-added-hosts.md).
 
 **Test.** `SilentCell.ThatGrewAfterABackupWithNoBudgetDividedIsMadeUpFor`.

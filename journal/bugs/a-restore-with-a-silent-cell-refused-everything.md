@@ -7,10 +7,7 @@
 **Cause.** A restore holds each pool at the whole host budget and starts allowances from 0. The silent cell's hold alone filled the budget,
 so none could rise.
 
-**Fix.** Once the cells that are heard have confirmed, the planner gives them what they had before, or an even part if their matchers cannot
-say. The same version withholds whatever may be over the budget, as after a missed cut. Baselines are served; depth waits until the cell
-answers or is retired. As after such a cut, the budget is passed if the silent cell really spends so much that the others' baselines do not
-fit.
+**Fix.** The cells that are heard [get back what they had](a-restore-forgot-added-hosts.md), or an even part for baselines if their matchers cannot say.
 
 **Test.** `SilentCell.ThatCouldSpendTheWholeBudgetLeavesTheOthersTheirBaselinesAfterARestore`.
 `SilentCell.ALoneMatcher*` shows that the allowance goes to the hosts that are heard.

@@ -7,6 +7,6 @@
 **Cause.** At each restore a matcher noted what its cell had been granted. The second time, that included what was withheld, so nothing
 counted as gained.
 
-**Fix.** A matcher keeps its figure while any hold of the earlier restore remains.
+**Fix.** Cells now get back only what they had, so that figure is true at each restore. A matcher gives none if its last allowance was a guess.
 
 **Test.** `SilentCell.IsStillMadeUpForAfterASecondRestore`.

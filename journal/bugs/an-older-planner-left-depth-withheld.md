@@ -6,6 +6,6 @@
 
 **Cause.** That release copies the share as an unknown field, and hosts obeyed it whatever else the plan said.
 
-**Fix.** Matchers pass the share on only while the plan has a hold. It still applies during any later hold, until a newer coordinator plans.
+**Fix.** The plan names the version that set the share. Matchers pass it on only while a hold from that version or before remains.
 
 **Test.** `SilentCell.HostsWithholdNothingOnceNoHoldIsLeft`.

@@ -8,5 +8,6 @@
 
 **Fix.** A host that claims a number says which it gave up, and gives a digest of its machine's name and its own addresses. If the number that it last had
 is drained, the matchers grant it that one alone. Handing drained numbers to any claimant was rejected, since replacements would then idle.
+Matchers that restarted with the host forgot that digest, so the plan now keeps it for as long as the drain lasts.
 
-**Test.** `AnyNumber.ADrainedHostStaysDrainedThroughAPauseOrARestart`.
+**Test.** `AnyNumber.ADrainedHostStaysDrainedThroughAPauseOrARestart` and `AnyNumber.ADrainedHostStaysDrainedIfItRestartsWithBothMatchers`.

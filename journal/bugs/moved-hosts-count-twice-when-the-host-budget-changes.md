@@ -7,7 +7,7 @@
 
 **Cause.** A hold is compared with the new host budget, so a cell that had all it could spend counts as one that lends.
 
-**Still open.** Taking any allowance above the new host budget for a whole one would undercount a cell that really lends. The hold has to
-record the host budget of its own version. Retiring the dead cell ends the loss.
+**Fix.** The plan records earlier host budgets while they have holds, and compares each hold with its own. Taking any allowance above the new
+host budget for a whole one would have undercounted a cell that really lends. The moved hosts still wait for their handover until the dead cell is retired.
 
-**Test.** `KnownBug.ADeadCellsHostsCountTwiceIfTheyMoveAsTheHostBudgetChanges`.
+**Tests.** `SilentCell.ItsHostsCountOnce*` and `SilentCell.ThatLendsKeepsItsPart*`.

@@ -70,6 +70,22 @@ TEST(AbleHosts, DrainedHostsAmongAbsentOnesKeepNothing) {
   EXPECT_GT(trial.Lanes(9s, 12s), 0.95 * 3);
 }
 
+TEST(AbleHosts, PlansSettleOnceARegionWithoutAbleHostsHasNothing) {
+  Reshaping trial(Script(12s, kTwoRegions), WithFirstPolicy([](wire::Policy& policy) {
+                    CapAt3Lanes(policy);
+                    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(12);
+                  }));
+  trial.Until(3s);
+  trial.Edit([](wire::Policy& policy) {
+    for (uint32_t number = 0; number < 5; ++number) policy.add_drained(HostName("west", "gen2", number));
+  });
+  trial.Until(8s);
+  const uint64_t version = trial.newest().version();
+  trial.run().Finish();
+  EXPECT_EQ(trial.newest().plan().cells(1).pools(0).allowance(), 0);
+  EXPECT_LT(trial.newest().version(), version + 10);
+}
+
 TEST(AbleHosts, ACellWhoseHostsAreDeadKeepsNothingThatBaselinesNeed) {
   Reshaping trial(Script(12s,
                          "cell_hosts = 5\nregions.east = { hosts = { gen2 = 10 }, budget = 0.2, rate = 520 }",

@@ -111,5 +111,13 @@ TEST(DeepCut, BindsOnTimeThoughTheStoreOrAllCoordinatorsFailOrAllRoutersLoseThem
   }
 }
 
+// Each host gets a request a second, as at ten times Fennel, and baselines need a tenth of the budget.
+TEST(DeepCut, LeavesASparselyUsedFleetItsShare) {
+  Trial trial(Script(5s, "regions.east = { hosts = { gen1 = 80, gen2 = 80, gen3 = 40 }, rate = 200 }",
+                     R"({ at_s = 2, do = "budget", value = 0.03 })"));
+  trial.Finish();
+  EXPECT_GE(trial.Figure("share_of_optimum"), 0.95);
+}
+
 }  // namespace
 }  // namespace tariff::lab

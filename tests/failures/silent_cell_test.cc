@@ -215,6 +215,24 @@ TEST(SilentCell, ADeadHostAndARegionsCoordinatorsDoNotStopTheRestAfterARestore) 
   }
 }
 
+TEST(SilentCell, ThatStartsAfterARestoreGetsAllowanceThoughAnotherIsDead) {
+  Reshaping trial(Script(28s, R"(
+      fleet_budget = 0.3
+      regions.east = { hosts = { gen2 = 4 }, rate = 150, rtt_ms = { west = 200, north = 200 } }
+      regions.west = { hosts = { gen2 = 4 }, rate = 15, rtt_ms = { north = 200 } }
+      regions.north = { hosts = { gen2 = 4 }, rate = 0 })"));
+  const wire::State backup = trial.newest();
+  trial.Until(12s);
+  for (const int cell : {1, 2}) trial.KillCell(cell);
+  Restore(trial, backup, Version{1000}, 14s);
+  trial.Until(21s);
+  for (const NodeId node : trial.cell(1).matchers) trial.engine().Start(node);
+  for (const NodeId node : trial.cell(1).hosts) trial.engine().Start(node);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(25s), 0);
+  EXPECT_LE(trial.MostLanes(2s, 28s), 1.05 * 3.6);
+}
+
 TEST(SilentCell, AllowanceStillMovesAmongTheOthersAfterACutThatItMissed) {
   Reshaping trial(Script(22s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 480 }"));
   trial.Until(3s);

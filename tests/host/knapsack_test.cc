@@ -23,6 +23,13 @@ bool Fits(const Knapsack& knapsack, Price least, const Ledger::Step& extra) {
   return true;
 }
 
+TEST(Knapsack, StatesASanePriceOnNoAllowance) {
+  Knapsack knapsack;
+  knapsack.Solve({Price{0.01F}, Price{}, Compute{20}, Compute{1e-3F}});
+  EXPECT_GT(knapsack.cleared().amount, 0.01F);
+  EXPECT_LT(knapsack.cleared().amount, 10);
+}
+
 TEST(Knapsack, KeepsWhatFitsAndNeverCutsAStepForAWorseOne) {
   Random random(3);
   const auto draw = [&](double most) { return static_cast<float>(most * random.Uniform()); };

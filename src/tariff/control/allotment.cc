@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <span>
+#include <utility>
 
 #include "tariff/control/crews.h"
 #include "tariff/policy/places.h"
@@ -84,7 +85,13 @@ std::vector<Room> Rooms(const wire::State& state, const Supply& supply) {
     const double held = ceilings.regions[region] - granted.regions[region] - stuck;
     // Where the baselines fit nowhere, a move is best over soon.
     const double share = overloaded && load > 0 ? 1 : IdleShare(supply.loads_settled ? load : 1);
-    const double most = share * ceilings.regions[region];
+    const bool works = std::ranges::any_of(supply.sellers, [&](const Seller& seller) {
+      return std::cmp_equal(seller.region, region) && seller.live_lanes > 0;
+    });
+    // A region where nothing works may be left nothing, which shares of what it has left would never reach.
+    const double even =
+        works ? 0 : Granted(state.policy(), FirstState(state.policy()).plan()).regions[region];
+    const double most = share * std::max(ceilings.regions[region], even);
     rooms.push_back({most - held >= most / 4 ? most - held : 0, held < most / 100});
   }
   return rooms;

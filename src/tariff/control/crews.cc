@@ -5,6 +5,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "tariff/policy/crew_size.h"
 #include "tariff/policy/places.h"
 
 namespace tariff {
@@ -13,21 +14,6 @@ namespace {
 using allowances::kRounding;
 using allowances::Place;
 using Pool = wire::Plan::Pool;
-
-// A crew stands while its allowance is within this factor of the best.
-constexpr double kTolerance = 1.25;
-// Above this allowance, a smaller crew gains too little to be worth the move.
-constexpr double kAmple = 0.35;
-// The share of its region's lane time that one host may hold, if there were no baselines.
-constexpr double kExposure = 0.4;
-
-// A failed host's share lies idle for a lease, or for as long as a matcher is down too. Failures take more or
-// less than their share of a crew, by about the root of what one host holds, and that must stay small beside
-// what the baselines can spare. `region_in_hosts` is the region's lane time, in hosts kept busy.
-double BestAllowance(const Lot& lot, double load, double region_in_hosts) {
-  const double spare = std::max(0.0, 1 - load);
-  return std::max(kExposure * spare * spare * region_in_hosts, lot.for_baselines);
-}
 
 // A pool's lane time, in hosts kept busy, and who has it now.
 struct Crew {
@@ -44,9 +30,9 @@ struct Crew {
 
 // A `busy` region has little to spare for a move, so its crews grow only as they must.
 double NextSize(const Crew& crew, double best, double most, bool busy) {
-  if (crew.size == 0 || crew.allowance == 0 || crew.total < std::min(best / kTolerance, kAmple) * crew.size)
+  if (crew.size == 0 || crew.allowance == 0 || crew.total < TooThin(best) * crew.size)
     return crew.AtMost(best);
-  return std::max(crew.Grown(best), crew.AtMost(busy ? most : std::min(most, kTolerance * best)));
+  return std::max(crew.Grown(best), crew.AtMost(busy ? most : std::min(most, kCrewTolerance * best)));
 }
 
 // A pool's hosts, in the order in which they get a place in its crew.
@@ -107,7 +93,8 @@ std::vector<wire::Plan::Cell> FormCrews(const wire::State& state, const Census& 
     const auto all = static_cast<double>(line.hosts.size());
     const Crew crew{pool.allowance() * all, line.members, present.allowance()};
     const double largest = line.able > 0 ? std::min(all, std::max(line.able, crew.AtMost(most))) : all;
-    const double best = std::min(most, BestAllowance(lot, load, capacities[place.region] / place.lanes));
+    const double best = std::min(
+        most, std::max(MostExposed(load, capacities[place.region] / place.lanes), lot.for_baselines));
     double size = crew.size;
     if (crew.total > 0) size = best > 0 ? std::min(largest, NextSize(crew, best, most, busy)) : largest;
     // Nothing may be taken that nobody could confirm.

@@ -190,6 +190,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
     census = TakeCensus(now, snapshot, plan, reports, busy);
     noted = true;
   }
+  paces_.Temper(now, snapshot, census.supply);
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
   std::vector<double> inputs = InputsOf(census, demand);

@@ -5,6 +5,7 @@
 
 #include "tariff/control/census.h"
 #include "tariff/control/demand_tracker.h"
+#include "tariff/control/pace_memory.h"
 #include "tariff/control/solver.h"
 #include "tariff/control/withholding.h"
 
@@ -28,6 +29,7 @@ class Planner {
   bool HasMoved(const std::vector<double>& inputs) const;
   double RecentPlans(Time now) const;
 
+  PaceMemory paces_;
   Withholding withholding_;
   // As of the last solve.
   std::vector<double> inputs_;

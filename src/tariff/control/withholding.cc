@@ -94,7 +94,7 @@ bool Withholding::Update(Time now, const Census& census, wire::State& state) {
     double& more = corrections_[index];
     if (settled && old >= reckoned[index]) more += Correction(Overspend(census, index));
     more = reckoned[index] > 0 ? std::clamp(more, 0.0, 1 - reckoned[index]) : 0;
-    double share = std::ceil(kSteps * (reckoned[index] + more) - kNegligible) / kSteps;
+    double share = std::max(0.0, std::ceil(kSteps * (reckoned[index] + more) - kNegligible)) / kSteps;
     if (share > 0 && share < old && old - share < 2.5 / kSteps) share = old;
     changed = changed || share != old;
     plan.mutable_regions(index)->set_withheld(share);

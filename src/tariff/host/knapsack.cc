@@ -38,7 +38,9 @@ void Knapsack::Solve(const Terms& terms) {
   const auto price_at = [&](Compute backlog) {
     return std::max(terms.floor, terms.price * Congestion((terms.committed + backlog) / terms.horizon));
   };
-  cleared_ = price_at({});
+  // A backlog on no allowance would give a price that tells nothing, and swamps every mean.
+  const Price highest = std::max(terms.floor, terms.price * Congestion(1 / kLeastHorizon));
+  cleared_ = std::min(price_at({}), highest);
   bool priced_out = false;
   for (const auto& [negated_yield, index] : order_) {
     Ledger::Step& step = steps_[index];
@@ -50,7 +52,7 @@ void Knapsack::Solve(const Terms& terms) {
       if (priced_out) {
         choice.next = Fate::kBelowPrice;
       } else {
-        cleared_ = price;
+        cleared_ = std::min(price, highest);
       }
     }
     step.fate = choice.next;

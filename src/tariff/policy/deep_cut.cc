@@ -5,6 +5,7 @@
 #include <numeric>
 #include <optional>
 
+#include "tariff/policy/crew_size.h"
 #include "tariff/policy/overload.h"
 #include "tariff/policy/places.h"
 
@@ -70,6 +71,31 @@ void RestHosts(const Place& place, double useful, double most, wire::Plan::Pool&
   pool.set_allowance(std::min(most, total / static_cast<double>(kept)));
 }
 
+// Deep work does not fit a small allowance, and the planner could gather it only in steps that each idle
+// some.
+void FormCrews(const wire::Policy& policy, const wire::Plan& uncut, wire::Plan& plan) {
+  const LaneTotals granted = Granted(policy, plan);
+  std::vector<double> room(plan.regions_size());
+  for (const BaselineSource& source : SourcesOf(policy, plan))
+    room[source.region] += source.lanes * source.yield;
+  double demand = 0;
+  for (const wire::Plan::Region& region : plan.regions()) demand += region.demand();
+  for (const Place& place : Places(policy)) {
+    wire::Plan::Pool& pool = place.In(plan);
+    const double most = place.In(uncut).allowance();
+    // What goes to a silent host there may be neither lent nor taken back.
+    if (YieldOf(policy, uncut, place) == 0 || plan.regions(place.region).stranded() > 0 ||
+        pool.allowance() == 0 || pool.allowance() >= most)
+      continue;
+    const double load = std::max(plan.regions(place.region).demand() / room[place.region],
+                                 demand / std::accumulate(room.begin(), room.end(), 0.0));
+    // A cut cannot tell whether the cell lends, so it leaves closer choices to the planner.
+    if (pool.allowance() < TooThin(most) &&
+        most <= MostExposed(load, granted.regions[place.region] / place.lanes))
+      RestHosts(place, most, most, pool);
+  }
+}
+
 }  // namespace
 
 void FavourBaselines(const wire::Policy& policy, const wire::Plan& uncut, wire::Plan& plan) {
@@ -97,6 +123,7 @@ void FavourBaselines(const wire::Policy& policy, const wire::Plan& uncut, wire::
         RestHosts(place, kUsefulBaselines / yield, most, pool);
     }
   }
+  FormCrews(policy, uncut, plan);
 }
 
 }  // namespace tariff::allowances

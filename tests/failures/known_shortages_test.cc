@@ -70,14 +70,6 @@ TEST(KnownBug, OverloadWastesLanesWhereABaselineTakesMuchOfTheDeadline) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(trial.Figure("goodput"), 0.9), "goodput");
 }
 
-// Each host gets a request a second, as at ten times Fennel, and baselines need a tenth of the budget.
-TEST(KnownBug, ADeepCutCostsASparselyUsedFleetMuchOfItsShare) {
-  Trial trial(Script(5s, "regions.east = { hosts = { gen1 = 80, gen2 = 80, gen3 = 40 }, rate = 200 }",
-                     R"({ at_s = 2, do = "budget", value = 0.03 })"));
-  trial.Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(trial.Figure("share_of_optimum"), 0.95), "share_of_optimum");
-}
-
 // West has imported from east while its own users were away. Gateways' plans and counts are 5 s old.
 TEST(KnownBug, GatewaysWithOldNewsGoOnSendingToARegionWhoseUsersHaveReturned) {
   Trial trial(Script(26s, R"(

@@ -56,6 +56,17 @@ TEST_F(UnderDelay, AfterACollapseALittleDelayTakesAllDepthAndRefusesNothing) {
   EXPECT_EQ(pressure_.Level(now_), 0);
 }
 
+// Baselines alone fit, and the delay is a little above the usual.
+TEST_F(UnderDelay, DepthCreepsBackWhileAShortageLastsAndReturnsOnceItEnds) {
+  Run(5s, [] { return 3ms; });
+  Run(300ms, [] { return 150ms; });
+  Run(2s, [] { return 40ms; });
+  Run(500ms, [] { return 10ms; });
+  EXPECT_GT(pressure_.Level(now_), 0.9);
+  Run(1500ms, [] { return 3ms; });
+  EXPECT_EQ(pressure_.Level(now_), 0);
+}
+
 TEST_F(UnderDelay, DepthReturnsIfACollapseLeavesTheMachinesSlowerForGood) {
   Run(2s, [] { return 2ms; });
   Run(300ms, [] { return 150ms; });

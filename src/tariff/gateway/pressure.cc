@@ -26,6 +26,10 @@ constexpr Duration kMemory = FromMillis(700);
 // until the queues have gone. At their mean, they would let each next peak build up.
 constexpr Duration kRise = FromMillis(150);
 constexpr float kFall = 0.5F;
+// A little more depth brings the next collapse. So until the delay is as usual, which is a target below this,
+// depth returns only slowly.
+constexpr float kCalm = -0.2F;
+constexpr Duration kCreep = std::chrono::seconds(8);
 // The usual transit is the mean of about this many intervals outside a collapse.
 constexpr float kUsualIntervals = 100;
 
@@ -37,6 +41,8 @@ float Pressure::Remember(Time now, float target, Duration elapsed) const {
   const auto toward = [&](Duration memory) {
     return std::lerp(recent_, target, std::min(Millis(elapsed) / Millis(memory), 1.F));
   };
+  if (Wary(now) && recent_ <= 1 && target <= 1 && target > kCalm)
+    return toward(target > recent_ ? kRise : kCreep);
   if (!Wary(now) || target < 1) return std::max(toward(kMemory), 0.F);
   return target > recent_ ? toward(target > 1 ? kRise : kMemory)
                           : std::max(target, recent_ - kFall * Millis(elapsed) / 1000);

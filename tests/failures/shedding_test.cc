@@ -134,18 +134,19 @@ TEST(Shares, ASurfaceThatOverstatesItsValuesLeavesTheOthersTheirDepth) {
 
 class Understating final : public ValueModel {
  public:
-  explicit Understating(ValueModel& truth) : truth_(truth) {}
+  Understating(ValueModel& truth, float factor) : truth_(truth), factor_(factor) {}
 
   void Adopt(const Catalog& catalog) override { truth_.Adopt(catalog); }
   absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
                         std::span<float> item_cost_us) override {
     absl::Status estimated = truth_.Estimate(request, quality, item_cost_us);
-    for (float& cost : item_cost_us) cost /= request.surface() == "batch" ? 4 : 1;
+    for (float& cost : item_cost_us) cost /= request.surface() == "batch" ? factor_ : 1;
     return estimated;
   }
 
  private:
   ValueModel& truth_;
+  float factor_;
 };
 
 // Lanes that the surface's requests kept busy from second 3 on.
@@ -170,12 +171,23 @@ double LanesOf(int surface, const Scenario& scenario, const sim::Options& option
 TEST(Shares, ASurfaceWhoseCostsTheValueModelUnderstatesIsHeldToItsShare) {
   sim::Options options = WithBatchShare(0.3);
   options.wrap_value_model = [](const Node&, ValueModel& truth) {
-    return std::make_unique<Understating>(truth);
+    return std::make_unique<Understating>(truth, 4);
   };
   const double honest = LanesOf(kBatch, FeedAndBatch(200, 1000), WithBatchShare(0.3));
   const double understated = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
   EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
   EXPECT_LT(understated, 1.2 * honest);
+}
+
+// Its baselines take a third of its share, and its requests are worth no depth.
+TEST(Shares, ASurfaceWhoseBaselinesAreCheaperThanForecastIsNotRefused) {
+  sim::Options options = WithBatchShare(0.1);
+  options.wrap_value_model = [](const Node&, ValueModel& truth) {
+    return std::make_unique<Understating>(truth, 0.125F);
+  };
+  Trial trial(FeedAndBatch(60, 0.001), options);
+  trial.run().Finish();
+  EXPECT_EQ(ShareOf(Between(trial, 2s, 8s, kBatch), Refused), 0);
 }
 
 TEST(Shares, ASurfaceThatFloodsLosesOnlyItsOwnBaselines) {

@@ -257,7 +257,9 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
 void Orders::Settle(const Order& order, Compute taken) {
   const wire::Work& work = order.message.work();
   const Compute more = taken - order.trade.match.cost;
-  shares_.Settle(work.tenant(), more, work.baseline_only() ? more : Compute{});
+  // Beside depth, all that is known of the baseline is that it took no more than the whole.
+  const Compute more_baseline = std::min(taken - order.trade.match.baseline_cost, Compute{});
+  shares_.Settle(work.tenant(), more, work.baseline_only() ? more : more_baseline);
 }
 
 void Orders::Refuse(Time now, Order& order, bool still_trying) {

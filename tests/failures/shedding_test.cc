@@ -1,4 +1,6 @@
 // Who loses what when lanes or processors run short, or one surface takes more than its share.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
@@ -42,6 +44,20 @@ TEST(Shedding, AtTheHardLimitTheLeastWorthIsRefusedFirst) {
   EXPECT_GT(refused[0], 0.95);
   EXPECT_LT(refused[2], 0.03);
   EXPECT_LT(refused[3], 0.01);
+}
+
+// The hosts' meters all run dry at the same moment of each second, which the matcher does not foresee.
+TEST(KnownBug, AtTheHardLimitSomeOfTheMostValuableAreRefusedToo) {
+  double most = 0;
+  for (uint64_t seed = 101; seed < 700; seed += 100) {
+    Scenario scenario = Script(8s, "regions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }");
+    scenario.seed = seed;
+    Trial trial(scenario);
+    trial.run().Finish();
+    most = std::max(most, RefusedByQuartile(Between(trial, 4s, 8s))[3]);
+  }
+  EXPECT_LT(most, 0.08);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(most, 0.01), "most");
 }
 
 TEST(Shedding, UnderALongDeadlineTheLeastWorthIsStillRefusedFirst) {

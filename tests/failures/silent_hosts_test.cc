@@ -25,5 +25,19 @@ TEST(SilentHosts, RequestsDoNotTryCellAfterCellUntilTheNextRegionIsOutOfReach) {
   }
 }
 
+// There is time for many cells, but few other requests show that their hosts had stopped before.
+TEST(SilentHosts, RequestsDoNotUseUpTheirTriesBeforeANearRegionIsAsked) {
+  for (int moment = 0; moment < 8; ++moment) {
+    Trial trial(
+        Script(4s, R"(
+        cell_hosts = 3
+        regions.east = { hosts = { gen2 = 9 }, rate = 200, rtt_ms = { west = 10 } }
+        regions.west = { hosts = { gen2 = 9 }, rate = 1 })",
+               absl::StrFormat(R"({ at_s = 2.%d, do = "pause", role = "host", region = "east" })", moment)));
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(), 0) << moment;
+  }
+}
+
 }  // namespace
 }  // namespace tariff::lab

@@ -275,13 +275,14 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
 }
 
 // A region's hosts may all have stopped while its matchers speak. So a request leaves it if it would have no
-// time to after trying another cell there, or has one try left. It does both if it has the tries, or if the
+// time to after trying another cell there, or has used up a try. It does both if it has the tries, or if the
 // trip may take too long.
 bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled) {
   if (troubled == nullptr || troubled->elsewhere == Duration::max()) return Send(now, request);
   const Duration spare = LastUseful(request) - now - troubled->elsewhere;
   const bool last_try = request.casualties() + 1 >= kMostCasualties;
-  if (!last_try && spare >= troubled->way() + Timeout() + rhythm_.patience) return Send(now, request);
+  if (request.casualties() == 0 && spare >= troubled->way() + Timeout() + rhythm_.patience)
+    return Send(now, request);
   request.avoids = troubled->region;
   const bool left = Send(now, request);
   request.avoids.reset();
@@ -381,8 +382,12 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   if (request->answered()) return Finish(now, *request);
   // A bounce says only that there may be a better way.
   if (attempt->state == State::kEnded && reason != v1::Refusal::REASON_UNSPECIFIED) request->reason = reason;
-  const bool hosts_stopped = how == Refused::kStillTrying && reason == v1::Refusal::NO_HOST;
-  if (Awaited(*request) == nullptr) MoveOn(now, *request, hosts_stopped ? &peer : nullptr);
+  if (Awaited(*request) != nullptr) return;
+  // Hosts whose rankers stall go on speaking, so only the count tells of them.
+  const bool from_cell = how == Refused::kStillTrying && request->message.has_work();
+  if (from_cell) CountCasualties(*request);
+  const bool stall = reason == v1::Refusal::NO_HOST || request->casualties() + 1 >= kMostCasualties;
+  MoveOn(now, *request, from_cell && stall ? &peer : nullptr);
 }
 
 std::unique_ptr<OpenRequest> Dispatcher::Close(OpenRequest& request) {

@@ -14,8 +14,8 @@ namespace tariff {
 // Sets the handovers of `after`, whose policy has replaced that of `before`.
 void HandOver(const wire::State& before, wire::State& after);
 
-// Removes the handovers that both of their cells are ready for, and returns how many. `settled` gives a
-// cell's settled version, and `runs` whether it is heard.
+// Removes the handovers that both of their cells are ready for, and returns how many. `settled` gives the
+// version up to which a cell has let its former hosts go, and `runs` whether it is heard.
 int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
                  absl::FunctionRef<bool(const std::string& cell)> runs, wire::Plan& plan);
 

@@ -358,6 +358,7 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
   message.mutable_reply()->set_id(copy.id);
   message.mutable_reply()->set_transit_us(copy.waited.count());
   Describe(now, *message.mutable_reply()->mutable_load());
+  scheduler_.MoveOveragesTo(*message.mutable_reply());
   SendReply(now, *peer, std::move(message));
 }
 

@@ -33,6 +33,7 @@ class PaperLoop {
       const bool explores = explored < guidance.explore_size();
       wire::Sample sample = market_.Observe(requests[at], explores ? explored : depths[at], noise);
       sample.set_explored(explores);
+      sample.set_answered_at(guidance.clock());
       if (supplied) {
         const ByScorer steps =
             StepsTo(market_.catalog(), supplied(requests[at]), static_cast<int>(sample.depth()));

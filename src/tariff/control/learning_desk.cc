@@ -4,6 +4,7 @@
 
 #include "tariff/control/store_link.h"
 #include "tariff/learn/model.h"
+#include "tariff/learn/sample.h"
 
 namespace tariff {
 namespace {
@@ -34,6 +35,7 @@ void LearningDesk::OnMessage(Time now, const Peer& from, const std::string& byte
 
   wire::Guidance& guidance = *learning->mutable_guidance();
   if (now < guided_at_ + kGuidanceLapse) guidance = guidance_;
+  if (guidance.clock() != 0) guidance.set_clock(ClockAfter(guidance.clock(), now - guided_at_));
   if (!from.Is(wire::Hello::COORDINATOR)) guidance.clear_status();
   if (theirs < model_.number()) *guidance.mutable_model() = model_;
   SendLearning(mesh_, from, *learning);
@@ -68,7 +70,7 @@ void LearningDesk::PassUp(Time now, const Peer* to) {
 }
 
 void LearningDesk::Lead(Time now, bool reaches_store) {
-  if (!learner_) learner_.emplace(launch_);
+  if (!learner_) learner_.emplace(launch_, now);
   learner_->Adopt(mesh_.snapshot());
   std::optional<wire::Model> better = learner_->Tick(now, model_);
   guidance_ = learner_->Guide(now);

@@ -97,6 +97,7 @@ void Observer::Complete(const wire::Work& work, v1::Answer& answer) {
   // If the depths have changed under it, it gets one of no layout, which a report will find outdated.
   wire::Sample sample = depth ? Describe(work, *depth) : wire::Sample();
   if (!depth) sample.set_id(random_.Next());
+  sample.set_answered_at(clock_);
   answer.set_receipt(MakeReceipt(sample));
 }
 
@@ -157,6 +158,10 @@ bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) 
   const bool newer = guidance.model().number() > model_.number() && CheckModel(guidance.model()).ok();
   if (newer) model_.Swap(guidance.mutable_model());
   guidance.clear_model();
+  if (guidance.clock() != 0) {
+    clock_ = heard_clock_ = guidance.clock();
+    clock_heard_at_ = now;
+  }
   if (Sound(guidance, catalog())) {
     guidance_ = std::move(guidance);
     guided_at_ = now;
@@ -166,6 +171,7 @@ bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) 
 
 void Observer::Tick(Time now, MeshRole& mesh) {
   if (now >= guided_at_ + kGuidanceLapse) guidance_.Clear();
+  clock_ = ClockAfter(heard_clock_, now - clock_heard_at_);
   AddMeanGains(now);
   std::vector<const Peer*> coordinators;
   for (const Peer* peer : mesh.peers()) {

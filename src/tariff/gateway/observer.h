@@ -51,6 +51,10 @@ class Observer {
   MeanGains supplied_;
   wire::Guidance guidance_;
   Time guided_at_ = kLongAgo;
+  // The learner's clock, which outlasts its guidance: as last heard, and as of the last tick.
+  uint64_t heard_clock_ = 0;
+  Time clock_heard_at_;
+  uint64_t clock_ = 0;
   wire::Model model_;
   uint64_t accepted_ = 0;
   uint64_t rejected_ = 0;

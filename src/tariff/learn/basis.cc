@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <set>
 
 namespace tariff {
@@ -17,7 +18,9 @@ size_t Stride(size_t rows) { return std::max<size_t>(1, rows / kRowsForKnots); }
 
 }  // namespace
 
-Basis::Basis(const std::vector<const wire::Sample*>& rows) {
+Basis::Basis(const std::vector<const wire::Sample*>& rows, const wire::Function& start)
+    : inputs_(start.inputs().begin(), start.inputs().end()), used_(inputs_.size()) {
+  std::iota(used_.begin(), used_.end(), 0);
   int features = 0;
   std::set<std::string> surfaces;
   for (size_t row = 0; row < rows.size(); row += Stride(rows.size())) {
@@ -49,7 +52,10 @@ Basis::Basis(const std::vector<const wire::Sample*>& rows) {
     }
   }
   terms_.emplace_back();
-  columns_.push_back(Evaluate({}));
+  for (const wire::Function::Term& term : start.terms()) {
+    if (!term.inputs().empty()) terms_.emplace_back(term.inputs().begin(), term.inputs().end());
+  }
+  for (const Term& term : terms_) columns_.push_back(Evaluate(term));
 }
 
 void Basis::AddInput(wire::Function::Input input, const std::vector<const wire::Sample*>& rows) {

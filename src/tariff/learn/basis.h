@@ -7,11 +7,12 @@
 
 namespace tariff {
 
-// The terms of a function that is being fitted, and their values on the rows. It starts with the constant,
-// and grows by the terms that explain what is left over.
+// The terms of a function that is being fitted, and their values on the rows. It starts with the constant
+// and the terms of `start`, whose inputs keep their places, and grows by the terms that explain what is left
+// over.
 class Basis {
  public:
-  explicit Basis(const std::vector<const wire::Sample*>& rows);
+  Basis(const std::vector<const wire::Sample*>& rows, const wire::Function& start);
 
   // Adds the terms that correlate, beyond chance, with some of the columns of `residuals`. Those columns are
   // uncorrelated. A term is a new input, or an old term times an input in use. Returns whether there were

@@ -3,7 +3,9 @@
 #include <cmath>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/learn/exploration.h"
 #include "tariff/learn/mean_gains.h"
+#include "tariff/learn/recall.h"
 #include "tariff/learn/regression.h"
 
 namespace tariff {
@@ -27,6 +29,8 @@ constexpr double kMostOverOutcomes = 4;
 // Standard errors by which the latest samples must differ from those before, to count as a change.
 constexpr double kChange = 5;
 constexpr int kLeastAfterChange = 30;
+// Of its usual freedom, what a ratio has when a depth that it applies to has no samples.
+constexpr double kLeastFreedom = 0.02;
 
 // How alike two depths' gains are expected to be: by an effect of each scorer, smooth in its number of items,
 // and by their interaction. Rows of the result are gains over the baseline.
@@ -66,25 +70,31 @@ double Events(const VectorXf& outcomes) {
 // level.
 class GainRows {
  public:
-  GainRows(const Catalog& catalog, const LearnedModel& incumbent, Samples samples);
+  GainRows(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples);
 
   size_t size() const { return places_.size(); }
   bool enough() const { return enough_; }
   Fitted FitWith(const std::vector<size_t>& changes);
   // The place of the likeliest change after the last one, if it is beyond chance.
   std::optional<size_t> FindChange(const std::vector<size_t>& changes, const VectorXf& residuals) const;
-  wire::Function Finish(Fitted fitted) const;
+  // Nothing if the rows cannot tell a gain from the level, or it is out of bounds.
+  std::optional<wire::Function> Finish(const Fitted& fitted) const;
 
  private:
+  void SetRecall(float usual_gain);
   void SetPrior();
   void SetPatterns();
   void SetNuisance();
+  wire::Function Describe(const Fitted& fitted) const;
+  // In the terms of the targets. Before the last change no model applies, so those rows have the fit's.
+  VectorXf Predict(const wire::Model& model, const Fitted& fitted) const;
   int RowAt(size_t place) const {
     return static_cast<int>(std::ranges::lower_bound(places_, place) - places_.begin());
   }
   bool Paired(int row) const { return problem_.cells[row] >= catalog_.depth_count(); }
 
   const Catalog& catalog_;
+  const wire::Model& incumbent_;
   bool supplied_;
   // Whether the steps are in the outcomes' unit, as a guess is not.
   bool trusted_;
@@ -92,15 +102,19 @@ class GainRows {
   std::vector<size_t> places_;
   bool enough_ = false;
   MatrixXf steps_;  // by row and scorer
-  double prior_ratio_ = 1;
-  double ratio_deviation_ = 1;
+  std::optional<Recall> recall_;
+  // By scorer.
+  VectorXf prior_ratios_;
+  Eigen::VectorXd ratio_deviations_;
+  int first_since_change_ = 0;
   Regression problem_;
 };
 
 float Outcome(const wire::Sample& sample) { return sample.quality() - sample.baseline_quality(); }
 
-GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Samples samples)
+GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples)
     : catalog_(catalog),
+      incumbent_(incumbent),
       supplied_(!samples.front()->supplied_steps().empty()),
       trusted_(supplied_ || catalog.states_quality()),
       blind_gains_(GuessGains(catalog)) {
@@ -127,7 +141,6 @@ GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Sample
       size() >= kLeastRows && (size() >= kRowsWithoutEvents || Events(problem_.targets) >= kLeastEvents);
   if (!enough_) return;
 
-  problem_.incumbent.resize(std::ssize(targets));
   steps_.resize(std::ssize(targets), catalog.scorer_count());
   for (int row = 0; row < steps_.rows(); ++row) {
     const wire::Sample& sample = *problem_.rows[row];
@@ -135,11 +148,23 @@ GainRows::GainRows(const Catalog& catalog, const LearnedModel& incumbent, Sample
     if (!supplied_) steps = StepsTo(catalog, blind_gains_, static_cast<int>(sample.depth()));
     std::ranges::copy(sample.supplied_steps(), steps.begin());
     steps_.row(row) = VectorXf::Map(steps.data(), steps_.cols());
-    problem_.incumbent[row] = incumbent.Gain(catalog, sample);
   }
+  SetRecall(usual_gain);
   SetPrior();
   SetPatterns();
   SetNuisance();
+}
+
+void GainRows::SetRecall(float usual_gain) {
+  std::vector<double> counts(catalog_.depth_count());
+  for (int row = 0; row < steps_.rows(); ++row) {
+    ++counts[problem_.rows[row]->depth()];
+    if (Paired(row)) ++counts[kBaseline];
+  }
+  const wire::Function& before = HeadOf(incumbent_, supplied_).gain();
+  recall_.emplace(before, std::move(counts),
+                  EnoughOutcomes(std::sqrt(std::max(0.F, before.error())), usual_gain));
+  problem_.start = recall_->kept();
 }
 
 // The ratios start at 1, unless the steps are a guess, or vary too much more than the outcomes to be in their
@@ -149,11 +174,22 @@ void GainRows::SetPrior() {
   const auto spread = [](const VectorXf& column) {
     return (column.array() - column.mean()).matrix().stableNorm() + 1e-30;
   };
-  prior_ratio_ = trusted_ ? std::min(1.0, kMostOverOutcomes * spread(problem_.targets) / spread(steps)) : 0;
-  ratio_deviation_ =
-      std::max(prior_ratio_, steps.isZero(0) ? 0 : spread(problem_.targets) / steps.stableNorm());
-  problem_.targets -= steps * prior_ratio_;
-  problem_.incumbent -= steps * prior_ratio_;
+  const double ratio =
+      trusted_ ? std::min(1.0, kMostOverOutcomes * spread(problem_.targets) / spread(steps)) : 0;
+  prior_ratios_.setConstant(steps_.cols(), static_cast<float>(ratio));
+  ratio_deviations_.setConstant(
+      steps_.cols(), std::max(ratio, steps.isZero(0) ? 0 : spread(problem_.targets) / steps.stableNorm()));
+  // A depth's kept terms add to its estimate times the old ratios, so those move only if the rows insist.
+  const auto& before = HeadOf(incumbent_, supplied_).gain().ratios();
+  for (int scorer = 0; scorer < before.size(); ++scorer) {
+    double share = recall_->Share(kBaseline);
+    for (int depth = 0; depth < catalog_.depth_count(); ++depth) {
+      if (Has(catalog_.Using(scorer), depth)) share = std::min(share, recall_->Share(depth));
+    }
+    prior_ratios_[scorer] = static_cast<float>(std::lerp(before[scorer], ratio, share));
+    ratio_deviations_[scorer] *= std::max(share, kLeastFreedom);
+  }
+  problem_.targets -= steps_ * prior_ratios_;
 }
 
 void GainRows::SetPatterns() {
@@ -203,7 +239,10 @@ Fitted GainRows::FitWith(const std::vector<size_t>& changes) {
         steps_.middleRows(first, end - first);
     if (period < std::ssize(changes)) first = end;
   }
-  problem_.extra_deviations.setConstant(problem_.extras.cols(), ratio_deviation_);
+  first_since_change_ = first;
+  problem_.extra_deviations.resize(problem_.extras.cols());
+  problem_.extra_deviations << ratio_deviations_.minCoeff(),
+      ratio_deviations_.replicate(std::ssize(changes) + 1, 1);
   problem_.uses.clear();
   for (int row = 0; row < rows; ++row) {
     const Use held_out = row >= first ? Use::kTest : Use::kNeither;
@@ -243,66 +282,91 @@ std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
   return change;
 }
 
-wire::Function GainRows::Finish(Fitted fitted) const {
-  const Eigen::VectorXd ratios = fitted.extras.tail(steps_.cols()).array() + fitted.extras[0] + prior_ratio_;
-  if (supplied_) fitted.function.mutable_ratios()->Add(ratios.begin(), ratios.end());
+wire::Function GainRows::Describe(const Fitted& fitted) const {
+  wire::Function function = fitted.function;
+  MatrixXd weights = fitted.weights;
+  const Eigen::VectorXd ratios =
+      (fitted.extras.tail(steps_.cols()) + prior_ratios_.cast<double>()).array() + fitted.extras[0];
+  if (supplied_) function.mutable_ratios()->Add(ratios.begin(), ratios.end());
   for (int depth = 0; depth < catalog_.depth_count(); ++depth) {
     const ByScorer steps = StepsTo(catalog_, blind_gains_, depth);
     if (!supplied_)
-      fitted.weights(0, depth) += ratios.dot(VectorXf::Map(steps.data(), ratios.size()).cast<double>());
-    for (int term = 0; term < fitted.weights.rows(); ++term) {
-      const double weight = depth == kBaseline ? 0 : fitted.weights(term, depth);
-      fitted.function.mutable_terms(term)->add_weights(static_cast<float>(weight));
-    }
+      weights(0, depth) += ratios.dot(VectorXf::Map(steps.data(), ratios.size()).cast<double>());
+    for (int term = 0; term < weights.rows(); ++term)
+      function.mutable_terms(term)->add_weights(
+          depth == kBaseline ? 0 : static_cast<float>(weights(term, depth)));
   }
-  return std::move(fitted.function);
+  recall_->Blend(kBaseline, function);
+  return function;
+}
+
+VectorXf GainRows::Predict(const wire::Model& model, const Fitted& fitted) const {
+  const LearnedModel learned(model, catalog_);
+  VectorXf predicted = fitted.predicted;
+  for (int row = first_since_change_; row < predicted.size(); ++row)
+    predicted[row] = learned.Gain(catalog_, *problem_.rows[row]) - steps_.row(row).dot(prior_ratios_);
+  return predicted;
+}
+
+std::optional<wire::Function> GainRows::Finish(const Fitted& fitted) const {
+  if (!supplied_ && !Paired(0) &&
+      std::cmp_equal(std::ranges::count(problem_.cells, problem_.cells[0]), size()))
+    return std::nullopt;
+  wire::Model next = incumbent_;
+  wire::Function& function = *MutableHeadOf(next, supplied_).mutable_gain() = Describe(fitted);
+  if (!CheckModel(next).ok()) return std::nullopt;
+  Test(problem_, fitted, Predict(next, fitted), Predict(incumbent_, fitted), function);
+  return std::move(function);
 }
 
 }  // namespace
 
-GainFit FitGains(const Catalog& catalog, const LearnedModel& incumbent, Samples samples,
+GainFit FitGains(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
                  std::vector<size_t> changes) {
   if (samples.size() < kLeastRows || catalog.depth_count() == 1) return {std::nullopt, std::move(changes)};
-  GainRows rows(catalog, incumbent, samples);
+  GainRows rows(catalog, incumbent, usual_gain, samples);
   if (!rows.enough()) return {.changes = std::move(changes), .lacks_events = rows.size() >= kLeastRows};
   Fitted fitted = rows.FitWith(changes);
   if (const std::optional<size_t> change = rows.FindChange(changes, fitted.residuals)) {
     changes.push_back(*change);
+    fitted = {};
     fitted = rows.FitWith(changes);
   }
   const double noise = std::sqrt(fitted.residuals.cast<double>().array().square().mean());
   if (!(noise <= 10 * kMaxQuality)) return {std::nullopt, std::move(changes)};
-  return {rows.Finish(std::move(fitted)), std::move(changes), static_cast<float>(noise)};
+  return {rows.Finish(fitted), std::move(changes), static_cast<float>(noise)};
 }
 
-std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedModel& incumbent,
+std::optional<wire::Function> FitCosts(const Catalog& catalog, const wire::Model& incumbent,
                                        Samples samples) {
   const int scorers = catalog.scorer_count();
   Regression problem;
   std::vector<float> targets;
-  std::vector<float> before;
+  std::vector<double> counts(scorers);
   for (const SamplePtr& sample : samples) {
-    const ByScorer logs = incumbent.LogCostRatios(*sample);
     for (int scorer = 0; scorer < sample->cost_ratios_size(); ++scorer) {
       if (sample->cost_ratios(scorer) == 0) continue;
       problem.rows.push_back(sample.get());
       problem.cells.push_back(scorer);
       problem.uses.push_back(IsHeldOut(*sample) ? Use::kTest : Use::kFit);
       targets.push_back(std::clamp(std::log(sample->cost_ratios(scorer)), -3.F, 3.F));
-      before.push_back(logs[scorer]);
+      ++counts[scorer];
     }
   }
   if (targets.size() < kLeastRows) return std::nullopt;
   problem.targets = VectorXf::Map(targets.data(), std::ssize(targets));
-  problem.incumbent = VectorXf::Map(before.data(), std::ssize(before));
+  const bool supplied = !samples.front()->supplied_steps().empty();
+  const Recall recall(HeadOf(incumbent, supplied).cost(), std::move(counts), kLeastRows);
+  problem.start = recall.kept();
   problem.shared = {MatrixXd::Identity(scorers, scorers)};
   problem.own = problem.level = MatrixXd(scorers, 0);
   problem.extras.resize(std::ssize(targets), 0);
   problem.nuisance = MatrixXf(MatrixXf::Identity(scorers, scorers))(problem.cells, Eigen::all);
-  const VectorXf counts = problem.nuisance.colwise().sum().cwiseMax(1);
-  for (VectorXf* column : {&problem.targets, &problem.incumbent}) {
-    *column -= problem.nuisance * (problem.nuisance.transpose() * *column).cwiseQuotient(counts).eval();
-  }
+  const VectorXf rows = problem.nuisance.colwise().sum().cwiseMax(1);
+  const auto centred = [&](const VectorXf& column) -> VectorXf {
+    return column - problem.nuisance * (problem.nuisance.transpose() * column).cwiseQuotient(rows);
+  };
+  problem.targets = centred(problem.targets);
 
   Fitted fitted = Fit(problem);
   fitted.weights.row(0) -= (fitted.term_means.transpose() * fitted.weights).eval();
@@ -310,7 +374,19 @@ std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedMode
     const Eigen::VectorXf weights = fitted.weights.row(term).cast<float>();
     fitted.function.mutable_terms(term)->mutable_weights()->Add(weights.begin(), weights.end());
   }
-  return std::move(fitted.function);
+  recall.Blend(std::nullopt, fitted.function);
+  wire::Model next = incumbent;
+  wire::Function& function = *MutableHeadOf(next, supplied).mutable_cost() = fitted.function;
+  if (!CheckModel(next).ok()) return std::nullopt;
+  const auto predict = [&](const wire::Model& model) {
+    const LearnedModel learned(model, catalog);
+    VectorXf logs(problem.targets.size());
+    for (int row = 0; row < logs.size(); ++row)
+      logs[row] = learned.LogCostRatios(*problem.rows[row])[problem.cells[row]];
+    return centred(logs);
+  };
+  Test(problem, fitted, predict(next), predict(incumbent), function);
+  return std::move(function);
 }
 
 }  // namespace tariff

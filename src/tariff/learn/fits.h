@@ -9,7 +9,8 @@
 namespace tariff {
 
 // In both fits the samples all have a supplied estimate, or all have none. The result says how it did against
-// `incumbent` on the held-out ones, and is absent if there are too few. Both may take a second.
+// `incumbent`, which follows the catalog, on the held-out ones, and is absent if there are too few. It keeps
+// what `incumbent` knows of any depth or scorer that the samples lack. Both may take a second.
 
 struct GainFit {
   std::optional<wire::Function> function;
@@ -22,12 +23,12 @@ struct GainFit {
   bool lacks_events = false;
 };
 
-// Fits what each depth gains. `changes` are those found before, and at most one more is found.
-GainFit FitGains(const Catalog& catalog, const LearnedModel& incumbent, Samples samples,
+// Fits what each depth gains. `changes` are those found before, and at most one more is found. `usual_gain`
+// is the size of the gains that matter.
+GainFit FitGains(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
                  std::vector<size_t> changes);
 
 // Fits how each scorer's cost varies from request to request. Its mean is for each host to measure.
-std::optional<wire::Function> FitCosts(const Catalog& catalog, const LearnedModel& incumbent,
-                                       Samples samples);
+std::optional<wire::Function> FitCosts(const Catalog& catalog, const wire::Model& incumbent, Samples samples);
 
 }  // namespace tariff

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "tariff/economy/random.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff {
@@ -15,11 +16,8 @@ constexpr double kWantedCosts = 200;
 constexpr double kWantedBytes = 4 << 20;
 constexpr size_t kMostOutcomes = 100'000;
 constexpr size_t kMostCosts = 10'000;
-constexpr size_t kMostBytes = 128 << 20;
-constexpr size_t kMostChanges = 2;
 
-// A round is due when this many of a window's samples are new, and this share of them.
-constexpr double kLeastNew = 20;
+// A round is due when this share of a window's samples is new.
 constexpr double kNewOutcomes = 1.0 / 32;
 constexpr double kNewCosts = 1.0 / 3;
 constexpr Duration kLeastRest = FromMillis(400);
@@ -28,52 +26,21 @@ constexpr double kRateSeconds = 2;
 // Exploring is of no use unless outcomes come, but they may come in hourly batches.
 constexpr Duration kOutcomesLapse = std::chrono::hours(2);
 constexpr Duration kUnknownNameLapse = std::chrono::minutes(1);
-
-size_t Footprint(const wire::Sample& sample) {
-  return sizeof(sample) + sizeof(float) * sample.features_size();
-}
+// Gateways count the clock on by their own, which may run a little fast.
+constexpr Duration kClockSlack = std::chrono::minutes(1);
 
 }  // namespace
 
-void Learner::Window::Add(const SamplePtr& sample) {
-  if (!ids_.insert(sample->id()).second) return;
-  samples_.push_back(sample);
-  bytes_ += Footprint(*sample);
-  while (samples_.size() > most_ || bytes_ > kMostBytes) DropOldest();
+uint64_t Learner::Clock(Time now) const {
+  return ClockAfter(Random::Mix(started_at_.time_since_epoch().count()) | 1, now - started_at_);
 }
 
-void Learner::Window::DropOldest() {
-  bytes_ -= Footprint(*samples_.front());
-  ids_.erase(samples_.front()->id());
-  samples_.pop_front();
-  ++first_;
-}
-
-bool Learner::Window::Due(double share) const {
-  return static_cast<double>(first_ + size() - taken_end_) >=
-         std::max(kLeastNew, share * static_cast<double>(size()));
-}
-
-std::vector<SamplePtr> Learner::Window::Take() {
-  taken_first_ = first_;
-  taken_end_ = first_ + size();
-  return {samples_.begin(), samples_.end()};
-}
-
-std::vector<size_t> Learner::Window::changes() const {
-  std::vector<size_t> places;
-  for (const uint64_t change : changes_) {
-    if (change > taken_first_) places.push_back(change - taken_first_);
-  }
-  return places;
-}
-
-void Learner::Window::SetChanges(const std::vector<size_t>& changes) {
-  changes_.clear();
-  for (const size_t place : changes) changes_.push_back(taken_first_ + place);
-  if (changes_.size() <= kMostChanges) return;
-  while (first_ < changes_.front()) DropOldest();
-  changes_.erase(changes_.begin());
+std::optional<Time> Learner::AnsweredAt(Time now, const wire::Sample& sample) const {
+  // What a host has measured comes at once.
+  if (!sample.cost_ratios().empty()) return now;
+  const uint64_t since_start = sample.answered_at() - Clock(started_at_);
+  if (since_start > Clock(now + kClockSlack) - Clock(started_at_)) return std::nullopt;
+  return std::min(now, started_at_ + std::chrono::microseconds(since_start));
 }
 
 void Learner::Adopt(const SnapshotPtr& snapshot) {
@@ -119,9 +86,9 @@ void Learner::Add(Time now, wire::Observations observations) {
     const auto sample = std::make_shared<const wire::Sample>(std::move(received));
     const bool supplied = !sample->supplied_steps().empty();
     sample_bytes_ += (static_cast<double>(Footprint(*sample)) - sample_bytes_) / 100;
-    if (!sample->cost_ratios().empty()) costs_[supplied].Add(sample);
+    if (!sample->cost_ratios().empty()) costs_[supplied].Add(now, now, sample);
     if (!sample->has_quality() || sample->judge_key() != judge) continue;
-    outcomes_[supplied].Add(sample);
+    outcomes_[supplied].Add(now, AnsweredAt(now, *sample), sample);
     outcome_at_ = now;
     rates_.outcomes += 1 / kRateSeconds;
     rates_.ranked += sample->cost_ratios().empty() ? 0 : 1 / kRateSeconds;
@@ -152,13 +119,13 @@ std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent)
 }
 
 void Learner::StartRound(Time now, const wire::Model& incumbent) {
-  const bool gains_due = outcomes_[0].Due(kNewOutcomes) || outcomes_[1].Due(kNewOutcomes);
-  if (!gains_due && !costs_[0].Due(kNewCosts) && !costs_[1].Due(kNewCosts)) return;
+  const bool gains_due = outcomes_[0].Due(now, kNewOutcomes) || outcomes_[1].Due(now, kNewOutcomes);
+  if (!gains_due && !costs_[0].Due(now, kNewCosts) && !costs_[1].Due(now, kNewCosts)) return;
   Round round{.snapshot = snapshot_, .incumbent = incumbent};
   for (const bool supplied : {false, true}) {
-    if (costs_[supplied].Due(kNewCosts)) round.costs[supplied] = costs_[supplied].Take();
+    if (costs_[supplied].Due(now, kNewCosts)) round.costs[supplied] = costs_[supplied].Take(now);
     if (!gains_due) continue;
-    round.outcomes[supplied] = outcomes_[supplied].Take();
+    round.outcomes[supplied] = outcomes_[supplied].Take(now);
     round.changes[supplied] = outcomes_[supplied].changes();
   }
   round_layout_ = snapshot_->catalog().layout();
@@ -171,6 +138,7 @@ wire::Guidance Learner::Guide(Time now) const {
   const wire::Policy::Learning& settings = snapshot_->policy().learning();
   wire::Guidance guidance;
   guidance.set_layout(snapshot_->catalog().layout());
+  guidance.set_clock(Clock(now));
   for (const float gain : supplied_.Mean()) guidance.add_mean_gain(gain);
   if (!settings.off()) {
     const auto share = [&](double wanted, double offered) {
@@ -182,7 +150,7 @@ wire::Guidance Learner::Guide(Time now) const {
     guidance.set_least_gain(last_.least_gain);
   }
   if (!settings.off() && !settings.has_frozen_model() && settings.judge().empty() &&
-      now < outcome_at_ + kOutcomesLapse) {
+      !snapshot_->pinned_depth() && now < outcome_at_ + kOutcomesLapse) {
     const double most = settings.has_explore_share() ? settings.explore_share() : kDefaultExploreShare;
     for (const float part : last_.exploration) guidance.add_explore(static_cast<float>(most * part));
   }

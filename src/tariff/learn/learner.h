@@ -1,11 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <future>
 
-#include "absl/container/flat_hash_set.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/learn/round.h"
+#include "tariff/learn/window.h"
 
 namespace tariff {
 
@@ -13,7 +12,7 @@ namespace tariff {
 class Learner {
  public:
   // With `deferred`, a round runs inside the Tick after the one that starts it, so that a simulation repeats.
-  explicit Learner(std::launch launch) : launch_(launch) {}
+  explicit Learner(std::launch launch, Time now = {}) : launch_(launch), started_at_(now) {}
 
   // Comes first. A change of the depths drops the samples, and one of the judge the outcomes.
   void Adopt(const SnapshotPtr& snapshot);
@@ -27,33 +26,6 @@ class Learner {
   wire::Guidance Guide(Time now) const;
 
  private:
-  // The latest samples of one kind, without repeats.
-  class Window {
-   public:
-    explicit Window(size_t most) : most_(most) {}
-
-    void Add(const SamplePtr& sample);
-    // Whether this share of it is new since Take.
-    bool Due(double share) const;
-    std::vector<SamplePtr> Take();
-    size_t size() const { return samples_.size(); }
-    // Places in what the last Take returned, as in `GainFit`.
-    std::vector<size_t> changes() const;
-    void SetChanges(const std::vector<size_t>& changes);
-
-   private:
-    void DropOldest();
-
-    size_t most_;
-    std::deque<SamplePtr> samples_;
-    absl::flat_hash_set<uint64_t> ids_;
-    size_t bytes_ = 0;
-    // These count all the samples that were ever added.
-    uint64_t first_ = 0;
-    uint64_t taken_first_ = 0;
-    uint64_t taken_end_ = 0;
-    std::vector<uint64_t> changes_;
-  };
   // Events a second, over the last few.
   struct Rates {
     double requests = 0;
@@ -63,12 +35,16 @@ class Learner {
     double ranked = 0;  // outcomes that the ranker gave
   };
 
+  uint64_t Clock(Time now) const;
+  // Nothing if the receipt was not stamped by this learner's clock.
+  std::optional<Time> AnsweredAt(Time now, const wire::Sample& sample) const;
   void Forget();
   void ForgetOutcomes();
   void StartRound(Time now, const wire::Model& incumbent);
   void Describe(Time now, wire::Guidance& guidance) const;
 
   std::launch launch_;
+  Time started_at_;
   SnapshotPtr snapshot_;
   std::vector<Window> outcomes_;  // blind, supplied
   std::vector<Window> costs_;

@@ -31,7 +31,9 @@ bool Sound(const wire::Function& function, int outputs, int scorers) {
          std::ranges::all_of(function.inputs(), sound_input) &&
          std::ranges::all_of(function.terms(), sound_term) &&
          (function.ratios().empty() || function.ratios_size() == scorers) &&
-         Bounded(function.ratios(), kMaxQuality);
+         Bounded(function.ratios(), kMaxQuality) &&
+         (function.samples().empty() || function.samples_size() == outputs) &&
+         Bounded(function.samples(), kMaxQuality);
 }
 
 template <class Named>
@@ -56,6 +58,7 @@ google::protobuf::RepeatedField<float> Picked(const google::protobuf::RepeatedFi
 void Select(std::span<const int> outputs, std::span<const int> scorers, wire::Function& function) {
   for (wire::Function::Term& term : *function.mutable_terms())
     *term.mutable_weights() = Picked(term.weights(), outputs, 0);
+  if (!function.samples().empty()) *function.mutable_samples() = Picked(function.samples(), outputs, 0);
   if (!function.ratios().empty()) *function.mutable_ratios() = Picked(function.ratios(), scorers, 1);
 }
 
@@ -146,7 +149,7 @@ void LearnedModel::Table::Evaluate(const Subject& subject, float value, std::spa
 LearnedModel::LearnedModel(const wire::Model& model, const Catalog& catalog) {
   const wire::Model carried = CarriedOver(model, catalog);
   for (const bool supplied : {false, true}) {
-    const wire::Model::Head& from = supplied ? carried.supplied() : carried.blind();
+    const wire::Model::Head& from = HeadOf(carried, supplied);
     Head& head = heads_[supplied];
     if (from.has_cost()) head.cost.emplace(from.cost(), catalog.scorer_count());
     if (from.has_gain()) head.gain.emplace(from.gain(), catalog.depth_count());

@@ -24,6 +24,13 @@ ByScorer StepsTo(const Catalog& catalog, absl::Span<const float> gains, int dept
 // The model under this catalog's names, where it predicts what a LearnedModel makes of the original.
 wire::Model CarriedOver(const wire::Model& model, const Catalog& catalog);
 
+inline const wire::Model::Head& HeadOf(const wire::Model& model, bool supplied) {
+  return supplied ? model.supplied() : model.blind();
+}
+inline wire::Model::Head& MutableHeadOf(wire::Model& model, bool supplied) {
+  return supplied ? *model.mutable_supplied() : *model.mutable_blind();
+}
+
 // A learned model, laid out for one catalog. Outputs are matched by name, so a model outlives a change of the
 // depths: one that it does not know gains what its parent does, plus the supplied or stated step.
 class LearnedModel {

@@ -3,7 +3,7 @@
 #include <Eigen/Cholesky>
 #include <Eigen/Eigenvalues>
 #include <cmath>
-#include <optional>
+#include <memory>
 
 #include "tariff/learn/basis.h"
 
@@ -57,6 +57,8 @@ class Equations {
   VectorXd Solve(const VectorXf& targets, int steps, bool only_nuisance) const;
   // By column and cell.
   MatrixXd Weights(const VectorXd& solution, bool with_nuisance) const;
+  // Without the local levels.
+  VectorXf Predict(const VectorXd& solution, bool with_nuisance) const;
   VectorXf Residuals(const VectorXf& targets, const VectorXd& solution) const;
 
  private:
@@ -227,12 +229,16 @@ MatrixXd Equations::Weights(const VectorXd& solution, bool with_nuisance) const 
   return weights;
 }
 
+VectorXf Equations::Predict(const VectorXd& solution, bool with_nuisance) const {
+  const Eigen::MatrixXf weights = Weights(solution, with_nuisance).cast<float>();
+  VectorXf predicted(columns_.rows());
+  for (int row = 0; row < predicted.size(); ++row)
+    predicted[row] = columns_.row(row).dot(weights.col(problem_.cells[row]));
+  return predicted;
+}
+
 VectorXf Equations::Residuals(const VectorXf& targets, const VectorXd& solution) const {
-  const Eigen::MatrixXf weights = Weights(solution, true).cast<float>();
-  VectorXf residuals = targets;
-  for (int row = 0; row < residuals.size(); ++row) {
-    residuals[row] -= columns_.row(row).dot(weights.col(problem_.cells[row]));
-  }
+  VectorXf residuals = targets - Predict(solution, true);
   const VectorXd means = LocalMeans(residuals);
   for (int place = 0; place < means.size(); ++place) {
     residuals(neighbourhoods_[place]).array() -= static_cast<float>(means[place]);
@@ -262,38 +268,20 @@ Eigen::MatrixXf Screened(const Regression& problem, const VectorXf& residuals) {
   return screened;
 }
 
-void Test(const Regression& problem, const VectorXf& own, const VectorXf& before, wire::Function& function) {
-  std::vector<int> tested;
-  for (int row = 0; row < own.size(); ++row) {
-    if (problem.uses[row] == Use::kTest) tested.push_back(row);
-  }
-  function.set_fitted_on(std::ranges::count(problem.uses, Use::kFit));
-  function.set_tested_on(tested.size());
-  if (tested.empty()) return;
-  const Eigen::ArrayXd errors = own(tested).cast<double>().array().square();
-  const Eigen::ArrayXd saved = before(tested).cast<double>().array().square() - errors;
-  function.set_error(static_cast<float>(errors.mean()));
-  function.set_error_before(static_cast<float>(errors.mean() + saved.mean()));
-  // The tested rows may happen to lack the rare outcomes that are most of the noise.
-  const double noise = own.cast<double>().array().square().mean();
-  const double expected = 4 * noise * (before(tested) - own(tested)).cast<double>().squaredNorm();
-  function.set_z(
-      static_cast<float>(saved.sum() / std::sqrt(std::max(saved.square().sum(), expected) + 1e-300)));
-}
-
 }  // namespace
 
 Fitted Fit(const Regression& problem) {
   const double variance = std::max(problem.targets.cast<double>().array().square().mean(), 1e-24);
-  Basis basis(problem.rows);
-  std::optional<Equations> equations(std::in_place, problem, basis, variance);
+  Basis basis(problem.rows, problem.start);
+  auto equations = std::make_shared<Equations>(problem, basis, variance);
   for (int pass = 1; pass <= kPasses; ++pass) {
     const VectorXf residuals =
         equations->Residuals(problem.targets, equations->Solve(problem.targets, 0, false));
     const Eigen::MatrixXf screened = Screened(problem, residuals);
     // Value decides the depth, so until the features are in it would seem to explain what they do.
     if (!basis.Grow(screened, pass == kPasses) && (pass == kPasses || !basis.Grow(screened, true))) break;
-    equations.emplace(problem, basis, variance);
+    equations.reset();
+    equations = std::make_shared<Equations>(problem, basis, variance);
   }
   equations->AddLocalLevels(basis);
   const VectorXd solution = equations->Solve(problem.targets, kEvidenceSteps, false);
@@ -302,12 +290,36 @@ Fitted Fit(const Regression& problem) {
                 .weights = weights.topRows(basis.size()),
                 .term_means = VectorXd(basis.size()),
                 .extras = weights.col(0).segment(basis.size(), problem.extras.cols()),
-                .residuals = equations->Residuals(problem.targets, solution)};
+                .residuals = equations->Residuals(problem.targets, solution),
+                .predicted = equations->Predict(solution, false)};
   for (int term = 0; term < basis.size(); ++term) fitted.term_means[term] = basis.column(term).mean();
-  const VectorXf unexplained = problem.targets - problem.incumbent;
-  Test(problem, fitted.residuals, equations->Residuals(unexplained, equations->Solve(unexplained, 0, true)),
-       fitted.function);
+  fitted.errors = [&problem, equations](const VectorXf& predicted) {
+    const VectorXf left = problem.targets - predicted;
+    return equations->Residuals(left, equations->Solve(left, kEvidenceSteps, true));
+  };
   return fitted;
+}
+
+void Test(const Regression& problem, const Fitted& fitted, const VectorXf& predicted, const VectorXf& before,
+          wire::Function& function) {
+  std::vector<int> tested;
+  for (int row = 0; row < predicted.size(); ++row) {
+    if (problem.uses[row] == Use::kTest) tested.push_back(row);
+  }
+  function.set_fitted_on(std::ranges::count(problem.uses, Use::kFit));
+  function.set_tested_on(tested.size());
+  if (tested.empty()) return;
+  const VectorXf own = fitted.errors(predicted);
+  const VectorXf old = fitted.errors(before);
+  const Eigen::ArrayXd errors = own(tested).cast<double>().array().square();
+  const Eigen::ArrayXd saved = old(tested).cast<double>().array().square() - errors;
+  function.set_error(static_cast<float>(errors.mean()));
+  function.set_error_before(static_cast<float>(errors.mean() + saved.mean()));
+  // The tested rows may happen to lack the rare outcomes that are most of the noise.
+  const double noise = own.cast<double>().array().square().mean();
+  const double expected = 4 * noise * (old(tested) - own(tested)).cast<double>().squaredNorm();
+  function.set_z(
+      static_cast<float>(saved.sum() / std::sqrt(std::max(saved.square().sum(), expected) + 1e-300)));
 }
 
 std::vector<MatrixXd> Patterns(const std::vector<MatrixXd>& covariances) {

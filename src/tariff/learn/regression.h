@@ -1,6 +1,7 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <functional>
 #include <vector>
 
 #include "tariff/wire/learning.pb.h"
@@ -16,8 +17,8 @@ struct Regression {
   std::vector<int> cells;
   std::vector<Use> uses;
   Eigen::VectorXf targets;
-  // What the model in force predicts.
-  Eigen::VectorXf incumbent;
+  // Terms that it has whatever the rows show.
+  wire::Function start;
 
   // Groups of patterns that any term may follow, and patterns that only the constant may. How far a term
   // follows each group is learned.
@@ -27,23 +28,33 @@ struct Regression {
   Eigen::MatrixXf extras;
   Eigen::VectorXd extra_deviations;
 
-  // These explain the targets, but decide nothing. The incumbent gets a fit of them too, so that the test is
-  // only of the rest. They are patterns that any term may follow, and columns over the rows.
+  // These explain the targets, but decide nothing. They are patterns that any term may follow, and columns
+  // over the rows.
   Eigen::MatrixXd level;
   Eigen::MatrixXf nuisance;
 };
 
 struct Fitted {
-  // With the test's figures, and no weights.
+  // Without weights.
   wire::Function function;
   Eigen::MatrixXd weights;  // by term and cell
   Eigen::VectorXd term_means;
   Eigen::VectorXd extras;
   Eigen::VectorXf residuals;
+  // What it predicts, without the level and the nuisance.
+  Eigen::VectorXf predicted;
+  // What is left of the targets after a prediction, and after a fit of the level and the nuisance to the
+  // rest. It refers to the problem.
+  std::function<Eigen::VectorXf(const Eigen::VectorXf& predicted)> errors;
 };
 
 // Bayesian ridge regression. It picks its terms forwards, and each term's prior variance by the evidence.
 Fitted Fit(const Regression& problem);
+
+// Notes in `function` how its predictions did on the tested rows against those `before`. Both get their level
+// and nuisance in the same way, so that equal predictions tie.
+void Test(const Regression& problem, const Fitted& fitted, const Eigen::VectorXf& predicted,
+          const Eigen::VectorXf& before, wire::Function& function);
 
 // For each of these covariances among cells, its patterns that are among the leading ones of all.
 std::vector<Eigen::MatrixXd> Patterns(const std::vector<Eigen::MatrixXd>& covariances);

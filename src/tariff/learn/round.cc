@@ -6,26 +6,28 @@
 #include "tariff/learn/exploration.h"
 #include "tariff/learn/fits.h"
 #include "tariff/learn/holdout.h"
+#include "tariff/learn/recall.h"
 
 namespace tariff {
 namespace {
 
 // Standard errors by which a fit must win on the held-out samples. Any win will do for one that has this many
-// times the samples of the fit that it replaces, since it is expected to be better.
+// times the samples of the fit that it replaces, since it is expected to be better. One with far fewer is
+// expected to be worse, and is tried again with each few more, so chance must not be enough for it.
 constexpr float kClearWin = 2;
+constexpr float kSureWin = 4;
+constexpr double kFewerSamples = 0.5;
 constexpr double kMoreSamples = 1.2;
 // Of the error. Less may be certain, and is still of no use.
 constexpr float kLeastSaving = 1e-4F;
 constexpr size_t kSamplesForRatios = 2000;
 constexpr float kLeastGainOverSpread = 0.2F;
 
-wire::Model::Head& HeadOf(wire::Model& model, bool supplied) {
-  return supplied ? *model.mutable_supplied() : *model.mutable_blind();
-}
-
 bool Beats(const std::optional<wire::Function>& fit, const wire::Function& before) {
   if (!fit || fit->error() > (1 - kLeastSaving) * fit->error_before()) return false;
-  const bool more = before.fitted_on() > 0 && fit->fitted_on() >= kMoreSamples * before.fitted_on();
+  if (fit->fitted_on() < kFewerSamples * before.fitted_on()) return fit->z() > kSureWin;
+  const bool more = before.fitted_on() > 0 && fit->fitted_on() >= kMoreSamples * before.fitted_on() &&
+                    !KnowsLessOfSome(*fit, before);
   return fit->z() > (more ? 0 : kClearWin);
 }
 
@@ -71,15 +73,20 @@ std::vector<float> GainRatios(const Catalog& catalog, const wire::Function& fit,
 Round::Result Round::Run() const {
   const Catalog& catalog = snapshot->catalog();
   const LearnedModel in_force(incumbent, catalog);
-  wire::Model next = CarriedOver(incumbent, catalog);
+  const wire::Model carried = CarriedOver(incumbent, catalog);
+  wire::Model next = carried;
   Result result;
   bool won = false;
   float noise = 0;
   bool rare = false;
   std::vector<const wire::Sample*> all;
+  for (const std::vector<SamplePtr>& samples : outcomes) {
+    for (const SamplePtr& sample : samples) all.push_back(sample.get());
+  }
+  const float usual_gain = UsualGain(catalog, in_force, all);
   for (const bool supplied : {false, true}) {
-    wire::Model::Head& head = HeadOf(next, supplied);
-    GainFit fit = FitGains(catalog, in_force, outcomes[supplied], changes[supplied]);
+    wire::Model::Head& head = MutableHeadOf(next, supplied);
+    GainFit fit = FitGains(catalog, carried, usual_gain, outcomes[supplied], changes[supplied]);
     result.changes[supplied] = std::move(fit.changes);
     noise = std::max(noise, fit.noise);
     rare |= fit.lacks_events;
@@ -88,11 +95,10 @@ Round::Result Round::Run() const {
       *head.mutable_gain() = *std::move(fit.function);
       won = true;
     }
-    for (const SamplePtr& sample : outcomes[supplied]) all.push_back(sample.get());
   }
   for (const bool supplied : {false, true}) {
-    wire::Model::Head& head = HeadOf(next, supplied);
-    std::optional<wire::Function> fit = FitCosts(catalog, in_force, costs[supplied]);
+    wire::Model::Head& head = MutableHeadOf(next, supplied);
+    std::optional<wire::Function> fit = FitCosts(catalog, carried, costs[supplied]);
     if (Beats(fit, head.cost())) {
       *head.mutable_cost() = *std::move(fit);
       won = true;
@@ -101,8 +107,7 @@ Round::Result Round::Run() const {
   if (won && CheckModel(next).ok()) result.better = std::move(next);
   if (all.empty()) return result;
   result.least_gain = std::min(kLeastGainOverSpread * noise, kMaxQuality);
-  const double enough =
-      EnoughOutcomes(rare ? std::nullopt : std::optional(noise), UsualGain(catalog, in_force, all));
+  const double enough = EnoughOutcomes(rare ? std::nullopt : std::optional(noise), usual_gain);
   // Supplied estimates are trusted until they have been beaten.
   result.exploration = PlanExploration(catalog, all, enough, outcomes[0].empty() && !in_force.HasGains(true));
   result.holdout = MeasureLift(catalog, snapshot->policy().learning(), all);

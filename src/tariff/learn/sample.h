@@ -17,6 +17,16 @@ inline constexpr uint32_t kUserBuckets = 64;
 using SamplePtr = std::shared_ptr<const wire::Sample>;
 using Samples = std::span<const SamplePtr>;
 
+// About the bytes that it takes in memory.
+inline size_t Footprint(const wire::Sample& sample) {
+  return sizeof(sample) + sizeof(float) * sample.features_size();
+}
+
+// What `Guidance.clock` reads so much later. 0 stands for no clock.
+inline uint64_t ClockAfter(uint64_t clock, Duration elapsed) {
+  return clock == 0 ? 0 : clock + std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
+}
+
 // Whether a sample from a caller or a socket follows this catalog, and is finite.
 absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample);
 

@@ -1,0 +1,116 @@
+// What a model keeps when the samples that it came from are gone.
+#include <gtest/gtest.h>
+
+#include "learn/three_depths.h"
+
+namespace tariff {
+namespace {
+
+constexpr int kBase = ThreeDepths::kBase;
+constexpr int kMid = ThreeDepths::kMid;
+constexpr int kDeep = ThreeDepths::kDeep;
+
+// By seed. The odd ones supply estimates.
+class Recalling : public testing::TestWithParam<int> {
+ protected:
+  void SetUp() override {
+    fleet_.supplies = GetParam() % 2 == 1;
+    fleet_.Run(3, 2000, {kBase, kMid, kDeep}, outcome_);
+    ASSERT_NEAR(fleet_.Gain(kDeep, 0.9), 1.9, 0.15);
+    learned_ = fleet_.model;
+    fleet_.Restart();
+  }
+  void ExpectDeepIsKept(double within) {
+    const Catalog& catalog = fleet_.snapshot->catalog();
+    for (const double feature : {0.1, 0.9}) {
+      EXPECT_NEAR(fleet_.Gain(kDeep, feature),
+                  LearnedModel(learned_, catalog).Gain(catalog, fleet_.Describe(kDeep, feature)), within);
+    }
+  }
+
+  ThreeDepths fleet_{static_cast<uint64_t>(GetParam())};
+  std::array<double, 3> gains_ = {0, 0.5, 1};
+  const ThreeDepths::Outcome outcome_ = [this](int depth, double feature) {
+    return 3 * feature + gains_[depth] + (depth == kDeep ? feature : 0) + 0.3 * fennel::Normal(fleet_.random);
+  };
+  wire::Model learned_;
+};
+
+TEST_P(Recalling, OutcomesOfOneDepthLeaveTheModel) {
+  for (const int pinned : {kBase, kMid, kDeep}) {
+    fleet_.Restart();
+    fleet_.Run(20, 300, {pinned}, outcome_);
+    ExpectDeepIsKept(0.01);
+  }
+}
+
+TEST_P(Recalling, AFewOutcomesOfTheSameWorldLeaveTheModel) {
+  fleet_.Run(30, 50, {kBase, kMid, kDeep}, outcome_);
+  EXPECT_EQ(fleet_.model.number(), learned_.number());
+}
+
+TEST_P(Recalling, AFewOutcomesOfAnotherWorldReplaceIt) {
+  gains_ = {0, 0, -0.5};
+  fleet_.Run(8, 50, {kBase, kMid, kDeep}, outcome_);
+  EXPECT_NEAR(fleet_.Gain(kMid), 0, 0.2);
+  EXPECT_NEAR(fleet_.Gain(kDeep), 0, 0.2);
+}
+
+TEST_P(Recalling, OneDepthIsLearnedAnewWhileAnUnseenOneIsKept) {
+  gains_[kMid] = -0.2;
+  fleet_.Run(10, 1000, {kBase, kMid}, outcome_);
+  EXPECT_NEAR(fleet_.Gain(kMid), -0.2, 0.05);
+  ExpectDeepIsKept(0.02);
+  gains_[kDeep] = 0;
+  fleet_.Run(5, 1000, {kBase, kMid, kDeep}, outcome_);
+  EXPECT_NEAR(fleet_.Gain(kDeep), 0.5, 0.1);
+}
+
+TEST_P(Recalling, WithoutTheBaselineOnlyDifferencesAreLearned) {
+  gains_[kMid] = 0.1;
+  fleet_.Run(10, 1000, {kMid, kDeep, kDeep}, outcome_);
+  EXPECT_NEAR(fleet_.Gain(kMid), 0.1, 0.1);
+  ExpectDeepIsKept(0.02);
+}
+
+TEST_P(Recalling, AModelThatDoesNotCountItsSamplesByDepthIsKeptToo) {
+  MutableHeadOf(fleet_.model, fleet_.supplies).mutable_gain()->clear_samples();
+  gains_[kMid] = -0.2;
+  fleet_.Run(5, 1000, {kBase, kMid}, outcome_);
+  EXPECT_NEAR(fleet_.Gain(kMid), -0.2, 0.05);
+  ExpectDeepIsKept(0.02);
+}
+
+TEST_P(Recalling, AScorerThatHasNotRunKeepsItsCosts) {
+  const auto measure = [&](int depth, double slope) {
+    std::vector<wire::Sample> samples = fleet_.Answer(2000, {depth}, outcome_);
+    for (wire::Sample& sample : samples) {
+      sample.clear_quality();
+      for (const double log : {slope * sample.features(0), 0.0, 1.0 * sample.features(0)})
+        sample.add_cost_ratios(sample.cost_ratios_size() <= depth ? static_cast<float>(std::exp(log)) : 0);
+    }
+    fleet_.Report(samples);
+    fleet_.Learn();
+    return LearnedModel(fleet_.model, fleet_.snapshot->catalog()).LogCostRatios(fleet_.Describe(kDeep, 0.9));
+  };
+  ASSERT_NEAR(measure(kDeep, 0)[kDeep], 0.4, 0.05);
+  fleet_.Restart();
+  const ByScorer logs = measure(kBase, -1);
+  EXPECT_NEAR(logs[kBase], -0.4, 0.05);
+  EXPECT_NEAR(logs[kDeep], 0.4, 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Recalling, testing::Range(0, 6));
+
+TEST(Pinning, NothingIsSaidToExplore) {
+  ThreeDepths fleet(1);
+  fleet.Run(1, 200, {kBase}, [](int, double feature) { return feature; });
+  ASSERT_GT(fleet.learner->Guide(fleet.now).status().explore_share(), 0);
+  wire::Policy policy = fleet.snapshot->policy();
+  policy.set_pinned_depth("base");
+  fleet.learner->Adopt(Snapshot::Make(FirstState(policy)).value());
+  EXPECT_EQ(fleet.learner->Guide(fleet.now).status().explore_share(), 0);
+}
+
+}  // namespace
+}  // namespace tariff

@@ -11,10 +11,10 @@ where both predicted the same gains. And a fit replaced every depth's gain, also
 models had the second flaw too, by scorer.
 
 **Fix.** The test runs both stored functions on the rows, and fits levels to each in the same way. A function records how many samples each output
-rests on, and `learn/recall.h` moves an output that now has far fewer towards the fit only in proportion to them. Without the baseline's samples, only
+rests on, and `learn/retention.h` moves an output that now has far fewer towards the fit only in proportion to them. Without the baseline's samples, only
 differences between depths are learned. A fit with under half the samples needs four standard errors. Guidance has no exploration under a pin.
 
 **Cost.** After a restart, a small change of the gains takes up to four times the outcomes to be taken up. What is kept is the old function's 24
 largest terms, on 12 inputs. A model of 0.2.0 has no counts, so its samples count evenly for all depths.
 
-**Test.** `Recalling.*` and `Pinning.NothingIsSaidToExplore` in `tests/learn/recall_test.cc`.
+**Test.** `Retaining.*` and `Pinning.NothingIsSaidToExplore` in `tests/learn/retention_test.cc`.

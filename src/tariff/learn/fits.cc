@@ -5,8 +5,8 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/learn/exploration.h"
 #include "tariff/learn/mean_gains.h"
-#include "tariff/learn/recall.h"
 #include "tariff/learn/regression.h"
+#include "tariff/learn/retention.h"
 
 namespace tariff {
 namespace {
@@ -81,7 +81,7 @@ class GainRows {
   std::optional<wire::Function> Finish(const Fitted& fitted) const;
 
  private:
-  void SetRecall(float usual_gain);
+  void SetRetention(float usual_gain);
   void SetPrior();
   void SetPatterns();
   void SetNuisance();
@@ -102,7 +102,7 @@ class GainRows {
   std::vector<size_t> places_;
   bool enough_ = false;
   MatrixXf steps_;  // by row and scorer
-  std::optional<Recall> recall_;
+  std::optional<Retention> retention_;
   // By scorer.
   VectorXf prior_ratios_;
   Eigen::VectorXd ratio_deviations_;
@@ -149,22 +149,22 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
     std::ranges::copy(sample.supplied_steps(), steps.begin());
     steps_.row(row) = VectorXf::Map(steps.data(), steps_.cols());
   }
-  SetRecall(usual_gain);
+  SetRetention(usual_gain);
   SetPrior();
   SetPatterns();
   SetNuisance();
 }
 
-void GainRows::SetRecall(float usual_gain) {
+void GainRows::SetRetention(float usual_gain) {
   std::vector<double> counts(catalog_.depth_count());
   for (int row = 0; row < steps_.rows(); ++row) {
     ++counts[problem_.rows[row]->depth()];
     if (Paired(row)) ++counts[kBaseline];
   }
   const wire::Function& before = HeadOf(incumbent_, supplied_).gain();
-  recall_.emplace(before, std::move(counts),
-                  EnoughOutcomes(std::sqrt(std::max(0.F, before.error())), usual_gain));
-  problem_.start = recall_->kept();
+  retention_.emplace(before, std::move(counts),
+                     EnoughOutcomes(std::sqrt(std::max(0.F, before.error())), usual_gain));
+  problem_.start = retention_->kept();
 }
 
 // The ratios start at 1, unless the steps are a guess, or vary too much more than the outcomes to be in their
@@ -182,9 +182,9 @@ void GainRows::SetPrior() {
   // A depth's kept terms add to its estimate times the old ratios, so those move only if the rows insist.
   const auto& before = HeadOf(incumbent_, supplied_).gain().ratios();
   for (int scorer = 0; scorer < before.size(); ++scorer) {
-    double share = recall_->Share(kBaseline);
+    double share = retention_->Share(kBaseline);
     for (int depth = 0; depth < catalog_.depth_count(); ++depth) {
-      if (Has(catalog_.Using(scorer), depth)) share = std::min(share, recall_->Share(depth));
+      if (Has(catalog_.Using(scorer), depth)) share = std::min(share, retention_->Share(depth));
     }
     prior_ratios_[scorer] = static_cast<float>(std::lerp(before[scorer], ratio, share));
     ratio_deviations_[scorer] *= std::max(share, kLeastFreedom);
@@ -296,7 +296,7 @@ wire::Function GainRows::Describe(const Fitted& fitted) const {
       function.mutable_terms(term)->add_weights(
           depth == kBaseline ? 0 : static_cast<float>(weights(term, depth)));
   }
-  recall_->Blend(kBaseline, function);
+  retention_->Blend(kBaseline, function);
   return function;
 }
 
@@ -356,8 +356,8 @@ std::optional<wire::Function> FitCosts(const Catalog& catalog, const wire::Model
   if (targets.size() < kLeastRows) return std::nullopt;
   problem.targets = VectorXf::Map(targets.data(), std::ssize(targets));
   const bool supplied = !samples.front()->supplied_steps().empty();
-  const Recall recall(HeadOf(incumbent, supplied).cost(), std::move(counts), kLeastRows);
-  problem.start = recall.kept();
+  const Retention retention(HeadOf(incumbent, supplied).cost(), std::move(counts), kLeastRows);
+  problem.start = retention.kept();
   problem.shared = {MatrixXd::Identity(scorers, scorers)};
   problem.own = problem.level = MatrixXd(scorers, 0);
   problem.extras.resize(std::ssize(targets), 0);
@@ -374,7 +374,7 @@ std::optional<wire::Function> FitCosts(const Catalog& catalog, const wire::Model
     const Eigen::VectorXf weights = fitted.weights.row(term).cast<float>();
     fitted.function.mutable_terms(term)->mutable_weights()->Add(weights.begin(), weights.end());
   }
-  recall.Blend(std::nullopt, fitted.function);
+  retention.Blend(std::nullopt, fitted.function);
   wire::Model next = incumbent;
   wire::Function& function = *MutableHeadOf(next, supplied).mutable_cost() = fitted.function;
   if (!CheckModel(next).ok()) return std::nullopt;

@@ -6,7 +6,7 @@
 #include "tariff/learn/exploration.h"
 #include "tariff/learn/fits.h"
 #include "tariff/learn/holdout.h"
-#include "tariff/learn/recall.h"
+#include "tariff/learn/retention.h"
 
 namespace tariff {
 namespace {

@@ -11,7 +11,7 @@ constexpr int kMid = ThreeDepths::kMid;
 constexpr int kDeep = ThreeDepths::kDeep;
 
 // By seed. The odd ones supply estimates.
-class Recalling : public testing::TestWithParam<int> {
+class Retaining : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
     fleet_.supplies = GetParam() % 2 == 1;
@@ -36,7 +36,7 @@ class Recalling : public testing::TestWithParam<int> {
   wire::Model learned_;
 };
 
-TEST_P(Recalling, OutcomesOfOneDepthLeaveTheModel) {
+TEST_P(Retaining, OutcomesOfOneDepthLeaveTheModel) {
   for (const int pinned : {kBase, kMid, kDeep}) {
     fleet_.Restart();
     fleet_.Run(20, 300, {pinned}, outcome_);
@@ -44,19 +44,19 @@ TEST_P(Recalling, OutcomesOfOneDepthLeaveTheModel) {
   }
 }
 
-TEST_P(Recalling, AFewOutcomesOfTheSameWorldLeaveTheModel) {
+TEST_P(Retaining, AFewOutcomesOfTheSameWorldLeaveTheModel) {
   fleet_.Run(30, 50, {kBase, kMid, kDeep}, outcome_);
   EXPECT_EQ(fleet_.model.number(), learned_.number());
 }
 
-TEST_P(Recalling, AFewOutcomesOfAnotherWorldReplaceIt) {
+TEST_P(Retaining, AFewOutcomesOfAnotherWorldReplaceIt) {
   gains_ = {0, 0, -0.5};
   fleet_.Run(8, 50, {kBase, kMid, kDeep}, outcome_);
   EXPECT_NEAR(fleet_.Gain(kMid), 0, 0.2);
   EXPECT_NEAR(fleet_.Gain(kDeep), 0, 0.2);
 }
 
-TEST_P(Recalling, OneDepthIsLearnedAnewWhileAnUnseenOneIsKept) {
+TEST_P(Retaining, OneDepthIsLearnedAnewWhileAnUnseenOneIsKept) {
   gains_[kMid] = -0.2;
   fleet_.Run(10, 1000, {kBase, kMid}, outcome_);
   EXPECT_NEAR(fleet_.Gain(kMid), -0.2, 0.05);
@@ -66,14 +66,14 @@ TEST_P(Recalling, OneDepthIsLearnedAnewWhileAnUnseenOneIsKept) {
   EXPECT_NEAR(fleet_.Gain(kDeep), 0.5, 0.1);
 }
 
-TEST_P(Recalling, WithoutTheBaselineOnlyDifferencesAreLearned) {
+TEST_P(Retaining, WithoutTheBaselineOnlyDifferencesAreLearned) {
   gains_[kMid] = 0.1;
   fleet_.Run(10, 1000, {kMid, kDeep, kDeep}, outcome_);
   EXPECT_NEAR(fleet_.Gain(kMid), 0.1, 0.1);
   ExpectDeepIsKept(0.02);
 }
 
-TEST_P(Recalling, AModelThatDoesNotCountItsSamplesByDepthIsKeptToo) {
+TEST_P(Retaining, AModelThatDoesNotCountItsSamplesByDepthIsKeptToo) {
   MutableHeadOf(fleet_.model, fleet_.supplies).mutable_gain()->clear_samples();
   gains_[kMid] = -0.2;
   fleet_.Run(5, 1000, {kBase, kMid}, outcome_);
@@ -81,7 +81,7 @@ TEST_P(Recalling, AModelThatDoesNotCountItsSamplesByDepthIsKeptToo) {
   ExpectDeepIsKept(0.02);
 }
 
-TEST_P(Recalling, AScorerThatHasNotRunKeepsItsCosts) {
+TEST_P(Retaining, AScorerThatHasNotRunKeepsItsCosts) {
   const auto measure = [&](int depth, double slope) {
     std::vector<wire::Sample> samples = fleet_.Answer(2000, {depth}, outcome_);
     for (wire::Sample& sample : samples) {
@@ -100,7 +100,7 @@ TEST_P(Recalling, AScorerThatHasNotRunKeepsItsCosts) {
   EXPECT_NEAR(logs[kDeep], 0.4, 0.05);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, Recalling, testing::Range(0, 6));
+INSTANTIATE_TEST_SUITE_P(Seeds, Retaining, testing::Range(0, 6));
 
 TEST(Pinning, NothingIsSaidToExplore) {
   ThreeDepths fleet(1);

@@ -1,4 +1,4 @@
-#include "tariff/learn/recall.h"
+#include "tariff/learn/retention.h"
 
 #include <cmath>
 #include <map>
@@ -24,7 +24,7 @@ double Known(const wire::Function& function, int output) {
 
 }  // namespace
 
-Recall::Recall(const wire::Function& before, std::vector<double> counts, double enough)
+Retention::Retention(const wire::Function& before, std::vector<double> counts, double enough)
     : counts_(std::move(counts)) {
   for (int output = 0; output < std::ssize(counts_); ++output) {
     const double needed = std::min(enough, kFarFewer * known_.emplace_back(Known(before, output)));
@@ -39,7 +39,7 @@ Recall::Recall(const wire::Function& before, std::vector<double> counts, double 
 }
 
 // The terms are nearly uncorrelated and of one size, so those with the least weights matter least.
-void Recall::PickTerms(const wire::Function& before) {
+void Retention::PickTerms(const wire::Function& before) {
   std::multimap<double, const wire::Function::Term*, std::greater<>> by_size;
   for (const wire::Function::Term& term : before.terms()) {
     double size = term.inputs().empty() ? INFINITY : 0;
@@ -62,7 +62,7 @@ void Recall::PickTerms(const wire::Function& before) {
   }
 }
 
-void Recall::Blend(std::optional<int> origin, wire::Function& fit) const {
+void Retention::Blend(std::optional<int> origin, wire::Function& fit) const {
   for (size_t output = 0; output < counts_.size(); ++output)
     fit.add_samples(static_cast<float>(std::lerp(known_[output], counts_[output], shares_[output])));
   if (!keeps_any()) return;

@@ -10,11 +10,11 @@ namespace tariff {
 // What a new fit keeps of the function in force. A restart empties the samples, and a pin or the price may
 // leave a depth or a scorer out of them. So an output that has far fewer samples than it was learned from
 // moves towards the fit only in proportion to them, and not at all without any.
-class Recall {
+class Retention {
  public:
   // `counts` are the samples by output, and `enough` of them always speak for themselves. `before` has the
   // same outputs, or no terms.
-  Recall(const wire::Function& before, std::vector<double> counts, double enough);
+  Retention(const wire::Function& before, std::vector<double> counts, double enough);
 
   // From 0 to 1: how far the output follows the fit.
   double Share(int output) const { return shares_[output]; }

@@ -43,6 +43,14 @@ TEST_F(ConnectorTest, PassesOverAddressesThatRefuseOrAreSilent) {
   EXPECT_EQ(Connect(std::vector{refusing, refusing}).message(), "Connection refused");
 }
 
+// The kernel calls a multicast address unreachable, and sends nothing.
+TEST_F(ConnectorTest, OnlyARefusalFailsAtOnce) {
+  const Endpoint unreachable(asio::ip::make_address("224.0.0.1"), 9);
+  const Time began = Now();
+  EXPECT_EQ(Connect(std::vector{unreachable}).message(), "Network is unreachable");
+  EXPECT_GT(Now() - began, std::chrono::seconds(1));
+}
+
 TEST_F(ConnectorTest, LocalhostStandsForBothFamilies) {
   auto only_v6 = Listener::Open(loop_, "[::1]:0", {}, [](auto /*stream*/) {});
   if (!only_v6.ok()) GTEST_SKIP() << only_v6.status();

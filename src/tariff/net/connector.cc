@@ -10,6 +10,9 @@ namespace {
 
 // The least that RFC 8305 recommends.
 constexpr Duration kHeadStart = std::chrono::milliseconds(100);
+// A way that is cut often comes back. And dialers take a failure within a second to mean that no process is
+// there.
+constexpr Duration kWayMayReturn = std::chrono::milliseconds(1250);
 
 Descriptor NewSocket(int family) {
   return Descriptor(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -47,7 +50,8 @@ void Connector::TryNext() {
     if (started.ok()) return next_.Set(Now() + (tried_ < targets_.size() ? kHeadStart : kRedialPeriod));
     failure_.Update(started);
   }
-  if (!attempts_.empty()) return next_.Set(Now() + kRedialPeriod);
+  const bool cut = unreachable_ && !refused_ && Now() < began_ + kWayMayReturn;
+  if (!attempts_.empty() || cut) return next_.Set(Now() + kRedialPeriod);
   next_.Cancel();
   const Done done = done_;
   done(failure_);
@@ -80,14 +84,18 @@ absl::Status Connector::TryPath(const std::string& path) {
 }
 
 absl::Status Connector::Connect(Descriptor socket, const sockaddr* target, socklen_t size) {
-  if (!socket || (connect(socket.get(), target, size) != 0 && errno != EINPROGRESS)) {
-    return absl::UnavailableError(LastError());
-  }
+  if (!socket || (connect(socket.get(), target, size) != 0 && errno != EINPROGRESS)) return Failed(errno);
   const auto attempt = attempts_.emplace(attempts_.end());
   *attempt = std::make_unique<Watch>(loop_, std::move(socket),
                                      [this, attempt](uint32_t /*events*/) { OnWritable(attempt); });
   (*attempt)->Await(EPOLLOUT);
   return absl::OkStatus();
+}
+
+absl::Status Connector::Failed(int error) {
+  refused_ |= error == ECONNREFUSED;
+  unreachable_ |= error == EHOSTUNREACH || error == ENETUNREACH || error == EHOSTDOWN || error == ENETDOWN;
+  return absl::UnavailableError(std::generic_category().message(error));
 }
 
 void Connector::OnWritable(Attempt attempt) {
@@ -96,7 +104,7 @@ void Connector::OnWritable(Attempt attempt) {
   getsockopt((*attempt)->number(), SOL_SOCKET, SO_ERROR, &error, &size);
   Descriptor socket(error == 0 ? fcntl((*attempt)->number(), F_DUPFD_CLOEXEC, 0) : -1);
   if (!socket) {
-    failure_.Update(absl::UnavailableError(std::generic_category().message(error != 0 ? error : errno)));
+    failure_.Update(Failed(error != 0 ? error : errno));
     attempts_.erase(attempt);
     return TryNext();
   }

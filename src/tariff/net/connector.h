@@ -12,7 +12,8 @@ namespace tariff {
 
 // Makes one connection. Like a stock client it tries every address of a name: the next one as soon as an
 // attempt fails or has been silent for a moment, and the first to connect wins (RFC 8305). While all are
-// silent it starts over every kRedialPeriod. Only the winner is handed over, so only it costs a handshake.
+// silent it starts over every kRedialPeriod, and so it does for a while if they are unreachable. Only the
+// winner is handed over, so only it costs a handshake.
 class Connector {
  public:
   struct Options {
@@ -36,6 +37,7 @@ class Connector {
   absl::Status Try(const Endpoint& target);
   absl::Status TryPath(const std::string& path);
   absl::Status Connect(Descriptor socket, const sockaddr* target, socklen_t size);
+  absl::Status Failed(int error);
   void OnWritable(Attempt attempt);
 
   Loop& loop_;
@@ -46,6 +48,9 @@ class Connector {
   std::list<std::unique_ptr<Watch>> attempts_;
   // The first, which is about the address that was preferred.
   absl::Status failure_;
+  bool refused_ = false;
+  bool unreachable_ = false;
+  const Time began_ = Now();
   Timer next_{loop_, [this](Time) { OnSilence(); }};
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

@@ -80,8 +80,8 @@ absl::Status LedgerSaver::Save(uint64_t newest) {
 absl::Status LedgerSaver::CopyNewRecords(bool complete) {
   // Each time, since a file that is not in memory is read once, and not mapped.
   absl::StatusOr<format::Segment> from = format::OpenSegment(format::SegmentPath(recent_, unsaved_));
+  if (!from.ok() && !from_) return from.status();
   if (from.ok()) from_ = *std::move(from);
-  if (!from_) return from.status();
   if (!to_) {
     format::Header header;
     std::memcpy(&header, from_.get(), sizeof header);

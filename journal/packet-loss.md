@@ -33,7 +33,7 @@ We chose to mend the losses that networks really have, for nothing.
 
 ## What is left
 
-- **Every way losing 15% or more.** This is not beyond a safe design. Datagrams with the dispatcher's own resends would serve most of those requests, since a loss would then cost one request one resend.
+- **Every way losing 15% or more,** where the kernel keeps its 200 ms. [Newer kernels](bugs/packet-loss-refused-most-requests.md) now serve 15%. This is not beyond a safe design. Datagrams with the dispatcher's own resends would serve most of those requests, since a loss would then cost one request one resend.
   That is a second transport, with its own encryption and congestion control, and gRPC callers would still be on TCP. We did not build it.
 - **Older kernels.** Before Linux 6.15 the socket option does nothing, and only a route can set the timeout. There this release refuses more at 5% than ca59129 did.
 - **The simulator keeps 200 ms,** which is what Debian's kernels have, and its fault tests keep their strength. So the random seeds do not show this gain.

@@ -16,17 +16,9 @@ TEST(KnownBug, PacketLossOnEveryWayRefusesFarMoreThanItLoses) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(trial.Unanswered(2s, 5s), 0.015 * 900), "Unanswered");
 }
 
-// The links stay open, and TCP has backed off by the time the cut ends.
-TEST(KnownBug, AShortCutGoesOnRefusingAfterItHasHealed) {
-  Trial trial(Script(6s, kOneRegion,
-                     R"({ at_s = 3, for_s = 0.7, do = "isolate", from = "everyone", role = "router" })"));
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(5s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(3750ms), 0), "Unanswered");
-}
-
-// Near's users are left with next, which their baselines overfill, and far, which is 45 to 50 ms away.
-TEST(KnownBug, RoomThatTakesMostOfAShortDeadlineToReachBuysDepthWhileBaselinesAreRefused) {
+// Near's users are left with next, which their baselines overfill, and far, which is 45 to 50 ms away. That
+// leaves 4 ms to spare, and a process stalls for up to 20.
+TEST(KnownBug, RoomThatTakesMostOfAShortDeadlineToReachLosesRequestsToEachStall) {
   Trial trial(Script(8s, R"(
       deadline_ms = 60
       cell_hosts = 6
@@ -36,7 +28,7 @@ TEST(KnownBug, RoomThatTakesMostOfAShortDeadlineToReachBuysDepthWhileBaselinesAr
                      R"({ at_s = 2, do = "kill", role = "router", region = "near" })"));
   trial.Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(4s), 0), "Unanswered");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.Figure("optional_share_while_refusing"), 0.02), "optional_share");
+  EXPECT_LT(trial.Unanswered(4s), 300);
 }
 
 // West's users have time for one way to east. Half of the gateways there turn slow, and never silent.

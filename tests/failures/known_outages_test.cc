@@ -15,20 +15,6 @@ TEST(KnownBug, AllRoutersThatRestartWhileNoCoordinatorRunsServeNothingThoughTheS
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s, 6s), 0), "Unanswered");
 }
 
-// West's cells wait for their paused hosts, and its gateways for most of the cells.
-TEST(KnownBug, ARegionThatHasJustReturnedIsNotUsedWhenTheOnlyOtherOneStops) {
-  Trial trial(Script(7s, R"(
-      cell_hosts = 3
-      min_entry_routers = 10
-      regions.east = { hosts = { gen2 = 30 }, rate = 1200, rtt_ms = { west = 60 } }
-      regions.west = { hosts = { gen2 = 24 }, rate = 600 })",
-                     R"({ at_s = 2, for_s = 3, do = "kill", role = "router", region = "west" },
-                        { at_s = 3, do = "pause", region = "west", fraction = 0.4, pick = 2 },
-                        { at_s = 5.2, for_s = 1, do = "pause", role = "all", region = "east" })"));
-  trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s), 0), "Unanswered");
-}
-
 // Only matchers give hosts work.
 TEST(KnownBug, ACellWithBothMatchersDownServesNothing) {
   Trial trial(Script(4s, kOneRegion));

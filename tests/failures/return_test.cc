@@ -45,14 +45,50 @@ TEST(Return, ACellWaitsForAsLongAsHostsKeepComing) {
   EXPECT_LT(Busiest(trial), 30);
 }
 
-TEST(Return, AGatewayThatHasYetToLinkAbroadDrawsNoCallersToTheFirstHosts) {
+std::string EastReturnsHostByHost() {
   std::string events(kEastDies);
-  absl::StrAppend(&events, R"(, { at_s = 3, for_s = 3.8, do = "isolate", from = "other_regions", )",
-                  R"(role = "router", region = "east" })");
   for (int step = 1; step < 12; ++step) events += HostsStayDown(1 - step / 12.0 - 0.001, 6.2 + 0.15 * step);
-  Trial trial(Script(10s, kTwoRegions, events));
+  return events;
+}
+
+TEST(Return, AGatewayThatHasYetToLinkAbroadDrawsNoCallersToTheFirstHosts) {
+  Trial trial(Script(10s, kTwoRegions, EastReturnsHostByHost()));
+  trial.run().RunUntil(5s);
+  // The users still reach west.
+  const auto& nodes = trial.run().fleet().layout().nodes;
+  const auto leaves_east = [&](NodeId router, NodeId other) {
+    return std::max(router, other) < std::ssize(nodes) && nodes[router].IsRouter() &&
+           nodes[router].region == kEast && nodes[other].region != kEast;
+  };
+  trial.engine().paths().SetLoss(
+      [&](NodeId from, NodeId to) { return leaves_east(from, to) || leaves_east(to, from) ? 1.0 : 0.0; });
+  trial.run().RunUntil(6800ms);
+  trial.engine().paths().SetLoss(nullptr);
   trial.FinishAndCheck();
   EXPECT_LT(Busiest(trial), 30);
+  EXPECT_EQ(trial.Unanswered(5s), 0);
+}
+
+TEST(Return, CallersWithNoOtherWayUseTheFirstHosts) {
+  Trial trial(Script(10s, kTwoRegions,
+                     EastReturnsHostByHost() + R"(, { at_s = 3, for_s = 3.8, do = "isolate", )" +
+                         R"(from = "other_regions", role = "router", region = "east" })"));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(6500ms), 0);
+}
+
+// West's cells wait for their paused hosts, and its gateways for most of the cells.
+TEST(Return, ARegionThatIsJustBackIsUsedWhenTheOnlyOtherOneStops) {
+  Trial trial(Script(7s, R"(
+      cell_hosts = 3
+      min_entry_routers = 10
+      regions.east = { hosts = { gen2 = 30 }, rate = 1200, rtt_ms = { west = 60 } }
+      regions.west = { hosts = { gen2 = 24 }, rate = 600 })",
+                     R"({ at_s = 2, for_s = 3, do = "kill", role = "router", region = "west" },
+                        { at_s = 3, do = "pause", region = "west", fraction = 0.4, pick = 2 },
+                        { at_s = 5.2, for_s = 1, do = "pause", role = "all", region = "east" })"));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(5s), 0);
 }
 
 TEST(Return, CellsThatStayDownHoldTheRestBackOnlyForASecond) {

@@ -2,6 +2,7 @@
 #include "tariff/mesh/dispatcher.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <set>
@@ -226,6 +227,25 @@ TEST_F(Rule, TheBudgetEndsResendsButNotThoseOfAClosedLink) {
   EXPECT_EQ(b.sent, 1000);
 }
 
+TEST_F(Rule, TheBudgetDoesNotEndTheResendsOfALossyLink) {
+  AddPeer().lossy = true;
+  Upstream& b = AddPeer();
+  for (int request = 0; request < 1000; ++request) Request();
+  Wait(31ms);
+  EXPECT_EQ(b.sent, 1000);
+}
+
+// So the requests that follow go to it too, and get their second way with little time to spare.
+using KnownBugOfHedges = Rule;
+TEST_F(KnownBugOfHedges, AFarPeerDoesNotTimeOutOnceItsRequestIsHedged) {
+  Upstream& a = AddPeer(0, 75ms);
+  AddPeer(0, 75ms);
+  Request();
+  Wait(106ms);
+  EXPECT_THAT(Sent(), ::testing::Contains("88 send 1 b"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a.silent()), "silent");
+}
+
 TEST_F(Rule, ABounceTriesTheNextPeerAndComesBackAsALastResort) {
   Upstream& a = AddPeer();
   Upstream& b = AddPeer();
@@ -274,6 +294,14 @@ class HostRule : public Rule {
  protected:
   HostRule() : Rule(Dispatcher::Peers::kHosts) {}
 };
+
+TEST_F(HostRule, ABouncedRequestGoesOnForAsLongAsAnyHostHasTimeForIt) {
+  Upstream& a = AddPeer();
+  AddPeer();
+  dispatcher_.Start(now_, dispatcher_.Open<OpenRequest>(now_ + 4ms));
+  Refuse(a, 1, Refused::kBounced);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", ::testing::StartsWith("0 send 1 ")));
+}
 
 TEST_F(HostRule, AHostThatPulsesAndIsLateIsHedgedAfterAThirdOfTheTime) {
   Upstream& a = AddPeer();

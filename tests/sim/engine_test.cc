@@ -116,7 +116,8 @@ TEST_F(EngineTest, ACutIsSilentAndRetransmissionBacksOff) {
   Connect();
   Lose(1, 1);
   Send(1);
-  engine_.RunUntil(4s);
+  // A new link would be no sooner than the next try.
+  engine_.RunUntil(5200ms);
   Lose(0, 0);
   Send(2);
   engine_.RunUntil(10s);
@@ -126,11 +127,23 @@ TEST_F(EngineTest, ACutIsSilentAndRetransmissionBacksOff) {
   EXPECT_THAT(logs_[1][0].at, AllOf(Ge(5550ms), Le(5560ms)));
 }
 
+TEST_F(EngineTest, ALinkIsClosedAtBothEndsIfItsCutHealsLongBeforeTheNextTry) {
+  Connect();
+  Lose(1, 1);
+  Send(1);
+  engine_.RunUntil(4s);
+  EXPECT_THAT(Words(0), IsEmpty());
+  Lose(0, 0);
+  engine_.RunUntil(4250ms);
+  EXPECT_THAT(Words(0), ElementsAre("close"));
+  EXPECT_THAT(Words(1), ElementsAre("close"));
+}
+
 TEST_F(EngineTest, WithoutAcknowledgementsOnlyAWindowGetsThrough) {
   Connect();
   Lose(0, 1);
   for (uint64_t id = 0; id < 30; ++id) Send(id);
-  engine_.RunUntil(2s);
+  engine_.RunUntil(3s);
   EXPECT_EQ(logs_[1].size(), 10);
   Lose(0, 0);
   engine_.RunUntil(5s);

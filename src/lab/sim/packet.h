@@ -13,6 +13,8 @@ struct Packet {
     // The kernel answers these two, even while the process is paused.
     kSyn,
     kRetransmit,
+    // The process looks whether a link that is stuck could be replaced.
+    kKnock,
     // The rest of the TCP and TLS 1.3 handshakes.
     kSynAck,
     kClientHello,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tariff/net/loss_recovery.h"
+
 namespace tariff::lab::sim {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr int kMaxRetries = 15;
 
 // The two ends' names for a link differ in the last bit.
 LinkId OtherEnd(LinkId link) { return LinkId{static_cast<uint64_t>(link) ^ 1}; }
+
+bool IsDialled(LinkId link) { return (static_cast<uint64_t>(link) & 1) == 0; }
 
 // A dialler that hears nothing takes a fresh socket, so these do not back off.
 bool Knocks(const Packet& packet) { return packet.kind == Kind::kSyn || packet.kind == Kind::kSynAck; }
@@ -70,6 +74,13 @@ void Tcp::Close(LinkId link) {
   if (end.held.empty() || !was_open) ends_.erase(found);
 }
 
+bool Tcp::Lossy(LinkId link) const {
+  const auto found = ends_.find(link);
+  if (found == ends_.end() || RoundTrip(found->second) >= LossRecovery::kShortTrip) return false;
+  const MachineId peer = found->second.peer;
+  return port_.paths().Loss(port_.id(), peer) > 0 || port_.paths().Loss(peer, port_.id()) > 0;
+}
+
 void Tcp::CloseAll() {
   std::vector<LinkId> links;
   for (auto& [link, end] : ends_) {
@@ -88,18 +99,27 @@ bool Tcp::Accept(MachineId from, const Packet& packet, bool listening) {
     if (found != ends_.end()) Retransmit(packet.link, found->second);
     return false;
   }
-  if (found != ends_.end() && !found->second.closed) return true;
+  const bool known = found != ends_.end() && !found->second.closed;
+  if (packet.kind == Kind::kKnock) return known && Knock(packet.link, found->second);
+  if (known) {
+    found->second.heard_at = port_.now();
+    return true;
+  }
   if (packet.kind == Kind::kSyn && listening) {
     End& end = ends_[packet.link];
     end.peer = from;
     Queue(packet.link, end, MakePacket(Kind::kSynAck));
   } else if (packet.kind != Kind::kClose && !port_.paths().IsCut(port_.id(), from)) {
     ends_.erase(packet.link);
-    // A reset. It comes after anything that this end sent before it closed, lost packets aside.
-    port_.Emit(port_.now() + port_.paths().OneWay(port_.id(), from) + jitter_ + Duration(1), from,
-               MakePacket(Kind::kClose, OtherEnd(packet.link)));
+    SendReset(packet.link, from);
   }
   return false;
+}
+
+// It comes after anything that this end sent before it closed, lost packets aside.
+void Tcp::SendReset(LinkId link, MachineId to) {
+  port_.Emit(port_.now() + port_.paths().OneWay(port_.id(), to) + jitter_ + Duration(1), to,
+             MakePacket(Kind::kClose, OtherEnd(link)));
 }
 
 void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role) {
@@ -108,6 +128,11 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
   if (found == ends_.end() || found->second.closed) return;
   End& end = found->second;
   switch (packet.kind) {
+    case Kind::kKnock:
+      if (end.held.empty()) return;
+      if (!port_.paths().IsCut(port_.id(), end.peer)) SendReset(link, end.peer);
+      ends_.erase(found);
+      return role.OnClose(now, link);
     case Kind::kSynAck:
       return Put(link, end, MakePacket(Kind::kClientHello));
     case Kind::kClientHello:
@@ -166,6 +191,24 @@ void Tcp::Queue(LinkId link, End& end, PacketPtr packet) {
   if (end.held.empty() && MayTransmit(end)) return Transmit(end, std::move(packet));
   end.held.push_back(std::move(packet));
   if (end.held.size() == 1) AwaitRetransmission(link, end);
+  if (end.open && (IsDialled(link) || end.retries > 0) && !end.knocking) AwaitKnock(link, end);
+}
+
+void Tcp::AwaitKnock(LinkId link, End& end) {
+  end.knocking = true;
+  const Duration wait = end.retries > 0 ? LossRecovery::KnockPeriod(RoundTrip(end)) : LossRecovery::kRound;
+  port_.Emit(port_.now() + wait, port_.id(), MakePacket(Kind::kKnock, link));
+}
+
+bool Tcp::Knock(LinkId link, End& end) {
+  end.knocking = false;
+  if (end.held.empty()) return false;
+  const bool heard = port_.now() - end.heard_at <= LossRecovery::KnockPeriod(RoundTrip(end));
+  const bool answered = IsDialled(link) && port_.paths().Connects(port_.id(), end.peer);
+  const bool replace = end.retries > 0 && (heard || answered) &&
+                       LossRecovery::WorthReplacing(end.next_try_at - port_.now(), RoundTrip(end));
+  if (!replace) AwaitKnock(link, end);
+  return replace;
 }
 
 bool Tcp::MayTransmit(End& end) {
@@ -206,7 +249,8 @@ void Tcp::AwaitRetransmission(LinkId link, End& end) {
   const Packet& first = *end.held.front();
   const Duration wait =
       std::min(Timeout(end, first) * (Knocks(first) ? 1 : 1 << end.retries), kLongestTimeout);
-  port_.Emit(port_.now() + wait, port_.id(), MakePacket(Kind::kRetransmit, link));
+  end.next_try_at = port_.now() + wait;
+  port_.Emit(end.next_try_at, port_.id(), MakePacket(Kind::kRetransmit, link));
 }
 
 void Tcp::Retransmit(LinkId link, End& end) {
@@ -223,7 +267,7 @@ void Tcp::Retransmit(LinkId link, End& end) {
 
 Duration Tcp::Timeout(const End& end, const Packet& packet) const {
   if (Knocks(packet)) return kRedialPeriod;
-  return kLeastTimeout + 2 * port_.paths().OneWay(port_.id(), end.peer);
+  return kLeastTimeout + RoundTrip(end);
 }
 
 }  // namespace tariff::lab::sim

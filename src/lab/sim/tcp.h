@@ -39,7 +39,8 @@ class Port {
 };
 
 // One node's ends of its connections, as Linux's TCP and a TLS handshake behave. A cut path is silent:
-// what was sent waits for a retransmission, and these back off. A lost packet delays all behind it.
+// what was sent waits for a retransmission, and these back off. A lost packet delays all behind it. A link
+// that is stuck after a cut is given up as in net/loss_recovery.h.
 class Tcp final : public Network {
  public:
   // Each packet takes up to `jitter` longer than its path. `meter` may be null.
@@ -49,6 +50,7 @@ class Tcp final : public Network {
   void Send(LinkId link, wire::Message&& message) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
+  bool Lossy(LinkId link) const override;
 
   // While it is corked, what is sent waits for Write.
   void Cork(bool corked) { corked_ = corked; }
@@ -74,10 +76,13 @@ class Tcp final : public Network {
     bool metered = false;
     bool known = false;   // to the role
     bool closed = false;  // by the role; the end stays until `held` is out
+    bool knocking = false;
     // Packets sent while no acknowledgement could come back, and when the first went.
     uint8_t unacknowledged = 0;
     uint8_t retries = 0;
     Instant unacknowledged_since{};
+    Instant next_try_at{};
+    Instant heard_at{};
     Instant sent_at{};
     Instant arrives_at{};
     std::vector<PacketPtr> held;
@@ -92,6 +97,11 @@ class Tcp final : public Network {
   void Transmit(End& end, PacketPtr packet);
   void AwaitRetransmission(LinkId link, End& end);
   void Retransmit(LinkId link, End& end);
+  void AwaitKnock(LinkId link, End& end);
+  // Whether the process is to give the link up.
+  bool Knock(LinkId link, End& end);
+  void SendReset(LinkId link, MachineId to);
+  Duration RoundTrip(const End& end) const { return 2 * port_.paths().OneWay(port_.id(), end.peer); }
   Duration Timeout(const End& end, const Packet& packet) const;
 
   Port& port_;

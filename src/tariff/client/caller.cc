@@ -121,7 +121,7 @@ void CallerRole::OnClose(Time now, LinkId link) {
   dialer_.OnClose(now, link);
   Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr) return;
-  gateway->serving = false;
+  gateway->serving = gateway->opening = false;
   gateways_.Invalidate();
   dispatcher_.Remove(now, *gateway);
   gateways_.Remove(link);
@@ -248,6 +248,7 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     const Duration waited = gateway->clock.Observe(now, response.sent_us());
     hand_over_.OnStall(now, std::min(waited, now - std::exchange(ran_at_, now)) - rhythm().batch);
   }
+  gateway->lossy = network_.Lossy(link);
   dispatcher_.OnHeard(now, *gateway, response.received(), gateway->stated_lag);
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
 }
@@ -267,6 +268,8 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   const bool was_usable = gateway.usable();
   gateway.serving = pulse.serving();
   gateway.onward = std::chrono::milliseconds(pulse.onward_ms());
+  gateway.opening = pulse.opening();
+  gateway.NoteRoom(now, std::chrono::milliseconds(pulse.room_ms()));
   gateway.stated_lag = StatedLag(pulse.lag_ms());
   gateway.shed_share = pulse.shed_share();
   if (!pulse.without_policy() && Believed(gateway)) {

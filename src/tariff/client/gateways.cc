@@ -1,12 +1,21 @@
 #include "tariff/client/gateways.h"
 
 #include <algorithm>
+#include <tuple>
+#include <utility>
 
 namespace tariff {
 namespace {
 
 // Of regions this close in round trip, the first listed is used.
 constexpr Duration kAsNear = FromMillis(2);
+// Room that comes and goes may be gone on arrival, when there is no time to come back.
+constexpr Duration kLastingRoom = FromMillis(1000);
+// Cells that are kept at the edge of crowding overflow at each burst. So a share of the requests stays away
+// afterwards, which rises and falls by all of them in these times.
+constexpr Duration kSpillRises = FromMillis(100);
+constexpr Duration kSpillFalls = std::chrono::seconds(10);
+constexpr double kMostSpillStep = 0.1;
 
 }  // namespace
 
@@ -46,23 +55,42 @@ void Gateways::Survey(Time now, const Rhythm& rhythm) {
   if (2 * std::ranges::count_if(nearest_, unsteady) < std::ssize(nearest_)) std::erase_if(nearest_, unsteady);
 }
 
+bool Gateways::Spills(Time now, const Gateway& gateway, Duration time_left) {
+  if (gateway.room == Duration::zero() || gateway.round_trip() + gateway.room <= time_left) return false;
+  const double elapsed = Seconds(now - std::exchange(spill_at_, now));
+  const double rise = std::min(elapsed / Seconds(kSpillRises), kMostSpillStep);
+  spill_ = std::clamp(spill_ - elapsed / Seconds(kSpillFalls) + (gateway.crowded ? rise : 0), 0., 1.);
+  return gateway.crowded || (spill_ > 0 && random_.Uniform() < spill_);
+}
+
 Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rhythm) {
   if (now >= survey_at_) Survey(now, rhythm);
   if (nearest_.empty()) return nullptr;
   Gateway* next = nearest_[turn_++ % nearest_.size()];
+  if (Spills(now, *next, time_left)) {
+    Gateway* roomy = Best(now, time_left, rhythm, [&](const Gateway& other) {
+      // A sibling that states room has only not heard yet.
+      return other.region != next->region && other.serving && !other.crowded &&
+             now >= other.crowded_at + kLastingRoom && !other.Doubtful(now, rhythm) &&
+             other.way() + rhythm.patience <= time_left;
+    });
+    if (roomy != nullptr) return roomy;
+  }
   const bool fits = next->way() < time_left && !next->Doubtful(now, rhythm);
   return fits && !next->IsOutlier(now, *best_, time_left, random_.Uniform(), rhythm) ? next : nullptr;
 }
 
 Gateways::Gateway* Gateways::Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible) {
   Gateway* best = nullptr;
-  std::pair<bool, Duration> best_rank;
+  std::tuple<bool, bool, Duration> best_rank;
   for (const auto& gateway : all_) {
-    if (!gateway->usable() || gateway->way() >= time_left || !eligible(*gateway)) continue;
+    const bool takes = (gateway->serving || gateway->opening) && gateway->heard() && !gateway->retired;
+    if (!takes || gateway->way() >= time_left || !eligible(*gateway)) continue;
     // Chance spreads the work of a gateway that has failed over those that are as good.
     const Duration extra = FromMillis(Millis(rhythm.pulse) * random_.Uniform() / 2);
     // A way that leaves a baseline little time is worse than one that is only in doubt.
-    const std::pair rank(gateway->way() + rhythm.pulse > time_left, gateway->Score(now, rhythm) + extra);
+    const std::tuple rank(!gateway->serving, gateway->way() + rhythm.pulse > time_left,
+                          gateway->Score(now, rhythm) + extra);
     if (best != nullptr && rank >= best_rank) continue;
     best = gateway.get();
     best_rank = rank;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -18,10 +19,21 @@ class Gateways {
   struct Gateway : Upstream {
     // As in `Pulse`.
     float shed_share = 0;
+    bool opening = false;
+    // Whether its nearest cells are crowded, when they last were, and what `room_ms` then said.
+    bool crowded = false;
+    Duration room{};
+    Time crowded_at = kLongAgo;
     std::string address;   // as it was dialled
     bool retired = false;  // its link stays only for the requests that it has
 
-    bool works() const { return serving && clock.round_trip().known() && !silent(); }
+    void NoteRoom(Time now, Duration stated) {
+      const bool was = std::exchange(crowded, stated > Duration::zero());
+      if (was || crowded) crowded_at = now;
+      if (crowded) room = stated;
+    }
+    bool heard() const { return clock.round_trip().known() && !silent(); }
+    bool works() const { return serving && heard(); }
     bool usable() const { return works() && !retired; }
   };
   using Filter = absl::FunctionRef<bool(const Gateway&)>;
@@ -43,21 +55,27 @@ class Gateways {
   // A gateway's health or figures have changed.
   void Invalidate() { survey_at_ = kLongAgo; }
 
-  // Takes turns among the nearest region's gateways. Null if the turn is an outlier's.
+  // Takes turns among the nearest region's gateways. Null if the turn is an outlier's. A request that would
+  // find no room in reach from there goes straight to where there is some.
   Gateway* Next(Time now, Duration time_left, const Rhythm& rhythm);
-  // The one with the best score, among those whose way is shorter than `time_left`. May be null.
+  // The one with the best score, among those whose way is shorter than `time_left`. One that is still opening
+  // comes last. May be null.
   Gateway* Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible);
   // Whether the nearest region has more than one.
   bool several() const { return nearest_.size() > 1; }
 
  private:
   void Survey(Time now, const Rhythm& rhythm);
+  // Whether the request should pass this gateway by, for want of room within its reach.
+  bool Spills(Time now, const Gateway& gateway, Duration time_left);
 
   std::vector<std::unique_ptr<Gateway>> all_;
   absl::flat_hash_map<LinkId, Gateway*> by_link_;
   std::vector<Gateway*> nearest_;
   const Gateway* best_ = nullptr;
   Time survey_at_ = kLongAgo;
+  double spill_ = 0;
+  Time spill_at_ = kLongAgo;
   uint64_t turn_;
   Random random_;
 };

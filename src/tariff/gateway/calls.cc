@@ -62,17 +62,35 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   CellMap& map = cells(now);
   Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;
   if (planned != nullptr && !Admits(now, call, planned->region)) planned = nullptr;
-  if (planned != nullptr && map.Roomy(*planned, time_left)) return planned;
+  // A copy has met one fault already, and would not survive another far away.
+  const bool stays_near = call.message.work().retry() && map.Nearest() > PlannedReach(deadline(), time_left);
+  if (planned != nullptr && !stays_near && map.Roomy(*planned, time_left)) return planned;
 
   bool shed = false;
-  Peer* best = map.Best(time_left, [&](const Peer& matcher) {
+  const auto eligible = [&](const Peer& matcher) {
     if (!dispatcher_.MayTry(now, call, matcher)) return false;
     shed = shed || !Admits(now, call, matcher.region);
     return Admits(now, call, matcher.region);
-  });
+  };
+  const auto nearer = [&](const Peer& matcher) {
+    return matcher.round_trip() + dispatcher_.rhythm().pulse < map.Nearest() && eligible(matcher);
+  };
+  if (Peer* returning = stays_near ? map.Returning(time_left, nearer) : nullptr) return returning;
+  Peer* best = map.Best(time_left, eligible);
   if (best != nullptr && map.Roomy(*best, time_left)) return best;
+  // An overflow would swamp the first cell that is back.
+  const bool sound = best != nullptr && !best->Doubtful(now, dispatcher_.rhythm());
+  if (Peer* returning = sound ? nullptr : map.Returning(time_left, eligible)) return returning;
   if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
-  // What is left is crowded or far.
+  // What is left is crowded or far. Once a queue is about to overflow, a bounce from it would put that out of
+  // reach.
+  const bool overflows = best != nullptr && CellMap::Wait(*best) > deadline() / 3;
+  if (overflows && call.attempts.empty() && map.TimeToRoom() > Duration::zero()) {
+    Peer* far = map.Best(time_left, [&](const Peer& matcher) {
+      return CellMap::JustInReach(matcher, time_left) && eligible(matcher);
+    });
+    if (far != nullptr) return far;
+  }
   if (best != nullptr && best->beat.cell().crowded() && dispatcher_.IsQueued(call)) return nullptr;
   if (call.Has(Attempt::State::kBounced) && MayBounceToCaller(now, call)) {
     call.reason = v1::Refusal::OVER_HARD_LIMIT;
@@ -132,7 +150,8 @@ float Calls::Shed(Time now) {
 void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
   auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id()));
-  const Duration below = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
+  const Duration waits = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
+  const Duration below = matcher.queueing.Of(now, waits, matcher.lossy);
   const Duration transit = std::max(below, Duration::zero()) + (call != nullptr ? call->waited : Duration{});
   if (call == nullptr || !call->answered()) NoteTransit(now, matcher.region, transit);
   if (call == nullptr) return;

@@ -13,6 +13,8 @@ namespace {
 constexpr float kTakeOver = 1.2F;
 // A cell is within easy reach if the way there and back leaves time for this many baselines.
 constexpr float kAmpleBaselines = 3;
+// With time for fewer, most would be late.
+constexpr float kFewestBaselines = 1.5F;
 // A stall costs a request its depth. Those above this rank have most to lose, and the rest can fill the
 // lanes.
 constexpr float kNeedsSteadyCell = 0.85F;
@@ -148,7 +150,22 @@ CellMap& CellMap::Refreshed(Time now) {
     const bool heard = region.best != nullptr && (index == home_ || !region.best->Doubtful(now, rhythm_));
     cut_off_ = cut_off_ || (!heard && !region.cells.empty() && !snapshot_->plan().regions(index).lost());
   }
+  time_to_room_ = Strained(now) ? FindRoom() : Duration{};
   return *this;
+}
+
+Duration CellMap::FindRoom() const {
+  Duration least = Duration::max();
+  for (const Region& region : regions_) {
+    for (const Cell& cell : region.cells) {
+      for (const Peer* matcher : {cell.active, cell.second}) {
+        if (matcher == nullptr || matcher->beat.cell().crowded()) continue;
+        if (region.round_trip == nearest_) return {};
+        least = std::min(least, matcher->round_trip() + Ample(*matcher));
+      }
+    }
+  }
+  return least < snapshot_->deadline() ? least : Duration{};
 }
 
 Turnout CellMap::TurnoutOf(const Region& region) const {
@@ -182,6 +199,7 @@ RegionSet CellMap::Weigh(bool desperate) {
     const bool open = desperate || reopenings_[index].Open(now_, Present(region));
     for (Cell& cell : region.cells) {
       cell.active = open && cell.part > 0 ? Active(cell.matchers, desperate) : nullptr;
+      cell.returning = cell.active == nullptr && cell.part > 0 ? Active(cell.matchers, true) : nullptr;
       FindSecond(cell, desperate);
       if (cell.active != nullptr) NoteCrowding(cell);
     }
@@ -282,10 +300,34 @@ Peer* CellMap::Best(Duration time_left, Filter eligible) {
   return best;
 }
 
+Peer* CellMap::Returning(Duration time_left, Filter eligible) {
+  Peer* picked = nullptr;
+  float capacity = 0;
+  for (const Region& region : regions_) {
+    for (const Cell& cell : region.cells) {
+      Peer* matcher = cell.returning;
+      if (matcher == nullptr || !Roomy(*matcher, time_left) || !eligible(*matcher)) continue;
+      capacity += matcher->beat.cell().capacity();
+      if (random_.Uniform() * capacity <= matcher->beat.cell().capacity()) picked = matcher;
+    }
+  }
+  return picked;
+}
+
+Duration CellMap::Ample(const Peer& matcher) const {
+  const float baselines_ms = kAmpleBaselines * matcher.beat.cell().baseline_ms();
+  return FromMillis(std::min(std::max(Millis(rhythm_.patience) / 2, baselines_ms), 1e6F));
+}
+
+bool CellMap::JustInReach(const Peer& matcher, Duration time_left) {
+  const wire::CellLoad& load = matcher.beat.cell();
+  const Duration left = time_left - matcher.round_trip() - matcher.lag();
+  return !load.crowded() && kFewestBaselines * load.baseline_ms() <= Millis(left);
+}
+
 bool CellMap::Roomy(const Peer& matcher, Duration time_left) const {
   const wire::CellLoad& load = matcher.beat.cell();
-  const float ample_ms = std::max(Millis(rhythm_.patience) / 2, kAmpleBaselines * load.baseline_ms());
-  const Duration longest_trip = time_left - matcher.lag() - FromMillis(std::min(ample_ms, 1e6F));
+  const Duration longest_trip = time_left - matcher.lag() - Ample(matcher);
   if (load.crowded() || matcher.round_trip() > longest_trip) return false;
   // Room that comes and goes may be gone on arrival, so the trip must not put lasting room out of reach.
   const bool gamble = now_ < strained_until_[matcher.region] && calm_ <= longest_trip &&

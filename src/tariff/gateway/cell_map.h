@@ -47,10 +47,15 @@ class CellMap {
   bool LongEmpty(Time now) const { return serving_ == 0 && now >= none_since_ + kDeadAfter; }
   // Whether those are only regions and cells that are still returning.
   bool desperate() const { return desperate_; }
+  // Whether a cell of its own region could take work already, though it gets no share yet.
+  bool HomeReturns() const { return std::ranges::any_of(regions_[home_].cells, &Cell::returning); }
   // The regions with a serving cell within this round trip.
   RegionSet Within(Duration round_trip) const;
   // The round trip to the nearest region that serves, or Duration::max().
   Duration Nearest() const { return nearest_; }
+  // The least time in which a request reaches a cell with room, or 0 if that is among the nearest or there is
+  // none.
+  Duration TimeToRoom() const { return time_to_room_; }
   // Whether a region that the plan counts on does not serve this gateway, or may just have gone silent.
   bool CutOff() const { return cut_off_; }
   // Whether a few of some region's cells are unsteady, and most are not.
@@ -67,8 +72,12 @@ class CellMap {
   Peer* Pick(int region, Duration time_left, float rank);
   // The matcher with room and the best score, or else the one that would leave a baseline the most time.
   Peer* Best(Duration time_left, Filter eligible);
+  // By capacity, one with room that is kept from its share until more of its cell or region is back.
+  Peer* Returning(Duration time_left, Filter eligible);
   // It is neither crowded nor in doubt, and near enough to leave a baseline ample time.
   bool Roomy(const Peer& matcher, Duration time_left) const;
+  // It is not crowded, and leaves a baseline little more than its own time.
+  static bool JustInReach(const Peer& matcher, Duration time_left);
   bool AnyRoom(Duration time_left, Filter eligible) const;
   // How long a baseline would queue there.
   static Duration Wait(const Peer& matcher);
@@ -78,6 +87,8 @@ class CellMap {
     float part = 0;
     std::array<Peer*, 2> matchers{};
     Peer* active = nullptr;
+    // Without one, a matcher that could take work already.
+    Peer* returning = nullptr;
     // The other matcher, if it has hosts that the active one cannot reach. It gets this share of the cell's
     // first attempts.
     Peer* second = nullptr;
@@ -106,6 +117,9 @@ class CellMap {
   Peer* Active(const std::array<Peer*, 2>& matchers, bool desperate) const;
   void FindSecond(Cell& cell, bool desperate) const;
   void NoteCrowding(Cell& cell) const;
+  // What a trip there must leave of a request's time.
+  Duration Ample(const Peer& matcher) const;
+  Duration FindRoom() const;
   Turnout TurnoutOf(const Region& region) const;
   // Returns the regions that serve.
   RegionSet Weigh(bool desperate);
@@ -125,6 +139,7 @@ class CellMap {
   RegionSet serving_ = 0;
   Duration nearest_ = Duration::max();
   Duration calm_ = Duration::max();  // the nearest that is not strained
+  Duration time_to_room_{};
   Rhythm rhythm_ = Rhythm::For({});
   // When it was last worked out.
   Time now_;

@@ -174,10 +174,13 @@ void Gateway::Announce(Time now) {
   const Duration wait = at_home ? Reopening::kWait : kHomeWait;
   const bool serving =
       drain_at_ == kNever && regions != 0 && (Serving() || ready || now >= abroad_since_ + wait);
-  streams_.Announce(now, {.serving = serving,
-                          .onward = regions == 0 || at_home ? Duration{} : cells(now).Nearest(),
-                          .lag = calls_.dispatcher().lag(),
-                          .shed_share = calls_.Shed(now)});
+  streams_.Announce(
+      now, {.serving = serving,
+            .opening = !serving && drain_at_ == kNever && regions != 0,
+            .onward = regions == 0 || at_home || cells(now).HomeReturns() ? Duration{} : cells(now).Nearest(),
+            .room = cells(now).TimeToRoom(),
+            .lag = calls_.dispatcher().lag(),
+            .shed_share = calls_.Shed(now)});
 }
 
 void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) {
@@ -249,7 +252,9 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   peer.stated_lag = StatedLag(peer.beat.cell().lag_ms());
   calls_.dispatcher().OnHeard(now, peer, peer.beat.received(), peer.stated_lag);
   cells_.Invalidate();
-  if (!Serving() || !peer.beat.serving() || streams_.news().onward > Duration::zero()) Announce(now);
+  const Streams::News& told = streams_.news();
+  const bool all_well = told.serving && told.onward + told.room == Duration::zero();
+  if (!all_well || !peer.beat.serving() || peer.beat.cell().crowded()) Announce(now);
 }
 
 void Gateway::OnTick(Time now) {

@@ -24,8 +24,9 @@ void Streams::SetDeadline(Duration deadline) {
 void Streams::Announce(Time now, const News& news) {
   news_ = news;
   news_.lag += input_lag_.get();
-  if (news.serving == told_.serving && std::chrono::abs(news.onward - told_.onward) < kWander &&
-      !LagHasMoved(told_.lag, news_.lag, rhythm_) &&
+  if (news.serving == told_.serving && news.opening == told_.opening &&
+      std::chrono::abs(news.room - told_.room) < kWander &&
+      std::chrono::abs(news.onward - told_.onward) < kWander && !LagHasMoved(told_.lag, news_.lag, rhythm_) &&
       std::abs(news.shed_share - told_.shed_share) < kShedStep &&
       (news.shed_share > 0 || told_.shed_share == 0))
     return;
@@ -160,6 +161,8 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uin
   response.set_sent_us(Stamp(now));
   pulse.set_serving(told_.serving);
   pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
+  pulse.set_opening(told_.opening);
+  pulse.set_room_ms(static_cast<uint32_t>(Millis(told_.room)));
   pulse.set_lag_ms(Millis(news_.lag + stream.link_lag.get()));
   stream.told_shed_share = stream.shed_share.Of(now, news_.shed_share);
   pulse.set_shed_share(stream.told_shed_share);

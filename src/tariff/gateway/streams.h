@@ -28,7 +28,9 @@ class Streams {
   // What pulses say of the gateway, as in `Pulse`.
   struct News {
     bool serving = false;
+    bool opening = false;
     Duration onward{};
+    Duration room{};
     // Beyond the gateway's own input.
     Duration lag{};
     float shed_share = 0;

@@ -101,7 +101,7 @@ void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration trans
     lag_.Add(now, std::min(peer.clock.waited() + transit, deadline_));
   }
   if (peer.timed != 0 && read >= peer.timed) {
-    usual_silence_.Add(now - peer.timed_at - peer.round_trip());
+    if (!peer.lossy) usual_silence_.Add(now - peer.timed_at - peer.round_trip());
     peer.timed = 0;
   }
 
@@ -222,7 +222,9 @@ void Dispatcher::Arm(OpenRequest& request, const Attempt& attempt, const Upstrea
 
 bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& peer) const {
   const Attempt* earlier = request.On(peer.link);
-  const bool in_time = request.attempts.empty() || peer.way() < LastUseful(request) - now;
+  // A matcher knows what the baseline takes on each host, and judges by that.
+  const Time last = kind_ == Peers::kHosts ? request.due : LastUseful(request);
+  const bool in_time = request.attempts.empty() || peer.way() < last - now;
   return in_time && !peer.Ejected(now) && peer.region != request.avoids &&
          (earlier == nullptr || earlier->state == State::kBounced ||
           (earlier->state == State::kEnded && now >= earlier->at + rhythm_.patience));
@@ -232,6 +234,13 @@ bool Dispatcher::IsQueued(const OpenRequest& request) const {
   return std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
     const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
     return peer != nullptr && !peer->silent();
+  });
+}
+
+bool Dispatcher::IsOnLossyLink(const OpenRequest& request) const {
+  return std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
+    const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
+    return peer != nullptr && peer->lossy;
   });
 }
 
@@ -304,8 +313,9 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
   // With another attempt still open, the work may run twice.
-  if ((!may_answer || budget_.Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
-    if (may_answer) budget_.Spend();
+  const bool paid = may_answer && !IsOnLossyLink(request);
+  if ((!paid || budget_.Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
+    if (paid) budget_.Spend();
     if (request.warned) Warn(now, request);
     return;
   }
@@ -326,10 +336,11 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   const bool quiet = now >= OverdueAt(*attempt, peer);
   if (quiet) Probe(now, peer.zone);
   const bool affords =
+      peer.lossy ||
       budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
   const bool sent = affords && Send(now, request);
-  if (sent) budget_.Spend();
+  if (sent && !peer.lossy) budget_.Spend();
   if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.

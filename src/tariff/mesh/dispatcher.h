@@ -19,7 +19,7 @@ namespace tariff {
 // 2. Probe. Its quiet neighbours are asked for a sign of life, and are doubtful until they give it.
 // 3. Resend. A request without an answer goes to another peer when its own has timed out, or as a hedge when
 //    it is later than usual and the last useful moment for another way has come.
-// 4. Budget. Those resends are paid from a RetryBudget. Those after a closed link are free.
+// 4. Budget. Those resends are paid from a RetryBudget. Those after a closed or lossy link are free.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
 // 7. Blame. A host that has a request, or crashed or hung with it, is its casualty, unless others fail too.
@@ -122,6 +122,8 @@ class Dispatcher {
   Time OverdueAt(const Attempt& attempt, const Upstream& peer) const;
   Time HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
   void Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer);
+  // Whether it may only be waiting for a lost packet, so that a copy feeds no overload.
+  bool IsOnLossyLink(const OpenRequest& request) const;
   void OnResendTimer(Time now, OpenRequest& request);
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
   // False if there is no way.

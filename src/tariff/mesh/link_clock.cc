@@ -47,6 +47,15 @@ void Lag::Add(Time now, Duration sample) {
   sum_ms_ = count_ = 0;
 }
 
+Duration Queueing::Of(Time now, Duration delay, bool lossy) {
+  if (now >= since_ + kOutage) {
+    least_before_ = std::exchange(least_, delay);
+    since_ = now;
+  }
+  least_ = std::min(least_, delay);
+  return lossy ? std::min(least_, least_before_) : delay;
+}
+
 Duration LeastOffset::Add(Time now, int64_t offset_us) {
   const auto offset = static_cast<double>(offset_us);
   least_us_ = at_ ? std::min(offset, least_us_ + kDrift * static_cast<double>((now - *at_).count())) : offset;

@@ -60,6 +60,18 @@ class Lag {
   float least_before_ms_ = 0;
 };
 
+// The part of a delay that queues have built. Where packets are lost, some messages are very late and others
+// not at all, so there it is only what all the latest have met.
+class Queueing {
+ public:
+  Duration Of(Time now, Duration delay, bool lossy);
+
+ private:
+  Time since_ = kLongAgo;
+  Duration least_{};
+  Duration least_before_{};
+};
+
 // The least difference so far between two clocks' stamps on the same messages.
 class LeastOffset {
  public:

@@ -20,6 +20,10 @@ constexpr bool LagHasMoved(Duration told, Duration lag, const Rhythm& rhythm) {
 struct Upstream {
   LinkId link{};
   LinkClock clock;
+  // As Network::Lossy said when it was last heard.
+  bool lossy = false;
+  // Of the transits that its replies state.
+  Queueing queueing;
   Time heard_at;
   // Peers of one region are alternatives at the same distance. Peers of one zone tend to fail together.
   int region = 0;

@@ -60,6 +60,8 @@ class FrameLink final : public Link, Stream::Handler {
     if (open_) board_.states().Append(stream_->Output(), snapshot, peer_cells_);
   }
 
+  bool Lossy() const override { return stream_ && stream_->Lossy(); }
+
   void Close() override {
     if (frames_read_ == 1 && !greeted_.empty()) {
       Warn(absl::StrCat("refused ", greeted_, ": its protocol, kind or name does not fit the policy"));
@@ -225,6 +227,7 @@ class FrameLink final : public Link, Stream::Handler {
 }  // namespace
 
 Switchboard::Dialler FrameDialler(StreamOptions options) {
+  options.replaceable = true;
   return [options = std::move(options)](Switchboard& board, LinkId id, const std::string& address) {
     return std::make_shared<FrameLink>(board, id, Stream::Dial(board.loop(), address, options), options.tls,
                                        true);
@@ -233,6 +236,7 @@ Switchboard::Dialler FrameDialler(StreamOptions options) {
 
 absl::StatusOr<std::unique_ptr<Listener>> ListenForFrames(Switchboard& board, const std::string& address,
                                                           StreamOptions options, ListenLimits limits) {
+  options.replaceable = true;
   const auto accept = [&board, tls = options.tls](std::unique_ptr<Stream> stream) {
     if (!board.attached()) return;
     const LinkId id = board.NextId();

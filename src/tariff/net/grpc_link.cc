@@ -262,6 +262,7 @@ class DialledCall final : public GrpcCall, public Link {
   }
 
   size_t Unsent() const override { return queued(); }
+  bool Lossy() const override { return connection_ && connection_->Lossy(); }
   void Close() override { connection_.reset(); }
 
  private:
@@ -300,6 +301,7 @@ GrpcCallPtr ServeRankStream(Switchboard& board, const Credential& peer, RequestM
 }
 
 Switchboard::Dialler RankStreamDialler(StreamOptions options) {
+  options.replaceable = true;
   return [options = std::move(options)](Switchboard& board, LinkId id, const std::string& address) {
     const auto connection = GrpcConnection::Dial(board.loop(), address, options);
     auto call = std::make_shared<DialledCall>(board, id, connection);

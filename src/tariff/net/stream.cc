@@ -10,6 +10,7 @@
 #include "absl/hash/hash.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/net/connector.h"
+#include "tariff/net/loss_recovery.h"
 #include "tariff/net/tls_session.h"
 
 namespace tariff {
@@ -19,10 +20,6 @@ constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 // Links look again at whom they trust after one to three of these, so that they do not all end together.
 constexpr Duration kTrustPeriod = std::chrono::seconds(1);
 constexpr std::string_view kReno = "reno";
-// TCP_RTO_MIN_US of Linux 6.15, which Debian's headers lack.
-constexpr int kTcpRtoMinUs = 45;
-// Just above a delayed acknowledgement. Less would cost packets: see journal/packet-loss.md.
-constexpr int kLeastRetransmitUs = 44'000;
 constexpr uint32_t kInput = EPOLLIN | EPOLLRDHUP;
 constexpr size_t kReadBytes = 64 << 10;
 constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
@@ -67,12 +64,10 @@ class TcpStream final : public Stream {
     handler_ = &handler;
     timeout_.Set(Now() + kHandshakeTimeout);
     if (accepted_) return Attend(std::move(accepted_));
-    connector_.emplace(loop_, address_, Connector::Options{options_.bind, !secure()},
-                       [this](absl::StatusOr<Descriptor> socket) {
-                         connector_.reset();
-                         socket.ok() ? Attend(*std::move(socket))
-                                     : End(std::string(socket.status().message()));
-                       });
+    connector_.emplace(loop_, address_, HowToDial(), [this](absl::StatusOr<Descriptor> socket) {
+      connector_.reset();
+      socket.ok() ? Attend(*std::move(socket)) : End(std::string(socket.status().message()));
+    });
   }
 
   std::string& Output() override {
@@ -116,6 +111,7 @@ class TcpStream final : public Stream {
     if (socket_ && ready_) ioctl(socket_->number(), SIOCOUTQ, &unacknowledged);
     return Unsent() == 0 && unacknowledged == 0;
   }
+  bool Lossy() const override { return recovery_ && recovery_->lossy(); }
   bool Blocked() const override { return blocked_; }
   bool Sated() const override { return blocked_ || written_ >= kFlushBytes; }
 
@@ -129,6 +125,8 @@ class TcpStream final : public Stream {
   bool secure() const override { return options_.tls != nullptr; }
 
  private:
+  Connector::Options HowToDial() const { return {options_.bind, !secure()}; }
+
   // A socket is writable as soon as it is connected.
   void Attend(Descriptor socket) {
     socket_.emplace(loop_, std::move(socket), [this](uint32_t events) { OnEvents(events); }).Await(EPOLLOUT);
@@ -212,9 +210,10 @@ class TcpStream final : public Stream {
     // BBR paces a link at the rate that it has seen, and all but stops it every ten seconds. On a long link
     // either costs a request a round trip. Reno does neither, and any user may choose it.
     setsockopt(number, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
-    // A packet that is lost twice otherwise holds up its link for 200 ms, which is more than a request has.
-    SetSocketOption(number, IPPROTO_TCP, kTcpRtoMinUs, kLeastRetransmitUs);
-    SetSocketOption(number, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
+    LossRecovery::Options recovery;
+    if (dialled_) recovery.knock = HowToDial();
+    if (options_.replaceable) recovery.give_up = [this] { End("stuck since a cut, which has healed"); };
+    recovery_.emplace(loop_, number, std::move(recovery));
     // Callers' connections have no beats, and one whose machine died must not be kept for ever.
     SetSocketOption(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);
@@ -347,6 +346,7 @@ class TcpStream final : public Stream {
       const ssize_t sent = sendmsg(socket_->number(), &message, MSG_NOSIGNAL);
       if (sent >= 0) {
         wire_.Drop(sent);
+        if (recovery_) recovery_->OnSent();
       } else if (errno == EAGAIN) {
         blocked_ = true;
         loop_.Hurry();
@@ -363,6 +363,7 @@ class TcpStream final : public Stream {
     trust_.Cancel();
     connector_.reset();
     unverified_.reset();
+    recovery_.reset();
     socket_.reset();
     handler_->OnEnd(loop_.Tick(), why);
   }
@@ -377,6 +378,7 @@ class TcpStream final : public Stream {
   Handler* handler_ = nullptr;
   std::optional<Connector> connector_;
   std::optional<Watch> socket_;
+  std::optional<LossRecovery> recovery_;
   // Of its current turn to read.
   Time read_until_;
   size_t slice_ = 0;

@@ -25,6 +25,8 @@ struct StreamOptions {
   std::string protocol{};
   // The other end is one of many callers, whose input can wait for that of peers and for timers.
   bool caller = false;
+  // The end that dialled will dial again, and sends again what it must. So a stuck connection is given up.
+  bool replaceable = false;
 };
 
 // A TCP connection, with mutual TLS or on loopback. Dropping it sends what the socket will take at once,
@@ -70,6 +72,8 @@ class Stream {
   virtual size_t Unsent() const = 0;
   // Whether the other end has acknowledged all that was written. Until then, closing can lose some.
   virtual bool Delivered() const { return Unsent() == 0; }
+  // Whether the connection is short, and has lately lost packets.
+  virtual bool Lossy() const = 0;
   // Whether the socket is full.
   virtual bool Blocked() const = 0;
   // In OnFlush: whether to write no more, because the socket is full or others must have their turn. OnFlush

@@ -34,6 +34,11 @@ bool Switchboard::BackedUp(LinkId link) const {
   return found != links_.end() && found->second->Unsent() >= kBackedUpBytes;
 }
 
+bool Switchboard::Lossy(LinkId link) const {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second->Lossy();
+}
+
 void Switchboard::Deliver(Time now, LinkId link, wire::Message&& message) {
   loop_.turns().CountMessage();
   role_->OnMessage(now, link, std::move(message));

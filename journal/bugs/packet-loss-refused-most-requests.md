@@ -10,7 +10,9 @@
 | --- | --- | --- |
 | A packet that is lost twice holds up its link for 44 ms, and then again. | A short link that has lost packets in the last 2 s takes the kernel's least timeout. | 124, 245, 432 |
 | The gateway took those waits for a shortage of processor time, and shed. | On such a link, only delay that all the latest replies met counts as transit. | 23, 100, 115, 217 |
-| The retry budget ran out, and the timeout grew with the waits. | Resends from such a link are free, and its waits do not lengthen the timeout. | 8, 12 |
+| The retry budget ran out, and the timeout grew with the waits. | Resends from such a link are free, and its waits do not lengthen the timeout. | 0, 8, 12 |
+
+At 500 requests a second in the lab, four runs refused 1, 29, 35 and 95 of 4,000.
 
 **Cost.** More acknowledgements on a link while it loses packets. A request still has four attempts a hop, and pressure still denies copies.
 

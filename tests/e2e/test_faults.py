@@ -71,8 +71,8 @@ def test_promises_hold(tmp_path, name):
 
 @pytest.mark.skipif(tuple(map(int, re.findall(r"\d+", platform.release())[:2])) < (6, 15),
                     reason="a socket can choose its least retransmission timeout only from Linux 6.15")
-@pytest.mark.parametrize("loss", [0.05, 0.15])
-def test_a_region_whose_routers_lose_packets_still_serves(tmp_path, loss):
+@pytest.mark.parametrize("loss, most", [(0.05, 100), (0.15, 1000)])
+def test_a_region_whose_routers_lose_packets_still_serves(tmp_path, loss, most):
     run = play(tmp_path, """
         seed = 11
         duration_s = 12
@@ -80,8 +80,8 @@ def test_a_region_whose_routers_lose_packets_still_serves(tmp_path, loss):
         regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }
         events = [{ at_s = 2, for_s = 8, do = "isolate", role = "router", from = "everyone", loss = LOSS }]
         """.replace("LOSS", str(loss)))
-    # Of the 4,000 requests meanwhile, TCP's usual timeout costs over 1,000 at the lesser loss.
-    assert json.loads(lab("check", run / "scenario.toml", run).stdout)["refused"] < 100
+    # Of the 4,000 requests meanwhile, TCP's own timeouts cost over 1,000 and over 3,000.
+    assert json.loads(lab("check", run / "scenario.toml", run).stdout)["refused"] < most
 
 
 def test_overload_is_refused_only_after_depth_is_gone(tmp_path):

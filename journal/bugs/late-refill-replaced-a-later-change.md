@@ -11,4 +11,6 @@ The third returned with version 33, refilled the store, and the cut was gone wit
 one. That is stored again above both numbers, as in a restore, and the history says that the other's changes are lost. Those were on no disk any more.
 A version keeps 64 receipts, and a restore drops some, so beyond those the two changes' times decide. They come from operators' clocks.
 
-**Test.** `ForkedStoreThatLost.*`, which also checks that a store with no change of its own is still refilled.
+A check of this fix found that an idle `apply` after the change hid it, if the lost version was itself a refill. The receipts are now read back to the last real change.
+
+**Test.** `ChangeTest.AnApplyThatMakesNoDifferenceDoesNotHide*`, and `ForkedStoreThatLost.*`, which also checks that a store with no change of its own is still refilled.

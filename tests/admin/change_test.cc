@@ -10,6 +10,8 @@
 #include "tariff/admin/releases.h"
 #include "tariff/policy/named.h"
 
+#include "tariff/policy/allowances.h"
+
 namespace tariff {
 namespace {
 
@@ -48,6 +50,7 @@ class ChangeTest : public testing::Test {
   void Plan() { Store(policy(), stored_->state().change()); }
   const wire::Policy& policy() const { return stored_->policy(); }
   const wire::Change& last() const { return stored_->state().change(); }
+  const SnapshotPtr& stored() const { return stored_; }
   uint64_t version() const { return Number(stored_->version()); }
 
   void SetOverrides() {
@@ -349,6 +352,23 @@ TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceIsNoChange) {
   wire::ChangeRequest guarded = Request("budget { share: 0.6 }");
   guarded.set_if_version(cut);
   EXPECT_EQ(Submit(guarded).status(), absl::OkStatus());
+}
+
+TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill) {
+  wire::State refilled = RestoredState(stored()->state(), Version{version() + 1000});
+  EnterInHistory(refilled, "coordinator", "refilled");
+  const SnapshotPtr lost = Snapshot::Make(refilled).value();
+  wire::ChangeRequest request = Apply(policy());
+  request.set_id(1);
+  ASSERT_TRUE(Submit(request).ok());
+  EXPECT_FALSE(HasLaterChange(*stored(), *lost));
+  request = Request("budget { share: 0.3 }");
+  request.set_id(2);
+  ASSERT_TRUE(Submit(request).ok());
+  request = Apply(policy());
+  request.set_id(3);
+  ASSERT_TRUE(Submit(request).ok());
+  EXPECT_TRUE(HasLaterChange(*stored(), *lost));
 }
 
 TEST_F(ChangeTest, TheReasonOfAnApplyThatMakesNoDifferenceIsRecordedOnce) {

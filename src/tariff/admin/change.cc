@@ -272,15 +272,21 @@ bool IsPlan(const wire::State& state) {
 bool HasLaterChange(const Snapshot& stored, const Snapshot& lost) {
   const wire::Change& kept = stored.state().change();
   const wire::Change& other = lost.state().change();
-  if (kept.recent_ids().empty() || kept.recent_versions().empty()) return false;
-  if (std::ranges::count(other.recent_ids(), *kept.recent_ids().rbegin()) > 0) return false;
-  const uint64_t version = *kept.recent_versions().rbegin();
-  const bool forgotten = version <= other.forgotten_version();
-  if (!forgotten && version > lost.plan().restored_version()) return true;
-  // The receipt may only be too old, or from before a restore. A refill has no time, and drops only idle
-  // applies.
-  if (other.unix_ms() == 0) return !forgotten && version <= kept.version();
-  return kept.unix_ms() > other.unix_ms();
+  const auto is_later = [&](uint64_t id, uint64_t version) {
+    if (std::ranges::count(other.recent_ids(), id) > 0) return false;
+    const bool forgotten = version <= other.forgotten_version();
+    if (!forgotten && version > lost.plan().restored_version()) return true;
+    // The receipt may only be too old, or from before a restore. A refill has no time, and drops only idle
+    // applies.
+    if (other.unix_ms() == 0) return !forgotten && version <= kept.version();
+    return kept.unix_ms() > other.unix_ms();
+  };
+  // Applies that made no difference may follow the last change.
+  for (int index = std::min(kept.recent_ids_size(), kept.recent_versions_size()) - 1; index >= 0; --index) {
+    if (is_later(kept.recent_ids(index), kept.recent_versions(index))) return true;
+    if (kept.recent_versions(index) <= kept.version()) break;
+  }
+  return false;
 }
 
 void ClearOverrides(Policy& policy) {

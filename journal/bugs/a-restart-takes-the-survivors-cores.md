@@ -4,6 +4,7 @@
 
 **How it showed.** On eight cores of a busy machine, 2 to 25 of 480,000 requests were refused as `NO_TIME`, nearly all in the second after 65 s. 0.2.0 refused 7 in a run between two of ours, which refused 2 and 5.
 Its share was 0.991, and ours 0.992 and 0.990. While a hypervisor stole 5 and 8% of the cores, two later runs refused 20 and 1,200, at other moments too.
+With the mends of cuts, packet loss and returning regions, one run refused 12, with a share of 0.991.
 
 **Cause.** The fleet takes four fifths of the cores. At 65 s the lab starts 32 processes on them, and loading those and their handshakes takes about three processor-seconds within one.
 Each hop then waits 15 to 30 ms for a core. Most of the refused requests had 40 to 95 ms to travel as well, and ran out of time on the way.

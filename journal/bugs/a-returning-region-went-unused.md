@@ -8,7 +8,7 @@ Users who were cut off with a returning region were refused for 0.8 s while its 
 **Cause.** Cells wait for most of their hosts, and gateways for most of the cells, so that the first one back is not swamped. Those waits also held when there was no other way.
 
 **Fix.** The waits now keep only the planned share away. A request whose other cells are silent or in doubt goes to a returning one, and so does a copy that has no time for a second fault far away.
-Such a gateway states no `onward_ms`. One that does not serve yet says `opening`, and the library uses it last. Seven of those seeds now refuse none, and one refuses 3.
+Such a gateway states no `onward_ms`. One that does not serve yet says `opening`, and the library uses it last. Five of those seeds now refuse none, and the others 1, 7 and 10, which were not traced.
 
 **Tests.** `Return.ARegionThatIsJustBack*`, `Return.CallersWithNoOtherWay*`. `Return.AGatewayThatHasYetToLinkAbroad*` had cut the users off with the routers, and so passed only by refusing
 them all. It now cuts only the routers, keeps its bound, and also allows no refusal.

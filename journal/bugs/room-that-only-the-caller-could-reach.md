@@ -11,7 +11,7 @@ In 4 simulated seconds, 2,137 to 2,432 requests were refused, on eight seeds.
 going there afterwards, a share that falls by a tenth each second: without it, the cells stayed at the edge and overflowed at each burst. A gateway also sends a request to a
 cell that is only just in reach, once the nearer queues are a third of the deadline long.
 
-**Still open.** The same seeds refuse 0 or 1 without stalls, and 85 to 159 with them. The way leaves 4 ms to spare, and a stall lasts up to 20: `KnownBug.RoomThatTakesMost*`.
+**Still open.** The same seeds refuse 0 or 1 without stalls, and 74 to 139 with them. The way leaves 4 ms to spare, and a stall lasts up to 20: `KnownBug.RoomThatTakesMost*`.
 [Sending such requests twice](../silence.md#requests-with-one-chance) was tried before, and cost more.
 
 **Tests.** `FarRoom.ThatOnlyTheCallerCanReachIsUsed`, `FarRoom.IsLeftOnce*`.

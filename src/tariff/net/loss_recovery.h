@@ -14,10 +14,9 @@ namespace tariff {
 //
 // 1. While a short link loses packets, it sends them again as soon as the kernel can. That costs packets on a
 //    sound link, so it ends with the losses. It needs Linux 6.15.
-// 2. During a cut TCP backs off, and cannot be told that the cut has healed. So the end that dialled knocks
-// at
-//    the other's port, and gives the connection up once that answers. So does either end that hears from the
-//    other. A peer that is only paused or busy still acknowledges, and keeps its connection.
+// 2. During a cut TCP backs off, and cannot be told that the cut has healed. So the end that dialled
+//    knocks at the other's port, and gives the connection up once that answers. So does either end that hears
+//    from the other. A peer that is only paused or busy still acknowledges, and keeps its connection.
 class LossRecovery {
  public:
   struct Options {

@@ -163,8 +163,6 @@ float Pace::Of(ScorerKey key) const {
   return At(key).stated * (unproved ? 1 : Factor(key));
 }
 
-bool Pace::Unproved() const { return host_.doubted() && host_.factor() > kSlowHost; }
-
 Compute Pace::Fixed(ScorerKey key) const {
   const Tracker& tracker = At(key).tracker;
   return {tracker.fresh() ? host_.fixed() : tracker.fixed() * host_.factor()};

@@ -54,8 +54,6 @@ class Pace {
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
-  // Whether the host as a whole is hoped to be far faster than it was last measured.
-  bool Unproved() const;
   // To choose work by.
   float HopedOf(ScorerKey key) const { return At(key).stated * HopedFactor(key); }
   Compute HopedShareOfFixed(ScorerKey key) const { return HopedFixed(key) / (1 + At(key).companions); }

@@ -316,7 +316,6 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   Compute baselines{Millis(lanes_.Occupied(now)) * static_cast<float>(lanes_.count() * lanes_.allowance())};
   for (const JobPtr& job : jobs_) baselines += job->BaselineLeft();
   load.set_short_of_cores(stretch > kShortOfCores);
-  load.set_pace_unproved(pace_.Unproved());
   load.set_backlog_ms(Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced()));
   load.set_baseline_ms(baselines.amount * stretch);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));

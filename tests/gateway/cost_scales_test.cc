@@ -117,6 +117,29 @@ TEST_F(CallersCosts, ARequestThatIsTrulyFarDearerIsMeteredAtItsCost) {
   }
 }
 
+// A host's short call lasts 3 ms.
+TEST_F(CallersCosts, InASmallUnitThatIsUnknownBeginWithAShortCall) {
+  for (int request = 0; request < 100; ++request) {
+    scales_.Tick(Time() + std::chrono::seconds(request));
+    const wire::Work work = Send({2, 40});
+    EXPECT_NEAR(work.item_cost_us(0), 10, 0.1);
+    for (const int scorer : {0, 1})
+      EXPECT_THAT(Metered(work, scorer), testing::AllOf(testing::Ge(1500), testing::Le(3000)));
+    EXPECT_FALSE(work.study().insist());
+  }
+  Answer(Send({2, 40}), {10, 200});
+  EXPECT_NEAR(Metered(Send({2, 40}), 0), 10, 1);
+}
+
+TEST_F(CallersCosts, ThatLookOrdinaryBeginWithAShortCallOnceTheyGoUnanswered) {
+  EXPECT_NEAR(Metered(Send({10, 200}), 0), 10, 0.1);
+  scales_.Tick(Time() + std::chrono::seconds(1));
+  const wire::Work work = Send({10, 200});
+  EXPECT_GT(Metered(work, 0), 1500);
+  Answer(work, {10, 200});
+  EXPECT_NEAR(Metered(Send({10, 200}), 0), 10, 1);
+}
+
 TEST_F(CallersCosts, AStatementFarBelowTheUsualIsMeteredAtTheUsual) {
   for (int request = 0; request < 100; ++request) Answer(Send({200, 200}), {200, 200});
   for (int request = 0; request < 5; ++request) EXPECT_GT(Metered(Send({0.2F, 200}), 0), 180);
@@ -163,6 +186,18 @@ TEST_F(CallersCosts, ABaselineThatIsNeverAnsweredIsInsistedOnEverMoreSeldomButFo
     }
     EXPECT_EQ(insisted, outage ? 100 : 5);
   }
+}
+
+TEST_F(CallersCosts, AnItemThatOverranIsNoOutageThoughNobodyElseIsAnswered) {
+  int insisted = 0;
+  for (int request = 0; request < 1000; ++request) {
+    scales_.Tick(Time() + FromMillis(100) * request);
+    const wire::Work work = Send({1e7F, 200});
+    if (!work.study().insist()) continue;
+    ++insisted;
+    scales_.OnOverrun(work);
+  }
+  EXPECT_EQ(insisted, 5);
 }
 
 TEST_F(CallersCosts, AFewDearRequestsInARowAreNotInsistedOnNorFearedInAnotherUnit) {

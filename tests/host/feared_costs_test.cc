@@ -1,4 +1,6 @@
 // A cost that a gateway only guessed is tested by a short call, whichever way the truth lies.
+#include <gtest/gtest-spi.h>
+
 #include "host/scheduler_rig.h"
 
 namespace tariff {
@@ -75,6 +77,19 @@ TEST_P(Fears, ACallThatOutlastsItsRequestIsReportedAsFeared) {
   item_us_["heavy"] = 500'000;
   EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "base");
   EXPECT_FLOAT_EQ(measured_.item_cost_us(kHeavy), 5e5F);
+}
+
+using KnownBugOfFears = Fears;
+INSTANTIATE_TEST_SUITE_P(, KnownBugOfFears,
+                         testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
+
+TEST_P(KnownBugOfFears, AnItemThatTestsAUnitOverspendsIfItIsTrulyThatLong) {
+  Begin();
+  item_us_["light"] = 600'000;
+  Serve(Feared(kLight, 6e5F, true));
+  const double share_of_a_second = Seconds(spent_) / 0.3;
+  EXPECT_LT(share_of_a_second, 2.1) << "one item at most";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share_of_a_second, 1.05), "share_of_a_second");
 }
 
 TEST_P(Fears, ARequestThatIsToRunAloneSharesNoCall) {

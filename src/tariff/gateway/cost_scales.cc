@@ -43,6 +43,8 @@ constexpr int kMostTries = 32;
 constexpr int kPoliteTries = 4;
 constexpr int kInsistentRounds = 2;
 constexpr int kMostRounds = 6;
+// An item of this length is as much as a host's short call holds, and as it will always risk.
+constexpr float kBlindItemUs = 2000;
 // With only one source, hosts' pace could explain its costs as well. This leaves the level to them.
 constexpr float kLeak = 0.02F;
 
@@ -210,6 +212,7 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
   }
   const bool turn_alone = source.requests % kAloneEvery == 1 && now_ >= source.alone_at + kAloneGap;
   if (turn_alone) source.alone_at = now_;
+  const bool overdue = now_ >= source.unanswered_since + kNewUnitAfter;
   study.set_cost_source((uint64_t{source.requests} << 32) | key);
   for (size_t scorer = 0; scorer < scorers_.size(); ++scorer) {
     const auto cost = [&](float figure) {
@@ -218,6 +221,9 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
     auto [planned, feared] = of[scorer];
     // The host is to insist on nothing else.
     if (on_baseline && !in_baseline_[scorer]) planned = feared;
+    // In a unit that is unknown and may be small, a statement bounds nothing.
+    if (!source.answered && stated[scorer] && (overdue || figures[scorer] < -kFar))
+      feared = std::max(feared, std::log(kBlindItemUs / scorers_[scorer].item_cost_us));
     study.add_cost_shift(std::log(item_cost_us[scorer] / cost(planned)));
     item_cost_us[scorer] = cost(planned);
     const bool alone = turn_alone && source.scales[scorer].unmeasured > 0;
@@ -225,6 +231,11 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
     study.mutable_feared_cost_us()->Resize(static_cast<int>(scorers_.size()), 0);
     study.set_feared_cost_us(static_cast<int>(scorer), cost(feared));
   }
+}
+
+void CostScales::OnOverrun(const wire::Work& work) {
+  const auto found = sources_.find(static_cast<uint32_t>(work.study().cost_source()));
+  if (found != sources_.end() && work.study().insist()) found->second.answers_then.reset();
 }
 
 void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) {

@@ -30,6 +30,8 @@ class CostScales {
   void Correct(std::string_view caller, std::string_view surface, Scorers stated,
                std::span<float> item_cost_us, wire::Study& study);
   void OnAnswer(const wire::Work& work, const v1::Measured& measured);
+  // The request was refused after a host had sat on it.
+  void OnOverrun(const wire::Work& work);
 
  private:
   // Figures are logarithms of multiples of the policy's.
@@ -92,10 +94,10 @@ class CostScales {
     uint32_t unanswered = 0;
     Time unanswered_since;
     bool answered = false;
-    // When a host was last asked to insist on its baseline, the gateway's answers by then, and the wait for
-    // the next.
+    // When a host was last asked to insist on its baseline, the gateway's answers by then unless the host is
+    // known to have done so, and the wait for the next.
     Time insisted_at = kLongAgo;
-    uint64_t answers_then = 0;
+    std::optional<uint64_t> answers_then = 0;
     Duration insist_gap{};
     Time alone_at = kLongAgo;
   };

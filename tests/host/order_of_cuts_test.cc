@@ -24,6 +24,21 @@ class OrderOfCuts : public SchedulerRig {
     item_us_ = {{"light", 200}, {"heavy", 2000}};
     Start(lanes, kLadder + more);
   }
+  void BeginShared(int lanes, int batch_items, Duration call) {
+    interruptible_ = false;
+    batch_items_ = batch_items;
+    call_ = call;
+    Begin(lanes);
+    for (int request = 0; request < 30; ++request) Serve();
+  }
+  // It comes last.
+  std::string BestOfABurst(int lesser) {
+    RunFor(FromMillis(1200));
+    for (int count = 0; count < lesser; ++count) AdmitWorth(0.001F);
+    const uint64_t best = AdmitWorth(1000);
+    RunFor(FromMillis(200));
+    return outcomes_[best];
+  }
   uint64_t AdmitWorth(float value, const std::string& surface = "") {
     return Admit([&](wire::Work& work) {
       work.set_value(value);
@@ -55,6 +70,17 @@ TEST_F(OrderOfCuts, TheBestRequestOfABurstKeepsItsDepthThoughItComesLast) {
       RunFor(FromMillis(1200));
       EXPECT_EQ(outcomes_[best], "deepest") << lesser << " others on " << lanes << " lanes";
     }
+  }
+}
+
+TEST_F(OrderOfCuts, TheBestRequestOfABurstKeepsItsDepthWhereCallsAreShared) {
+  for (const auto& [lanes, batch, call_us] :
+       {std::tuple{1, 64, 500}, {3, 1000, 500}, {4, 64, 500}, {4, 256, 4000}, {8, 256, 1000}}) {
+    BeginShared(lanes, batch, Duration(call_us));
+    const std::string alone = Serve();
+    for (int lesser = 2; lesser <= 3 * lanes; ++lesser)
+      EXPECT_EQ(BestOfABurst(lesser), alone)
+          << lesser << " others on " << lanes << " lanes, " << batch << " a call";
   }
 }
 
@@ -96,6 +122,12 @@ TEST_F(OrderOfCuts, AScorerThatFailsSlowlyIsNotTriedForNothing) {
 }
 
 using KnownBugOfCuts = OrderOfCuts;
+
+TEST_F(KnownBugOfCuts, ALesserSharedCallThatHasBegunCostsARequestThatNeedsNearlyAllTheLanes) {
+  BeginShared(2, 256, FromMillis(2));
+  ASSERT_EQ(Serve(), "deepest");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(BestOfABurst(2), "deepest"), "deepest");
+}
 
 TEST_F(KnownBugOfCuts, ARareSoundRequestAmongFailingOnesLosesTheScorerToAnotherBranch) {
   Begin(4, kBranch);

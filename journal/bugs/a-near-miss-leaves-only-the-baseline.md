@@ -2,7 +2,9 @@
 
 - **Found by** the maintainers, when one seed of the takeover's fault test fell to 0.872 against its bound of 0.89.
 - **How it showed.** 3.7 s after the takeover, a request of value 113 ran 127 ms of optional work and was answered at the baseline (simulated).
-- **Cause.** Other requests' baselines interrupted it, and it ran out of time before it completed any depth. We first blamed a chance stall, and
-  loosened the test for that. An independent, model-run review rejected this, and the trace shows no stall.
-- **Fix.** None yet. The bound is as it was, and that seed is expected to fail it. Its first 6 s, with the takeover, must still pass.
-- **Test.** `KnownBug.AValuableRequestThatJustMissesItsDepthGetsOnlyTheBaseline`
+- **Cause.** We blamed first a chance stall, and then a host that completed no depth. Traces show that the host completed the deepest one, 4.5 ms
+  before it was due there. The gateway passed it on at 167.9 ms, and the caller, about 2.5 ms away and back, handed over the baseline at 170.2 ms.
+  A host sends only the baseline ahead, so a final answer that is planned to the brim and then delayed loses every depth on its way too.
+- **Fix.** None, and none was built. A host could send the depth that it has reached before a last step that ends close to the deadline, but every
+  hop expects one provisional answer. A wider margin would cost all requests depth, and only move the edge. Seed 13's first 6 s, with the takeover, must pass the bound.
+- **Test.** `KnownBugOfNearMisses.*`, which needs no seed. `NearMiss.FallsBack*` shows that a host which runs out of time answers at the best depth that it reached.

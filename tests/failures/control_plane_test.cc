@@ -1,6 +1,4 @@
 // The request path without its control plane, and with nodes on different versions.
-#include <gtest/gtest-spi.h>
-
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -30,7 +28,7 @@ class WithoutControlPlane : public ::testing::Test {
 };
 
 constexpr double kLeastInATakeover = 0.89;
-// At 6.7 s, its most valuable request just misses a deep depth, and is left with the baseline.
+// At 6.7 s, a valuable request's final answer just misses its caller. KnownBugOfNearMisses shows that bug.
 constexpr int kSeedWithANearMiss = 13;
 
 double WorstShareThroughATakeover(int seed, Duration duration = 16s) {
@@ -43,11 +41,6 @@ double WorstShareThroughATakeover(int seed, Duration duration = 16s) {
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
   return trial.Figure("worst_3s_share");
-}
-
-TEST(KnownBug, AValuableRequestThatJustMissesItsDepthGetsOnlyTheBaseline) {
-  const double worst = WorstShareThroughATakeover(kSeedWithANearMiss);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(worst, kLeastInATakeover), "worst");
 }
 
 // What the few requests in flight are worth varies widely, so the loss is a mean over seeds.

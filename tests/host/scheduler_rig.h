@@ -100,6 +100,16 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   int batch_items() const override { return batch_items_; }
   bool knows_places() const override { return knows_places_; }
   void Interrupt(Time /*now*/, int /*lane*/) override {}
+  // Ends a call of one batch after the item that it is at.
+  void CutShort(Time now, int lane) {
+    LaneRun& run = lanes_[lane];
+    if (run.ends <= now || run.result.size() != 1) return;
+    BatchResult& result = run.result.front();
+    const Duration item = result.took / result.scored;
+    result.scored = std::min(static_cast<int>((now - result.started) / item) + 1, result.scored);
+    result.took = item * result.scored;
+    run.ends = result.started + result.took;
+  }
   void Run(Time now, int lane, Call call) override {
     LaneRun& run = lanes_[lane] = {.ends = std::max(now, call.start)};
     for (const Batch& batch : call.batches) {

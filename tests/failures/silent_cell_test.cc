@@ -175,6 +175,46 @@ TEST(KnownBug, BaselinesPassTheBudgetAfterARestoreIfNoMatcherRecallsWhatItsCellH
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(17s, 20s), 1.05 * 3), "MostLanes");
 }
 
+constexpr std::string_view kFiveCells = R"(
+  cell_hosts = 2
+  fleet_budget = 0.25
+  regions.east = { hosts = { gen2 = 10 }, rate = 450 }
+)";
+
+TEST(SilentCell, LeavesEachCellThatStartsAfterARestoreAPartOfItsOwn) {
+  Reshaping trial(Script(26s, kFiveCells));
+  trial.Until(4s);
+  for (int cell = 0; cell < 5; ++cell) trial.KillCell(cell);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 5s);
+  for (int cell = 0; cell < 4; ++cell) {
+    trial.Until(9s + cell * 3s);
+    for (const NodeId node : trial.cell(cell).matchers) trial.engine().Start(node);
+    for (const NodeId node : trial.cell(cell).hosts) trial.engine().Start(node);
+  }
+  trial.run().Finish();
+  EXPECT_NEAR(Granted(trial.newest().policy(), trial.newest().plan()).fleet, 2, 0.01);
+  EXPECT_EQ(trial.Unanswered(23s), 0);
+}
+
+TEST(SilentCell, ThatReturnsAddsItsPartToThatOfCellsWhichHaveSinceForgotten) {
+  Reshaping trial(Script(24s, kFiveCells));
+  trial.Until(4s);
+  trial.KillCell(4);
+  std::set<sim::MachineId> away(trial.cell(3).hosts.begin(), trial.cell(3).hosts.end());
+  away.insert(trial.cell(3).matchers.begin(), trial.cell(3).matchers.end());
+  trial.Partition(away);
+  const wire::State backup = trial.newest();
+  Restore(trial, backup, Version{1000}, 5s);
+  trial.Until(11s);
+  for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Kill(matcher);
+  for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Start(matcher);
+  trial.Until(15s);
+  trial.Partition({});
+  trial.run().Finish();
+  EXPECT_NEAR(Granted(trial.newest().policy(), trial.newest().plan()).fleet, 2, 0.01);
+  EXPECT_GT(trial.Lanes(21s, 24s), 0.9 * 2);
+}
+
 TEST(SilentCell, ItsStandbyMayBeFeedingHostsThatTheBackupLacks) {
   for (const bool forget : {false, true}) {
     Reshaping trial(Script(20s, "regions.east = { hosts = { gen2 = 8 }, rate = 200 }"),

@@ -12,6 +12,7 @@
 namespace tariff {
 namespace {
 
+using Account = wire::Plan::Restore::Account;
 using Before = wire::CellReport::BeforeRestore;
 
 // One matcher may have missed a version that lowered the cell, and only the owner knows that all is returned.
@@ -38,59 +39,65 @@ std::optional<Before> Recall(Time now, const wire::Plan& plan, const ReportBook&
   return both;
 }
 
-// By cell: an even part for those that work, and have had nothing since the restore.
-std::vector<double> Guesses(Time now, const Snapshot& snapshot, const ReportBook& reports) {
+struct Part {
+  // In lanes: what the cell would have of an even division, and what it has been granted since the restore.
+  double even = 0;
+  double granted = 0;
+  bool works = false;
+};
+
+std::vector<Part> Parts(Time now, const Snapshot& snapshot, const ReportBook& reports) {
   const wire::Policy& policy = snapshot.policy();
   const wire::Plan even = FirstState(policy).plan();
-  std::vector<double> lanes(policy.cells_size());
-  std::vector<double> granted(policy.cells_size());
+  std::vector<Part> parts(policy.cells_size());
   for (const allowances::Place& place : allowances::Places(policy)) {
-    granted[place.cell] += place.GrantedLanes(snapshot.plan());
-    if (!snapshot.IsCellDrained(place.cell) &&
-        Sight(now, place.home->name(), *place.hosts, reports, 0).live_hosts > 0)
-      lanes[place.cell] += place.GrantedLanes(even);
+    Part& part = parts[place.cell];
+    part.even += place.GrantedLanes(even);
+    part.granted += place.GrantedLanes(snapshot.plan());
+    part.works = part.works || (!snapshot.IsCellDrained(place.cell) &&
+                                Sight(now, place.home->name(), *place.hosts, reports, 0).live_hosts > 0);
   }
-  for (size_t cell = 0; cell < lanes.size(); ++cell) lanes[cell] *= granted[cell] > 0 ? 0 : 1;
-  return lanes;
+  return parts;
 }
 
-struct Sums {
-  std::optional<double> seen;
-  double returned = 0;
-  double guessed = 0;
+double Gain(double from, double to) { return to > from * allowances::kRounding ? to - from : 0; }
 
-  void Add(double lanes, double of_all) {
-    returned += lanes;
-    seen = std::max(seen.value_or(0), of_all);
-  }
-};
+// A cell that once said what it had gets no guess on top, unless that would leave it with nothing.
+bool NeedsGuess(const Account& own, const Part& part) {
+  return part.works && own.usable() == 0 && (!own.has_seen() || part.granted == 0);
+}
 
 }  // namespace
 
 bool CountReturns(Time now, const Snapshot& snapshot, const ReportBook& reports, bool guess,
                   wire::Plan& plan) {
   const auto& cells = snapshot.policy().cells();
-  const std::vector<double> guesses =
-      guess ? Guesses(now, snapshot, reports) : std::vector<double>(cells.size());
-  std::map<std::string, Sums> sums;
-  for (int index = 0; index < cells.size(); ++index) {
-    Sums& region = sums[cells[index].region()];
-    Sums& fleet = sums[""];
-    if (const std::optional<Before> before = Recall(now, plan, reports, cells[index].name())) {
-      region.Add(before->returned(), before->region());
-      fleet.Add(before->returned(), before->fleet());
-    } else {
-      region.guessed += guesses[index];
-      fleet.guessed += guesses[index];
-    }
-  }
+  const std::vector<Part> parts = guess ? Parts(now, snapshot, reports) : std::vector<Part>(cells.size());
   const std::string old = plan.restore().SerializeAsString();
-  // Matchers that restart forget their figures, so the accounts keep the highest sums.
-  for (wire::Plan::Restore::Account& account : *plan.mutable_restore()->mutable_accounts()) {
-    const Sums& sum = sums[account.region()];
-    if (sum.seen) account.set_seen(std::max(account.seen(), *sum.seen));
-    account.set_returned(std::max(account.returned(), sum.returned));
-    account.set_usable(std::max(account.usable(), sum.returned + sum.guessed));
+  // Cells come and go, and matchers that restart forget their figures. So each has an account of its own, and
+  // what that gains is added to its region's and the fleet's.
+  std::map<std::string, Account*> accounts;
+  for (Account& account : *plan.mutable_restore()->mutable_accounts()) accounts[account.region()] = &account;
+  for (int index = 0; index < cells.size(); ++index) {
+    const std::optional<Before> before = Recall(now, plan, reports, cells[index].name());
+    Account* const region = accounts[cells[index].region()];
+    Account* const fleet = accounts[""];
+    Account* own = accounts[cells[index].name()];
+    // A cell that the backup lacks may be new, so it gets no guess.
+    if ((region == nullptr && fleet == nullptr) || (own == nullptr && !before)) continue;
+    if (own == nullptr) (own = plan.mutable_restore()->add_accounts())->set_region(cells[index].name());
+    const double returned = before ? Gain(own->returned(), before->returned()) : 0;
+    double usable = Gain(own->usable(), own->returned() + returned);
+    if (!before && NeedsGuess(*own, parts[index])) usable = parts[index].even;
+    const auto enter = [&](Account* account, double (Before::*seen)() const) {
+      if (account == nullptr) return;
+      if (before) account->set_seen(std::max(account->seen(), (*before.*seen)()));
+      account->set_returned(account->returned() + returned);
+      account->set_usable(account->usable() + usable);
+    };
+    enter(own, &Before::granted);
+    enter(region, &Before::region);
+    enter(fleet, &Before::fleet);
   }
   return plan.restore().SerializeAsString() != old;
 }

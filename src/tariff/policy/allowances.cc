@@ -613,6 +613,10 @@ wire::State RestoredState(const wire::State& backup, Version version) {
     account.set_region(policy.regions(region).name());
     account.set_most(std::max(budgets.regions[region], ceilings.regions[region]));
   }
+  for (const wire::Policy::Cell& cell : policy.cells()) {
+    if (may_bind(IndexOf(policy.regions(), cell.region())))
+      plan.mutable_restore()->add_accounts()->set_region(cell.name());
+  }
   // The accounts cover these.
   const auto is_covered = [&](const Hold& hold) {
     const int region = IndexOf(policy.regions(), hold.region());

@@ -44,6 +44,25 @@ TEST(PriceLoop, ABacklogThatNoWorkFeedsDoesNotWindItsClassUp) {
   EXPECT_GT(loop.price(1).amount, 2);
 }
 
+TEST(PriceLoop, AnOverloadInWhichNoDepthFitsDoesNotWindThePriceUp) {
+  std::vector<PoolView> pools = {{.hardware = "any",
+                                  .hosts = {{.rate = 0.1F, .usable = true}},
+                                  .pace = {1},
+                                  .published = {1},
+                                  .floor = {}}};
+  PriceLoop loop;
+  loop.Adopt(pools, 0, false);
+  loop.Seed(pools, {1});
+  for (Time now{}; now < Time(FromSeconds(60)); now += FromMillis(10)) {
+    pools[0].hosts[0].free_at = now + FromMillis(400);
+    pools[0].hosts[0].baselines_done_at = now + FromMillis(150);
+    loop.Advance(now, pools, FromMillis(180));
+    loop.OnMatch(now, 0);
+    loop.OnSample(0, {3}, {});
+  }
+  EXPECT_LT(loop.price(0).amount, 1000);
+}
+
 // One lane, and requests that would each buy 20 ms at any price under 10.
 class OneLane : public ::testing::Test {
  protected:

@@ -43,6 +43,8 @@ class PriceLoop {
   Clearing clearing_;
   // The mean price of the cell's lanes.
   Price level_;
+  // That, at first or when it was last known to decide something.
+  Price deciding_;
   float horizon_ = 1;
   int baseline_scorer_ = 0;
   // Lanes may idle because values have collapsed, and then the older samples hold the prediction up.

@@ -95,7 +95,7 @@ The same sum, over allowances in place of budgets, catches a second surprise. Un
 | drained one every 2 s | 0 | not run |
 
 The allowance cannot rise on `gen1` before `gen3` has confirmed its fall. Keeping drained hosts at work until it has moved
-would close the gap, but a drain is also how one stops a host that gives wrong answers. So the drain stays prompt, and warns.
+would close the gap, but a drain is also how one stops a host that gives wrong answers. So the drain stayed prompt, and warned, until it [learned to hand over](bugs/draining-the-funded-class-refuses.md).
 
 ## What it costs
 

@@ -1,14 +1,25 @@
-# Draining the class that holds a divided budget refuses baselines (still open)
+# Draining the class that holds a divided budget refused baselines
 
 **Found by** the project's own tests. An independent, model-run check of clients' records repeated it on real processes.
 
-**How it shows.** All of a budget is with the fast class, which is drained. The slow class then needs 80% of it for the baselines.
+**How it showed.** All of a budget is with the fast class, which is drained. The slow class then needs 0.8 of it for the baselines, and about 0.9
+on real processes. Three drains and undrains refused about 500 of 11,800 requests.
 
-**Causes.** The matchers lent the drained hosts' shares, and the planner then took them all at once, loans and all. It also reckoned the load
-as 0, since no live host had an allowance. And a drained host's share lies idle for the rest of its lease, 0.12 s.
+**Causes.** A drained host stopped at once, and its share lay idle for the rest of its lease. Traces of real runs showed four more.
 
-**Fix, in part.** Borrowed shares now move in steps that the baselines can spare. The idle lease remains. Only feeding the drained hosts
-while their shares move would close it, but a drain is also how one stops a host that gives wrong answers. The command warns of it, and
-draining a few hosts at a time avoids it.
+| cause | fix |
+| --- | --- |
+| The whole share was idle for a lease. | The share falls in steps, which shrink towards the end. Until then the host takes the baselines that others have no room for. Its matchers report the drain as not in force, so `--wait` waits. |
+| The planner idled a part too, and took a lent allowance in one step once the load seemed to be 1. | It waits for the hand-over, and moves lent allowance only in small steps. |
+| After the undrain it reckoned the load by the plan's mix of classes, while the slow one still had the loans. | It also goes by the shares that matchers report. Matchers take small steps while their hosts are overdrawn. |
+| A host that got a version from the standby before the owner fell to its planned share, and handed its queue back. | A standby that feeds nobody hurries only an operator's change of allowances. |
 
-**Test.** `KnownBug.DrainingTheClassThatHoldsTheBudgetRefusesForAMoment`.
+Shares move by the same rules as before, so `model/lending.pml` is unchanged. A host could instead return the unspent part of its lease. That needs a
+new message and a new proof, and requests would have to wait in the matcher. It was not built.
+
+**Cost.** A drain is also how one stops a host that gives wrong answers. One with over a tenth of its cell's divided allowance may now answer for up to 2 s more.
+
+**Still open.** Allowance is idle while it moves between cells, and gateways leave a drained cell at once. So draining a cell or region, or cutting a
+region's budget, refuses for a moment if the others cannot carry the baselines until then. The command warns of it.
+
+**Tests.** `Draining.*` and `CutWarning.IsNotGivenFor*`. Expected to fail: `KnownBug.DrainingABusyRegion*`.

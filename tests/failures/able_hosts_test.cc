@@ -1,6 +1,4 @@
 // A divided budget goes to the hosts that can spend it, and not to those that the policy merely lists.
-#include <gtest/gtest-spi.h>
-
 #include <array>
 
 #include "failures/reshaping.h"
@@ -53,6 +51,22 @@ TEST(AbleHosts, ADrainedRegionOrCellKeepsNothingAndGetsItsPartBack) {
     EXPECT_EQ(trial.Unanswered(5s, 10s), 0);
     EXPECT_GT(trial.Lanes(6s, 10s), 0.95 * 3);
     EXPECT_GT(trial.Lanes(17s, 20s, kWest), 0.8);
+  }
+}
+
+// The baselines take a little over 0.7 of the budget on these seeds.
+TEST(AbleHosts, AnUndrainedRegionGetsItsPartBackInABusyFleet) {
+  for (const uint64_t seed : {201, 501}) {
+    Scenario scenario = Script(20s, kTwoRegions);
+    scenario.seed = seed;
+    Reshaping trial(scenario, WithFirstPolicy(CapAt3Lanes));
+    trial.Until(3s);
+    trial.Edit([](wire::Policy& policy) { policy.add_drained("west"); });
+    trial.Until(10s);
+    trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(5s), 0);
+    EXPECT_GT(trial.Lanes(14s, 17s, kWest), 0.8);
   }
 }
 
@@ -111,27 +125,6 @@ TEST(AbleHosts, AHostWhoseRankerHasDiedLendsItsShareUntilThatIsBack) {
   EXPECT_EQ(trial.Unanswered(6s, 24s), 0);
   EXPECT_GT(trial.Lanes(6s, 14s), 0.9 * 0.9);
   EXPECT_GT(trial.Answers(sick, 25s, 26s), 100);
-}
-
-// A drain is prompt, and a drained host's share lies idle for the rest of its lease.
-TEST(KnownBug, DrainingTheClassThatHoldsTheBudgetRefusesForAMoment) {
-  Reshaping trial(Script(20s, R"(
-    classes.slow = { lanes = 1, speed = { light = 0.7, medium = 0.7, large = 0.7, rerank = 0.7 } }
-    classes.fast = { lanes = 2, speed = { light = 1.4, medium = 1.4, large = 1.4, rerank = 1.4 } }
-    cell_hosts = 3
-    regions.east = { hosts = { slow = 4, fast = 2 }, budget = 0.3, rate = 450 })"));
-  for (const Duration at : {5s, 13s}) {
-    trial.Until(at);
-    trial.Edit([](wire::Policy& policy) {
-      for (const uint32_t number : {0, 1}) policy.add_drained(HostName("east", "fast", number));
-    });
-    trial.Until(at + 1500ms);
-    trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
-  }
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(6s, 13s) + trial.Unanswered(14s), 0);
-  EXPECT_LT(trial.Unanswered(), 80);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(), 0), "Unanswered");
 }
 
 TEST(AbleHosts, StatusLeavesOutTheAllowanceOfDrainedHosts) {

@@ -60,6 +60,20 @@ TEST(DividedBudget, LoansEndWhenAMatcherFallsSilentAndResumeWhenItIsBack) {
   }
 }
 
+// On this seed it meets its standby before most of the hosts.
+TEST(DividedBudget, ARestartedOwnerTakesNoShareFromHostsThatItHasYetToMeet) {
+  Scenario scenario = Script(9s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 400 }",
+                             R"({ at_s = 2, fraction = 0.3, do = "kill" })");
+  scenario.seed = 501;
+  Trial trial(scenario);
+  trial.run().RunUntil(4s);
+  trial.engine().Kill(trial.Find(Kind::kMatcher));
+  trial.run().RunUntil(7s);
+  trial.engine().Start(trial.Find(Kind::kMatcher));
+  trial.FinishAndCheck();
+  EXPECT_GT(Seconds(trial.Sum(7s, 7500ms).spend), 0.85 * 0.5 * 7 * 0.4);
+}
+
 // Hosts that are cut off have work in hand for much longer than that.
 TEST(DividedBudget, LendingDoesNotWaitForALongDeadline) {
   Trial trial(Script(8s,

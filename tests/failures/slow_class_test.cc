@@ -11,7 +11,7 @@ TEST(SlowClass, LosesADividedBudgetUntilItHasRecovered) {
       regions.east = { hosts = { plain = 4, better = 4 }, budget = 0.25, rate = 350 })",
                          R"({ at_s = 5, for_s = 45, do = "slow", class = "better", factor = 0.1 })"));
   trial.run().Finish();
-  EXPECT_LT(trial.Unanswered(12s, 50s), 0.005 * 350 * 38) << "a trial may refuse a few";
+  EXPECT_LT(trial.Unanswered(12s, 50s), 0.0005 * 350 * 38) << "a trial may refuse a few";
   EXPECT_GT(trial.Lift(85s, 90s), 0.9 * trial.Lift(2s, 5s));
 }
 

@@ -75,7 +75,9 @@ std::vector<Room> Rooms(const wire::State& state, const Supply& supply) {
   const LaneTotals granted = Granted(state.policy(), state.plan());
   const LaneTotals ceilings = Committed(state.policy(), state.plan());
   const LaneTotals budgets = Budgets(state.policy());
+  // What is lent answers requests where it is, so its move is in no hurry.
   const bool overloaded =
+      std::ranges::none_of(supply.lots, &Lot::lent) &&
       std::ranges::all_of(supply.loads, [](double load) { return load == 0 || load >= 1; });
   std::vector<Room> rooms;
   for (size_t region = 0; region < supply.loads.size(); ++region) {

@@ -72,18 +72,22 @@ double Threshold(double budget, double low, double high, LanesAt lanes_at) {
   return high;
 }
 
-// By region and then for the fleet: the share of `budgets` that `baselines` take, on hardware mixed as the
-// allowances are now.
+// If no live host has an allowance, they all work on loans.
+double PlannedLanes(const Lot& lot) { return lot.live_lanes * std::max(lot.allowance, 1e-9); }
+
+double SharedLanes(const Lot& lot) { return lot.shared_lanes; }
+
+// By region and then for the fleet: the share of `budgets` that `baselines` take, on hardware mixed as
+// `lanes_of` says.
 std::vector<double> Loads(const Supply& supply, std::span<const ByScorer> baselines,
-                          std::vector<double> budgets) {
+                          std::vector<double> budgets, double (*lanes_of)(const Lot&)) {
   const size_t fleet = budgets.size();
   budgets.push_back(std::accumulate(budgets.begin(), budgets.end(), 0.0));
   std::vector<double> granted(fleet + 1);
   std::vector<double> served(fleet + 1);
   for (const Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
-    // If no live host has an allowance, they all work on loans.
-    const double lanes = lot.live_lanes * std::max(lot.allowance, 1e-9);
+    const double lanes = lanes_of(lot);
     for (const size_t scope : {static_cast<size_t>(seller.region), fleet}) {
       const double need = LanesOn(seller, baselines[scope]);
       if (need == 0) continue;
@@ -237,17 +241,23 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   supply.reserves.assign(regions, 0);
   supply.loads.assign(regions, 0);
   if (total == 0 || rate == 0) return;
-  const std::vector<double> loads = Loads(supply, baselines, even);
+  const std::vector<double> loads = Loads(supply, baselines, even, PlannedLanes);
+  // Less can be spared while a fast class's allowance is on loan to a slow one.
+  const std::vector<double> lent = Loads(supply, baselines, even, SharedLanes);
   const std::vector<double> when_short =
       loads.back() > kBusyLoad ? ShortReserves(snapshot, supply, bids) : even;
   const std::vector<double> usual =
       UsualReserves(snapshot, Origins(snapshot, bids, supply, live), even, granted);
   for (size_t region = 0; region < regions; ++region) {
     if (even[region] == 0) continue;
-    supply.loads[region] = std::max(loads.back(), loads[region]);
+    const double on_loans = std::min(kFittingLoad, std::max(lent.back(), lent[region]));
+    supply.loads[region] = std::max({loads.back(), loads[region], on_loans});
+    // A region that has lost its reserve gets most of it back while the baselines can still spare a move.
+    const double spare = std::clamp((kFittingLoad - loads.back()) / (kFittingLoad - kBusyLoad), 0.0, 1.0);
+    const double least = std::max(when_short[region], spare * usual[region]);
     supply.reserves[region] = loads.back() >= kShortLoad
                                   ? when_short[region]
-                                  : Yield(loads.back(), usual[region], when_short[region], granted[region]);
+                                  : Yield(loads.back(), usual[region], least, granted[region]);
   }
   if (loads.back() < kBusyLoad) KeepForReturn(snapshot, baselines, supply);
   std::vector<double> needs = loads;

@@ -235,9 +235,12 @@ Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
   lot.charged_lanes = tally.lanes * static_cast<double>(hosts.count() - pool.excluded_size());
   lot.live_lanes = works ? tally.lanes * tally.usable_hosts : 0;
   lot.dark = counts.dark && counts.granted > 0 && !snapshot_.IsCellDrained(cell);
+  lot.lent = works && counts.lends && tally.reach == 0 && tally.granted > 0 && counts.reach >= counts.granted;
   lot.most = policy_.host_budget();
   if (lot.charged_lanes == 0) return lot;
   lot.allowance = std::min(tally.granted / lot.charged_lanes, lot.most);
+  if (const wire::CellReport::Pool* seen = tally.sighting.fullest; seen != nullptr && seen->allowance() > 0)
+    lot.shared_lanes = std::min<double>(seen->allowance(), lot.live_lanes);
   lot.least = std::min(kLeastAllowance, even_.cells(cell).pools(index).allowance() / 2);
   lot.closable = reclaim_ && lot.confirmable && works;
   if (is_short && works && counts.lends && lot.confirmable && !counts.dark &&
@@ -256,6 +259,12 @@ Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
     // Resting hosts hold nothing.
     census_.stranded[region] +=
         std::min(tally.granted, (lot.charged_lanes - lot.live_lanes) * pool.allowance());
+  }
+  // Drained hosts that are still handing their shares over already idle all that can be spared.
+  if (lot.lent && !tally.drained.empty() && tally.sighting.fullest != nullptr &&
+      tally.sighting.fullest->oldest_version() < snapshot_.state().change().version()) {
+    lot.least = lot.allowance;
+    lot.closable = lot.confirmable = false;
   }
   AddToSeller(tally.sighting, lot);
   const bool capped = lot.most < policy_.host_budget() && lot.most <= kRoomToShare * lot.allowance;
@@ -316,6 +325,7 @@ int Enumerator::Join(const Lot& part, bool shared) {
   Lot& lot = lots[index];
   lot.live_lanes += part.live_lanes;
   lot.charged_lanes += part.charged_lanes;
+  lot.shared_lanes += part.shared_lanes;
   lot.allowance = std::lerp(lot.allowance, part.allowance, part.charged_lanes / lot.charged_lanes);
   lot.most = std::lerp(lot.most, part.most, part.charged_lanes / lot.charged_lanes);
   return index;

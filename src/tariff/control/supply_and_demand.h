@@ -38,6 +38,8 @@ struct Lot {
   double live_lanes = 0;
   double charged_lanes = 0;
   double allowance = 0;
+  // The lanes that its hosts were last reported to have, loans and all.
+  double shared_lanes = 0;
   double least = 0;
   double most = 0;
   // The allowance with which a lane wastes little on whole baselines.
@@ -48,6 +50,8 @@ struct Lot {
   bool closable = false;
   // All of its cell's hosts are silent, or do not serve yet. They may return when no plan can reach them.
   bool dark = false;
+  // None of its hosts works, but others of its cell spend all of its allowance.
+  bool lent = false;
   // No matcher reports it. It may never have run, and what it is given cannot be taken back.
   bool unheard = false;
 };

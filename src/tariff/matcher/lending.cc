@@ -22,6 +22,10 @@ constexpr Duration kProbation = 5000ms;
 constexpr Duration kFeeding = 250ms;
 // The most of a cell's allowance that is idle because it moves between hosts that could spend it.
 constexpr double kMostIdle = 0.15;
+// And that while baselines take nearly all of it.
+constexpr double kLeastIdle = 0.05;
+// Long enough for a whole cell's allowance to move in such steps.
+constexpr Duration kLongestLeaving = 2000ms;
 constexpr double kRounding = 1e-7;
 
 bool AreAmounts(const google::protobuf::RepeatedField<double>& amounts, size_t count) {
@@ -42,6 +46,8 @@ Time PromiseIn(Time now, const wire::Shares& message) {
 }  // namespace
 
 Duration Lending::lease() const { return divided_ ? kShortLease : kLease; }
+
+bool Lending::Feeds(Time now) const { return now < fed_at_ + kFeeding; }
 
 void Lending::Regroup(const Snapshot& snapshot, std::optional<int> cell) {
   const std::vector<Host> old_hosts = std::exchange(hosts_, {});
@@ -120,6 +126,24 @@ void Lending::SetFitness(Time now, Place place, Fitness fitness) {
   if (owner_ && fitness == Fitness::kOut) speak_at_ = update_at_ = now;
 }
 
+void Lending::SetDrained(Time now, Place place, bool drained, bool gently) {
+  Host& host = At(place);
+  if (std::exchange(host.drained, drained) == drained) return;
+  host.leaves_by = drained && gently && divided_ ? now + kLongestLeaving : kNever;
+}
+
+Time Lending::SeeOff(Time now) {
+  Time next = kNever;
+  for (Host& host : hosts_) {
+    if (host.leaves_by != kNever && (now >= host.leaves_by || host.leases.share() == 0 || !divided_)) {
+      host.leaves_by = kNever;
+      host.changed = true;
+    }
+    next = std::min(next, host.leaves_by);
+  }
+  return next;
+}
+
 void Lending::OnWork(Time now, Place place) {
   fed_at_ = now;
   At(place).leases.Add(now, lease());
@@ -142,6 +166,8 @@ void Lending::OnPartnerChange(Time now) {
   met_at_ = speak_at_ = update_at_ = now;
   heard_us_.reset();
   standby_trail_ = {};
+  // An owner that has yet to meet a host has not found it to be out.
+  for (Host& host : hosts_) host.partner_fitness = owner_ ? host.partner_fitness : Fitness::kOut;
 }
 
 void Lending::OnPartnerMessage(Time now, const wire::Shares& message) {
@@ -200,17 +226,19 @@ double Lending::Room(Time now) const {
 }
 
 std::vector<double> Lending::Wanted(Time now) {
-  const bool feeds = now < fed_at_ + kFeeding;
+  const bool feeds = Feeds(now);
   std::vector<Candidate> candidates;
   candidates.reserve(hosts_.size());
   for (Host& host : hosts_) {
     Fitness fitness = host.fitness;
     if (standby_feeds_) fitness = feeds ? std::max(fitness, host.partner_fitness) : host.partner_fitness;
+    const bool leaving = host.leaves_by != kNever && fitness != Fitness::kOut;
+    if (host.drained) fitness = Fitness::kOut;
     if (fitness == Fitness::kOut && host.leases.paid_at() != kLongAgo) host.out_at = now;
     const double planned = planned_[candidates.size()];
     const double most = contested_ ? std::min(host.reach, planned) : host.reach;
     candidates.push_back({host.pool, planned, host.leases.share(), most, most > 0 ? fitness : Fitness::kOut,
-                          now < host.out_at + kProbation, now < host.leases.paid_at()});
+                          now < host.out_at + kProbation, now < host.leases.paid_at() && !leaving});
   }
   return FormCrew(candidates, prices_);
 }
@@ -220,16 +248,31 @@ void Lending::Lower(Time now, const std::vector<double>& wanted) {
   double idle = 0;
   double total = 0;
   double excess = 0;
+  double leaving = 0;
   for (size_t index = 0; index < hosts_.size(); ++index) {
     if (now >= hosts_[index].leases.paid_at()) shares[index] = std::min(shares[index], wanted[index]);
     total += wanted[index];
     idle += wanted[index] - shares[index];
-    excess += std::max(0.0, shares[index] - wanted[index]);
+    const double more = std::max(0.0, shares[index] - wanted[index]);
+    excess += more;
+    leaving += hosts_[index].leaves_by != kNever ? more : 0;
   }
-  const double room = kMostIdle * total - idle;
-  const double part = room >= excess ? 1 : room < kMostIdle * total / 2 ? 0 : room / excess;
+  // Slower hosts may be near their limit by the time that the last of a share leaves.
+  double most = leaving > 0 ? std::min(kMostIdle * total, leaving / 2) : kMostIdle * total;
+  if (leaving == 0 && strained_) most = 0;
+  most = std::max(most, kLeastIdle * total);
+  const double room = most - idle;
+  const double part = room >= excess ? 1 : room < most / 2 ? 0 : room / excess;
+  // The last step is to send them no more. They finish their work on what is left of their leases.
+  const bool last = leaving > 0 && part > 0 && leaving <= 2 * kLeastIdle * total;
   for (size_t index = 0; index < hosts_.size(); ++index) {
-    if (shares[index] > wanted[index]) shares[index] = std::lerp(shares[index], wanted[index], part);
+    Host& host = hosts_[index];
+    if (shares[index] <= wanted[index]) continue;
+    if (last && host.leaves_by != kNever) {
+      host.leaves_by = now;
+    } else {
+      shares[index] = std::lerp(shares[index], wanted[index], part);
+    }
   }
   SetShares(now, shares);
 }
@@ -275,6 +318,7 @@ std::vector<Lending::Place> Lending::Update(Time now) {
   if (owner_ && speak_at_ > now) update_at_ = std::min(update_at_, speak_at_);
   if (divided_ && paired(now)) update_at_ = std::min(update_at_, promised_until_ - WithDrift(lease()));
   if (divided_ && bound(now)) update_at_ = std::min(update_at_, bound_until_);
+  update_at_ = std::min(update_at_, SeeOff(now));
   std::vector<Place> changed;
   for (size_t index = 0; index < hosts_.size(); ++index) {
     if (std::exchange(hosts_[index].changed, false)) changed.push_back(PlaceOf(index));
@@ -307,7 +351,7 @@ std::optional<wire::Shares> Lending::TakeMessage(Time now) {
   message.set_trail(Number(trail_.At(now)));
   message.set_has_read(has_read_);
   message.set_firm(Number(firm_));
-  message.set_feeding(now < fed_at_ + kFeeding);
+  message.set_feeding(Feeds(now));
   return message;
 }
 

@@ -30,6 +30,12 @@ class Lending {
   void SetFitness(Time now, Place place, Fitness fitness);
   // The most lanes that the host could keep busy.
   void SetReach(Place place, double lanes) { At(place).reach = lanes; }
+  // A drained host is to have no share. Taken at once, that would all be idle for a lease, so one that drains
+  // `gently` gives it up in steps. It is leaving until that is done, or for a moment at most.
+  void SetDrained(Time now, Place place, bool drained, bool gently);
+  bool Leaving(Place place) const { return At(place).leaves_by != kNever; }
+  // Baselines alone overdraw most of the shares.
+  void SetStrained(bool strained) { strained_ = strained; }
   // The matcher has every version that its predecessors had. Nothing is lent until both do.
   void OnRead() { has_read_ = true; }
   // Any successor that feeds hosts will find this version.
@@ -60,6 +66,8 @@ class Lending {
     return std::max({At(place).leases.paid_at(), At(place).earlier_paid_at, PredecessorEnds()});
   }
 
+  // Whether it has sent work of late.
+  bool Feeds(Time now) const;
   // Whether a promise binds it. Hosts may then have more than the plan gives them.
   bool bound(Time now) const { return now < bound_until_; }
   // Whether it may lend.
@@ -85,6 +93,8 @@ class Lending {
     Fitness fitness = Fitness::kOut;
     Fitness partner_fitness = Fitness::kOut;
     Time out_at = kLongAgo;
+    bool drained = false;
+    Time leaves_by = kNever;
     bool changed = true;
   };
 
@@ -98,6 +108,8 @@ class Lending {
   void OnOwnerMessage(Time now, const wire::Shares& message);
   void OnStandbyMessage(Time now, const wire::Shares& message);
   std::vector<double> Wanted(Time now);
+  // Returns when the next host must have left.
+  Time SeeOff(Time now);
   void Lower(Time now, const std::vector<double>& wanted);
   void Raise(Time now, const std::vector<double>& wanted);
   // The most that either matcher may have let the host count on.
@@ -113,6 +125,7 @@ class Lending {
   bool divided_ = false;
   // No host may get more than its planned share. See MayLend.
   bool contested_ = false;
+  bool strained_ = false;
   // Of a lease, and of a promise.
   Duration longest_lease_{};
   std::vector<Host> hosts_;

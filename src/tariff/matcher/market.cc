@@ -22,7 +22,7 @@ void PoolView::Costs(const Catalog& catalog, const wire::Work& work, std::span<C
 
 bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
   const float doubt = speed < kAiling ? 1 / std::sqrt(speed) : 1;
-  return usable &&
+  return usable && !leaving &&
          BaselineWaitMs(now) + doubt * cost.amount / (speed * lanes) <= kBaselineShare * Millis(time_left);
 }
 

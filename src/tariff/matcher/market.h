@@ -30,6 +30,8 @@ struct HostView {
   bool overdrawn = false;
   // Whether it may be given work.
   bool usable = false;
+  // It is drained, but others have yet to get its share. It takes only baselines that they have no room for.
+  bool leaving = false;
 
   // `cost` is on a host of speed 1.
   bool FitsBaseline(Time now, Compute cost, Duration time_left) const;
@@ -42,6 +44,8 @@ struct HostView {
 struct PoolView {
   std::string hardware;
   std::vector<HostView> hosts;
+  // How many of them are leaving.
+  int leaving = 0;
   // By scorer: lane time for each unit of estimated cost, on a host of speed 1.
   std::array<float, kMaxScorers> pace{};
   // By scorer: what a request pays for a call, beyond its items.

@@ -34,10 +34,14 @@ wire::Hello HelloOf(const MatcherConfig& config) {
 
 // Most plans change only prices and routes. Waking every host at once for that would stall a machine that
 // they share, and the stall would bring the next plan.
-bool MattersToHosts(const Snapshot& state, const Snapshot& slice_before, const Snapshot& slice) {
+// A matcher that `stands_by` hurries only a change of allowances by an operator. Hosts that had any other
+// version before their lessor would lose their loans for a moment.
+bool MattersToHosts(const Snapshot& state, const Snapshot& slice_before, const Snapshot& slice,
+                    bool stands_by) {
   const auto allowances = [](const Snapshot& of) { return of.plan().cells(0).SerializeAsString(); };
-  return state.DividesBudgets() || Version{state.state().change().version()} > slice_before.version() ||
-         allowances(slice) != allowances(slice_before);
+  const bool changed = Version{state.state().change().version()} > slice_before.version();
+  if (stands_by) return changed && allowances(slice) != allowances(slice_before);
+  return state.DividesBudgets() || changed || allowances(slice) != allowances(slice_before);
 }
 
 std::string WhyItWaitsFor(const std::string& cell, const char* news) {
@@ -200,7 +204,9 @@ void Matcher::OnVersion(Time now) {
   const Snapshot& state = *snapshot();
   cell_ = state.FindCell(config_.cell);
   const SnapshotPtr before = std::exchange(slice_, cell_ ? state.SliceFor(*cell_) : nullptr);
-  if (!before || !slice_ || MattersToHosts(state, *before, *slice_)) matters_ = version();
+  const Lending& lending = roster_.lending();
+  const bool stands_by = config_.seat != 0 && lending.divided() && lending.paired(now) && !lending.Feeds(now);
+  if (!before || !slice_ || MattersToHosts(state, *before, *slice_, stands_by)) matters_ = version();
   before_restore_.Adopt(snapshot(), trusted_);
   for (const Peer* peer : peers()) {
     if (peer->Is(wire::Hello::HOST)) before_restore_.OnHost(peer->version);
@@ -209,7 +215,7 @@ void Matcher::OnVersion(Time now) {
   strays_.Adopt(snapshot());
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
-  const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_);
+  const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
   // A host that had the version first would fall back on the plan's share.
   TellHosts(now);
   trader_.Adopt(now, snapshot(), roster_.views());

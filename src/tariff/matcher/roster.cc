@@ -27,7 +27,8 @@ float Median(std::vector<float>& figures) {
 
 }  // namespace
 
-std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell) {
+std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell,
+                                  bool heard) {
   const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_ = cell;
@@ -40,7 +41,8 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
     const std::string& hardware = snapshot->policy().cells(*cell).pools(index).hardware();
     const auto old = std::ranges::find(old_views, hardware, &PoolView::hardware);
     const bool known = old != old_views.end();
-    AdoptPool(now, index, known ? &old_pools[old - old_views.begin()] : nullptr, known ? &*old : nullptr);
+    AdoptPool(now, index, known ? &old_pools[old - old_views.begin()] : nullptr, known ? &*old : nullptr,
+              heard);
     for (Member& member : pools_.back().hosts) {
       if (!same_layout) member.pace.clear();
     }
@@ -55,7 +57,7 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   return gone;
 }
 
-void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
+void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view, bool heard) {
   const int cell = cell_.value_or(0);
   const wire::Policy::Cell& stated_cell = snapshot_->policy().cells(cell);
   const wire::Policy::Pool& stated = stated_cell.pools(index);
@@ -80,10 +82,14 @@ void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view) {
       member.up_to_date_at = now;
       member.attendance.Excuse(now);
     }
-    host.usable = false;
+    host.usable = host.leaving = false;
     member.drained =
         snapshot_->IsCellDrained(cell) ||
         (any_drained && snapshot_->IsDrained(HostName(stated_cell.region(), view.hardware, number)));
+    if (!member.drained) member.undrained = snapshot_->version();
+    // Gateways leave a drained cell at once.
+    lending_.SetDrained(now, {index, offset}, member.drained,
+                        heard && member.permitted && !snapshot_->IsCellDrained(cell));
     member.permitted = false;
     TakeShare({index, offset});
     if (member.peer == nullptr) continue;
@@ -106,18 +112,31 @@ void Roster::TakeShare(Place place) {
   host.lanes = static_cast<float>(lanes);
   host.rate = static_cast<float>(std::min(lending_.Share(place), most));
   expected_ -= member.permitted ? 1 : 0;
-  member.permitted = host.rate > 0 && !member.drained;
+  views_[place.first].leaving += static_cast<int>(lending_.Leaving(place)) - static_cast<int>(host.leaving);
+  host.leaving = lending_.Leaving(place);
+  member.permitted = host.rate > 0 && (!member.drained || host.leaving);
   expected_ += member.permitted ? 1 : 0;
 }
 
 std::vector<Peer*> Roster::Reshare(Time now) {
   std::vector<Peer*> changed;
+  lending_.SetStrained(Strained());
   for (const Place& place : lending_.Update(now)) {
     TakeShare(place);
     Refresh(now, place);
     if (At(place).peer != nullptr) changed.push_back(At(place).peer);
   }
   return changed;
+}
+
+bool Roster::Strained() const {
+  float balance = 0;
+  for (const PoolView& pool : views_) {
+    for (const HostView& host : pool.hosts) {
+      if (host.usable) balance += host.overdrawn ? host.rate : -host.rate;
+    }
+  }
+  return balance > 0;
 }
 
 void Roster::StateTerms(Time now, const Peer& peer, wire::Beat& beat) const {
@@ -188,8 +207,9 @@ void Roster::Refresh(Time now, Place place) {
   const bool benched = Benched(now, member);
   const bool usable = member.peer != nullptr && member.permitted && !benched && member.peer->beat.serving() &&
                       !member.peer->Ejected(now) && Has(host.depths, kBaseline);
-  const bool fit = member.peer != nullptr && !member.drained && !benched && member.peer->beat.serving() &&
-                   !member.peer->silent() && !member.attendance.Silent(now) && Has(host.depths, kBaseline);
+  const bool fit = member.peer != nullptr && (!member.drained || host.leaving) && !benched &&
+                   member.peer->beat.serving() && !member.peer->silent() && !member.attendance.Silent(now) &&
+                   Has(host.depths, kBaseline);
   const Fitness speed = member.slowness.slow() ? Fitness::kSlow : Fitness::kFit;
   lending_.SetFitness(now, place, fit ? speed : Fitness::kOut);
   usable_ += static_cast<int>(usable) - static_cast<int>(host.usable);
@@ -413,7 +433,7 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     if (member.attendance.Gone(now) || member.ranker.Lasting(now)) report.add_unable(member.number);
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
-    oldest_live = std::min(oldest_live, member.version);
+    oldest_live = std::min(oldest_live, InForce({index, offset}, member.version));
     if (!member.drained) allowance += view.hosts[offset].rate;
     if (view.hosts[offset].rate == 0) continue;
     backlog_ms += view.hosts[offset].BacklogMs(now);
@@ -442,8 +462,8 @@ void Roster::CountHeads(Time now, wire::CellReport& report) const {
     wire::CellReport::Pool& pool = *report.add_pools();
     pool.set_hardware(views_[index].hardware);
     Version acknowledged = snapshot_->version();
-    for (const Member& member : pools_[index].hosts) {
-      acknowledged = std::min(acknowledged, member.attendance.Acknowledged(now));
+    for (int offset = 0; const Member& member : pools_[index].hosts) {
+      acknowledged = std::min(acknowledged, InForce({index, offset++}, member.attendance.Acknowledged(now)));
       if (member.attendance.Silent(now)) {
         pool.add_silent(member.number);
       } else if (member.peer != nullptr) {

@@ -23,8 +23,9 @@ class Roster {
   explicit Roster(bool owner) : lending_(owner) {}
 
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
-  // hosts that no longer belong.
-  std::vector<LinkId> Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell);
+  // hosts that no longer belong. Drained hosts stop at once unless it is `heard`, since an operator who waits
+  // could not learn that they are still leaving.
+  std::vector<LinkId> Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell, bool heard);
 
   // False if the policy has no such host here, or another process already holds its name.
   bool Join(Time now, Peer& peer);
@@ -86,7 +87,9 @@ class Roster {
     Peer* peer = nullptr;
     uint32_t number = 0;
     bool drained = false;
-    // It is not, and has a share.
+    // The last version under which it was not.
+    Version undrained{};
+    // It has a share, and is not drained or is still leaving.
     bool permitted = false;
     DepthSet depths = 0;  // when nothing fails
     Version version{};
@@ -111,8 +114,13 @@ class Roster {
 
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
-  void AdoptPool(Time now, int index, Pool* old, PoolView* old_view);
+  void AdoptPool(Time now, int index, Pool* old, PoolView* old_view, bool heard);
   void TakeShare(Place place);
+  // A drain is not in force for a host that is still leaving.
+  Version InForce(Place place, Version version) const {
+    return lending_.Leaving(place) ? std::min(version, At(place).undrained) : version;
+  }
+  bool Strained() const;
   // Over the last moment, as the hosts state it.
   float BusyLanes(Time now) const;
   // Whether its share is better spent by another host, since its ranker fails.

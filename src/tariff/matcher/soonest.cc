@@ -28,6 +28,20 @@ std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<
   return best;
 }
 
+std::optional<Match> MatchLeaving(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+                                  const wire::Work& work, Duration time_left) {
+  const float short_ms = Millis(std::min(Rhythm::For(snapshot.deadline()).patience / 2, time_left / 4));
+  for (const PoolView& pool : pools) {
+    for (const HostView& host : pool.hosts) {
+      if (host.usable && !host.leaving && !host.overdrawn && host.BaselineWaitMs(now) < short_ms &&
+          host.BacklogMs(now) < Millis(snapshot.deadline()) / 2) {
+        return std::nullopt;
+      }
+    }
+  }
+  return MatchSoonest(now, snapshot, pools, work, time_left);
+}
+
 std::optional<Match> Packer::Match(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
                                    const wire::Work& work, Duration time_left) {
   if (pool_ < std::ssize(pools) && host_ < std::ssize(pools[pool_].hosts)) {

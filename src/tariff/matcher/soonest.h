@@ -9,6 +9,10 @@ namespace tariff {
 std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
                                   const wire::Work& work, Duration time_left);
 
+// The baseline alone on a host that is leaving, if the others would keep it waiting for longer.
+std::optional<Match> MatchLeaving(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+                                  const wire::Work& work, Duration time_left);
+
 // Places baselines when processor time is short. Waking a host costs more than all else, so each gets several
 // in one write, and the rest sleep.
 class Packer {

@@ -1,6 +1,7 @@
 #include "tariff/matcher/trader.h"
 
 #include "tariff/matcher/pinned.h"
+#include "tariff/matcher/soonest.h"
 
 namespace tariff {
 
@@ -22,6 +23,10 @@ void Trader::Survey(std::span<const PoolView> pools) {
 
 std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
                                             Duration time_left) {
+  if (std::ranges::any_of(pools, [](const PoolView& pool) { return pool.leaving > 0; })) {
+    if (const std::optional<Match> match = MatchLeaving(now, *snapshot_, pools, work, time_left))
+      return Trade{*match, std::nullopt};
+  }
   const std::optional<int> pinned = snapshot_->pinned_depth();
   const std::optional<Match> match =
       pinned ? MatchAtDepth(now, snapshot_->catalog(), pools, work, time_left, *pinned)

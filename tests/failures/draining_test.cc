@@ -1,0 +1,94 @@
+// Drained hosts hand their part of a divided budget over before they stop.
+#include <gtest/gtest-spi.h>
+
+#include "failures/reshaping.h"
+
+namespace tariff::lab {
+namespace {
+
+// All of the budget goes to the fast class. On the slow one, baselines take 0.8 of it at 450 a second.
+Scenario TwoClasses(Duration duration, int rate) {
+  return Script(duration, R"(
+    classes.slow = { lanes = 1, speed = { light = 0.7, medium = 0.7, large = 0.7, rerank = 0.7 } }
+    classes.fast = { lanes = 2, speed = { light = 1.4, medium = 1.4, large = 1.4, rerank = 1.4 } }
+    cell_hosts = 3
+    regions.east = { hosts = { slow = 4, fast = 2 }, budget = 0.3, rate = )" +
+                              std::to_string(rate) + " }");
+}
+
+void DrainTheFast(wire::Policy& policy) {
+  for (const uint32_t number : {0, 1}) policy.add_drained(HostName("east", "fast", number));
+}
+
+int FastAnswers(Reshaping& trial, Duration from, Duration to) {
+  return trial.Answers(trial.cell(0).hosts.back(), from, to) +
+         trial.Answers(trial.cell(1).hosts.back(), from, to);
+}
+
+TEST(Draining, TheClassThatHoldsTheBudgetRefusesNothing) {
+  for (const int rate : {450, 500}) {
+    Reshaping trial(TwoClasses(20s, rate));
+    for (const Duration at : {5s, 13s}) {
+      trial.Until(at);
+      trial.Edit(DrainTheFast);
+      trial.Until(at + 1500ms);
+      trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+    }
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(), 0) << rate;
+    EXPECT_LE(trial.MostLanes(1s, 20s), 1.05 * 2.4) << rate;
+  }
+}
+
+TEST(Draining, IsInForceOnlyOnceTheHostsGetNoWork) {
+  Reshaping trial(TwoClasses(14s, 450));
+  trial.Until(5s);
+  trial.Edit(DrainTheFast);
+  const uint64_t drain = trial.newest().change().version();
+  while (trial.Status().regions(0).version_in_force() < drain && trial.run().now() < 8s)
+    trial.Until(trial.run().now() + 20ms);
+  const Duration in_force = trial.run().now();
+  trial.run().Finish();
+  EXPECT_LT(in_force, 7500ms);
+  EXPECT_GT(FastAnswers(trial, 5100ms, in_force), 50);
+  EXPECT_EQ(FastAnswers(trial, in_force, 14s), 0);
+  EXPECT_EQ(trial.Unanswered(), 0);
+  // The plan follows the loans, which would end with either matcher.
+  EXPECT_LT(trial.newest().plan().cells(0).pools(1).allowance(), 0.1);
+}
+
+TEST(Draining, EndsThoughTheOthersCannotTakeOver) {
+  Reshaping trial(TwoClasses(10s, 1000));
+  trial.Until(5s);
+  trial.Edit(DrainTheFast);
+  trial.run().Finish();
+  EXPECT_EQ(FastAnswers(trial, 7100ms, 10s), 0);
+  EXPECT_GT(trial.Lanes(8s, 10s), 0.9 * 2.4);
+  EXPECT_LE(trial.MostLanes(1s, 10s), 1.05 * 2.4);
+}
+
+TEST(Draining, IsPromptWhereLittleHasToMove) {
+  Reshaping trial(Script(6s, "regions.east = { hosts = { gen2 = 12 }, budget = 0.6, rate = 600 }"));
+  trial.Until(4s);
+  trial.Edit([](wire::Policy& policy) { policy.add_drained("east/gen2/0"); });
+  trial.run().Finish();
+  EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 3s, 4s), 10);
+  EXPECT_EQ(trial.Answers(trial.Find(Kind::kHost), 4050ms, 6s), 0);
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+// Allowance is idle while the planner moves it between cells, and gateways leave a drained one at once.
+TEST(KnownBug, DrainingABusyRegionRefusesForAMoment) {
+  Reshaping trial(Script(8s, R"(
+    regions.east = { hosts = { gen2 = 5 }, rate = 400, rtt_ms = { west = 20 } }
+    regions.west = { hosts = { gen2 = 5 }, rate = 450 })"),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); }));
+  trial.Until(4s);
+  trial.Edit([](wire::Policy& policy) { policy.add_drained("west"); });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(0s, 4s) + trial.Unanswered(5s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(), 0), "Unanswered");
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -383,7 +383,7 @@ report, because only they can feed it. A silent matcher holds nothing up once ev
 because a gateway hands on its version before any work. After a budget cut, spend over a sliding second needs one more second to
 fit.
 
-The warning of too little room covers cuts, drains, removed hosts and a bigger baseline, once baselines would take over 0.9 of what is left. A region's
+The warning of too little room covers cuts, drains, removed hosts and a bigger baseline, once baselines would take over 0.85 of what is left. A region's
 cut warns only if the regions within a round trip of seven eighths of the deadline cannot take its requests. The figures are the last plan's demand and
 speeds, with the budget spent where it answers the most. So a fleet that has had no traffic gets no warning, and one
 that is about to get more can still refuse.

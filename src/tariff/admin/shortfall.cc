@@ -24,6 +24,8 @@ using ByClass = std::map<std::pair<std::string, std::string>, double>;
 
 // Less of a loss than this is within the error of the figures.
 constexpr double kWorse = 0.99;
+// From this load on, bursts may pass the hard limit.
+constexpr double kSafeLoad = 0.85;
 
 ByClass::key_type ClassOf(const Place& place) { return {place.home->region(), place.hosts->hardware()}; }
 
@@ -79,22 +81,30 @@ double BaselineCost(const wire::Policy& policy, const wire::Policy& priced) {
 // What one version's hosts could answer.
 class Capacity {
  public:
-  // With `granted`, each host keeps to its allowance. Otherwise the planner has moved them for the best.
+  // With `granted`, each cell keeps to its allowance. Otherwise the planner has moved them for the best.
   Capacity(const wire::State& state, const ByClass& yields, bool granted,
            const std::vector<std::string>& absent)
       : policy_(state.policy()), budgets_(Budgets(policy_)) {
     const Names drained = Closed(policy_, absent);
     double best = 0;
     for (const auto& [key, yield] : yields) best = std::max(best, yield);
-    wire::Plan::Pool whole;
-    whole.set_allowance(policy_.host_budget());
+    // By cell: the allowance of drained hosts, which its matchers hand to the others.
+    std::vector<double> loans(policy_.cells_size());
     for (const Place& place : Places(policy_)) {
-      const wire::Plan::Pool& pool = granted ? place.In(state.plan()) : whole;
+      const wire::Plan::Pool& pool = place.In(state.plan());
+      loans[place.cell] +=
+          place.GrantedLanes(state.plan()) - pool.allowance() * OpenLanes(place, pool, drained);
+    }
+    for (const Place& place : Places(policy_)) {
+      const wire::Plan::Pool& pool = place.In(state.plan());
+      const double most = policy_.host_budget() * OpenLanes(place, {}, drained);
+      const double own = pool.allowance() * OpenLanes(place, pool, drained);
+      const double lanes = granted ? std::min(most, own + loans[place.cell]) : most;
+      loans[place.cell] -= lanes - own;
       // Hardware that is not yet measured gets the benefit of the doubt.
       const auto measured = yields.find(ClassOf(place));
       const double yield = measured == yields.end() ? best : measured->second;
-      if (yield > 0)
-        sources_.push_back({place.region, pool.allowance() * OpenLanes(place, pool, drained), yield});
+      if (yield > 0) sources_.push_back({place.region, lanes, yield});
     }
     std::ranges::sort(sources_, std::greater(), &BaselineSource::yield);
   }
@@ -130,7 +140,7 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
   const auto check = [&](const std::string& region, double demand) {
     Shortfall found = after.For(region);
     found.demand = demand;
-    if (kFittingLoad * found.room < demand && found.room < kWorse * before.For(region).room)
+    if (kSafeLoad * found.room < demand && found.room < kWorse * before.For(region).room)
       shortfalls.push_back(std::move(found));
   };
   double demand = 0;

@@ -1,0 +1,52 @@
+// A cut that refuses baselines draws a warning first.
+#include <gtest/gtest-spi.h>
+
+#include "failures/reshaping.h"
+#include "tariff/admin/shortfall.h"
+
+namespace tariff::lab {
+namespace {
+
+// Returns whether it drew one.
+bool Cut(Reshaping& trial, double lanes) {
+  wire::Policy policy = trial.newest().policy();
+  policy.set_fleet_budget_lanes(lanes);
+  const bool warned = !Shortfalls(trial.newest(), policy).empty();
+  trial.Edit([&](wire::Policy& edited) { edited = policy; });
+  return warned;
+}
+
+// The baselines take 0.9 lanes, and come in bursts.
+TEST(CutWarning, ComesBeforeEveryCutThatRefuses) {
+  for (const double lanes : {0.7, 0.98, 1.15}) {
+    Reshaping trial(Script(30s, kOneRegion));
+    trial.Until(6s);
+    const bool warned = Cut(trial, lanes);
+    trial.run().Finish();
+    EXPECT_EQ(warned, lanes < 1) << lanes;
+    EXPECT_TRUE(warned || trial.Unanswered() == 0) << lanes;
+  }
+}
+
+TEST(CutWarning, IsNotGivenForADrainThatTheCellMakesUpFor) {
+  Reshaping trial(Script(6s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.25, rate = 300 }"));
+  trial.Until(4s);
+  wire::Policy policy = trial.newest().policy();
+  for (const uint32_t number : {0, 1, 2, 3}) policy.add_drained(HostName("east", "gen2", number));
+  EXPECT_TRUE(Shortfalls(trial.newest(), policy).empty());
+  trial.Edit([&](wire::Policy& edited) { edited = policy; });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+// The planner has yet to count any demand.
+TEST(KnownBug, ACutBeforeTheTrafficComesDrawsNoWarning) {
+  Reshaping trial(Script(6s, kOneRegion));
+  const bool warned = Cut(trial, 0.7);
+  trial.run().Finish();
+  EXPECT_GT(trial.Unanswered(3s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(warned), "warned");
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -215,6 +215,38 @@ TEST(SilentCell, ThatReturnsAddsItsPartToThatOfCellsWhichHaveSinceForgotten) {
   EXPECT_GT(trial.Lanes(21s, 24s), 0.9 * 2);
 }
 
+// The third cell is dead. After these fleet budgets, the last of which is the first, a live one is drained.
+void ChangeBudgetsAndDrain(const std::vector<double>& budgets, bool restore) {
+  Reshaping trial(Script(34s, R"(
+    cell_hosts = 2
+    fleet_budget = 0.4
+    regions.east = { hosts = { gen2 = 6 }, rate = 400 })"));
+  trial.Until(3s);
+  trial.KillCell(2);
+  if (restore) Restore(trial, wire::State(trial.newest()), Version{1000}, 5s);
+  for (Duration at = 10s; const double budget : budgets) {
+    trial.Until(std::exchange(at, at + 4s));
+    trial.Edit([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
+  }
+  trial.Until(24s);
+  trial.Edit([](wire::Policy& policy) { policy.add_drained("east-0"); });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(28s), 0);
+  EXPECT_LE(trial.MostLanes(22s, 34s), 1.05 * 1.6);
+  const double granted = Granted(trial.newest().policy(), trial.newest().plan()).fleet;
+  EXPECT_LE(granted, restore ? 1.61 : 2.41);
+}
+
+TEST(SilentCell, AllowanceStillMovesAfterACutARaiseAndACut) {
+  ChangeBudgetsAndDrain({0.3, 0.7, 0.4}, /*restore=*/false);
+  ChangeBudgetsAndDrain({0.04, 1, 0.4}, /*restore=*/false);
+}
+
+TEST(SilentCell, ARaiseAndACutAfterARestoreLeaveWhatWasReturned) {
+  ChangeBudgetsAndDrain({0.7, 0.4}, /*restore=*/true);
+  ChangeBudgetsAndDrain({1, 0.4}, /*restore=*/true);
+}
+
 TEST(SilentCell, ItsStandbyMayBeFeedingHostsThatTheBackupLacks) {
   for (const bool forget : {false, true}) {
     Reshaping trial(Script(20s, "regions.east = { hosts = { gen2 = 8 }, rate = 200 }"),

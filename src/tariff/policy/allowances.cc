@@ -570,6 +570,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   const wire::Plan uncut = plan;
   CutToFit(policy, plan);
   allowances::FavourBaselines(policy, uncut, plan);
+  allowances::LeaveRoomForTheUnreturned(policy, plan);
   HoldWhatEnded(before, after);
   HandOver(before, after);
   return after;

@@ -4,13 +4,13 @@
 
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff::allowances {
 namespace {
 
 // What each region's allowances must be multiplied by to fit the budgets.
-std::vector<double> Scales(const wire::Policy& policy, const wire::Plan& plan) {
-  const LaneTotals budgets = Budgets(policy);
+std::vector<double> Scales(const wire::Policy& policy, const wire::Plan& plan, const LaneTotals& budgets) {
   const LaneTotals granted = Granted(policy, plan);
   const auto fit = [](double sum, double budget) { return sum > budget * kRounding ? budget / sum : 1; };
   std::vector<double> scales;
@@ -23,8 +23,8 @@ std::vector<double> Scales(const wire::Policy& policy, const wire::Plan& plan) {
   return scales;
 }
 
-void ScaleToFit(const wire::Policy& policy, wire::Plan& plan) {
-  const std::vector<double> scales = Scales(policy, plan);
+void ScaleToFit(const wire::Policy& policy, const LaneTotals& budgets, wire::Plan& plan) {
+  const std::vector<double> scales = Scales(policy, plan, budgets);
   for (const Place& place : Places(policy)) {
     place.In(plan).set_allowance(place.In(plan).allowance() * scales[place.region]);
   }
@@ -35,7 +35,7 @@ void ScaleToFit(const wire::Policy& policy, wire::Plan& plan) {
 std::vector<double> Excesses(const wire::Policy& policy, const wire::Plan& plan) {
   constexpr double kDear = 1.25;
   constexpr double kFurtherCut = 0.15;
-  const std::vector<double> scales = Scales(policy, plan);
+  const std::vector<double> scales = Scales(policy, plan, Budgets(policy));
   const std::vector<double> granted = Granted(policy, plan).regions;
   const std::vector<double> budgets = Budgets(policy).regions;
   std::vector<double> excess(scales.size());
@@ -86,7 +86,17 @@ void CutCheapestFirst(const wire::Policy& policy, wire::Plan& plan) {
 
 void CutToFit(const wire::Policy& policy, wire::Plan& plan) {
   CutCheapestFirst(policy, plan);
-  ScaleToFit(policy, plan);
+  ScaleToFit(policy, Budgets(policy), plan);
+}
+
+void LeaveRoomForTheUnreturned(const wire::Policy& policy, wire::Plan& plan) {
+  if (!IsRestoreOpen(plan)) return;
+  LaneTotals left = Budgets(policy);
+  const LaneTotals reserved = UnreturnedLanes(policy, plan).reserved;
+  const auto less = [](double budget, double lanes) { return std::max(0.0, budget - lanes); };
+  std::ranges::transform(left.regions, reserved.regions, left.regions.begin(), less);
+  left.fleet = less(left.fleet, reserved.fleet);
+  ScaleToFit(policy, left, plan);
 }
 
 }  // namespace tariff::allowances

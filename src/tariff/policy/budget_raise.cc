@@ -1,9 +1,12 @@
 // An operator's raise of a budget.
 #include <algorithm>
 #include <cmath>
+#include <set>
+#include <string_view>
 
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff::allowances {
 namespace {
@@ -21,6 +24,19 @@ void Widen(const Place& place, double lanes, double host_budget, wire::Plan::Poo
     pool.mutable_excluded()->Truncate(static_cast<int>(all - working));
   }
   if (working > 0) pool.set_allowance(std::max(pool.allowance(), std::min(total / working, host_budget)));
+}
+
+// The cells that have neither confirmed a restore nor been granted anything since. What they may have had is
+// set aside already, and more could not be taken back.
+std::set<std::string_view> UnheardSinceRestore(const wire::State& state) {
+  std::set<std::string_view> cells;
+  for (const wire::Plan::Hold& hold : state.plan().holds()) {
+    if (IsOfTheRestore(hold, state.plan())) cells.insert(hold.cell());
+  }
+  for (const Place& place : Places(state.policy())) {
+    if (place.GrantedLanes(state.plan()) > 0) cells.erase(place.home->name());
+  }
+  return cells;
 }
 
 }  // namespace
@@ -50,12 +66,13 @@ std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, con
     over[place.cell] += wanted - lanes.back();
     room[place.cell] += full - lanes.back();
   }
+  const std::set<std::string_view> unheard = UnheardSinceRestore(state);
   std::vector<wire::Plan::Cell> wanted(plan.cells().begin(), plan.cells().end());
   for (size_t index = 0; index < places.size(); ++index) {
     const Place& place = places[index];
     const double part = room[place.cell] > 0 ? std::min(1.0, over[place.cell] / room[place.cell]) : 0;
     const double raised = std::lerp(lanes[index], host_budget * place.AllLanes(), part);
-    if (raised > place.GrantedLanes(plan))
+    if (raised > place.GrantedLanes(plan) && !unheard.contains(place.home->name()))
       Widen(place, raised, host_budget, *wanted[place.cell].mutable_pools(place.pool));
   }
   return wanted;

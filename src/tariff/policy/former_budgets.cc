@@ -32,6 +32,16 @@ void NoteFormerBudgets(const wire::State& before, wire::State& after) {
     region.set_name(before.policy().regions(index).name());
     region.set_lanes(old.regions[index]);
   }
+  // A cell that has missed an earlier cut has missed any raise since, under which the others were granted
+  // more.
+  for (Former& earlier : *plan.mutable_former_budgets()) {
+    earlier.set_fleet_lanes(std::max(earlier.fleet_lanes(), old.fleet));
+    for (Former::Region& region : *earlier.mutable_regions()) {
+      if (const int index = allowances::IndexOf(before.policy().regions(), region.name());
+          index < before.policy().regions_size())
+        region.set_lanes(std::max(region.lanes(), old.regions[index]));
+    }
+  }
   const LaneTotals budgets = Budgets(after.policy());
   const LaneTotals looser = Looser(after.policy(), former, budgets);
   if (looser.fleet != budgets.fleet || looser.regions != budgets.regions ||

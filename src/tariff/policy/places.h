@@ -60,6 +60,8 @@ void KeepFirst(size_t kept, const std::vector<uint32_t>& hosts, wire::Plan::Pool
 // Lowers allowances until they fit the budgets, where the plan's prices say that it costs least. Adds no
 // hold.
 void CutToFit(const wire::Policy& policy, wire::Plan& plan);
+// Lowers them further, until they fit beside what cells have not returned since a restore.
+void LeaveRoomForTheUnreturned(const wire::Policy& policy, wire::Plan& plan);
 // Makes the cut from `uncut` to `plan` again where baselines would take most of what is left, so that it
 // answers the most requests. The planner could do that only by moving lane time, which is idle meanwhile.
 // No host gets more than in `uncut`.

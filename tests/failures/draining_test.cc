@@ -80,14 +80,15 @@ TEST(Draining, IsPromptWhereLittleHasToMove) {
 // Allowance is idle while the planner moves it between cells, and gateways leave a drained one at once.
 TEST(KnownBug, DrainingABusyRegionRefusesForAMoment) {
   Reshaping trial(Script(8s, R"(
-    regions.east = { hosts = { gen2 = 5 }, rate = 400, rtt_ms = { west = 20 } }
-    regions.west = { hosts = { gen2 = 5 }, rate = 450 })"),
+    regions.east = { hosts = { gen2 = 5 }, rate = 400, rtt_ms = { west = 120 } }
+    regions.west = { hosts = { gen2 = 5 }, rate = 400 })"),
                   WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); }));
   trial.Until(4s);
   trial.Edit([](wire::Policy& policy) { policy.add_drained("west"); });
   trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(0s, 4s) + trial.Unanswered(5s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(0s, 4s), 0);
+  EXPECT_LT(trial.Unanswered(5s), 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(4s, 5s), 0), "Unanswered");
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 // What an operator is told, against what then happens.
 #include "absl/strings/str_replace.h"
-#include "failures/trial.h"
+#include "failures/reshaping.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/shortfall.h"
 
@@ -90,9 +90,21 @@ TEST(Warning, CountsOnRoomThatIsNearlyADeadlineAway) {
   EXPECT_LT(RefusedShare(trial, 8s, 12s, kEast), 0.01);
 }
 
-TEST(Warning, DrainingTheOnlyFundedClassCostsUnderHalfASecond) {
+TEST(Warning, DrainingTheOnlyFundedClassCostsNothing) {
   Trial trial(Script(13s, kOneFundedClass));
-  const std::vector<Shortfall> warned = Change(trial, 10s, DrainGen3(0, 6));
+  EXPECT_THAT(Change(trial, 10s, DrainGen3(0, 6)), IsEmpty());
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+TEST(Warning, RemovingItUndrainedCostsUnderHalfASecond) {
+  Reshaping trial(Script(13s, kOneFundedClass));
+  trial.Until(10s);
+  wire::Policy policy = trial.newest().policy();
+  for (wire::Policy::Cell& cell : *policy.mutable_cells()) cell.mutable_pools()->RemoveLast();
+  policy.mutable_regions(0)->set_budget(0.5);
+  const std::vector<Shortfall> warned = Shortfalls(trial.newest(), policy);
+  trial.Edit([&](wire::Policy& edited) { edited = policy; });
   trial.run().Finish();
   ASSERT_EQ(warned.size(), 1);
   EXPECT_TRUE(warned[0].brief);

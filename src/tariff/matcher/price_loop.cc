@@ -135,13 +135,13 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   // A matcher that takes over gets the stranded requests all at once, and they are no sign of more traffic.
   if (elapsed > kIdle) took_over_at_ = now;
   if (now - took_over_at_ < deadline) move = std::min(move, 1.F);
-  // Where no depth fits, no price shortens the backlog, and nothing else would stop the drift.
+  const bool swamped = cell.baseline_wait_ms > kSwamped * Millis(deadline) * cell.lanes;
+  // Where no depth fits, no price shortens a backlog of baselines, and nothing else would stop the drift.
   if (deciding_ <= Price{} || clearing_.Range()) deciding_ = level_;
-  move = std::min(move, deciding_ * kWidestSpread / level_);
+  if (swamped) move = std::min(move, deciding_ * kWidestSpread / level_);
   level_ = std::clamp(level_ * move, Price{1e-20F}, Price{1e25F});
   // In a swamped cell no price can even out the backlogs, so drift would wind the classes' prices far apart.
   // A lane is then worth the baselines that it serves.
-  const bool swamped = cell.baseline_wait_ms > kSwamped * Millis(deadline) * cell.lanes;
   if (swamped) swamped_at_ = now;
   for (size_t index = 0; index < pools_.size(); ++index) {
     Price& price = pools_[index].price;

@@ -92,6 +92,20 @@ TEST_P(KnownBugOfFears, AnItemThatTestsAUnitOverspendsIfItIsTrulyThatLong) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(share_of_a_second, 1.05), "share_of_a_second");
 }
 
+// The gateway takes the report for the caller's unit, and plans a full list at a fraction of its stated cost.
+TEST_P(KnownBugOfFears, AShortListIsReportedAsIfItsItemsWereCheap) {
+  Begin();
+  on_batch_ = [this](const Batch& batch, BatchResult& result) {
+    if (batch.stage > 0) return;
+    result.returned = std::clamp(10 - batch.begin, 0, result.scored);
+    result.took = call_ + Duration(item_us_["light"]) * *result.returned;
+  };
+  ASSERT_EQ(Serve(Feared(kLight, 0)), "deep");
+  ASSERT_GT(measured_.item_cost_us(kLight), 0);
+  const float reported_us = measured_.item_cost_us(kLight);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reported_us, 40), "reported_us");
+}
+
 TEST_P(Fears, ARequestThatIsToRunAloneSharesNoCall) {
   Begin();
   for (const bool alone : {true, false}) {

@@ -9,6 +9,6 @@
 **Fix.** While a class has little allowance, the planner lets its pace improve only gradually. It is then tried on a little, as it nears the other's.
 
 **Cost.** A class that has recovered gets the budget back up to half a minute later. A trial of one that has not still refuses some: simulated, 0.23% of requests where
-it was 1.25%.
+it was 1.25%. Since the changes for [drains](draining-the-funded-class-refuses.md), 12 seeds refuse one request in all. At a deadline of 80 ms, one seed of four refuses 30.
 
-**Test.** `SlowClass.*`.
+**Test.** `SlowClass.*`. Expected to fail: `KnownBug.TryingAClass*`.

@@ -1,4 +1,4 @@
-# Draining the class that holds a divided budget refused baselines
+# Draining the class that holds a divided budget refused baselines (fixed in part)
 
 **Found by** the project's own tests. An independent, model-run check of clients' records repeated it on real processes.
 
@@ -19,7 +19,10 @@ new message and a new proof, and requests would have to wait in the matcher. It 
 
 **Cost.** A drain is also how one stops a host that gives wrong answers. One with over a tenth of its cell's divided allowance may now answer for up to 2 s more.
 
-**Still open.** Allowance is idle while it moves between cells, and gateways leave a drained cell at once. So draining a cell or region, or cutting a
+**Still open.** Each step idles a twentieth of the budget, which is too much where the others need about 0.9 of it. The check on real processes is at that edge.
+On three cores it refused 0, 5 and 80 at a machine load of about 20, where the code before refused 441. At a load of 47 it refused 123 to 539 in five runs, which were not traced.
+
+Allowance is also idle while it moves between cells, and gateways leave a drained cell at once. So draining a cell or region, or cutting a
 region's budget, refuses for a moment if the others cannot carry the baselines until then. The command warns of it.
 
-**Tests.** `Draining.*` and `CutWarning.IsNotGivenFor*`. Expected to fail: `KnownBug.DrainingABusyRegion*`.
+**Tests.** `Draining.*` and `CutWarning.IsNotGivenFor*`. Expected to fail: `KnownBug.DrainingTheClass*` and `KnownBug.DrainingABusyRegion*`.

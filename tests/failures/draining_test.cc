@@ -77,6 +77,24 @@ TEST(Draining, IsPromptWhereLittleHasToMove) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
+// Each step still idles a twentieth of the budget, and baselines take 0.93 of it on the slow class. It shows
+// on some seeds only, so this plays them until one does.
+TEST(KnownBug, DrainingTheClassThatHoldsTheBudgetRefusesIfTheOthersBarelySuffice) {
+  int64_t refused = 0;
+  for (uint64_t seed = 1; seed <= 40 && refused == 0; ++seed) {
+    Scenario scenario = TwoClasses(9s, 525);
+    scenario.seed = seed;
+    Reshaping trial(scenario);
+    trial.Until(5s);
+    trial.Edit(DrainTheFast);
+    trial.Until(6500ms);
+    trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+    trial.run().Finish();
+    refused = trial.Unanswered(5s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
 // Allowance is idle while the planner moves it between cells, and gateways leave a drained one at once.
 TEST(KnownBug, DrainingABusyRegionRefusesForAMoment) {
   Reshaping trial(Script(8s, R"(

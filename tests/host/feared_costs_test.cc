@@ -34,6 +34,13 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
       study.set_insist(insist);
     };
   }
+  void EndListsAt(int length) {
+    on_batch_ = [this, length](const Batch& batch, BatchResult& result) {
+      if (batch.stage > 0) return;
+      result.returned = std::clamp(length - batch.begin, 0, result.scored);
+      result.took = call_ + Duration(item_us_["light"]) * *result.returned;
+    };
+  }
 
   Duration spent_{};
 };
@@ -92,18 +99,49 @@ TEST_P(KnownBugOfFears, AnItemThatTestsAUnitOverspendsIfItIsTrulyThatLong) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(share_of_a_second, 1.05), "share_of_a_second");
 }
 
-// The gateway takes the report for the caller's unit, and plans a full list at a fraction of its stated cost.
-TEST_P(KnownBugOfFears, AShortListIsReportedAsIfItsItemsWereCheap) {
+// The gateway would take a low report for the caller's unit, and plan a full list at a fraction of its cost.
+TEST_P(Fears, AShortListIsNotReportedAsIfItsItemsWereCheap) {
   Begin();
-  on_batch_ = [this](const Batch& batch, BatchResult& result) {
-    if (batch.stage > 0) return;
-    result.returned = std::clamp(10 - batch.begin, 0, result.scored);
-    result.took = call_ + Duration(item_us_["light"]) * *result.returned;
-  };
+  EndListsAt(10);
   ASSERT_EQ(Serve(Feared(kLight, 0)), "deep");
-  ASSERT_GT(measured_.item_cost_us(kLight), 0);
   const float reported_us = measured_.item_cost_us(kLight);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(reported_us, 40), "reported_us");
+  EXPECT_TRUE(reported_us == 0 || reported_us > 40) << reported_us;
+}
+
+TEST_P(Fears, AShortListStillRefutesAnOverstatement) {
+  Begin();
+  EndListsAt(10);
+  item_us_["light"] = 1;
+  call_ = std::min(call_, Duration(100));
+  ASSERT_EQ(Serve(Feared(kLight, 0)), "deep");
+  EXPECT_GE(measured_.item_cost_us(kLight), 0.9);
+  EXPECT_LT(measured_.item_cost_us(kLight), 40) << "so short a call goes only part of the way from 50";
+}
+
+TEST_P(Fears, AShortListShowsALargeUnit) {
+  Begin();
+  EndListsAt(4);
+  ASSERT_EQ(Serve(Feared(kLight, 50'000)), "deep");
+  EXPECT_NEAR(measured_.item_cost_us(kLight), 50, 15);
+}
+
+TEST_P(Fears, AShortListDoesNotDispelATrueOne) {
+  Begin();
+  EndListsAt(2);
+  item_us_["light"] = 400;
+  Serve(Feared(kLight, 400));
+  const float reported_us = measured_.item_cost_us(kLight);
+  EXPECT_TRUE(reported_us == 0 || reported_us > 300) << reported_us;
+}
+
+TEST_P(Fears, AScorerThatDropsMostItemsIsNotReportedAsDear) {
+  Begin();
+  on_batch_ = [](const Batch&, BatchResult& result) { result.returned = (result.scored + 9) / 10; };
+  for (const float feared_us : {50'000.F, 0.F}) {
+    ASSERT_EQ(Serve(Feared(kLight, feared_us)), "deep");
+    EXPECT_LT(measured_.item_cost_us(kLight), 100) << "by the items that came back, it is 500";
+    EXPECT_GE(measured_.item_cost_us(kLight), feared_us > 0 ? 35 : 0);
+  }
 }
 
 TEST_P(Fears, ARequestThatIsToRunAloneSharesNoCall) {

@@ -15,6 +15,10 @@ namespace {
 constexpr Compute kLeastCost{1e-4F};
 // How much lane time the estimate of a request's cost counts for against its measured batches.
 constexpr Compute kEstimateWeight{0.2F};
+// A call that surely scored this share of its items is taken to have scored them all.
+constexpr float kNearlyAll = 0.75F;
+// A call's fixed part is known only to about this.
+constexpr Compute kTimingError{0.2F};
 constexpr float kJudgeBid = 100;
 // A link's frames, and gRPC's responses, hold 16 MiB. This leaves room for all that joins the ranking.
 constexpr size_t kMaxRankedBytes = (16 << 20) - (64 << 10);
@@ -337,9 +341,33 @@ Batch Job::Take(int items) {
           scorer};
 }
 
-void Job::Return(const Batch& batch, const BatchResult& result, std::optional<Compute> items_took) {
+// A gateway takes what is reported for its caller's unit, and applies that to lists of any length. If few
+// items came back, an item's cost is known only to lie between two bounds, and a forecast moves no further
+// than to the nearer one.
+std::optional<Compute> Job::Interpret(const Batch& batch, const BatchResult& result, const Timing& timing) {
+  const auto scored = static_cast<float>(result.scored);
+  const bool few = callers_costs_ && timing.fewest_items < scored * kNearlyAll;
+  const Compute planned = unit_costs_.item[batch.scorer];
+  const Compute at_least = timing.items_took / scored;
+  const Compute at_most = Compute{Millis(result.took)} / (few ? timing.fewest_items : scored);
+  const Compute each = few ? std::max(at_least, std::min(planned, at_most)) : at_least;
+  if (feared_.Alone(batch.scorer)) {
+    const float pace = paces_[batch.scorer];
+    const bool shown = feared_.OnCall(batch.scorer, planned / pace, each / pace, at_most / pace);
+    // No longer call can follow the end of a list, so it is enough that this one favours the guess.
+    const bool borne_out = few && at_most * 2 < feared_.Stated(batch.scorer) * pace &&
+                           timing.items_took < planned * timing.fewest_items * 2 + kTimingError;
+    if (!shown && !borne_out && !progress_.EndsStage(aim(), batch.stage)) return std::nullopt;
+  }
+  // Bounds that only fail to refute a forecast are no news, unless it was a guess.
+  if (few && each == planned && !Doubted(batch.scorer)) return std::nullopt;
+  return few ? each * scored : timing.items_took;
+}
+
+void Job::Return(const Batch& batch, const BatchResult& result, const std::optional<Timing>& timing) {
   progress_.Return({batch.begin, batch.end}, result.scored);
-  const bool last = progress_.EndsStage(aim(), batch.stage);
+  const std::optional<Compute> items_took =
+      timing && result.scored > 0 ? Interpret(batch, result, *timing) : std::nullopt;
   spent_.all += result.took;
   if (!has_baseline_) spent_.baseline += result.took;
   lost_a_call_ = lost_a_call_ || result.lost;
@@ -359,12 +387,6 @@ void Job::Return(const Batch& batch, const BatchResult& result, std::optional<Co
     // A request's first items tell what the rest of them cost better than any estimate does.
     Compute& item_cost = unit_costs_.item[batch.scorer];
     const auto scored = static_cast<float>(result.scored);
-    if (items_took && feared_.Alone(batch.scorer)) {
-      const float pace = paces_[batch.scorer];
-      const bool shown = feared_.OnCall(batch.scorer, item_cost / pace, *items_took / (scored * pace),
-                                        Compute{Millis(result.took)} / (scored * pace));
-      if (!shown && !last) items_took.reset();
-    }
     if (items_took) timed_.set(batch.scorer);
     const Compute took = items_took.value_or(Compute{});
     Compute& measured = measured_[batch.scorer];

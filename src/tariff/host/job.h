@@ -42,6 +42,12 @@ class Job {
 
     Compute cost() const { return item_cost * static_cast<float>(items); }
   };
+  // What a call of its own showed. The rest of the items that it asked for may not have existed.
+  struct Timing {
+    // Without the call's fixed part.
+    Compute items_took;
+    float fewest_items = 0;
+  };
   // Whether the host can risk one item of this length, for a baseline or for optional work.
   using Bearable = absl::FunctionRef<bool(Compute item, bool optional)>;
 
@@ -114,8 +120,8 @@ class Job {
   absl::Status Open();
   // Hands a lane the first `items` that are ready.
   Batch Take(int items);
-  // Notes what a lane did, and learns this request's cost from `items_took`, if that is known.
-  void Return(const Batch& batch, const BatchResult& result, std::optional<Compute> items_took);
+  // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
+  void Return(const Batch& batch, const BatchResult& result, const std::optional<Timing>& timing);
   // These three number scorers as the job's own catalog does.
   bool Tried(int scorer) const { return measured_[scorer] != Compute{}; }
   bool Doubted(int scorer) const { return feared_.Doubted(scorer); }
@@ -150,6 +156,8 @@ class Job {
   // Of one item, as it is to be metered.
   Compute ItemCost(int scorer) const;
   bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
+  // The time that a call's items are taken to have needed, or nothing if the call does not show it.
+  std::optional<Compute> Interpret(const Batch& batch, const BatchResult& result, const Timing& timing);
   void Recost();
   // After any change of progress or aim.
   void Refresh();

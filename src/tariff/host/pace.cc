@@ -186,7 +186,7 @@ Compute Pace::HopedFixed(ScorerKey key) const {
 std::optional<Compute> Pace::Scored(ScorerKey key, const Observation& call) {
   float& most_returned = At(key).most_returned;
   most_returned = std::max({most_returned * kReturnedMemory, call.returned / call.asked, 1e-6F});
-  const Compute least = std::min(call.returned / most_returned, call.asked);
+  const Compute least{FewestScored(key, call.asked.amount, call.returned.amount)};
   const Compute implied = (Compute{Millis(call.took)} - Fixed(key)) / Of(key);
   if (least >= call.asked * kQuick || implied >= call.asked) return call.asked;
   return least > Compute{} && implied <= least ? std::optional(least) : std::nullopt;

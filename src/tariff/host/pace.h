@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -54,6 +55,10 @@ class Pace {
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
+  // The fewest of the items `asked` for that a call can have scored, given the scorer's usual drops.
+  float FewestScored(ScorerKey key, float asked, float returned) const {
+    return std::min(returned / At(key).most_returned, asked);
+  }
   // To choose work by.
   float HopedOf(ScorerKey key) const { return At(key).stated * HopedFactor(key); }
   Compute HopedShareOfFixed(ScorerKey key) const { return HopedFixed(key) / (1 + At(key).companions); }

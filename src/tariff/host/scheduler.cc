@@ -85,7 +85,10 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
     // A call that found no items says nothing of their cost.
-    const Compute own = std::max(Compute{Millis(part.took)} - fixed, Compute{});
+    const Job::Timing own{
+        .items_took = std::max(Compute{Millis(part.took)} - fixed, Compute{}),
+        .fewest_items = pace_.FewestScored(call.scorer, static_cast<float>(part.scored),
+                                           static_cast<float>(part.returned.value_or(part.scored)))};
     job->Return(batch, part,
                 call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     NoteOverage(*job);

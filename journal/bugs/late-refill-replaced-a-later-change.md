@@ -12,5 +12,6 @@ one. That is stored again above both numbers, as in a restore, and the history s
 A version keeps 64 receipts, and a restore drops some, so beyond those the two changes' times decide. They come from operators' clocks.
 
 A check of this fix found that an idle `apply` after the change hid it, if the lost version was itself a refill. The receipts are now read back to the last real change.
+A refill also keeps the time of the change before it, for when those receipts are forgotten.
 
-**Test.** `ChangeTest.AnApplyThatMakesNoDifferenceDoesNotHide*`, and `ForkedStoreThatLost.*`, which also checks that a store with no change of its own is still refilled.
+**Test.** `ChangeTest.AnApplyThatMakesNoDifferenceDoesNotHide*`, `ChangeTest.ARefillThatHasForgotten*`, and `ForkedStoreThatLost.*`, which also checks that a store with no change of its own is still refilled.

@@ -371,6 +371,21 @@ TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill
   EXPECT_TRUE(HasLaterChange(*stored(), *lost));
 }
 
+TEST_F(ChangeTest, ARefillThatHasForgottenTheReceiptsStillTellsALaterChangeByItsTime) {
+  wire::State refilled = RestoredState(stored()->state(), Version{version() + 1000});
+  refilled.mutable_change()->set_forgotten_version(version() + 100);
+  refilled.mutable_change()->set_unix_ms(5000);
+  EnterInHistory(refilled, "coordinator", "refilled");
+  const SnapshotPtr lost = Snapshot::Make(refilled).value();
+  for (const int64_t unix_ms : {4000, 6000}) {
+    wire::ChangeRequest request = Request("budget { share: 0.3 }");
+    request.set_id(unix_ms);
+    request.set_unix_ms(unix_ms);
+    ASSERT_TRUE(Submit(request).ok());
+    EXPECT_EQ(HasLaterChange(*stored(), *lost), unix_ms > 5000);
+  }
+}
+
 TEST_F(ChangeTest, TheReasonOfAnApplyThatMakesNoDifferenceIsRecordedOnce) {
   wire::ChangeRequest idle = Apply(policy());
   for (const char* reason : {"checked before the launch", "hourly"}) {

@@ -245,6 +245,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
     change.set_author(author);
     change.set_summary(Summarize({result->differences().begin(), result->differences().end()}));
     change.set_unix_ms(request.unix_ms());
+    change.clear_former_unix_ms();
     change.set_reason(request.reason());
   }
   Remember(request.id(), version, change);
@@ -278,8 +279,9 @@ bool HasLaterChange(const Snapshot& stored, const Snapshot& lost) {
     if (!forgotten && version > lost.plan().restored_version()) return true;
     // The receipt may only be too old, or from before a restore. A refill has no time, and drops only idle
     // applies.
-    if (other.unix_ms() == 0) return !forgotten && version <= kept.version();
-    return kept.unix_ms() > other.unix_ms();
+    if (other.unix_ms() == 0 && !forgotten) return version <= kept.version();
+    const int64_t other_ms = other.unix_ms() != 0 ? other.unix_ms() : other.former_unix_ms();
+    return other_ms != 0 && kept.unix_ms() > other_ms;
   };
   // Applies that made no difference may follow the last change.
   for (int index = std::min(kept.recent_ids_size(), kept.recent_versions_size()) - 1; index >= 0; --index) {

@@ -48,6 +48,7 @@ wire::Change WithoutReceipts(wire::Change change) {
   change.clear_recent_ids();
   change.clear_recent_versions();
   change.clear_forgotten_version();
+  change.clear_former_unix_ms();
   return change;
 }
 

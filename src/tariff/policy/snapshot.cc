@@ -86,6 +86,7 @@ void EnterInHistory(wire::State& state, const std::string& author, const std::st
   change.set_author(author);
   change.set_summary(summary);
   change.clear_previous_version();
+  if (change.unix_ms() != 0) change.set_former_unix_ms(change.unix_ms());
   change.clear_unix_ms();
   change.clear_reason();
 }

@@ -3,7 +3,7 @@
 - **Found by** the project's own measurements of real lanes.
 - **How it showed.** A host whose in-process ranker hung on each lane took no work until it was restarted.
 - **Cause.** A lane had one thread for life.
-- **Fix.** A call that is past the deadline, and has used under 1% of a processor for 2 s, fails. Its lane gets a new thread, up to 16 for each lane. The old thread
-  keeps its rankings until it returns, and the host then destroys them.
-- **What is left.** A thread that spins keeps its lane. It is spending that time, so another beside it would overspend, and only ending the process stops it.
-- **Test.** `ThreadLanesTest.ALaneWhoseThreadStandsStill*`
+- **Fix.** Open. One was built and undone: a call that had stood still for 2 s past the deadline failed, and its lane got a new thread. An independent, model-run
+  check then stalled a whole ranker for a minute. When it recovered, 12 to 16 calls ran at once on a host of one lane, which `ranker.h` does not allow, and spent 2.15 times
+  the budget. Hung hosts also came back for work every 4 s. Only ending the process stops a thread, and [one request](../../docs/requests.md#failover) now hangs three hosts at most.
+- **Test.** `KnownBug.AThreadThatHangsKeepsItsLane`, expected to fail.

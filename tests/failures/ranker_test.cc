@@ -1,4 +1,6 @@
 // A ranker that fails or hangs.
+#include <gtest/gtest-spi.h>
+
 #include <array>
 
 #include "failures/ward.h"
@@ -19,6 +21,17 @@ TEST(RemoteRanker, ARequestThatHangsAScorerHoldsOneLane) {
   trial.run().Finish();
   EXPECT_EQ(patients[0]->hung(), 1);
   EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+// Like a thread's, the call never ends.
+TEST(KnownBug, AThreadThatHangsKeepsItsLane) {
+  std::array<std::unique_ptr<Patient>, 1> patients;
+  Trial trial(Script(12s, "regions.east = { hosts = { gen2 = 1 }, rate = 10 }"), Ward(patients));
+  trial.run().RunUntil(1s);
+  patients[0]->ailment = Ailment::kOneRequestHangs;
+  trial.run().Finish();
+  ASSERT_EQ(patients[0]->hung(), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(10s), 0), "Unanswered");
 }
 
 // The first `sick` hosts of six are ill from 3 s to 7 s.

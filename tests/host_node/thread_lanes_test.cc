@@ -174,38 +174,6 @@ TEST_F(ThreadLanesTest, AHungRankerHoldsUpNeitherOtherLanesNorTheExit) {
   EXPECT_EQ(results_.size(), 1U);
 }
 
-TEST_F(ThreadLanesTest, ALaneWhoseThreadStandsStillGetsAnotherButNotOneWhoseThreadWorks) {
-  std::atomic<bool> released = false;
-  const auto entered = std::make_shared<std::latch>(2);
-  lanes_->Run(Now(), 0, MakeCall(1, milliseconds(1), [&, entered](int, int) {
-                entered->count_down();
-                released.wait(false);
-                return absl::OkStatus();
-              }));
-  lanes_->Run(Now(), 1, MakeCall(1, milliseconds(1), [&, &latch = *entered](int, int) {
-                latch.count_down();
-                while (!released) continue;
-                return absl::OkStatus();
-              }));
-  entered->wait();
-  for (const Duration patience : {Duration(std::chrono::hours(1)), Duration{}, Duration{}}) {
-    lanes_->FreeStuck(Now(), patience);
-    EXPECT_TRUE(Burn(0, 200).ok());
-  }
-  EXPECT_TRUE(Await().lost);
-  lanes_->Run(Now(), 0, MakeCall(2, std::chrono::hours(1), Burn));
-  EXPECT_EQ(Await(2).scored, 2);
-
-  released = true;
-  released.notify_all();
-  EXPECT_FALSE(Await(3).failed);
-  // The first call reports nothing more, and its ranking is let go.
-  while (entered.use_count() > 1) {
-    lanes_->Run(Now(), 0, MakeCall(2, std::chrono::hours(1), Burn));
-    EXPECT_EQ(Await(results_.size() + 1).scored, 2);
-  }
-}
-
 TEST_F(ThreadLanesTest, WaitingForAnAcceleratorIsLaneTime) {
   lanes_->Run(Now(), 0, MakeCall(1, kWindow, [](int, int) {
                 std::this_thread::sleep_for(milliseconds(100));

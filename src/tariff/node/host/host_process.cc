@@ -65,8 +65,6 @@ void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
   std::string said;
   Timer log_trouble(node_->loop(), [&](Time now) {
     log_trouble.Set(now + kTroublePeriod);
-    // By then the call's requests are over, so nothing else uses their rankings.
-    lanes.FreeStuck(now, host->LongestRequest() + kTroublePeriod);
     const std::string trouble = host->Trouble();
     if (std::exchange(said, trouble) == trouble) return;
     if (trouble.empty()) return spdlog::info("this host's trouble is over");

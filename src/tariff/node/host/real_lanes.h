@@ -32,9 +32,6 @@ class RealLanes : public Lanes {
   int count() const final { return count_; }
   // Before the first Run. Lanes may call it from their own threads, several at once.
   void ReportTo(Done done) { done_ = std::move(done); }
-  // From the loop, every second or two. Fails calls that have stood still for over `patience`, unless the
-  // lanes end those by themselves.
-  virtual void FreeStuck(Time /*now*/, Duration /*patience*/) {}
 
  protected:
   explicit RealLanes(int count) : count_(count) {}

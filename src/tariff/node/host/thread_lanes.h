@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "tariff/node/host/lane_stopwatch.h"
@@ -22,25 +21,13 @@ class ThreadLanes final : public RealLanes {
   int batch_items() const override { return batch_items_; }
   void Run(Time now, int lane, Call call) override;
   void Interrupt(Time now, int lane) override;
-  // A thread cannot be stopped, so its lane gets another. One that uses a processor is spending its lane's
-  // time, and keeps it.
-  void FreeStuck(Time now, Duration patience) override;
 
  private:
   class Worker;
 
-  std::shared_ptr<Worker> Launch(int lane);
-
-  const Duration chunk_;
-  const std::shared_ptr<Ranker> ranker_;
-  const std::shared_ptr<PauseClock> pauses_ = std::make_shared<PauseClock>();
   const int batch_items_;
   const bool costly_;
-  // Guards the two lists. Only the loop changes the first.
-  std::mutex mutex_;
   std::vector<std::shared_ptr<Worker>> workers_;
-  // Those that were replaced, until their calls return.
-  std::vector<std::shared_ptr<Worker>> stuck_;
 };
 
 }  // namespace tariff

@@ -17,7 +17,8 @@ on real processes. Three drains and undrains refused about 500 of 11,800 request
 Shares move by the same rules as before, so `model/lending.pml` is unchanged. A host could instead return the unspent part of its lease. That needs a
 new message and a new proof, and requests would have to wait in the matcher. It was not built.
 
-**Cost.** A drain is also how one stops a host that gives wrong answers. One with over a tenth of its cell's divided allowance may now answer for up to 2 s more.
+**Cost.** A drain is also how one stops a host that gives wrong answers. One with over a tenth of its cell's divided allowance may now answer for up to 0.85 s more.
+The hand-over first had 2 s, which broke the promise that a change is in force within one. The figures above were measured with that.
 
 **Still open.** Each step idles a twentieth of the budget, which is too much where the others need about 0.9 of it. The check on real processes is at that edge.
 On three cores it refused 0, 5 and 80 at a machine load of about 20, where the code before refused 441. At a load of 47 it refused 123 to 539 in five runs, which were not traced.

@@ -62,7 +62,7 @@ TEST(Draining, EndsThoughTheOthersCannotTakeOver) {
   trial.Until(5s);
   trial.Edit(DrainTheFast);
   trial.run().Finish();
-  EXPECT_EQ(FastAnswers(trial, 7100ms, 10s), 0);
+  EXPECT_EQ(FastAnswers(trial, 6s, 10s), 0);
   EXPECT_GT(trial.Lanes(8s, 10s), 0.9 * 2.4);
   EXPECT_LE(trial.MostLanes(1s, 10s), 1.05 * 2.4);
 }

@@ -24,8 +24,8 @@ constexpr Duration kFeeding = 250ms;
 constexpr double kMostIdle = 0.15;
 // And that while baselines take nearly all of it.
 constexpr double kLeastIdle = 0.05;
-// Long enough for a whole cell's allowance to move in such steps.
-constexpr Duration kLongestLeaving = 2000ms;
+// A drain, like any change, is in force within a second.
+constexpr Duration kLongestLeaving = 850ms;
 constexpr double kRounding = 1e-7;
 
 bool AreAmounts(const google::protobuf::RepeatedField<double>& amounts, size_t count) {

@@ -1,7 +1,10 @@
 // Outcomes that are reported in an order that depends on them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <deque>
+#include <map>
 
 #include "learn/three_depths.h"
 
@@ -97,6 +100,42 @@ TEST_P(ReportOrder, ATrueChangeInASortedBatchIsFollowed) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReportOrder, testing::Range(0, 4));
+
+// The most by which the deep depth's gain of 0.3 is misjudged, from second 25 on.
+float WorstError(bool clicks, const std::function<float(float outcome)>& seconds_late, int restart_at = -1) {
+  ThreeDepths fleet(1);
+  const ThreeDepths::Outcome outcome = [&](int depth, double) {
+    const double mean = depth == kDeep ? 0.4 : 0.1;
+    if (!clicks) return -mean * std::log(1 - fleet.random.Uniform());
+    return fleet.random.Uniform() < mean ? 1.0 : 0.0;
+  };
+  std::map<int, Batch> due;
+  float worst = 0;
+  for (int second = 0; second < 45; ++second) {
+    if (second == restart_at) fleet.Restart();
+    for (wire::Sample& sample : fleet.Answer(800, {kBase, kDeep}, outcome)) {
+      const int at = second + static_cast<int>(seconds_late(sample.quality()));
+      due[at].push_back(std::move(sample));
+    }
+    fleet.Report(due[second]);
+    fleet.Learn();
+    if (second >= 25) worst = std::max(worst, std::abs(fleet.Gain(kDeep) - 0.3F));
+  }
+  return worst;
+}
+
+// As a time spent reading is.
+TEST(KnownBugOfReports, OutcomesThatComeTheLaterTheLargerTheyAreSpoilTheGain) {
+  EXPECT_LT(WorstError(false, [](float) { return 3; }), 0.1);
+  const float error = WorstError(false, [](float outcome) { return 10 * outcome; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+}
+
+TEST(KnownBugOfReports, ARestartWhileClicksTrailZerosSpoilsTheGain) {
+  const float error = WorstError(
+      true, [](float outcome) { return 12 * outcome; }, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+}
 
 // The share of clicks among what a window of 5,000 gives, after 2,000 answers a second, a fifth of them
 // clicked.

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <limits>
 
 #include "tariff/host/dispatch.h"
 
@@ -15,10 +14,6 @@ constexpr float kThin = 8;
 // Each later stage of a request is left time for this many calls' fixed parts, beside its own items.
 constexpr float kCallsAStage = 4;
 constexpr float kCallOverrun = 1.1F;
-// In deadlines: what a job can lose, to others' calls and to the ends of its stages. One that lacks that much
-// passes those whose steps are worth this many times less.
-constexpr float kPackingLoss = 0.5F;
-constexpr float kMuchBetter = 2;
 // A shorter wait is not worth a wake-up.
 constexpr Duration kLeastWait{50};
 
@@ -89,36 +84,14 @@ Queues Survey(const Workload& work, bool alone) {
   return queues;
 }
 
-// Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work. Returns the
-// best job that may be short of time, if far lesser work is ready too.
-const Job* Pressed(const Workload& work) {
-  const auto rate = static_cast<float>(work.lanes.allowance() * work.lanes.count());
-  const Compute loss{kPackingLoss * Millis(work.deadline) * rate};
-  const Job* pressed = nullptr;
-  Price its_least;
-  Price lesser{std::numeric_limits<float>::infinity()};
-  for (const auto& job : work.jobs) {
-    const std::optional<Knapsack::Standing>& standing = job->standing();
-    if (!standing || !job->has_baseline() || job->ready().value_or(Job::Ready{.alone = true}).alone) continue;
-    lesser = std::min(lesser, standing->best);
-    if (standing->slack >= loss || standing->least <= its_least) continue;
-    pressed = job.get();
-    its_least = standing->least;
-  }
-  return its_least > lesser * kMuchBetter ? pressed : nullptr;
-}
-
-// Fills a call for as long as that makes none of its requests late: baselines first, then the job that is
-// pressed, and then by deadline.
+// Fills a call, baselines first and then by deadline, for as long as that makes none of its requests late.
 MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
                            const MeteredLanes::Permit& permit, bool with_optional) {
   MeteredLanes::Running call{{}, queue.scorer, now, FromMillis(queue.fixed.amount), permit.limit};
   Duration room = permit.items;
   int places = work.lanes.batch_items();
-  const Job* pressed = Pressed(work);
-  for (const auto& [optional, first] : {std::pair{false, false}, {true, true}, {true, false}}) {
+  for (const bool optional : {false, true}) {
     for (const auto& job : work.jobs) {
-      if ((job.get() == pressed) != first) continue;
       const std::optional<Job::Ready> ready = job->ready();
       if (!ready || ready->scorer != queue.scorer || job->has_baseline() != optional ||
           ready->alone != queue.alone)
@@ -139,9 +112,6 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
       call.item = std::max(call.item, expected / items);
       places -= items;
       room = std::min(room - expected, FromMillis(Millis(to_end) / kCallOverrun) - call.expected);
-      // Others' items delay all of its lanes, since its next stage waits for this call.
-      if (const std::optional<Knapsack::Standing>& standing = job->standing(); first && standing)
-        room = std::min(room, FromMillis(standing->slack.amount) / (2 * work.lanes.count()));
     }
   }
   return call;
@@ -184,8 +154,6 @@ Time StartCallsOfMany(Time now, const Workload& work) {
     if (thin && wait_until > now + kLeastWait) return wait_until;
 
     const Queue* next = urgent.start_by() < now + fullest.length() ? &urgent : &fullest;
-    if (const Job* pressed = Pressed(work))
-      next = &queues.all[queues.PlaceOf(pressed->ready().value_or(Job::Ready{}).scorer)];
     if (baselines.start_by() < now + next->length()) next = &queues.all[queues.PlaceOf(baselines.scorer)];
     ready = TryRun(now, work, *next, true);
     // Baselines that can wait no longer need not wait for the pacer.

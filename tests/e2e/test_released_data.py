@@ -64,6 +64,11 @@ def assert_policy(fleet, release, recorded, *version):
     assert list(shown["depths"]) == list(expected["depths"])
 
 
+def without_empty_samples(fields):
+    """A fit's counts of samples are newer than any released model, and show as an empty list."""
+    return {name: value for name, value in fields.items() if (name, value) != ("samples", [])}
+
+
 def assert_whole(fleet, release):
     assert_policy(fleet, release, release.history[0]["version"])
     history = {change["version"]: change for change in fleet.history()}
@@ -72,7 +77,8 @@ def assert_whole(fleet, release):
         assert_policy(fleet, release, change["version"], change["version"])
     if (release.folder / "models.json").exists():
         assert_holds(json.loads(fleet.tariff("model", "show", 1, "--json")), release.json("model.json"))
-        kept = json.loads(fleet.tariff("model", "list", "--json"))["models"]
+        listed = fleet.tariff("model", "list", "--json")
+        kept = json.loads(listed, object_hook=without_empty_samples)["models"]
         assert kept[-len(release.json("models.json")["models"]):] == release.json("models.json")["models"]
 
 

@@ -297,6 +297,7 @@ TEST(Planner, OthersMakeUpForASmallCutThatMissesARegionButNotForALargeOne) {
       const LaneTotals granted = Granted(policy, fleet.plan());
       EXPECT_NEAR(granted.fleet, cut.fleet, 1e-6);
       EXPECT_NEAR(granted.regions[kEast], cut.regions[kEast], 1e-6);
+      EXPECT_NEAR(granted.regions[kWest], cut.regions[kWest], 0.2 * cut.regions[kWest]);
       EXPECT_GT(fleet.plan().regions(kWest).withheld(), 0);
     }
   }

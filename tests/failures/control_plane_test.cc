@@ -1,4 +1,6 @@
 // The request path without its control plane, and with nodes on different versions.
+#include <gtest/gtest-spi.h>
+
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -41,6 +43,11 @@ double WorstShareThroughATakeover(int seed, Duration duration = 16s) {
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
   return trial.Figure("worst_3s_share");
+}
+
+TEST(KnownBug, AValuableRequestThatJustMissesItsDepthGetsOnlyTheBaseline) {
+  const double worst = WorstShareThroughATakeover(kSeedWithANearMiss);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(worst, kLeastInATakeover), "worst");
 }
 
 // What the few requests in flight are worth varies widely, so the loss is a mean over seeds.

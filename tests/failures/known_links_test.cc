@@ -29,6 +29,7 @@ TEST(KnownBug, RoomThatTakesMostOfAShortDeadlineToReachLosesRequestsToEachStall)
   trial.Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(4s), 0), "Unanswered");
   EXPECT_LT(trial.Unanswered(4s), 300);
+  EXPECT_LE(trial.Figure("optional_share_while_refusing"), 0.02);
 }
 
 // West's users have time for one way to east. Half of the gateways there turn slow, and never silent.

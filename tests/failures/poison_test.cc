@@ -1,4 +1,6 @@
 // Requests that harm whichever host they reach.
+#include <gtest/gtest-spi.h>
+
 #include "absl/strings/str_cat.h"
 #include "failures/ward.h"
 
@@ -163,6 +165,12 @@ class OneRequest : public testing::TestWithParam<std::tuple<int, int>> {
 TEST_P(OneRequest, HangsThreeRankersAtMost) { EXPECT_THAT(Of(Ailment::kHangs).HostsTaken(), AFew()); }
 
 TEST_P(OneRequest, CrashesThreeGrpcRankersAtMost) { EXPECT_THAT(Of(Ailment::kDies).HostsTaken(), AFew()); }
+
+// As behind a sidecar whose worker has died.
+TEST(KnownBug, ARequestThatLeavesRankersUnavailableTakesEveryOneThatItIsTriedOn) {
+  const auto taken = Outbreak(Ailment::kFails, 500, 100).HostsTaken();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 3), "taken");
+}
 
 TEST_P(OneRequest, CrashesThreeHostsAtMostHoweverSlowly) {
   for (const Duration after : {0ms, 25ms, 60ms, 100ms}) {

@@ -137,7 +137,8 @@ TEST(Database, EverythingOutlivesRestartsOfAllWithOneDiskDamagedEachTime) {
 }
 
 // A lone member dies with a database from before `write`, and an applied index from after it.
-void ExpectKeptThoughPassedOver(const std::function<void(Members&, Client&)>& write) {
+void ExpectKeptThoughPassedOver(const std::function<void(Members&, Client&)>& write,
+                                const std::function<void(Client&)>& replayed = {}) {
   const std::string field = "consistent_index";
   Members members(1);
   Fill(members);
@@ -150,6 +151,7 @@ void ExpectKeptThoughPassedOver(const std::function<void(Members&, Client&)>& wr
   std::string index;
   for (size_t at = 0; (at = later.find(field, at + 1)) != std::string::npos;)
     index = std::max(index, later.substr(at + field.size(), 8));
+  if (replayed) replayed(client);
   const std::string everything = Everything(members.access());
   members.KillAll();
   for (size_t at = 0; (at = lagging.find(field, at + 1)) != std::string::npos;)
@@ -170,12 +172,13 @@ void SetAlarm(const Members& members, etcd::AlarmRequest::Action action) {
 
 TEST(Database, WritesInTheLogAreKeptThoughTheDatabaseClaimsToHaveAppliedThem) {
   ExpectKeptThoughPassedOver([](Members&, Client& client) { client.Append("skipped"); });
-  ExpectKeptThoughPassedOver([](Members&, Client& client) {
-    client.Append("skipped");
-    // This one lost the race, and must not win it in the replay.
-    ASSERT_TRUE(absl::IsAborted(client.Swap(kChanges, MakeVersion(kChanges + 1, "late", true, kChanges))));
-    client.Append("planned", false);
-  });
+  ExpectKeptThoughPassedOver([](Members&, Client& client) { client.Append("skipped"); },
+                             [](Client& client) {
+                               // This one lost the race, and must not win it in the replay.
+                               ASSERT_TRUE(absl::IsAborted(
+                                   client.Swap(kChanges, MakeVersion(kChanges + 1, "late", true, kChanges))));
+                               client.Append("planned", false);
+                             });
 }
 
 TEST(Database, AModelThatTheReplayPassesOverIsKept) {

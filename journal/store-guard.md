@@ -26,7 +26,7 @@ A majority of two voters is two, as of three, and a majority of four is three, a
 cannot make a removal depend on the membership, and a removal may land long after it was sent. A lock would not help, since its holder may be paused.
 
 Retiring is for good, and every guard sees retirements in the same order. So a retired seat may go once any roster shows it beside a voter of every other member,
-none of them retired. Of two members that try, the later sees the other's mark, and goes the old way. A guard also clears any such seat before it retires its own.
+none of them retired. Of two members that try, the later sees the other's mark, and goes the old way, which is [now rare](bugs/a-rejoining-member-counted-twice.md). A guard also clears any such seat before it retires its own.
 
 We had thought that removing a learner is always safe. But its promotion may be on the way, and then a voter goes on which another removal has counted. So an abandoned learner
 is now retired first. In the model, half of the changes of membership now land late. It notices a rule that spares two seats at seed 1. It does not reach the
@@ -104,7 +104,7 @@ lose any disk while one copy of the acknowledged writes is left. We broke it in 
 
 - We took a learner to be caught up once it answered a status call. Some rejoins then took 7.1 s instead of 0.2 s, which
   is etcd's request timeout. A member serves only after a proposal of its own has been applied, and that proposal seems
-  to be lost when the leader's snapshot arrives. The guard now reads the learner's log instead. The wait for clients remains.
+  to be lost when the leader's snapshot arrives. The guard now reads the learner's log instead. The wait for clients was [mended later](bugs/a-far-member-served-nobody-after-a-rejoin.md).
 - Upkeep waited up to 10 s for a compaction. When power failed during one, that guard went on reporting a quorum for 7 s.
   It now has a thread of its own.
 - We trusted etcd's count of bytes in use to say when to defragment. It is refreshed only by writes, so a database that

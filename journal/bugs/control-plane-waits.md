@@ -6,6 +6,6 @@ Found by the developers, who recorded each as a limit.
   The design without that refused 63% of `dark_restarts`. No design has both: if one coordinator may release, a poll must reach all. Test, expected to fail: `KnownBug.AChangeWaitsWhileMostCoordinatorsAreDownThoughTheStoreIsUp`.
 - **A planner that died beyond a cut was replaced after up to 30 s (fixed).** Its only sign of life was a plan every 20 s. A coordinator beyond a cut now challenges a quiet planner by a version, which it must
   answer with a plan in 1.5 s. That costs two versions every 2.5 s, but only while two sides reach the store and not each other. Test: `BeyondACut.APlannerThatDiesIsSoonReplaced`.
-- **Inside etcd:** a rejoined member may serve no client for 7 s, the leader keeps 20 KB for each rejoin, and a member that dies as it changes identity can count twice. [The guard's notes](../store-guard.md) have what was tried. The last needs an even number of members or two that rejoin at once: `KnownBug.TheSecondOfTwoRejoining*`. The first is a race inside etcd that no test brings about at will; clients ask another member.
+- **Inside etcd:** the leader keeps 20 KB for each rejoin. [A far member's wait](a-far-member-served-nobody-after-a-rejoin.md) and [a member that counted twice](a-rejoining-member-counted-twice.md) have their own notes.
 
 `tariff demo` was said never to finish starting on one core. It started in each of the tries, in 17 and 39 s, on one core of a busy machine.

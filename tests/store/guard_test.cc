@@ -208,6 +208,31 @@ TEST(Guard, AMemberKilledJustAsItGetsItsVoteLeavesAQuorum) {
   Client(members.access()).Append("by the other two");
 }
 
+// With more voters than members, one that died would count twice.
+TEST(Guard, TwoMembersThatRejoinAtOnceNeverHaveMoreVotesThanTwo) {
+  Members members(5);
+  members.Create();
+  Rpc rpc(members.access());
+  const GuardOptions options{.access = members.access(), .listen = {}, .data = {}};
+  const std::string url = UrlOf(members.access().members[4], Port::kClient);
+  const auto roster = [&] { return RosterOf(options, rpc.Await(url, kMemberList, {}, 30s).value()); };
+  for (const int member : {0, 1}) members.Kill(member, Members::kEmpty);
+  Client(members.Only(4)).Append("by the other three");
+  // As their guards do, if both read the membership before either has changed it.
+  for (const Seat& seat : roster()) {
+    if (seat.member == members.access().members[0] || seat.member == members.access().members[1])
+      rpc.Await(url, kMemberUpdate, Retirement(options, seat, /*alone=*/true), 30s).IgnoreError();
+  }
+  EXPECT_LE(std::ranges::count_if(roster(), &Seat::retired), 1);
+  members.StartAll();
+  std::atomic<bool> rejoined = false;
+  std::jthread await([&] {
+    EXPECT_TRUE(Eventually([&] { return members.AllVoting(); }));
+    rejoined = true;
+  });
+  while (!rejoined) ASSERT_LE(std::ranges::count(roster(), false, &Seat::learner), 5);
+}
+
 TEST(Guard, SurvivesKillsAndPausesInTheMiddleOfFounding) {
   Members members(3);
   members.Create();

@@ -250,9 +250,19 @@ class World {
     std::vector<Seat>& roster = rosters_[founding];
     const auto seat = std::ranges::find(roster, action.seat.id, &Seat::id);
     if (seat == roster.end()) return;
+    const auto retired_alone = [&](const Seat& other) { return other != *seat && alone_.contains(other.id); };
+    if (action.alone && std::ranges::any_of(roster, retired_alone)) return;
     Commit(founding);
-    if (action.kind == Action::kRetire) seat->retired = true;
+    if (action.kind == Action::kRetire) {
+      seat->retired = true;
+      action.alone ? void(alone_.insert(seat->id)) : void(alone_.erase(seat->id));
+    }
     if (action.kind == Action::kPromote) seat->learner = false;
+    if (action.kind == Action::kRetire && seat->learner != action.seat.learner) overtaken_.insert(founding);
+    if (action.kind == Action::kPromote && seat->retired) overtaken_.insert(founding);
+    if (!overtaken_.contains(founding)) {
+      ASSERT_LE(Majority(Voters(founding)), Majority(static_cast<int>(nodes_.size()))) << "too many voters";
+    }
     if (action.kind != Action::kRemove) return;
     roster.erase(seat);
     ASSERT_GE(Majority(Voters(founding)), Majority(static_cast<int>(nodes_.size()))) << "too few voters";
@@ -273,6 +283,10 @@ class World {
   // Changes of membership that are on their way, each with its founding.
   std::vector<std::pair<uint64_t, Action>> late_;
   std::set<uint64_t> identities_;
+  // The seats that have the address of one that retires alone.
+  std::set<uint64_t> alone_;
+  // The foundings in which a learner was both given up and promoted.
+  std::set<uint64_t> overtaken_;
   Log acknowledged_;
 };
 
@@ -290,6 +304,16 @@ TEST(Rules, LoseNoAcknowledgedWriteAndRecoverOnceFaultsEnd) {
   }
   EXPECT_GT(writes, 10000);
   EXPECT_GT(foundings, 600);
+}
+
+TEST(Rules, AQuorumOfAnEvenNumberOfMembersIsAMajorityOfThem) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world(seed % 2 == 0 ? 4 : 6, seed);
+    for (int step = 0; step < 5000 && !HasFailure(); ++step) world.Step(/*faults=*/world.acknowledged() > 0);
+    for (int step = 0; step < 50000 && !world.AllVote(); ++step) world.Step(/*faults=*/false);
+    EXPECT_TRUE(world.AllVote());
+  }
 }
 
 // Member 0 has restarted, and the others have a quorum.
@@ -319,10 +343,21 @@ TEST(Rules, AFormerIdentityGoesFirstOnlyIfAQuorumStaysAMajorityOfAll) {
   EXPECT_EQ(next(4, 1), Action::kAddLearner);
 }
 
-// If it dies just then, it counts as two failures. To remove the former seat first would leave too few
-// voters.
-TEST(KnownBug, TheSecondOfTwoRejoiningMembersAsksForAVoteWhileItsFormerSeatHasOne) {
-  View view = Rejoining(5);
+TEST(Rules, ASeatRetiresBesideAnotherOnlyIfThatMustStayAndAQuorumIsLeft) {
+  EXPECT_TRUE(Decide(Rejoining(5)).alone);
+  for (const int members : {5, 7}) {
+    View view = Rejoining(members);
+    view.roster->pop_back();
+    view.roster->back().retired = true;
+    EXPECT_EQ(Decide(view).kind, Action::kRetire);
+    EXPECT_EQ(Decide(view).alone, members == 5);
+  }
+}
+
+// Two seats still retire together where three of seven members are out at once, or where a promotion
+// overtakes the giving up of its learner. To remove either first could leave too few voters.
+TEST(KnownBug, AMemberWhoseSeatRetiredBesideAnotherAsksForAVoteWhileThatSeatHasOne) {
+  View view = Rejoining(7);
   for (const int seat : {0, 1}) view.roster->at(seat).retired = true;
   view.roster->push_back({.id = 9, .member = "0", .learner = true});
   view.self.set_phase(Report::JOINING);
@@ -330,6 +365,21 @@ TEST(KnownBug, TheSecondOfTwoRejoiningMembersAsksForAVoteWhileItsFormerSeatHasOn
   view.caught_up = true;
   const Action::Kind next = Decide(view).kind;
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(next, Action::kPromote), "next");
+}
+
+TEST(Rules, ALearnerThatDoesNotServeIsRestartedOnceBeforeItAsksForAVote) {
+  View view = Rejoining(3);
+  view.self.set_phase(Report::JOINING);
+  view.roster->front().learner = view.caught_up = true;
+  view.since_snapshot = 0s;
+  EXPECT_EQ(Decide(view).kind, Action::kWait);
+  view.since_snapshot = 1s;
+  EXPECT_EQ(Decide(view).kind, Action::kRestart);
+  view.serves = true;
+  EXPECT_EQ(Decide(view).kind, Action::kPromote);
+  view.serves = false;
+  view.since_snapshot.reset();
+  EXPECT_EQ(Decide(view).kind, Action::kPromote);
 }
 
 TEST(Rules, AnAbandonedLearnerIsRetiredBeforeItIsRemoved) {

@@ -12,6 +12,7 @@ namespace {
 using absl::StrCat;
 
 constexpr int kHeartbeatsPerElection = 10;
+constexpr const char* kRetiredAlone = "unixs://retired:0";
 
 Command Joined(Command a, const Command& b) {
   a.insert(a.end(), b.begin(), b.end());
@@ -44,6 +45,13 @@ Command Restore(const GuardOptions& options, const std::filesystem::path& snapsh
           "--data-dir=" + data.string()};
 }
 
+std::string PeerUrl(const GuardOptions& options, const Seat& seat) {
+  if (!seat.retired) return UrlOf(seat.member, Port::kPeer);
+  const auto& members = options.access.members;
+  return StrCat("unixs://retired-", std::ranges::find(members, seat.member) - members.begin(), "-", seat.id,
+                ":0");
+}
+
 Command Identity(const GuardOptions& options, const std::vector<Seat>& roster) {
   std::vector<std::string> entries;
   entries.reserve(roster.size());
@@ -68,11 +76,6 @@ Command Security(const GuardOptions& options) {
                     side + "cert-file=" + options.certificate_file, side + "key-file=" + options.key_file});
   }
   return flags;
-}
-
-std::string RetiredPrefix(const GuardOptions& options, const std::string& member) {
-  const auto& members = options.access.members;
-  return StrCat("unixs://retired-", std::ranges::find(members, member) - members.begin(), "-");
 }
 
 }  // namespace
@@ -122,9 +125,13 @@ Command RestorePrivate(const GuardOptions& options, const std::filesystem::path&
   return Joined(Restore(options, snapshot, kPrivateData), PrivateIdentity());
 }
 
-std::string PeerUrl(const GuardOptions& options, const Seat& seat) {
-  if (!seat.retired) return UrlOf(seat.member, Port::kPeer);
-  return StrCat(RetiredPrefix(options, seat.member), seat.id, ":0");
+wire::etcd::MemberRequest Retirement(const GuardOptions& options, Seat seat, bool alone) {
+  seat.retired = true;
+  wire::etcd::MemberRequest request;
+  request.set_id(seat.id);
+  request.add_peer_urls(PeerUrl(options, seat));
+  if (alone) request.add_peer_urls(kRetiredAlone);
+  return request;
 }
 
 std::vector<Seat> RosterOf(const GuardOptions& options, const wire::etcd::MemberListResponse& list) {
@@ -133,8 +140,7 @@ std::vector<Seat> RosterOf(const GuardOptions& options, const wire::etcd::Member
     for (const std::string& member : options.access.members) {
       for (const bool retired : {false, true}) {
         const Seat seat{entry.id(), member, entry.learner(), retired};
-        if (entry.peer_urls_size() == 1 && entry.peer_urls(0) == PeerUrl(options, seat))
-          roster.push_back(seat);
+        if (std::ranges::count(entry.peer_urls(), PeerUrl(options, seat)) > 0) roster.push_back(seat);
       }
     }
   }

@@ -25,8 +25,9 @@ inline constexpr const char* kPrivateSocket = "client:0";
 Command RunPrivate(bool on_a_members_log);
 Command RestorePrivate(const GuardOptions& options, const std::filesystem::path& snapshot);
 
-// A retired seat's address names its member and leads nowhere.
-std::string PeerUrl(const GuardOptions& options, const Seat& seat);
+// Gives a seat an address that names its member and leads nowhere. One that retires `alone` also takes an
+// address that is the same for all, which etcd gives to no two seats.
+wire::etcd::MemberRequest Retirement(const GuardOptions& options, Seat seat, bool alone);
 std::vector<Seat> RosterOf(const GuardOptions& options, const wire::etcd::MemberListResponse& list);
 
 }  // namespace tariff::store

@@ -99,6 +99,7 @@ class Guard {
     credential_.Refresh(now);
     self_.set_expires_at(credential_.expires_at());
     if (etcd_) Examine();
+    view_.since_snapshot = caught_up_at_ ? std::optional(Now() - *caught_up_at_) : std::nullopt;
     const Duration unfit = unfit_.Of(IsUnfit(self_), now);
     view_.unfit = IsUnfit(self_) ? unfit : Duration(0);
     Publish();
@@ -117,6 +118,7 @@ class Guard {
     if (!found || (learns && found->harm() == Holdings::NONE && found->version() < joined_at_)) return;
     running_->holdings = *found;
     self_.set_harm(found->harm());
+    if (learns) caught_up_at_ = Now();
     view_.caught_up = true;
     if (self_.phase() != Report::VOTING || !running_->sound()) return;
     for (const Copy& earlier : std::exchange(copies_, {})) Discard(earlier, *running_);
@@ -167,13 +169,18 @@ class Guard {
       case Action::kRetire:
         // An invitation that is still on its way would be for the seat that is now retired.
         DrawTicket();
-        seat.add_peer_urls(PeerUrl(options_, {action.seat.id, action.seat.member, false, /*retired=*/true}));
-        return Change(kMemberUpdate, seat);
+        return Change(kMemberUpdate, Retirement(options_, action.seat, action.alone));
       case Action::kRemove:
         return Change(kMemberRemove, seat);
       case Action::kAddLearner:
         return AddLearner();
+      case Action::kRestart:
+        caught_up_at_.reset();
+        etcd_.reset();
+        if (const absl::Status started = StartEtcd(); !started.ok()) Fail(started);
+        break;
       case Action::kPromote:
+        caught_up_at_.reset();
         if (absl::Status labelled = WriteLabel(*running_); !labelled.ok()) return labelled;
         return Change(kMemberPromote, seat);
       case Action::kVote:
@@ -305,6 +312,7 @@ class Guard {
     running_.reset();
     view_.had_quorum = false;
     view_.caught_up = false;
+    caught_up_at_.reset();
     self_.clear_harm();
     self_.clear_stale_trust();
     self_.clear_received();
@@ -388,6 +396,8 @@ class Guard {
   Age<std::pair<uint64_t, uint64_t>> learner_;
   // The store's version as this member became a learner.
   uint64_t joined_at_ = 0;
+  // Of a learner that may still be restarted.
+  std::optional<Time> caught_up_at_;
   // store-ca.crt as etcd started.
   std::string trusted_;
   Time act_at_ = kLongAgo;

@@ -38,7 +38,8 @@ void Lookout::Ask(const Report& self) {
   if (self.phase() == Report::VOTING || self.phase() == Report::JOINING) {
     const std::string url = UrlOf(options_.listen, Port::kClient);
     Repeat(read_, url, kRange, ReadVersion(), calm ? kCalm : kEager);
-    if (self.quorum()) Repeat(status_, url, kStatus, {}, kCalm);
+    if (self.quorum() || self.phase() == Report::JOINING)
+      Repeat(status_, url, kStatus, {}, calm ? kCalm : kEager);
   }
   if (calm && !IsUnfit(self)) return;
   for (const std::string& member : options_.access.members) {
@@ -56,6 +57,7 @@ void Lookout::Describe(View& view) const {
   }
   const etcd::RangeResponse* read = read_.Recent();
   const etcd::StatusResponse* status = status_.Recent();
+  view.serves = status != nullptr;
   view.self.set_quorum(read != nullptr);
   if (read != nullptr) view.self.set_version(Number(VersionIn(*read)));
   view.self.set_leader(read != nullptr && status != nullptr &&

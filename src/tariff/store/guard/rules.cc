@@ -133,6 +133,15 @@ Action DecideOnLearner(const View& view, const Seat& learner) {
   return {.note = "waiting for " + learner.member + " to join"};
 }
 
+// Of two seats that are retired together, neither may go before its successor votes, and that member then has
+// two. But a retired seat that has to stay must not keep a member from a quorum that could take it in.
+Action RetireOwn(const View& view, const Seat& own) {
+  const auto votes = [&](const Seat& seat) { return !seat.retired && seat != own; };
+  const bool alone = std::ranges::none_of(*view.roster, &Seat::retired) ||
+                     std::ranges::count_if(*view.roster, votes) < Majority(view.self.members_size());
+  return {Action::kRetire, "retiring this member's former identity", own, nullptr, alone};
+}
+
 Action DecideWaiting(const View& view) {
   if (const Report* founder = Inviter(view, view.self)) {
     return {Action::kAdopt, "taking a new generation from " + founder->address(), {}, founder};
@@ -147,9 +156,7 @@ Action DecideWaiting(const View& view) {
     return {Action::kRemove, "removing a former identity", *former};
   }
   for (const Seat& seat : *view.roster) {
-    if (seat.member == view.self.address() && !seat.retired) {
-      return {Action::kRetire, "retiring this member's former identity", seat};
-    }
+    if (seat.member == view.self.address() && !seat.retired) return RetireOwn(view, seat);
   }
   return {Action::kAddLearner, "joining as a learner"};
 }
@@ -171,14 +178,21 @@ std::optional<Action> RefuseSnapshot(const View& view) {
   return Action{Action::kRefuse, "the leader sent a damaged database", others[view.refusals % others.size()]};
 }
 
+// etcd serves once it has applied a proposal of its own. If the leader's snapshot already had that, as is
+// usual far from the others, it would wait 7 s before it made another.
+Action DecideCaughtUp(const View& view, const Seat& own) {
+  if (view.serves || !view.since_snapshot) return {Action::kPromote, "caught up; asking for a vote", own};
+  if (*view.since_snapshot < view.election_timeout / 2) return {.note = "catching up"};
+  return {Action::kRestart, "caught up but not serving; restarting the learner"};
+}
+
 Action DecideJoining(const View& view) {
   if (!view.roster) return {.note = "asking for the membership"};
   const auto own = std::ranges::find(*view.roster, view.self.member_id(), &Seat::id);
   if (own == view.roster->end() || own->retired) {
     if (view.in_phase > kUnclaimedLearner) return {Action::kStop, "the learner was removed"};
   } else if (own->learner) {
-    if (view.caught_up)
-      return RefuseSnapshot(view).value_or(Action{Action::kPromote, "caught up; asking for a vote", *own});
+    if (view.caught_up) return RefuseSnapshot(view).value_or(DecideCaughtUp(view, *own));
     if (view.learner_age > kSlowLearner) return {Action::kStop, "the learner is not catching up"};
   } else if (const auto former = Removable(*view.roster, view.self.members_size())) {
     return {Action::kRemove, "removing a former identity", *former};

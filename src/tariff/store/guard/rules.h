@@ -9,12 +9,15 @@
 #include "tariff/wire/guard.pb.h"
 
 // What a guard does next, as a pure function of what it sees. Safety rests on three rules.
-//  1. No etcd identity ever runs twice, so no voter can have forgotten a vote or an entry.
+//  1. No etcd identity starts again once it has asked for a vote, or its guard has stopped. So no voter can
+//  have
+//     forgotten a vote or an entry.
 //  2. A former identity is removed only if a quorum will still be a majority of all members.
 //  3. A new generation starts only from the best log of all members, seen while all were stopped at once. A
 //     damaged log counts for all that it held, and only an operator may go on from less.
 //  4. A database is checked whole before it founds or votes, and before another is deleted in its favour.
-// Stopping etcd is always safe. Every duration here affects only how soon the store is back.
+// Seats retire one at a time where they can, so that a quorum is also never more than a majority of all
+// members. Stopping etcd is always safe. Every duration here affects only how soon the store is back.
 namespace tariff::store {
 
 using Report = wire::GuardReport;
@@ -38,6 +41,10 @@ struct View {
   std::optional<std::vector<Seat>> roster;
   // The learner has the leader's snapshot. etcd itself refuses to promote one that lags.
   bool caught_up = false;
+  // For how long it has had that. Absent once it has been restarted, or has asked for a vote.
+  std::optional<Duration> since_snapshot;
+  // Its etcd answers clients.
+  bool serves = false;
   // How many times in a row it has given up a learner for having been sent a damaged one.
   int refusals = 0;
   // For how long it has reported harm or stale trust.
@@ -65,6 +72,8 @@ struct Action {
     kRetire,
     kRemove,
     kAddLearner,
+    // Start the learner's etcd again, on the same files.
+    kRestart,
     kPromote,
     kVote,
   };
@@ -73,6 +82,8 @@ struct Action {
   std::string note = {};
   Seat seat = {};
   const Report* founder = nullptr;
+  // Of kRetire: it is to fail while another seat that was so retired remains.
+  bool alone = false;
 };
 
 Action Decide(const View& view);

@@ -11,7 +11,10 @@ unchanged budget.
 much is granted again (`policy/restore.h`, `model/restore.pml`). A first fix granted more and withheld the excess from depth. It let baselines
 pass the budget, did not make up for a later cut, and needed an exception to the rule for raises.
 
-**What no design can do.** If the heard cells' matchers have restarted, no running process need know how the budget was divided. The planner sees
+**Second fix.** Where both of a cell's matchers have restarted, it gets what it had under the newest lost version that a coordinator recalls (`control/lost_version.h`), and no longer an even
+part. Its depth is still withheld, since a coordinator cannot know that its version was the last.
+
+**What no design can do.** If the heard cells' matchers and the coordinators have all restarted, no running process need know how the budget was divided. The planner sees
 the same whether the silent cell is dead or spends the whole budget. So it must refuse everything or risk passing the budget. We serve baselines,
 since a dead cell is the likely case after a disaster. They pass the budget only if they need more than those cells had.
 
@@ -19,4 +22,4 @@ since a dead cell is the likely case after a disaster. They pass the budget only
 it, what was not granted before stays idle.
 
 **Tests.** `Reshaping.ACellThatGrewAfterTheBackup*`, `SilentCell.NotEvenBaselines*`, `SilentCell.ACutAfterARestore*`, `SilentCell.ARestoreThatUndoes*` and
-`Allowances.FitTheBudgetsWhileCellsMiss*`. Expected to fail: `KnownBug.BaselinesPassTheBudgetAfterARestoreIfNoMatcherRecalls*`.
+`Allowances.FitTheBudgetsWhileCellsMiss*`. Expected to fail: `KnownBug.BaselinesPassTheBudgetAfterARestoreIfNoMatcherOrCoordinator*`.

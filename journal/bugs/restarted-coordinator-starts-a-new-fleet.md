@@ -8,8 +8,8 @@ took the store for another fleet's, and never refilled it.
 **Cause.** The first policy was written at once, by whoever found the store empty.
 
 **Fix.** It hears its colleagues first, and waits while routers of a fleet reach it: see
-[the bug that the first, partial fix led to](returning-coordinator-replaces-the-policy.md). One that is cut off from all but the store can still
-write version 1, and a majority that knew this store refills over that.
+[the bug that the first, partial fix led to](returning-coordinator-replaces-the-policy.md). It now [waits for every colleague](a-hidden-survivor-was-taken-for-no-process.md). One of an earlier release
+can still write version 1 alone, and a majority that knew this store refills over that.
 
 **Test.** `EmptiedStore.GetsNoFirstPolicyFromARestartedCoordinatorThatHearsOnlyRouters`,
 `LoneCoordinator.RefillsOverAFirstPolicyThatARestartedColleagueWroteAlone`.

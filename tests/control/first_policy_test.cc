@@ -76,13 +76,15 @@ TEST_F(EmptiedStore, GetsAFirstPolicyAtOnceIfNoCoordinatorHasAVersion) {
   EXPECT_NE(store().newest()->state().fleet(), fleet_);
 }
 
-TEST_F(EmptiedStore, GetsAFirstPolicyFromACoordinatorThatHearsNobodyOnlyAfterAWait) {
+// A firewall that rejects connections, or a name that is gone, hides a survivor in just this way.
+TEST_F(EmptiedStore, GetsAFirstPolicyOnlyOnceTheLastCoordinatorHasStarted) {
   KillAll({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
   store().Rewind(0);
-  engine().Start(coordinators_[0]);
-  RunFor(3s);
-  EXPECT_EQ(store().newest(), nullptr);
-  RunFor(3s);
+  for (const NodeId node : coordinators_) {
+    ASSERT_EQ(store().newest(), nullptr);
+    engine().Start(node);
+    RunFor(node == coordinators_.back() ? 1s : 10s);
+  }
   EXPECT_NE(store().newest(), nullptr);
 }
 

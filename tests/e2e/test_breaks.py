@@ -65,6 +65,21 @@ def test_the_first_policy_file_is_needed_only_by_a_new_fleet(control):
     assert (result.returncode, "first.toml" in result.stderr) == (2, True), result.stderr
 
 
+def test_an_empty_store_gets_no_first_policy_while_a_coordinator_rejects_connections(control):
+    control.stop("coordinator", "store")
+    shutil.rmtree(control.folder / "store")
+    control.start_store("--new")
+    control.await_log("store", "ready\n")
+    hidden = f"{control.ip}:7421"
+    place = ["--name", "c", "--region", "local", "--listen", control.coordinator, "--store", control.store]
+    control.start("coordinator", "coordinator", *place, "--policy", POLICY, "--peers", hidden)
+    result = control.run("budget", 0.5, "--timeout", 8)
+    assert result.returncode != 0
+    wait_for(lambda: hidden in control.run("status", "--timeout", 1).stderr, "the missing one to be named")
+    control.stop("coordinator")
+    control.start_coordinator("--policy", POLICY)
+
+
 @pytest.mark.parametrize("words", [["policy", "validate", POLICY], ["--help"], ["--version"]])
 def test_output_that_cannot_be_written_is_a_failure(words):
     with open("/dev/full", "w") as full:

@@ -39,6 +39,13 @@ class Handover : public ::testing::Test {
     trial_->engine().Kill(host());
     trial_->engine().Start(host());
   }
+  void Restart(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) {
+      trial_->engine().Kill(node);
+      trial_->engine().Start(node);
+    }
+  }
+  std::vector<NodeId> FirstMatchers() { return {trial_->cell(0).matchers[0], trial_->cell(0).matchers[1]}; }
   void Wait(Duration length) { trial_->Until(trial_->run().now() + length); }
   void CutOffSecondCellsRouters() {
     trial_->Partition({});
@@ -55,7 +62,7 @@ class Handover : public ::testing::Test {
   }
 
   // The backup lists the host in the first cell, and the second is cut off with it.
-  void MoveAndRestoreBehindACut(bool restart_matchers = false) {
+  void MoveAndRestoreBehindACut(const std::vector<NodeId>& restarted = {}) {
     ListIn(0);
     RestartIn(0);
     Wait(3s);
@@ -65,13 +72,11 @@ class Handover : public ::testing::Test {
     Wait(3s);
     CutOffSecondCellsRouters();
     Wait(2s);
+    for (const NodeId node : down_) trial_->engine().Kill(node);
     trial_->run().fleet().store().Restore(Snapshot::Make(RestoredState(backup, Version{1000})).value());
+    for (const NodeId node : down_) trial_->engine().Start(node);
     Wait(1s);
-    for (const NodeId matcher : trial_->cell(0).matchers) {
-      if (!restart_matchers) break;
-      trial_->engine().Kill(matcher);
-      trial_->engine().Start(matcher);
-    }
+    Restart(restarted);
     for (const int cell : {0, 1}) {
       RestartIn(cell);
       Wait(4s);
@@ -86,6 +91,8 @@ class Handover : public ::testing::Test {
 
   static constexpr uint32_t kMoved = 2;
   std::vector<std::string> matchers_;
+  // These are down during a restore.
+  std::vector<NodeId> down_;
   std::optional<Reshaping> trial_;
 };
 
@@ -113,12 +120,34 @@ TEST_F(Handover, AHostThatARestoreMovesBackServesNoOlderVersionInTheCellThatMiss
   EXPECT_EQ(trial_->newest().unaware_cells_size(), 0);
 }
 
+TEST_F(Handover, AHostThatARestoreMovesBackToRestartedMatchersServesNoOlderVersion) {
+  Begin(30s, 400);
+  MoveAndRestoreBehindACut(FirstMatchers());
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+  EXPECT_EQ(trial_->newest().strays_size(), 0);
+}
+
+TEST_F(Handover, OneCoordinatorThatOutlivesARestoreRecallsAMoveForGood) {
+  for (const int survivor : {0, 1}) {
+    matchers_.clear();
+    Begin(30s, 400);
+    down_ = FirstMatchers();
+    down_.push_back(trial_->Find(Kind::kCoordinator, 1 - survivor));
+    MoveAndRestoreBehindACut({trial_->Find(Kind::kCoordinator, survivor)});
+    EXPECT_EQ(Reversions(), 0) << survivor;
+    EXPECT_GT(trial_->Answers(trial_->Find(Kind::kHost, 0), 16s, 18s), 0) << "the cell's own hosts serve";
+  }
+}
+
 using KnownBugOfHandovers = Handover;
 
 // Nothing that the restored cell then hears shows that the host was ever elsewhere.
-TEST_F(KnownBugOfHandovers, AHostThatARestoreMovesBackToRestartedMatchersCanServeAnOlderVersion) {
+TEST_F(KnownBugOfHandovers, AHostThatARestoreMovesBackCanServeAnOlderVersionIfAllWhoKnewHaveRestarted) {
   Begin(30s, 400);
-  MoveAndRestoreBehindACut(/*restart_matchers=*/true);
+  down_ = FirstMatchers();
+  for (const int index : {0, 1}) down_.push_back(trial_->Find(Kind::kCoordinator, index));
+  MoveAndRestoreBehindACut();
   const double reversions = Reversions();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reversions, 0), "reversions");
 }
@@ -131,6 +160,35 @@ TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
   RestartIn(0);
   Wait(3s);
   EXPECT_TRUE(trial_->Serving(host()));
+}
+
+TEST(Handovers, OfClaimedNumbersEndOnceThoseHaveLapsedThoughHalfOfTheCoordinatorsAreDown) {
+  sim::Options options;
+  options.parts.host = [](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger*) {
+    config.any_number = true;
+    return MakeHost(std::move(config), network, ranker, lanes, nullptr);
+  };
+  for (const bool standby_restarts : {false, true}) {
+    Reshaping trial(Script(40s, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 4 }, rate = 50 }"),
+                    options);
+    trial.Until(12s);
+    trial.engine().Kill(trial.Find(Kind::kCoordinator, 1));
+    trial.Until(15s);
+    trial.Edit([](wire::Policy& policy) {
+      FirstPool(policy, 0).set_count(3);
+      FirstPool(policy, 1).set_first(3);
+      FirstPool(policy, 1).set_count(1);
+    });
+    if (standby_restarts) {
+      trial.Until(20s);
+      trial.engine().Kill(trial.cell(1).matchers[1]);
+      trial.engine().Start(trial.cell(1).matchers[1]);
+    }
+    trial.Until(standby_restarts ? 30s : 25s);
+    EXPECT_EQ(trial.newest().plan().handovers_size(), 1);
+    trial.Until(trial.run().now() + 3s);
+    EXPECT_EQ(trial.newest().plan().handovers_size(), 0);
+  }
 }
 
 // Both matchers agree to a move that one coordinator and the host never hear of, and restart among those.

@@ -156,23 +156,61 @@ void RestoreAndForget(Reshaping& trial, const wire::State& backup) {
   for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Start(matcher);
 }
 
-TEST(SilentCell, LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad) {
-  Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(3));
-  const wire::State backup = GrowAndCutOffTheSecondCell(trial);
-  trial.KillCell(1);
-  trial.Partition({});
+// So do the coordinators.
+void RestoreAndForgetAll(Reshaping& trial, const wire::State& backup) {
+  const std::vector<NodeId> coordinators = trial.run().fleet().layout().Find(Kind::kCoordinator);
+  for (const NodeId node : coordinators) trial.engine().Kill(node);
   RestoreAndForget(trial, backup);
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(17s), 0);
-  EXPECT_LT(trial.Lanes(17s, 20s), 1.2);
+  for (const NodeId node : coordinators) trial.engine().Start(node);
 }
 
-// The planner sees the same as in the test above.
-TEST(KnownBug, BaselinesPassTheBudgetAfterARestoreIfNoMatcherRecallsWhatItsCellHad) {
+TEST(SilentCell, LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad) {
+  for (const auto restore : {RestoreAndForget, RestoreAndForgetAll}) {
+    Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(3));
+    const wire::State backup = GrowAndCutOffTheSecondCell(trial);
+    trial.KillCell(1);
+    trial.Partition({});
+    restore(trial, backup);
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(17s), 0);
+    EXPECT_LT(trial.Lanes(17s, 20s), 1.2);
+  }
+}
+
+TEST(SilentCell, NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad) {
+  for (const bool twice : {false, true}) {
+    Reshaping trial(Script(20s, kTwoBusyCells), WithASmallSecondCell(3));
+    const wire::State backup = GrowAndCutOffTheSecondCell(trial);
+    for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Kill(matcher);
+    if (twice) Restore(trial, backup, Version{500}, 8s);
+    RestoreAndForget(trial, backup);
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
+    EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * 3);
+  }
+}
+
+// No process that the planner hears has run before, so it sees the same whether the second cell is dead or
+// not.
+TEST(KnownBug, BaselinesPassTheBudgetAfterARestoreIfNoMatcherOrCoordinatorRecallsWhatACellHad) {
   Reshaping trial(Script(20s, kTwoBusyCells), WithASmallSecondCell(3));
-  RestoreAndForget(trial, GrowAndCutOffTheSecondCell(trial));
+  const wire::State backup = GrowAndCutOffTheSecondCell(trial);
+  RestoreAndForgetAll(trial, backup);
   trial.run().Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(17s, 20s), 1.05 * 3), "MostLanes");
+}
+
+TEST(SilentCell, AllThatARestoreHoldsBackForItIsCalledStranded) {
+  Reshaping trial(Script(18s, kTwoCells),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(4); }));
+  const wire::State backup = trial.newest();
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(2); });
+  trial.Until(6s);
+  trial.KillCell(1);
+  Restore(trial, backup, Version{1000}, 8s);
+  trial.Until(17s);
+  const double granted = Granted(trial.newest().policy(), trial.newest().plan()).fleet;
+  EXPECT_NEAR(trial.Status().regions(0).stranded(), 4 - granted, 0.01);
 }
 
 constexpr std::string_view kFiveCells = R"(

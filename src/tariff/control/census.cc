@@ -356,6 +356,7 @@ void Enumerator::SetBudgets(const wire::Plan& stuck) {
   const LaneTotals granted = Granted(policy_, stuck);
   const LaneTotals ceilings = Ceilings(policy_, stuck);
   const LaneTotals committed = Committed(policy_, stuck);
+  const std::vector<double> unseen = ReservedBeyondSpent(policy_, stuck);
   for (int region = 0; region < policy_.regions_size(); ++region) {
     // Where no budget is divided, allowances never have to move, so none is lowered to make that possible.
     const double most =
@@ -363,7 +364,8 @@ void Enumerator::SetBudgets(const wire::Plan& stuck) {
     frozen_[region] =
         committed.regions[region] > most * budgets.regions[region] || committed.fleet > most * budgets.fleet;
     budgets.regions[region] -= std::max(0.0, committed.regions[region] - granted.regions[region]);
-    census_.stranded[region] += std::max(0.0, ceilings.regions[region] - granted.regions[region]);
+    census_.stranded[region] +=
+        std::max(0.0, ceilings.regions[region] - granted.regions[region]) + unseen[region];
   }
   budgets.fleet -= std::max(0.0, committed.fleet - granted.fleet);
 }

@@ -12,6 +12,7 @@
 #include "tariff/control/election.h"
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/learning_desk.h"
+#include "tariff/control/lost_version.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
@@ -42,8 +43,8 @@ constexpr Duration kLongestYield = 2000ms;
 constexpr Duration kWarmUp = 1500ms;
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = 500ms;
-// An empty store gets no first policy for this long while a colleague is not running.
-constexpr Duration kAlone = 4000ms;
+// After a restore, those that recall the lost versions have this long to write first.
+constexpr Duration kRecallFirst = 500ms;
 
 // Whether a region's hosts have no allowance, and only holds stand in the way.
 bool AwaitsAllowances(const Snapshot& snapshot) {
@@ -162,9 +163,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
       Adopt(now, std::exchange(offered_, nullptr));
   }
   void Share(Time now);
-  bool MayStartFleet(Time now) const;
-  // The address of one that may be running, and is not heard, or null.
-  const std::string* SilentColleague(Time now) const;
+  bool MayStartFleet() const;
+  // The address of one that is not heard, or null.
+  const std::string* SilentColleague() const;
   bool MayRefill(Time now) const;
   void Refill(Time now, Version stored);
   void Govern(Time now);
@@ -192,6 +193,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   RoutersAhead ahead_;
   GatewayLists gateway_lists_;
   Election election_;
+  LostVersion lost_;
   std::map<std::string, Colleague> colleagues_;
   // Those of `config_.peers` that have answered.
   std::set<std::string> met_;
@@ -204,8 +206,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   Time started_at_;
-  // When a peer last showed that a fleet is running.
-  Time fleet_seen_at_ = kLongAgo;
   Time warm_at_;
   Time tick_at_ = kNever;
   Time ticked_at_;
@@ -235,7 +235,6 @@ void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
 }
 
 void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
-  if (peer.version != Version{}) fleet_seen_at_ = now;
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
@@ -335,10 +334,10 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     return fail(absl::PermissionDeniedError("only an operator's certificate may ask this"));
   }
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
-  if (const std::string* silent = !snapshot() && store_.Behind() ? SilentColleague(now) : nullptr) {
-    return fail(absl::UnavailableError(
-        absl::StrCat("the store is empty, and the coordinator at ", *silent,
-                     " may hold the policy but does not answer; reach it, or take it out of --peers")));
+  if (const std::string* silent = !snapshot() && store_.Behind() ? SilentColleague() : nullptr) {
+    return fail(absl::UnavailableError(absl::StrCat(
+        "the store is empty, and the coordinator at ", *silent,
+        " may hold the policy but does not answer; start it, reach it, or take it out of --peers")));
   }
   if (request.has_status()) {
     if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
@@ -354,6 +353,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 void MeshCoordinator::OnVersion(Time now) {
   store_.Know(snapshot());
   election_.OnVersion(now, *snapshot());
+  lost_.Adopt(snapshot());
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   quorum_.OnVersion(now);
@@ -410,8 +410,9 @@ void MeshCoordinator::Share(Time now) {
   }
 }
 
-// The store may only have lost its disks, and any colleague may be the last to hold the policy.
-bool MeshCoordinator::MayStartFleet(Time now) const {
+// The store may only have lost its disks, and any colleague may be the last to hold the policy. One that has
+// yet to start looks just like one behind a firewall.
+bool MeshCoordinator::MayStartFleet() const {
   // Only what makes a whole fleet at once, and so knows it to be new, leaves the identity as it is.
   if (config_.new_fleet == CoordinatorConfig().new_fleet) return true;
   std::set<std::string_view> others;
@@ -419,22 +420,19 @@ bool MeshCoordinator::MayStartFleet(Time now) const {
     if (peer->version != Version{}) return false;
     if (peer->hello.name() != config_.name) others.insert(peer->hello.name());
   }
-  if (others.size() >= quorum_.others()) return true;
-  // A new fleet's coordinators may start one by one.
-  return std::max(store_.behind_since(), fleet_seen_at_) <= now - kAlone && SilentColleague(now) == nullptr;
+  return others.size() >= quorum_.others();
 }
 
-const std::string* MeshCoordinator::SilentColleague(Time now) const {
+const std::string* MeshCoordinator::SilentColleague() const {
   const auto silent = std::ranges::find_if(config_.peers, [&](const std::string& address) {
-    return std::ranges::count(coordinators(), address, &Peer::address) == 0 &&
-           !dialer().FindsNobody(now, address);
+    return std::ranges::count(coordinators(), address, &Peer::address) == 0;
   });
   return silent == config_.peers.end() ? nullptr : &*silent;
 }
 
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
 bool MeshCoordinator::MayRefill(Time now) const {
-  if (!snapshot()) return MayStartFleet(now);
+  if (!snapshot()) return MayStartFleet();
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
   const Assent assent = quorum_.HoldsNewest(now, since);
@@ -479,14 +477,25 @@ void MeshCoordinator::Govern(Time now) {
     next.set_version(next.version() + 1);
     return next;
   };
+  const auto write = [&](wire::State next) {
+    writing_ = true;
+    store_.Swap(now, version(), std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
+  };
+  // Matchers that have restarted take the next version to hold all that is recalled.
+  if (Number(version()) == snapshot()->plan().restored_version() && !lost_.known() &&
+      !config_.peers.empty() && now < changed_at_ + kRecallFirst)
+    return;
   if (const Election::Move move = election_.Decide(now, hearing);
       move != Election::Move::kWait && !IsPlanner()) {
     wire::State next = next_version();
     if (move == Election::Move::kStand) return Publish(now, std::move(next), hearing);
     next.set_challenge(next.version());
-    writing_ = true;
-    return store_.Swap(now, version(), std::move(next),
-                       [this](Time, const absl::Status&) { writing_ = false; });
+    return write(std::move(next));
+  }
+  if (lost_.IsNews()) {
+    wire::State next = next_version();
+    lost_.EnterIn(next);
+    return write(std::move(next));
   }
   // After a restore, a plan on rough counts of demand is better than none.
   if (now < warm_at_ && ShareOfCellsHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;
@@ -501,7 +510,7 @@ void MeshCoordinator::Govern(Time now) {
   const auto parted = [&](const std::string& cell) { return reports_.Parted(cell); };
   if (auto unaware = StillUnaware(snapshot()->state(), parted)) {
     if (!next) next = next_version();
-    *next->mutable_unaware_cells() = *std::move(unaware);
+    SetUnaware(*std::move(unaware), *next);
   }
   if (next) Publish(now, *std::move(next), hearing);
 }
@@ -510,6 +519,7 @@ void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearin
   next.mutable_plan()->set_planner(config_.name);
   next.mutable_plan()->set_planner_peers(hearing.peers);
   quorum_.NoteMembers(next);
+  lost_.EnterIn(next);
   writing_ = true;
   unopposed_at_ = now;
   store_.Swap(now, version(), std::move(next), [this](Time at, const absl::Status& status) {

@@ -88,7 +88,8 @@ bool CountReturns(Time now, const Snapshot& snapshot, const ReportBook& reports,
     if (own == nullptr) (own = plan.mutable_restore()->add_accounts())->set_region(cells[index].name());
     const double returned = before ? Gain(own->returned(), before->returned()) : 0;
     double usable = Gain(own->usable(), own->returned() + returned);
-    if (!before && NeedsGuess(*own, parts[index])) usable = parts[index].even;
+    if (!before && NeedsGuess(*own, parts[index]))
+      usable = own->has_recalled() ? own->recalled() : parts[index].even;
     const auto enter = [&](Account* account, double (Before::*seen)() const) {
       if (account == nullptr) return;
       if (before) account->set_seen(std::max(account->seen(), (*before.*seen)()));

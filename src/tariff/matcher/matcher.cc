@@ -3,6 +3,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/matcher/before_restore.h"
 #include "tariff/matcher/orders.h"
+#include "tariff/matcher/parting.h"
 #include "tariff/matcher/pledges.h"
 #include "tariff/matcher/strays.h"
 #include "tariff/matcher/vacancies.h"
@@ -153,6 +154,7 @@ class Matcher final : public RouterRole {
   Roster roster_;
   Vacancies vacancies_;
   BeforeRestore before_restore_{config_.cell};
+  Parting parting_;
   Pledges pledges_;
   Strays strays_;
   Trader trader_;
@@ -215,7 +217,12 @@ void Matcher::OnVersion(Time now) {
   strays_.Adopt(snapshot());
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
-  const std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
+  std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
+  for (const Peer* peer : peers()) {
+    if (peer->Is(wire::Hello::HOST) && !peer->hello.unnumbered() &&
+        strays_.AwaitedFor(peer->hello) != nullptr)
+      gone.push_back(peer->link);
+  }
   // A host that had the version first would fall back on the plan's share.
   TellHosts(now);
   trader_.Adopt(now, snapshot(), roster_.views());
@@ -245,6 +252,7 @@ void Matcher::Dial(Time now) {
 
 void Matcher::Meet(Time now, Peer* partner) {
   partner_ = partner;
+  parting_.OnPartnerChange();
   roster_.lending().OnPartnerChange(now);
 }
 
@@ -404,6 +412,7 @@ void Matcher::OnClaim(Time now, const Peer& host, wire::Message&& message) {
 
 void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
   const bool fresh = partner.clock.waited() < kBeatPeriod;
+  if (&partner == partner_) parting_.OnPartnerBeat(now, partner, roster_.lending().agreed());
   informed_ = informed_ || (partner.beat.vouches() && partner.version <= version());
   if (!trusted_ && fresh && partner.beat.trusted() && partner.version <= version()) Trust(now);
 }
@@ -463,7 +472,8 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_settled_version(Number(std::min(roster_.lending().settled(), pledges_.Settleable(now))));
   // A successor that has forgotten it vouches for no restarted host, but would let a running one keep its
   // number.
-  if (!hosts_claim_.value_or(true)) report.set_parted_version(Number(roster_.lending().agreed()));
+  report.set_parted_version(
+      Number(hosts_claim_.value_or(true) ? parting_.parted() : roster_.lending().agreed()));
   report.set_agreed_version(Number(roster_.lending().agreed()));
   report.set_bound(roster_.lending().bound(now));
   report.set_paired(roster_.lending().paired(now));

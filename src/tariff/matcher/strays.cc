@@ -20,10 +20,16 @@ bool Strays::Had(const Snapshot& snapshot, const wire::Hello& host) const {
 }
 
 const std::string* Strays::AwaitedFor(const wire::Hello& host) const {
-  if (!before_ || Had(*before_, host) || !Had(*after_, host)) return nullptr;
+  for (const wire::Plan::Handover& stray : newest_->state().strays()) {
+    if (stray.from() != cell_ && Includes(stray, host.region(), host.hardware(), host.number()))
+      return &stray.from();
+  }
+  const bool untold = !before_ && newest_->version() == Version{newest_->plan().restored_version()};
+  if (!untold && (!before_ || Had(*before_, host) || !Had(*after_, host))) return nullptr;
+  const Snapshot& restored = untold ? *newest_ : *after_;
   for (const std::string& name : newest_->state().unaware_cells()) {
-    const std::optional<int> cell = after_->FindCell(name);
-    if (name != cell_ && (!cell || after_->policy().cells(*cell).region() == host.region())) return &name;
+    const std::optional<int> cell = restored.FindCell(name);
+    if (name != cell_ && (!cell || restored.policy().cells(*cell).region() == host.region())) return &name;
   }
   return nullptr;
 }

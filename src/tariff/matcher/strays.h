@@ -8,8 +8,8 @@
 namespace tariff {
 
 // The hosts that a restore has given back to a cell. The backup lacks the handovers that took them away, so a
-// cell that has not heard of the restore may still vouch for them. Only a matcher that ran before it can
-// tell.
+// cell that has not heard of the restore may still vouch for them. A matcher that ran before it can
+// tell, and so can a coordinator, which says so in the next version.
 class Strays {
  public:
   explicit Strays(std::string cell) : cell_(std::move(cell)) {}

@@ -45,20 +45,13 @@ std::optional<std::string> Dialer::OnOpen(LinkId link) {
 void Dialer::OnClose(Time now, LinkId link) {
   const auto target = std::ranges::find(targets_, link, &Target::link);
   if (target == targets_.end()) return;
-  const bool at_once = now - target->dialled_at < kRefusalTime;
-  const bool refused = at_once && target->open;
-  const Time failed_at = at_once && !target->open ? now : kLongAgo;
+  const bool refused = target->open && now - target->dialled_at < kRefusalTime;
   const Time since = refused ? std::min(target->refused_since, now) : kNever;
   Time dial_at = std::max(target->dial_at, now);
   if (const Duration pause = refused ? (now - since) / kBackOffPart : Duration{}; pause > kRedialPeriod)
     dial_at = now + Jittered(std::min(pause, kLongestPause));
-  *target = {.address = target->address, .dial_at = dial_at, .refused_since = since, .failed_at = failed_at};
+  *target = {.address = target->address, .dial_at = dial_at, .refused_since = since};
   wake_at_ = std::min(wake_at_, target->dial_at);
-}
-
-bool Dialer::FindsNobody(Time now, const std::string& address) const {
-  const auto target = std::ranges::find(targets_, address, &Target::address);
-  return target != targets_.end() && !target->open && target->failed_at > now - kRefusalTime;
 }
 
 Duration Dialer::Jittered(Duration pause) {

@@ -22,9 +22,6 @@ class Dialer {
   std::optional<std::string> OnOpen(LinkId link);
   // The link closed, at either end.
   void OnClose(Time now, LinkId link);
-  // Whether attempts fail at once, as where no process listens. One that is paused or cut off leaves them
-  // hanging.
-  bool FindsNobody(Time now, const std::string& address) const;
   Time NextWake() const { return wake_at_; }
   void OnWake(Time now);
 
@@ -37,8 +34,6 @@ class Dialer {
     Time dialled_at = kLongAgo;
     // Since when every attempt has been opened and closed at once.
     Time refused_since = kNever;
-    // When an attempt last failed at once, without being opened.
-    Time failed_at = kLongAgo;
 
     Time DueAt() const;
   };

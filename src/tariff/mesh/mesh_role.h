@@ -127,7 +127,6 @@ class MeshRole : public virtual Role {
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);
   Network& network() { return network_; }
-  const Dialer& dialer() const { return dialer_; }
 
  private:
   struct Link {

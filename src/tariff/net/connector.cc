@@ -10,8 +10,7 @@ namespace {
 
 // The least that RFC 8305 recommends.
 constexpr Duration kHeadStart = std::chrono::milliseconds(100);
-// A way that is cut often comes back. And dialers take a failure within a second to mean that no process is
-// there.
+// A way that is cut often comes back.
 constexpr Duration kWayMayReturn = std::chrono::milliseconds(1250);
 
 Descriptor NewSocket(int family) {

@@ -365,7 +365,7 @@ void CarryRecords(const wire::State& before, wire::State& after) {
   const wire::Plan& old = before.plan();
   wire::Plan& plan = *after.mutable_plan();
   plan.set_restored_version(old.restored_version());
-  if (IsRestoreOpen(old)) *plan.mutable_restore() = old.restore();
+  if (IsRestoreOpen(old) || !before.unaware_cells().empty()) *plan.mutable_restore() = old.restore();
   plan.set_withheld_version(old.withheld_version());
   NoteFormerBudgets(before, after);
   if (old.drained_hosts().empty()) return;
@@ -598,6 +598,8 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   wire::Plan& plan = *state.mutable_plan();
   plan.clear_planner();
   plan.clear_restore();
+  // Whatever is older than the backup is not worth recalling.
+  plan.mutable_restore()->set_recalled_version(backup.version() - 1);
   plan.clear_former_budgets();
   plan.set_restored_version(state.version());
   state.clear_unaware_cells();

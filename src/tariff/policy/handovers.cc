@@ -9,6 +9,7 @@ namespace tariff {
 namespace {
 
 using Handover = wire::Plan::Handover;
+using Handovers = google::protobuf::RepeatedPtrField<Handover>;
 // Region, class and number.
 using HostKey = std::tuple<std::string_view, std::string_view, uint32_t>;
 
@@ -55,14 +56,14 @@ Ways Owners(const wire::State& state, uint64_t next_version) {
   return ways;
 }
 
-void Record(const Ways& ways, wire::Plan& plan) {
+void Record(const Ways& ways, Handovers& handovers) {
   const Ways::value_type* last = nullptr;
   for (const auto& entry : ways) {
     const auto& [region, hardware, number] = entry.first;
     const Way& way = entry.second;
     if (way.from == way.to) continue;
     if (last == nullptr || last->second != way || last->first != HostKey(region, hardware, number - 1)) {
-      Handover& handover = *plan.add_handovers();
+      Handover& handover = *handovers.Add();
       handover.set_region(std::string(region));
       handover.mutable_hosts()->set_hardware(std::string(hardware));
       handover.mutable_hosts()->set_first(number);
@@ -70,7 +71,7 @@ void Record(const Ways& ways, wire::Plan& plan) {
       handover.set_to(std::string(way.to));
       handover.set_until(way.until);
     }
-    wire::Policy::Pool& hosts = *plan.mutable_handovers()->rbegin()->mutable_hosts();
+    wire::Policy::Pool& hosts = *handovers.rbegin()->mutable_hosts();
     hosts.set_count(hosts.count() + 1);
     last = &entry;
   }
@@ -91,7 +92,7 @@ void HandOver(const wire::State& before, wire::State& after) {
     if (ways.contains(host) || !old_cells.contains(cell)) ways[host].to = cell;
   });
   after.mutable_plan()->clear_handovers();
-  Record(ways, *after.mutable_plan());
+  Record(ways, *after.mutable_plan()->mutable_handovers());
 }
 
 int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
@@ -119,11 +120,34 @@ std::optional<google::protobuf::RepeatedPtrField<std::string>> StillUnaware(
   return rest;
 }
 
+void SetUnaware(google::protobuf::RepeatedPtrField<std::string> cells, wire::State& state) {
+  const auto is_over = [&](const Handover& stray) { return std::ranges::count(cells, stray.from()) == 0; };
+  Handovers& strays = *state.mutable_strays();
+  strays.erase(std::remove_if(strays.begin(), strays.end(), is_over), strays.end());
+  *state.mutable_unaware_cells() = std::move(cells);
+}
+
+void RecallStrays(const wire::State& lost, wire::State& state) {
+  Ways ways = Owners(lost, 0);
+  const Ways restored = Owners(state, 0);
+  std::erase_if(ways, [&](const auto& host) {
+    const auto same = restored.find(host.first);
+    return same != restored.end() && same->second.from == host.second.from;
+  });
+  *state.mutable_strays() = lost.strays();
+  Record(ways, *state.mutable_strays());
+  SetUnaware(state.unaware_cells(), state);
+}
+
+bool Includes(const Handover& handover, std::string_view region, std::string_view hardware, uint32_t number) {
+  return number - handover.hosts().first() < handover.hosts().count() &&
+         handover.hosts().hardware() == hardware && handover.region() == region;
+}
+
 const Handover* HandoverOf(const wire::Plan& plan, std::string_view region, std::string_view hardware,
                            uint32_t number) {
   const auto found = std::ranges::find_if(plan.handovers(), [&](const Handover& handover) {
-    return number - handover.hosts().first() < handover.hosts().count() &&
-           handover.hosts().hardware() == hardware && handover.region() == region;
+    return Includes(handover, region, hardware, number);
   });
   return found == plan.handovers().end() ? nullptr : &*found;
 }

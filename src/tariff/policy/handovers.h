@@ -25,6 +25,14 @@ int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const st
 std::optional<google::protobuf::RepeatedPtrField<std::string>> StillUnaware(
     const wire::State& state, absl::FunctionRef<uint64_t(const std::string& cell)> parted);
 
+// Makes that the list of `state`, which then keeps only those cells' strays.
+void SetUnaware(google::protobuf::RepeatedPtrField<std::string> cells, wire::State& state);
+
+// Sets the strays of `state`, which follows a restore, by a version that this has lost.
+void RecallStrays(const wire::State& lost, wire::State& state);
+
+bool Includes(const wire::Plan::Handover& handover, std::string_view region, std::string_view hardware,
+              uint32_t number);
 // What keeps the cell that lists this host from having it, or null.
 const wire::Plan::Handover* HandoverOf(const wire::Plan& plan, std::string_view region,
                                        std::string_view hardware, uint32_t number);

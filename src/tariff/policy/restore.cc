@@ -83,4 +83,18 @@ Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan) {
   return lanes;
 }
 
+std::vector<double> ReservedBeyondSpent(const wire::Policy& policy, const wire::Plan& plan) {
+  const Unreturned lanes = UnreturnedLanes(policy, plan);
+  std::vector<double> beyond(policy.regions_size());
+  for (int region = 0; region < policy.regions_size(); ++region)
+    beyond[region] = std::max(0.0, lanes.reserved.regions[region] - lanes.spent.regions[region]);
+  const double sum = Sum(beyond);
+  const double fleet = std::max(0.0, lanes.reserved.fleet - lanes.spent.fleet);
+  const LaneTotals shares = BudgetShares(policy);
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    if (sum > fleet && !MayBindRegion(policy, shares, region)) beyond[region] *= fleet / sum;
+  }
+  return beyond;
+}
+
 }  // namespace tariff

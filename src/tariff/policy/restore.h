@@ -26,5 +26,7 @@ struct Unreturned {
   LaneTotals reserved;
 };
 Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan);
+// By region: how much more of a budget that binds is reserved than spent. Regions share the fleet's.
+std::vector<double> ReservedBeyondSpent(const wire::Policy& policy, const wire::Plan& plan);
 
 }  // namespace tariff

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+
+#include "tariff/policy/snapshot.h"
+
+namespace tariff {
+
+// The last version that a coordinator had before a restore. It shows which hosts and how much of each budget
+// a silent cell may still have, which the backup does not, nor matchers that have restarted.
+class LostVersion {
+ public:
+  void Adopt(SnapshotPtr snapshot);
+
+  bool known() const { return lost_.has_value(); }
+  // Whether no coordinator has entered it yet, nor a later one.
+  bool IsNews() const { return lost_ && IsNewsTo(newest_->state()); }
+  // `state` follows the same restore as the newest.
+  void EnterIn(wire::State& state) const;
+
+ private:
+  bool IsNewsTo(const wire::State& state) const {
+    return lost_->version() > state.plan().restore().recalled_version();
+  }
+
+  SnapshotPtr newest_;
+  // Until every cell has confirmed the restore.
+  std::optional<wire::State> lost_;
+};
+
+}  // namespace tariff

@@ -9,7 +9,7 @@
   too. The host sizes and meters that scorer's calls by the fear until one shows the truth, and keeps them out of its pace and out of shared calls. The
   bound of 32 moved to the demand that the planner sees, which is what needed it. The same load now peaks at 0.37 of the budget, on real processes.
 - **What is left.** "One item takes 10 s" is either true, and to run it overspends, or in another unit, and never to run it shuts the caller out. No
-  host can tell without running one. It does so after three requests in a row without an answer, and then ever more seldom.
+  host can tell without running one. It does so after three requests in a row without an answer, and then ever more seldom, [within its budget](a-test-of-a-unit-overspent.md).
 - **Cost.** A new source in a large unit makes a few more calls until its first answer. If its items seem longer than the deadline, its first two
   requests are refused, and those sent before the third is answered.
 - **Tests.** `CallersCosts.ARequestThatIsTrulyFarDearerIsMeteredAtItsCost`, `Fears.*`, `Demand.OneCallersWildCostCountsForLittle`

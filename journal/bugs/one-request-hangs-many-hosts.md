@@ -11,3 +11,4 @@
   has done. Two deadly requests in one cell at once can excuse each other.
 - **Cost.** A request that three live hosts hold without answering gets no fourth.
 - **Tests.** `Poison/OneRequest.*` (deadlines from 180 ms to 2 s, one cell and six), `Poison.NoRequestIsTakenForItWhenACellFails`.
+  Expected to fail: `KnownBug.ARequestThatTwoCellsTryAtOnce*`. Two regions with cells of one or two hosts lost four or five (simulated), and with cells of five or more never over three.

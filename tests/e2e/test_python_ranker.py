@@ -141,6 +141,44 @@ def test_a_request_that_the_ranker_rejects_gets_its_error_and_harms_no_other(pai
         assert pair.ask_once(0).HasField("answer")
 
 
+def test_a_request_that_leaves_rankers_unavailable_takes_three_at_most(example, example_fleet, tmp_path):
+    taken = set()
+
+    class BehindASidecar(example.ranker.Speller):
+        def score(self, call, context):
+            if call.request.payload == b"deadly":
+                taken.add(self)
+            if self in taken:
+                context.abort(grpc.StatusCode.UNAVAILABLE, "no worker")
+            return super().score(call, context)
+
+    policy = tmp_path / "six.toml"
+    policy.write_text(POLICY.read_text().replace("standard = 2", "standard = 6"))
+    example_fleet.start(policy)
+    servers = [example.ranker.serve(BehindASidecar(example.ranker.SCORERS), "127.0.0.1:0") for _ in range(6)]
+    for number, (_, port) in enumerate(servers):
+        example_fleet.add_host(number, BIN / "tariff-host", "--ranker", f"127.0.0.1:{port}")
+    with grpc.insecure_channel(example_fleet.gateway) as channel:
+        wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
+        assert example.client.correct(channel, "deadly", 0).HasField("refusal")
+    assert 1 <= len(taken) <= 3
+    for server, _ in servers:
+        server.stop(0)
+
+
+def test_a_host_whose_thread_hangs_for_good_restarts_and_serves_again(example, example_fleet):
+    example_fleet.start(POLICY)
+    host = example_fleet.add_host(0, BIN.parent / "tests/bin/hanging-host", "--hang-s", 1)
+    with grpc.insecure_channel(example_fleet.gateway) as channel:
+        for lives in (2, 3):
+            wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
+            assert example.client.correct(channel, "hang", 0).HasField("refusal")
+            wait_for(lambda: example_fleet.host_log(0).count("ready\n") == lives)
+        wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
+    host.terminate()
+    assert host.wait(timeout=30) == 0
+
+
 def test_a_host_that_does_not_fit_the_policy_says_how(example, example_fleet):
     example_fleet.start(POLICY)
     rankers = [Fickle(example.ranker, names) for names in (["runs", "edits"], ["letters", "runs"])]

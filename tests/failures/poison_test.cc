@@ -166,10 +166,39 @@ TEST_P(OneRequest, HangsThreeRankersAtMost) { EXPECT_THAT(Of(Ailment::kHangs).Ho
 
 TEST_P(OneRequest, CrashesThreeGrpcRankersAtMost) { EXPECT_THAT(Of(Ailment::kDies).HostsTaken(), AFew()); }
 
-// As behind a sidecar whose worker has died.
-TEST(KnownBug, ARequestThatLeavesRankersUnavailableTakesEveryOneThatItIsTriedOn) {
-  const auto taken = Outbreak(Ailment::kFails, 500, 100).HostsTaken();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 3), "taken");
+// Each host that it reaches stops at once, as for a core dump.
+size_t HostsStoppedInTwoRegions(int deadline_ms, int cell_hosts) {
+  bool sent = false;
+  std::optional<uint64_t> poison;
+  std::vector<std::string> taken;
+  Trial trial(Script(3s, absl::StrCat("deadline_ms = ", deadline_ms, "\ncell_hosts = ", cell_hosts, R"(
+      regions.east = { hosts = { gen2 = 15 }, rate = 100, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 15 }, rate = 1 })")),
+              FailingOn([&](const Node& host, uint64_t request) {
+                if (sent && !poison) poison = request;
+                if (request == poison) taken.push_back(host.name);
+                return false;
+              }));
+  trial.run().RunUntil(2s);
+  sent = true;
+  const std::vector<Node>& nodes = trial.run().fleet().layout().nodes;
+  for (size_t stopped = 0; trial.run().now() < 2600ms; trial.run().RunUntil(trial.run().now() + 200us)) {
+    for (; stopped < taken.size(); ++stopped) {
+      const auto host = std::ranges::find(nodes, taken[stopped], &Node::name);
+      trial.engine().Pause(static_cast<NodeId>(host - nodes.begin()));
+    }
+  }
+  return taken.size();
+}
+
+TEST(KnownBug, ARequestThatTwoCellsTryAtOnceTakesMoreThanThreeHosts) {
+  size_t most = 0;
+  for (const int deadline_ms : {60, 100, 180}) {
+    for (const int cell_hosts : {1, 2})
+      most = std::max(most, HostsStoppedInTwoRegions(deadline_ms, cell_hosts));
+  }
+  EXPECT_LE(most, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, 3), "most");
 }
 
 TEST_P(OneRequest, CrashesThreeHostsAtMostHoweverSlowly) {

@@ -1,6 +1,4 @@
 // A ranker that fails or hangs.
-#include <gtest/gtest-spi.h>
-
 #include <array>
 
 #include "failures/ward.h"
@@ -23,15 +21,25 @@ TEST(RemoteRanker, ARequestThatHangsAScorerHoldsOneLane) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
-// Like a thread's, the call never ends.
-TEST(KnownBug, AThreadThatHangsKeepsItsLane) {
-  std::array<std::unique_ptr<Patient>, 1> patients;
-  Trial trial(Script(12s, "regions.east = { hosts = { gen2 = 1 }, rate = 10 }"), Ward(patients));
-  trial.run().RunUntil(1s);
-  patients[0]->ailment = Ailment::kOneRequestHangs;
+// The other host is too full to lend any of its allowance for trying the ranker.
+TEST(RemoteRanker, OneThatIsGoneIsGivenNoAllowanceUntilItIsBack) {
+  std::array<std::unique_ptr<Patient>, 2> patients;
+  Trial trial(Script(20s, "regions.east = { hosts = { gen2 = 2 }, budget = 0.45, rate = 190 }"),
+              Ward(patients));
+  trial.run().RunUntil(4s);
+  const NodeId sick = trial.Find(Kind::kHost, 1);
+  patients[1]->machine = &trial.engine().machine(sick);
+  patients[1]->ailment = Ailment::kGone;
+  trial.run().RunUntil(5s);
+  const int failures = patients[1]->failures;
+  trial.run().RunUntil(16s);
+  EXPECT_EQ(patients[1]->failures, failures);
+  trial.engine().Call(sick, [&](Time now) { patients[1]->Heal(now); });
+  trial.run().RunUntil(18s);
+  trial.engine().Kill(trial.Find(Kind::kHost, 0));
   trial.run().Finish();
-  ASSERT_EQ(patients[0]->hung(), 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(10s), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(5s, 18s), 0);
+  EXPECT_EQ(trial.Unanswered(19s), 0);
 }
 
 // The first `sick` hosts of six are ill from 3 s to 7 s.

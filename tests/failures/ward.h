@@ -6,8 +6,9 @@
 
 namespace tariff::lab {
 
-// kDies is a gRPC ranker's end under its next call. It fails from then on.
-enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs, kOneRequestHangs, kDies };
+// kDies is a gRPC ranker's end under its next call. It fails from then on. kGone is one that
+// takes no connection.
+enum class Ailment { kNone, kRefuses, kFails, kLargeModelFails, kHangs, kOneRequestHangs, kDies, kGone };
 
 // Stands between a host and its ranker and lanes.
 class Patient final : public Ranker, public Lanes {
@@ -24,12 +25,13 @@ class Patient final : public Ranker, public Lanes {
 
   int count() const override { return lanes_.count(); }
   bool interruptible() const override { return !remote; }
+  bool connected() const override { return ailment != Ailment::kGone || failures == 0; }
   void Interrupt(Time now, int lane) override { lanes_.Interrupt(now, lane); }
   void Run(Time now, int lane, Call call) override {
     const Batch& batch = call.batches.front();
     if (ailment == Ailment::kOneRequestHangs && !poison_ && batch.scorer == fennel::kLarge)
       poison_ = batch.ranking;
-    if (ailment == Ailment::kFails ||
+    if (ailment == Ailment::kFails || ailment == Ailment::kGone ||
         (ailment == Ailment::kLargeModelFails && batch.scorer == fennel::kLarge)) {
       machine->After(50us, [this, lane](Time then) { Fail(then, lane); });
     } else if (ailment == Ailment::kDies) {

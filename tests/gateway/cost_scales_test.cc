@@ -158,6 +158,11 @@ TEST_F(CallersCosts, AScorerThatIsTrulyTooDearIsSeldomProbedAndNeverInsistedOn) 
   EXPECT_THAT(probes, testing::AllOf(testing::Ge(1), testing::Le(3)));
 }
 
+TEST_F(CallersCosts, AScorerThatIsTrulyTooDearStaysDearThoughItIsNeverRun) {
+  for (int request = 0; request < 200; ++request) Answer(Send({600, 12'000}), {600, 0});
+  EXPECT_GT(Send({600, 12'000}).item_cost_us(1), 12'000 / 4);
+}
+
 // The first cost is in milliseconds, and the second is left at the policy's figure.
 TEST_F(CallersCosts, AScorerThatIsLeftOutIsNotInTheCallersUnit) {
   stated_ = 0b01;
@@ -198,6 +203,18 @@ TEST_F(CallersCosts, AnItemThatOverranIsNoOutageThoughNobodyElseIsAnswered) {
     scales_.OnOverrun(work);
   }
   EXPECT_EQ(insisted, 5);
+}
+
+TEST_F(CallersCosts, ATurnThatFoundNoRoomIsTakenOnceMoreWhileItsHostSaves) {
+  std::vector<int> turns;
+  for (int tenths = 0; tenths < 1000; ++tenths) {
+    scales_.Tick(Time() + FromMillis(100) * tenths);
+    Answer(Send({10, 200}, "other"), {10, 200});
+    const wire::Work work = Send({1e7F, 200});
+    scales_.OnTurnedAway(work);
+    if (work.study().insist()) turns.push_back(tenths);
+  }
+  EXPECT_THAT(turns, testing::ElementsAre(2, 12, 27, 52, 67, 212, 227, 852, 867));
 }
 
 TEST_F(CallersCosts, AFewDearRequestsInARowAreNotInsistedOnNorFearedInAnotherUnit) {

@@ -1,5 +1,5 @@
 // A cost that a gateway only guessed is tested by a short call, whichever way the truth lies.
-#include <gtest/gtest-spi.h>
+#include <gmock/gmock.h>
 
 #include "host/scheduler_rig.h"
 
@@ -13,17 +13,38 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
   static constexpr int kLight = 0;
   static constexpr int kHeavy = 1;
 
-  void Begin(bool warm = true) {
+  void Begin(bool warm = true, int lanes = 1, double allowance = 0.3) {
     interruptible_ = GetParam() == Calls::kInterruptible;
     batch_items_ = GetParam() == Calls::kShared ? 1000 : 0;
     call_ = interruptible_ ? Duration{} : Duration(500);
-    Start(1, R"(scorers.light.item_cost_us = 50
+    Start(lanes, R"(scorers.light.item_cost_us = 50
         scorers.heavy.item_cost_us = 500
         depths.base = { stages = [{ light = 100 }], quality = 1 }
         depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
-    scheduler_->lanes().SetAllowance(now_, 0.3);
+    scheduler_->lanes().SetAllowance(now_, allowance);
     for (int request = 0; warm && request < 20; ++request) Serve();
-    on_batch_ = [this](const Batch&, BatchResult& result) { spent_ += result.took; };
+    runs_.clear();
+    on_batch_ = [this](const Batch& batch, BatchResult& result) {
+      if (static_cast<ScriptedRanking&>(*batch.ranking).surface == "dear")
+        result.took = dear_item_ * result.scored;
+      spent_ += result.took;
+      runs_.emplace_back(result.started, result.started + result.took);
+    };
+  }
+  // The most lane time in any second.
+  double Peak() const {
+    Duration peak{};
+    for (const auto& [from, unused] : runs_) {
+      Duration sum{};
+      for (const auto& [start, end] : runs_)
+        sum += std::max(std::min(end, from + kWindow) - std::max(start, from), Duration::zero());
+      peak = std::max(peak, sum);
+    }
+    return Seconds(peak);
+  }
+  // Sound requests whose depth would fill this many lanes.
+  void Load(double lanes, Duration length) {
+    for (const Time until = now_ + length; now_ < until; RunFor(FromMillis(25 / lanes))) Admit();
   }
   static std::function<void(wire::Work&)> Feared(int scorer, float item_us, bool insist = false) {
     return [=](wire::Work& work) {
@@ -42,7 +63,18 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
     };
   }
 
+  // A request that states this much for an item of its baseline, and truly takes it.
+  uint64_t AdmitDear(Duration item, bool insist) {
+    dear_item_ = item;
+    return Admit([&](wire::Work& work) {
+      Feared(kLight, static_cast<float>(item.count()), insist)(work);
+      work.mutable_request()->set_surface("dear");
+    });
+  }
+
   Duration spent_{};
+  std::vector<std::pair<Time, Time>> runs_;
+  Duration dear_item_{};
 };
 INSTANTIATE_TEST_SUITE_P(, Fears, testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
 
@@ -70,8 +102,8 @@ TEST_P(Fears, AFalseOneCostsNoDepthEvenOnANewHost) {
   }
 }
 
-TEST_P(Fears, AnItemThatThereIsNoRoomForRunsOnlyIfItIsInsistedOn) {
-  Begin();
+TEST_P(Fears, AnItemThatThereIsNoTimeForRunsOnlyIfItIsInsistedOn) {
+  Begin(true, 1, 0.9);
   EXPECT_EQ(Serve(Feared(kLight, 5e5F)), "NO_TIME");
   EXPECT_EQ(spent_, Duration{});
   EXPECT_EQ(Serve(Feared(kHeavy, 5e5F)), "base");
@@ -80,23 +112,92 @@ TEST_P(Fears, AnItemThatThereIsNoRoomForRunsOnlyIfItIsInsistedOn) {
 }
 
 TEST_P(Fears, ACallThatOutlastsItsRequestIsReportedAsFeared) {
-  Begin();
+  Begin(true, 1, 0.9);
   item_us_["heavy"] = 500'000;
   EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "base");
   EXPECT_FLOAT_EQ(measured_.item_cost_us(kHeavy), 5e5F);
 }
 
-using KnownBugOfFears = Fears;
-INSTANTIATE_TEST_SUITE_P(, KnownBugOfFears,
-                         testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
+TEST_P(Fears, AnItemThatTestsAUnitKeepsToTheBudgetIfItIsTrulyThatLong) {
+  for (const auto& [lanes, allowance] : {std::pair{1, 0.3}, {1, 0.9}, {2, 0.9}, {4, 0.1}, {4, 0.3}}) {
+    for (const double busy : {0.2, 1.5}) {
+      for (const int item_ms : {20, 60, 150, 600, 2000}) {
+        Begin(true, lanes, allowance);
+        for (int turn = 0; turn < 4; ++turn) {
+          Load(busy * lanes * allowance, FromMillis(1500));
+          AdmitDear(FromMillis(item_ms), true);
+        }
+        Load(busy * lanes * allowance, FromMillis(2500));
+        EXPECT_LE(Peak() / (lanes * allowance), 1.05)
+            << lanes << " lanes at " << allowance << ", " << busy << " busy, " << item_ms << " ms";
+      }
+    }
+  }
+}
 
-TEST_P(KnownBugOfFears, AnItemThatTestsAUnitOverspendsIfItIsTrulyThatLong) {
+TEST_P(Fears, ABusyHostSavesUpToTestALargeUnit) {
+  for (const auto& [lanes, allowance, stated_us] :
+       {std::tuple{1, 0.3, 1e5F}, {2, 0.9, 1e8F}, {8, 0.3, 1e8F}}) {
+    Begin(true, lanes, allowance);
+    uint64_t second = 0;
+    for (int turn = 0; turn < 2; ++turn) {
+      Load(1.2 * lanes * allowance, FromMillis(1500));
+      second = Admit(Feared(kLight, stated_us, true));
+    }
+    RunFor(FromMillis(200));
+    EXPECT_THAT(outcomes_[second], testing::AnyOf("base", "deep")) << lanes;
+    RunFor(FromMillis(3000));
+    EXPECT_GT(scheduler_->lanes().paced(), 0.75 * allowance) << "it saves no longer";
+  }
+}
+
+TEST_P(Fears, TheFirstStageShowsTheUnitOfTheRestOfTheBaseline) {
   Begin();
-  item_us_["light"] = 600'000;
-  Serve(Feared(kLight, 6e5F, true));
-  const double share_of_a_second = Seconds(spent_) / 0.3;
-  EXPECT_LT(share_of_a_second, 2.1) << "one item at most";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(share_of_a_second, 1.05), "share_of_a_second");
+  Adopt(R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 500
+      depths.base = { stages = [{ light = 100 }, { heavy = 10 }], quality = 1 })");
+  const auto stated = [](float light_us, float heavy_us) {
+    return [=](wire::Work& work) {
+      Feared(kLight, light_us, true)(work);
+      Feared(kHeavy, heavy_us, true)(work);
+    };
+  };
+  EXPECT_EQ(Serve(stated(5e4F, 5e5F)), "base") << "in nanoseconds";
+  spent_ = {};
+  item_us_ = {{"light", 500}, {"heavy", 500'000}};
+  EXPECT_EQ(Serve(stated(500, 5e5F)), "NO_TIME") << "as dear as it says";
+  EXPECT_LT(spent_, FromMillis(60));
+}
+
+// Its gateway takes each for a new caller's first.
+TEST_P(Fears, ThatComeTrueAgainAndAgainTakeLittleAndLockNobodyOut) {
+  Begin();
+  for (int request = 0; request < 200; ++request) {
+    AdmitDear(FromMillis(10), false);
+    RunFor(FromMillis(50));
+  }
+  EXPECT_LT(Seconds(spent_), 0.03 * 0.3 * 10);
+  EXPECT_EQ(Serve(Feared(kLight, 5e4F, true)), "deep") << "in a large unit";
+  const auto in_a_small_unit = [](wire::Work& work) {
+    Feared(kLight, 2000)(work);
+    work.mutable_study()->mutable_cost_shift()->Resize(2, -7);
+  };
+  EXPECT_EQ(Serve(in_a_small_unit), "deep");
+}
+
+TEST_P(Fears, SourcesThatInsistOnceAndGoTakeFewTurnsAndLeaveOneToASourceThatStays) {
+  Begin(true, 1, 0.9);
+  const auto after = [](uint64_t requests, float item_us, const char* surface) {
+    return [=](wire::Work& work) {
+      Feared(kLight, item_us, true)(work);
+      work.mutable_study()->set_cost_source((requests << 32) | 1);
+      work.mutable_request()->set_surface(surface);
+    };
+  };
+  dear_item_ = FromMillis(150);
+  for (int source = 0; source < 100; ++source) Serve(after(3, 15e4F, "dear"));
+  EXPECT_LT(Seconds(spent_), 0.07 * 0.9 * 20);
+  EXPECT_EQ(Serve(after(10, 15e4F, "sound")), "deep");
 }
 
 // The gateway would take a low report for the caller's unit, and plan a full list at a fraction of its cost.

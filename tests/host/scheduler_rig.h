@@ -35,6 +35,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     SchedulerRig* rig = nullptr;
     const Catalog* catalog = nullptr;
     std::string scorer;
+    std::string surface;
   };
 
   void Start(int lanes, const std::string& catalog = kCatalog) {
@@ -67,6 +68,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     edit(work);
     auto ranking = std::make_unique<ScriptedRanking>();
     ranking->rig = this;
+    ranking->surface = work.request().surface();
     ranking->catalog = &snapshot_->catalog();
     ++admitted_;
     scheduler_->Admit(

@@ -26,6 +26,10 @@ class ScriptedServer {
   const std::string& address() const { return listener_->address(); }
   // Only from its script.
   void GoAway() { connections_.back()->GoAway(); }
+  // What Describe ends with.
+  std::atomic<absl::StatusCode> health = absl::StatusCode::kOk;
+  // It sends the next connection away without beginning any call.
+  std::atomic<bool> stopping = false;
   size_t connections() const { return connections_.size(); }
 
  private:
@@ -35,12 +39,30 @@ class ScriptedServer {
     const Script& script;
   };
 
+  struct Dismissed final : Stream::Handler {
+    void OnReady(Time /*now*/, const Credential& /*peer*/) override {}
+    // An empty SETTINGS, and a GOAWAY whose last stream is 0.
+    void OnBytes(Time /*now*/, std::string_view /*bytes*/) override {
+      stream->Write({"\0\0\0\4\0\0\0\0\0\0\0\10\7\0\0\0\0\0\0\0\0\0\0\0\0\0", 26});
+    }
+    void OnEnd(Time /*now*/, std::string_view /*why*/) override {}
+    std::unique_ptr<Stream> stream;
+  };
+
   Script script_;
+  Script describe_ = [this](GrpcCall& call, std::string_view /*message*/) {
+    call.Write(v1::DescribeResponse());
+    call.Finish({health, ""});
+  };
   Loop loop_;
   std::vector<std::shared_ptr<GrpcConnection>> connections_;
+  Dismissed dismissed_;
   std::unique_ptr<Listener> listener_ =
       *Listener::Open(loop_, "127.0.0.1:0", {}, [this](std::unique_ptr<Stream> stream) {
-        const auto route = [this](auto&&...) { return std::make_shared<Served>(script_); };
+        if (stopping.exchange(false)) return (dismissed_.stream = std::move(stream))->Start(dismissed_);
+        const auto route = [this](std::string_view method, const auto& /*peer*/) {
+          return std::make_shared<Served>(method.ends_with("Describe") ? describe_ : script_);
+        };
         connections_.push_back(
             std::make_shared<GrpcConnection>(std::move(stream), GrpcConnection::Server{route}));
       });
@@ -72,6 +94,16 @@ class RemoteLanesTest : public testing::Test {
     lanes_->Run(Now(), 0, call);
     loop_.Run();
     return result_;
+  }
+
+  bool BecomesConnected(bool wanted) {
+    const Time until = Now() + std::chrono::seconds(30);
+    Timer look(loop_, [&](Time now) {
+      lanes_->connected() == wanted || now > until ? loop_.Stop() : look.Set(now + milliseconds(1));
+    });
+    look.Set(Now());
+    loop_.Run();
+    return lanes_->connected() == wanted;
   }
 
   std::vector<uint64_t> Answer(size_t ranking) {
@@ -114,6 +146,28 @@ TEST_F(RemoteLanesTest, NoCallIsChargedMoreThanItLasted) {
   EXPECT_LT(ChargeOfAStalledCall(4'000'000'000), std::chrono::seconds(60));
 }
 
+TEST_F(RemoteLanesTest, ACallIsLostIfItLeavesItsRankerUnavailableWhichIsThenAskedUntilItIsBack) {
+  Connect([this](GrpcCall& call, std::string_view message) {
+    v1::ScoreRequest asked;
+    asked.ParseFromArray(message.data(), static_cast<int>(message.size()));
+    if (asked.request().request_id() == 666) server_->health = absl::StatusCode::kUnavailable;
+    call.Write(v1::ScoreResponse());
+    call.Finish({server_->health, ""});
+  });
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(Score({1})[0].failed);
+    EXPECT_TRUE(Score({666})[0].lost);
+    EXPECT_TRUE(Score({1})[0].failed);
+    EXPECT_FALSE(result_[0].lost);
+    EXPECT_TRUE(BecomesConnected(false));
+    server_->health = absl::StatusCode::kOk;
+    EXPECT_TRUE(BecomesConnected(true));
+  }
+  server_.reset();
+  EXPECT_TRUE(Score({1})[0].failed);
+  EXPECT_TRUE(BecomesConnected(false));
+}
+
 // What the stream's ranker does for these requests. Any other gets its own id as its item.
 enum : uint64_t { kRejected = 1, kHangs, kEndsTheStream, kLeftOut, kAnsweredTwice, kSound };
 
@@ -133,6 +187,20 @@ void Respond(GrpcCall& stream, std::string_view message) {
     if (id == kAnsweredTwice) stream.Write(all);
   }
   stream.Write(all);
+}
+
+TEST_F(RemoteLanesTest, ACallThatCrossesAGoAwayIsMadeAgain) {
+  for (const bool streams : {false, true}) {
+    ranker_.set_streams(streams);
+    Connect([streams](GrpcCall& call, std::string_view message) {
+      if (streams) return Respond(call, message);
+      call.Write(v1::ScoreResponse());
+      call.Finish();
+    });
+    server_->stopping = true;
+    EXPECT_FALSE(Score({kSound})[0].failed) << streams;
+    EXPECT_FALSE(result_[0].lost);
+  }
 }
 
 TEST_F(RemoteLanesTest, LargeResponsesOnManyLanesAtOnceAllArrive) {

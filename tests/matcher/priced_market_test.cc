@@ -32,6 +32,28 @@ TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
   EXPECT_EQ(host_at(now + FromMillis(7)), 0);
 }
 
+TEST(PricedMarket, TakesARequestThatHostsHandBackForNoMoreDemand) {
+  const SnapshotPtr snapshot = SampleSnapshot();
+  const auto price_with = [&](int tries) {
+    const HostView host{.rate = 0.3F, .depths = snapshot->catalog().enabled(), .usable = true};
+    std::vector<PoolView> pools = {
+        {.hardware = "any", .hosts = {host, host}, .pace = {1, 1, 1, 1}, .published = {1}, .floor = {}}};
+    const std::unique_ptr<Market> market = MakePricedMarket();
+    market->Adopt({}, snapshot, pools);
+    for (int request = 0; request < 1000; ++request) {
+      wire::Work work;
+      MakeBlind(snapshot->catalog(), work);
+      work.set_value(static_cast<float>(1 + request % 17));
+      for (int tried = 0; tried < tries; ++tried) {
+        market->Choose(Time() + FromMillis(20) * request, pools, work, FromMillis(170));
+        work.set_horizon(1);
+      }
+    }
+    return market->PriceOf(0).amount;
+  };
+  EXPECT_FLOAT_EQ(price_with(4), price_with(1));
+}
+
 TEST(PricedMarket, FindsTheHostThatHasADepthThoughEveryHostLacksSome) {
   const SnapshotPtr snapshot = SampleSnapshot();
   const Time now{};

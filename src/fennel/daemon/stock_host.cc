@@ -47,7 +47,7 @@ ScoringTime RunBurning(tariff::HostProcess& process, const StockOptions& options
   });
   if (!watch.ok()) return watch.status();
   tariff::ThreadLanes lanes(hardware.lanes, options.host.chunk, ranker);
-  process.Run(*ranker, lanes);
+  if (absl::Status ran = process.Run(*ranker, lanes); !ran.ok()) return ran;
   return ranker->burnt();
 }
 

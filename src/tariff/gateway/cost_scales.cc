@@ -36,6 +36,8 @@ constexpr Duration kAloneGap = std::chrono::seconds(1);
 // on.
 constexpr Duration kNewUnitAfter = FromMillis(400);
 constexpr Duration kShortestInsistGap = std::chrono::seconds(1);
+// A host has by then saved for a whole window, and still does.
+constexpr Duration kInsistAgainAfter = FromMillis(1500);
 constexpr Duration kLongestInsistGap = std::chrono::minutes(10);
 // A round of probes has at most this many, and hosts insist on those after the first few. Each wait between
 // rounds is eight times the last.
@@ -128,7 +130,7 @@ void CostScales::Scale::OnMeasured(float shown_unit, float cost) {
 // A turn after which nobody was answered may have been lost in an outage, and lengthens no wait.
 bool CostScales::MayInsist(const Source& source) const {
   const Duration gap = answers_ == source.answers_then ? kShortestInsistGap : source.insist_gap;
-  return source.unanswered >= kStrays && now_ >= source.insisted_at + gap &&
+  return source.unanswered >= kStrays && now_ >= std::min(source.insisted_at + gap, source.again_at) &&
          (!source.answered || now_ >= source.unanswered_since + kNewUnitAfter);
 }
 
@@ -204,7 +206,8 @@ void CostScales::Correct(std::string_view caller, std::string_view surface, Scor
   const bool on_baseline = ForecastBaseline(source, stated, figures, of);
   const bool on_depths = ForecastDepths(source, stated, figures, of);
   study.set_insist(on_baseline || on_depths);
-  if (on_baseline) {
+  if (on_baseline) source.took_again = now_ >= std::exchange(source.again_at, kNever);
+  if (on_baseline && !source.took_again) {
     const bool outage = std::exchange(source.answers_then, answers_) == answers_;
     source.insist_gap =
         std::clamp(source.insist_gap * (outage ? 1 : 4), kShortestInsistGap, kLongestInsistGap);
@@ -238,6 +241,12 @@ void CostScales::OnOverrun(const wire::Work& work) {
   if (found != sources_.end() && work.study().insist()) found->second.answers_then.reset();
 }
 
+void CostScales::OnTurnedAway(const wire::Work& work) {
+  const auto found = sources_.find(static_cast<uint32_t>(work.study().cost_source()));
+  if (found != sources_.end() && work.study().insist() && !found->second.took_again)
+    found->second.again_at = now_ + kInsistAgainAfter;
+}
+
 void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) {
   ++answers_;
   const wire::Study& study = work.study();
@@ -256,6 +265,7 @@ void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) 
     if (std::cmp_equal(scorer, first_scorer_)) {
       source.unanswered = 0;
       source.answered = true;
+      source.again_at = kNever;
       if (study.insist()) source.insist_gap = {};
     }
     const float cost = measured.item_cost_us(scorer);

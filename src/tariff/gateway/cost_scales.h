@@ -32,6 +32,8 @@ class CostScales {
   void OnAnswer(const wire::Work& work, const v1::Measured& measured);
   // The request was refused after a host had sat on it.
   void OnOverrun(const wire::Work& work);
+  // It was refused at once, perhaps by a host that now saves up for its item.
+  void OnTurnedAway(const wire::Work& work);
 
  private:
   // Figures are logarithms of multiples of the policy's.
@@ -99,6 +101,9 @@ class CostScales {
     Time insisted_at = kLongAgo;
     std::optional<uint64_t> answers_then = 0;
     Duration insist_gap{};
+    // A turn that found no room is taken once more.
+    Time again_at = kNever;
+    bool took_again = false;
     Time alone_at = kLongAgo;
   };
   using Figures = std::array<float, kMaxScorers>;

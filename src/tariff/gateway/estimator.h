@@ -25,7 +25,9 @@ class Estimator {
   bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind() && !left_alone_; }
   // Learns from the final answer to `work`, and completes it.
   void OnAnswer(const wire::Work& work, v1::Answer& answer);
-  void OnOverrun(const wire::Work& work) { scales_.OnOverrun(work); }
+  void OnRefusal(const wire::Work& work, bool overran) {
+    overran ? scales_.OnOverrun(work) : scales_.OnTurnedAway(work);
+  }
   // For every answer that goes to the caller, since it may have to make do with a provisional one.
   void Complete(const wire::Work& work, v1::Answer& answer);
   v1::Reported Report(const v1::Outcomes& report) { return observer_.Report(report); }

@@ -23,6 +23,9 @@ constexpr float kQuietItems = 10;
 constexpr float kItemOverrun = 1.5F;
 constexpr Duration kShortestTrialGap = FromMillis(20);
 constexpr Duration kLongestTrialGap = std::chrono::seconds(5);
+// A gateway insists again within this time. More is saved than the item needs, since depth comes in bursts.
+constexpr Duration kSavesFor = std::chrono::seconds(3);
+constexpr double kSavedTimes = 1.25;
 
 }  // namespace
 
@@ -89,6 +92,35 @@ void Scheduler::WithdrawFailing(Time now, Job& job) {
     job.Withdraw(failing);
 }
 
+Job::Test Scheduler::Insist(Time now, const JobPtr& job, int scorer, Duration run) {
+  // Under a divided budget the host's allowance may be lent out while an item runs past its lease.
+  const bool whole_host = !job->snapshot().DividesBudgets();
+  Job::Test test = lanes_.HasRoom(now, run) ? Job::Test::kOnALane : Job::Test::kNone;
+  // No window holds more of an item than this, however long it is.
+  const Duration counted = std::min(run, kWindow);
+  if (test == Job::Test::kNone && whole_host && lanes_.Hold(now, job, scorer, counted))
+    test = Job::Test::kInHeldRoom;
+  const double share = Seconds(counted) / (lanes_.allowance() * (whole_host ? lanes_.count() : 1));
+  if (test != Job::Test::kNone) {
+    saves_until_ = kLongAgo;
+  } else if (share < (whole_host ? kWindowLimit : std::min(1.0, Seconds(LongestLease(deadline_))))) {
+    lanes_.Save(now, share * kSavedTimes);
+    saves_until_ = now + kSavesFor;
+  }
+  return test;
+}
+
+void Scheduler::WeighFears(Time now, const JobPtr& job) {
+  const auto test = [&](int scorer, Compute item, bool optional) {
+    if (item <= FearedCosts::ShortCall({})) return Job::Test::kOnALane;
+    const Duration run = FromMillis((item * kItemOverrun).amount);
+    if (job->insistent()) return Insist(now, job, scorer, run);
+    const float longest_ms = optional ? kLongestTrialItem * Millis(deadline_) : Millis(job->due() - now);
+    return item.amount <= longest_ms && lanes_.HasRoom(now, run) ? Job::Test::kOnALane : Job::Test::kNone;
+  };
+  job->WeighFears(test, pace_);
+}
+
 void Scheduler::PlanTrials(Time now, Job& job, bool of_baseline) {
   const Duration time_left = job.due() - now;
   const Compute longest{kLongestTrialItem * Millis(deadline_)};
@@ -101,7 +133,6 @@ void Scheduler::PlanTrials(Time now, Job& job, bool of_baseline) {
     return item <= FearedCosts::ShortCall({}) ||
            (item <= (optional ? longest : Compute{Millis(time_left)}) && metered(item));
   };
-  job.WeighFears(bearable, pace_);
   if (of_baseline) job.TryBaseline(Compute{Millis(time_left)} * kTrialBaseline, bearable, pace_);
   if (!jobs_.empty() || lanes_.Committed(now) > Compute{} || now < tried_at_ + trial_gap_) return;
   // A longer item needs another lane for the baselines, or a time when they hardly come.
@@ -125,6 +156,8 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   }
   WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
+  if (!wasted_.Afford(now, job->insistent(), job->seniority())) job->BelieveCaller(pace_);
+  WeighFears(now, job);
   PlanTrials(now, *job, trial);
   job->Arrive(now);
   jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);

@@ -28,8 +28,12 @@ class FearedCosts {
   // 0 once nothing is feared.
   Compute Of(int scorer) const { return items_[scorer]; }
   Compute Stated(int scorer) const { return stated_[scorer]; }
+  // As much of that as its caller said itself.
+  Compute Claimed(int scorer) const { return claimed_[scorer]; }
 
   void Set(int scorer, Compute item) { items_[scorer] = item; }
+  // An item of the `shown` scorer took `at_most`, so the caller's unit is no smaller for the other.
+  void BoundByUnit(int scorer, int shown, Compute at_most);
   // A call's items took `each`, and at most `at_most` even if the call itself cost nothing. Returns whether
   // that can be relied on, which a very short call's figure cannot.
   bool OnCall(int scorer, Compute planned, Compute each, Compute at_most);
@@ -37,6 +41,7 @@ class FearedCosts {
  private:
   std::array<Compute, kMaxScorers> items_{};
   std::array<Compute, kMaxScorers> stated_{};
+  std::array<Compute, kMaxScorers> claimed_{};
   std::bitset<kMaxScorers> alone_;
   std::bitset<kMaxScorers> doubted_;
   bool insistent_ = false;

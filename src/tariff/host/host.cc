@@ -176,6 +176,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   bool seated_ = false;
   bool serving_ = false;
   bool warm_ = false;
+  bool connected_ = true;
   Time drained_at_ = kNever;
   bool notice_given_ = false;
   Rhythm rhythm_ = Rhythm::For({});
@@ -378,8 +379,9 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
 
 void HostRole::Announce(Time now) {
   warm_ = now >= scheduler_.lanes().usable_from();
-  const bool serving =
-      warm_ && seated_ && Has(depths_, kBaseline) && !scheduler_.hung() && drained_at_ == kNever;
+  connected_ = scheduler_.lanes().connected();
+  const bool serving = warm_ && seated_ && connected_ && Has(depths_, kBaseline) && !scheduler_.hung() &&
+                       drained_at_ == kNever;
   if (std::exchange(serving_, serving) != serving) SendBeats(now);
 }
 
@@ -390,7 +392,7 @@ Time HostRole::NextPulse() const {
 }
 
 Time HostRole::NextTick() const {
-  if (scheduler_.lanes().wishes()) return kLongAgo;
+  if (scheduler_.lanes().wishes() || scheduler_.lanes().connected() != connected_) return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
                    notice_given_ ? kNever : drained_at_, allowance_.NextWake(), claim_.expires_at(),
                    NextPulse()});
@@ -418,6 +420,7 @@ std::string HostRole::Trouble() const {
     return "takes no work: it needs both matchers, and a vacant number of its class in their cell";
   if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
   if (!seated_) return "takes no work: the policy does not list it";
+  if (!connected_) return "takes no work: its ranker does not answer";
   if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane";
   if (!error_.empty()) return "fails requests, as its ranker does: " + error_;
   return Misfit(*snapshot(), self());

@@ -19,6 +19,8 @@ constexpr Compute kEstimateWeight{0.2F};
 constexpr float kNearlyAll = 0.75F;
 // A call's fixed part is known only to about this.
 constexpr Compute kTimingError{0.2F};
+// A first stage that is said to cost this many times its plan may be stated in another unit.
+constexpr float kOtherUnit = 8;
 constexpr float kJudgeBid = 100;
 // A link's frames, and gRPC's responses, hold 16 MiB. This leaves room for all that joins the ranking.
 constexpr size_t kMaxRankedBytes = (16 << 20) - (64 << 10);
@@ -45,7 +47,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       tenant_(work.tenant()),
       feared_(work),
       sampled_(work.study().measure()),
-      callers_costs_(work.study().cost_source() != 0),
+      cost_source_(work.study().cost_source()),
       worth_(catalog().depth_count()),
       costs_(catalog().depth_count()) {
   std::ranges::copy(pace.keys(), keys_.begin());
@@ -84,6 +86,13 @@ std::optional<wire::Overage> Job::TakeOverage() {
   overage.set_lane_us(more.count());
   overage.set_baseline_us(std::clamp(spent_.baseline - before.baseline, Duration::zero(), more).count());
   return overage;
+}
+
+Duration Job::TakeWaste() {
+  if (!closed_ || has_baseline_) return {};
+  const auto doubted = [&](const Stage& stage) { return Doubted(stage.scorer); };
+  if (std::ranges::none_of(catalog().depths()[kBaseline].stages, doubted)) return {};
+  return spent_.all - std::exchange(wasted_, spent_.all);
 }
 
 void Job::Withdraw(DepthSet depths) {
@@ -141,15 +150,32 @@ Compute Job::ItemCost(int scorer) const {
   return std::max(forecast, feared_.Of(scorer) * paces_[scorer]);
 }
 
-void Job::WeighFears(Bearable bearable, const Pace& pace) {
-  if (!feared_.any()) return;
+bool Job::InFirstScorersUnit(int scorer) const {
+  const int first = FirstScorer();
+  return scorer != first && InBaseline(scorer) && feared_.Claimed(first) > Estimate(first, 1) * kOtherUnit;
+}
+
+void Job::WeighFears(Tester test, const Pace& pace) {
+  if (!feared_.any() || closed_) return;
+  bool changed = false;
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
-    if (!Doubted(scorer) || bearable(ItemCost(scorer), !InBaseline(scorer))) continue;
-    if (feared_.insistent()) {
-      feared_.Set(scorer, short_calls_[scorer] / paces_[scorer]);
-    } else {
-      estimated_item_costs_[scorer] = feared_.Of(scorer);
-    }
+    if (!Doubted(scorer) || weighed_[scorer]) continue;
+    if (InFirstScorersUnit(scorer) && !(ready_ && ready_->scorer == keys_[scorer])) continue;
+    changed = weighed_[scorer] = true;
+    const Test how = test(scorer, ItemCost(scorer), !InBaseline(scorer));
+    if (how == Test::kInHeldRoom) feared_.Set(scorer, short_calls_[scorer] / paces_[scorer]);
+    if (how == Test::kNone) estimated_item_costs_[scorer] = feared_.Of(scorer);
+  }
+  if (changed) Reprice(pace);
+}
+
+void Job::BelieveCaller(const Pace& pace) {
+  if (!feared_.any()) return;
+  for (const Stage& stage : catalog().depths()[kBaseline].stages) {
+    Compute& estimated = estimated_item_costs_[stage.scorer];
+    if (feared_.Claimed(stage.scorer) <= estimated) continue;
+    estimated = feared_.Claimed(stage.scorer);
+    weighed_.set(stage.scorer);
   }
   Reprice(pace);
 }
@@ -158,7 +184,7 @@ void Job::TryBaseline(Compute room, Bearable bearable, const Pace& pace) {
   if (BaselineLeft() <= room) return;
   // Its gateway has it insist, should that be the only way.
   const auto too_long = [&](const Stage& stage) { return !bearable(ItemCost(stage.scorer), true); };
-  if (callers_costs_ && std::ranges::any_of(catalog().depths()[kBaseline].stages, too_long)) return;
+  if (callers_costs() && std::ranges::any_of(catalog().depths()[kBaseline].stages, too_long)) return;
   for (const Stage& stage : catalog().depths()[kBaseline].stages)
     discounts_[stage.scorer] = room / BaselineLeft();
   Reprice(pace);
@@ -346,7 +372,7 @@ Batch Job::Take(int items) {
 // than to the nearer one.
 std::optional<Compute> Job::Interpret(const Batch& batch, const BatchResult& result, const Timing& timing) {
   const auto scored = static_cast<float>(result.scored);
-  const bool few = callers_costs_ && timing.fewest_items < scored * kNearlyAll;
+  const bool few = callers_costs() && timing.fewest_items < scored * kNearlyAll;
   const Compute planned = unit_costs_.item[batch.scorer];
   const Compute at_least = timing.items_took / scored;
   const Compute at_most = Compute{Millis(result.took)} / (few ? timing.fewest_items : scored);
@@ -354,6 +380,9 @@ std::optional<Compute> Job::Interpret(const Batch& batch, const BatchResult& res
   if (feared_.Alone(batch.scorer)) {
     const float pace = paces_[batch.scorer];
     const bool shown = feared_.OnCall(batch.scorer, planned / pace, each / pace, at_most / pace);
+    for (int later = 0; batch.scorer == FirstScorer() && later < catalog().scorer_count(); ++later) {
+      if (InFirstScorersUnit(later)) feared_.BoundByUnit(later, batch.scorer, at_most / pace);
+    }
     // No longer call can follow the end of a list, so it is enough that this one favours the guess.
     const bool borne_out = few && at_most * 2 < feared_.Stated(batch.scorer) * pace &&
                            timing.items_took < planned * timing.fewest_items * 2 + kTimingError;
@@ -430,7 +459,7 @@ int Job::Answer(v1::Answer& answer) {
     if (ranked->quality) answer.set_quality(*ranked->quality);
   }
   answer.set_depth(catalog().depths()[concluded_].name);
-  if (sampled_ || callers_costs_) MeasureCosts(*answer.mutable_measured());
+  if (sampled_ || callers_costs()) MeasureCosts(*answer.mutable_measured());
   if (sampled_) MeasureQuality(*answer.mutable_measured());
   if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
   return concluded_;
@@ -439,7 +468,7 @@ int Job::Answer(v1::Answer& answer) {
 void Job::MeasureCosts(v1::Measured& measured) const {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     Compute cost;
-    if (callers_costs_ ? timed_[scorer] : Tried(scorer)) {
+    if (callers_costs() ? timed_[scorer] : Tried(scorer)) {
       cost = unit_costs_.item[scorer] / paces_[scorer];
     } else if (scorer == last_scorer_ && on_a_lane()) {
       // The call has outlasted its request, so the fear was right.

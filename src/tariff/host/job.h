@@ -50,6 +50,10 @@ class Job {
   };
   // Whether the host can risk one item of this length, for a baseline or for optional work.
   using Bearable = absl::FunctionRef<bool(Compute item, bool optional)>;
+  // How an item that is feared to be this long may run: not at all, behind its lane's meter, or as a short
+  // one beside room that the whole host holds for it.
+  enum class Test { kNone, kOnALane, kInHeldRoom };
+  using Tester = absl::FunctionRef<Test(int scorer, Compute item, bool optional)>;
 
   // `work` and `pace` follow the snapshot's catalog. `allowed` are the depths that this host may serve.
   Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking, const wire::Work& work,
@@ -62,7 +66,7 @@ class Job {
   std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
   // Its costs come from its caller, and its gateway corrects them by what the answer reports.
-  bool callers_costs() const { return callers_costs_; }
+  bool callers_costs() const { return cost_source_ != 0; }
   // The version that it is ranked under, whatever comes meanwhile.
   const Snapshot& snapshot() const { return *snapshot_; }
   const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
@@ -78,11 +82,18 @@ class Job {
   void SplitAtDepths();
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
-  // Plans by what is feared of a scorer, if not even one item could be tried. Comes before any trial.
-  void WeighFears(Bearable bearable, const Pace& pace);
+  // Plans by what is feared of a scorer, if not even one item could be tried. Comes before any trial, and
+  // after each call, since the baseline's first scorer may show the unit of its others.
+  void WeighFears(Tester test, const Pace& pace);
+  // Plans the baseline by what its caller said, whatever the gateway hoped.
+  void BelieveCaller(const Pace& pace);
+  // Only a test can get it served, so one may outlast the deadline.
+  bool insistent() const { return feared_.insistent(); }
+  // How many requests its source of costs has sent.
+  uint32_t seniority() const { return static_cast<uint32_t>(cost_source_ >> 32); }
   // Plans as if the baseline cost at most `room`, until its own items show what they cost.
   void TryBaseline(Compute room, Bearable bearable, const Pace& pace);
-  bool on_trial() const { return discounts_[catalog().depths()[kBaseline].stages.front().scorer] < 1; }
+  bool on_trial() const { return discounts_[FirstScorer()] < 1; }
   // The same for each neglected scorer, if none of its depths would fit in `room`.
   // Returns whether there is one.
   bool TryNeglected(Time now, Compute room, Bearable bearable, const Pace& pace);
@@ -135,6 +146,8 @@ class Job {
   void Close(bool answered);
   // Once it has left: what its tenant has yet to be charged, if anything.
   std::optional<wire::Overage> TakeOverage();
+  // Once it has left without a baseline whose cost was in doubt: what that has taken since the last call.
+  Duration TakeWaste();
 
   // Has the ranking conclude at the baseline, or else at the best depth so far. An error is the first that
   // came of it. The job then has a shallower answer, unless its status says that it has none.
@@ -156,6 +169,9 @@ class Job {
   // Of one item, as it is to be metered.
   Compute ItemCost(int scorer) const;
   bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
+  int FirstScorer() const { return catalog().depths()[kBaseline].stages.front().scorer; }
+  // Whether what is feared of this scorer depends on what the first one shows.
+  bool InFirstScorersUnit(int scorer) const;
   // The time that a call's items are taken to have needed, or nothing if the call does not show it.
   std::optional<Compute> Interpret(const Batch& batch, const BatchResult& result, const Timing& timing);
   void Recost();
@@ -202,6 +218,7 @@ class Job {
   Spend spent_;
   // What its matcher knows of.
   Spend charged_;
+  Duration wasted_{};
   std::string tenant_;
   bool closed_ = false;
 
@@ -217,10 +234,11 @@ class Job {
   std::bitset<kMaxScorers> timed_;
   int last_scorer_ = 0;
   FearedCosts feared_;
+  std::bitset<kMaxScorers> weighed_;
   // By scorer: the longest call at a feared cost.
   std::array<Compute, kMaxScorers> short_calls_{};
   bool sampled_ = false;
-  bool callers_costs_ = false;
+  uint64_t cost_source_ = 0;
   absl::InlinedVector<Worth, 32> worth_;
 
   // What each reachable depth still costs, and their hull. Both hold until the next batch.

@@ -73,6 +73,8 @@ class Lanes {
   // Whether a ranking knows each item's place in its retrieval list. Otherwise it cannot tell which items of
   // a call belong to a shallower depth, so no call of a first stage may pass the end of one.
   virtual bool knows_places() const { return true; }
+  // False while the ranker is known to be gone. The lanes find out by themselves that it is back.
+  virtual bool connected() const { return true; }
   // The lane is idle.
   virtual void Run(Time now, int lane, Call call) = 0;
   // Asks an interruptible lane to stop after the item that it is on, or with none if it still rests.

@@ -80,7 +80,42 @@ void MeteredLanes::Withhold(Time now, double share) {
   if (std::exchange(released_, released) != released) Repace(now);
 }
 
+void MeteredLanes::Save(Time now, double share) {
+  const double unsaved = std::max(1 - share, kLeastReleased);
+  if (std::exchange(unsaved_, unsaved) != unsaved) Repace(now);
+}
+
+bool MeteredLanes::HasRoom(Time now, Duration length) {
+  return std::ranges::any_of(states_, [&](State& state) {
+    const Time from = state.Metered(now);
+    const Duration all = length + (state.running ? state.running->expected : Duration::zero());
+    return state.window.Longest(from, kWindowLimit, all) == all &&
+           state.window.PaidAt(from, all) < now + longest_lease_;
+  });
+}
+
+std::shared_ptr<const Job> MeteredLanes::Holder() const {
+  std::shared_ptr<const Job> job = held_.job.lock();
+  return job != nullptr && !job->Tried(held_.scorer) ? job : nullptr;
+}
+
+bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration length) const {
+  for (const State& state : states_) {
+    length += state.window.Spent(now);
+    if (state.running && state.running->parts.front().job.get() != &holder)
+      length += std::clamp(now - state.running->start, std::min(state.running->limit, kWindow), kWindow);
+  }
+  return length <= Times(kWindow, kWindowLimit * allowance_ * count());
+}
+
+bool MeteredLanes::Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length) {
+  if (Holder() != nullptr || !RoomBeside(now, *job, length)) return false;
+  held_ = {job, scorer, length};
+  return true;
+}
+
 void MeteredLanes::SetDeadline(Duration deadline) {
+  longest_lease_ = LongestLease(deadline);
   for (State& state : states_) {
     state.pacer.SetDeadline(deadline);
     state.whole_pacer.SetDeadline(deadline);
@@ -184,8 +219,13 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
     const int lane = (best + offset) % count();
     if (states_[lane].running) continue;
     const Permit permit = Ask(now, lane, wish);
-    if (permit)
-      return RoomAfterOverrun(now, wish.fixed + permit.items) ? permit : Permit{.start = now + kOverrunRetry};
+    if (permit) {
+      const Duration length = wish.fixed + permit.items;
+      const std::shared_ptr<const Job> holder = Holder();
+      const bool room = RoomAfterOverrun(now, length) &&
+                        (holder == nullptr || RoomBeside(now, *holder, length + held_.length));
+      return room ? permit : Permit{.start = now + kOverrunRetry};
+    }
     retry_at = std::min(retry_at, permit.start);
   }
   return {.start = retry_at};

@@ -49,6 +49,7 @@ void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
 
 // The meter wants room for half as much again, beside what has run.
 void Scheduler::DoubtPace(Time now) {
+  if (now >= saves_until_) lanes_.Save(now, 0);
   const double allowance = lanes_.allowance() > 0 ? lanes_.allowance() : 1;
   pace_.Doubt(now, FromSeconds(Seconds(kWindow) * allowance / 2));
 }
@@ -91,7 +92,8 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
                                            static_cast<float>(part.returned.value_or(part.scored)))};
     job->Return(batch, part,
                 call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
-    NoteOverage(*job);
+    Settle(now, *job);
+    WeighFears(now, job);
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
     if (!part.failed) continue;
@@ -111,7 +113,9 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
 }
 
-void Scheduler::NoteOverage(Job& job) {
+void Scheduler::Settle(Time now, Job& job) {
+  if (const Duration waste = job.TakeWaste(); waste > Duration::zero())
+    wasted_.Note(now, waste, lanes_.allowance() * lanes_.count(), job.insistent(), job.seniority());
   std::optional<wire::Overage> more = job.TakeOverage();
   if (!more) return;
   const auto sum = std::ranges::find(overages_, more->tenant(), &wire::Overage::tenant);
@@ -264,7 +268,7 @@ void Scheduler::Send(Time now) {
     Job& job = *leaving.job;
     const bool answered = !leaving.refusal && Conclude(now, job, false);
     job.Close(answered);
-    NoteOverage(job);
+    Settle(now, job);
     if (leaving.refusal) {
       listener_.OnRefusal(now, job, *leaving.refusal);
     } else if (answered) {
@@ -293,7 +297,7 @@ void Scheduler::Cancel(Time now, const Job::Origin& origin) {
     if (!which(job.origin())) return;
     lanes_.Interrupt(now, job);
     job.Close(false);
-    NoteOverage(job);
+    Settle(now, job);
   };
   for (const JobPtr& job : jobs_) drop(*job);
   for (const Leaving& leaving : leaving_) drop(*leaving.job);

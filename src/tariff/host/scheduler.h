@@ -7,6 +7,7 @@
 #include "tariff/host/failing_scorers.h"
 #include "tariff/host/knapsack.h"
 #include "tariff/host/ledger.h"
+#include "tariff/host/wasted_tests.h"
 
 namespace tariff {
 
@@ -97,6 +98,9 @@ class Scheduler {
 
   // admission.cc
   void WithdrawFailing(Time now, Job& job);
+  void WeighFears(Time now, const JobPtr& job);
+  // Of a job that is insisted on, and whose item may take `run`. Without room now, it saves up for the next.
+  Job::Test Insist(Time now, const JobPtr& job, int scorer, Duration run);
   // Decides which of the job's forecasts are put to the test.
   void PlanTrials(Time now, Job& job, bool of_baseline);
   // Why the baselines due by `by`, which cost `needed` with the `job`'s, cannot be done by then.
@@ -111,7 +115,8 @@ class Scheduler {
   void NoteBaseline(Time now, Compute cost);
 
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
-  void NoteOverage(Job& job);
+  // Notes what a job that has left has spent beyond its forecast, or in vain.
+  void Settle(Time now, Job& job);
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);
@@ -133,6 +138,8 @@ class Scheduler {
   // Of the scorers that have been neglected.
   Time tried_at_ = kLongAgo;
   Duration trial_gap_{};
+  WastedTests wasted_;
+  Time saves_until_ = kLongAgo;
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
   std::vector<Leaving> leaving_;

@@ -58,9 +58,13 @@ Time EndBy(const Workload& work, const Job& job, const Job::Ready& ready) {
 // Of the jobs that are to run `alone`, or of the others.
 Queues Survey(const Workload& work, bool alone) {
   Queues queues;
+  Compute longest{
+      std::min(Millis(work.deadline) * kLongestShared, Millis(work.lanes.headroom().longest_call()))};
   for (const auto& job : work.jobs) {
     const std::optional<Job::Ready>& ready = job->ready();
     if (!ready || ready->alone != alone) continue;
+    // An item that is feared to be longer must be metered whole.
+    if (alone) longest = std::max(longest, ready->item_cost);
     const Time end_by = EndBy(work, *job, *ready);
     const auto add_to = [&](Queue& queue, Time by) {
       queue = {ready->scorer,
@@ -75,8 +79,6 @@ Queues Survey(const Workload& work, bool alone) {
     add_to(queues.all[place], job->has_baseline() ? end_by : job->due());
     if (!job->has_baseline()) add_to(queues.baselines[place], end_by);
   }
-  const Compute longest{
-      std::min(Millis(work.deadline) * kLongestShared, Millis(work.lanes.headroom().longest_call()))};
   for (size_t place = 0; place < queues.all.size(); ++place) {
     Compute& cost = queues.all[place].cost;
     cost = std::min(cost, std::max(longest, queues.baselines[place].cost));

@@ -136,7 +136,9 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) {
-    trade = Trade(now, order, roster_.views());
+    if (order.message.work().study().insist())
+      trade = Trade(now, order, Trials::OnlyRoomiest(roster_.views()));
+    if (!trade) trade = Trade(now, order, roster_.views());
     MayPutOnTrial(now, order, trade);
   }
   // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
@@ -180,8 +182,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_horizon(match.horizon);
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
   work.set_trial(order.on_trial && order.attempts.empty());
-  // One host at most takes that risk.
-  if (work.study().insist() && (!order.attempts.empty() || work.retry()))
+  // Its item may hold a lane for long, so one host of a cell at most takes that risk.
+  if (work.study().insist() && (!order.attempts.empty() || order.earlier_casualties > 0))
     work.mutable_study()->clear_insist();
   work.clear_fixed_depth();
   if (match.fixed) work.set_fixed_depth(match.depth);

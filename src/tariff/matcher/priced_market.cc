@@ -185,7 +185,9 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
     worth_[depth] = {work.value() * work.gain(depth)};
   }
   if (!prices_.seeded()) Seed(pools, work);
-  prices_.Advance(now, pools, snapshot_->deadline());
+  // Work has a horizon once it has been sent to a host.
+  const bool again = work.horizon() > 0;
+  prices_.Advance(now, pools, snapshot_->deadline(), again);
 
   Offer best;
   for (int pool = 0; pool < static_cast<int>(pools.size()); ++pool) {
@@ -200,7 +202,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (best.surplus == kNoSurplus) return std::nullopt;
   writes_.Add(now, best.match);
   prices_.OnMatch(now, best.match.pool);
-  if (now >= sample_at_) {
+  if (now >= sample_at_ && !again) {
     sample_at_ =
         std::max(sample_at_, now - snapshot_->deadline()) + snapshot_->deadline() / kSamplesADeadline;
     Sample(pools[best.match.pool], best.match, work, time_left);

@@ -44,6 +44,19 @@ std::optional<Match> Trials::Place(Time now, const Catalog& catalog, std::span<c
   return best;
 }
 
+std::vector<PoolView> Trials::OnlyRoomiest(std::span<const PoolView> pools) {
+  std::vector<PoolView> views(pools.begin(), pools.end());
+  HostView* roomiest = nullptr;
+  for (PoolView& pool : views) {
+    for (HostView& host : pool.hosts) {
+      const bool usable = std::exchange(host.usable, false) && !host.leaving;
+      if (usable && (roomiest == nullptr || host.rate > roomiest->rate)) roomiest = &host;
+    }
+  }
+  if (roomiest != nullptr) roomiest->usable = true;
+  return views;
+}
+
 size_t Trials::GateOf(const wire::Work& work) const {
   return std::hash<std::string>()(work.request().surface()) % gates_.size();
 }

@@ -16,6 +16,9 @@ class Trials {
   // The baseline on the least busy host that only its run time rules out.
   static std::optional<Match> Place(Time now, const Catalog& catalog, std::span<const PoolView> pools,
                                     const wire::Work& work, Duration time_left);
+  // The pools with only the host that has the most allowance. It has the most room for an item that tests a
+  // caller's unit, and if it must save up for one, the next comes to it too.
+  static std::vector<PoolView> OnlyRoomiest(std::span<const PoolView> pools);
 
   bool MayBegin(Time now, const wire::Work& work) const;
   // Returns whether trials like it have lately been answered.

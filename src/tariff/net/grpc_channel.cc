@@ -47,12 +47,14 @@ void GrpcChannel::Call(std::string_view method, const google::protobuf::MessageL
 
 void GrpcChannel::Open(std::string_view method, const std::shared_ptr<GrpcCall>& call, Time deadline) {
   // A connection that was told to go away is kept for the calls that it still carries.
-  if (connections_.empty() || !connections_.back()->Usable()) {
+  if (!Usable()) {
     std::erase_if(connections_, [](const auto& connection) { return connection->idle(); });
     connections_.push_back(GrpcConnection::Dial(loop_, address_, options_));
   }
   connections_.back()->Call(method, deadline, call);
 }
+
+bool GrpcChannel::Usable() const { return !connections_.empty() && connections_.back()->Usable(); }
 
 bool GrpcChannel::Broken() const { return !connections_.empty() && connections_.back()->Broken(); }
 

@@ -30,6 +30,8 @@ class GrpcChannel {
   void Open(std::string_view method, const std::shared_ptr<GrpcCall>& call, Time deadline = kNever);
   // Whether the latest call's connection was up, and has ended. A server that was gone already breaks none.
   bool Broken() const;
+  // Whether it still takes calls.
+  bool Usable() const;
 
  private:
   class Unary;

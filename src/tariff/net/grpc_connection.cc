@@ -387,6 +387,7 @@ void GrpcConnection::OnCallClosed(int32_t id, uint32_t error) {
   GrpcCall& call = *node.mapped();
   call.connection_ = nullptr;
   held_ -= call.held_;
+  if (!call.status_ && error == NGHTTP2_REFUSED_STREAM) call.status_ = RefusedCall();
   if (!call.status_)
     call.status_ = absl::UnavailableError(absl::StrCat("call reset: ", nghttp2_http2_strerror(error)));
   call.OnEnd(now_, *call.status_);

@@ -32,4 +32,7 @@ std::string FormatGrpcTimeout(Duration timeout);
 absl::Status ParseGrpcStatus(std::string_view code, std::string_view message);
 std::string FormatGrpcMessage(const absl::Status& status);
 
+// How a call ends that its server never began, as when it crosses a GOAWAY. It is safe to make again.
+inline absl::Status RefusedCall() { return absl::UnavailableError("call reset: REFUSED_STREAM"); }
+
 }  // namespace tariff

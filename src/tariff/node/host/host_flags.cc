@@ -1,5 +1,7 @@
 #include "tariff/node/host/host_flags.h"
 
+#include <unistd.h>
+
 #include <CLI/CLI.hpp>
 
 #include "absl/strings/numbers.h"
@@ -31,6 +33,12 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
           "How long a thread should score before it looks for more urgent work")
       ->check(CLI::Range(1, 1'000'000))
       ->default_str(std::to_string(options.chunk.count()));
+  command
+      .add_option_function<int>(
+          "--hang-s", [&options](int seconds) { options.longest_hang = std::chrono::seconds(seconds); },
+          "How long a thread may stay in one call before the host restarts")
+      ->check(CLI::Range(1, 1'000'000))
+      ->default_str(std::to_string(options.longest_hang / std::chrono::seconds(1)));
   command.add_option("--ledger", options.ledger,
                      "A folder in which to record grants, versions, refusals and cuts");
   command.add_option("--ledger-mb", options.ledger_mb, "The most that the ledger keeps")
@@ -42,7 +50,13 @@ int HostMain(int argc, char** argv, const std::shared_ptr<Ranker>& ranker) {
   CLI::App app("Serves a ranker as one host of a Tariff fleet.");
   HostOptions options;
   AddHostFlags(app, options);
-  return ParseAndRun(app, argc, argv, [&] { return RunHost(options, ranker); });
+  std::error_code unknown;
+  const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
+  absl::Status ran;
+  const int code = ParseAndRun(app, argc, argv, [&] { return ran = RunHost(options, ranker); });
+  // Should this fail, the exit code tells a supervisor to do it.
+  if (absl::IsAborted(ran)) execv(program.c_str(), argv);
+  return code;
 }
 
 }  // namespace tariff

@@ -11,6 +11,7 @@ namespace {
 
 // Longer than a healthy host takes to start.
 constexpr Duration kTroublePeriod = std::chrono::seconds(2);
+constexpr Duration kHangCheck = std::chrono::milliseconds(100);
 
 // Its matchers would refuse it, and only their logs would say why.
 absl::Status CheckCredential(const Tls& tls, const HostConfig& host) {
@@ -42,6 +43,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   if (absl::Status own = CheckCredential(*(*node)->tls(), options.host); !own.ok()) return own;
   process.node_ = *std::move(node);
   process.config_ = options.host;
+  process.longest_hang_ = options.longest_hang;
   process.config_.seed = process.node_->seed();
   if (!options.ledger.empty()) {
     auto ledger = LedgerWriter::Open(options.ledger, uint64_t{options.ledger_mb} << 20);
@@ -52,7 +54,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   return process;
 }
 
-void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
+absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
   const auto host = std::make_shared<GuardedHost>(
       node_->loop(), MakeHost(config_, node_->network(), ranker, lanes, ledger()));
   lanes.ReportTo(std::bind_front(&GuardedHost::OnCallDone, host));
@@ -71,8 +73,25 @@ void HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
     spdlog::warn("this host {}", trouble);
   });
   log_trouble.Set(Now() + kTroublePeriod);
+  // Checks are counted, so that a pause of the whole process is not taken for a hang.
+  Time call_since = kNever;
+  Duration hung_for{};
+  bool gave_up = false;
+  Timer check_hang(node_->loop(), [&](Time now) {
+    check_hang.Set(now + kHangCheck);
+    const Time before = std::exchange(call_since, lanes.InRankerSince());
+    hung_for = call_since == before && call_since != kNever ? hung_for + kHangCheck : Duration::zero();
+    if (hung_for >= longest_hang_ && !std::exchange(gave_up, true)) host->Drain(now);
+    if (gave_up && host->Drained()) node_->loop().Stop();
+  });
+  check_hang.Set(Now());
+  bool told_to_stop = false;
+  node_->on_drain = [&] { told_to_stop = true; };
   node_->Run(*host);
+  node_->on_drain = nullptr;
   host->Close();
+  if (!gave_up || told_to_stop) return absl::OkStatus();
+  return absl::AbortedError("a call of the ranker hangs, and only a restart frees its lane");
 }
 
 }  // namespace tariff

@@ -21,13 +21,15 @@ class HostProcess {
   // Null if none is kept.
   Ledger* ledger() { return ledger_.get(); }
 
-  // Runs a host on these lanes until it is told to stop, and has drained.
-  void Run(Ranker& ranker, RealLanes& lanes);
+  // Runs a host on these lanes until it is told to stop, and has drained. If a call hangs for good, it
+  // drains by itself and returns Aborted.
+  absl::Status Run(Ranker& ranker, RealLanes& lanes);
 
  private:
   HostProcess() = default;
 
   HostConfig config_;
+  Duration longest_hang_{};
   std::unique_ptr<LedgerWriter> ledger_;
   std::unique_ptr<Node> node_;
 };

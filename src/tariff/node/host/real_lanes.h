@@ -30,6 +30,8 @@ class RealLanes : public Lanes {
   using Done = std::function<void(int lane, const CallResult& result)>;
 
   int count() const final { return count_; }
+  // Since when the oldest call has run that only the end of the process can stop. kNever without one.
+  virtual Time InRankerSince() const { return kNever; }
   // Before the first Run. Lanes may call it from their own threads, several at once.
   void ReportTo(Done done) { done_ = std::move(done); }
 

@@ -1,7 +1,6 @@
 #include "tariff/node/host/remote_lanes.h"
 
 #include "absl/strings/str_format.h"
-#include "tariff/net/grpc_channel.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/node/host/remote_ranker.h"
 
@@ -9,6 +8,7 @@ namespace tariff {
 namespace {
 
 constexpr Duration kStall = std::chrono::milliseconds(5);
+constexpr Duration kProbePeriod = std::chrono::milliseconds(50);
 
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
 
@@ -42,9 +42,15 @@ class RemoteLanes::Lane {
         channel_(loop, address) {}
 
   void Run(Time now, Call call) {
-    CallOutcome& outcome = outcome_.emplace(call_ = std::move(call));
-    outcome.started = now;
+    outcome_.emplace(call_ = std::move(call)).started = now;
     deadline_ = now + std::min(call_.limit, kWindow) + owner_.patience_;
+    excused_ = resent_ = false;
+    was_available_ = owner_.available_;
+    Send();
+  }
+
+ private:
+  void Send() {
     v1::ScoreCall& asked = owner_.asked_;
     Ask(asked);
     if (!owner_.streams_) {
@@ -55,11 +61,9 @@ class RemoteLanes::Lane {
     }
     if (!stream_) channel_.Open("/tariff.v1.Ranker/ScoreStream", stream_ = std::make_shared<Pipe>(*this));
     stream_->Write(asked);
-    excused_ = false;
     timeout_.Set(deadline_);
   }
 
- private:
   // It falls silent when it is dropped, so that a late response is never taken for the next call's.
   class Pipe final : public GrpcCall {
    public:
@@ -133,11 +137,17 @@ class RemoteLanes::Lane {
 
   void End(Time now, const absl::Status& status, v1::ScoreCallResponse* response = nullptr) {
     timeout_.Cancel();
+    const bool refused = status == RefusedCall();
+    if (refused && !std::exchange(resent_, true)) return Send();
     CallOutcome outcome = *std::exchange(outcome_, std::nullopt);
     // The ranker works on while the host stands still, so that time counts too.
     outcome.took = std::min(now, deadline_) - outcome.started;
-    outcome.lost =
-        !status.ok() && (channel_.Broken() || now >= deadline_ || absl::IsDeadlineExceeded(status));
+    // A sidecar outlives its worker, and tells of that one's death.
+    const bool gave_out = absl::IsUnavailable(status) && was_available_ && channel_.Usable();
+    outcome.lost = !status.ok() && !refused &&
+                   (gave_out || channel_.Broken() || now >= deadline_ || absl::IsDeadlineExceeded(status));
+    if (status.ok() || absl::IsUnavailable(status)) owner_.available_ = status.ok();
+    if (absl::IsUnavailable(status) && !owner_.probing_) owner_.Probe(now);
     response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
     call_ = {};
     if (stream_ && stream_->unwanted()) std::exchange(stream_, nullptr)->Drop();
@@ -154,6 +164,8 @@ class RemoteLanes::Lane {
   std::vector<bool> omitted_;  // for each request that was asked: its payload
   Time deadline_;
   bool excused_ = false;
+  bool resent_ = false;
+  bool was_available_ = false;
   // Its own, since a connection bounds the unfinished messages of all its calls together.
   GrpcChannel channel_;
 };
@@ -164,12 +176,26 @@ RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
       streams_(ranker.streams()),
       batch_items_(static_cast<int>(ranker.batch_items())),
       patience_(patience),
-      full_call_bytes_(full_call_bytes) {
+      full_call_bytes_(full_call_bytes),
+      next_probe_(loop, [this](Time now) { Probe(now); }),
+      probes_(loop, address) {
   for (int lane = 0; lane < count; ++lane)
     lanes_.push_back(std::make_unique<Lane>(*this, loop, lane, address));
 }
 
 RemoteLanes::~RemoteLanes() = default;
+
+void RemoteLanes::Probe(Time now) {
+  probing_ = true;
+  probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), now + patience_,
+               [this](Time ended, const absl::StatusOr<std::string>& response) {
+                 // One that is slow to answer may only be busy.
+                 if (!absl::IsDeadlineExceeded(response.status()))
+                   connected_ = !absl::IsUnavailable(response.status());
+                 probing_ = !connected_;
+                 if (probing_) next_probe_.Set(ended + kProbePeriod);
+               });
+}
 
 void RemoteLanes::Run(Time now, int lane, Call call) { lanes_[lane]->Run(now, std::move(call)); }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "tariff/net/grpc_channel.h"
 #include "tariff/net/loop.h"
 #include "tariff/node/host/real_lanes.h"
 #include "tariff/v1/ranker.pb.h"
@@ -25,11 +26,15 @@ class RemoteLanes final : public RealLanes {
   bool interruptible() const override { return false; }
   int batch_items() const override { return batch_items_; }
   bool knows_places() const override { return false; }
+  bool connected() const override { return connected_; }
   void Run(Time now, int lane, Call call) override;
   void Interrupt(Time /*now*/, int /*lane*/) override {}
 
  private:
   class Lane;
+
+  // Asks whether the ranker is there, and again until it is. That takes no allowance.
+  void Probe(Time now);
 
   const bool streams_;
   const int batch_items_;
@@ -38,6 +43,12 @@ class RemoteLanes final : public RealLanes {
   // Reused, so that its buffers are.
   v1::ScoreCall asked_;
   std::vector<std::unique_ptr<Lane>> lanes_;
+  // No call has ended in UNAVAILABLE since the last response.
+  bool available_ = true;
+  bool connected_ = true;
+  bool probing_ = false;
+  Timer next_probe_;
+  GrpcChannel probes_;
 };
 
 }  // namespace tariff

@@ -37,8 +37,7 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
     return absl::FailedPreconditionError(
         absl::StrCat("the ranker failed to describe itself: ", described.message()));
   ThreadLanes lanes(options.lanes, options.chunk, ranker);
-  process->Run(*ranker, lanes);
-  return absl::OkStatus();
+  return process->Run(*ranker, lanes);
 }
 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {
@@ -47,8 +46,7 @@ absl::Status RunRemoteHost(const HostOptions& options, const std::string& addres
   absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address);
   if (!ranker.ok()) return ranker.status();
   RemoteLanes lanes(process->node().loop(), options.lanes, address, ranker->description(), patience);
-  process->Run(*ranker, lanes);
-  return absl::OkStatus();
+  return process->Run(*ranker, lanes);
 }
 
 }  // namespace tariff

@@ -49,6 +49,8 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
     changed_.notify_one();
   }
 
+  Time in_ranker_since() const { return in_ranker_since_; }
+
   void Interrupt() {
     {
       const std::lock_guard lock(mutex_);
@@ -88,7 +90,9 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
 
   void Serve() {
     while (std::optional<Call> call = Await()) {
+      in_ranker_since_ = Now();
       const CallOutcome outcome = Score(*call);
+      in_ranker_since_ = kNever;
       // The host holds the rankings too, so none is destroyed beside its other calls.
       call.reset();
       const std::lock_guard lock(reporting_);
@@ -149,6 +153,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   std::thread thread_;
   absl::flat_hash_map<ScorerKey, double> timed_item_us_;  // 0 until the lane has run that scorer
   std::atomic<bool> interrupted_ = false;
+  std::atomic<Time> in_ranker_since_ = kNever;
   // Held while it uses `owner_`. It comes before the other.
   std::mutex reporting_;
   std::mutex mutex_;
@@ -173,6 +178,12 @@ ThreadLanes::~ThreadLanes() {
   for (const auto& worker : workers_) worker->Interrupt();
   const auto deadline = std::chrono::steady_clock::now() + kExitWait;
   for (const auto& worker : workers_) worker->Close(deadline);
+}
+
+Time ThreadLanes::InRankerSince() const {
+  Time since = kNever;
+  for (const auto& worker : workers_) since = std::min(since, worker->in_ranker_since());
+  return since;
 }
 
 void ThreadLanes::Run(Time /*now*/, int lane, Call call) { workers_[lane]->Give(std::move(call)); }

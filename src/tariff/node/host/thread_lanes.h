@@ -19,6 +19,7 @@ class ThreadLanes final : public RealLanes {
 
   bool interruptible() const override { return !costly_; }
   int batch_items() const override { return batch_items_; }
+  Time InRankerSince() const override;
   void Run(Time now, int lane, Call call) override;
   void Interrupt(Time now, int lane) override;
 

@@ -1,0 +1,34 @@
+// A host whose ranker never returns from a request whose payload is `hang`.
+#include <thread>
+
+#include "tariff/node/host/run_host.h"
+
+namespace {
+
+class HangingRanking final : public tariff::Ranking {
+ public:
+  explicit HangingRanking(bool hangs) : hangs_(hangs) {}
+
+  void Open(const tariff::Depth& /*depth*/, int /*stage*/) override {}
+  absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override {
+    if (hangs_) std::this_thread::sleep_for(std::chrono::hours(1));
+    return absl::OkStatus();
+  }
+  tariff::Ranked Conclude(const tariff::Depth& /*depth*/) override { return {}; }
+
+ private:
+  bool hangs_;
+};
+
+class HangingRanker final : public tariff::Ranker {
+ public:
+  std::vector<std::string> Scorers() const override { return {}; }
+  absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
+                                                         const tariff::Catalog& /*catalog*/) override {
+    return std::make_unique<HangingRanking>(request.payload() == "hang");
+  }
+};
+
+}  // namespace
+
+int main(int argc, char** argv) { return tariff::HostMain(argc, argv, std::make_shared<HangingRanker>()); }

@@ -14,6 +14,8 @@ later. So a round leaves out the answers past the last late report, if neighbour
 run of equal outcomes at the end. Both wait no longer than twice the lag of the reports. If zeros trail clicks by more than the whole window, arrival
 is the only order in which they meet, and is used.
 
+A [watermark](outcomes-whose-delay-depends-on-them-spoil-the-gain.md) has since replaced those rules.
+
 **Cost.** 10 bytes a receipt. One without a stamp of this planner (from 0.2.0, or from before a restart) counts, at a random place in the last ten minutes.
 Such outcomes cannot show a sudden change, and nothing is held back for them, so the lift is off until their batch is whole.
 

@@ -1,5 +1,4 @@
 // Outcomes that are reported in an order that depends on them.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -101,40 +100,99 @@ TEST_P(ReportOrder, ATrueChangeInASortedBatchIsFollowed) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReportOrder, testing::Range(0, 4));
 
-// The most by which the deep depth's gain of 0.3 is misjudged, from second 25 on.
-float WorstError(bool clicks, const std::function<float(float outcome)>& seconds_late, int restart_at = -1) {
-  ThreeDepths fleet(1);
-  const ThreeDepths::Outcome outcome = [&](int depth, double) {
-    const double mean = depth == kDeep ? 0.4 : 0.1;
-    if (!clicks) return -mean * std::log(1 - fleet.random.Uniform());
-    return fleet.random.Uniform() < mean ? 1.0 : 0.0;
-  };
-  std::map<int, Batch> due;
-  float worst = 0;
-  for (int second = 0; second < 45; ++second) {
-    if (second == restart_at) fleet.Restart();
-    for (wire::Sample& sample : fleet.Answer(800, {kBase, kDeep}, outcome)) {
-      const int at = second + static_cast<int>(seconds_late(sample.quality()));
-      due[at].push_back(std::move(sample));
+// By seed. A steady stream of answers, whose deep depth gains 0.3.
+class SteadyReports : public testing::TestWithParam<int> {
+ protected:
+  // The most by which that gain is misjudged from second 25 on. Before, a learned one must be near it too.
+  float WorstError(const std::function<double(float outcome)>& seconds_late, int seconds = 45) {
+    const ThreeDepths::Outcome outcome = [&](int depth, double) {
+      const double mean = depth == kDeep ? 0.4 : 0.1;
+      if (!clicks_) return Exponential(mean);
+      return fleet_.random.Uniform() < mean ? 1.0 : 0.0;
+    };
+    std::map<int, Batch> due;
+    float worst = 0;
+    for (int second = 0; second < seconds; ++second) {
+      if (second == restart_at_) fleet_.Restart();
+      double answered = second;
+      for (wire::Sample& sample : fleet_.Answer(rate_, {kBase, kDeep}, outcome)) {
+        sample.set_answered_at(sample.answered_at() - sample.answered_at() % tick_us_);
+        const auto at = static_cast<int>(answered + seconds_late(sample.quality()));
+        if (!whole_seconds_) answered += 1.0 / rate_;
+        due[at].push_back(std::move(sample));
+      }
+      // Gateways send them in no order.
+      if (!whole_seconds_) std::ranges::sort(due[second], {}, &wire::Sample::id);
+      fleet_.Report(due[second]);
+      fleet_.Learn();
+      const float error = std::abs(fleet_.Gain(kDeep) - 0.3F);
+      EXPECT_TRUE(whole_seconds_ || error < 0.21) << error << " at " << second;
+      if (second >= 25) worst = std::max(worst, error);
     }
-    fleet.Report(due[second]);
-    fleet.Learn();
-    if (second >= 25) worst = std::max(worst, std::abs(fleet.Gain(kDeep) - 0.3F));
+    return worst;
   }
-  return worst;
+  double Exponential(double mean) { return -mean * std::log(1 - fleet_.random.Uniform()); }
+
+  ThreeDepths fleet_{static_cast<uint64_t>(GetParam())};
+  bool clicks_ = true;
+  // Delays are rounded down, so the first reports show no sign of theirs.
+  bool whole_seconds_ = false;
+  int rate_ = 800;
+  int restart_at_ = -1;
+  uint64_t tick_us_ = 1;
+};
+
+TEST_P(SteadyReports, MayAllBeLate) {
+  clicks_ = false;
+  EXPECT_LT(WorstError([](float) { return 3; }), 0.1);
 }
 
 // As a time spent reading is.
-TEST(KnownBugOfReports, OutcomesThatComeTheLaterTheLargerTheyAreSpoilTheGain) {
-  EXPECT_LT(WorstError(false, [](float) { return 3; }), 0.1);
-  const float error = WorstError(false, [](float outcome) { return 10 * outcome; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+TEST_P(SteadyReports, MayComeTheLaterTheLargerTheyAre) {
+  clicks_ = false;
+  EXPECT_LT(WorstError([](float outcome) { return 10 * outcome; }), 0.1);
 }
 
-TEST(KnownBugOfReports, ARestartWhileClicksTrailZerosSpoilsTheGain) {
-  const float error = WorstError(
-      true, [](float outcome) { return 12 * outcome; }, 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+TEST_P(SteadyReports, MayDoSoInWholeSeconds) {
+  clicks_ = false;
+  whole_seconds_ = true;
+  EXPECT_LT(WorstError([](float outcome) { return 10 * outcome; }), 0.1);
+}
+
+TEST_P(SteadyReports, MayDoSoAcrossARestart) {
+  clicks_ = false;
+  restart_at_ = 30;
+  EXPECT_LT(WorstError([](float outcome) { return 10 * outcome; }, 60), 0.1);
+}
+
+TEST_P(SteadyReports, MayHaveClicksThatTrailZerosAcrossARestart) {
+  restart_at_ = 30;
+  EXPECT_LT(WorstError([](float outcome) { return 12 * outcome; }), 0.1);
+}
+
+// Over 10,000 zeros, which would be believed, come before the new planner's first click.
+TEST_P(SteadyReports, MayHaveClicksThatTrailFarAcrossARestart) {
+  restart_at_ = 30;
+  int answers = 0;
+  const auto seconds_late = [&](float outcome) { return outcome * std::min(20, ++answers / rate_); };
+  EXPECT_LT(WorstError(seconds_late, 55), 0.1);
+}
+
+TEST_P(SteadyReports, MayHaveClicksThatComeAtAnyTime) {
+  EXPECT_LT(WorstError([&](float outcome) { return Exponential(3 * outcome); }), 0.1);
+}
+
+TEST_P(SteadyReports, MayHaveZerosThatTrailClicksOfTheSameStamp) {
+  tick_us_ = 400'000;
+  EXPECT_LT(WorstError([&](float outcome) { return 5 * (1 - outcome) + fleet_.random.Uniform() * 1.5; }),
+            0.1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SteadyReports, testing::Range(0, 3));
+
+double ShareOfClicks(const std::vector<SamplePtr>& samples) {
+  return static_cast<double>(std::ranges::count(samples, 1.F, &wire::Sample::quality)) /
+         static_cast<double>(samples.size());
 }
 
 // The share of clicks among what a window of 5,000 gives, after 2,000 answers a second, a fifth of them
@@ -158,8 +216,7 @@ double ShareOfClicks(const std::function<int(int answered, bool clicked)>& repor
   }
   const std::vector<SamplePtr> taken = window.Take(now);
   EXPECT_GT(taken.size(), 4000);
-  return static_cast<double>(std::ranges::count(taken, 1.F, &wire::Sample::quality)) /
-         static_cast<double>(taken.size());
+  return ShareOfClicks(taken);
 }
 
 TEST(Window, KeepsClicksAndZerosAlikeOfABatchThatIsTooLarge) {
@@ -173,6 +230,46 @@ TEST(Window, KeepsThemAlikeIfZerosAreFurtherBehindThanItIsLong) {
     return at < 60 ? at : -1;
   };
   EXPECT_NEAR(ShareOfClicks(reported_at), 0.2, 0.02);
+}
+
+// Each stretch of answers must be whole, or else a depth that is new would be judged by its clicks alone.
+TEST(Window, MatchesZerosThatAreFarBehindWithTheirOwnClicks) {
+  Random random(1);
+  Window window(5000);
+  std::multimap<Time, std::pair<Time, SamplePtr>> due;
+  for (Time now; now < Time(FromSeconds(200)); now += FromMillis(1)) {
+    wire::Sample sample;
+    sample.set_id(random.Next());
+    sample.set_depth(now > Time(FromSeconds(150)) && random.Uniform() < 0.5 ? 1 : 0);
+    sample.set_quality(random.Uniform() < 0.2 ? 1 : 0);
+    due.insert(
+        {now + FromSeconds(30 * (1 - sample.quality())), {now, std::make_shared<wire::Sample>(sample)}});
+    for (; !due.empty() && due.begin()->first <= now; due.erase(due.begin()))
+      window.Add(now, due.begin()->second.first, due.begin()->second.second);
+  }
+  std::vector<SamplePtr> taken = window.Take(Time(FromSeconds(200)));
+  std::erase_if(taken, [](const SamplePtr& sample) { return sample->depth() == 0; });
+  EXPECT_GT(taken.size(), 1000);
+  EXPECT_NEAR(ShareOfClicks(taken), 0.2, 0.04);
+}
+
+TEST(Window, KeepsAsFewClicksAsGatewaysKeptOfABurstOfZeros) {
+  Random random(1);
+  Window window(100'000);
+  std::vector<std::pair<Time, SamplePtr>> zeros;
+  Time now;
+  for (; now < Time(FromSeconds(60)); now += FromMillis(1)) {
+    const auto sample = std::make_shared<wire::Sample>();
+    sample->set_id(random.Next());
+    sample->set_quality(random.Uniform() < 0.2 ? 1 : 0);
+    sample->set_weight(sample->quality() > 0 ? 1 : 10);
+    if (sample->quality() > 0) window.Add(now, now, sample);
+    if (sample->quality() == 0 && random.Uniform() < 0.1) zeros.emplace_back(now, sample);
+  }
+  for (const auto& [answered_at, sample] : zeros) window.Add(now, answered_at, sample);
+  const std::vector<SamplePtr> taken = window.Take(now);
+  EXPECT_NEAR(ShareOfClicks(taken), 0.2, 0.02);
+  EXPECT_TRUE(std::ranges::all_of(taken, [](const SamplePtr& sample) { return sample->weight() == 10; }));
 }
 
 }  // namespace

@@ -44,6 +44,37 @@ TEST_P(Retaining, OutcomesOfOneDepthLeaveTheModel) {
   }
 }
 
+TEST_P(Retaining, ADriftUnderAPinIsNoGain) {
+  for (const bool sudden : {false, true}) {
+    fleet_.Restart();
+    fleet_.Run(1, 2000, {kBase, kMid, kDeep}, outcome_);
+    for (int round = 0; round < 24; ++round) {
+      const double level = sudden ? -3 : -0.3 * round;
+      fleet_.Run(1, 1500, {kDeep}, [&](int depth, double at) { return level + outcome_(depth, at); });
+      ExpectDeepIsKept(0.15);
+    }
+  }
+}
+
+TEST_P(Retaining, NorIsADriftFromOnePinToTheNext) {
+  for (const int pinned : {kBase, kDeep, kMid}) {
+    fleet_.Run(5, 700, {pinned}, [&](int depth, double at) { return outcome_(depth, at) - pinned; });
+    ExpectDeepIsKept(0.15);
+  }
+}
+
+// A few requests have no time for the pinned depth.
+TEST_P(Retaining, NorIsOneUnderAPinThatSomeMiss) {
+  fleet_.Run(1, 2000, {kBase, kMid, kDeep}, outcome_);
+  std::vector<int> depths(200, kDeep);
+  depths[100] = kBase;
+  for (int round = 0; round < 20; ++round) {
+    const double level = round < 3 ? 0 : -2;
+    fleet_.Run(1, 1000, depths, [&](int depth, double at) { return level + outcome_(depth, at); });
+    ExpectDeepIsKept(0.15);
+  }
+}
+
 TEST_P(Retaining, AFewOutcomesOfTheSameWorldLeaveTheModel) {
   fleet_.Run(30, 50, {kBase, kMid, kDeep}, outcome_);
   EXPECT_EQ(fleet_.model.number(), learned_.number());

@@ -7,6 +7,7 @@
 #include "tariff/learn/mean_gains.h"
 #include "tariff/learn/regression.h"
 #include "tariff/learn/retention.h"
+#include "tariff/learn/spans.h"
 
 namespace tariff {
 namespace {
@@ -21,14 +22,14 @@ constexpr size_t kLeastRows = 100;
 // waits for this many events, or this many outcomes.
 constexpr double kLeastEvents = 10;
 constexpr size_t kRowsWithoutEvents = 10'000;
-// Outcomes drift with the hour, and so do depths. Each of this many spans of time gets a level of its own.
-constexpr int kSpans = 8;
 // Two depths whose items of one scorer differ by e to this power are about half alike.
 constexpr double kItemsScale = 1.5;
 constexpr double kMostOverOutcomes = 4;
 // Standard errors by which the latest samples must differ from those before, to count as a change.
 constexpr double kChange = 5;
 constexpr int kLeastAfterChange = 30;
+// Rows that have less of the variance of a scorer's steps do not vary in them.
+constexpr double kRounding = 1e-7;
 // Of its usual freedom, what a ratio has when a depth that it applies to has no samples.
 constexpr double kLeastFreedom = 0.02;
 
@@ -85,6 +86,8 @@ class GainRows {
   void SetPrior();
   void SetPatterns();
   void SetNuisance();
+  // From that row on, less each span's mean, since a change of the level is none of the gains.
+  VectorXf WithinSpans(VectorXf column, int first) const;
   wire::Function Describe(const Fitted& fitted) const;
   // In the terms of the targets. Before the last change no model applies, so those rows have the fit's.
   VectorXf Predict(const wire::Model& model, const Fitted& fitted) const;
@@ -101,7 +104,9 @@ class GainRows {
   std::vector<float> blind_gains_;
   std::vector<size_t> places_;
   bool enough_ = false;
+  bool compares_ = false;
   MatrixXf steps_;  // by row and scorer
+  std::vector<int> span_ends_;
   std::optional<Retention> retention_;
   // By scorer.
   VectorXf prior_ratios_;
@@ -149,18 +154,25 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
     std::ranges::copy(sample.supplied_steps(), steps.begin());
     steps_.row(row) = VectorXf::Map(steps.data(), steps_.cols());
   }
+  span_ends_ = CutSpans(problem_.cells, 2 * catalog.depth_count());
   SetRetention(usual_gain);
   SetPrior();
   SetPatterns();
   SetNuisance();
 }
 
+// A span with one depth shows its level, and no gain.
 void GainRows::SetRetention(float usual_gain) {
   std::vector<double> counts(catalog_.depth_count());
-  for (int row = 0; row < steps_.rows(); ++row) {
-    ++counts[problem_.rows[row]->depth()];
-    if (Paired(row)) ++counts[kBaseline];
+  for (int first = 0; const int end : span_ends_) {
+    const auto cells = std::span(problem_.cells).subspan(first, end - first);
+    const bool compares = std::ranges::min(cells) < std::ranges::max(cells);
+    for (; first < end; ++first) {
+      if (compares || Paired(first)) ++counts[problem_.rows[first]->depth()];
+      if (Paired(first)) ++counts[kBaseline];
+    }
   }
+  compares_ = std::ranges::max(counts) > 0;
   const wire::Function& before = HeadOf(incumbent_, supplied_).gain();
   retention_.emplace(before, std::move(counts),
                      EnoughOutcomes(std::sqrt(std::max(0.F, before.error())), usual_gain));
@@ -203,15 +215,16 @@ void GainRows::SetPatterns() {
 void GainRows::SetNuisance() {
   const auto rows = static_cast<int>(size());
   MatrixXf& nuisance = problem_.nuisance;
-  nuisance.setZero(rows, kSpans + 1);
+  const auto spans = std::ssize(span_ends_);
+  nuisance.setZero(rows, spans + 1);
   VectorXf unpaired(rows);
   std::vector<float> baselines(rows);
   std::ranges::transform(problem_.rows, baselines.begin(), &wire::Sample::supplied_baseline);
   const Fence fence(baselines);
   for (int row = 0; row < rows; ++row) {
     unpaired[row] = Paired(row) ? 0 : 1;
-    nuisance(row, row * kSpans / rows) = unpaired[row];
-    nuisance(row, kSpans) = fence.DrawIn(baselines[row]);
+    nuisance(row, std::ranges::upper_bound(span_ends_, row) - span_ends_.begin()) = unpaired[row];
+    nuisance(row, spans) = fence.DrawIn(baselines[row]);
   }
   if (unpaired.sum() == 0) {
     nuisance.resize(rows, 0);
@@ -220,7 +233,7 @@ void GainRows::SetNuisance() {
   }
   const auto centre = [&](auto&& column) { column -= unpaired * (column.dot(unpaired) / unpaired.sum()); };
   centre(problem_.targets);
-  auto baseline = nuisance.col(kSpans);
+  auto baseline = nuisance.col(spans);
   baseline.array() *= unpaired.array();
   centre(baseline);
   baseline /= std::max(baseline.cwiseAbs().maxCoeff(), 1e-30F);
@@ -251,6 +264,15 @@ Fitted GainRows::FitWith(const std::vector<size_t>& changes) {
   return Fit(problem_);
 }
 
+VectorXf GainRows::WithinSpans(VectorXf column, int first) const {
+  for (const int end : span_ends_) {
+    if (end <= first) continue;
+    const float mean = column.segment(first, end - first).mean();
+    for (; first < end; ++first) column[first] -= Paired(first) ? 0 : mean;
+  }
+  return column;
+}
+
 std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
                                            const VectorXf& residuals) const {
   const int first = changes.empty() ? 0 : RowAt(changes.back());
@@ -262,10 +284,7 @@ std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
   double best = kChange * kChange;
   std::optional<size_t> change;
   for (int scorer = 0; scorer < steps_.cols(); ++scorer) {
-    VectorXf x = steps_.col(scorer).tail(rows);
-    // A change of the level is none of the gains.
-    const float mean = x.mean();
-    for (int row = 0; row < rows; ++row) x[row] -= Paired(first + row) ? 0 : mean;
+    const VectorXf x = WithinSpans(steps_.col(scorer), first).tail(rows);
     const double all_xx = x.cast<double>().squaredNorm();
     const double all_xy = x.cast<double>().dot(errors.cast<double>());
     double xx = 0;
@@ -274,7 +293,7 @@ std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
       xx += static_cast<double>(x[row]) * x[row];
       xy += static_cast<double>(x[row]) * errors[row];
       const double share = xx / all_xx;
-      if (rows - row < kLeastAfterChange || share <= 0 || share > 0.999) continue;
+      if (rows - row < kLeastAfterChange || share < kRounding || share > 0.999) continue;
       const double score = std::pow(xy - share * all_xy, 2) / (noise * xx * (1 - share));
       if (score > best) std::tie(best, change) = std::pair(score, places_[first + row]);
     }
@@ -309,9 +328,7 @@ VectorXf GainRows::Predict(const wire::Model& model, const Fitted& fitted) const
 }
 
 std::optional<wire::Function> GainRows::Finish(const Fitted& fitted) const {
-  if (!supplied_ && !Paired(0) &&
-      std::cmp_equal(std::ranges::count(problem_.cells, problem_.cells[0]), size()))
-    return std::nullopt;
+  if (!supplied_ && !compares_) return std::nullopt;
   wire::Model next = incumbent_;
   wire::Function& function = *MutableHeadOf(next, supplied_).mutable_gain() = Describe(fitted);
   if (!CheckModel(next).ok()) return std::nullopt;

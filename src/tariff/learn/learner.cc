@@ -38,15 +38,17 @@ uint64_t Learner::Clock(Time now) const {
 std::optional<Time> Learner::AnsweredAt(Time now, const wire::Sample& sample) const {
   // What a host has measured comes at once.
   if (!sample.cost_ratios().empty()) return now;
+  if (sample.answered_at() == 0) return std::nullopt;
   const uint64_t since_start = sample.answered_at() - Clock(started_at_);
-  if (since_start > Clock(now + kClockSlack) - Clock(started_at_)) return std::nullopt;
+  if (since_start > Clock(now + kClockSlack) - Clock(started_at_)) return started_at_ - Duration(1);
   return std::min(now, started_at_ + std::chrono::microseconds(since_start));
 }
 
 void Learner::Adopt(const SnapshotPtr& snapshot) {
   if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) {
     Forget();
-  } else if (JudgeKey(snapshot_->policy().learning()) != JudgeKey(snapshot->policy().learning())) {
+  } else if (JudgeKey(snapshot_->policy().learning()) != JudgeKey(snapshot->policy().learning()) ||
+             (snapshot_->policy().learning().off() && !snapshot->policy().learning().off())) {
     ForgetOutcomes();
   }
   snapshot_ = snapshot;
@@ -59,7 +61,7 @@ void Learner::Forget() {
 }
 
 void Learner::ForgetOutcomes() {
-  outcomes_.assign(2, Window(kMostOutcomes));
+  outcomes_.assign(2, Window(kMostOutcomes, ticked_at_));
   last_ = {};
   round_layout_ = 0;
 }

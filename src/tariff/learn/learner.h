@@ -12,9 +12,10 @@ namespace tariff {
 class Learner {
  public:
   // With `deferred`, a round runs inside the Tick after the one that starts it, so that a simulation repeats.
-  explicit Learner(std::launch launch, Time now = {}) : launch_(launch), started_at_(now) {}
+  explicit Learner(std::launch launch, Time now = {}) : launch_(launch), started_at_(now), ticked_at_(now) {}
 
-  // Comes first. A change of the depths drops the samples, and one of the judge the outcomes.
+  // Comes first. A change of the depths drops the samples, and one of the judge, or a pause of learning, the
+  // outcomes.
   void Adopt(const SnapshotPtr& snapshot);
   void Add(Time now, wire::Observations observations);
   // Returns a model that has beaten `incumbent`, when a round has found one. It has no number.
@@ -36,7 +37,7 @@ class Learner {
   };
 
   uint64_t Clock(Time now) const;
-  // Nothing if the receipt was not stamped by this learner's clock.
+  // Just before the start if another learner's clock stamped the receipt, and nothing if none did.
   std::optional<Time> AnsweredAt(Time now, const wire::Sample& sample) const;
   void Forget();
   void ForgetOutcomes();
@@ -45,13 +46,13 @@ class Learner {
 
   std::launch launch_;
   Time started_at_;
+  Time ticked_at_;
   SnapshotPtr snapshot_;
   std::vector<Window> outcomes_;  // blind, supplied
   std::vector<Window> costs_;
   MeanGains supplied_;
   Rates rates_;
   double sample_bytes_ = 0;
-  Time ticked_at_ = kNever;
   Time outcome_at_ = kLongAgo;
   std::string unknown_name_;
   Time unknown_at_ = kLongAgo;

@@ -12,51 +12,109 @@ constexpr size_t kMostBytes = 128 << 20;
 constexpr size_t kMostChanges = 2;
 constexpr double kLeastNew = 20;
 constexpr double kScatterMillis = 600'000;
-constexpr double kErrors = 5;
-// A report is late if it follows its neighbour's by this share of the usual wait.
-constexpr int kLateDivisor = 4;
-// A run of equal outcomes is no chance if it is less likely than this.
-constexpr double kUnlikely = 1e-6;
-constexpr int kBlock = 4000;
-constexpr int kLeastBlocks = 3;
+constexpr size_t kBlock = 2000;
+// Standard errors. A false alarm only keeps one round from the latest answers.
+constexpr double kSuspect = 2.5;
+// In longest delays: when an answer is complete whatever has come, and how far back the window then reaches.
+constexpr int kWait = 2;
+constexpr int kReach = 3;
+// Of the window's size: the room that it has with the answers that wait.
+constexpr size_t kRoom = 2;
+constexpr double kKeptByThinning = 0.8;
+// Samples whose weights differ by less had the same chance.
+constexpr float kSameChance = 0.9F;
+
+// Each use has draws of its own.
+enum class For : uint8_t { kPlace = 1, kThinning, kEvening };
+double Draw(For use, uint64_t id) { return Random::ToUnit(Random::Mix(~id + static_cast<uint64_t>(use))); }
+
+// Gateways keep less of a burst of reports, as of an hour's zeros, than of a trickle. This gives neighbouring
+// answers the least chance that any of them had, and nulls those that lose.
+void Even(std::span<SamplePtr> samples) {
+  std::array<float, 2> heaviest{};
+  for (const SamplePtr& sample : samples)
+    heaviest[sample->explored()] = std::max(heaviest[sample->explored()], sample->weight());
+  for (SamplePtr& sample : samples) {
+    const float weight = heaviest[sample->explored()];
+    if (sample->weight() >= kSameChance * weight) continue;
+    const bool wins = Draw(For::kEvening, sample->id()) < sample->weight() / weight;
+    const auto copy = wins ? std::make_shared<wire::Sample>(*sample) : nullptr;
+    if (wins) copy->set_weight(weight);
+    sample = copy;
+  }
+}
 
 }  // namespace
 
-void Window::Association::Add(float higher_by, Duration later_by) {
-  if (higher_by == 0 || later_by == Duration::zero()) return;
-  sum += (higher_by > 0) == (later_by > Duration::zero()) ? 1 : -1;
-  ++pairs;
-}
-
-bool Window::Association::BeyondChance() const { return sum * sum > kErrors * kErrors * pairs; }
-
 void Window::Add(Time now, std::optional<Time> answered_at, const SamplePtr& sample) {
-  if (!ids_.insert(sample->id()).second) return;
-  if (answered_at) WatchOverlap({*answered_at, now, sample->quality()});
-  if (blocks_apart_ >= kLeastBlocks) answered_at = now;
-  const Time place =
-      answered_at.value_or(now - FromMillis(kScatterMillis * Random::ToUnit(Random::Mix(~sample->id()))));
-  entries_[{place, sample->id()}] = {sample, sample->quality(),
-                                     answered_at ? std::optional(now - place) : std::nullopt};
+  if (ids_.contains(sample->id())) return;
+  Entry entry{.sample = sample};
+  if (answered_at)
+    Watch(entry.report.emplace(Delays::Report{*answered_at, now, ++turns_, sample->quality()}));
+  const Time by_chance = now - FromMillis(kScatterMillis * Draw(For::kPlace, sample->id()));
+  const Key key{Placed(entry) ? entry.report->answered_at : by_chance, sample->id()};
+  if (Placed(entry) && !Wants(key)) return;
+  ids_.insert(sample->id());
+  entries_[key] = std::move(entry);
   ++added_;
   bytes_ += Footprint(*sample);
-  for (; size() > most_ || bytes_ > kMostBytes; overflowed_ = true) DropOldest();
+  MakeRoom(now);
 }
 
-void Window::WatchOverlap(const Report& report) {
-  block_.by_answer.Add(report.outcome - last_.outcome, report.answered_at - last_.answered_at);
-  block_.too_old |= overflowed_ && size() > 0 && report.answered_at < entries_.begin()->first.first;
-  last_ = report;
-  if (++block_.reports < kBlock) return;
-  blocks_apart_ = block_.too_old && block_.by_answer.BeyondChance() ? blocks_apart_ + 1 : 0;
-  block_ = {};
+void Window::Watch(const Delays::Report& report) {
+  block_.push_back(report);
+  if (block_.size() < kBlock) return;
+  const Delays delays(std::exchange(block_, {}));
+  if (!delays.FollowOutcomes()) return;
+  const Duration longest = delays.Longest();
+  if (longest < KnownDelay(report.arrived_at)) return;
+  delay_ = longest;
+  delay_seen_at_ = report.arrived_at;
+}
+
+Duration Window::KnownDelay(Time now) const {
+  return now < delay_seen_at_ + kReach * delay_ ? delay_ : Duration::zero();
+}
+
+bool Window::Wants(const Key& key) const {
+  const auto share = std::ranges::lower_bound(shares_, key.first, {}, &std::pair<Time, double>::first);
+  return key > dropped_ && (share == shares_.end() || Draw(For::kThinning, key.second) < share->second);
+}
+
+void Window::MakeRoom(Time now) {
+  while (size() > most_ || bytes_ > kMostBytes) {
+    if (entries_.begin()->first.first <= now - kReach * KnownDelay(now)) {
+      DropOldest();
+    } else if (size() > kRoom * most_ || bytes_ > kMostBytes) {
+      Thin(now);
+    } else {
+      return;
+    }
+  }
+}
+
+void Window::Thin(Time now) {
+  std::vector<double> draws;
+  draws.reserve(size());
+  for (const auto& [key, entry] : entries_) draws.push_back(Draw(For::kThinning, key.second));
+  const auto cut = draws.begin() + static_cast<ptrdiff_t>(kKeptByThinning * static_cast<double>(size()));
+  std::ranges::nth_element(draws, cut);
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = Draw(For::kThinning, entry->first.second) < *cut ? std::next(entry) : Drop(entry);
+  std::erase_if(shares_,
+                [&](const auto& share) { return share.first < dropped_.first || share.second >= *cut; });
+  shares_.emplace_back(now, *cut);
+}
+
+Window::Entries::iterator Window::Drop(Entries::iterator entry) {
+  bytes_ -= Footprint(*entry->second.sample);
+  ids_.erase(entry->first.second);
+  return entries_.erase(entry);
 }
 
 void Window::DropOldest() {
-  const wire::Sample& oldest = *entries_.begin()->second.sample;
-  bytes_ -= Footprint(oldest);
-  ids_.erase(oldest.id());
-  entries_.erase(entries_.begin());
+  if (Placed(entries_.begin()->second)) dropped_ = entries_.begin()->first;
+  Drop(entries_.begin());
 }
 
 bool Window::Due(Time now, double share) const {
@@ -64,67 +122,43 @@ bool Window::Due(Time now, double share) const {
          static_cast<double>(added_) >= std::max(kLeastNew, share * static_cast<double>(size()));
 }
 
-// If, of neighbouring answers, one kind of outcome comes later, the answers are complete only as far as the
-// late reports have got.
-Window::Hold Window::AfterLateReports(const std::vector<Report>& reports) {
-  Association by_arrival;
-  std::vector<Duration> waits;
-  for (size_t at = 1; at < reports.size(); ++at) {
-    const Duration later_by = reports[at].arrived_at - reports[at - 1].arrived_at;
-    by_arrival.Add(reports[at].outcome - reports[at - 1].outcome, later_by);
-    if (reports[at].outcome != reports[at - 1].outcome) waits.push_back(abs(later_by));
+std::optional<Time> Window::CompleteUntil(Time now) {
+  released_at_ = kNever;
+  std::vector<Delays::Report> reports;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.report) reports.push_back(*entry.report);
   }
-  if (!by_arrival.BeyondChance()) return {};
-  // Reports of one kind come together, so the wait that counts is the one that most of the waiting is in.
-  std::ranges::sort(waits, std::greater());
-  double left = 0;
-  for (const Duration wait : waits) left += Seconds(wait) / 2;
-  const Duration usual =
-      *std::ranges::find_if(waits, [&](Duration wait) { return (left -= Seconds(wait)) <= 0; });
-  Hold hold;
-  for (size_t at = 1; at < reports.size(); ++at) {
-    const auto [early, late] = std::minmax(reports[at - 1].arrived_at, reports[at].arrived_at);
-    if (late - early < usual / kLateDivisor) continue;
-    hold = {reports[at].answered_at, std::max(hold.lag, late - reports[at].answered_at)};
-  }
-  return hold;
-}
-
-// Before any late report has come, the only sign is that the latest outcomes are all the same.
-Window::Hold Window::AfterLastEvent(const std::vector<Report>& reports) {
-  if (reports.empty()) return {};
-  const auto alike = [&](const Report& report) { return report.outcome == reports.back().outcome; };
-  const auto run = std::find_if_not(reports.rbegin(), reports.rend(), alike).base();
-  const double share = static_cast<double>(std::count_if(reports.begin(), run, alike) + 1) /
-                       static_cast<double>(run - reports.begin() + 2);
-  if (std::pow(share, reports.end() - run) > kUnlikely) return {};
-  Duration longest{};
-  for (const Report& report : std::span(run, reports.end()))
-    longest = std::max(longest, report.arrived_at - report.answered_at);
-  return {run->answered_at - Duration(1), 2 * longest};
+  std::ranges::stable_partition(reports, [&](const auto& report) { return report.answered_at < since_; });
+  if (reports.empty()) return std::nullopt;
+  const Time latest = reports.back().answered_at;
+  const Delays delays(std::move(reports));
+  const bool run = delays.EndInARun();
+  // Until some are of its own time, the reports are those of a stretch of arrivals, which is as good.
+  if (latest < since_) return run ? std::optional(since_) : std::nullopt;
+  if (!run && KnownDelay(now) == Duration::zero() && !delays.FollowOutcomes(kSuspect)) return std::nullopt;
+  const Duration wait = kWait * std::max(delays.Longest(), KnownDelay(now));
+  if (latest + wait > now) released_at_ = latest + wait;
+  return std::max(delays.Watermark(), now - wait + Duration(1));
 }
 
 std::vector<SamplePtr> Window::Take(Time now) {
-  std::vector<Report> reports;
-  for (const auto& [key, entry] : entries_) {
-    if (entry.lag) reports.push_back({key.first, key.first + *entry.lag, entry.outcome});
-  }
-  Time until = kNever;
-  released_at_ = kNever;
-  for (const Hold& hold : {AfterLateReports(reports), AfterLastEvent(reports)}) {
-    const Time complete = std::max(hold.from, now - hold.lag);
-    if (complete >= until || reports.back().answered_at <= complete) continue;
-    until = complete;
-    released_at_ = reports.back().answered_at + hold.lag;
-  }
+  const std::optional<Time> until = CompleteUntil(now);
   added_ = 0;
-  taken_.clear();
+  std::vector<Key> keys;
   std::vector<SamplePtr> samples;
   for (const auto& [key, entry] : entries_) {
-    if (key.first > until) break;
-    taken_.push_back(key);
+    if (until && (key.first >= *until || !Placed(entry))) continue;
+    keys.push_back(key);
     samples.push_back(entry.sample);
   }
+  for (size_t first = 0; until && first < samples.size(); first += kBlock)
+    Even(std::span(samples).subspan(first, std::min(kBlock, samples.size() - first)));
+  taken_.clear();
+  for (size_t at = 0; at < samples.size(); ++at) {
+    if (samples.size() - at > most_) samples[at] = nullptr;
+    if (samples[at]) taken_.push_back(keys[at]);
+  }
+  std::erase(samples, nullptr);
   return samples;
 }
 

@@ -1,6 +1,5 @@
 #include "tariff/client/caller.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tariff {
@@ -198,10 +197,8 @@ TEST_F(OneLink, AGatewayThatSpeaksButIsBehindIsNotUnreachable) {
   }
 }
 
-using KnownBugOfOneLink = OneLink;
-
 // So does one that works off a burst on a busy machine.
-TEST_F(KnownBugOfOneLink, AGatewayThatIsBehindAndSpeaksOnlyNowAndThenIsCalledUnreachable) {
+TEST_F(OneLink, AGatewayThatIsBehindAndSpeaksOnlyNowAndThenIsNotUnreachable) {
   Ask(180ms);
   v1::RankResponse behind;
   behind.mutable_pulse()->set_serving(true);
@@ -210,7 +207,13 @@ TEST_F(KnownBugOfOneLink, AGatewayThatIsBehindAndSpeaksOnlyNowAndThenIsCalledUnr
     if (waited_ms % 60 == 0) Hear(behind);
     caller_->OnWake(now_ += 1ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(response_->refusal().reason(), v1::Refusal::UNREACHABLE), "UNREACHABLE");
+  EXPECT_EQ(response_->refusal().reason(), v1::Refusal::OVERLOADED);
+}
+
+TEST_F(OneLink, AGatewayThatIsQuietUnderAFloodIsNotUnreachable) {
+  for (int count = 0; count < 2000; ++count) Ask(100ms);
+  Await();
+  EXPECT_EQ(response_->refusal().reason(), v1::Refusal::OVERLOADED);
 }
 
 TEST_F(OneLink, ACancelledRequestLeavesNothing) {

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tariff/client/caller.h"
@@ -71,19 +70,16 @@ TEST_F(SecondCopy, ThatEndsShallowDoesNotCutShortTheOneThatGaveTheBaseline) {
 
 TEST_F(SecondCopy, IsCancelledSoTheBaselineStandsInIfThatOneNeverEnds) {
   Answer(0, "baseline", true);
-  Answer(1, "shallow", false);
+  Answer(1, "second baseline", true);
   while (result_.empty()) Wake();
   EXPECT_EQ(result_, "baseline");
 }
 
-using KnownBugOfSecondCopies = SecondCopy;
-
-// Its answer crossed the cancel, and is dropped.
-TEST_F(KnownBugOfSecondCopies, ADeeperAnswerThatHasArrivedDoesNotStandIn) {
+TEST_F(SecondCopy, WhoseFinalAnswerCrossedTheCancelStandsInForTheBaseline) {
   Answer(0, "baseline", true);
   Answer(1, "shallow", false);
   while (result_.empty()) Wake();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result_, "shallow"), "baseline");
+  EXPECT_EQ(result_, "shallow");
 }
 
 TEST_F(SecondCopy, ThatAnswersFirstIsNotHeldUp) {

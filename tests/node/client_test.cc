@@ -26,6 +26,7 @@ class ClientTest : public NetTest {
         response.mutable_pulse()->set_deadline_us(kPatience.count());
       } else {
         ++received_;
+        most_time_left_ = std::max(most_time_left_.load(), Duration(call.call().time_left_us()));
         response.mutable_answer()->set_payload(call.call().payload());
       }
       response.set_received(received_);
@@ -46,6 +47,7 @@ class ClientTest : public NetTest {
   std::unique_ptr<GrpcFront> front_ = GrpcFront::Open(gateway_.board, "127.0.0.1:0", As("router")).value();
   ClientOptions options_{{{front_->address()}}, folder_, "", 1};
   uint64_t received_ = 0;
+  std::atomic<Duration> most_time_left_{};
   std::jthread thread_;
 };
 
@@ -153,6 +155,19 @@ TEST_F(ClientTest, ABurstThatCouldNotBeEndedInTimeIsRefusedUnsent) {
   posted.set_value();
   client.reset();
   EXPECT_GT(overloaded, 20'000);
+}
+
+// What its gateway is told shows when a request is due, whatever the machine does meanwhile.
+TEST_F(ClientTest, EvenTheFirstOfABurstEndsWithTimeToSpare) {
+  std::unique_ptr<Client> client = Client::Make(options_).value();
+  ASSERT_TRUE(client->AwaitServing(kPatience));
+  std::promise<void> posted;
+  client->Rank(Request(0), 0ms, [all = posted.get_future().share()](v1::RankResponse&&) { all.wait(); });
+  for (int id = 0; id < 90'000; ++id) client->Rank({}, 2000ms, [](v1::RankResponse&&) {});
+  posted.set_value();
+  client.reset();
+  EXPECT_GT(most_time_left_.load(), 0ms);
+  EXPECT_LT(most_time_left_.load(), 1700ms);
 }
 
 TEST_F(ClientTest, BadOptionsAreNamed) {

@@ -14,14 +14,24 @@ namespace {
 
 constexpr uint64_t kPingBit = uint64_t{1} << 63;
 constexpr size_t kMaxOpen = 1'000'000;
+// Unread requests, which may keep a live gateway quiet for longer than its timeout.
+constexpr uint64_t kFlood = 500;
 
 using Gateway = Gateways::Gateway;
 
 struct Request : OpenRequest {
+  void Hold(v1::RankResponse& response) {
+    response.set_request_id(held.request_id());
+    response.set_tag(held.tag());
+    response.clear_received();
+    response.clear_sent_us();
+    held.Swap(&response);
+  }
+
   Time deadline;
   Duration allowed{};
   Caller::Done done;
-  // A baseline or a refusal: what to say if nothing better comes in time.
+  // An answer or a refusal: what to say if nothing better comes in time.
   v1::RankResponse held;
   // Of its value, from 0 to 1, once a gateway that sheds has been considered.
   std::optional<float> rank;
@@ -291,7 +301,12 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
 void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& response) {
   auto* request = static_cast<Request*>(dispatcher_.requests().Find(response.tag()));
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
-  if (attempt == nullptr || !attempt->open()) return;
+  if (attempt == nullptr) return;
+  if (!attempt->open()) {
+    // A final answer that has crossed its cancel is at least as deep as the baseline.
+    if (request->answered() && response.has_answer() && !response.provisional()) request->Hold(response);
+    return;
+  }
   if (response.has_refusal()) {
     using enum Dispatcher::Refused;
     if (!request->answered()) *request->held.mutable_refusal() = response.refusal();
@@ -301,11 +316,7 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
                                  response.casualties());
   }
   if (dispatcher_.OnAnswer(now, gateway, request->id, response.provisional()) == nullptr) return;
-  response.set_request_id(request->held.request_id());
-  response.set_tag(request->held.tag());
-  response.clear_received();
-  response.clear_sent_us();
-  request->held.Swap(&response);
+  request->Hold(response);
   if (!request->held.provisional()) return dispatcher_.Finish(now, *request);
   request->held.clear_provisional();
   // It is handed over only if the final answer fails to come.
@@ -323,9 +334,10 @@ v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const 
     return !gateway->silent() && now - gateway->heard_at < 2 * kBeatPeriod &&
            gateway->clock.round_trip().known() && gateway->round_trip() < usual;
   });
-  // One that was given up on, and speaks again, is working off what it was sent.
+  // One that was given up on is working off what it was sent if it speaks again, or if that was a flood.
   const bool behind = std::ranges::any_of(gateways_.all(), [&](const auto& gateway) {
-    return gateway->heard_at > gateway->silent_since && now - gateway->heard_at < rhythm().patience;
+    return now - gateway->heard_at < usual &&
+           (gateway->heard_at > gateway->silent_since || gateway->sent > gateway->read + kFlood);
   });
   if (!heard) return behind ? v1::Refusal::OVERLOADED : v1::Refusal::UNREACHABLE;
   if (!Serving()) return v1::Refusal::NO_HOST;

@@ -17,6 +17,7 @@ constexpr size_t kAddedBytes = 64;
 constexpr Duration kRefusalTime{1};
 constexpr Duration kBurst = FromMillis(2);
 constexpr Duration kLongestBeginning{50};
+constexpr int kSparePerOwed = 4;
 
 v1::RankResponse ResponseTo(const v1::RankRequest& request) {
   v1::RankResponse response;
@@ -117,18 +118,20 @@ void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(
 }
 
 // Requests that come together fall due together, and cannot all be ended in the last moment. Ending one takes
-// no longer than beginning it, so each is due earlier by what those before it took to begin.
+// no longer than beginning it, so each is due earlier by what those before it took to begin. A thread that
+// is so busy also loses its processor for longer, so a burst ends with time to spare.
 void Client::Begin(v1::RankRequest request, Time called, Duration timeout, Caller::Done done) {
   const Time now = Now();
   if (!request.has_report()) timeout = std::min(timeout, client_->caller().LongestWait());
   if (called > last_called_) ending_ -= std::min(ending_, called - std::exchange(last_called_, called));
   const Duration owed = ending_ + kRefusalTime * static_cast<int64_t>(--waiting_);
-  if (owed > kBurst && now - called + owed > timeout * 2 / 3) {
+  const Duration spare = std::clamp(kSparePerOwed * (owed - kBurst), Duration::zero(), timeout / 4);
+  if (owed > kBurst && now - called + owed + spare > timeout * 3 / 4) {
     v1::RankResponse refusal = ResponseTo(request);
     refusal.mutable_refusal()->set_reason(v1::Refusal::OVERLOADED);
     return done(now, std::move(refusal));
   }
-  client_->Rank(std::move(request), called + timeout - ending_, std::move(done));
+  client_->Rank(std::move(request), called + timeout - ending_ - spare, std::move(done));
   ending_ += std::min(Now() - now, kLongestBeginning);
 }
 

@@ -8,6 +8,6 @@
 
 **Fix.** The warning starts at a load of 0.85. It also counts on a cell's matchers to hand a drained host's allowance to the others.
 
-**Still open.** A fleet that has had no traffic gets no warning, since nothing says how much will come.
+**Before any traffic** there was no warning, since nothing says how much will come. Every cut now draws one there, which states the lanes that are left.
 
-**Tests.** `CutWarning.*`. Expected to fail: `KnownBug.ACutBeforeTheTrafficComes*`.
+**Tests.** `CutWarning.*`, `ShortfallTest.BeforeAnyTraffic*`.

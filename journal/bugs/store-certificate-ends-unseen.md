@@ -8,4 +8,6 @@
 
 **Fix.** Guards report the date, and coordinators export the earliest as `of="store"`. They ask each guard every 10 s, at its own port.
 
-**Tests.** `test_a_coordinator_tells_when_the_members_certificate_ends`.
+A later check found the same of a member's own `store-client.crt`, which is now `of="store-member-client"`.
+
+**Tests.** `test_a_coordinator_tells_when_*`.

@@ -4,6 +4,7 @@
 #include <iostream>
 #include <memory>
 
+#include "absl/strings/match.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
@@ -40,6 +41,8 @@ absl::StatusOr<Operator> Connect(const FleetFlags& flags) {
   if (flags.certs.empty()) return absl::InvalidArgumentError("give --certs, or set TARIFF_CERTS");
   const absl::StatusOr<TlsPtr> tls =
       Tls::Load(flags.certs, flags.name.empty() ? "operator" : "operator-" + flags.name);
+  if (absl::StrContains(tls.status().message(), "certificate revoked"))
+    return absl::PermissionDeniedError(tls.status().message());
   if (!tls.ok()) return absl::InvalidArgumentError(tls.status().message());
   // Coordinators would only hang up.
   const std::optional<Credential> own = (*tls)->own();

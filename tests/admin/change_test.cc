@@ -296,6 +296,14 @@ TEST_F(ChangeTest, AnOldCommandDropsNoSettingThatItMayNotKnow) {
   EXPECT_TRUE(Submit(Apply(plain)).ok());
 }
 
+TEST_F(ChangeTest, AShareMayNameAnyCallerThatACertificateCan) {
+  wire::Policy shared = policy();
+  (*shared.mutable_shares())["caller/batch@example.com"] = 0.2;
+  EXPECT_TRUE(Submit(Apply(shared)).ok());
+  (*shared.mutable_shares())["surface/a@b"] = 0.2;
+  EXPECT_FALSE(Submit(Apply(shared)).ok());
+}
+
 TEST(Releases, ASettingOfALaterOneIsNoticedAtAnyDepth) {
   wire::Policy policy = SamplePolicy();
   EXPECT_TRUE(CheckSettingsKnown(policy).ok());

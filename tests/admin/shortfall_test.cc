@@ -47,10 +47,12 @@ TEST_F(ShortfallTest, IsSilentOnWhatMakesAnOverloadNoWorse) {
   EXPECT_EQ(Warnings(), "");
 }
 
-TEST_F(ShortfallTest, IsSilentBeforeAnyTraffic) {
+TEST_F(ShortfallTest, BeforeAnyTrafficIsGivenForEveryCutAndNothingElse) {
   state_ = FirstState(policy_);
-  policy_.set_fleet_budget(0.01);
+  policy_.set_deadline_ms(90);
   EXPECT_EQ(Warnings(), "");
+  policy_.set_fleet_budget(0.3);
+  EXPECT_THAT(Warnings(), testing::StartsWith("this leaves 6.00 lanes, and no traffic has been measured."));
 }
 
 TEST_F(ShortfallTest, CountsABiggerBaselineButNotARestatedCost) {

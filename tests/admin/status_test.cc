@@ -117,6 +117,24 @@ TEST_F(StatusTest, ACutIsInForceOnceEveryHostHasIt) {
   EXPECT_EQ(Lacking(), "east");
 }
 
+TEST_F(StatusTest, OnlyAFreezeWaitsForASilentGatewaysModel) {
+  state_.mutable_policy()->mutable_learning()->set_frozen_model(3);
+  state_.mutable_change()->set_summary("+ learning.frozen_model = 3");
+  wire::GatewayReport& gateway = gateways_.emplace_back();
+  gateway.set_name("east/gateway/0");
+  gateway.set_region("east");
+  gateway.set_version(kChange);
+  EXPECT_EQ(Lacking(), "") << "one of 0.2.0 cannot say";
+  gateway.set_model(3);
+  EXPECT_EQ(Lacking(), "");
+  gateway.set_model(4);
+  EXPECT_EQ(Lacking(), "east (east/gateway/0 lacks the frozen model)");
+  gateway_age_ = 10s;
+  EXPECT_EQ(Lacking(), "east (east/gateway/0 is silent)");
+  state_.mutable_change()->set_summary("~ fleet_budget = 0.8 -> 0.1");
+  EXPECT_EQ(Lacking(), "");
+}
+
 TEST_F(StatusTest, NamesAHostThatIsBehind) {
   EastPool(1).add_behind(3);
   EastPool(1).set_oldest_version(4);

@@ -53,7 +53,7 @@ def test_a_budget_cuts_spend_and_status_names_it(fleet):
 
 def test_a_cut_below_the_baselines_warns_and_goes_ahead(fleet):
     with fleet.load():
-        wait_for(lambda: "warning" in fleet.tariff("budget", 0.01, "--dry-run").stderr, "a plan with demand")
+        wait_for(lambda: "arrive" in fleet.tariff("budget", 0.01, "--dry-run").stderr, "a plan with demand")
         assert fleet.tariff("budget", 0.8, "--dry-run").stderr == ""
         cut = fleet.tariff("budget", 0.01, "--json")
     assert "0.06 lanes" in cut.stderr and "will be refused" in cut.stderr

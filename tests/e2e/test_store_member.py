@@ -89,11 +89,8 @@ def test_a_member_and_a_coordinator_take_up_a_new_authority(fleet):
     wait_for(lambda: fleet.run("budget", 0.6).returncode == 0)
 
 
-def test_a_coordinator_tells_when_the_members_certificate_ends(fleet):
-    fleet.start_store("--new")
-    fleet.start_coordinator("--policy", POLICY, "--http", f"{fleet.ip}:7421")
-    end = ssl.cert_time_to_seconds(handshake(fleet, 7430, ssl.TLSVersion.TLSv1_3)["notAfter"])
-    series = 'tariff_certificate_expiry_timestamp_seconds{of="store"} '
+def ends_of(fleet, credential):
+    series = f'tariff_certificate_expiry_timestamp_seconds{{of="{credential}"}} '
 
     def ends():
         with urllib.request.urlopen(f"http://{fleet.ip}:7421/metrics") as page:
@@ -101,7 +98,28 @@ def test_a_coordinator_tells_when_the_members_certificate_ends(fleet):
         return [float(line.split()[1]) for line in lines if line.startswith(series)]
 
     wait_for(ends)
-    assert ends() == [pytest.approx(end, abs=60)]
+    return ends()
+
+
+def test_a_coordinator_tells_when_the_members_certificate_ends(fleet):
+    fleet.start_store("--new")
+    fleet.start_coordinator("--policy", POLICY, "--http", f"{fleet.ip}:7421")
+    end = ssl.cert_time_to_seconds(handshake(fleet, 7430, ssl.TLSVersion.TLSv1_3)["notAfter"])
+    assert ends_of(fleet, "store") == [pytest.approx(end, abs=60)]
+
+
+def test_a_coordinator_tells_when_a_members_own_client_certificate_ends(fleet):
+    certs = fleet.certs
+    fleet.certs = shutil.copytree(certs, fleet.folder / "member-certs")
+    signer = ["-CA", certs / "store-ca.crt", "-CAkey", certs / "store-ca.key"]
+    own, request = fleet.certs / "store-client.crt", fleet.folder / "request"
+    for words in (["-x509toreq", "-in", own, "-key", own.with_suffix(".key"), "-out", request],
+                  ["-req", "-in", request, *signer, "-days", "3", "-out", own]):
+        subprocess.run(["openssl", "x509", "-copy_extensions", "copy", *words], check=True)
+    fleet.start_store("--new")
+    fleet.certs = certs
+    fleet.start_coordinator("--policy", POLICY, "--http", f"{fleet.ip}:7421")
+    assert ends_of(fleet, "store-member-client") == [pytest.approx(time.time() + 3 * 86400, abs=600)]
 
 
 @pytest.mark.parametrize("fault", ["empty", "names nobody", "byte order mark"])

@@ -1,6 +1,4 @@
 // A cut that refuses baselines draws a warning first.
-#include <gtest/gtest-spi.h>
-
 #include "failures/reshaping.h"
 #include "tariff/admin/shortfall.h"
 
@@ -40,12 +38,12 @@ TEST(CutWarning, IsNotGivenForADrainThatTheCellMakesUpFor) {
 }
 
 // The planner has yet to count any demand.
-TEST(KnownBug, ACutBeforeTheTrafficComesDrawsNoWarning) {
+TEST(CutWarning, IsGivenBeforeTheTrafficComes) {
   Reshaping trial(Script(6s, kOneRegion));
   const bool warned = Cut(trial, 0.7);
   trial.run().Finish();
   EXPECT_GT(trial.Unanswered(3s), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(warned), "warned");
+  EXPECT_TRUE(warned);
 }
 
 }  // namespace

@@ -66,6 +66,23 @@ TEST_F(WithoutQualities, GainsAreGuessedOnlyUntilTheFleetsMeanEstimateIsKnown) {
   EXPECT_FLOAT_EQ(Estimate({}).gain(1), 0.002);
 }
 
+TEST_F(WithoutQualities, AFrozenModelIsNotReplacedByOneThatWasOnItsWay) {
+  wire::Policy policy = LoadPolicyFile(TARIFF_SOURCE_DIR "/tests/net/policy.toml").value();
+  policy.mutable_learning()->set_frozen_model(0);
+  wire::Learning learning;
+  wire::Model& model = *learning.mutable_guidance()->mutable_model() = CarriedOver({}, Catalog(policy));
+  model.set_number(1);
+  model.set_origin(1);
+  Peer coordinator;
+  coordinator.hello.set_kind(wire::Hello::COORDINATOR);
+  for (const uint64_t held : {0, 1}) {
+    estimator_.Adopt(Snapshot::Make(FirstState(policy)).value());
+    estimator_.OnLearning({}, coordinator, learning.SerializeAsString());
+    EXPECT_EQ(estimator_.model(), held);
+    policy.clear_learning();
+  }
+}
+
 TEST_F(WithoutQualities, AnUnknownNameDrawsAWarning) {
   EXPECT_EQ(Warning(Estimate({{"200_none", 1}, {"400_none", 2}}, {{"light", 3}})), "");
   EXPECT_EQ(Warning(Estimate({{"200_none", 1}, {"400_nome", 2}})),

@@ -64,5 +64,15 @@ TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChan
   EXPECT_FALSE(reply.answer().has_explanation());
 }
 
+TEST_F(MatchersBooks, AnExplanationMadeForAnotherCopysLogStaysHere) {
+  Order order = Take({}, 1, true);
+  order.message.mutable_work()->mutable_request()->clear_explain();
+  wire::Reply reply;
+  reply.mutable_answer()->set_host("east/gen1/0");
+  reply.mutable_answer()->mutable_explanation()->set_cell_price(1);
+  books_.OnAnswer(Time{}, order, reply);
+  EXPECT_FALSE(reply.answer().has_explanation());
+}
+
 }  // namespace
 }  // namespace tariff

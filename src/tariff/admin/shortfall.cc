@@ -134,6 +134,18 @@ class Capacity {
   std::vector<BaselineSource> sources_;  // the best first
 };
 
+double Demand(const wire::State& state) {
+  double demand = 0;
+  for (const wire::Plan::Region& region : state.plan().regions()) demand += region.demand();
+  return demand;
+}
+
+// The lanes that the budgets let running hosts spend.
+double UsableLanes(const wire::State& state, const std::vector<std::string>& absent) {
+  const ByClass alike = {{{}, 1}};
+  return Capacity(state, alike, /*granted=*/false, absent).For("").lanes;
+}
+
 std::vector<Shortfall> Compare(const wire::State& current, const Capacity& before, const Capacity& after,
                                const wire::Policy& policy) {
   std::vector<Shortfall> shortfalls;
@@ -143,9 +155,7 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
     if (kSafeLoad * found.room < demand && found.room < kWorse * before.For(region).room)
       shortfalls.push_back(std::move(found));
   };
-  double demand = 0;
-  for (const wire::Plan::Region& region : current.plan().regions()) demand += region.demand();
-  check("", demand);
+  check("", Demand(current));
   if (!shortfalls.empty()) return shortfalls;
   for (int index = 0; index < current.policy().regions_size(); ++index) {
     const std::string& name = current.policy().regions(index).name();
@@ -158,6 +168,11 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
 
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
                                   const std::vector<std::string>& absent) {
+  if (Demand(current) == 0) {
+    const double lanes = UsableLanes(WithPolicy(current, policy), absent);
+    if (lanes >= kWorse * UsableLanes(current, absent)) return {};
+    return {{.lanes = lanes, .unmeasured = true}};
+  }
   const ByClass yields = Yields(current, absent);
   ByClass next_yields = yields;
   const double dearer = BaselineCost(policy, policy) / BaselineCost(current.policy(), policy);

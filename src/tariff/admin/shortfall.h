@@ -17,6 +17,8 @@ struct Shortfall {
   double room = 0;
   // The budgets have room, but their allowance is with hosts that go, and the planner must first move it.
   bool brief = false;
+  // No traffic has been measured, so any cut may be too deep. Only `lanes` is known.
+  bool unmeasured = false;
 };
 
 // What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names

@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 
 namespace tariff {
@@ -103,8 +104,10 @@ class Surveyor {
       region.routed.resize(regions_.size());
       region.in_force = Number(snapshot.version());
     }
-    for (const auto& gateway : view.gateways)
+    for (const auto& gateway : view.gateways) {
       oldest_gateway_ = std::min(oldest_gateway_, gateway.report->version());
+      frozen_model_held_ |= gateway.report->model() == policy_.learning().frozen_model();
+    }
     for (const FleetView::Router& router : view.ahead) ahead_.emplace(router.name, &router);
   }
 
@@ -195,6 +198,7 @@ class Surveyor {
       const auto [name, missing] = known.insert(absl::StrCat(region.name(), "/gateway/", number));
       if (!missing) continue;
       NameIfLagging(index, *name, false, 0);
+      if (LacksModel(nullptr)) HoldBackChange(index);
       ++regions_[index].silent_gateways;
       oldest_gateway_ = 0;
     }
@@ -232,11 +236,37 @@ class Surveyor {
     }
   }
 
+  // The model travels apart from the versions. A gateway that has a freeze and its model keeps that. Later
+  // changes wait neither for a gateway that may be dead, nor for a model that the store may have lost.
+  bool LacksModel(const FleetView::Heard<wire::GatewayReport>* gateway) const {
+    const wire::Policy::Learning& settings = policy_.learning();
+    if (!settings.has_frozen_model() || settings.off()) return false;
+    const wire::Change& change = snapshot_.state().change();
+    const bool just_frozen = absl::StrContains(change.summary(), "learning.frozen_model");
+    if (gateway == nullptr) return just_frozen;
+    const wire::GatewayReport& report = *gateway->report;
+    if (report.has_model() && report.model() != settings.frozen_model())
+      return just_frozen || (IsFresh(gateway) && frozen_model_held_);
+    return just_frozen && IsFresh(gateway) && report.version() < change.version();
+  }
+
+  void HoldBackChange(int region) {
+    regions_[region].in_force =
+        std::min(regions_[region].in_force, std::max<uint64_t>(snapshot_.state().change().version(), 1) - 1);
+  }
+
   void AddGateway(const FleetView::Heard<wire::GatewayReport>& heard) {
     const wire::GatewayReport& report = *heard.report;
     const std::optional<int> index = snapshot_.FindRegion(report.region());
     if (!index) return;
+    const uint32_t named = regions_[*index].laggard_count;
     NameIfLagging(*index, report.name(), IsFresh(&heard), report.version());
+    if (LacksModel(&heard)) {
+      HoldBackChange(*index);
+      if (named == regions_[*index].laggard_count && view_.change_age >= kReportLife)
+        AddLaggard(
+            *index, [&] { return report.name(); }, false, report.version());
+    }
     RegionSurvey& region = regions_[*index];
     ++(IsFresh(&heard) ? region.live_gateways : region.silent_gateways);
     if (!IsFresh(&heard)) return;
@@ -337,6 +367,7 @@ class Surveyor {
   // Those that are not yet named.
   std::map<std::string, const FleetView::Router*> ahead_;
   uint64_t oldest_gateway_ = UINT64_MAX;
+  bool frozen_model_held_ = false;
 };
 
 }  // namespace

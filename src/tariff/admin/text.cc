@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
@@ -52,9 +53,12 @@ std::string FirstFew(std::vector<std::string> names) {
   return absl::StrCat(absl::StrJoin(names, ", "), count > kNamesShown ? " and more" : "");
 }
 
-std::string Trouble(const Status::Laggard& laggard) {
+std::string Trouble(const Status& status, const Status::Laggard& laggard) {
   if (laggard.removed()) return " has not confirmed its removal; list it under `retired` if it is stopped";
   if (laggard.silent()) return " is silent";
+  if (!laggard.ahead() && laggard.version() >= status.change().version() &&
+      absl::StrContains(laggard.name(), "/gateway/"))
+    return " lacks the frozen model";
   return absl::StrCat(" is at version ", laggard.version(),
                       laggard.ahead() ? " that the store has lost" : "");
 }
@@ -68,7 +72,7 @@ std::string Laggards(const Status& status, const std::string& region) {
   std::vector<std::string> names;
   for (const auto& laggard : status.laggards()) {
     if (laggard.region() != region) continue;
-    names.push_back(laggard.name() + Trouble(laggard));
+    names.push_back(laggard.name() + Trouble(status, laggard));
   }
   return FirstFew(std::move(names));
 }
@@ -304,6 +308,11 @@ std::string FormatDifferences(const wire::ChangeResult& result) {
 }
 
 std::string FormatShortfall(const Shortfall& shortfall) {
+  if (shortfall.unmeasured) {
+    return Line(
+        absl::StrCat("this leaves ", Lanes(shortfall.lanes),
+                     " lanes, and no traffic has been measured. Baselines that need more will be refused."));
+  }
   const std::string room = absl::StrFormat(
       "this leaves %s lanes%s%s, enough for about %.0f baselines a second, and %.0f arrive%s. ",
       Lanes(shortfall.lanes), shortfall.brief ? " of allowance" : "",

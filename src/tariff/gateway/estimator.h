@@ -30,6 +30,8 @@ class Estimator {
   }
   // For every answer that goes to the caller, since it may have to make do with a provisional one.
   void Complete(const wire::Work& work, v1::Answer& answer);
+  // The origin of the learned model that it holds.
+  uint64_t model() const { return observer_.model().origin(); }
   v1::Reported Report(const v1::Outcomes& report) { return observer_.Report(report); }
 
   // Takes a message's `learning`.

@@ -277,6 +277,7 @@ void Gateway::SendReport(Time now) {
   report.set_region(config_.region);
   report.set_version(Number(version()));
   report.set_period_us((now - std::exchange(reported_at_, now)).count());
+  report.set_model(estimator_.model());
   tally_.Flush(*snapshot(), report);
   for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {
     const std::string& name = snapshot()->policy().regions(region).name();

@@ -155,7 +155,12 @@ bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) 
   std::optional<wire::Learning> learning = ReadLearning(from, bytes);
   if (!learning || !learning->has_guidance() || !snapshot_) return false;
   wire::Guidance& guidance = *learning->mutable_guidance();
-  const bool newer = guidance.model().number() > model_.number() && CheckModel(guidance.model()).ok();
+  // One that was being stored as the freeze came must not replace a model that has been reported in force.
+  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  const bool frozen = settings.has_frozen_model() && settings.frozen_model() == model_.origin() &&
+                      guidance.model().origin() != model_.origin();
+  const bool newer =
+      !frozen && guidance.model().number() > model_.number() && CheckModel(guidance.model()).ok();
   if (newer) model_.Swap(guidance.mutable_model());
   guidance.clear_model();
   if (guidance.clock() != 0) {

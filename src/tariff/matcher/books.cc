@@ -87,7 +87,8 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
     market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
     if (work.study().logged() && config_.on_decision) config_.on_decision({catalog(), work, answer});
   }
-  if (work.study().explained_for_log()) answer.clear_explanation();
+  // The host may have joined this copy with one that another matcher logs.
+  if (work.study().explained_for_log() || !work.request().explain()) answer.clear_explanation();
 }
 
 void Books::OnRefusal(const Order& order, v1::Refusal::Reason reason) {

@@ -184,9 +184,7 @@ class FrameLink final : public Link, Stream::Handler {
 
   void OnEnd(Time now, std::string_view why) override {
     if (frames_read_ == 1 && !greeted_.empty()) {
-      Warn(absl::StrCat(
-          greeted_,
-          " closed it right after hello: this node is not in the policy, or still has an older link there"));
+      Warn(absl::StrCat(greeted_, " closed it right after hello; its log says why"));
     } else if (!why.empty()) {
       Warn(std::string(why));
     } else if (dialled_ && frames_read_ == 0) {

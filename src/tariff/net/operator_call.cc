@@ -1,5 +1,6 @@
 #include "tariff/net/operator_call.h"
 
+#include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/net/frame_link.h"
@@ -11,6 +12,13 @@ namespace {
 // How long an attempt has to itself before the next one joins it.
 constexpr Duration kHeadStart = std::chrono::milliseconds(300);
 
+// In TLS 1.3 the dialler's handshake is over before the other end judges its certificate, so that alert ends
+// the link later.
+bool RefusesCertificate(const std::string& failure) {
+  return absl::StrContains(failure, "alert") &&
+         (absl::StrContains(failure, "certificate") || absl::StrContains(failure, "unknown ca"));
+}
+
 class Race {
  public:
   Race(const OperatorCall& call, const wire::Message& request) : call_(call), request_(request) {}
@@ -21,6 +29,8 @@ class Race {
     loop_.Run();
     if (used != nullptr && winner_ != nullptr) *used = winner_->address;
     if (reply_) return *std::move(reply_);
+    if (winner_ != nullptr && RefusesCertificate(winner_->failure))
+      return absl::UnauthenticatedError(winner_->address + " refuses this certificate: " + winner_->failure);
     if (winner_ != nullptr) return absl::DeadlineExceededError(winner_->address + ": " + winner_->failure);
     std::vector<std::string> failures;
     failures.reserve(attempts_.size());

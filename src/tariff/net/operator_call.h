@@ -18,8 +18,9 @@ struct OperatorCall {
 };
 
 // Sends `request` once, to the first coordinator that completes a handshake, and blocks for its reply.
-// Unavailable means that it was sent to none. After DeadlineExceeded it may have been carried out.
-// `used`, if given, gets the address that it was sent to.
+// Unavailable means that it was sent to none, and Unauthenticated that this one turned the certificate down.
+// After DeadlineExceeded it may have been carried out. `used`, if given, gets the address that it was sent
+// to.
 absl::StatusOr<wire::Message> CallCoordinator(const OperatorCall& call, const wire::Message& request,
                                               std::string* used = nullptr);
 

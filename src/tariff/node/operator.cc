@@ -28,14 +28,17 @@ Duration Until(Clock::time_point deadline) {
 }
 
 bool IsWorthRetrying(const absl::Status& status) {
-  return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsResourceExhausted(status);
+  // Another coordinator may already trust a new authority.
+  return absl::IsUnauthenticated(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
+         absl::IsResourceExhausted(status);
 }
 
 absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire::Message& request,
                                             std::string& used) {
   absl::StatusOr<wire::Message> reply = CallCoordinator(call, request, &used);
   if (!reply.ok()) {
-    if (used.empty() || request.admin_request().has_status()) return reply.status();
+    if (!absl::IsDeadlineExceeded(reply.status()) || request.admin_request().has_status())
+      return reply.status();
     // A coordinator that took the request and says nothing is most often waiting for the store.
     return absl::Status(
         reply.status().code(),
@@ -68,6 +71,7 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
   Duration patience = kAttempt;
   absl::Status failure = absl::UnavailableError("no time was given");
   std::optional<wire::AdminResponse> cut_off_view;
+  absl::Status refused;
   bool sent = false;
   while (Clock::now() < deadline) {
     std::string used;
@@ -75,21 +79,25 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
     absl::StatusOr<wire::AdminResponse> response = Attempt(call, message, used);
     if (!response.ok() && !IsWorthRetrying(response.status())) return response;
     if (response.ok() && (!request.has_status() || response->status().reaches_store())) return response;
+    const bool turned_down = absl::IsUnauthenticated(response.status());
     if (response.ok()) {
       cut_off_view = *std::move(response);
+    } else if (turned_down) {
+      refused = response.status();
     } else if (!sent || !used.empty()) {
       // What a coordinator said tells more than that the rest are out of reach.
       failure = response.status();
     }
-    sent = sent || !used.empty();
+    sent = sent || (!used.empty() && !turned_down);
     std::erase(call.coordinators, used);
     if (!used.empty() && !call.coordinators.empty()) continue;
-    if (cut_off_view) break;
+    if (cut_off_view || (!sent && !refused.ok())) break;
     call.coordinators = call_.coordinators;
     patience += kAttempt;
     std::this_thread::sleep_for(kPause);
   }
   if (cut_off_view) return *std::move(cut_off_view);
+  if (!sent && !refused.ok()) return refused;
   if (sent && request.has_change()) {
     return absl::UnknownError(absl::StrCat(
         "the change may or may not be stored; see `tariff policy history` (", failure.message(), ")"));

@@ -180,7 +180,10 @@ class Checker {
       const std::pair<std::string, std::string> parts = absl::StrSplit(tenant, absl::MaxSplits('/', 1));
       if (parts.first != "caller" && parts.first != "surface")
         Fail({"shares", tenant}, R"(the key must be "caller/NAME" or "surface/NAME")");
-      Name({"shares", tenant}, parts.second);
+      // The name on a certificate may be a mail address.
+      std::string name = parts.second;
+      if (parts.first == "caller") std::ranges::replace(name, '@', '.');
+      Name({"shares", tenant}, name);
       Share({"shares", tenant}, share);
     }
   }

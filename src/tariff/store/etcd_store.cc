@@ -29,6 +29,7 @@ class EtcdStore final : public MeteredStore {
   EtcdStore(const StoreAccess& access, PostToRole post)
       : members_(access.members),
         ends_(members_.size()),
+        client_ends_(members_.size()),
         post_(std::move(post)),
         pool_(access, [this](const std::string& bytes) { OnState(bytes); }) {
     thread_ = std::thread([this] { Run(); });
@@ -45,9 +46,11 @@ class EtcdStore final : public MeteredStore {
       sink.Gauge("tariff_store_member_up", "1 if the member answers this coordinator, and has a leader.",
                  pool_.Serves(member) ? 1 : 0, {{"member", members_[member]}});
     }
-    int64_t first_end = INT64_MAX;
-    for (const int64_t end : ends_) first_end = end == 0 ? first_end : std::min(first_end, end);
-    if (first_end != INT64_MAX) CollectExpiry(sink, "store", first_end);
+    for (const auto& [name, ends] : {std::pair("store", &ends_), {"store-member-client", &client_ends_}}) {
+      int64_t first_end = INT64_MAX;
+      for (const int64_t end : *ends) first_end = end == 0 ? first_end : std::min(first_end, end);
+      if (first_end != INT64_MAX) CollectExpiry(sink, name, first_end);
+    }
   }
 
   void Read(Callback<absl::StatusOr<SnapshotPtr>> done) override {
@@ -163,7 +166,9 @@ class EtcdStore final : public MeteredStore {
       ask_end_at_[member] = Now() + kEndPeriod;
       pool_.rpc().Start(UrlOf(members_[member], Port::kGuard), kReport, {}, MemberPool::kCallLimit,
                         [this, member](const auto& report) {
-                          if (report.ok()) ends_[member] = report->expires_at();
+                          if (!report.ok()) return;
+                          ends_[member] = report->expires_at();
+                          client_ends_[member] = report->client_expires_at();
                         });
     }
   }
@@ -225,6 +230,7 @@ class EtcdStore final : public MeteredStore {
   std::vector<std::string> members_;
   // When each member's certificate ends, or 0.
   std::vector<std::atomic<int64_t>> ends_;
+  std::vector<std::atomic<int64_t>> client_ends_;
   std::vector<Time> ask_end_at_ = std::vector<Time>(members_.size(), kLongAgo);
   PostToRole post_;
   std::shared_ptr<std::atomic<bool>> alive_ = std::make_shared<std::atomic<bool>>(true);

@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "tariff/net/loop.h"
 #include "tariff/wire/guard.grpc.pb.h"
 
 namespace tariff::store {
@@ -33,6 +34,7 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   }
 
   absl::Status Listen(const GuardOptions& options) {
+    client_ = Tls::Load(options.access.certs, "store-client", "store-ca").value_or(nullptr);
     const auto credentials = Credentials(options);
     const std::string address = AddressOf(BoundAddress(options), Port::kGuard);
     server_ = grpc::ServerBuilder()
@@ -57,8 +59,10 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   }
 
   grpc::Status Report(grpc::ServerContext*, const wire::GuardQuestion*, wire::GuardReport* report) override {
+    if (client_) client_->RefreshAside(Now());
     const std::lock_guard lock(mutex_);
     *report = report_;
+    if (client_) report->set_client_expires_at(client_->expires_at());
     return grpc::Status::OK;
   }
 
@@ -79,6 +83,8 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
   }
 
  private:
+  // store-client.crt, whose end nothing else on a member watches. Null if it is unusable.
+  TlsPtr client_;
   std::mutex mutex_;
   wire::GuardReport report_;
   std::shared_ptr<const std::string> seed_;

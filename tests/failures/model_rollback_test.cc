@@ -1,13 +1,11 @@
 // What `--wait` says of a rollback of the learned model.
-#include <gtest/gtest-spi.h>
-
 #include "failures/trial.h"
 #include "tariff/admin/text.h"
 
 namespace tariff::lab {
 namespace {
 
-TEST(KnownBug, AModelsRollbackIsInForceOnlyOnceGatewaysHaveTheModel) {
+TEST(ModelRollback, IsInForceOnlyOnceGatewaysHaveTheModel) {
   Trial trial(Script(30s,
                      "value_model = 'none'\noutcomes = { share = 1, delay_s = 1, noise = 0.2 }\n" +
                          std::string(kThreeRegions),
@@ -32,7 +30,7 @@ TEST(KnownBug, AModelsRollbackIsInForceOnlyOnceGatewaysHaveTheModel) {
     }
     trial.run().RunUntil(end);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(early, 0) << "lacks the model", "lacks the model");
+  EXPECT_EQ(early, 0);
 }
 
 }  // namespace

@@ -6,15 +6,15 @@ All runs were simulated. A verdict that names no run comes from reading.
 ## Tests that hold only on their seed
 
 At 199f255, all 366 tests of `failures_test` ran with 100, 200, ... 600 added to every scenario's seed. 27 failed at least once. The checker
-found nothing late, lost or reverted. The numbers in brackets are the shifts that failed. None of these tests was changed, and no cause was traced.
+found nothing late, lost or reverted. The numbers in brackets are the shifts that failed. No cause was traced, but where a row says so. "Of 20" is of the shifts 100 to 2,000, at f9c9057.
 
 | a promise is broken | of 6 | by how much |
 | --- | --- | --- |
 | `Overrun.OfEveryBusyLane*` | 2 (200, 500) | a host spends 1.063 and 1.051 at a budget of 0.3. The slowdown is 33-fold, beyond the tenfold that hosts leave room for |
 | `Shedding.AtTheHardLimit*` | 5 (not 100) | up to 8% of the third quartile of value is refused (limit 3%), and 3.3% of the top one (1%). 0.2.0 gives 8% and 2.9% |
-| `DeepCut.OneThatLeavesLittle*` | 3 (200, 400, 600) | 1 or 2 of 29,000 refused without cause |
-| `DividedBudget.LoansEnd*` | 1 (500) | 8 refused as `OVER_HARD_LIMIT`, 0.5 s after a matcher returns |
-| `Restart.ABudgetMoves*` | 1 (300) | 8 refused without cause, from 0.4 s after a region's cut |
+| `DeepCut.OneThatLeavesLittle*` | 3 (200, 400, 600) | 1 or 2 of 29,000 refused without cause. **Traced, and open** (5 of 20): after the surge, baselines take about 0.96 of the budget at a deadline of 90 ms, and chance overfills single tenths of a second. The worst run also had [miscounted demand](bugs/requests-were-counted-twice-at-a-change-of-matchers.md), which is mended |
+| `DividedBudget.LoansEnd*` | 1 (500) | 8 refused as `OVER_HARD_LIMIT`, 0.5 s after a matcher returns. 0 of 20 now, so it was not traced |
+| `Restart.ABudgetMoves*` | 1 (300) | 8 refused without cause, from 0.4 s after a region's cut. 0 of 20 now, so it was not traced |
 | `RandomFaults.*/15` | 2 (400, 600) | one fault refuses 2 and 6, where 1 may be |
 | `ShortDeadline.RoomFarAwayIsUsed` | 2 (200, 600) | 1 refused |
 | `SilentLink.CostsNoAnswer*` | 1 (100) | 1 refused without cause |
@@ -23,10 +23,10 @@ found nothing late, lost or reverted. The numbers in brackets are the shifts tha
 
 | too large a miss for noise, but no promise is shown broken | of 6 | by how much |
 | --- | --- | --- |
-| `AbleHosts.ADrainedRegionOrCell*` | 2 (200, 500) | 7 s after its drain ends, the region uses 0.2 lanes (limit 0.8) |
+| `AbleHosts.ADrainedRegionOrCell*` | 2 (200, 500) | 7 s after its drain ends, the region uses 0.2 lanes (limit 0.8). [Mended](bugs/an-undrained-region-stayed-empty.md): 0 of 20 |
 | `StandbyMatcher.TakesOver*` | 1 (300) | 1 of 96 runs has a worst 3 s of 0.79 (0.89) |
-| `DividedBudget.HostsThatComeAndGo*` | 1 (400) | four versions are written, where none should be |
-| `Addresses.TheFirstOfEveryList*` | 1 (300) | a restarted host that says it serves answers nothing in 2 s |
+| `DividedBudget.HostsThatComeAndGo*` | 1 (400) | four versions are written, where none should be (8 of 20). **Traced** to [miscounted demand](bugs/requests-were-counted-twice-at-a-change-of-matchers.md), and mended |
+| `Addresses.TheFirstOfEveryList*` | 1 (300) | a restarted host that says it serves answers nothing in 2 s (2 of 20). **The test was wrong:** the plan had rested that host after the cut. It must now answer before the cut, and afterwards unless it rests |
 | `SecondFault.ThatCloses*` | 6 | the excused refusals begin up to 18 ms before their window |
 | `SustainedOverload.EndsRequests*` | 3 (100, 200, 300) | 1 to 5 end after 168 ms, though none is late |
 | `KnownBug.DrainingTheClass*` | 2 (100, 500) | 164 and 87 refused (80) |

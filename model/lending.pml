@@ -96,8 +96,10 @@ inline update(i) {
   fi
 }
 
-// A host that has the next version takes no more from a matcher that lacks it than the plan gives.
-#define taken(i, host, number) (hosts_have_next && m[i].version == 0 -> min(m[i].share.host, planned(1, number)) : m[i].share.host)
+// A host that has the next version takes no more from a matcher that lacks it than the plan gives, and its loan.
+#define loan(i, host, number) (m[i].share.host - min(m[i].share.host, planned(0, number)))
+#define taken(i, host, number) \
+  (hosts_have_next && m[i].version == 0 -> min(m[i].share.host, planned(1, number) + loan(i, host, number)) : m[i].share.host)
 
 // Both matchers feed both hosts whenever they can, which is the worst case.
 inline feed() {

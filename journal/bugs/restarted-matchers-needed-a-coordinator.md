@@ -18,6 +18,7 @@ just after a matcher's restart, if no host recalls a pledge of the present polic
 | case | why |
 | --- | --- |
 | A budget is divided. | Hosts that were cut off see just what they would if their matchers had died. So either dead hosts' allowance waits out a pledge, or restarted matchers wait for a read. [Witnesses](../witnesses.md#what-lost) tried the first at 2.5 s, and one run's refusals rose from 1,139 to 2,718. Dead hosts are the commoner fault. |
+| The same, if successors needed the word of *every* host. | Only a cell that lost all its hosts would then wait out a pledge. But that is one ordinary fault, after which its allowance now moves within a second, and the outage takes three. Not built. |
 | Both matchers are away for over 10 s, or half of the hosts are. | A longer pledge is a longer wait for a cut. |
 | Every gateway restarts too, and no coordinator runs. | No router has a version, and a host has only its own cell's part. Routers would need the store's credentials. |
 

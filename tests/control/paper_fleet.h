@@ -72,6 +72,8 @@ class PaperFleet {
   std::set<std::string> mute;
   // Cells whose matchers report that they do not serve.
   std::set<std::string> closed;
+  // Cells whose matchers run 0.1.0. They do not lend, and confirm by their hosts' word.
+  std::set<std::string> former;
   // By cell: the hosts of its first pool that its matchers do not hear.
   std::map<std::string, std::vector<uint32_t>> silent;
   // Sees each request.
@@ -134,6 +136,13 @@ class PaperFleet {
         pool.mutable_silent()->Assign(silent[cell.name()].begin(), silent[cell.name()].end());
       }
       pool.set_live_hosts(hosts.count() - pool.silent_size());
+    }
+    if (former.contains(cell.name())) {
+      for (wire::CellReport::Pool& pool : *report.mutable_pools())
+        pool.set_acknowledged_version(report.settled_version());
+      report.clear_settled_version();
+      report.clear_paired();
+      report.set_former_protocol(true);
     }
     recorder.Flush(kStep, *report.mutable_demand());
     reports_.Add(now_, report);

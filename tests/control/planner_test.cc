@@ -303,6 +303,51 @@ TEST(Planner, OthersMakeUpForASmallCutThatMissesARegionButNotForALargeOne) {
   }
 }
 
+TEST(Planner, GivesBackWhatItTookFromACellThatCanNoLongerConfirmIt) {
+  PaperFleet fleet(R"(
+      seed = 1
+      duration_s = 600
+      regions.east = { hosts = { gen1 = 6, gen2 = 6 }, budget = 0.5, rate = 300 })");
+  fleet.silent["east-0"] = {0};
+  while (fleet.plan().holds().empty() && fleet.now() < Time(FromSeconds(10)))
+    fleet.RunUntil(Seconds(fleet.now().time_since_epoch() + PaperFleet::kStep));
+  fleet.mute = {"east-0/0"};
+  const wire::Plan::Hold hold = fleet.plan().holds().at(0);
+  ASSERT_LT(Allowance(fleet, 0, kGen1), hold.granted().allowance());
+  fleet.RunUntil(20);
+  EXPECT_GE(Allowance(fleet, 0, kGen1), hold.granted().allowance());
+  EXPECT_LE(Ceilings(fleet.snapshot().policy(), fleet.plan()).fleet, 6 + 1e-6);
+}
+
+TEST(Planner, SharesARegionsBudgetEvenlyAmongItsCellsDuringAnUpgrade) {
+  PaperFleet fleet(R"(
+      seed = 1
+      duration_s = 600
+      regions.east = { hosts = { gen1 = 3, gen2 = 3 }, budget = 0.5, rate = 150 })");
+  fleet.Change([](wire::Policy& policy) {
+    wire::Policy::Cell& other = *policy.add_cells() = policy.cells(0);
+    other.set_name("east-1");
+    for (std::string& address : *other.mutable_matchers()) address.insert(0, "other-");
+    other.mutable_pools()->DeleteSubrange(0, 1);
+    policy.mutable_cells(0)->mutable_pools()->RemoveLast();
+  });
+  const auto lanes = [&](int cell) {
+    return Allowance(fleet, cell, 0) * (3 - fleet.plan().cells(cell).pools(0).excluded_size());
+  };
+  fleet.RunUntil(20);
+  ASSERT_GT(lanes(1), 2.5);
+  fleet.former = {"east-1"};
+  fleet.RunUntil(40);
+  EXPECT_NEAR(lanes(0), 1.5, 0.05);
+  EXPECT_NEAR(lanes(1), 1.5, 0.05);
+  const int plans = fleet.plans();
+  fleet.RunUntil(60);
+  EXPECT_LE(fleet.plans() - plans, 4);
+  fleet.former = {};
+  fleet.RunUntil(80);
+  EXPECT_GT(lanes(1), 2.5);
+}
+
 TEST(Planner, ARemovedSilentCellTakesItsPartOfAShareWithIt) {
   PaperFleet fleet(FourRegions({kUsual, kUsual, kUsual, "rate = 0"}, "fleet_budget = 0.6", 8));
   const double before = Budgets(fleet.snapshot().policy()).fleet;

@@ -30,6 +30,20 @@ TEST(DividedBudget, LendingNeedsNeitherTheStoreNorTheCoordinators) {
   }
 }
 
+TEST(DividedBudget, RequestsAreCountedOnceWhileGatewaysChangeMatchers) {
+  for (const uint64_t seed : {201, 701, 901, 1001, 1401, 1701}) {
+    Scenario scenario = Script(16s, "regions.east = { hosts = { gen2 = 20 }, budget = 0.4, rate = 1000 }", R"(
+        { at_s = 10, for_s = 3, fraction = 0.3, do = "kill", pick = 2 },
+        { at_s = 14, fraction = 0.5, do = "kill", pick = 3 })");
+    scenario.seed = seed;
+    Trial trial(scenario);
+    for (Duration time = 9s; time < 16s; time += 50ms) {
+      trial.run().RunUntil(time);
+      ASSERT_NEAR(trial.run().fleet().store().newest()->plan().regions(0).demand(), 1000, 300) << seed;
+    }
+  }
+}
+
 TEST(DividedBudget, HostsThatComeAndGoCauseNoWriteToTheStore) {
   Trial trial(Script(18s, "regions.east = { hosts = { gen2 = 20 }, budget = 0.4, rate = 1000 }", R"(
       { at_s = 8, for_s = 1, fraction = 0.1, do = "kill", pick = 1 },

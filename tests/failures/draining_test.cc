@@ -77,20 +77,47 @@ TEST(Draining, IsPromptWhereLittleHasToMove) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
-// Each step still idles a twentieth of the budget, and baselines take 0.93 of it on the slow class. It shows
-// on some seeds only, so this plays them until one does.
+int64_t RefusedByADrainAndItsEnd(int rate, uint64_t seed) {
+  Scenario scenario = TwoClasses(9s, rate);
+  scenario.seed = seed;
+  Reshaping trial(scenario);
+  trial.Until(5s);
+  trial.Edit(DrainTheFast);
+  trial.Until(6500ms);
+  trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+  trial.run().Finish();
+  return trial.Unanswered(5s);
+}
+
+// Baselines take 0.93 of the budget on the slow class.
+TEST(Draining, TheClassThatHoldsTheBudgetRefusesNothingThoughTheOthersHaveLittleToSpare) {
+  for (uint64_t seed = 1; seed <= 40; ++seed) EXPECT_EQ(RefusedByADrainAndItsEnd(525, seed), 0) << seed;
+}
+
+// Each step still idles a twentieth of the budget, and baselines take 0.98 of it. It shows on some seeds
+// only, so this plays them until one does.
 TEST(KnownBug, DrainingTheClassThatHoldsTheBudgetRefusesIfTheOthersBarelySuffice) {
   int64_t refused = 0;
+  for (uint64_t seed = 1; seed <= 40 && refused == 0; ++seed) refused = RefusedByADrainAndItsEnd(550, seed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
+// Allowance is idle while the planner moves it between cells, and gateways leave a drained one at once. It
+// shows on some seeds only, so this plays them until one does.
+TEST(KnownBug, DrainingABusyRegionNearAnotherRefusesForAMoment) {
+  int64_t refused = 0;
   for (uint64_t seed = 1; seed <= 40 && refused == 0; ++seed) {
-    Scenario scenario = TwoClasses(9s, 525);
+    Scenario scenario = Script(8s, R"(
+      regions.east = { hosts = { gen2 = 5 }, rate = 400, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 5 }, rate = 450 })");
     scenario.seed = seed;
-    Reshaping trial(scenario);
-    trial.Until(5s);
-    trial.Edit(DrainTheFast);
-    trial.Until(6500ms);
-    trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+    Reshaping trial(scenario,
+                    WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); }));
+    trial.Until(4s);
+    trial.Edit([](wire::Policy& policy) { policy.add_drained("west"); });
     trial.run().Finish();
-    refused = trial.Unanswered(5s);
+    EXPECT_EQ(trial.Unanswered(0s, 4s) + trial.Unanswered(5s), 0);
+    refused = trial.Unanswered();
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }

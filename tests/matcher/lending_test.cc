@@ -218,6 +218,12 @@ TEST(FormCrew, PassesOnWhatAHostWithFewerLanesCannotSpend) {
   EXPECT_THAT(FormCrew(hosts, std::array{1.0}), ElementsAre(0.25, 0.75));
 }
 
+TEST(FormCrew, CallsOnAnotherPoolsSlowHostsLast) {
+  const std::vector<Candidate> hosts = {Host(0, 0.9, Fitness::kOut), Host(1, 0.5, Fitness::kFit),
+                                        Host(1, 0, Fitness::kSlow)};
+  EXPECT_THAT(FormCrew(hosts, std::array{1.0, 1.0}), ElementsAre(0, 0.9, DoubleEq(1.4 - 0.9)));
+}
+
 TEST(FormCrew, TakesNothingFromAHostThatMayOnlyHaveStalled) {
   std::vector<Candidate> hosts = {Host(0, 0.4, Fitness::kOut), Host(0, 0.4, Fitness::kFit)};
   hosts[0].leased = true;

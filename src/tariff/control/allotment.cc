@@ -171,12 +171,29 @@ std::vector<double> WithSpare(const Supply& supply, double host_budget, std::vec
   return allowances;
 }
 
+// A cell may lose a matcher just as a plan takes from it. What it then cannot confirm is of use only to
+// itself.
+void UndoStuckCuts(const wire::State& state, const Census& census, std::vector<wire::Plan::Cell>& wanted) {
+  for (const allowances::Place& place : allowances::Places(state.policy())) {
+    const std::optional<int> lot = census.pools[place.cell][place.pool].lot;
+    if (!lot || census.supply.lots[*lot].confirmable || census.supply.lots[*lot].live_lanes == 0) continue;
+    wire::Plan::Pool& pool = *wanted[place.cell].mutable_pools(place.pool);
+    for (const wire::Plan::Hold& hold : state.plan().holds()) {
+      if (hold.until() > state.change().version() && hold.cell() == place.home->name() &&
+          hold.hosts().hardware() == place.hosts->hardware() &&
+          std::ranges::includes(pool.excluded(), hold.granted().excluded()))
+        pool.set_allowance(std::max(pool.allowance(), hold.granted().allowance()));
+    }
+  }
+}
+
 }  // namespace
 
 bool Allot(const Census& census, const std::vector<double>& allowances, double reluctance,
            wire::State& state) {
   std::vector<wire::Plan::Cell> wanted =
       FormCrews(state, census, WithSpare(census.supply, state.policy().host_budget(), allowances));
+  UndoStuckCuts(state, census, wanted);
   IgnoreSmallCuts(state, kSmallestCut * reluctance, wanted);
   const std::vector<Room> rooms = Rooms(state, census.supply);
   PutOffRests(state, census, rooms, wanted);

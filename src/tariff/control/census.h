@@ -34,6 +34,7 @@ struct Census {
   std::vector<std::vector<Pool>> pools;
   // By region.
   std::vector<bool> heard;
+  std::vector<bool> upgrading;
   std::vector<double> stranded;
   // Some hold is likely to be confirmed soon.
   bool awaiting = false;

@@ -33,6 +33,8 @@ constexpr Duration kTick = 125ms;
 constexpr Duration kSharePeriod = 250ms;
 // An urgent report waits this long for others like it.
 constexpr Duration kHurry = 30ms;
+// And at least this long for that of the cell's other matcher, which counts the rest of the same requests.
+constexpr Duration kPartnersReport = 5ms;
 // Beats and shared reports come every 250 ms.
 constexpr Duration kHeardWithin = 700ms;
 // A gap between ticks that means that the process was stopped.
@@ -183,6 +185,11 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     return (store_.Reachable(now) && releases) || quorum_.CanPoll(now);
   }
   bool ChangeUnderWay(Time now) const;
+  // What a drain leaves of a divided budget is idle until the next plan.
+  bool ChangeMayIdleLanes(Time now) const {
+    return now - changed_at_ < kTick && !snapshot()->policy().drained().empty() &&
+           snapshot()->DividesBudgets();
+  }
 
   CoordinatorConfig config_;
   StoreLink store_;
@@ -215,6 +222,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time unopposed_at_ = kLongAgo;
   uint64_t change_version_ = 0;
   Time changed_at_ = kLongAgo;
+  bool shared_changing_ = false;
   bool writing_ = false;
   bool draining_ = false;
   uint64_t plans_ = 0;
@@ -294,10 +302,17 @@ bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
   if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()}) ||
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
+  const auto standby_counts = [&] {
+    const wire::CellReport* standby = reports_.Find(report.cell(), 1);
+    return standby != nullptr && snapshot() && snapshot()->DividesBudgets() &&
+           !standby->demand().requests().empty();
+  };
+  const bool counted = standby_counts();
   if (!reports_.Add(now, report)) return false;
   if (ReportBatch::IsUrgent(report)) {
     share_at_ = std::min(share_at_, now + kHurry);
-    tick_at_ = std::min(tick_at_, share_at_);
+    tick_at_ = std::min(tick_at_,
+                        counted || standby_counts() ? std::max(share_at_, now + kPartnersReport) : share_at_);
   }
   return true;
 }
@@ -356,6 +371,7 @@ void MeshCoordinator::OnVersion(Time now) {
   lost_.Adopt(snapshot());
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
+  if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   quorum_.OnVersion(now);
   if (IsPlan(snapshot()->state())) desk_.OnVersion(now);
 }
@@ -367,14 +383,14 @@ void MeshCoordinator::OnTick(Time now) {
   if (!reaches_store) election_.AwaitStore(now);
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
-  tick_at_ = now + (now - reports_.news_at() < 2 * kHurry ? kHurry : kTick);
+  tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
   store_.Tick(now);
   TakeOffer(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
   learning_.Tick(now, reaches_store && !store_.Behind());
-  if (now >= share_at_) Share(now);
+  if (now >= share_at_ || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) Share(now);
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
   if (const std::optional<Version> stored = store_.Behind()) {
@@ -399,7 +415,7 @@ void MeshCoordinator::Share(Time now) {
   sums.Swap(control.mutable_demand());
   const std::string planner = HearsPlanner(now) ? snapshot()->plan().planner() : "";
   control.set_heard_planner(planner);
-  control.set_changing(desk_.changing());
+  control.set_changing(shared_changing_ = desk_.changing());
   std::vector<std::string> told = {config_.name};
   for (const Peer* peer : coordinators()) {
     if (std::ranges::count(told, peer->hello.name()) > 0) continue;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "tariff/control/upgrade.h"
 #include "tariff/policy/crew_size.h"
 #include "tariff/policy/places.h"
 
@@ -77,6 +78,7 @@ std::vector<wire::Plan::Cell> FormCrews(const wire::State& state, const Census& 
   const double most = state.policy().host_budget();
   const std::vector<double> capacities = census.Capacities(allowances);
   std::vector<wire::Plan::Cell> wanted = census.Wanted(allowances);
+  EvenOutCells(state.policy(), census, wanted);
   for (const Place& place : allowances::Places(state.policy())) {
     const Census::Pool& counted = census.pools[place.cell][place.pool];
     const Pool& present = place.In(state.plan());

@@ -9,6 +9,7 @@
 #include "tariff/control/returns.h"
 #include "tariff/control/routes.h"
 #include "tariff/control/sighting.h"
+#include "tariff/control/upgrade.h"
 #include "tariff/policy/former_budgets.h"
 #include "tariff/policy/handovers.h"
 #include "tariff/policy/restore.h"
@@ -190,6 +191,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
     census = TakeCensus(now, snapshot, plan, reports, busy);
     noted = true;
   }
+  census.upgrading = UpgradingRegions(now, snapshot, reports);
   paces_.Temper(now, snapshot, census.supply);
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;

@@ -8,16 +8,17 @@ namespace {
 
 // For a lease to be granted, and for the next few batches.
 constexpr Duration kLeaseSlack = FromMillis(50);
+constexpr size_t kVersionsKept = 8;
 constexpr double kAll = std::numeric_limits<double>::infinity();
 
 }  // namespace
 
 void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> planned, int stated_lanes) {
-  version_ = snapshot.version();
   divided_ = snapshot.DividesBudgets();
   longest_lease_ = LongestLease(snapshot.deadline());
   lanes_ = lanes().count();
   planned_ = planned.value_or(0) * stated_lanes;
+  NotePlanned(snapshot);
   // Lanes beyond the policy's bring no budget with them.
   highest_allowance_ = planned ? snapshot.policy().host_budget() * std::min(stated_lanes / lanes_, 1.0) : 0;
   if (!Warm(now)) {
@@ -31,6 +32,17 @@ void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> 
   if (planned) lanes().Withhold(now, snapshot.plan().regions(snapshot.RegionOf(0)).withheld());
   const size_t seat = seats_[lessor_].link != nullptr ? lessor_ : 1 - lessor_;
   if (!Follow(now, seat, kLongAgo)) Set(now, lanes().allowance());
+}
+
+void Allowance::NotePlanned(const Snapshot& snapshot) {
+  const Version before = std::exchange(version_, snapshot.version());
+  const double total = Granted(snapshot.policy(), snapshot.plan()).fleet;
+  const bool falls = total < std::exchange(cell_total_, total);
+  // After a change, versions before the last may give more than its budget leaves. 0.2.0's slices name none.
+  if (const uint64_t change = snapshot.state().change().version(); change == 0 || change > Number(before))
+    std::erase_if(lately_planned_, [&](const auto& known) { return falls || known.first < before; });
+  lately_planned_[version_] = planned_;
+  if (lately_planned_.size() > kVersionsKept) lately_planned_.erase(lately_planned_.begin());
 }
 
 bool Allowance::OnBeat(Time now, const Peer& matcher) {
@@ -89,8 +101,12 @@ bool Allowance::OnWake(Time now) {
 double Allowance::From(size_t seat) const {
   const Peer* giver = seats_[seat].link;
   double share = seats_[seat].share.value_or(planned_);
-  // A cut binds as it arrives, from whichever side.
-  if (giver == nullptr || giver->offered < version_) share = std::min(share, planned_);
+  // A cut binds as it arrives, from whichever side. Holds count a loan until its giver has the version too.
+  if (giver == nullptr || giver->offered < version_) {
+    const auto then = giver == nullptr ? lately_planned_.end() : lately_planned_.find(giver->offered);
+    const double loan = then == lately_planned_.end() ? 0 : std::max(0.0, share - then->second);
+    share = std::min(share, planned_ + loan);
+  }
   return std::min(highest_allowance_, share / lanes_);
 }
 

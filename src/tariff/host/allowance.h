@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 
 #include "tariff/host/scheduler.h"
@@ -50,6 +51,7 @@ class Allowance {
   static size_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }
   MeteredLanes& lanes() const { return scheduler_.lanes(); }
   bool Warm(Time now) const { return now >= lanes().usable_from(); }
+  void NotePlanned(const Snapshot& snapshot);
   // What a lease from the seat is for, as a share of the host's lane time.
   double From(size_t seat) const;
   // Makes the seat its lessor, with a lease until then. Returns whether the allowance has changed.
@@ -66,6 +68,10 @@ class Allowance {
   bool divided_ = false;
   Duration longest_lease_{};
   double planned_ = 0;
+  // The same by version, for the last few that no operator's cut has overtaken, and the cell's total in the
+  // last.
+  std::map<Version, double> lately_planned_;
+  double cell_total_ = 0;
   double highest_allowance_ = 0;
   // What a share is spread over.
   double lanes_ = 1;

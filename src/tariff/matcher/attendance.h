@@ -21,6 +21,7 @@ class Attendance {
   void OnHeard(Time now, bool serving, Version version, Duration settles_in) {
     if (serving || !Silent(now)) Excuse(now);
     has_served_ = has_served_ || serving;
+    stopped_at_ = serving || !has_served_ ? kNever : std::min(stopped_at_, now);
     acknowledged_ = Acknowledged(now);
     const Time settles_at = now + WithDrift(std::clamp(settles_in, Duration::zero(), 2 * kWindow));
     if (version == coming_) coming_at_ = std::min(coming_at_, settles_at);
@@ -35,15 +36,19 @@ class Attendance {
   bool Silent(Time now) const { return now >= silent_at_; }
   // So long that it is not likely to be back soon.
   bool Gone(Time now) const { return now >= silent_at_ + (has_served_ ? kGone : kNeverCame); }
+  // It is there, but has not served for a while, as when its ranker hangs or cannot be reached.
+  bool Stopped(Time now) const { return !Silent(now) && stopped_at_ <= now - kStopped; }
   Version Acknowledged(Time now) const { return now >= coming_at_ ? coming_ : acknowledged_; }
 
  private:
   static constexpr Duration kGone = std::chrono::seconds(10);
   static constexpr Duration kNeverCame = std::chrono::seconds(2);
+  static constexpr Duration kStopped = std::chrono::seconds(1);
 
   bool has_served_ = false;
   Time heard_at_;
   Time silent_at_;
+  Time stopped_at_ = kNever;
   Version acknowledged_{};
   Version coming_{};
   Time coming_at_ = kLongAgo;

@@ -68,12 +68,14 @@ double PassOnExcess(std::span<Pool> pools, std::span<const double> prices) {
   std::vector<size_t> order(pools.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(), [&](size_t pool) { return prices[pool]; });
-  for (const size_t index : order) {
-    Pool& pool = pools[index];
-    const double taken = std::min(excess, pool.fit_room - pool.lanes);
-    if (taken < kRounding) continue;
-    pool.lanes += taken;
-    excess -= taken;
+  for (const bool slow_too : {false, true}) {
+    for (const size_t index : order) {
+      Pool& pool = pools[index];
+      const double taken = std::min(excess, pool.fit_room + (slow_too ? pool.slow_room : 0) - pool.lanes);
+      if (taken < kRounding) continue;
+      pool.lanes += taken;
+      excess -= taken;
+    }
   }
   return excess;
 }

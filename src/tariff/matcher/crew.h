@@ -27,8 +27,9 @@ struct Candidate {
 };
 
 // The plan's shares while their hosts are fit. Otherwise resting hosts stand in, then the rest of the pool
-// takes more, and then other pools do, dearest first. What nobody can spend stays where the plan put it. The
-// sum is at most the plan's. `prices` is by pool, and a pool's hosts stand together.
+// takes more, and then other pools do, dearest first, and last their slow hosts. What nobody can spend stays
+// where the plan put it. The sum is at most the plan's. `prices` is by pool, and a pool's hosts stand
+// together.
 std::vector<double> FormCrew(std::span<const Candidate> hosts, std::span<const double> prices);
 
 // Lowers the shares that are above the plan's until the sum is no more than the plan's.

@@ -258,9 +258,8 @@ void Lending::Lower(Time now, const std::vector<double>& wanted) {
     leaving += hosts_[index].leaves_by != kNever ? more : 0;
   }
   // Slower hosts may be near their limit by the time that the last of a share leaves.
-  double most = leaving > 0 ? std::min(kMostIdle * total, leaving / 2) : kMostIdle * total;
-  if (leaving == 0 && strained_) most = 0;
-  most = std::max(most, kLeastIdle * total);
+  const double spare = leaving > 0 ? leaving : total - baselines_;
+  const double most = std::clamp(spare / 2, kLeastIdle * total, kMostIdle * total);
   const double room = most - idle;
   const double part = room >= excess ? 1 : room < most / 2 ? 0 : room / excess;
   // The last step is to send them no more. They finish their work on what is left of their leases.

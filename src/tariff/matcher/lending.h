@@ -34,8 +34,8 @@ class Lending {
   // `gently` gives it up in steps. It is leaving until that is done, or for a moment at most.
   void SetDrained(Time now, Place place, bool drained, bool gently);
   bool Leaving(Place place) const { return At(place).leaves_by != kNever; }
-  // Baselines alone overdraw most of the shares.
-  void SetStrained(bool strained) { strained_ = strained; }
+  // The lanes that baselines have lately taken, which a move must leave them.
+  void SetBaselines(double lanes) { baselines_ = lanes; }
   // The matcher has every version that its predecessors had. Nothing is lent until both do.
   void OnRead() { has_read_ = true; }
   // Any successor that feeds hosts will find this version.
@@ -125,7 +125,7 @@ class Lending {
   bool divided_ = false;
   // No host may get more than its planned share. See MayLend.
   bool contested_ = false;
-  bool strained_ = false;
+  double baselines_ = 0;
   // Of a lease, and of a promise.
   Duration longest_lease_{};
   std::vector<Host> hosts_;

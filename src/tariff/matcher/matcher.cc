@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration kSurveyPeriod = FromMillis(250);
 constexpr Duration kReportPeriod = FromMillis(500);
+constexpr Duration kJustReported = FromMillis(100);
 constexpr Duration kNewsPeriod = FromMillis(40);
 // Hosts return one by one, and the first few must not get the whole cell's traffic. The cell waits this long
 // for each next one, which may need a whole round of dialling and then its handshake.
@@ -143,6 +144,7 @@ class Matcher final : public RouterRole {
   void Trust(Time now);
   void Announce(Time now);
   void SendReport(Time now);
+  void ReportWithPartner(Time now);
   void SendNews(Time now);
   wire::Message CountHeads(Time now);
   void Meet(Time now, Peer* partner);
@@ -200,6 +202,8 @@ class Matcher final : public RouterRole {
   Time started_at_;
   Time surveyed_at_;
   Time reported_at_;
+  // The standby has lately had requests too.
+  Time both_count_until_ = kLongAgo;
 };
 
 void Matcher::OnVersion(Time now) {
@@ -415,6 +419,9 @@ void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
   if (&partner == partner_) parting_.OnPartnerBeat(now, partner, roster_.lending().agreed());
   informed_ = informed_ || (partner.beat.vouches() && partner.version <= version());
   if (!trusted_ && fresh && partner.beat.trusted() && partner.version <= version()) Trust(now);
+  if (!partner.beat.urgent()) return;
+  if (config_.seat == 0) both_count_until_ = now + 2 * kReportPeriod;
+  if (now >= reported_at_ + kJustReported) SendReport(now);
 }
 
 void Matcher::OnShares(Time now, const wire::Shares& shares) {
@@ -427,7 +434,7 @@ void Matcher::OnShares(Time now, const wire::Shares& shares) {
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   Order* order = orders_.Open(now, gateway, std::move(message), trusted_);
   if (order == nullptr) return;
-  if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);
+  if (books_.DemandHasJumped(now - reported_at_)) ReportWithPartner(now);
   Announce(now);
   orders_.Start(now, *order);
 }
@@ -456,7 +463,8 @@ void Matcher::OnTick(Time now) {
       roster_.Survey();
       trader_.Survey(roster_.views());
       orders_.Survey(now);
-      if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_)) SendReport(now);
+      if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_))
+        ReportWithPartner(now);
     }
     surveyed_at_ = now;
   }
@@ -507,9 +515,17 @@ void Matcher::SendReport(Time now) {
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_period_us(period.count());
   books_.Flush(period, report);
+  if (config_.seat != 0 && !report.demand().requests().empty()) both_count_until_ = now + 2 * kReportPeriod;
   roster_.Describe(now, period, trader_.market(), report);
   if (cell_) vacancies_.Describe(now, *snapshot(), *cell_, report);
   Report(now, message);
+}
+
+// Counts of different periods would have the requests twice, or not at all, when gateways change matchers.
+void Matcher::ReportWithPartner(Time now) {
+  SendReport(now);
+  if (partner_ != nullptr && now < both_count_until_ && snapshot()->DividesBudgets())
+    SendBeat(now, *partner_, /*urgent=*/true);
 }
 
 void Matcher::Collect(MetricSink& sink) const {

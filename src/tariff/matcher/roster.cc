@@ -14,7 +14,6 @@ constexpr Duration kSpendWindow = FromMillis(1900);
 constexpr Duration kStallsRepeat = FromMillis(1000);
 // Hosts that have lately spent this much of their allowances are at their limit, whether or not they stall.
 constexpr float kNearLimit = 0.8F;
-constexpr Duration kBusyMemory = FromMillis(500);
 
 // Hosts' figures cross a socket.
 float Sane(float figure, float most) { return figure >= 0 ? std::min(figure, most) : 0; }
@@ -120,23 +119,13 @@ void Roster::TakeShare(Place place) {
 
 std::vector<Peer*> Roster::Reshare(Time now) {
   std::vector<Peer*> changed;
-  lending_.SetStrained(Strained());
+  lending_.SetBaselines(baselines_.At(now));
   for (const Place& place : lending_.Update(now)) {
     TakeShare(place);
     Refresh(now, place);
     if (At(place).peer != nullptr) changed.push_back(At(place).peer);
   }
   return changed;
-}
-
-bool Roster::Strained() const {
-  float balance = 0;
-  for (const PoolView& pool : views_) {
-    for (const HostView& host : pool.hosts) {
-      if (host.usable) balance += host.overdrawn ? host.rate : -host.rate;
-    }
-  }
-  return balance > 0;
 }
 
 void Roster::StateTerms(Time now, const Peer& peer, wire::Beat& beat) const {
@@ -228,8 +217,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
   const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
   pools_[pool].spent_us += spent_us;
-  busy_lanes_ = BusyLanes(now) + static_cast<float>(spent_us) / static_cast<float>(kBusyMemory.count());
-  busy_at_ = now;
+  busy_.Add(now, {static_cast<float>(spent_us) * 1e-3F});
   member.spent_us = load.spent_us();
   host.depths = member.depths & ~load.failing_depths();
   member.cell_price = {Sane(load.cell_price(), 1e25F)};
@@ -259,6 +247,7 @@ void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
   Member& member = At({match.pool, match.host});
   member.unread.push_back({ticket, match.cost, match.baseline_cost});
   lending_.OnWork(now, {match.pool, match.host});
+  baselines_.Add(now, match.baseline_cost);
   views_[match.pool].hosts[match.host].Charge(now, match.cost, match.baseline_cost);
 }
 
@@ -342,11 +331,7 @@ bool Roster::Stalls(Time now) const {
       allowed += views_[index].hosts[offset].rate;
     }
   }
-  return balance > 0 && BusyLanes(now) < kNearLimit * allowed;
-}
-
-float Roster::BusyLanes(Time now) const {
-  return busy_lanes_ * std::exp(-Millis(now - busy_at_) / Millis(kBusyMemory));
+  return balance > 0 && busy_.At(now) < kNearLimit * allowed;
 }
 
 Duration Roster::ShortestWait(Time now) const {
@@ -430,7 +415,8 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     Member& member = pool.hosts[offset];
     member.slowness.Observe(period, view.hosts[offset], speeds);
     Refresh(now, {index, offset});
-    if (member.attendance.Gone(now) || member.ranker.Lasting(now)) report.add_unable(member.number);
+    if (member.attendance.Gone(now) || member.attendance.Stopped(now) || member.ranker.Lasting(now))
+      report.add_unable(member.number);
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, InForce({index, offset}, member.version));

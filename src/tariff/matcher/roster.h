@@ -9,6 +9,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "tariff/matcher/attendance.h"
+#include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/lending.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/ranker_record.h"
@@ -120,9 +121,6 @@ class Roster {
   Version InForce(Place place, Version version) const {
     return lending_.Leaving(place) ? std::min(version, At(place).undrained) : version;
   }
-  bool Strained() const;
-  // Over the last moment, as the hosts state it.
-  float BusyLanes(Time now) const;
   // Whether its share is better spent by another host, since its ranker fails.
   bool Benched(Time now, const Member& member) const;
   void Refresh(Time now, Place place);
@@ -138,8 +136,9 @@ class Roster {
   absl::flat_hash_map<LinkId, Place> places_;
   int usable_ = 0;
   int expected_ = 0;
-  float busy_lanes_ = 0;
-  Time busy_at_ = kLongAgo;
+  // By all work, as the hosts state it, and by the baselines that this matcher has sent.
+  BusyLanes busy_;
+  BusyLanes baselines_;
 };
 
 }  // namespace tariff

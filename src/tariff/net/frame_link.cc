@@ -2,6 +2,7 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/net/former_matcher.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
 #include "tariff/net/payload_cipher.h"
@@ -36,8 +37,19 @@ class FrameLink final : public Link, Stream::Handler {
 
   void Send(const wire::Message& message) override {
     if (!open_) return;
+    if (former_) {
+      if (const auto translated = FormerMatcher::Write(message))
+        AppendFrame(stream_->Output(), kMessageFrame, *translated);
+      return;
+    }
     if (message.has_hello()) {
       board_.roll().SetOwnName(message.hello().name());
+      // A router speaks first, and its hello says in which protocol to answer.
+      if (from_router_ && !dialled_ && frames_read_ == 0 &&
+          message.hello().kind() == wire::Hello::COORDINATOR) {
+        held_hello_ = std::make_unique<wire::Message>(message);
+        return;
+      }
       at_host_ = message.hello().kind() == wire::Hello::HOST;
       SendNotice("");
     }
@@ -57,7 +69,9 @@ class FrameLink final : public Link, Stream::Handler {
   }
 
   void SendState(const SnapshotPtr& snapshot) override {
-    if (open_) board_.states().Append(stream_->Output(), snapshot, peer_cells_);
+    if (!open_) return;
+    if (former_) return former_->AppendState(stream_->Output(), *snapshot);
+    board_.states().Append(stream_->Output(), snapshot, peer_cells_);
   }
 
   bool Lossy() const override { return stream_ && stream_->Lossy(); }
@@ -108,6 +122,7 @@ class FrameLink final : public Link, Stream::Handler {
   void OnReady(Time now, const Credential& peer) override {
     open_ = true;
     from_host_ = peer.kind == Credential::Kind::kHost;
+    from_router_ = peer.kind == Credential::Kind::kRouter;
     board_.role().OnOpen(now, id_, peer);
   }
 
@@ -133,6 +148,7 @@ class FrameLink final : public Link, Stream::Handler {
       return stream_->ReadBeside(size, payload_);
     }
     ++frames_read_;
+    if (former_ && type == kStateFrame) return;
     if (type == kStateFrame || type == kSliceFrame) {
       absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_cells_);
       if (!snapshot.ok()) return OnEnd(now, absl::StrCat("bad state: ", snapshot.status().message()));
@@ -146,6 +162,15 @@ class FrameLink final : public Link, Stream::Handler {
     if (!payload_.empty()) {
       if (!message.has_work()) return OnEnd(now, "a payload without a request");
       AttachPayload(*message.mutable_work());
+    }
+    if (const std::unique_ptr<wire::Message> hello = std::move(held_hello_)) {
+      if (FormerMatcher::Says(message.hello())) former_.emplace();
+      Send(*hello);
+    }
+    if (former_) {
+      if (auto translated = former_->Read(std::move(message)))
+        board_.Deliver(now, id_, *std::move(translated));
+      return;
     }
     if (message.has_hello()) {
       greeted_ = message.hello().name().substr(0, 100);
@@ -207,7 +232,10 @@ class FrameLink final : public Link, Stream::Handler {
   const TlsPtr tls_;
   const bool dialled_;
   bool from_host_ = false;
+  bool from_router_ = false;
   bool at_host_ = false;
+  std::unique_ptr<wire::Message> held_hello_;
+  std::optional<FormerMatcher> former_;
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
   std::string payload_;

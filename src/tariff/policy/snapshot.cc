@@ -246,6 +246,8 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   slice.set_version(state_->version());
   slice.set_fleet(state_->fleet());
   slice.set_slice(true);
+  // Hosts need it only to judge loans.
+  if (DividesBudgets()) slice.mutable_change()->set_version(state_->change().version());
   wire::Policy& part = *slice.mutable_policy();
   part.set_deadline_ms(policy().deadline_ms());
   part.set_host_budget(policy().host_budget());

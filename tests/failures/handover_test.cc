@@ -140,6 +140,30 @@ TEST_F(Handover, OneCoordinatorThatOutlivesARestoreRecallsAMoveForGood) {
   }
 }
 
+TEST_F(Handover, AHostThatWasAddedBetweenTwoRestoresWaitsForNoOtherCell) {
+  Begin(20s, 400);
+  const auto restore = [&](uint64_t version) {
+    trial_->run().fleet().store().Restore(
+        Snapshot::Make(RestoredState(trial_->newest(), Version{version})).value());
+    Wait(3s);
+  };
+  const auto list_from = [&](uint32_t first) {
+    trial_->Edit([&](wire::Policy& policy) {
+      FirstPool(policy, 1).set_first(first);
+      FirstPool(policy, 1).set_count(4 - first);
+    });
+    Wait(2s);
+  };
+  list_from(3);
+  trial_->engine().Kill(trial_->cell(0).matchers[1]);
+  restore(1000);
+  list_from(2);
+  restore(2000);
+  RestartIn(1);
+  Wait(2s);
+  EXPECT_TRUE(trial_->Serving(host()));
+}
+
 using KnownBugOfHandovers = Handover;
 
 // Nothing that the restored cell then hears shows that the host was ever elsewhere.

@@ -119,6 +119,82 @@ TEST(SilentCell, ACutAfterARestoreIsMadeUpFor) {
   EXPECT_EQ(trial.Unanswered(13s), 0);
 }
 
+// Returns the most lanes spent under a budget of 5, of which the second cell alone has 3.6.
+double CutAfterRestoringAnUndividedBackup(const PolicyEdit& backed_up, bool coordinators_restart) {
+  Reshaping trial(Script(24s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+  const wire::Policy full = trial.newest().policy();
+  trial.Edit(backed_up);
+  trial.Until(3s);
+  const wire::State backup = trial.newest();
+  trial.Edit([&](wire::Policy& policy) { policy = full; });
+  trial.Until(8s);
+  trial.CutOffCell(1);
+  std::vector<NodeId> restarted;
+  if (coordinators_restart) restarted = trial.run().fleet().layout().Find(Kind::kCoordinator);
+  for (const NodeId node : restarted) trial.engine().Kill(node);
+  Restore(trial, backup, Version{1000}, 10s);
+  for (const NodeId node : restarted) trial.engine().Start(node);
+  trial.Until(14s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(5); });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(13s), 0);
+  return trial.MostLanes(19s, 24s);
+}
+
+void ShrinkTheSecondCell(wire::Policy& policy) { FirstPool(policy, 1).set_count(1); }
+
+TEST(SilentCell, ACutAfterARestoreOfAnUndividedBackupIsMadeUpFor) {
+  EXPECT_LE(CutAfterRestoringAnUndividedBackup(ShrinkTheSecondCell, false), 1.05 * 5);
+  const auto lower_hosts = [](wire::Policy& policy) { policy.set_host_budget(0.6); };
+  EXPECT_LE(CutAfterRestoringAnUndividedBackup(lower_hosts, false), 1.05 * 5);
+}
+
+// Only routers then know that the cell had grown.
+TEST(KnownBug, ACutAfterARestoreOfAnUndividedBackupIsPassedIfTheCoordinatorsHaveRestarted) {
+  const double lanes = CutAfterRestoringAnUndividedBackup(ShrinkTheSecondCell, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 5), "lanes");
+}
+
+// The backup cannot tell it from a cell that started later, and is now cut off.
+TEST(KnownBug, ARestoreFundsACellThatNeverStarted) {
+  Reshaping trial(Script(18s, kTwoCells));
+  trial.Edit([](wire::Policy& policy) {
+    wire::Policy::Cell& unborn = *policy.add_cells() = policy.cells(1);
+    unborn.set_name("unborn");
+    unborn.set_matchers(0, "nowhere:1");
+    unborn.set_matchers(1, "nowhere:2");
+    FirstPool(policy, 2).set_first(8);
+  });
+  trial.Until(4s);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 4s);
+  trial.Until(9s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(4); });
+  trial.Until(17s);
+  const double stranded = trial.Status().regions(0).stranded();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stranded, 0), "stranded");
+}
+
+TEST(SilentCell, ThatWasRemovedLeavesTheOthersWhatTheyHadAfterARestore) {
+  for (const bool twice : {false, true}) {
+    Reshaping trial(Script(24s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 250 }"),
+                    WithFirstPolicy([&](wire::Policy& policy) { policy.set_fleet_budget(twice ? 0.3 : 1); }));
+    trial.Until(3s);
+    trial.KillCell(2);
+    if (twice) Restore(trial, wire::State(trial.newest()), Version{500}, 5s);
+    trial.Until(10s);
+    trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+    if (!twice) trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(0.3); });
+    trial.Until(15s);
+    const wire::State backup = trial.newest();
+    Restore(trial, backup, Version{1000}, 15s);
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(20s), 0) << twice;
+    EXPECT_NEAR(Granted(trial.newest().policy(), trial.newest().plan()).fleet,
+                Granted(backup.policy(), backup.plan()).fleet, 0.01)
+        << twice;
+  }
+}
+
 TEST(SilentCell, ARestoreThatUndoesARaiseIsMadeUpFor) {
   Reshaping trial(Script(18s, kTwoCells),
                   WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3.2); }));

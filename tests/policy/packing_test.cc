@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "policy/sample_policy.h"
+#include "tariff/economy/random.h"
 #include "tariff/wire/packed.pb.h"
 
 namespace tariff {
@@ -55,6 +56,16 @@ TEST(Packing, ThreeThousandCellsCostARouterLittleAndFitTheStoreManyTimes) {
   EXPECT_LT(state->Record().size(), 70'000);
   EXPECT_LT(state->packing().abridged().size(), 1000);
   EXPECT_EQ(Snapshot::Unpack(state->packing().abridged(), state).value()->bytes(), state->bytes());
+}
+
+TEST(Packing, ARestoreDoesNotStoreTheNamesOfManyCellsAgain) {
+  wire::Policy policy = TwiceCut(3000)->policy();
+  Random random(1);
+  for (wire::Policy::Cell& cell : *policy.mutable_cells())
+    cell.set_name(absl::StrCat("cell-", absl::Hex(random.Next()), absl::Hex(random.Next())));
+  const SnapshotPtr restored = Snapshot::Make(RestoredState(FirstState(policy), Version{1000})).value();
+  EXPECT_LT(restored->packing().abridged().size(), 2000);
+  EXPECT_EQ(Snapshot::Unpack(Whole(*restored), nullptr).value()->bytes(), restored->bytes());
 }
 
 TEST(Packing, NumbersThatPointNowhereAreRefused) {

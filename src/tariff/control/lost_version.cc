@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <utility>
 
+#include "tariff/policy/former_budgets.h"
 #include "tariff/policy/handovers.h"
 #include "tariff/policy/places.h"
 #include "tariff/policy/restore.h"
@@ -32,6 +34,24 @@ void RecallAllowances(const wire::State& lost, wire::State& state) {
   }
 }
 
+// A cell under no divided budget has no account. What the restore took from it is held as if an operator had
+// taken it, so that a later cut counts that too.
+void RecallHolds(wire::State lost, wire::State& state) {
+  std::set<std::string> cells(state.unaware_cells().begin(), state.unaware_cells().end());
+  for (const Account& account : state.plan().restore().accounts()) cells.erase(account.region());
+  if (cells.empty()) return;
+  const int before = state.plan().holds_size();
+  wire::State taken = WithPolicy(lost, state.policy());
+  for (wire::Plan::Hold& hold : *taken.mutable_plan()->mutable_holds()) {
+    hold.set_until(state.version());
+    if (cells.contains(hold.cell())) *state.mutable_plan()->add_holds() = std::move(hold);
+  }
+  if (state.plan().holds_size() == before) return;
+  allowances::MergeHolds(*state.mutable_plan());
+  lost.mutable_plan()->clear_former_budgets();
+  NoteFormerBudgets(lost, state);
+}
+
 }  // namespace
 
 void LostVersion::Adopt(SnapshotPtr snapshot) {
@@ -39,7 +59,10 @@ void LostVersion::Adopt(SnapshotPtr snapshot) {
   if (newest_->state().unaware_cells().empty() && !IsRestoreOpen(newest_->plan())) return lost_.reset();
   if (!last || last->version() >= Version{newest_->plan().restored_version()}) return;
   wire::State lost = last->state();
+  // Holds that end with the restored version itself would pass for its own.
+  lost.set_version(lost.version() + 1);
   EnterIn(lost);
+  lost.set_version(Number(last->version()));
   lost_ = std::move(lost);
 }
 
@@ -47,6 +70,7 @@ void LostVersion::EnterIn(wire::State& state) const {
   if (!lost_ || !IsNewsTo(state)) return;
   state.mutable_plan()->mutable_restore()->set_recalled_version(lost_->version());
   RecallAllowances(*lost_, state);
+  RecallHolds(*lost_, state);
   RecallStrays(*lost_, state);
 }
 

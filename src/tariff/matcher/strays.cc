@@ -6,17 +6,34 @@ namespace tariff {
 
 void Strays::Adopt(const SnapshotPtr& snapshot) {
   if (newest_ && newest_->version() < Version{snapshot->plan().restored_version()}) {
-    if (!before_) before_ = newest_;
+    NoteGains(*newest_, *snapshot);
     after_ = snapshot;
   }
-  if (snapshot->state().unaware_cells().empty()) before_ = after_ = nullptr;
+  if (snapshot->state().unaware_cells().empty()) {
+    after_ = nullptr;
+    gained_.clear();
+  }
   newest_ = snapshot;
 }
 
-bool Strays::Had(const Snapshot& snapshot, const wire::Hello& host) const {
-  if (HandoverOf(snapshot.plan(), host.region(), host.hardware(), host.number()) != nullptr) return false;
-  const std::optional<Snapshot::Seat> seat = snapshot.FindHost(host.region(), host.hardware(), host.number());
+bool Strays::Had(const Snapshot& snapshot, const std::string& region, const std::string& hardware,
+                 uint32_t number) const {
+  if (HandoverOf(snapshot.plan(), region, hardware, number) != nullptr) return false;
+  const std::optional<Snapshot::Seat> seat = snapshot.FindHost(region, hardware, number);
   return seat && snapshot.policy().cells(seat->cell).name() == cell_;
+}
+
+void Strays::NoteGains(const Snapshot& before, const Snapshot& after) {
+  const std::optional<int> index = after.FindCell(cell_);
+  if (!index) return;
+  const wire::Policy::Cell& cell = after.policy().cells(*index);
+  for (const wire::Policy::Pool& pool : cell.pools()) {
+    for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
+      if (Had(after, cell.region(), pool.hardware(), number) &&
+          !Had(before, cell.region(), pool.hardware(), number))
+        gained_.insert(HostName(cell.region(), pool.hardware(), number));
+    }
+  }
 }
 
 const std::string* Strays::AwaitedFor(const wire::Hello& host) const {
@@ -24,8 +41,8 @@ const std::string* Strays::AwaitedFor(const wire::Hello& host) const {
     if (stray.from() != cell_ && Includes(stray, host.region(), host.hardware(), host.number()))
       return &stray.from();
   }
-  const bool untold = !before_ && newest_->version() == Version{newest_->plan().restored_version()};
-  if (!untold && (!before_ || Had(*before_, host) || !Had(*after_, host))) return nullptr;
+  const bool untold = !after_ && newest_->version() == Version{newest_->plan().restored_version()};
+  if (!untold && !gained_.contains(HostName(host.region(), host.hardware(), host.number()))) return nullptr;
   const Snapshot& restored = untold ? *newest_ : *after_;
   for (const std::string& name : newest_->state().unaware_cells()) {
     const std::optional<int> cell = restored.FindCell(name);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "tariff/policy/snapshot.h"
@@ -19,13 +20,16 @@ class Strays {
   const std::string* AwaitedFor(const wire::Hello& host) const;
 
  private:
-  bool Had(const Snapshot& snapshot, const wire::Hello& host) const;
+  bool Had(const Snapshot& snapshot, const std::string& region, const std::string& hardware,
+           uint32_t number) const;
+  void NoteGains(const Snapshot& before, const Snapshot& after);
 
   std::string cell_;
   SnapshotPtr newest_;
-  // The versions on either side of the restore, until every cell has settled it.
-  SnapshotPtr before_;
+  // Until every cell has settled the last restore: the first version after it, if this matcher ran before it,
+  // and the hosts that it or an earlier one gave back.
   SnapshotPtr after_;
+  std::set<std::string> gained_;
 };
 
 }  // namespace tariff

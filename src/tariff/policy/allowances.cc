@@ -517,19 +517,25 @@ LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan) {
 
 bool MayLend(const wire::Policy& policy, const wire::Plan& plan, int cell) {
   const wire::Policy::Cell& own = policy.cells(cell);
-  const bool contested = std::ranges::any_of(plan.holds(), [&](const Hold& hold) {
+  const auto contests = [&](const Hold& hold) {
     const auto took_hosts = [&](const wire::Policy::Cell& other) {
       return other.name() != hold.cell() && allowances::PoolWithAnyOf(other, hold) != nullptr;
     };
     return hold.left() &&
            (hold.cell() == own.name() ? std::ranges::any_of(policy.cells(), took_hosts) : took_hosts(own));
-  });
-  if (!contested) return true;
+  };
+  if (std::ranges::none_of(plan.holds(), contests)) return true;
   const int region = IndexOf(policy.regions(), own.region());
-  const LaneTotals committed = Committed(policy, plan);
   const LaneTotals budgets = Budgets(policy);
-  return IsDivided(policy, BudgetShares(policy), region) && committed.fleet <= budgets.fleet * kRounding &&
-         committed.regions[region] <= budgets.regions[region] * kRounding;
+  const auto fit = [&](const LaneTotals& lanes) {
+    return lanes.fleet <= budgets.fleet * kRounding &&
+           lanes.regions[region] <= budgets.regions[region] * kRounding;
+  };
+  // What a restore reserves always fits, though its cells may have more.
+  const bool restored = std::ranges::any_of(
+      plan.holds(), [&](const Hold& hold) { return IsOfTheRestore(hold, plan) && contests(hold); });
+  return IsDivided(policy, BudgetShares(policy), region) && fit(Committed(policy, plan)) &&
+         (!restored || fit(Ceilings(policy, plan)));
 }
 
 wire::State FirstState(const wire::Policy& policy) {
@@ -605,7 +611,8 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   state.clear_unaware_cells();
   for (const wire::Policy::Cell& cell : policy.cells()) state.add_unaware_cells(cell.name());
   const LaneTotals shares = BudgetShares(policy);
-  const LaneTotals budgets = Budgets(policy);
+  // Until a removal arrives, lost plans may have granted the part of a budget that it cut.
+  const LaneTotals budgets = Plus(Budgets(policy), CutByRemovals(policy, backup.plan()));
   const LaneTotals ceilings = Ceilings(policy, backup.plan());
   const bool fleet = MayBindFleet(policy, shares);
   const auto may_bind = [&](int region) { return fleet || MayBindRegion(policy, shares, region); };
@@ -620,13 +627,17 @@ wire::State RestoredState(const wire::State& backup, Version version) {
     if (may_bind(IndexOf(policy.regions(), cell.region())))
       plan.mutable_restore()->add_accounts()->set_region(cell.name());
   }
-  // The accounts cover these.
+  // The accounts cover these. Hosts that have left get no hold below, so theirs remain as the restore's.
   const auto is_covered = [&](const Hold& hold) {
     const int region = IndexOf(policy.regions(), hold.region());
-    return !hold.left() && region < policy.regions_size() && may_bind(region);
+    return region < policy.regions_size() ? may_bind(region) : fleet;
   };
   auto& holds = *plan.mutable_holds();
-  holds.erase(std::remove_if(holds.begin(), holds.end(), is_covered), holds.end());
+  for (Hold& hold : holds) {
+    if (is_covered(hold)) hold.set_until(state.version());
+  }
+  const auto is_replaced = [&](const Hold& hold) { return is_covered(hold) && !hold.left(); };
+  holds.erase(std::remove_if(holds.begin(), holds.end(), is_replaced), holds.end());
   Pool whole;
   whole.set_allowance(policy.host_budget());
   std::vector<wire::Plan::Cell> wanted(plan.cells().begin(), plan.cells().end());

@@ -11,6 +11,9 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
 #include "tariff/wire/packed.pb.h"
 
@@ -24,6 +27,10 @@ using Hold = wire::Plan::Hold;
 constexpr size_t kSizeBytes = 4;
 // A few bytes must not unpack into gigabytes.
 constexpr int kMostHolds = 1 << 19;
+// Fewer cells' names fit as they are, and so stay right through any edit by an earlier release.
+constexpr int kManyCells = 1024;
+// No name begins so.
+constexpr char kStepMark = '#';
 
 absl::Status Damaged() { return absl::DataLossError("the packed state is damaged"); }
 
@@ -192,6 +199,41 @@ bool UnpackPlan(const wire::Remainder& remainder, wire::State& state) {
   }
 }
 
+// Where a state may name every one of its cells again.
+void ForEachCellName(wire::State& state, absl::FunctionRef<void(std::string&)> visit) {
+  for (std::string& cell : *state.mutable_unaware_cells()) visit(cell);
+  for (wire::Plan::Handover& stray : *state.mutable_strays()) visit(*stray.mutable_from());
+  if (!state.has_plan()) return;
+  wire::Plan& plan = *state.mutable_plan();
+  for (wire::Plan::Handover& handover : *plan.mutable_handovers()) visit(*handover.mutable_from());
+  for (wire::Plan::Handover& handover : *plan.mutable_handovers()) visit(*handover.mutable_to());
+  if (!plan.has_restore()) return;
+  for (auto& account : *plan.mutable_restore()->mutable_accounts()) visit(*account.mutable_region());
+}
+
+// Each becomes how many cells its own is after the one before.
+void PackNames(const wire::Policy& policy, wire::State& state) {
+  if (policy.cells_size() < kManyCells) return;
+  absl::flat_hash_map<absl::string_view, int> places;
+  int last = 0;
+  ForEachCellName(state, [&](std::string& name) {
+    for (int cell = places.empty() ? policy.cells_size() : 0; cell-- > 0;)
+      places[policy.cells(cell).name()] = cell;
+    if (const auto place = places.find(name); place != places.end())
+      name = kStepMark + absl::StrCat(place->second - std::exchange(last, place->second));
+  });
+}
+
+void UnpackNames(wire::State& state) {
+  int64_t at = 0;
+  ForEachCellName(state, [&](std::string& name) {
+    int step = 0;
+    if (!name.starts_with(kStepMark) || !absl::SimpleAtoi(name.substr(1), &step)) return;
+    at += step;
+    if (at >= 0 && at < state.policy().cells_size()) name = state.policy().cells(static_cast<int>(at)).name();
+  });
+}
+
 std::shared_ptr<const std::string> CellsField(std::string deflated) {
   wire::PackedState field;
   field.set_cells(std::move(deflated));
@@ -240,6 +282,7 @@ Packing::Packing(wire::State& state, const Packing* before) {
   *remainder.mutable_state() = state;
   Pools pools(state.policy(), policy.cells());
   PackPlan(plan, pools, remainder);
+  PackNames(policy, *remainder.mutable_state());
   wire::PackedState packed;
   packed.set_format(kPackedFormat);
   packed.set_version(state.version());
@@ -291,6 +334,7 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
     packing.cells_ = CellsField(packed.cells());
   }
   if (!UnpackPlan(remainder, state)) return Damaged();
+  UnpackNames(state);
   packed.clear_cells();
   packing.abridged_ = packed.SerializeAsString();
   return packing;

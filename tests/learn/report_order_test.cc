@@ -246,6 +246,8 @@ TEST(Window, MatchesZerosThatAreFarBehindWithTheirOwnClicks) {
         {now + FromSeconds(30 * (1 - sample.quality())), {now, std::make_shared<wire::Sample>(sample)}});
     for (; !due.empty() && due.begin()->first <= now; due.erase(due.begin()))
       window.Add(now, due.begin()->second.first, due.begin()->second.second);
+    if (now != Time(FromSeconds(175))) continue;
+    EXPECT_EQ(std::ranges::count(window.Take(now), 1U, &wire::Sample::depth), 0);
   }
   std::vector<SamplePtr> taken = window.Take(Time(FromSeconds(200)));
   std::erase_if(taken, [](const SamplePtr& sample) { return sample->depth() == 0; });

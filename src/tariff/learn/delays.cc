@@ -23,7 +23,8 @@ Duration NearlyAll(std::vector<std::pair<Duration, double>>& spans) {
   double tail = 0;
   for (const auto& [span, weight] : spans) tail += kTail * weight;
   for (int at = 0; at < std::ssize(spans); ++at) {
-    if ((tail -= spans[at].second) <= 0 && at >= kStragglers) return spans[at].first;
+    tail -= spans[at].second;
+    if (tail <= 0 && at >= kStragglers) return spans[at].first;
   }
   return {};
 }

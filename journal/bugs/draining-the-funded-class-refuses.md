@@ -27,6 +27,8 @@ Simulated, with baselines at 0.93 of the budget on the slow class, the last thre
 
 **Still open.** Each step idles a twentieth of the budget, which is too much where the others need nearly all of it. The check on real processes is at that edge.
 On three cores it refused 0, 5 and 80 at a machine load of about 20, where the code before refused 441. At a load of 47 it refused 123 to 539 in five runs, which were not traced.
+With all of the fixes, on four shared cores, it refused 29 and 29 at a load of about 70, in turn with 209 and 0 before the last three. At a load of 100 it refused 430 and 1,180.
+In the worst runs of either code, both drained hosts took baselines and ran none for 0.3 s or more from the first drain, though they had allowance. We did not find why.
 
 Allowance is also idle while it moves between cells, and gateways leave a drained cell at once. So draining a cell or region, or cutting a
 region's budget, refuses for a moment if the others cannot carry the baselines until then. The command warns of it. The planner now answers a drain at once, and not at its next tick. That made little difference: 268 and 222 refusals

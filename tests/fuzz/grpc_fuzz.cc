@@ -18,7 +18,7 @@ class FedStream final : public Stream {
   void WriteBeside(std::string_view /*bytes*/) override {}
   void ReadBeside(size_t /*size*/, std::string& /*into*/) override {}
   size_t Unsent() const override { return 0; }
-  bool Lossy() const override { return false; }
+  float Loss() const override { return 0; }
   bool Blocked() const override { return false; }
   bool Sated() const override { return false; }
   void Finish() override {}

@@ -228,7 +228,7 @@ TEST_F(Rule, TheBudgetEndsResendsButNotThoseOfAClosedLink) {
 }
 
 TEST_F(Rule, TheBudgetDoesNotEndTheResendsOfALossyLink) {
-  AddPeer().lossy = true;
+  AddPeer().loss = 0.01F;
   Upstream& b = AddPeer();
   for (int request = 0; request < 1000; ++request) Request();
   Wait(31ms);

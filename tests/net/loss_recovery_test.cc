@@ -82,11 +82,11 @@ TEST_F(LossRecoveryTest, APeerThatStopsReadingKeepsItsLink) {
 
 TEST_F(LossRecoveryTest, ALinkIsLossyUntilItsLossesEnd) {
   Connect(false);
-  EXPECT_FALSE(near_->stream->Lossy());
+  EXPECT_EQ(near_->stream->Loss(), 0);
   Cut(true);
-  EXPECT_TRUE(SendUntil([&] { return near_->stream->Lossy(); }));
+  EXPECT_TRUE(SendUntil([&] { return near_->stream->Loss() >= 0.01; }));
   Cut(false);
-  EXPECT_TRUE(SendUntil([&] { return !near_->stream->Lossy(); }));
+  EXPECT_TRUE(SendUntil([&] { return near_->stream->Loss() == 0; }));
 }
 
 }  // namespace

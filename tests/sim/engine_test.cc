@@ -134,9 +134,23 @@ TEST_F(EngineTest, ALinkIsClosedAtBothEndsIfItsCutHealsLongBeforeTheNextTry) {
   engine_.RunUntil(4s);
   EXPECT_THAT(Words(0), IsEmpty());
   Lose(0, 0);
-  engine_.RunUntil(4250ms);
+  // The next knock is up to 150 ms away, and it and its answer take 100. The reset takes another 50.
+  engine_.RunUntil(4100ms);
+  EXPECT_THAT(Words(0), IsEmpty());
+  engine_.RunUntil(4305ms);
   EXPECT_THAT(Words(0), ElementsAre("close"));
   EXPECT_THAT(Words(1), ElementsAre("close"));
+}
+
+TEST_F(EngineTest, NobodyAnswersAKnockWhereTheProcessHasDied) {
+  Connect();
+  Lose(1, 1);
+  Send(1);
+  engine_.Kill(1);
+  engine_.RunUntil(4s);
+  Lose(0, 0);
+  engine_.RunUntil(5s);
+  EXPECT_THAT(Words(0), IsEmpty());
 }
 
 TEST_F(EngineTest, WithoutAcknowledgementsOnlyAWindowGetsThrough) {

@@ -10,11 +10,13 @@ namespace tariff::lab::sim {
 
 struct Packet {
   enum class Kind {
-    // The kernel answers these two, even while the process is paused.
+    // The kernel answers these three, even while the process is paused.
     kSyn,
     kRetransmit,
-    // The process looks whether a link that is stuck could be replaced.
     kKnock,
+    // The process looks whether a link is stuck, by its timer or on the answer to its knock.
+    kTend,
+    kKnockAnswered,
     // The rest of the TCP and TLS 1.3 handshakes.
     kSynAck,
     kClientHello,

@@ -74,11 +74,13 @@ void Tcp::Close(LinkId link) {
   if (end.held.empty() || !was_open) ends_.erase(found);
 }
 
-bool Tcp::Lossy(LinkId link) const {
+float Tcp::Loss(LinkId link) const {
   const auto found = ends_.find(link);
-  if (found == ends_.end() || RoundTrip(found->second) >= LossRecovery::kShortTrip) return false;
+  if (found == ends_.end() || RoundTrip(found->second) >= LossRecovery::kShortTrip) return 0;
   const MachineId peer = found->second.peer;
-  return port_.paths().Loss(port_.id(), peer) > 0 || port_.paths().Loss(peer, port_.id()) > 0;
+  // A cut takes only the few packets that TCP tries meanwhile.
+  if (!port_.paths().Connects(port_.id(), peer)) return 0;
+  return static_cast<float>(port_.paths().Loss(port_.id(), peer) + port_.paths().Loss(peer, port_.id())) / 2;
 }
 
 void Tcp::CloseAll() {
@@ -100,7 +102,11 @@ bool Tcp::Accept(MachineId from, const Packet& packet, bool listening) {
     return false;
   }
   const bool known = found != ends_.end() && !found->second.closed;
-  if (packet.kind == Kind::kKnock) return known && Knock(packet.link, found->second);
+  if (packet.kind == Kind::kTend || packet.kind == Kind::kKnockAnswered) return known;
+  if (packet.kind == Kind::kKnock) {
+    if (listening) SendOnce(Kind::kKnockAnswered, packet.link, from);
+    return false;
+  }
   if (known) {
     found->second.heard_at = port_.now();
     return true;
@@ -128,8 +134,9 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
   if (found == ends_.end() || found->second.closed) return;
   End& end = found->second;
   switch (packet.kind) {
-    case Kind::kKnock:
-      if (end.held.empty()) return;
+    case Kind::kTend:
+    case Kind::kKnockAnswered:
+      if (!(packet.kind == Kind::kTend ? Tend(link, end) : IsStuck(end))) return;
       if (!port_.paths().IsCut(port_.id(), end.peer)) SendReset(link, end.peer);
       ends_.erase(found);
       return role.OnClose(now, link);
@@ -142,6 +149,7 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
       [[fallthrough]];
     case Kind::kFinished:
       end.open = end.known = true;
+      end.replaceable = IsDialled(link) || peer.kind != Credential::Kind::kClient;
       end.metered = meter_ != nullptr && peer.kind != Credential::Kind::kHost;
       return role.OnOpen(now, link, peer);
     case Kind::kMessage:
@@ -191,24 +199,39 @@ void Tcp::Queue(LinkId link, End& end, PacketPtr packet) {
   if (end.held.empty() && MayTransmit(end)) return Transmit(end, std::move(packet));
   end.held.push_back(std::move(packet));
   if (end.held.size() == 1) AwaitRetransmission(link, end);
-  if (end.open && (IsDialled(link) || end.retries > 0) && !end.knocking) AwaitKnock(link, end);
+  if (end.open && end.replaceable && (IsDialled(link) || end.retries > 0) && !end.tending)
+    AwaitTending(link, end);
 }
 
-void Tcp::AwaitKnock(LinkId link, End& end) {
-  end.knocking = true;
+void Tcp::AwaitTending(LinkId link, End& end) {
+  end.tending = true;
   const Duration wait = end.retries > 0 ? LossRecovery::KnockPeriod(RoundTrip(end)) : LossRecovery::kRound;
-  port_.Emit(port_.now() + wait, port_.id(), MakePacket(Kind::kKnock, link));
+  port_.Emit(port_.now() + wait, port_.id(), MakePacket(Kind::kTend, link));
 }
 
-bool Tcp::Knock(LinkId link, End& end) {
-  end.knocking = false;
+bool Tcp::IsStuck(const End& end) const {
+  return LossRecovery::IsStuck({.least_round_trip = RoundTrip(end),
+                                .timed_out = end.retries > 0,
+                                .timeout = end.next_try_at - end.tried_at,
+                                .since_sent = port_.now() - end.tried_at});
+}
+
+bool Tcp::Tend(LinkId link, End& end) {
+  end.tending = false;
   if (end.held.empty()) return false;
-  const bool heard = port_.now() - end.heard_at <= LossRecovery::KnockPeriod(RoundTrip(end));
-  const bool answered = IsDialled(link) && port_.paths().Connects(port_.id(), end.peer);
-  const bool replace = end.retries > 0 && (heard || answered) &&
-                       LossRecovery::WorthReplacing(end.next_try_at - port_.now(), RoundTrip(end));
-  if (!replace) AwaitKnock(link, end);
-  return replace;
+  AwaitTending(link, end);
+  if (!IsStuck(end)) return false;
+  if (end.heard_at > end.tried_at) return true;
+  if (IsDialled(link)) SendOnce(Kind::kKnock, link, end.peer);
+  return false;
+}
+
+void Tcp::SendOnce(Kind kind, LinkId link, MachineId to) {
+  const double loss = port_.paths().Loss(port_.id(), to);
+  if (loss >= 1 || (loss > 0 && port_.random().Uniform() < loss)) return;
+  PacketPtr packet = MakePacket(kind, OtherEnd(link));
+  const Duration extra = port_.paths().Delay(port_.id(), to, port_.now(), *packet);
+  port_.Emit(port_.now() + port_.paths().OneWay(port_.id(), to) + jitter_ + extra, to, std::move(packet));
 }
 
 bool Tcp::MayTransmit(End& end) {
@@ -249,6 +272,7 @@ void Tcp::AwaitRetransmission(LinkId link, End& end) {
   const Packet& first = *end.held.front();
   const Duration wait =
       std::min(Timeout(end, first) * (Knocks(first) ? 1 : 1 << end.retries), kLongestTimeout);
+  end.tried_at = port_.now();
   end.next_try_at = port_.now() + wait;
   port_.Emit(end.next_try_at, port_.id(), MakePacket(Kind::kRetransmit, link));
 }

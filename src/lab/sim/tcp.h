@@ -50,7 +50,7 @@ class Tcp final : public Network {
   void Send(LinkId link, wire::Message&& message) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
-  bool Lossy(LinkId link) const override;
+  float Loss(LinkId link) const override;
 
   // While it is corked, what is sent waits for Write.
   void Cork(bool corked) { corked_ = corked; }
@@ -76,11 +76,13 @@ class Tcp final : public Network {
     bool metered = false;
     bool known = false;   // to the role
     bool closed = false;  // by the role; the end stays until `held` is out
-    bool knocking = false;
+    bool tending = false;
+    bool replaceable = true;
     // Packets sent while no acknowledgement could come back, and when the first went.
     uint8_t unacknowledged = 0;
     uint8_t retries = 0;
     Instant unacknowledged_since{};
+    Instant tried_at{};
     Instant next_try_at{};
     Instant heard_at{};
     Instant sent_at{};
@@ -97,9 +99,12 @@ class Tcp final : public Network {
   void Transmit(End& end, PacketPtr packet);
   void AwaitRetransmission(LinkId link, End& end);
   void Retransmit(LinkId link, End& end);
-  void AwaitKnock(LinkId link, End& end);
+  void AwaitTending(LinkId link, End& end);
+  bool IsStuck(const End& end) const;
   // Whether the process is to give the link up.
-  bool Knock(LinkId link, End& end);
+  bool Tend(LinkId link, End& end);
+  // A packet that is never sent again.
+  void SendOnce(Packet::Kind kind, LinkId link, MachineId to);
   void SendReset(LinkId link, MachineId to);
   Duration RoundTrip(const End& end) const { return 2 * port_.paths().OneWay(port_.id(), end.peer); }
   Duration Timeout(const End& end, const Packet& packet) const;

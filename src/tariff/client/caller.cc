@@ -258,7 +258,7 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     const Duration waited = gateway->clock.Observe(now, response.sent_us());
     hand_over_.OnStall(now, std::min(waited, now - std::exchange(ran_at_, now)) - rhythm().batch);
   }
-  gateway->lossy = network_.Lossy(link);
+  gateway->loss = network_.Loss(link);
   dispatcher_.OnHeard(now, *gateway, response.received(), gateway->stated_lag);
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
 }

@@ -151,7 +151,7 @@ void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {
   dispatcher_.OnHeard(now, matcher, reply.received(), Duration(reply.transit_us()));
   auto* call = static_cast<Inquiry*>(dispatcher_.requests().Find(reply.id()));
   const Duration waits = Duration(reply.transit_us()) + matcher.clock.waited() - matcher.clock.detour();
-  const Duration below = matcher.queueing.Of(now, waits, matcher.lossy);
+  const Duration below = matcher.queueing.Of(now, waits, matcher.loss);
   const Duration transit = std::max(below, Duration::zero()) + (call != nullptr ? call->waited : Duration{});
   if (call == nullptr || !call->answered()) NoteTransit(now, matcher.region, transit);
   if (call == nullptr) return;

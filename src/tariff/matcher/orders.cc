@@ -227,7 +227,7 @@ void Orders::OnBeat(Time now, Peer& peer) {
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
   const Duration waits = std::min(Duration(reply.transit_us()) + host.clock.waited(), longest_deadline_);
-  const Duration transit = host.queueing.Of(now, waits, host.lossy);
+  const Duration transit = host.queueing.Of(now, waits, host.loss);
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
   const auto compute = [](uint64_t us) { return Compute{static_cast<float>(us) * 1e-3F}; };

@@ -101,7 +101,8 @@ void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration trans
     lag_.Add(now, std::min(peer.clock.waited() + transit, deadline_));
   }
   if (peer.timed != 0 && read >= peer.timed) {
-    if (!peer.lossy) usual_silence_.Add(now - peer.timed_at - peer.round_trip());
+    usual_silence_.Add(now - peer.timed_at - peer.round_trip() -
+                       Upstream::kWorstOverMean * DelayOfLoss(peer.loss));
     peer.timed = 0;
   }
 
@@ -240,7 +241,7 @@ bool Dispatcher::IsQueued(const OpenRequest& request) const {
 bool Dispatcher::IsOnLossyLink(const OpenRequest& request) const {
   return std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
     const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
-    return peer != nullptr && peer->lossy;
+    return peer != nullptr && IsLossy(*peer);
   });
 }
 
@@ -336,11 +337,11 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   const bool quiet = now >= OverdueAt(*attempt, peer);
   if (quiet) Probe(now, peer.zone);
   const bool affords =
-      peer.lossy ||
+      IsLossy(peer) ||
       budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
   const bool sent = affords && Send(now, request);
-  if (sent && !peer.lossy) budget_.Spend();
+  if (sent && !IsLossy(peer)) budget_.Spend();
   if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.

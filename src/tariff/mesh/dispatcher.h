@@ -122,6 +122,10 @@ class Dispatcher {
   Time OverdueAt(const Attempt& attempt, const Upstream& peer) const;
   Time HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
   void Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer);
+  // Whether lost packets delay its messages more than queues delay all peers'.
+  bool IsLossy(const Upstream& peer) const {
+    return DelayOfLoss(peer.loss) > rhythm_.pulse + usual_silence_.get();
+  }
   // Whether it may only be waiting for a lost packet, so that a copy feeds no overload.
   bool IsOnLossyLink(const OpenRequest& request) const;
   void OnResendTimer(Time now, OpenRequest& request);

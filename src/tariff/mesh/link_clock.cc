@@ -47,13 +47,13 @@ void Lag::Add(Time now, Duration sample) {
   sum_ms_ = count_ = 0;
 }
 
-Duration Queueing::Of(Time now, Duration delay, bool lossy) {
+Duration Queueing::Of(Time now, Duration delay, float loss) {
   if (now >= since_ + kOutage) {
     least_before_ = std::exchange(least_, delay);
     since_ = now;
   }
   least_ = std::min(least_, delay);
-  return lossy ? std::min(least_, least_before_) : delay;
+  return std::max(std::min(least_, least_before_), delay - DelayOfLoss(loss));
 }
 
 Duration LeastOffset::Add(Time now, int64_t offset_us) {

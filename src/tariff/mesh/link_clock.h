@@ -60,11 +60,14 @@ class Lag {
   float least_before_ms_ = 0;
 };
 
+// How much of a delay is put down to the loss of this share of a link's packets: 20 ms for each percent.
+constexpr Duration DelayOfLoss(float loss) { return FromMillis(2000 * loss); }
+
 // The part of a delay that queues have built. Where packets are lost, some messages are very late and others
-// not at all, so there it is only what all the latest have met.
+// not at all. So there a part is left out, which grows with the loss, but never what all the latest have met.
 class Queueing {
  public:
-  Duration Of(Time now, Duration delay, bool lossy);
+  Duration Of(Time now, Duration delay, float loss);
 
  private:
   Time since_ = kLongAgo;

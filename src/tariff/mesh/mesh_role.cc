@@ -141,7 +141,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
 
   if (message.has_work()) ++peer.received;
   if (message.has_work() && snapshot_) CarryOver(*message.mutable_work());
-  if (message.has_reply() || message.has_beat()) peer.lossy = network_.Lossy(link);
+  if (message.has_reply() || message.has_beat()) peer.loss = network_.Loss(link);
   if (message.has_reply()) peer.clock.Observe(now, message.reply().sent_us());
   // A host answers in its own name only.
   if (peer.Is(wire::Hello::HOST) && message.reply().has_answer())

@@ -40,8 +40,8 @@ class Network {
   virtual void SendCopy(LinkId link, const wire::Message& message) { Send(link, wire::Message(message)); }
   // Whether megabytes already wait to be sent on it, so that more would only grow stale.
   virtual bool BackedUp(LinkId /*link*/) const { return false; }
-  // Whether it is short and has lately lost packets, so that a message may be late for that alone.
-  virtual bool Lossy(LinkId /*link*/) const { return false; }
+  // The share of its latest packets that were lost, if it is short. A message may be late for that alone.
+  virtual float Loss(LinkId /*link*/) const { return 0; }
   virtual void SendState(LinkId link, const SnapshotPtr& snapshot) = 0;
   // Nothing more is heard of the link, not even OnClose.
   virtual void Close(LinkId link) = 0;

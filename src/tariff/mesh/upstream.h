@@ -20,8 +20,8 @@ constexpr bool LagHasMoved(Duration told, Duration lag, const Rhythm& rhythm) {
 struct Upstream {
   LinkId link{};
   LinkClock clock;
-  // As Network::Lossy said when it was last heard.
-  bool lossy = false;
+  // As Network::Loss said when it was last heard.
+  float loss = 0;
   // Of the transits that its replies state.
   Queueing queueing;
   Time heard_at;

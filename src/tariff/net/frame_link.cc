@@ -74,7 +74,7 @@ class FrameLink final : public Link, Stream::Handler {
     board_.states().Append(stream_->Output(), snapshot, peer_cells_);
   }
 
-  bool Lossy() const override { return stream_ && stream_->Lossy(); }
+  float Loss() const override { return stream_ ? stream_->Loss() : 0; }
 
   void Close() override {
     if (frames_read_ == 1 && !greeted_.empty()) {

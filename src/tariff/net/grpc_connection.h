@@ -117,7 +117,7 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   void FinishCalls(const absl::Status& status);
   // Whether every call has ended, and the other end has all that was written.
   bool Sent() const { return calls_.empty() && (!stream_ || stream_->Delivered()); }
-  bool Lossy() const { return stream_ && stream_->Lossy(); }
+  float Loss() const { return stream_ ? stream_->Loss() : 0; }
 
   // The memory in its calls and their unfinished and unread messages.
   size_t held() const { return reported_; }

@@ -262,7 +262,7 @@ class DialledCall final : public GrpcCall, public Link {
   }
 
   size_t Unsent() const override { return queued(); }
-  bool Lossy() const override { return connection_ && connection_->Lossy(); }
+  float Loss() const override { return connection_ ? connection_->Loss() : 0; }
   void Close() override { connection_.reset(); }
 
  private:

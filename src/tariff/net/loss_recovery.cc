@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 namespace tariff {
 namespace {
@@ -15,6 +16,8 @@ constexpr Duration kUsualTimeout = FromMillis(44);
 // The kernel refuses one of less than two ticks, so there is one for each usual tick rate.
 constexpr std::array kLossyTimeouts = {FromMillis(20), FromMillis(8), FromMillis(4)};
 constexpr Duration kLossyFor = std::chrono::seconds(2);
+// In packets.
+constexpr float kLossMemory = 150;
 
 void SetLeastTimeout(int socket, Duration timeout) {
   SetSocketOption(socket, IPPROTO_TCP, kTcpRtoMinUs, static_cast<int>(timeout.count()));
@@ -23,12 +26,6 @@ void SetLeastTimeout(int socket, Duration timeout) {
 // The same for all links, so that they share a wake-up.
 Time NextRound(Time now) {
   return now + LossRecovery::kRound - now.time_since_epoch() % LossRecovery::kRound;
-}
-
-// Its last try has had time to be answered, and the next is far off.
-bool IsStuck(const TcpReport& tcp) {
-  return tcp.timed_out && tcp.since_sent > 2 * tcp.least_round_trip + LossRecovery::kShortTrip &&
-         LossRecovery::WorthReplacing(tcp.timeout - tcp.since_sent, tcp.least_round_trip);
 }
 
 }  // namespace
@@ -53,13 +50,17 @@ std::optional<TcpReport> LossRecovery::Look(Time now) {
   const std::optional<TcpReport> tcp = TcpReport::Of(socket_);
   look_at_ = tcp ? now + kLookPeriod : kNever;
   if (!tcp) return tcp;
-  if ((tcp->lost > lost_ || tcp->gaps > gaps_) && tcp->least_round_trip < kShortTrip) {
-    lost_ = std::max(lost_, tcp->lost);
-    gaps_ = tcp->gaps;
+  const auto losses = static_cast<float>(std::max(tcp->lost - lost_, int64_t{0}) + tcp->gaps - gaps_);
+  const auto packets = static_cast<float>(static_cast<uint32_t>(tcp->packets - packets_));
+  std::tie(lost_, gaps_, packets_) = std::tuple(std::max(lost_, tcp->lost), tcp->gaps, tcp->packets);
+  loss_ *= kLossMemory / (kLossMemory + packets);
+  if (losses > 0 && tcp->least_round_trip < kShortTrip) {
+    loss_ = std::min(loss_ + losses / (kLossMemory + packets), 1.F);
     lossy_until_ = now + kLossyFor;
     for (const Duration timeout : kLossyTimeouts) SetLeastTimeout(socket_, timeout);
   } else if (now >= lossy_until_) {
     lossy_until_ = kNever;
+    loss_ = 0;
     SetLeastTimeout(socket_, kUsualTimeout);
   }
   return tcp;

@@ -31,9 +31,11 @@ class LossRecovery {
   // On a longer link, the round trip is most of a timeout.
   static constexpr Duration kShortTrip = FromMillis(10);
   static constexpr Duration KnockPeriod(Duration round_trip) { return kLookPeriod + round_trip; }
-  // A link takes four round trips and a handshake to come up.
-  static constexpr bool WorthReplacing(Duration next_try_in, Duration round_trip) {
-    return next_try_in > 4 * round_trip + 2 * kLookPeriod;
+  // Its last try has had time to be answered, and the next is further off than a new link, which takes four
+  // round trips and a handshake.
+  static constexpr bool IsStuck(const TcpReport& tcp) {
+    return tcp.timed_out && tcp.since_sent > 2 * tcp.least_round_trip + kShortTrip &&
+           tcp.timeout - tcp.since_sent > 4 * tcp.least_round_trip + 2 * kLookPeriod;
   }
 
   // `socket` is connected, and outlives this.
@@ -41,7 +43,8 @@ class LossRecovery {
 
   // Never calls back.
   void OnSent();
-  bool lossy() const { return lossy_until_ != kNever; }
+  // The share of the latest packets that were lost. It is 0 on a long link, and once the losses have ended.
+  float loss() const { return loss_; }
 
  private:
   static constexpr Duration kLookPeriod = FromMillis(50);
@@ -58,6 +61,8 @@ class LossRecovery {
   Time look_at_ = kLongAgo;
   int64_t lost_ = 0;
   int64_t gaps_ = 0;
+  int64_t packets_ = 0;
+  float loss_ = 0;
   Time lossy_until_ = kNever;
   std::optional<Connector> knock_;
   bool tending_ = false;

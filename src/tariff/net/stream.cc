@@ -111,7 +111,7 @@ class TcpStream final : public Stream {
     if (socket_ && ready_) ioctl(socket_->number(), SIOCOUTQ, &unacknowledged);
     return Unsent() == 0 && unacknowledged == 0;
   }
-  bool Lossy() const override { return recovery_ && recovery_->lossy(); }
+  float Loss() const override { return recovery_ ? recovery_->loss() : 0; }
   bool Blocked() const override { return blocked_; }
   bool Sated() const override { return blocked_ || written_ >= kFlushBytes; }
 

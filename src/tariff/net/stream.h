@@ -72,8 +72,8 @@ class Stream {
   virtual size_t Unsent() const = 0;
   // Whether the other end has acknowledged all that was written. Until then, closing can lose some.
   virtual bool Delivered() const { return Unsent() == 0; }
-  // Whether the connection is short, and has lately lost packets.
-  virtual bool Lossy() const = 0;
+  // As Network::Loss.
+  virtual float Loss() const = 0;
   // Whether the socket is full.
   virtual bool Blocked() const = 0;
   // In OnFlush: whether to write no more, because the socket is full or others must have their turn. OnFlush

@@ -34,9 +34,9 @@ bool Switchboard::BackedUp(LinkId link) const {
   return found != links_.end() && found->second->Unsent() >= kBackedUpBytes;
 }
 
-bool Switchboard::Lossy(LinkId link) const {
+float Switchboard::Loss(LinkId link) const {
   const auto found = links_.find(link);
-  return found != links_.end() && found->second->Lossy();
+  return found != links_.end() ? found->second->Loss() : 0;
 }
 
 void Switchboard::Deliver(Time now, LinkId link, wire::Message&& message) {

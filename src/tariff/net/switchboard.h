@@ -19,7 +19,7 @@ class Link {
   virtual void Send(const wire::Message& message) = 0;
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   virtual size_t Unsent() const { return 0; }
-  virtual bool Lossy() const { return false; }
+  virtual float Loss() const { return 0; }
   // The role closed it. It tells the role nothing more.
   virtual void Close() = 0;
   virtual void Refuse(const std::string& /*why*/) { Close(); }
@@ -41,7 +41,7 @@ class Switchboard final : public Network {
   void Send(LinkId link, wire::Message&& message) override { SendCopy(link, message); }
   void SendCopy(LinkId link, const wire::Message& message) override;
   bool BackedUp(LinkId link) const override;
-  bool Lossy(LinkId link) const override;
+  float Loss(LinkId link) const override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   void Refuse(LinkId link, const std::string& why) override;

@@ -17,6 +17,7 @@ std::optional<TcpReport> TcpReport::Of(int socket) {
   return TcpReport{.least_round_trip = Duration(info.tcpi_min_rtt),
                    .lost = int64_t{info.tcpi_total_retrans} - info.tcpi_dsack_dups,
                    .gaps = info.tcpi_rcv_ooopack,
+                   .packets = info.tcpi_data_segs_out + info.tcpi_data_segs_in,
                    .unacknowledged = info.tcpi_unacked > 0,
                    .timed_out = info.tcpi_retransmits > 0,
                    .timeout = Duration(info.tcpi_rto),

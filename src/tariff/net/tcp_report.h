@@ -17,6 +17,8 @@ struct TcpReport {
   int64_t lost = 0;
   // Packets of the peer that came before an earlier one.
   int64_t gaps = 0;
+  // All that carried data, in either direction. It wraps at 32 bits.
+  int64_t packets = 0;
   bool unacknowledged = false;
   // Whether the oldest packet has timed out, and is still unacknowledged.
   bool timed_out = false;

@@ -7,6 +7,7 @@
 #include "absl/strings/str_format.h"
 #include "cli/commands.h"
 #include "tariff/net/log.h"
+#include "tariff/node/stagger.h"
 #include "tariff/store/guard/guard.h"
 #include "tariff/store/guard/operations.h"
 
@@ -49,6 +50,7 @@ absl::Status Run(const Flags& flags) {
   SetUpLog(flags.log_level);
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { terminated = 1; });
   for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
+  StaggerStart();
   return store::RunGuard(
       flags.guard, [] { return terminated != 0; }, [] { tariff::Print("ready"); });
 }

@@ -10,6 +10,7 @@
 #include "tariff/net/metrics.h"
 #include "tariff/net/signal_watch.h"
 #include "tariff/node/seed.h"
+#include "tariff/node/stagger.h"
 
 namespace tariff {
 namespace {
@@ -66,6 +67,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kin
   // A closed pipe, a rotated log or a file at its size limit must not end the node.
   for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   if (absl::Status status = CheckSource(options.bind); !status.ok()) return status;
+  StaggerStart();
   const bool plaintext = kind == Kind::kClient && options.certs.empty();
   absl::StatusOr<TlsPtr> tls = plaintext ? TlsPtr() : Tls::Load(options.certs, KindName(kind));
   if (!tls.ok()) return tls.status();

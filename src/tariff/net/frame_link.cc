@@ -5,6 +5,7 @@
 #include "tariff/net/former_matcher.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
+#include "tariff/net/long_answers.h"
 #include "tariff/net/payload_cipher.h"
 #include "tariff/net/state_frames.h"
 #include "tariff/wire/notice.pb.h"
@@ -53,7 +54,7 @@ class FrameLink final : public Link, Stream::Handler {
       at_host_ = message.hello().kind() == wire::Hello::HOST;
       SendNotice("");
     }
-    if (Overflows(message.reply())) return Send(RefusalInPlaceOf(message.reply()));
+    long_answers_.Note(message);
     if (message.work().request().payload().size() < kDetachedBytes) {
       return AppendFrame(stream_->Output(), kMessageFrame, message);
     }
@@ -68,6 +69,15 @@ class FrameLink final : public Link, Stream::Handler {
     held = std::move(payload);
   }
 
+  void SendOwned(wire::Message&& message) override {
+    if (!open_) return;
+    if (Overflows(message.reply())) message = RefusalInPlaceOf(message.reply());
+    if (!message.has_reply() || !notice_.reads_parts() || !long_answers_.Wants(message.reply()))
+      return Send(message);
+    long_answers_.Add(std::move(message));
+    stream_->Output();
+  }
+
   void SendState(const SnapshotPtr& snapshot) override {
     if (!open_) return;
     if (former_) return former_->AppendState(stream_->Output(), *snapshot);
@@ -80,7 +90,7 @@ class FrameLink final : public Link, Stream::Handler {
     if (frames_read_ == 1 && !greeted_.empty()) {
       Warn(absl::StrCat("refused ", greeted_, ": its protocol, kind or name does not fit the policy"));
     }
-    open_ = false;
+    if (std::exchange(open_, false)) long_answers_.Write(Now(), *stream_, /*all=*/true);
     stream_.reset();
   }
 
@@ -93,7 +103,8 @@ class FrameLink final : public Link, Stream::Handler {
   // A stream that holds too much is closed, which would end every request on it.
   bool Overflows(const wire::Reply& reply) const {
     const size_t bytes = reply.answer().payload().size() + sizeof(uint64_t) * reply.answer().items_size();
-    return bytes >= kLargeAnswerBytes && stream_->Unsent() + bytes > kMaxUnsentBytes - kMaxFrameBytes;
+    return bytes >= kLargeAnswerBytes &&
+           stream_->Unsent() + long_answers_.bytes() + bytes > kMaxUnsentBytes - kMaxFrameBytes;
   }
 
   // `key` is empty unless the payload is encrypted, or is here.
@@ -126,6 +137,8 @@ class FrameLink final : public Link, Stream::Handler {
     board_.role().OnOpen(now, id_, peer);
   }
 
+  void OnFlush(Time now) override { long_answers_.Write(now, *stream_); }
+
   void OnBytes(Time now, std::string_view bytes) override {
     const absl::Status status = deframer_.Feed(bytes, [&](uint8_t type, std::string_view body) {
       Deliver(now, type, body);
@@ -147,6 +160,13 @@ class FrameLink final : public Link, Stream::Handler {
       payload_.clear();
       return stream_->ReadBeside(size, payload_);
     }
+    if (type == kPartFrame) {
+      if (parts_.size() + body.size() > kMaxFrameBytes) return OnEnd(now, "an answer's parts are too large");
+      // Pages that stay unused cost nothing, and growing would copy.
+      parts_.reserve(kMaxFrameBytes);
+      parts_.append(body);
+      return;
+    }
     ++frames_read_;
     if (former_ && type == kStateFrame) return;
     if (type == kStateFrame || type == kSliceFrame) {
@@ -154,10 +174,15 @@ class FrameLink final : public Link, Stream::Handler {
       if (!snapshot.ok()) return OnEnd(now, absl::StrCat("bad state: ", snapshot.status().message()));
       return board_.role().OnState(now, id_, *std::move(snapshot));
     }
-    if (type != kMessageFrame) return OnEnd(now, absl::StrCat("unknown frame type ", int{type}));
+    if (type != kMessageFrame && type != kAfterPartsFrame)
+      return OnEnd(now, absl::StrCat("unknown frame type ", int{type}));
     wire::Message message;
     if (!message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
       return OnEnd(now, "malformed message");
+    }
+    if (type == kAfterPartsFrame && !parts_.empty()) {
+      if (!message.reply().has_answer()) return OnEnd(now, "parts without an answer");
+      message.mutable_reply()->mutable_answer()->set_payload(std::exchange(parts_, {}));
     }
     if (!payload_.empty()) {
       if (!message.has_work()) return OnEnd(now, "a payload without a request");
@@ -202,6 +227,7 @@ class FrameLink final : public Link, Stream::Handler {
     wire::Notice notice;
     notice.set_instance(board_.roll().instance());
     notice.set_expires_at(told_expiry_ = OwnExpiry());
+    notice.set_reads_parts(true);
     notice.set_namesake(namesake);
     notice.set_cells(board_.states().own_cells());
     AppendFrame(stream_->Output(), kNoticeFrame, notice);
@@ -239,6 +265,8 @@ class FrameLink final : public Link, Stream::Handler {
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
   std::string payload_;
+  LongAnswers long_answers_;
+  std::string parts_;
   uint64_t frames_read_ = 0;
   uint64_t peer_cells_ = 0;
   // The name in the peer's hello.

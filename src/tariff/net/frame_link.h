@@ -19,6 +19,9 @@ inline constexpr uint8_t kNoticeFrame = 0x13;
 inline constexpr uint8_t kPayloadFrame = 0x14;
 // The size of an encrypted one, in decimal. It ends its TLS record, and the payload follows outside TLS.
 inline constexpr uint8_t kBesideFrame = 0x1a;
+// A part of an answer's payload, and the message that the parts so far belong to. Other frames come between.
+inline constexpr uint8_t kPartFrame = 0x1b;
+inline constexpr uint8_t kAfterPartsFrame = 0x1c;
 
 Switchboard::Dialler FrameDialler(StreamOptions options);
 

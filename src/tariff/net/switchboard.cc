@@ -22,6 +22,12 @@ LinkId Switchboard::Dial(const std::string& address) {
   return id;
 }
 
+void Switchboard::Send(LinkId link, wire::Message&& message) {
+  loop_.turns().CountSent(message);
+  if (const auto found = links_.find(link); found != links_.end())
+    found->second->SendOwned(std::move(message));
+}
+
 void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
   loop_.turns().CountSent(message);
   if (const auto found = links_.find(link); found != links_.end()) found->second->Send(message);

@@ -17,6 +17,7 @@ class Link {
  public:
   virtual ~Link() = default;
   virtual void Send(const wire::Message& message) = 0;
+  virtual void SendOwned(wire::Message&& message) { Send(message); }
   virtual void SendState(const SnapshotPtr& /*snapshot*/) {}
   virtual size_t Unsent() const { return 0; }
   virtual float Loss() const { return 0; }
@@ -38,7 +39,7 @@ class Switchboard final : public Network {
   void Detach();
 
   LinkId Dial(const std::string& address) override;
-  void Send(LinkId link, wire::Message&& message) override { SendCopy(link, message); }
+  void Send(LinkId link, wire::Message&& message) override;
   void SendCopy(LinkId link, const wire::Message& message) override;
   bool BackedUp(LinkId link) const override;
   float Loss(LinkId link) const override;

@@ -1,6 +1,6 @@
 # A far peer did not time out while its requests were hedged
 
-**Found by** tracing the seeds on which `SecondFault.OnRequests*` fails. **Open.**
+**Found by** tracing the seeds on which `SecondFault.OnRequests*` fails.
 
 **How it showed.** A gateway 75 ms away was paused, and its caller went on using it for 160 ms. Those requests got their second way with 10 ms to spare, so any stall lost them.
 
@@ -9,9 +9,12 @@ A matcher also tried no second host in a request's last 5 ms, though a baseline 
 
 **Fix of the second part.** A matcher tries any host that has time for the baseline.
 
-**Tried for the first.** The peer kept the hedged request's timeout. `SecondFault.OnRequests*` then failed on 3 of 60 seeds instead of 5, but `SlowLinks.*` on 5 of 20
-instead of 2. That was not traced, and the change was undone.
+**Fix of the first.** A hedged request that is unread counts as a probe from the time that it was sent. So a peer that says nothing times out when it would have without the hedge.
+That holds where the round trip is over a patience. For nearer peers too, `Sluggish.APeerThatHasReallyFailed*` refused 7 where 5 may be.
+
+**Tried.** Ejecting also a peer that speaks but has not read the request. `SlowLinks.*` then failed in 3 of 24 runs instead of 1, and in an earlier try on 5 of 20 seeds instead of 2.
+With the fix, measured before it was kept to far peers, it was 1 of 24. `SecondFault.OnRequests*` fails on 1 of 12 seeds either way.
 
 **What no design serves.** On 1 seed of 24, `ShortDeadline.RoomFarAwayIsUsed` refuses a request whose host died 4 ms after it was sent. The way left then takes all the rest. Only sending every request twice would save it.
 
-**Tests.** `KnownBugOfHedges.*`, `HostRule.ABouncedRequestGoesOn*`.
+**Tests.** `Rule.AFarPeerStillTimesOut*`, `HostRule.ABouncedRequestGoesOn*`.

@@ -79,16 +79,19 @@ TEST(Return, CallersWithNoOtherWayUseTheFirstHosts) {
 
 // West's cells wait for their paused hosts, and its gateways for most of the cells.
 TEST(Return, ARegionThatIsJustBackIsUsedWhenTheOnlyOtherOneStops) {
-  Trial trial(Script(7s, R"(
+  Scenario scenario = Script(7s, R"(
       cell_hosts = 3
       min_entry_routers = 10
       regions.east = { hosts = { gen2 = 30 }, rate = 1200, rtt_ms = { west = 60 } }
       regions.west = { hosts = { gen2 = 24 }, rate = 600 })",
-                     R"({ at_s = 2, for_s = 3, do = "kill", role = "router", region = "west" },
+                             R"({ at_s = 2, for_s = 3, do = "kill", role = "router", region = "west" },
                         { at_s = 3, do = "pause", region = "west", fraction = 0.4, pick = 2 },
-                        { at_s = 5.2, for_s = 1, do = "pause", role = "all", region = "east" })"));
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(5s), 0);
+                        { at_s = 5.2, for_s = 1, do = "pause", role = "all", region = "east" })");
+  for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
+    Trial trial(scenario);
+    trial.run().Finish();
+    EXPECT_EQ(trial.Unanswered(5s), 0) << scenario.seed;
+  }
 }
 
 TEST(Return, CellsThatStayDownHoldTheRestBackOnlyForASecond) {

@@ -2,7 +2,6 @@
 #include "tariff/mesh/dispatcher.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <set>
@@ -235,15 +234,13 @@ TEST_F(Rule, TheBudgetDoesNotEndTheResendsOfALossyLink) {
   EXPECT_EQ(b.sent, 1000);
 }
 
-// So the requests that follow go to it too, and get their second way with little time to spare.
-using KnownBugOfHedges = Rule;
-TEST_F(KnownBugOfHedges, AFarPeerDoesNotTimeOutOnceItsRequestIsHedged) {
+TEST_F(Rule, AFarPeerStillTimesOutOnceItsRequestIsHedged) {
   Upstream& a = AddPeer(0, 75ms);
   AddPeer(0, 75ms);
   Request();
   Wait(106ms);
   EXPECT_THAT(Sent(), ::testing::Contains("88 send 1 b"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(a.silent()), "silent");
+  EXPECT_TRUE(a.silent());
 }
 
 TEST_F(Rule, ABounceTriesTheNextPeerAndComesBackAsALastResort) {

@@ -306,7 +306,10 @@ Peer* CellMap::Returning(Duration time_left, Filter eligible) {
   for (const Region& region : regions_) {
     for (const Cell& cell : region.cells) {
       Peer* matcher = cell.returning;
-      if (matcher == nullptr || !Roomy(*matcher, time_left) || !eligible(*matcher)) continue;
+      if (matcher == nullptr || !eligible(*matcher)) continue;
+      // A request that has waited for a silent region has little time left, and needs no trip here.
+      if (!Roomy(*matcher, time_left) && !(matcher->region == home_ && JustInReach(*matcher, time_left)))
+        continue;
       capacity += matcher->beat.cell().capacity();
       if (random_.Uniform() * capacity <= matcher->beat.cell().capacity()) picked = matcher;
     }

@@ -163,14 +163,15 @@ void Dispatcher::Review(Time now) {
 
 void Dispatcher::Survey(Time now) {
   survey_at_ = now + rhythm_.patience;
-  // The nearest peer, and the nearest outside its region.
+  // The nearest peer, and the nearest outside its region. Those that serve come first.
   const auto nearest = [&](const Upstream* besides) {
     const Upstream* best = nullptr;
     for (const Upstream* peer : peers_) {
-      const bool live = peer->serving && !peer->Ejected(now) && peer->probed_at == kNever &&
-                        peer->clock.round_trip().known();
+      const bool live = (peer->serving || peer->gathering) && !peer->Ejected(now) &&
+                        peer->probed_at == kNever && peer->clock.round_trip().known();
       if (live && (besides == nullptr || peer->region != besides->region) &&
-          (best == nullptr || peer->way() < best->way()))
+          (best == nullptr ||
+           std::pair(!peer->serving, peer->way()) < std::pair(!best->serving, best->way())))
         best = peer;
     }
     return best;
@@ -336,6 +337,13 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
 
   const bool quiet = now >= OverdueAt(*attempt, peer);
   if (quiet) Probe(now, peer.zone);
+  // The hedge takes over the request's timer. But a request that is unread has probed a far peer since it was
+  // sent.
+  if (quiet && peer.round_trip() > rhythm_.patience && peer.probed_at != kNever &&
+      peer.read < attempt->number) {
+    peer.probed_at = std::min(peer.probed_at, sent_at);
+    review_at_ = std::min(review_at_, TimesOutAt(*attempt, peer));
+  }
   const bool affords =
       IsLossy(peer) ||
       budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));

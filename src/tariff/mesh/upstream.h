@@ -33,6 +33,8 @@ struct Upstream {
   bool serving = false;
   Duration onward{};
   Duration stated_lag{};
+  // It does not serve yet, but takes the work that has no other way.
+  bool gathering = false;
 
   // The rest is kept by the Dispatcher.
 

@@ -48,6 +48,8 @@ struct PoolState {
   // Hosts that no matcher is known to hear, and those that either finds behind.
   Numbers silent;
   Numbers behind;
+  // Those that hold a version which the store has lost.
+  std::map<uint32_t, uint64_t> ahead;
   uint64_t oldest_live = UINT64_MAX;
   uint64_t acknowledged = 0;
 };
@@ -77,6 +79,7 @@ PoolState Combine(const Seats& seats, const wire::Policy::Pool& hosts) {
     Numbers behind;
     std::ranges::set_union(state.behind, Sorted(pool->behind()), std::back_inserter(behind));
     state.behind = std::move(behind);
+    for (const uint32_t number : pool->ahead()) state.ahead[number] = pool->ahead_version();
     if (pool->live_hosts() > 0) state.oldest_live = std::min(state.oldest_live, pool->oldest_version());
     if (state.fullest == nullptr || pool->live_hosts() > state.fullest->live_hosts()) state.fullest = pool;
   }
@@ -294,6 +297,7 @@ class Surveyor {
 
   // A silent host spends nothing unless a silent matcher feeds it.
   static uint64_t InForce(const PoolState& state, const Seats& seats) {
+    if (!state.ahead.empty()) return 0;
     const bool all_in_sight =
         state.fullest != nullptr && (state.silent.empty() || std::ranges::all_of(seats, IsFresh<CellHeard>));
     return all_in_sight ? std::max(state.oldest_live, state.acknowledged) : state.acknowledged;
@@ -326,12 +330,16 @@ class Surveyor {
         ++live;
         resting += allowance == 0 ? 1 : 0;
       }
+      const auto name = [&] { return HostName(policy_.regions(index).name(), pool.hardware(), number); };
+      if (const auto ahead = state.ahead.find(number); ahead != state.ahead.end()) {
+        if (auto* named = AddLaggard(index, name, false, ahead->second)) named->set_ahead(true);
+        continue;
+      }
       // The hosts of a cell that nobody hears are unknown; its matchers are named instead.
       if (state.fullest == nullptr || (!silent && !std::ranges::binary_search(state.behind, number)))
         continue;
-      AddLaggard(
-          index, [&] { return HostName(policy_.regions(index).name(), pool.hardware(), number); }, silent,
-          silent || state.oldest_live == UINT64_MAX ? state.acknowledged : state.oldest_live);
+      AddLaggard(index, name, silent,
+                 silent || state.oldest_live == UINT64_MAX ? state.acknowledged : state.oldest_live);
     }
     if (state.fullest == nullptr) {
       sum.unknown_hosts += pool.count();

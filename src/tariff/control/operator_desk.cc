@@ -8,6 +8,7 @@
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/departed.h"
 
 namespace tariff {
 namespace {
@@ -179,6 +180,7 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
 
   wire::State next = WithPolicy(current->state(), *policy);
   PassOnRaises(current->state(), next);
+  NoteDepartures(current->state(), next);
   *next.mutable_change() = proposal->change;
   change.replacing = current->version();
   link_.Swap(now, current->version(), std::move(next),

@@ -2,6 +2,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/matcher/before_restore.h"
+#include "tariff/matcher/hosts_ahead.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/parting.h"
 #include "tariff/matcher/pledges.h"
@@ -10,6 +11,7 @@
 #include "tariff/mesh/reach.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/policy/confirmation.h"
+#include "tariff/policy/departed.h"
 #include "tariff/policy/handovers.h"
 
 namespace tariff {
@@ -158,6 +160,7 @@ class Matcher final : public RouterRole {
   BeforeRestore before_restore_{config_.cell};
   Parting parting_;
   Pledges pledges_;
+  HostsAhead hosts_ahead_;
   Strays strays_;
   Trader trader_;
   Books books_;
@@ -237,10 +240,9 @@ void Matcher::OnVersion(Time now) {
   OfferVersion();
   Lend(now);
   for (const LinkId link : gone) Drop(now, link);
-  if (cell_ && config_.seat != 0) {
-    const auto& listed = state.policy().cells(*cell_).matchers();
-    seat_addresses_.assign(listed.begin(), listed.end());
-  }
+  if (const wire::Policy::Cell* cell = ListedOrDeparted(state, config_.cell);
+      cell != nullptr && config_.seat != 0)
+    seat_addresses_.assign(cell->matchers().begin(), cell->matchers().end());
   Dial(now);
   if (trusted_) Trust(now);
 }
@@ -488,6 +490,7 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
   roster_.CountHeads(now, report);
+  hosts_ahead_.Describe(now, peers(), version(), !IsApart(now), report);
   before_restore_.Describe(now, roster_, report);
   return message;
 }

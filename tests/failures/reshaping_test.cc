@@ -77,23 +77,104 @@ TEST(Reshaping, RemovingADeadCellTakesNothingFromTheOther) {
   }
 }
 
+TEST(Reshaping, ARemovedCellConfirmsThatThoughItsMatchersRestartAfterwards) {
+  Reshaping trial(Script(24s, kTwoCells), WithFirstPolicy(CapAt3Lanes));
+  trial.Until(3s);
+  for (const NodeId matcher : trial.cell(1).matchers) trial.engine().Kill(matcher);
+  trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  trial.Until(5s);
+  trial.Edit([](wire::Policy& policy) { policy.set_sample_share(0); });
+  trial.Until(7s);
+  for (const NodeId matcher : trial.cell(1).matchers) trial.engine().Start(matcher);
+  trial.run().Finish();
+  EXPECT_EQ(trial.newest().plan().handovers_size(), 0);
+  // Restarted matchers first wait out the pledges that they may have given.
+  EXPECT_GT(trial.Lanes(21s, 24s), 0.95 * 3);
+}
+
+void AddACellThatNeverStarts(wire::Policy& policy) {
+  wire::Policy::Cell& added = *policy.add_cells() = policy.cells(0);
+  added.set_name("east-1");
+  added.set_matchers(0, "nowhere:1");
+  added.set_matchers(1, "nowhere:2");
+  FirstPool(policy, 1).set_first(6);
+}
+
 TEST(Reshaping, ACellThatIsListedAndNeverStartedTakesNothing) {
   Reshaping trial(Script(14s, "regions.east = { hosts = { gen2 = 6 }, rate = 700 }"),
                   WithFirstPolicy(CapAt3Lanes));
   trial.Until(3s);
-  trial.Edit([](wire::Policy& policy) {
-    wire::Policy::Cell& added = *policy.add_cells() = policy.cells(0);
-    added.set_name("east-1");
-    added.set_matchers(0, "nowhere:1");
-    added.set_matchers(1, "nowhere:2");
-    FirstPool(policy, 1).set_first(6);
-  });
+  trial.Edit(AddACellThatNeverStarts);
   trial.Until(9s);
   trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(), 0);
   EXPECT_GT(trial.Lanes(6s, 9s), 0.95 * 3);
   EXPECT_GT(trial.Lanes(11s, 14s), 0.95 * 3);
+}
+
+TEST(Reshaping, ACellThatNeverStartedTakesNothingWhenTheBudgetIsLiftedAndPutBack) {
+  Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 6 }, rate = 400 }"),
+                  WithFirstPolicy(CapAt3Lanes));
+  trial.Until(3s);
+  trial.Edit(AddACellThatNeverStarts);
+  trial.Until(6s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(100); });
+  trial.Until(9s);
+  trial.Edit(CapAt3Lanes);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(), 0);
+  EXPECT_GT(trial.Lanes(7s, 9s), 0.95 * 0.9 * 6);
+  EXPECT_GT(trial.Lanes(13s, 16s), 0.95 * 3);
+}
+
+TEST(Reshaping, HostsThatWereGivenToACellThatNeverStartedStrandNothingOnceTheyAreBack) {
+  Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 6 }, rate = 400 }"));
+  const wire::Policy first = trial.newest().policy();
+  trial.Until(3s);
+  trial.Edit([](wire::Policy& policy) {
+    AddACellThatNeverStarts(policy);
+    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(3);
+    FirstPool(policy, 1).set_first(3);
+  });
+  trial.Until(6s);
+  trial.Edit([&](wire::Policy& policy) { policy = first; });
+  trial.Until(9s);
+  trial.Edit(CapAt3Lanes);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(), 0);
+  EXPECT_GT(trial.Lanes(13s, 16s), 0.95 * 3);
+}
+
+TEST(Reshaping, ACutIsMadeUpForThoughOtherHostsHaveReplacedTheCellThatMissedIt) {
+  const Scenario scenario =
+      Script(20s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 300 }");
+  Reshaping trial(scenario, WithFirstPolicy([](wire::Policy& policy) {
+                    policy.set_fleet_budget(0.8);
+                    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(2);
+                  }));
+  trial.Until(4s);
+  trial.CutOffCell(2);
+  trial.Until(6s);
+  trial.Edit([](wire::Policy& policy) {
+    policy.mutable_cells()->RemoveLast();
+    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(4);
+  });
+  trial.Until(9s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(0.6); });
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(14s, 20s), 1.05 * 0.6 * 8);
+}
+
+TEST(Reshaping, ALostRegionTakesNoMoreWhenTheBudgetIsLiftedAndPutBack) {
+  Reshaping trial(Script(20s, kThreeRegions, R"({ at_s = 3, do = "kill", role = "all", region = "north" })"),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget(0.5); }));
+  for (const auto& [at, budget] : {std::pair(9s, 1.0), std::pair(12s, 0.5)}) {
+    trial.Until(at);
+    trial.Edit([share = budget](wire::Policy& policy) { policy.set_fleet_budget(share); });
+  }
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(17s, 20s), 0.95 * trial.Lanes(7s, 9s));
 }
 
 TEST(Reshaping, ACellThatGrewAfterTheBackupAndIsCutOffLeavesTheOthersWhatTheyHad) {

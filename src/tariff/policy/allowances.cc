@@ -174,18 +174,11 @@ LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes) {
   return lanes;
 }
 
-// The lanes by which removals that have not arrived have cut each budget. Holds end in any order, so only
-// what every one of them allows counts.
+// The lanes by which removals that have not arrived have cut each budget.
 LaneTotals CutByRemovals(const wire::Policy& policy, const wire::Plan& plan) {
   LaneTotals cut{std::vector<double>(policy.regions_size())};
   if (std::ranges::none_of(plan.holds(), &Hold::left)) return cut;
-  LaneTotals before = BudgetsWithLeavers(policy, plan);
-  for (const Hold& hold : plan.holds()) {
-    if (!hold.left()) continue;
-    before.fleet = std::min(before.fleet, hold.former_fleet_budget());
-    if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size())
-      before.regions[region] = std::min(before.regions[region], hold.former_region_budget());
-  }
+  const LaneTotals before = BudgetsWithLeavers(policy, plan);
   const LaneTotals budgets = Budgets(policy);
   for (int region = 0; region < policy.regions_size(); ++region)
     cut.regions[region] = std::max(0.0, before.regions[region] - budgets.regions[region]);
@@ -472,7 +465,19 @@ LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan
     book[{place.home->region(), place.hosts->hardware(), {}}].Add(*place.hosts, place.lanes, all);
   for (const Hold& hold : plan.holds())
     book[{hold.region(), hold.hosts().hardware(), {}}].Add(hold.hosts(), hold.lanes(), all);
-  return BudgetsFor(policy, Total(policy, book));
+  LaneTotals looser = BudgetsFor(policy, Total(policy, book));
+  // The fleet may never have had all those hosts at once. Holds end in any order, so only what every one of
+  // them allows counts.
+  const LaneTotals budgets = Budgets(policy);
+  for (const Hold& hold : plan.holds()) {
+    if (!hold.left()) continue;
+    looser.fleet = std::min(looser.fleet, std::max(budgets.fleet, hold.former_fleet_budget()));
+    if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size()) {
+      looser.regions[region] =
+          std::min(looser.regions[region], std::max(budgets.regions[region], hold.former_region_budget()));
+    }
+  }
+  return looser;
 }
 
 LaneTotals BudgetShares(const wire::Policy& policy) {
@@ -563,10 +568,12 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   const Spenders spenders(policy, plan);
   const std::vector<Place> old_places = Places(before.policy());
   const HostRanges<Place> old_ranges = RangesOf(old_places);
+  const std::set<std::string_view> funded = allowances::FundedCells(old_places, before.plan());
   for (const Place& place : Places(policy)) {
     std::vector<const Place*> sources = old_ranges.Overlapping(place.home->region(), *place.hosts);
     std::erase_if(sources, [&](const Place* old) {
-      const bool unlent = old_spenders.Of(*old).empty() && spenders.Of(place).empty() &&
+      const bool unlent = funded.contains(place.home->name()) && old_spenders.Of(*old).empty() &&
+                          spenders.Of(place).empty() &&
                           IsWhole(old->In(before.plan()), before.policy().host_budget());
       return old->home->name() != place.home->name() && !unlent;
     });
@@ -578,6 +585,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   allowances::FavourBaselines(policy, uncut, plan);
   allowances::LeaveRoomForTheUnreturned(policy, plan);
   HoldWhatEnded(before, after);
+  RescaleLeaversBudgets(before.policy(), after);
   HandOver(before, after);
   return after;
 }

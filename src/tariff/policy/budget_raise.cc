@@ -1,12 +1,9 @@
 // An operator's raise of a budget.
 #include <algorithm>
 #include <cmath>
-#include <set>
-#include <string_view>
 
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/places.h"
-#include "tariff/policy/restore.h"
 
 namespace tariff::allowances {
 namespace {
@@ -24,19 +21,6 @@ void Widen(const Place& place, double lanes, double host_budget, wire::Plan::Poo
     pool.mutable_excluded()->Truncate(static_cast<int>(all - working));
   }
   if (working > 0) pool.set_allowance(std::max(pool.allowance(), std::min(total / working, host_budget)));
-}
-
-// The cells that have neither confirmed a restore nor been granted anything since. What they may have had is
-// set aside already, and more could not be taken back.
-std::set<std::string_view> UnheardSinceRestore(const wire::State& state) {
-  std::set<std::string_view> cells;
-  for (const wire::Plan::Hold& hold : state.plan().holds()) {
-    if (IsOfTheRestore(hold, state.plan())) cells.insert(hold.cell());
-  }
-  for (const Place& place : Places(state.policy())) {
-    if (place.GrantedLanes(state.plan()) > 0) cells.erase(place.home->name());
-  }
-  return cells;
 }
 
 }  // namespace
@@ -59,20 +43,21 @@ std::vector<wire::Plan::Cell> RaisedInProportion(const wire::Plan& old_even, con
     // While a budget is divided, what silent hosts get could not be taken back for the others.
     if (to > from && to >= host_budget) {
       wanted = full;
-    } else if (!region.lost() && region.stranded() == 0 && from > 0) {
+    } else if (region.stranded() == 0 && from > 0) {
       wanted *= std::max(1.0, to / from);
     }
     lanes.push_back(std::min(wanted, full));
     over[place.cell] += wanted - lanes.back();
     room[place.cell] += full - lanes.back();
   }
-  const std::set<std::string_view> unheard = UnheardSinceRestore(state);
+  const std::set<std::string_view> funded = FundedCells(places, plan);
   std::vector<wire::Plan::Cell> wanted(plan.cells().begin(), plan.cells().end());
   for (size_t index = 0; index < places.size(); ++index) {
     const Place& place = places[index];
     const double part = room[place.cell] > 0 ? std::min(1.0, over[place.cell] / room[place.cell]) : 0;
     const double raised = std::lerp(lanes[index], host_budget * place.AllLanes(), part);
-    if (raised > place.GrantedLanes(plan) && !unheard.contains(place.home->name()))
+    const bool present = funded.contains(place.home->name()) && !plan.regions(place.region).lost();
+    if (raised > place.GrantedLanes(plan) && present)
       Widen(place, raised, host_budget, *wanted[place.cell].mutable_pools(place.pool));
   }
   return wanted;

@@ -8,6 +8,10 @@ namespace tariff {
 // Gives `after` the records of `before` that still have holds, and one of its own if it needs that.
 void NoteFormerBudgets(const wire::State& before, wire::State& after);
 
+// The budgets from before a removal follow later changes of their shares, but rise to no more than a budget
+// that a silent cell may still have.
+void RescaleLeaversBudgets(const wire::Policy& before, wire::State& after);
+
 double HostBudgetOf(const wire::Plan::Hold& hold, const wire::Policy& policy, const wire::Plan& plan);
 
 // Marks the cuts that any of `stuck` dates from, so that the other cells' allowances can move within the new

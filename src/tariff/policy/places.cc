@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 #include <numbers>
+#include <set>
 #include <string_view>
 #include <tuple>
 
@@ -14,7 +15,7 @@ namespace {
 using Hold = wire::Plan::Hold;
 using Pool = wire::Plan::Pool;
 
-constexpr int kMaxHoldsOfAPool = 4;
+constexpr size_t kHoldsOfAPool = 4;
 // With more in all, each pool keeps one, so that a further cut still fits in a version.
 constexpr int kManyHolds = 4096;
 
@@ -24,10 +25,25 @@ auto HostsOf(const Hold& hold) {
                     hold.lanes(), hold.left());
 }
 
-void KeepExcludedInBoth(const Pool& other, Pool& pool) {
+void Absorb(const Hold& later, Hold& hold) {
+  hold.set_until(std::max(hold.until(), later.until()));
+  hold.set_former_fleet_budget(std::min(hold.former_fleet_budget(), later.former_fleet_budget()));
+  hold.set_former_region_budget(std::min(hold.former_region_budget(), later.former_region_budget()));
+  Pool& granted = *hold.mutable_granted();
+  granted.set_allowance(std::max(granted.allowance(), later.granted().allowance()));
   std::vector<uint32_t> both;
-  std::ranges::set_intersection(pool.excluded(), other.excluded(), std::back_inserter(both));
-  pool.mutable_excluded()->Assign(both.begin(), both.end());
+  std::ranges::set_intersection(granted.excluded(), later.granted().excluded(), std::back_inserter(both));
+  granted.mutable_excluded()->Assign(both.begin(), both.end());
+}
+
+// A hold counts against the budget that it ended under, so one merged across a cut might never fit. Where
+// holds are `crowded`, that matters only for a cut that is known to have been missed.
+bool MustStayApart(const Hold& hold, const Hold& later, const wire::Plan& plan, bool crowded) {
+  const bool covered = later.granted().allowance() * kRounding >= hold.granted().allowance() &&
+                       std::ranges::includes(hold.granted().excluded(), later.granted().excluded());
+  return !covered && std::ranges::any_of(plan.former_budgets(), [&](const wire::Plan::FormerBudgets& cut) {
+    return hold.until() <= cut.until() && cut.until() < later.until() && (cut.missed() || !crowded);
+  });
 }
 
 }  // namespace
@@ -68,6 +84,14 @@ const wire::Policy::Pool* PoolWithAnyOf(const wire::Policy::Cell& cell, const Ho
   return nullptr;
 }
 
+std::set<std::string_view> FundedCells(const std::vector<Place>& places, const wire::Plan& plan) {
+  std::set<std::string_view> funded;
+  for (const Place& place : places) {
+    if (place.GrantedLanes(plan) > 0) funded.insert(place.home->name());
+  }
+  return funded;
+}
+
 void AddHold(const Place& place, const Pool& granted, wire::State& state) {
   if (granted.allowance() == 0) return;
   Hold& hold = *state.mutable_plan()->add_holds();
@@ -80,34 +104,28 @@ void AddHold(const Place& place, const Pool& granted, wire::State& state) {
 }
 
 void MergeHolds(wire::Plan& plan) {
-  struct Kept {
-    int count = 0;
-    Hold* latest = nullptr;
-  };
-  std::map<decltype(HostsOf(Hold())), Kept> by_hosts;
   auto& holds = *plan.mutable_holds();
-  const int most = holds.size() > kManyHolds ? 1 : kMaxHoldsOfAPool;
+  const bool many = holds.size() > kManyHolds;
+  size_t pools = 0;
+  for (const wire::Plan::Cell& cell : plan.cells()) pools += cell.pools_size();
+  const bool crowded = std::cmp_greater(holds.size(), kHoldsOfAPool * pools);
+  std::map<decltype(HostsOf(Hold())), std::vector<Hold*>> by_hosts;
+  std::set<const Hold*> merged;
+  for (Hold& hold : holds) {
+    if (IsOfTheRestore(hold, plan)) continue;
+    std::vector<Hold*>& kept = by_hosts[HostsOf(hold)];
+    kept.push_back(&hold);
+    while (kept.size() > (many ? 1 : kHoldsOfAPool)) {
+      Hold& earlier = *kept[kept.size() - 2];
+      if (!many && MustStayApart(earlier, *kept.back(), plan, crowded)) break;
+      Absorb(*kept.back(), earlier);
+      merged.insert(kept.back());
+      kept.pop_back();
+    }
+  }
   int size = 0;
   for (int index = 0; index < holds.size(); ++index) {
-    Hold& hold = holds[index];
-    if (IsOfTheRestore(hold, plan)) {
-      holds.SwapElements(size++, index);
-      continue;
-    }
-    Kept& kept = by_hosts[HostsOf(hold)];
-    if (kept.count < most) {
-      kept = {kept.count + 1, &hold};
-      holds.SwapElements(size++, index);
-      continue;
-    }
-    Pool& granted = *kept.latest->mutable_granted();
-    kept.latest->set_until(std::max(kept.latest->until(), hold.until()));
-    kept.latest->set_former_fleet_budget(
-        std::min(kept.latest->former_fleet_budget(), hold.former_fleet_budget()));
-    kept.latest->set_former_region_budget(
-        std::min(kept.latest->former_region_budget(), hold.former_region_budget()));
-    granted.set_allowance(std::max(granted.allowance(), hold.granted().allowance()));
-    KeepExcludedInBoth(hold.granted(), granted);
+    if (!merged.contains(&holds[index])) holds.SwapElements(size++, index);
   }
   holds.DeleteSubrange(size, holds.size() - size);
 }

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "tariff/wire/state.pb.h"
@@ -48,9 +50,13 @@ std::vector<Place> Places(const wire::Policy& policy);
 // The cell's pool that has any of the hold's hosts, or null.
 const wire::Policy::Pool* PoolWithAnyOf(const wire::Policy::Cell& cell, const wire::Plan::Hold& hold);
 
+// What a cell that is away gets cannot be taken back. One without any allowance may never have run, so only
+// the planner, which hears it, gives it some.
+std::set<std::string_view> FundedCells(const std::vector<Place>& places, const wire::Plan& plan);
+
 // Counts `granted` against the budgets until the place's cell confirms the state's version.
 void AddHold(const Place& place, const wire::Plan::Pool& granted, wire::State& state);
-// Leaves each pool only a few holds, by merging its latest.
+// Leaves each pool only a few holds, and one for each further cut, by merging its latest.
 void MergeHolds(wire::Plan& plan);
 // Takes what `lower` takes away, with a hold, and gives nothing.
 void Lower(const Place& place, const wire::Plan::Pool& lower, wire::State& state);

@@ -1,6 +1,7 @@
 #include <fstream>
 
 #include <csignal>
+#include <future>
 #include <thread>
 #include "store/harness.h"
 #include "tariff/disk/files.h"
@@ -54,6 +55,29 @@ TEST(Restore, LandsAboveARefillThatFollowedAnEarlierRestore) {
   std::this_thread::sleep_for(std::chrono::seconds(1));
   StartEmpty(members);
   EXPECT_GT(Restore(members.access(), file, {}).value(), refilled);
+}
+
+// The third member is missing at first, which keeps the others from founding.
+TEST(Restore, FailsIfTheMembersMakeAnEmptyStoreInstead) {
+  Members members(3);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  Client(members.access()).Append("saved");
+  ASSERT_TRUE(Backup(members.access(), file).ok());
+  const auto start_first = [&](const Command& flags) {
+    members.KillAll(Members::kEmpty);
+    members.Start(0, flags);
+    ASSERT_TRUE(Eventually([&] { return members.ReportOf(0).phase() == Report::WAITING; }));
+  };
+  start_first({"--new"});
+  EXPECT_THAT(Why(Restore(members.Only(0), file, {})), HasSubstr("without --new"));
+
+  start_first({});
+  auto restored = std::async(std::launch::async, Restore, members.Only(0), file, Version{});
+  ASSERT_TRUE(Eventually([&] { return members.ReportOf(0).has_backup(); }));
+  members.KillAll(Members::kEmpty);
+  members.Create();
+  EXPECT_THAT(Why(restored.get()), HasSubstr("did not carry out the order"));
 }
 
 TEST(Restore, RefusesADamagedFile) {

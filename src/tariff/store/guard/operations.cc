@@ -74,8 +74,9 @@ absl::StatusOr<std::vector<MemberStatus>> AwaitStarted(const StoreAccess& access
   return absl::UnavailableError("a member is still starting; `tariff store status` says which");
 }
 
+// A store that comes up below `least` was founded without the order.
 absl::StatusOr<Version> Carry(const StoreAccess& access, const wire::GuardOrder& order,
-                              const std::vector<std::string>& guards) {
+                              const std::vector<std::string>& guards, Version least) {
   Rpc rpc(access);
   for (const std::string& guard : guards) {
     const absl::StatusOr<Report> taken = rpc.Await(UrlOf(guard, Port::kGuard), kOrder, order, 10s);
@@ -83,7 +84,11 @@ absl::StatusOr<Version> Carry(const StoreAccess& access, const wire::GuardOrder&
   }
   for (const Time limit = Now() + kPatience; Now() < limit; std::this_thread::sleep_for(100ms)) {
     for (const absl::StatusOr<Report>& report : Survey(rpc, guards)) {
-      if (report.ok() && report->quorum()) return Version{report->version()};
+      if (!report.ok() || !report->quorum()) continue;
+      if (Version{report->version()} >= least) return Version{report->version()};
+      return absl::FailedPreconditionError(absl::StrCat("the members came up by themselves, at version ",
+                                                        report->version(),
+                                                        ", and did not carry out the order"));
     }
   }
   return absl::DeadlineExceededError("the store has not come up; `tariff store status` says why");
@@ -136,10 +141,15 @@ absl::StatusOr<Version> Restore(const StoreAccess& access, const std::filesystem
                        "; to replace it, start every member on an empty folder, without --new"));
     }
   }
+  if (std::ranges::all_of(*members, [](const MemberStatus& member) { return member.report->may_create(); })) {
+    return absl::FailedPreconditionError(
+        "the members are making an empty store; start every member on an empty folder, without --new");
+  }
   wire::GuardOrder order;
   order.mutable_restore()->set_snapshot(*std::move(backup));
   order.set_above(Number(above));
-  return Carry(access, order, {access.members.front()});
+  return Carry(access, order, {access.members.front()},
+               holdings.version() == 0 ? Version{} : std::max(above, Version{holdings.version()}));
 }
 
 absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Version above) {
@@ -178,7 +188,7 @@ absl::StatusOr<Version> Recover(const StoreAccess& access, bool accept_loss, Ver
   wire::GuardOrder order;
   order.mutable_recover()->mutable_without()->Add(absent.begin(), absent.end());
   order.set_above(Number(above));
-  return Carry(access, order, present);
+  return Carry(access, order, present, above);
 }
 
 }  // namespace tariff::store

@@ -76,6 +76,22 @@ TEST_F(EmptiedStore, GetsAFirstPolicyAtOnceIfNoCoordinatorHasAVersion) {
   EXPECT_NE(store().newest()->state().fleet(), fleet_);
 }
 
+// All coordinators race to write the first version, and a loser's write may be sent again.
+TEST_F(EmptiedStore, IsRefilledOverASecondFirstVersionWhileTheFleetIsAtItsOwnFirst) {
+  KillAll({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  store().Rewind(0);
+  Restart(coordinators_);
+  RunFor(1s);
+  wire::State second = store().newest()->state();
+  const uint64_t fleet = second.fleet();
+  ASSERT_EQ(second.version(), 1);
+  second.set_fleet(fleet + 1);
+  store().Rewind(0);
+  store().Restore(Snapshot::Make(second).value());
+  RunFor(4s);
+  EXPECT_EQ(store().newest()->state().fleet(), fleet);
+}
+
 // A firewall that rejects connections, or a name that is gone, hides a survivor in just this way.
 TEST_F(EmptiedStore, GetsAFirstPolicyOnlyOnceTheLastCoordinatorHasStarted) {
   KillAll({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});

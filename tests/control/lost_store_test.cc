@@ -3,6 +3,7 @@
 
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/allowances.h"
 #include "tariff/wire/learning.pb.h"
 
 namespace tariff {
@@ -130,6 +131,120 @@ TEST_P(ForkedStoreThatLost, IsRefilledIfItHasAcknowledgedNone) {
 
 // The second is more than a version has receipts for.
 INSTANTIATE_TEST_SUITE_P(, ForkedStoreThatLost, testing::Values(30, 80));
+
+// Before the coordinator returns, the store has passed its number.
+class OvertakingStore : public ForkedStore {
+ protected:
+  void CountPast() {
+    wire::State plan = store().newest()->state();
+    plan.set_version(Number(lost_) + 1);
+    store().Restore(Snapshot::Make(plan).value());
+    RunFor(3s);
+  }
+  void RestoreWhatItHas() {
+    wire::State restored = RestoredState(store().newest()->state(), Version{uint64_t{1} << 50});
+    EnterInHistory(restored, "store", "restored");
+    restored.mutable_change()->set_unix_ms(1);
+    store().Restore(Snapshot::Make(restored).value());
+    RunFor(3s);
+  }
+  std::string Summary() { return store().newest()->state().change().summary(); }
+  void ExpectAllInStep() {
+    const Version change{Change(0.7)};
+    RunFor(3s);
+    for (const NodeId node : coordinators_) {
+      EXPECT_EQ(DescribeLacking(StatusAt(node), change), "");
+      EXPECT_EQ(StatusAt(node).laggard_count(), 0);
+    }
+  }
+};
+
+TEST_F(OvertakingStore, IsRefilledIfItHasMadeOnlyPlans) {
+  Fork(30);
+  CountPast();
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+  EXPECT_THAT(Summary(), HasSubstr("refilled"));
+  ExpectAllInStep();
+}
+
+TEST_F(OvertakingStore, KeepsItsOwnChangeAndTellsOfTheLoss) {
+  Fork(30);
+  CountPast();
+  Change(0.3);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+  ExpectAllInStep();
+}
+
+TEST_F(OvertakingStore, IsRefilledOnceTheHolderReachesIt) {
+  Fork(30);
+  CountPast();
+  Cut([&](NodeId a, NodeId b) { return a == late_ && Is(b, Kind::kStore); });
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.9);
+  Heal();
+  RunFor(6s);
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.8);
+}
+
+TEST_F(OvertakingStore, IsRefilledAgainIfTheOthersRefilledItWithoutTheChange) {
+  Fork(30);
+  store().Rewind(0);
+  RunFor(5s);
+  ASSERT_THAT(Summary(), HasSubstr("refilled"));
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+  ExpectAllInStep();
+}
+
+TEST_F(OvertakingStore, TellsOfTheLossIfItWasChangedAfterSuchARefill) {
+  Fork(30);
+  store().Rewind(0);
+  RunFor(5s);
+  Change(0.3);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+}
+
+TEST_F(OvertakingStore, IsRefilledWithTheChangeIfItIsLostAgain) {
+  Fork(30);
+  CountPast();
+  engine().Resume(late_);
+  store().Rewind(0);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+}
+
+TEST_F(OvertakingStore, OutranksTheHolderAfterAnOperatorsRestore) {
+  Fork(30);
+  RestoreWhatItHas();
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.9);
+  EXPECT_EQ(Summary(), "restored");
+}
+
+TEST_F(OvertakingStore, OutranksTheHolderAfterARestoreAndARefill) {
+  Fork(30);
+  RestoreWhatItHas();
+  store().Rewind(0);
+  RunFor(5s);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.9);
+}
+
+TEST_F(OvertakingStore, KeepsItsOwnEarlierChangeThoughTheHolderCannotReachIt) {
+  Fork(30);
+  Change(0.3);
+  Cut([&](NodeId a, NodeId b) { return a == late_ && Is(b, Kind::kStore); });
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+}
+
+TEST_F(OvertakingStore, IsFollowedByACoordinatorThatOnlyMissedChanges) {
+  Change(0.9);
+  for (const int missed : {3, 80}) {
+    engine().Pause(late_);
+    for (int step = 1; step <= missed; ++step) Change(0.8 - step * 0.001);
+    BudgetAfterItsReturn();
+    EXPECT_EQ(store().newest()->plan().restored_version(), 0);
+    ExpectAllInStep();
+  }
+}
 
 // The store counts up to the very number that these nodes hold, before anyone hears them.
 class TwinVersion : public ForkedStore {

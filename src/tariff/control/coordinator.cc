@@ -123,7 +123,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerState(Time now, SnapshotPtr state) override {
-    if (!offered_ || offered_->version() < state->version()) offered_ = std::move(state);
+    SnapshotPtr& held = store_.IsFork(*state) ? fork_ : offered_;
+    if (!held || held->version() < state->version()) held = std::move(state);
     TakeOffer(now);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
@@ -163,6 +164,11 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void TakeOffer(Time now) {
     if (snapshot() || store_.EverReached() || now - started_at_ >= kStoreFirst)
       Adopt(now, std::exchange(offered_, nullptr));
+  }
+  void WeighFork(Time now);
+  // The highest number that it has seen in the store or at a colleague.
+  Version Highest() const {
+    return std::max({version(), store_.Behind().value_or(Version{}), fork_ ? fork_->version() : Version{}});
   }
   void Share(Time now);
   bool MayStartFleet() const;
@@ -212,6 +218,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   wire::CellReport parsed_;  // kept for its memory
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
+  // One that lacks this coordinator's last change.
+  SnapshotPtr fork_;
+  bool weighing_fork_ = false;
   Time started_at_;
   Time warm_at_;
   Time tick_at_ = kNever;
@@ -367,6 +376,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 
 void MeshCoordinator::OnVersion(Time now) {
   store_.Know(snapshot());
+  if (fork_ && fork_->version() <= version()) fork_ = nullptr;
   election_.OnVersion(now, *snapshot());
   lost_.Adopt(snapshot());
   const uint64_t change = snapshot()->state().change().version();
@@ -386,6 +396,7 @@ void MeshCoordinator::OnTick(Time now) {
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
   store_.Tick(now);
   TakeOffer(now);
+  WeighFork(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
@@ -399,6 +410,16 @@ void MeshCoordinator::OnTick(Time now) {
   }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
   if (snapshot() && CanWrite(now)) Govern(now);
+}
+
+// If the store has this coordinator's change, then the colleague's version is the one that it lost. Whoever
+// takes that finds the store behind, and refills it even if the colleague cannot.
+void MeshCoordinator::WeighFork(Time now) {
+  if (!fork_ || std::exchange(weighing_fork_, true)) return;
+  store_.Read(now, [this, fork = fork_](Time at, const absl::StatusOr<SnapshotPtr>& read) {
+    weighing_fork_ = false;
+    if (read.ok() && !store_.Behind()) Adopt(at, fork);
+  });
 }
 
 void MeshCoordinator::Share(Time now) {
@@ -415,7 +436,9 @@ void MeshCoordinator::Share(Time now) {
   sums.Swap(control.mutable_demand());
   const std::string planner = HearsPlanner(now) ? snapshot()->plan().planner() : "";
   control.set_heard_planner(planner);
-  control.set_changing(shared_changing_ = desk_.changing());
+  shared_changing_ = desk_.changing();
+  // A refill must get in between the plans of a store that has counted on.
+  control.set_changing(shared_changing_ || (snapshot() && store_.Behind() > version()));
   std::vector<std::string> told = {config_.name};
   for (const Peer* peer : coordinators()) {
     if (std::ranges::count(told, peer->hello.name()) > 0) continue;
@@ -451,7 +474,7 @@ bool MeshCoordinator::MayRefill(Time now) const {
   if (!snapshot()) return MayStartFleet();
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
-  const Assent assent = quorum_.HoldsNewest(now, since);
+  const Assent assent = quorum_.HoldsNewest(now, since, Highest());
   if (assent == Assent::kContradicted || offered_) return false;
   if (assent == Assent::kAll) return true;
   // The rest may only be slow to link, and those that answer may have restarted.
@@ -462,13 +485,15 @@ bool MeshCoordinator::MayRefill(Time now) const {
 void MeshCoordinator::Refill(Time now, Version stored) {
   wire::State state;
   std::string summary = "the first policy";
-  const Version above{Number(version()) + kLostVersions};
-  if (const SnapshotPtr& kept = store_.last_read();
-      snapshot() && kept && HasLaterChange(*kept, *snapshot())) {
+  const Version above{Number(Highest()) + kLostVersions};
+  const auto is_later = [&](const SnapshotPtr& other) {
+    return snapshot() && other && HasLaterChange(*other, *snapshot());
+  };
+  if (const SnapshotPtr& kept = is_later(store_.last_read()) ? store_.last_read() : fork_; is_later(kept)) {
     state = RestoredState(kept->state(), above);
-    summary =
-        absl::StrCat("kept version ", Number(stored), ", which was changed after the store had lost version ",
-                     Number(version()), "; the changes that only that one had are lost");
+    summary = absl::StrCat("kept version ", Number(kept->version()),
+                           ", which was changed after the store had lost version ", Number(version()),
+                           "; the changes that only that one had are lost");
   } else if (snapshot()) {
     state = RestoredState(snapshot()->state(), above);
     summary = absl::StrCat("refilled from the coordinator's version ", Number(version()), "; the store had ",

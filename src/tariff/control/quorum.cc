@@ -33,10 +33,10 @@ bool Quorum::CanPoll(Time now) const {
   return answering + (caught_up() ? 1 : 0) >= Majority();
 }
 
-Quorum::Assent Quorum::HoldsNewest(Time now, Time since) const {
+Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest) const {
   size_t assenting = 1;
   for (const auto& [name, word] : Words(now)) {
-    if (Version{word->version()} > mesh_.version()) return Assent::kContradicted;
+    if (Version{word->version()} > newest) return Assent::kContradicted;
     if (word->echo_us() >= Stamp(since)) ++assenting;
   }
   if (assenting >= size()) return Assent::kAll;

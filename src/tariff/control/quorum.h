@@ -46,10 +46,10 @@ class Quorum {
   // Its version is as new as any that was released on the word of its predecessors.
   bool caught_up() const { return read_store_ || polled_; }
 
-  // Who has said since a time that it holds no version above this coordinator's, itself included. A majority
+  // Who has said since a time that it holds no version above `newest`, this coordinator included. A majority
   // meets every half that has acknowledged a change.
   enum class Assent { kContradicted, kFew, kMajority, kAll };
-  Assent HoldsNewest(Time now, Time since) const;
+  Assent HoldsNewest(Time now, Time since, Version newest) const;
   // How many more the fleet has.
   size_t others() const { return size() - 1; }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/change.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -40,11 +41,44 @@ bool IsBackupOf(const Snapshot& stored, const Snapshot& fleet) {
          std::ranges::any_of(stored.policy().cells(), is_ours);
 }
 
+// Receipts after the last change are of applies that made no difference.
+bool LacksLastReceipt(const wire::Change& next, const wire::Change& held) {
+  for (int index = std::min(held.recent_ids_size(), held.recent_versions_size()) - 1; index >= 0; --index) {
+    if (held.recent_versions(index) > held.version()) continue;
+    return held.recent_versions(index) > next.forgotten_version() &&
+           std::ranges::count(next.recent_ids(), held.recent_ids(index)) == 0;
+  }
+  return false;
+}
+
+// Whether the break that led to `next` was a refill that did not know of `held`. A restore would have taken
+// its number from the clock, and left a later time.
+bool FollowsBlindRefill(const Snapshot& next, const Snapshot& held) {
+  if (Number(next.version()) >= Number(held.version()) + 2 * kLostVersions) return false;
+  const wire::Change& change = next.state().change();
+  if (change.previous_version() != 0) return HasLaterChange(next, held);
+  const wire::Change& last = held.state().change();
+  return change.unix_ms() == 0 &&
+         change.former_unix_ms() < (last.unix_ms() != 0 ? last.unix_ms() : last.former_unix_ms());
+}
+
 }  // namespace
+
+bool StoreLink::IsFork(const Snapshot& next) const {
+  if (!known_ || next.version() <= known_->version() || next.state().fleet() != known_->state().fleet())
+    return false;
+  const wire::Change& change = next.state().change();
+  const wire::Change& held = known_->state().change();
+  // An operator's restore gives changes up on purpose, and its entry in the history says so.
+  const bool after_break = next.plan().restored_version() > known_->plan().restored_version() ||
+                           Number(next.version()) >= Number(known_->version()) + kLostVersions;
+  if (after_break && !FollowsBlindRefill(next, *known_)) return false;
+  return change.version() < held.version() || LacksLastReceipt(change, held);
+}
 
 void StoreLink::Start(Time now) {
   store_.Watch([this](Time at, const SnapshotPtr& stored) {
-    if (stored->state().fleet() != 0) on_version_(at, stored);
+    if (stored->state().fleet() != 0 && !IsFork(*stored)) on_version_(at, stored);
   });
   StartRead(now);
 }
@@ -79,10 +113,11 @@ void StoreLink::StartRead(Time now) {
       const Version stored = *read ? (*read)->version() : Version{false_start ? 1U : 0U};
       if (false_start) stored_fleet_ = known_->state().fleet();
       const bool twin = *read && IsTwin(known_, stored, (*read)->state().mark());
-      behind_ = stored < known || !*read || twin ? std::optional(stored) : std::nullopt;
+      const bool fork = *read && IsFork(**read);
+      behind_ = stored < known || !*read || twin || fork ? std::optional(stored) : std::nullopt;
       matched_at_ = behind_ ? kLongAgo : std::max(matched_at_, now);
       behind_since_ = behind_ ? std::min(behind_since_, at) : kNever;
-      if (*read) on_version_(at, *read);
+      if (*read && !fork) on_version_(at, *read);
       if (!behind_ && stored == disowned_) Renew(**read, (*read)->state().fleet());
     }
     for (const Reader& reader : readers) reader(at, read);
@@ -90,10 +125,10 @@ void StoreLink::StartRead(Time now) {
   });
 }
 
-// A restarted coordinator that hears nobody gives an emptied store a first policy, and can build nothing on
-// it.
+// An emptied store may get a first policy from a write that lost the race at the fleet's start and was sent
+// again, or from a restarted coordinator of an earlier release. Nothing can be built on it.
 bool StoreLink::IsFalseStart(const Snapshot& stored) const {
-  return EverReached() && known_ && known_->version() > Version{1} && stored.version() == Version{1} &&
+  return EverReached() && known_ && stored.version() == Version{1} &&
          stored.state().fleet() != known_->state().fleet();
 }
 

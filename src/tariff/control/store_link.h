@@ -33,10 +33,14 @@ class StoreLink {
   // which the router will take.
   bool Disowns(Version version, uint64_t mark);
 
+  // Whether a version has a higher number than the newest and yet lacks its last change, as when a store that
+  // lost that has counted on. Such a version is not handed over.
+  bool IsFork(const Snapshot& next) const;
+
   bool Reachable(Time now) const;
   bool EverReached() const { return reached_at_ != kLongAgo; }
-  // What the last read found, if it started after a version was known and still found less, or another of
-  // that number: the store has lost versions, or has never had any.
+  // What the last read found, if it started after a version was known and still found less, another of
+  // that number, or a fork: the store has lost versions, or has never had any.
   std::optional<Version> Behind() const { return behind_; }
   // The version that it found, or null.
   const SnapshotPtr& last_read() const { return last_read_; }

@@ -8,7 +8,7 @@ warnings.
 **Cause.** Vacant numbers and dead hosts counted as hosts.
 
 **Fix.** A read now names the hosts that their matchers do not hear, and the command counts those as drained. Hosts of a cell that nobody hears
-count as running.
+counted as running [until later](last-cell-drained-beside-a-dead-one.md).
 
 **Test.** `Drains.HostsThatAreNotRunningAreNotLeftToServe`, `ShortfallTest.CountsOnlyTheHostsThatRun`,
 `Unheard.AReadNamesTheHostsThatAreNotRunning`.

@@ -15,7 +15,10 @@ using Kind = lab::Node::Kind;
 // Two simulated regions under load, with two coordinators each.
 class SmallFleet : public testing::Test {
  protected:
-  explicit SmallFleet(const std::string& settings = "") : run_(Scenario(settings), Options()) { RunFor(3s); }
+  explicit SmallFleet(const std::string& settings = "", const lab::sim::Options& options = Options())
+      : run_(Scenario(settings), options) {
+    RunFor(3s);
+  }
 
   static lab::Scenario Scenario(const std::string& settings) {
     return lab::ParseScenario("seed = 1\nduration_s = 900\n" + settings +

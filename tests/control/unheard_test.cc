@@ -72,6 +72,65 @@ TEST_F(Unheard, AReadNamesTheHostsThatAreNotRunning) {
   EXPECT_THAT(Ask(request).absent_hosts(), testing::ElementsAre("east/gen2/1"));
 }
 
+TEST_F(Unheard, AReadNamesACellThatIsDownWholeOnceTheOthersHaveHadTimeToReport) {
+  for (const NodeId node : {All(Kind::kMatcher)[2], All(Kind::kMatcher)[3]}) engine().Kill(node);
+  Restart(coordinators_);
+  wire::AdminRequest request;
+  request.mutable_read()->set_with_absent_hosts(true);
+  RunFor(1s);
+  EXPECT_THAT(Ask(request).absent_hosts(), testing::IsEmpty());
+  RunFor(4s);
+  EXPECT_THAT(Ask(request).absent_hosts(), testing::ElementsAre(store().newest()->policy().cells(1).name()));
+}
+
+TEST_F(Unheard, NoBudgetIsBlamedWhereOnlyDrainedHostsRun) {
+  for (const NodeId node : {All(Kind::kHost)[1], All(Kind::kHost)[2]}) engine().Kill(node);
+  wire::AdminRequest request;
+  request.mutable_change()->mutable_drain()->add_names("east/gen2/0");
+  ASSERT_TRUE(Ask(request).has_changed());
+  RunFor(6s);
+  EXPECT_EQ(StatusAt(coordinators_[0]).regions(0).limit(), wire::FleetStatus::NO_HOSTS);
+}
+
+// A coordinator takes a new name at each start, as in a container.
+class RenamedCoordinator : public SmallFleet {
+ protected:
+  RenamedCoordinator() : SmallFleet("", Renaming()) {}
+
+  static lab::sim::Options Renaming() {
+    lab::sim::Options options = Options();
+    options.parts.coordinator = [starts = 0](CoordinatorConfig config, Network& network,
+                                             Store& store) mutable {
+      config.name += "-" + std::to_string(++starts);
+      return MakeCoordinator(std::move(config), network, store);
+    };
+    return options;
+  }
+};
+
+TEST_F(RenamedCoordinator, IsMissedOnlyWhileItIsDown) {
+  engine().Kill(coordinators_[1]);
+  RunFor(4s);
+  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 1);
+  engine().Start(coordinators_[1]);
+  RunFor(4s);
+  for (const NodeId node : coordinators_) EXPECT_EQ(StatusAt(node).laggard_count(), 0);
+}
+
+TEST_F(Unheard, AGatewayThatThePolicyNoLongerCountsIsNotMissed) {
+  const std::vector<NodeId> gateways = All(Kind::kGateway);
+  for (const NodeId node : {gateways[0], gateways[1]}) engine().Kill(node);
+  for (const uint32_t expected : {2, 1, 0}) {
+    wire::AdminRequest request;
+    wire::Policy& policy = *request.mutable_change()->mutable_apply()->mutable_policy();
+    policy = store().newest()->policy();
+    policy.mutable_regions(0)->set_gateways(expected);
+    ASSERT_TRUE(Ask(request).has_changed());
+    RunFor(4s);
+    for (const NodeId node : coordinators_) EXPECT_EQ(StatusAt(node).regions(0).silent_gateways(), expected);
+  }
+}
+
 TEST_F(Unheard, CoordinatorsThatHearNoColleagueDoNotHideTheirRegion) {
   Cut([&](NodeId a, NodeId b) {
     return a >= coordinators_[2] && Is(a, Kind::kCoordinator) && Is(b, Kind::kCoordinator);

@@ -262,7 +262,8 @@ absl::Status CheckHostIsLeft(const Policy& before, const Policy& after,
                              const std::vector<std::string>& absent) {
   if (!HasOpenHost(before, absent) || HasOpenHost(after, absent)) return absl::OkStatus();
   return absl::InvalidArgumentError(
-      absl::StrCat("no host would be left to serve", absent.empty() ? "" : ": the others are not running"));
+      absl::StrCat("no host would be left to serve",
+                   absent.empty() ? "" : ": the others are not running, or are cut off"));
 }
 
 bool IsPlan(const wire::State& state) {

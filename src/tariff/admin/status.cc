@@ -149,6 +149,8 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
         hardware.live_hosts() * snapshot.policy().classes(*snapshot.FindClass(hardware.name())).lanes();
     floored = floored || (hardware.floor() > 0 && hardware.floor() >= kGranted * hardware.cell_price());
   }
+  // Those that are not drained are not running.
+  if (allowed == 0 && drains.lanes >= live_lanes) return Status::NO_HOSTS;
   Status::Limit cap = fleet_granted ? Status::FLEET_BUDGET : Status::ALLOWANCES;
   if (allowed >= kGranted * region.budget()) cap = Status::REGION_BUDGET;
   if (allowed >= kGranted * snapshot.policy().host_budget() * (live_lanes - drains.lanes))

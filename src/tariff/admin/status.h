@@ -37,6 +37,8 @@ struct FleetView {
   bool reaches_store = false;
   // How long the coordinator has known of the last operator's change.
   Duration change_age{};
+  // How long matchers' reports have come without a break.
+  Duration listened{};
   // The latest from each matcher. Their demand is not read.
   std::vector<Heard<wire::CellReport>> cells;
   // The latest from each gateway.

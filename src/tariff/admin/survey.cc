@@ -389,6 +389,8 @@ std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& 
   std::vector<std::string> names;
   for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
     const wire::Policy::Cell& cell = snapshot.policy().cells(index);
+    if (view.listened >= kReportLife && std::ranges::none_of(seats[index], IsFresh<CellHeard>))
+      names.push_back(cell.name());
     for (const wire::Policy::Pool& pool : cell.pools()) {
       for (const uint32_t number : Combine(seats[index], pool).silent)
         names.push_back(HostName(cell.region(), pool.hardware(), number));

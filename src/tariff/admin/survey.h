@@ -64,7 +64,8 @@ struct RegionSurvey {
 
 std::vector<RegionSurvey> Survey(const Snapshot& snapshot, const FleetView& view);
 
-// The names of the hosts that their matchers do not hear. Those of a cell that nobody hears may be running.
+// The names of the hosts that their matchers do not hear, and of the cells that have been silent while
+// others reported. Routers also report by way of their neighbours, so those serve no gateway that is heard.
 std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& view);
 
 }  // namespace tariff

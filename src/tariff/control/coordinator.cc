@@ -208,8 +208,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Election election_;
   LostVersion lost_;
   std::map<std::string, Colleague> colleagues_;
-  // Those of `config_.peers` that have answered.
-  std::set<std::string> met_;
+  // Those of `config_.peers` that have answered, and the name under which each last did.
+  std::map<std::string, std::string> met_;
   DemandTracker demand_;
   Planner planner_;
   ReportBatch unshared_;
@@ -282,7 +282,10 @@ void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
 
 void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message) {
   quorum_.OnColleagueMessage(now, peer, message);
-  met_.insert(peer.address);
+  if (!peer.address.empty()) {
+    const std::string former = std::exchange(met_[peer.address], peer.hello.name());
+    if (former != peer.hello.name()) colleagues_.erase(former);
+  }
   if (peer.hello.name() == config_.name) return;
   Colleague& colleague = colleagues_[peer.hello.name()];
   colleague.region = peer.hello.region();

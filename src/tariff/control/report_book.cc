@@ -1,5 +1,8 @@
 #include "tariff/control/report_book.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "tariff/policy/confirmation.h"
 
 namespace tariff {
@@ -31,7 +34,12 @@ void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
 
 }  // namespace
 
+void ReportBook::NoteReport(Time now) {
+  if (std::exchange(heard_at_, now) < now - kFresh) listening_since_ = now;
+}
+
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
+  NoteReport(now);
   if (report.seat() > 1 || (cells_.size() >= kMaxEntries && !cells_.contains(report.cell()))) return false;
   Entry<wire::CellReport>& entry = cells_[report.cell()][report.seat()];
   const bool recent = now - entry.at < kClockTrusted;
@@ -60,7 +68,22 @@ void ReportBook::Add(Time now, const wire::GatewayReport& report) {
   entry.at = now;
 }
 
+// Until the operator lowers the number, one beyond it may only be cut off: the default can be too low.
+void ReportBook::DropRetiredGateways(Time now, const wire::Policy::Region& region) {
+  uint32_t& most = most_gateways_[region.name()];
+  most = std::max(most, region.gateways());
+  if (region.gateways() == most && most > 0) return;
+  const auto first = gateways_.lower_bound({region.name(), ""});
+  std::vector<decltype(gateways_)::iterator> known;
+  for (auto it = first; it != gateways_.end() && it->first.first == region.name(); ++it) known.push_back(it);
+  std::ranges::stable_sort(known, std::greater(), [](const auto& gateway) { return gateway->second.at; });
+  for (size_t place = region.gateways(); place < known.size(); ++place) {
+    if (now - known[place]->second.at >= kReportLife) gateways_.erase(known[place]);
+  }
+}
+
 void ReportBook::Prune(Time now, const Snapshot& snapshot) {
+  for (const wire::Policy::Region& region : snapshot.policy().regions()) DropRetiredGateways(now, region);
   std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });
   absl::erase_if(cells_, [&](const auto& item) {
     return now - std::max(item.second[0].at, item.second[1].at) > kForgetAfter &&
@@ -109,6 +132,7 @@ std::optional<ReportBook::GatewayCounts> ReportBook::RecountGateways(const Snaps
 }
 
 void ReportBook::Fill(Time now, FleetView& view) const {
+  if (heard_at_ >= now - kFresh) view.listened = now - listening_since_;
   for (const auto& [cell, seats] : cells_) {
     for (const auto& entry : seats) {
       if (entry.at != kLongAgo) view.cells.push_back({&entry.report, now - entry.at});

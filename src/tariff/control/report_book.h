@@ -21,7 +21,8 @@ class ReportBook {
   // Returns false for a copy of a report that it has, or an older one.
   bool Add(Time now, const wire::CellReport& report);
   void Add(Time now, const wire::GatewayReport& report);
-  // Drops gateways, and matchers of cells that the policy lacks, that have long been silent.
+  // Drops gateways, and matchers of cells that the policy lacks, that have long been silent. A gateway
+  // that the operator has taken out of its region's number goes as soon as it is silent.
   void Prune(Time now, const Snapshot& snapshot);
 
   // Null if the matcher has not been heard since `since`.
@@ -49,10 +50,18 @@ class ReportBook {
     int64_t full_sent_us = 0;
   };
 
+  void NoteReport(Time now);
+  void DropRetiredGateways(Time now, const wire::Policy::Region& region);
+
   // By cell, and then by seat.
   absl::node_hash_map<std::string, std::array<Entry<wire::CellReport>, 2>> cells_;
   std::map<std::pair<std::string, std::string>, Entry<wire::GatewayReport>> gateways_;
+  // By region, the highest `gateways` that a policy has had.
+  std::map<std::string, uint32_t> most_gateways_;
   Time news_at_ = kLongAgo;
+  // The first and the last of the reports that have come without a break.
+  Time listening_since_ = kNever;
+  Time heard_at_ = kLongAgo;
 };
 
 }  // namespace tariff

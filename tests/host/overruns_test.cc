@@ -25,7 +25,7 @@ class Overruns : public SchedulerRig {
   // In milliseconds: all of it, and the baselines' part.
   std::pair<uint64_t, uint64_t> Overage() {
     wire::Reply reply;
-    scheduler_->MoveOveragesTo(reply);
+    scheduler_->MoveOveragesTo(0, reply);
     if (reply.overages().empty()) return {};
     EXPECT_EQ(reply.overages(0).tenant(), "surface/ads");
     return {reply.overages(0).lane_us() / 1000, reply.overages(0).baseline_us() / 1000};
@@ -53,10 +53,12 @@ TEST_F(Overruns, AreRepaidOutOfDepthWhichThenReturns) {
   EXPECT_EQ(Serve(), "deep");
 }
 
-TEST_F(Overruns, ThatNoAnswerStatesAreReportedOnce) {
+TEST_F(Overruns, AreReportedOnceWithAllOtherLaneTime) {
   AdmitOfAds();
   RunFor(FromMillis(400));
-  EXPECT_EQ(Overage(), std::pair(0UL, 0UL)) << "its answer stated all";
+  EXPECT_FALSE(scheduler_->HasOverages(1)) << "the other matcher did not send it";
+  EXPECT_EQ(Overage(), std::pair(25UL, 5UL));
+  EXPECT_EQ(Overage(), std::pair(0UL, 0UL));
 
   overrun_ = FromMillis(200);
   AdmitOfAds();
@@ -76,7 +78,7 @@ TEST_F(Overruns, ThatNoAnswerStatesAreReportedOnce) {
   const uint64_t answered = AdmitOfAds();
   RunFor(FromMillis(400));
   EXPECT_EQ(outcomes_[answered], "base");
-  EXPECT_THAT(Overage(), testing::Pair(testing::Ge(200), 0));
+  EXPECT_THAT(Overage(), testing::Pair(testing::Ge(205), 5));
 }
 
 }  // namespace

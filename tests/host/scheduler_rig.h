@@ -114,12 +114,16 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   }
   void Run(Time now, int lane, Call call) override {
     LaneRun& run = lanes_[lane] = {.ends = std::max(now, call.start)};
+    const bool fails = std::ranges::any_of(call.batches, [&](const Batch& batch) {
+      return static_cast<ScriptedRanking&>(*batch.ranking).surface == whole_calls_fail_for_;
+    });
     for (const Batch& batch : call.batches) {
       const std::string& scorer = static_cast<ScriptedRanking&>(*batch.ranking).scorer;
       const Duration item(item_us_[scorer]);
       const int scored =
           std::clamp(interruptible_ ? static_cast<int>(call.limit / item) : batch.size(), 1, batch.size());
       BatchResult result{scored, run.ends, item * scored + (run.result.empty() ? call_ : Duration{})};
+      if (fails) result = {.started = result.started, .took = result.took, .failed = true};
       on_batch_(batch, result);
       run.ends += result.took;
       run.result.push_back(result);
@@ -156,6 +160,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   Duration call_{};
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
+  // A surface.
+  std::optional<std::string> whole_calls_fail_for_;
   std::function<void(int stage)> on_open_ = [](int) {};
   std::function<Ranked(const Depth&)> on_conclude_ = [](const Depth&) { return Ranked{}; };
 

@@ -33,11 +33,10 @@ class OddCaller : public NetTest {
   OddCaller() { nghttp2_hd_deflate_new(&deflater_, 4096); }
   ~OddCaller() override { nghttp2_hd_deflate_del(deflater_); }
 
-  // A whole call of Rank, whose request has the stream's number for its id.
-  std::string Call(uint8_t stream, const Metadata& metadata = {}, const std::string& more_fields = "") {
+  std::string Headers(uint8_t stream, std::string_view method, const Metadata& metadata = {}) {
     Metadata all = {{":method", "POST"},
                     {":scheme", "http"},
-                    {":path", std::string(kRankMethod)},
+                    {":path", std::string(method)},
                     {":authority", "localhost"},
                     {"content-type", "application/grpc"}};
     all.insert(all.end(), metadata.begin(), metadata.end());
@@ -49,14 +48,21 @@ class OddCaller : public NetTest {
     std::string block(nghttp2_hd_deflate_bound(deflater_, fields.data(), fields.size()), 0);
     block.resize(nghttp2_hd_deflate_hd(deflater_, reinterpret_cast<uint8_t*>(block.data()), block.size(),
                                        fields.data(), fields.size()));
-    std::string frames, message;
+    std::string frames;
     for (size_t at = 0; at < block.size(); at += kFrameBytes) {
       frames += Frame(at == 0 ? NGHTTP2_HEADERS : NGHTTP2_CONTINUATION,
                       at + kFrameBytes >= block.size() ? NGHTTP2_FLAG_END_HEADERS : 0, stream,
                       block.substr(at, kFrameBytes));
     }
+    return frames;
+  }
+
+  // A whole call of Rank, whose request has the stream's number for its id.
+  std::string Call(uint8_t stream, const Metadata& metadata = {}, const std::string& more_fields = "") {
+    std::string message;
     AppendFrame(message, 0, Request(stream).SerializeAsString() + more_fields);
-    return frames + Frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, message);
+    return Headers(stream, kRankMethod, metadata) +
+           Frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, stream, message);
   }
 
   // The requests that reach the role, of these frames and of a sound call after them.
@@ -202,6 +208,54 @@ TEST_F(OddCaller, LosesNoResponseToADrainByReadingSlowlyAndWritingOn) {
     return size == 0 || (size < 0 && errno != EAGAIN);
   });
   EXPECT_GT(heard, 60'000);
+}
+
+class DrainedMidUpload : public OddCaller {
+ protected:
+  // Sends a request's first half, and starts the drain.
+  void Begin(std::string_view method) {
+    gateway_.longest_request = FromSeconds(50);
+    AppendFrame(message_, 0, Request(1, 1000).SerializeAsString());
+    std::string frames = Preface() + Headers(1, method) + Frame(NGHTTP2_DATA, 0, 1, message_.substr(0, 500));
+    frames += Call(3);
+    peer_.emplace(loop_, front_->address(), StreamOptions{}, frames);
+    ASSERT_TRUE(RunUntil([&] { return !gateway_.messages.empty(); }));
+    front_->Drain();
+    front_->WindUp();
+  }
+  void WindUp() {
+    ASSERT_TRUE(RunUntil([&] { return front_->WindUp(); }));
+    front_.reset();
+    ASSERT_TRUE(RunUntil([&] { return peer_->ended.has_value(); }));
+  }
+
+  std::string message_;
+  std::optional<RawPeer> peer_;
+};
+
+TEST_F(DrainedMidUpload, ACallIsRefused) {
+  Begin(kRankMethod);
+  WindUp();
+  v1::RankResponse refusal;
+  refusal.mutable_refusal()->set_reason(v1::Refusal::DRAINING);
+  std::string frame;
+  AppendFrame(frame, 0, refusal);
+  EXPECT_THAT(peer_->heard, testing::HasSubstr(frame));
+}
+
+TEST_F(DrainedMidUpload, AStreamIsReadToTheEndOfThatRequestOnly) {
+  Begin(kRankStreamMethod);
+  peer_->stream->Output() += Frame(NGHTTP2_DATA, 0, 1, message_.substr(500) + message_.substr(0, 500));
+  const Time began = Now();
+  WindUp();
+  EXPECT_EQ(gateway_.messages.size(), 2);
+  EXPECT_LT(Now() - began, FromSeconds(30));
+}
+
+TEST_F(DrainedMidUpload, AStreamThatStallsIsEndedAtThatRequestsDeadline) {
+  Begin(kRankStreamMethod);
+  gateway_.longest_request = 50ms;
+  WindUp();
 }
 
 TEST_F(OddCaller, CannotNestUnknownFieldsTooDeepForTheNextHop) {

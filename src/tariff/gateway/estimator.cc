@@ -18,6 +18,9 @@ constexpr float kCostTolerance = 1000;
 // A baseline that is thought never to fit would be refused everywhere, but for trials.
 // Hosts learn to multiply a cost that is far too low, and so would think the same once the model was mended.
 constexpr float kBaselineCostTolerance = 8;
+// A caller's costs are in its own unit. Within these, their ratios to the policy's fit a float.
+constexpr float kLeastStatedCost = 1e-24F;
+constexpr float kMostStatedCost = 1e24F;
 constexpr float kValueMemory = 2000;
 // The NaN that qualities arrive as. One that the model computes has other bits, and is counted as a fault.
 constexpr uint32_t kUnwritten = 0x7fc07a21;
@@ -112,13 +115,15 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
     const auto found = estimate.item_cost_us().find(catalog.scorers()[scorer].name);
     if (found == estimate.item_cost_us().end()) continue;
-    if (!(found->second >= kMinItemCostUs && found->second <= kMaxItemCostUs)) {
+    if (!(found->second >= 0 && std::isfinite(found->second))) {
       return Malformed("the estimate's item cost of scorer ", Quote(found->first),
                        " is out of range: ", found->second);
     }
-    item_cost_us_[scorer] = found->second;
-    stated_.set(scorer);
     ++known;
+    // It is in proportion to nothing.
+    if (found->second == 0) continue;
+    item_cost_us_[scorer] = std::clamp(found->second, kLeastStatedCost, kMostStatedCost);
+    stated_.set(scorer);
   }
   if (known < estimate.quality().size() + estimate.item_cost_us().size()) {
     ++unknown_names_;

@@ -156,6 +156,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   }
   WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
+  if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), pace_);
   if (!wasted_.Afford(now, job->insistent(), job->seniority())) job->BelieveCaller(pace_);
   WeighFears(now, job);
   PlanTrials(now, *job, trial);

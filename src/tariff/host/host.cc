@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <limits>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
@@ -44,12 +45,13 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
                     config.seed);
 }
 
+uint32_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }
+
 // A name belongs to one cell at a time, so its hosts never served on a version that both matchers lack.
 bool BothVouch(const std::vector<Peer*>& matchers, Version version) {
   std::array<bool, 2> vouches{};
   for (const Peer* matcher : matchers) {
-    if (matcher->beat.vouches() && matcher->version <= version)
-      vouches[matcher->hello.seat() == 0 ? 0 : 1] = true;
+    if (matcher->beat.vouches() && matcher->version <= version) vouches[SeatOf(*matcher)] = true;
   }
   return vouches[0] && vouches[1];
 }
@@ -59,6 +61,17 @@ void Pin(const Snapshot& snapshot, wire::Work& work) {
   const std::optional<int> pinned = snapshot.pinned_depth();
   if (work.baseline_only()) work.set_fixed_depth(kBaseline);
   if (pinned && !(work.has_fixed_depth() && work.fixed_depth() == kBaseline)) work.set_fixed_depth(*pinned);
+}
+
+// By scorer. A matcher counts one call a stage, so it is told the cost of all those of the smallest.
+std::vector<int> FewestCallsFilled(const Catalog& catalog, int batch_items) {
+  std::vector<int> fewest(catalog.scorer_count(), std::numeric_limits<int>::max());
+  for (const Depth& depth : catalog.depths()) {
+    for (const Stage& stage : depth.stages)
+      fewest[stage.scorer] = std::min(fewest[stage.scorer], CallsFilled(stage.items, batch_items));
+  }
+  std::ranges::replace(fewest, std::numeric_limits<int>::max(), 0);
+  return fewest;
 }
 
 wire::Message RefusalFor(v1::Refusal::Reason reason) {
@@ -152,7 +165,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   // Takes a number, or gives its own up.
   void Renumber(Time now, std::optional<uint32_t> number);
   void OnWork(Time now, Peer& peer, wire::Work& work);
-  void Begin(Time now, wire::Work& work, Duration time_left);
+  void Begin(Time now, const Peer& matcher, wire::Work& work, Duration time_left);
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
   // To every copy of the request.
@@ -181,6 +194,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   bool notice_given_ = false;
   Rhythm rhythm_ = Rhythm::For({});
   DepthSet depths_ = 0;
+  std::vector<int> calls_filled_;
   // The first of the ranker's recent errors outside scoring, and when the last came.
   std::string error_;
   Time error_at_ = kLongAgo;
@@ -258,6 +272,7 @@ void HostRole::Apply(Time now) {
   for (int scorer = 0; hardware && scorer < catalog.scorer_count(); ++scorer)
     speeds[scorer] = state.Speed(*hardware, scorer);
   scheduler_.pace().Adopt(now, catalog, speeds);
+  calls_filled_ = FewestCallsFilled(catalog, scheduler_.lanes().batch_items());
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(now, state.deadline(), state.Floor(config_.region, config_.hardware));
@@ -281,7 +296,7 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   Runs::Run* run = runs_.Find(work.key());
   if (run == nullptr) {
     runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
-    return Begin(now, work, time_left);
+    return Begin(now, peer, work, time_left);
   }
   if (!run->finished()) run->copies.push_back(copy);
   if (run->latest.has_answer()) {
@@ -293,8 +308,8 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   scheduler_.Advance(now);
 }
 
-void HostRole::Begin(Time now, wire::Work& work, Duration time_left) {
-  const Job::Origin origin{work.key(), work.request().request_id()};
+void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration time_left) {
+  const Job::Origin origin{work.key(), work.request().request_id(), SeatOf(matcher)};
   absl::StatusOr<std::unique_ptr<Ranking>> ranking;
   const absl::Status called =
       Contain([&] { ranking = ranker_.Begin(work.request(), snapshot()->catalog()); });
@@ -359,7 +374,7 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
   message.mutable_reply()->set_id(copy.id);
   message.mutable_reply()->set_transit_us(copy.waited.count());
   Describe(now, *message.mutable_reply()->mutable_load());
-  scheduler_.MoveOveragesTo(*message.mutable_reply());
+  scheduler_.MoveOveragesTo(SeatOf(*peer), *message.mutable_reply());
   SendReply(now, *peer, std::move(message));
 }
 
@@ -371,9 +386,12 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
   load.set_failing_depths(Withdrawn(now));
   const Pace& pace = scheduler_.pace();
   load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
-  for (const ScorerKey scorer : pace.keys()) {
+  for (size_t index = 0; index < pace.keys().size(); ++index) {
+    const ScorerKey scorer = pace.keys()[index];
     load.add_pace(pace.HopedOf(scorer));
-    if (!scheduler_.lanes().interruptible()) load.add_call_ms(pace.HopedShareOfFixed(scorer).amount);
+    if (scheduler_.lanes().interruptible()) continue;
+    const Compute full_calls = HopedFullCall(pace, scorer) * static_cast<float>(calls_filled_[index]);
+    load.add_call_ms((pace.HopedShareOfFixed(scorer) + full_calls).amount);
   }
 }
 
@@ -393,6 +411,8 @@ Time HostRole::NextPulse() const {
 
 Time HostRole::NextTick() const {
   if (scheduler_.lanes().wishes() || scheduler_.lanes().connected() != connected_) return kLongAgo;
+  if (std::ranges::any_of(peers(), [&](const Peer* peer) { return scheduler_.HasOverages(SeatOf(*peer)); }))
+    return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
                    notice_given_ ? kNever : drained_at_, allowance_.NextWake(), claim_.expires_at(),
                    NextPulse()});
@@ -411,6 +431,8 @@ void HostRole::OnTick(Time now) {
   notice_given_ = now >= drained_at_;
   Announce(now);
   for (Peer* peer : peers()) {
+    // Work that was cancelled, or outlasted its reply, is charged by a reply to no request.
+    if (scheduler_.HasOverages(SeatOf(*peer))) ReplyOnce(now, {peer->link, 0, {}}, false, {});
     if (now >= peer->pulser.PulseAt(rhythm_)) SendBeat(now, *peer);
   }
 }

@@ -67,16 +67,6 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
 }
 
-void Job::Arrive(Time now) {
-  arrived_ = now;
-  charged_.all = charged_.baseline = FromMillis(BaselineLeft().amount);
-}
-
-void Job::Close(bool answered) {
-  closed_ = true;
-  if (answered) charged_ = spent_;
-}
-
 std::optional<wire::Overage> Job::TakeOverage() {
   if (!closed_ || tenant_.empty() || spent_.all <= charged_.all) return std::nullopt;
   const Spend before = std::exchange(charged_, spent_);
@@ -127,10 +117,16 @@ void Job::SplitAtDepths() {
   Refresh();
 }
 
+void Job::LimitCalls(int batch_items, const Pace& pace) {
+  unit_costs_.batch_items = batch_items;
+  Reprice(pace);
+}
+
 void Job::Reprice(const Pace& pace) {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const ScorerKey key = keys_[scorer];
     unit_costs_.call[scorer] = pace.HopedShareOfFixed(key) * discounts_[scorer];
+    unit_costs_.full_call[scorer] = HopedFullCall(pace, key) * discounts_[scorer];
     if (feared_.any()) short_calls_[scorer] = FearedCosts::ShortCall(pace.Fixed(key));
     if (Tried(scorer)) continue;
     paces_[scorer] = pace.Of(key);
@@ -215,6 +211,7 @@ bool Job::TryNeglected(Time now, Compute room, Bearable bearable, const Pace& pa
 // Only the depths on the way count, each with a worth that ignores value and grows more slowly than cost.
 void Job::FixAt(int depth, v1::Explanation::Stop why) {
   fixed_ = true;
+  fixed_depth_ = depth;
   stop_ = why;
   catalog().Costs(unit_costs_.item, costs_);
   DepthSet path = 0;
@@ -271,7 +268,7 @@ void Job::Refresh() {
               .later_stages = static_cast<int>(aim().stages.size()) - claim->stage - 1,
               .untried = !Tried(stage.scorer),
               .hoped = unit_costs_.item[stage.scorer] < item_cost,
-              .alone = alone};
+              .alone = alone || isolated_[stage.scorer]};
   }
 }
 
@@ -328,6 +325,11 @@ void Job::Stop(v1::Explanation::Stop stop) {
   costed_ = false;
   target_ = best_;
   stop_ = stop;
+  Refresh();
+}
+
+void Job::Isolate(int scorer) {
+  isolated_.set(scorer);
   Refresh();
 }
 
@@ -500,9 +502,14 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
     if (discounts_[scorer] == 1 || Tried(scorer)) continue;
     forecast.item[scorer] = forecast.item[scorer] / discounts_[scorer];
     forecast.call[scorer] = forecast.call[scorer] / discounts_[scorer];
+    forecast.full_call[scorer] = forecast.full_call[scorer] / discounts_[scorer];
     untried |= catalog().Using(scorer);
   }
   catalog().Costs(forecast.item, forecast.call, costs);
+  for (int depth = 0; depth < catalog().depth_count(); ++depth) {
+    for (const Stage& stage : catalog().depths()[depth].stages)
+      costs[depth] += forecast.FullCalls(stage.scorer, stage.items);
+  }
   Compute from = costs[kBaseline];
   const Compute reached = costs[reached_depth];
   DepthSet before = 0;
@@ -526,13 +533,15 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   }
   // Depths that never fitted were not offered to the knapsack.
   const bool more = !explanation.steps().empty() && !explanation.steps().rbegin()->bought();
-  explanation.set_stop(stop_ == v1::Explanation::DEEPEST ? steered_.value_or(stop_) : stop_);
+  const bool below_pin = stop_ == v1::Explanation::PINNED && reached_depth != fixed_depth_;
+  const v1::Explanation::Stop stop = below_pin ? v1::Explanation::DEEPEST : stop_;
+  explanation.set_stop(stop == v1::Explanation::DEEPEST ? steered_.value_or(stop) : stop);
   if (!more) return;
   const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
-  if (stop_ == v1::Explanation::PRICE && !fixed_ &&
+  if (stop == v1::Explanation::PRICE && !fixed_ &&
       Has(untried, catalog().FindDepth(next->depth()).value_or(0)))
     explanation.set_stop(v1::Explanation::DEADLINE);
-  if (stop_ != v1::Explanation::DEEPEST) return;
+  if (stop != v1::Explanation::DEEPEST) return;
   const bool failing =
       Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
   explanation.set_stop(failing ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);

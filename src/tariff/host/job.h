@@ -17,12 +17,20 @@
 
 namespace tariff {
 
+// The fixed part of a call that nobody shares, to choose work by.
+inline Compute HopedFullCall(const Pace& pace, ScorerKey scorer) {
+  const Compute share = pace.ShareOfFixed(scorer);
+  return share > Compute{} ? pace.Fixed(scorer) * (pace.HopedShareOfFixed(scorer) / share) : Compute{};
+}
+
 // One request on a host: what its depths are worth, what they still cost, and its ranking.
 class Job {
  public:
   struct Origin {
     uint64_t id = 0;
     uint64_t request_id = 0;
+    // Of the matcher that sent it, and charges its tenant.
+    uint32_t seat = 0;
   };
   // What a lane could take now: items of one stage on the way to the baseline, or after it to the target.
   struct Ready {
@@ -61,7 +69,7 @@ class Job {
 
   const Origin& origin() const { return origin_; }
   Time due() const { return due_; }
-  void Arrive(Time now);
+  void Arrive(Time now) { arrived_ = now; }
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
@@ -80,6 +88,8 @@ class Job {
   bool CanRisk(DepthSet depths) const;
   // For lanes that do not know items' places.
   void SplitAtDepths();
+  // For lanes whose calls hold this many items at most.
+  void LimitCalls(int batch_items, const Pace& pace);
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
   // Plans by what is feared of a scorer, if not even one item could be tried. Comes before any trial, and
@@ -120,6 +130,8 @@ class Job {
   bool done() const { return has_baseline_ && aimed_ && target_ == best_; }
   // Gives up the optional work that is left.
   void Stop(v1::Explanation::Stop stop);
+  // A call that it shared has failed as a whole. Its other calls of that scorer are its own.
+  void Isolate(int scorer);
   // The ranker has failed from this item of the open stage on. Only depths that end before it are left.
   void FailFrom(int item);
   // Not OK once it can have no answer. InvalidArgument if the fault is the request's.
@@ -142,9 +154,9 @@ class Job {
   }
 
   Duration spent() const { return spent_.all; }
-  // It has left the host. If `answered`, the answer states what it has spent so far.
-  void Close(bool answered);
-  // Once it has left: what its tenant has yet to be charged, if anything.
+  // It has left the host.
+  void Close() { closed_ = true; }
+  // Once it has left: the lane time that its matcher has yet to hear of, if it has a tenant.
   std::optional<wire::Overage> TakeOverage();
   // Once it has left without a baseline whose cost was in doubt: what that has taken since the last call.
   Duration TakeWaste();
@@ -195,6 +207,7 @@ class Job {
   DepthSet withdrawn_ = 0;
   RequestKind kind_;
   bool fixed_ = false;
+  int fixed_depth_ = kBaseline;
   bool has_baseline_ = false;
   bool aimed_ = false;
   int best_ = kBaseline;
@@ -235,6 +248,7 @@ class Job {
   int last_scorer_ = 0;
   FearedCosts feared_;
   std::bitset<kMaxScorers> weighed_;
+  std::bitset<kMaxScorers> isolated_;
   // By scorer: the longest call at a feared cost.
   std::array<Compute, kMaxScorers> short_calls_{};
   bool sampled_ = false;

@@ -5,6 +5,10 @@
 
 namespace tariff {
 
+Compute Progress::Costs::FullCalls(int scorer, int items) const {
+  return full_call[scorer] * static_cast<float>(CallsFilled(items, batch_items));
+}
+
 size_t Progress::Shared(const Depth& depth) const {
   size_t stage = 0;
   while (stage + 1 < path_.size() && stage < depth.stages.size() && path_[stage] == depth.stages[stage])
@@ -39,6 +43,7 @@ std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& cost
   Compute cost;
   const auto add = [&](int scorer, int items) {
     if (items > 0) cost += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
+    cost += costs.FullCalls(scorer, items);
   };
   const int taken = path_.empty() ? 0 : path_.front().items;
   for (const int split : stage == 0 ? std::span(splits_) : std::span<const int>()) {

@@ -8,6 +8,11 @@
 
 namespace tariff {
 
+// How many calls so many items fill before their last, if a call holds `batch_items`, or any number for 0.
+constexpr int CallsFilled(int items, int batch_items) {
+  return batch_items > 0 && items > 0 ? (items - 1) / batch_items : 0;
+}
+
 // Which items of one ranking are scored, or on a lane. It knows what each depth still needs.
 class Progress {
  public:
@@ -25,14 +30,21 @@ class Progress {
   };
   // By scorer.
   struct Costs {
+    // Of the calls that so many items fill before their last.
+    Compute FullCalls(int scorer, int items) const;
+
     std::array<Compute, kMaxScorers> item{};
+    // A request's part of a call, and a call that it has to itself.
     std::array<Compute, kMaxScorers> call{};
+    std::array<Compute, kMaxScorers> full_call{};
+    // The most that a call holds; 0 for any number.
+    int batch_items = 0;
   };
 
   // No claim of the first stage will span this position.
   void SplitAt(int position);
 
-  // The cost of the items of `depth` that no lane has taken yet, with a call for each stage of them. Nothing
+  // The cost of the items of `depth` that no lane has taken yet, with the calls that they need. Nothing
   // if the ranking has gone another way.
   std::optional<Compute> Remaining(const Depth& depth, const Costs& costs) const;
   bool Completes(const Depth& depth) const;

@@ -77,6 +77,10 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     seen.took += part.took;
   }
   const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
+  // Nobody can tell which request failed such a call, so each is tried again alone.
+  const bool unclear = result.size() > 1 && std::ranges::all_of(result, [](const BatchResult& part) {
+                         return part.failed && !part.lost && part.malformed.empty();
+                       });
   const Compute fixed_before = pace_.Fixed(call.scorer);
   const bool news = telling && pace_.Observe(now, call.scorer, seen);
   const bool guessed = first && call.parts.front().job->Doubted(call.parts.front().batch.scorer);
@@ -94,6 +98,10 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
                 call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     Settle(now, *job);
     WeighFears(now, job);
+    if (unclear) {
+      job->Isolate(batch.scorer);
+      continue;
+    }
     if (optional && part.malformed.empty() && (part.failed || part.scored > 0))
       failing_.OnBatch(now, call.scorer, job->kind(), job->origin().id, part.failed, part.lost || overran);
     if (!part.failed) continue;
@@ -118,15 +126,16 @@ void Scheduler::Settle(Time now, Job& job) {
     wasted_.Note(now, waste, lanes_.allowance() * lanes_.count(), job.insistent(), job.seniority());
   std::optional<wire::Overage> more = job.TakeOverage();
   if (!more) return;
-  const auto sum = std::ranges::find(overages_, more->tenant(), &wire::Overage::tenant);
-  if (sum == overages_.end()) return overages_.push_back(*std::move(more));
+  std::vector<wire::Overage>& sums = overages_[job.origin().seat];
+  const auto sum = std::ranges::find(sums, more->tenant(), &wire::Overage::tenant);
+  if (sum == sums.end()) return sums.push_back(*std::move(more));
   sum->set_lane_us(sum->lane_us() + more->lane_us());
   sum->set_baseline_us(sum->baseline_us() + more->baseline_us());
 }
 
-void Scheduler::MoveOveragesTo(wire::Reply& reply) {
-  for (wire::Overage& overage : overages_) *reply.add_overages() = std::move(overage);
-  overages_.clear();
+void Scheduler::MoveOveragesTo(uint32_t seat, wire::Reply& reply) {
+  for (wire::Overage& overage : overages_[seat]) *reply.add_overages() = std::move(overage);
+  overages_[seat].clear();
 }
 
 void Scheduler::OnRankerError(Time now, const absl::Status& error) {
@@ -267,7 +276,7 @@ void Scheduler::Send(Time now) {
   for (const Leaving& leaving : std::exchange(leaving_, {})) {
     Job& job = *leaving.job;
     const bool answered = !leaving.refusal && Conclude(now, job, false);
-    job.Close(answered);
+    job.Close();
     Settle(now, job);
     if (leaving.refusal) {
       listener_.OnRefusal(now, job, *leaving.refusal);
@@ -296,7 +305,7 @@ void Scheduler::Cancel(Time now, const Job::Origin& origin) {
   const auto drop = [&](Job& job) {
     if (!which(job.origin())) return;
     lanes_.Interrupt(now, job);
-    job.Close(false);
+    job.Close();
     Settle(now, job);
   };
   for (const JobPtr& job : jobs_) drop(*job);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -63,8 +64,9 @@ class Scheduler {
   Time NextWake() const;
 
   void Describe(Time now, wire::HostLoad& load);
-  // Each is given once.
-  void MoveOveragesTo(wire::Reply& reply);
+  // The lane time that tenants' jobs took, for the matcher that sent them. Each is given once.
+  bool HasOverages(uint32_t seat) const { return !overages_[seat].empty(); }
+  void MoveOveragesTo(uint32_t seat, wire::Reply& reply);
   Compute Backlog(Time now) const;
   Price cleared() const { return knapsack_.cleared(); }
   bool hung() const { return hung_; }
@@ -115,7 +117,7 @@ class Scheduler {
   void NoteBaseline(Time now, Compute cost);
 
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
-  // Notes what a job that has left has spent beyond its forecast, or in vain.
+  // Notes what a job that has left has spent, and how much of that in vain.
   void Settle(Time now, Job& job);
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
@@ -143,8 +145,8 @@ class Scheduler {
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
   std::vector<Leaving> leaving_;
-  // One for each tenant.
-  std::vector<wire::Overage> overages_;
+  // By seat, one for each tenant.
+  std::array<std::vector<wire::Overage>, 2> overages_;
 
   Duration deadline_{1};
   Price floor_;

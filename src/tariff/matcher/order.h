@@ -17,6 +17,13 @@ struct Order : OpenRequest {
   // Its tenant's share keeps it to the baseline.
   bool over_share = false;
   Trader::Trade trade;
+  // What its tenant is charged for its latest attempt, until the host says what that took.
+  struct Deposit {
+    LinkId host{};
+    Compute cost;
+    Compute baseline;
+  };
+  std::optional<Deposit> deposit;
   // Its first attempt is a trial, and one of a kind that has not lately been answered.
   bool on_trial = false;
   bool long_shot = false;

@@ -36,6 +36,7 @@ void Orders::Survey(Time now) {
       partners = &peer->beat.tenants();
   }
   shares_.Survey(now, *mesh_.snapshot(), lanes, crowded_, *partners);
+  absl::erase_if(metering_, [&](LinkId link) { return mesh_.FindPeer(link) == nullptr; });
 }
 
 Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trusted) {
@@ -171,7 +172,10 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const bool calls = std::ranges::max(pool.call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
                        (calls ? dispatcher_.deadline() / 3 : Duration::zero());
+  ReturnDeposit(order);
   shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
+  if (!order.message.work().tenant().empty())
+    order.deposit = Order::Deposit{host.link, match.cost, match.baseline_cost};
 
   wire::Work& work = *order.message.mutable_work();
   work.set_time_left_us(
@@ -201,6 +205,7 @@ void Orders::OnCancel(Peer& gateway, uint64_t id) {
   if (!found) return;
   auto& order = static_cast<Order&>(*dispatcher_.requests().Find(found.mapped()));
   if (!order.replied) gateway.pulser.Paid();
+  ReturnDeposit(order);
   dispatcher_.Close(order);
 }
 
@@ -225,15 +230,22 @@ void Orders::OnBeat(Time now, Peer& peer) {
 }
 
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
+  const auto overages = std::move(*message.mutable_reply()->mutable_overages());
+  message.mutable_reply()->clear_overages();
+  if (message.reply().has_lane_us() || !overages.empty()) metering_.insert(host.link);
+  Follow(now, host, std::move(message));
+  // A debt has a ceiling, so the deposit must come off it first.
+  const auto compute = [](uint64_t us) { return Compute{static_cast<float>(us) * 1e-3F}; };
+  for (const wire::Overage& overage : overages)
+    shares_.Settle(overage.tenant(), compute(overage.lane_us()), compute(overage.baseline_us()));
+}
+
+void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
   const Duration waits = std::min(Duration(reply.transit_us()) + host.clock.waited(), longest_deadline_);
   const Duration transit = host.queueing.Of(now, waits, host.loss);
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
-  const auto compute = [](uint64_t us) { return Compute{static_cast<float>(us) * 1e-3F}; };
-  for (const wire::Overage& overage : reply.overages())
-    shares_.Settle(overage.tenant(), compute(overage.lane_us()), compute(overage.baseline_us()));
-  reply.clear_overages();
   short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
@@ -248,7 +260,6 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
     answered_at_ = now;
     if (std::exchange(order->on_trial, false)) trials_.OnAnswer(order->message.work());
     if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
-    if (!reply.provisional() && reply.has_lane_us()) Settle(*order, {Millis(Duration(reply.lane_us()))});
     books_.OnAnswer(now, *order, reply);
   }
   reply.clear_load();
@@ -257,12 +268,10 @@ void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   Forward(now, *order, std::move(message));
 }
 
-void Orders::Settle(const Order& order, Compute taken) {
-  const wire::Work& work = order.message.work();
-  const Compute more = taken - order.trade.match.cost;
-  // Beside depth, all that is known of the baseline is that it took no more than the whole.
-  const Compute more_baseline = std::min(taken - order.trade.match.baseline_cost, Compute{});
-  shares_.Settle(work.tenant(), more, work.baseline_only() ? more : more_baseline);
+void Orders::ReturnDeposit(Order& order) {
+  const std::optional<Order::Deposit> deposit = std::exchange(order.deposit, std::nullopt);
+  if (deposit && metering_.contains(deposit->host))
+    shares_.Settle(order.message.work().tenant(), deposit->cost * -1, deposit->baseline * -1);
 }
 
 void Orders::Refuse(Time now, Order& order, bool still_trying) {
@@ -288,6 +297,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
 
 void Orders::Forward(Time now, Order& order, wire::Message&& message) {
   wire::Reply& reply = *message.mutable_reply();
+  if (!reply.provisional()) ReturnDeposit(order);
   if (const auto found = ids_.find({order.gateway, order.gateway_id});
       !reply.provisional() && found != ids_.end() && found->second == order.id) {
     ids_.erase(found);

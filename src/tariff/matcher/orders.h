@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "absl/container/flat_hash_set.h"
 #include "tariff/matcher/answer_holding.h"
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/order.h"
@@ -71,8 +72,9 @@ class Orders final : private Dispatcher::Hop {
   bool Stranded(const Order& order) const;
   // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
   bool AtLimit() const { return crowded_ && 2 * roster_.usable() > usual_hosts_; }
-  // Charges the tenant for the lane time that the order took, in place of the forecast.
-  void Settle(const Order& order, Compute taken);
+  // Passes a reply on, or tries its order elsewhere.
+  void Follow(Time now, Peer& host, wire::Message&& message);
+  void ReturnDeposit(Order& order);
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
 
@@ -87,6 +89,8 @@ class Orders final : private Dispatcher::Hop {
   Packer packer_;
   Trials trials_;
   TenantShares shares_;
+  // The hosts that have stated lane time. Those of 0.2.0 do not, so there a tenant pays the forecast.
+  absl::flat_hash_set<LinkId> metering_;
   bool in_policy_ = false;
   Duration longest_deadline_{};
   bool crowded_ = false;

@@ -249,8 +249,8 @@ void GrpcConnection::GoAway() {
   FlushSoon();
 }
 
-void GrpcConnection::FinishCalls(const absl::Status& status) {
-  for (const auto& [id, call] : calls_) call->Finish(status);
+void GrpcConnection::WindUp(const absl::Status& status) {
+  for (const auto& [id, call] : calls_) call->OnWindUp(status);
 }
 
 void GrpcConnection::OnReady(Time /*now*/, const Credential& peer) {

@@ -50,6 +50,8 @@ class GrpcCall {
   virtual void OnHalfClose(Time /*now*/) {}
   // At a server: the client has sent what cannot be read, and nothing after it will be.
   virtual void OnUnreadable(const absl::Status& status) { Finish(status); }
+  // At a server that has drained, again and again until the call has ended.
+  virtual void OnWindUp(const absl::Status& status) { Finish(status); }
   // The last callback. At a client, `status` is the call's.
   virtual void OnEnd(Time /*now*/, const absl::Status& /*status*/) {}
 
@@ -60,6 +62,8 @@ class GrpcCall {
   Time arrived() const { return arrived_; }
   // In OnMessage: the same for its last bytes. Until then it was on its way, and since then it has lain here.
   Time completed() const { return completed_; }
+  // Part of a message has come, and its first bytes as early as `arrived`.
+  bool mid_message() const { return deframer_.held() > 0; }
 
  private:
   friend class GrpcConnection;
@@ -113,8 +117,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   void Call(std::string_view method, Time deadline, const GrpcCallPtr& call);
   // A server tells the client to make new calls elsewhere. Those already on their way are still served.
   void GoAway();
-  // A server ends each call, after what was written to it.
-  void FinishCalls(const absl::Status& status);
+  // A server has each call end, after what was written to it.
+  void WindUp(const absl::Status& status);
   // Whether every call has ended, and the other end has all that was written.
   bool Sent() const { return calls_.empty() && (!stream_ || stream_->Delivered()); }
   float Loss() const { return stream_ ? stream_->Loss() : 0; }

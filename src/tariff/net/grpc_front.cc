@@ -99,7 +99,7 @@ void GrpcFront::SendSomeAway(Time now) {
 bool GrpcFront::WindUp() {
   bool sent = true;
   for (const auto& [key, connection] : connections_) {
-    connection->FinishCalls(absl::UnavailableError("the server has drained, and stops"));
+    connection->WindUp(absl::UnavailableError("the server has drained, and stops"));
     sent = sent && connection->Sent();
   }
   return sent;

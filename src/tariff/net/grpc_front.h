@@ -36,8 +36,8 @@ class GrpcFront {
   void AwaitRole();
   // Stops listening, and tells clients to make new calls elsewhere.
   void Drain();
-  // For when the role owes no response. Ends every call with UNAVAILABLE, and says whether all that was
-  // written to them has arrived.
+  // For when the role owes no response. Refuses the requests that are still arriving, ends the other calls
+  // with UNAVAILABLE, and says whether all that was written to them has arrived.
   bool WindUp();
   void Collect(MetricSink& sink) const;
   const std::string& address() const { return address_; }

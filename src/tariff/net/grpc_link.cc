@@ -111,7 +111,7 @@ class UnaryCall final : public ServedCall {
  public:
   UnaryCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
       : ServedCall(board, peer, std::move(account)),
-        overdue_(board.loop(), [this](Time) { RefuseUnread(); }) {}
+        overdue_(board.loop(), [this](Time) { RefuseUnread(v1::Refusal::NO_TIME); }) {}
 
   void Send(const wire::Message& message) override {
     const v1::RankResponse& response = message.response();
@@ -143,11 +143,15 @@ class UnaryCall final : public ServedCall {
   }
 
   // This also stops the upload, so a backlog need not be read to be refused.
-  void RefuseUnread() {
+  void RefuseUnread(v1::Refusal::Reason reason) {
     v1::RankResponse response;
-    response.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
+    response.mutable_refusal()->set_reason(reason);
     Write(response);
     Finish();
+  }
+
+  void OnWindUp(const absl::Status& status) override {
+    open() ? Finish(status) : RefuseUnread(v1::Refusal::DRAINING);
   }
 
   void OnMessage(Time now, std::string_view bytes) override {
@@ -198,6 +202,7 @@ class StreamCall final : public ServedCall {
   void OnStart(Time now) override { Open(now); }
 
   void OnMessage(Time now, std::string_view bytes) override {
+    ++messages_;
     wire::Message message;
     if (const absl::Status parsed = Parse(bytes, message); !parsed.ok())
       return Answer(ErrorFor(bytes, parsed));
@@ -230,6 +235,12 @@ class StreamCall final : public ServedCall {
   void OnHalfClose(Time /*now*/) override { EndOnceAnswered(absl::OkStatus()); }
   void OnUnreadable(const absl::Status& status) override { EndOnceAnswered(status); }
 
+  // A response must name its request, so the one that is arriving is read to its end, or to its deadline.
+  void OnWindUp(const absl::Status& status) override {
+    if (!awaited_) awaited_ = messages_ + (mid_message() ? 1 : 0);
+    if (messages_ >= *awaited_ || Now() >= arrived() + LongestRequest()) Finish(status);
+  }
+
   void EndOnceAnswered(const absl::Status& status) {
     if (!ending_) ending_ = status;
     FinishIfDone();
@@ -250,6 +261,9 @@ class StreamCall final : public ServedCall {
   // By tag and id, which a caller need not make unique.
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Owed> unanswered_;
   std::optional<absl::Status> ending_;
+  // Those read whole, and those that had begun to arrive when the server had drained.
+  uint64_t messages_ = 0;
+  std::optional<uint64_t> awaited_;
 };
 
 class DialledCall final : public GrpcCall, public Link {

@@ -1,0 +1,55 @@
+// A tenant is charged the lane time that it took, however its requests end.
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+constexpr int kBatch = 1;
+
+bool Sound(uint64_t request_id) { return Random::Mix(request_id) % 10 == 0; }
+
+// Ends the other requests of the surface `batch` before they take any lane time.
+class Choosy final : public Ranker {
+ public:
+  Choosy(Ranker& ranker, absl::Status status) : ranker_(ranker), status_(std::move(status)) {}
+
+  std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
+                                                 const Catalog& catalog) override {
+    if (request.surface() == "batch" && !Sound(request.request_id())) return status_;
+    return ranker_.Begin(request, catalog);
+  }
+
+ private:
+  Ranker& ranker_;
+  absl::Status status_;
+};
+
+// The share fits 180 baselines a second, and 60 are sound.
+TEST(Shares, AreNotUsedUpByRequestsThatNeverRun) {
+  for (const absl::Status& status : {absl::InvalidArgumentError("bad"), absl::InternalError("failed")}) {
+    sim::Options options;
+    options.edit_policy = [](wire::Policy& policy) { (*policy.mutable_shares())["surface/batch"] = 0.1; };
+    options.wrap_ranker = [&](const Node&, Ranker& ranker) {
+      return std::make_unique<Choosy>(ranker, status);
+    };
+    Trial trial(Script(5s, R"(
+        surfaces.feed = { share = 0.4, value_median = 1, value_sigma = 0.9 }
+        surfaces.batch = { share = 0.6, value_median = 1, value_sigma = 0.9 }
+        regions.east = { hosts = { gen2 = 6 }, rate = 1000 })"),
+                options);
+    trial.run().Finish();
+    int sound = 0;
+    int answered = 0;
+    for (const RecordRow& row : trial.records()) {
+      if (row.request.surface != kBatch || !Sound(row.request.id)) continue;
+      ++sound;
+      answered += row.outcome == RecordRow::Outcome::kAnswered ? 1 : 0;
+    }
+    EXPECT_GT(sound, 200);
+    EXPECT_EQ(answered, sound) << status;
+  }
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -1,0 +1,20 @@
+// An explanation names what really kept a request from going deeper.
+#include "host/scheduler_rig.h"
+
+namespace tariff {
+namespace {
+
+using Explanations = SchedulerRig;
+
+TEST_F(Explanations, NameThePinOnlyAtThePinnedDepth) {
+  Start(1, std::string("pinned_depth = 'widest'") + kCatalog);
+  const auto pin = [&](wire::Work& work) { work.set_fixed_depth(snapshot_->pinned_depth().value_or(0)); };
+  EXPECT_EQ(Serve(pin), "widest");
+  EXPECT_EQ(stop_, v1::Explanation::PINNED);
+  item_us_["light"] = 200;
+  EXPECT_EQ(Serve(pin), "wide");
+  EXPECT_EQ(stop_, v1::Explanation::DEADLINE);
+}
+
+}  // namespace
+}  // namespace tariff

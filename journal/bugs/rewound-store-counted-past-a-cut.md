@@ -21,6 +21,7 @@ region, and for as long as the holder cannot write. It was not built.
 
 **Cost.** A holder that cannot reach the store, or hears too few colleagues, stays at its version and is a laggard until it can refill.
 
-**Not covered.** If the store has taken over 64 changes since it passed the lost change's number, or was refilled twice, nothing in its version shows the fork, and it is adopted without a note.
+**Not covered.** If the store has taken over 64 changes since it passed the lost change's number, or was refilled twice, nothing in its version shows the fork, and it is adopted without a note
+(`KnownBugOfForks.*`). The store's history could show the first case, but every adoption after a long absence would then wait for a read of it.
 
 **Test.** `OvertakingStore.*`. `IsFollowedByACoordinatorThatOnlyMissedChanges` and the two `OutranksTheHolder*` guard the other side.

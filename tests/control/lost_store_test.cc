@@ -246,6 +246,17 @@ TEST_F(OvertakingStore, IsFollowedByACoordinatorThatOnlyMissedChanges) {
   }
 }
 
+using KnownBugOfForks = OvertakingStore;
+
+// A version keeps 64 receipts, so this one looks like any that the coordinator has only missed.
+TEST_F(KnownBugOfForks, TheLossIsNotToldAfterManyMoreChanges) {
+  Fork(30);
+  CountPast();
+  for (int step = 1; step <= 70; ++step) Change(0.37 - step * 0.001);
+  EXPECT_DOUBLE_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Summary(), HasSubstr("are lost")), "are lost");
+}
+
 // The store counts up to the very number that these nodes hold, before anyone hears them.
 class TwinVersion : public ForkedStore {
  protected:

@@ -116,15 +116,26 @@ TEST_F(Squeeze, AHardOneServesWhatTheCoresAreWorthAndTheMostValuableFirst) {
   EXPECT_GT(reasons_[v1::Refusal::OVERLOADED], 0.8 * static_cast<double>(trial_->Unanswered()));
 }
 
-TEST(SqueezeAndLoss, SlightPacketLossDoesNotTurnSheddingOff) {
-  Trial trial(Script(8s, "regions.east = { hosts = { gen1 = 24, gen2 = 24, gen3 = 12 }, rate = 3000 }",
-                     R"({ at_s = 2, do = "isolate", from = "everyone", role = "router", loss = 0.002 },
-                        { at_s = 3, do = "squeeze", cores = 0.45 })"),
-              {{.machines = sim::Machines::kOne}});
+std::vector<RecordRow> SqueezedUnderLoss(double loss) {
+  Trial trial(
+      Script(8s, "regions.east = { hosts = { gen1 = 24, gen2 = 24, gen3 = 12 }, rate = 3000 }",
+             absl::StrCat(R"({ at_s = 2, do = "isolate", from = "everyone", role = "router", loss = )", loss,
+                          R"( },
+                        { at_s = 3, do = "squeeze", cores = 0.45 })")),
+      {{.machines = sim::Machines::kOne}});
   trial.run().Finish();
-  const std::vector rows = Between(trial, 4s, 8s);
+  return Between(trial, 4s, 8s);
+}
+
+TEST(SqueezeAndLoss, SlightPacketLossDoesNotTurnSheddingOff) {
+  const std::vector rows = SqueezedUnderLoss(0.002);
   EXPECT_LT(ShareOf(rows, Deep), 0.05);
   EXPECT_LT(RefusedByQuartile(rows)[3], 0.15);
+}
+
+TEST(KnownBug, MorePacketLossInAShortageRefusesTheMostValuableToo) {
+  const double of_the_best = RefusedByQuartile(SqueezedUnderLoss(0.01))[3];
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(of_the_best, 0.15), "of_the_best");
 }
 
 constexpr int kFeed = 0;

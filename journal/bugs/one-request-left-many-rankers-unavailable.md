@@ -4,6 +4,6 @@
 - **How it showed.** Behind a sidecar, a request that kills the worker took every ranker that it was tried on.
 - **Cause.** Only a connection that broke made a casualty, and a sidecar keeps its connection.
 - **Fix.** `UNAVAILABLE` from a ranker that had last given a response makes one too. A call that crossed a GOAWAY, which also ended in `UNAVAILABLE` and was held against
-  its request, is made once more on a new connection, since the ranker never began it.
+  its request, is made once more on a new connection, since the ranker never began it. So is one whose connection closes after a GOAWAY.
 - **Cost.** A sound request is refused if it is the first to meet three such rankers, and no other request meets one meanwhile. Nothing tells it from a deadly one.
 - **Tests.** `test_a_request_that_leaves_rankers_unavailable_takes_three_at_most`, `RemoteLanesTest.ACallIsLostIfItLeaves*`, `RemoteLanesTest.ACallThatCrossesAGoAway*`

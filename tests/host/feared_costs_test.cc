@@ -200,6 +200,23 @@ TEST_P(Fears, SourcesThatInsistOnceAndGoTakeFewTurnsAndLeaveOneToASourceThatStay
   EXPECT_EQ(Serve(after(10, 15e4F, "sound")), "deep");
 }
 
+// A ranker in the host's process reports no count of items.
+TEST_P(Fears, ASpellOfShortListsMakesNoCallOfAFullOneFarLongerThanItsForecast) {
+  Begin(GetParam() == Calls::kShared);
+  for (int round = 0; round < 2 && !interruptible_; ++round) {
+    item_us_ = {{"light", 1}, {"heavy", 5}};
+    for (int request = 0; request < 50; ++request) Serve();
+    item_us_ = {{"light", 50}, {"heavy", 500}};
+    calls_.clear();
+    Serve();
+    for (const Call& call : calls_) {
+      const Batch& batch = call.batches.front();
+      EXPECT_LT(Duration(batch.scorer == kHeavy ? 500 : 50) * batch.size(), 10 * batch.expected) << round;
+    }
+    for (int request = 0; request < 20; ++request) Serve();
+  }
+}
+
 // The gateway would take a low report for the caller's unit, and plan a full list at a fraction of its cost.
 TEST_P(Fears, AShortListIsNotReportedAsIfItsItemsWereCheap) {
   Begin();

@@ -32,12 +32,24 @@ class OrderOfCuts : public SchedulerRig {
     for (int request = 0; request < 30; ++request) Serve();
   }
   // It comes last.
-  std::string BestOfABurst(int lesser) {
+  std::string BestOfABurst(int lesser, float value = 1000) {
     RunFor(FromMillis(1200));
     for (int count = 0; count < lesser; ++count) AdmitWorth(0.001F);
-    const uint64_t best = AdmitWorth(1000);
+    const uint64_t best = AdmitWorth(value);
     RunFor(FromMillis(200));
     return outcomes_[best];
+  }
+  // Of 60 bursts, those in which it gets less depth than it would alone.
+  int LossesInSharedCalls(float value) {
+    int losses = 0;
+    for (const auto& [lanes, batch, call_us] :
+         {std::tuple{1, 64, 500}, {3, 1000, 500}, {4, 64, 500}, {4, 256, 4000}, {8, 256, 1000}}) {
+      BeginShared(lanes, batch, Duration(call_us));
+      const std::string alone = Serve();
+      for (int lesser = 2; lesser <= 3 * lanes; ++lesser)
+        losses += BestOfABurst(lesser, value) != alone ? 1 : 0;
+    }
+    return losses;
   }
   uint64_t AdmitWorth(float value, const std::string& surface = "") {
     return Admit([&](wire::Work& work) {
@@ -110,16 +122,22 @@ TEST_F(OrderOfCuts, AScorerThatFailsSlowlyIsNotTriedForNothing) {
   EXPECT_LT(failures, 40);
 }
 
+TEST_F(OrderOfCuts, TheBestRequestOfABurstKeepsItsDepthWhereCallsAreShared) {
+  EXPECT_EQ(LossesInSharedCalls(1000), 0);
+}
+
+TEST_F(OrderOfCuts, ARequestThatHangsHoldsOneLaneWhereCallsAreShared) {
+  BeginShared(4, 8, Duration(500));
+  calls_.clear();
+  on_batch_ = [](const Batch&, BatchResult& result) { result.took = std::chrono::hours(1); };
+  Serve();
+  EXPECT_EQ(calls_.size(), 1);
+}
+
 using KnownBugOfCuts = OrderOfCuts;
 
-TEST_F(KnownBugOfCuts, TheBestRequestOfABurstLosesDepthWhereCallsAreShared) {
-  int losses = 0;
-  for (const auto& [lanes, batch, call_us] :
-       {std::tuple{1, 64, 500}, {3, 1000, 500}, {4, 64, 500}, {4, 256, 4000}, {8, 256, 1000}}) {
-    BeginShared(lanes, batch, Duration(call_us));
-    const std::string alone = Serve();
-    for (int lesser = 2; lesser <= 3 * lanes; ++lesser) losses += BestOfABurst(lesser) != alone ? 1 : 0;
-  }
+TEST_F(KnownBugOfCuts, ARequestWorthAFewTimesTheOthersLosesDepthWhereCallsAreShared) {
+  const int losses = LossesInSharedCalls(0.008F);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(losses, 0), "losses");
 }
 

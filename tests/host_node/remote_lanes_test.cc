@@ -30,6 +30,8 @@ class ScriptedServer {
   std::atomic<absl::StatusCode> health = absl::StatusCode::kOk;
   // It sends the next connection away without beginning any call.
   std::atomic<bool> stopping = false;
+  // It does that by a GOAWAY that names no last stream, and then closes.
+  void StopAbruptly() { stopping = dismissed_.closes = true; }
   size_t connections() const { return connections_.size(); }
 
  private:
@@ -43,10 +45,14 @@ class ScriptedServer {
     void OnReady(Time /*now*/, const Credential& /*peer*/) override {}
     // An empty SETTINGS, and a GOAWAY whose last stream is 0.
     void OnBytes(Time /*now*/, std::string_view /*bytes*/) override {
-      stream->Write({"\0\0\0\4\0\0\0\0\0\0\0\10\7\0\0\0\0\0\0\0\0\0\0\0\0\0", 26});
+      std::string frames("\0\0\0\4\0\0\0\0\0\0\0\10\7\0\0\0\0\0\0\0\0\0\0\0\0\0", 26);
+      if (closes) frames.replace(18, 4, "\177\377\377\377");
+      stream->Write(frames);
+      if (closes) stream->Finish();
     }
     void OnEnd(Time /*now*/, std::string_view /*why*/) override {}
     std::unique_ptr<Stream> stream;
+    std::atomic<bool> closes = false;
   };
 
   Script script_;
@@ -190,7 +196,8 @@ void Respond(GrpcCall& stream, std::string_view message) {
 }
 
 TEST_F(RemoteLanesTest, ACallThatCrossesAGoAwayIsMadeAgain) {
-  for (const bool streams : {false, true}) {
+  for (const auto& kind : {std::pair{false, false}, {false, true}, {true, false}, {true, true}}) {
+    const bool streams = kind.first;
     ranker_.set_streams(streams);
     Connect([streams](GrpcCall& call, std::string_view message) {
       if (streams) return Respond(call, message);
@@ -198,6 +205,7 @@ TEST_F(RemoteLanesTest, ACallThatCrossesAGoAwayIsMadeAgain) {
       call.Finish();
     });
     server_->stopping = true;
+    if (kind.second) server_->StopAbruptly();
     EXPECT_FALSE(Score({kSound})[0].failed) << streams;
     EXPECT_FALSE(result_[0].lost);
   }

@@ -107,7 +107,9 @@ void CostScales::Probes::OnAnswer(uint32_t request, bool ran) {
 CostScales::Forecast CostScales::Scale::Believe(float figure) const {
   const float believed = figure - unit;
   const float planned = std::max(believed, std::min(usual, 0.F) - kMostGuessed);
-  return {planned, believed < std::min(usual, least.value_or(usual)) - kFar ? usual : planned};
+  if (believed < std::min(usual, least.value_or(usual)) - kFar) return {planned, usual};
+  // However low it has truly been, a call must not be far longer than its forecast if this one is usual.
+  return {planned, std::max(planned, usual - kMostGuessed)};
 }
 
 float CostScales::Scale::FormerUnit(float figure) const { return figure - unit > -kMostStray ? unit : 0; }
@@ -279,8 +281,9 @@ void CostScales::OnAnswer(const wire::Work& work, const v1::Measured& measured) 
     const float figure = std::log(cost / scorers_[scorer].item_cost_us);
     if (figure < kDearer) scale.probes = {};
     const float believed = figure - error + study.cost_shift(scorer) - scale.unit;
-    if (scale.measured > 0 && (figure < believed + kFar || figure < scale.usual - kDearer))
-      scale.least = std::min(scale.least.value_or(believed), believed);
+    // A statement that was far too low is borne out only as far down as its request's true cost.
+    const float shown = figure < believed + kFar ? believed : figure;
+    if (scale.measured > 0) scale.least = std::min(scale.least.value_or(shown), shown);
     scale.OnMeasured(study.cost_shift(scorer) - error, figure);
   }
 }

@@ -88,12 +88,6 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
   return now;
 }
 
-// A request that hangs a scorer holds one lane.
-bool MayRun(const Job& job) {
-  const std::optional<Job::Ready>& ready = job.ready();
-  return ready && !(ready->untried && job.on_a_lane());
-}
-
 // A call that is nearly done is let finish, unless a baseline could then be late.
 Time BaselinesWaitUntil(Time now, const Workload& work) {
   Time until = now + Rhythm::For(work.deadline).pulse * 3 / 8;
@@ -142,6 +136,11 @@ bool Workload::Open(Job& job) const {
   const absl::Status opened = job.Open();
   if (!opened.ok()) on_failure(job, scorer, opened);
   return opened.ok();
+}
+
+bool MayRun(const Job& job) {
+  const std::optional<Job::Ready>& ready = job.ready();
+  return ready && !(ready->untried && job.on_a_lane());
 }
 
 Time BaselineMayWaitUntil(const Job& job, Duration deadline) {

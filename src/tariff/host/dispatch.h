@@ -37,5 +37,8 @@ Time StartSharedCalls(Time now, const Workload& work);
 Time BaselineMayWaitUntil(const Job& job, Duration deadline);
 // The same for a final answer that is `ready` then, if the matcher lets it wait.
 Time AnswerMayWaitUntil(Time ready, const Job& job, Duration deadline);
+// Whether it has items for a lane. A scorer's first call runs alone, so a request that hangs it holds one
+// lane.
+bool MayRun(const Job& job);
 
 }  // namespace tariff

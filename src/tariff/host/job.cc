@@ -130,6 +130,7 @@ void Job::Reprice(const Pace& pace) {
     if (feared_.any()) short_calls_[scorer] = FearedCosts::ShortCall(pace.Fixed(key));
     if (Tried(scorer)) continue;
     paces_[scorer] = pace.Of(key);
+    full_list_paces_[scorer] = pace.OfFullLists(key);
     unit_costs_.item[scorer] = estimated_item_costs_[scorer] * pace.HopedOf(key) * discounts_[scorer];
   }
   costed_ = false;
@@ -143,7 +144,10 @@ Compute Job::CostOf(int depth) const {
 Compute Job::ItemCost(int scorer) const {
   const Compute forecast =
       Tried(scorer) ? unit_costs_.item[scorer] : estimated_item_costs_[scorer] * paces_[scorer];
-  return std::max(forecast, feared_.Of(scorer) * paces_[scorer]);
+  // That makes for a short call, and must not make an item too long for the meter.
+  const Compute of_full_list =
+      std::min(Estimate(scorer, 1) * full_list_paces_[scorer], FearedCosts::ShortCall({}));
+  return std::max({forecast, feared_.Of(scorer) * paces_[scorer], timed_[scorer] ? Compute{} : of_full_list});
 }
 
 bool Job::InFirstScorersUnit(int scorer) const {

@@ -242,6 +242,8 @@ class Job {
   std::array<float, kMaxScorers> discounts_{};
   // By scorer: the measured pace, until it tried that scorer.
   std::array<float, kMaxScorers> paces_{};
+  // The least that its calls are sized by, until one of its own has been timed.
+  std::array<float, kMaxScorers> full_list_paces_{};
   std::array<Compute, kMaxScorers> measured_{};
   // The scorers whose cost its own calls have shown, and the one that it last called.
   std::bitset<kMaxScorers> timed_;

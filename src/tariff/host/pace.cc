@@ -28,6 +28,9 @@ constexpr float kQuick = 0.75F;
 constexpr int kCallsToRebase = 16;
 constexpr float kReturnedMemory = 0.99F;
 constexpr float kCompanionsMemory = 0.1F;
+// A call has room to take ten times its forecast, so a full list may be this many times what it is sized by.
+constexpr float kFullListTimes = 5;
+constexpr Duration kDearestHalves = std::chrono::minutes(10);
 
 float Square(float number) { return number * number; }
 
@@ -127,6 +130,7 @@ void Pace::Restate(ScorerKey key, float item_cost_us, float stated) {
   Known& known = At(key);
   const float cost_by = std::exchange(known.item_cost_us, item_cost_us) / item_cost_us;
   const float speed_by = std::exchange(known.stated, stated) / stated;
+  known.dearest *= std::min(cost_by, 1.F);
   Tracker& tracker = key == baseline_ ? host_ : known.tracker;
   if (tracker.fresh() || (cost_by == 1 && speed_by == 1)) return;
   // A value model's costs need not follow the policy's, so a new cost moves the factor only towards 1.
@@ -161,6 +165,12 @@ bool Pace::Neglected(Time now, ScorerKey key) const {
 float Pace::Of(ScorerKey key) const {
   const bool unproved = key != baseline_ && At(key).tracker.fresh() && host_.factor() < 1 / kSlowHost;
   return At(key).stated * (unproved ? 1 : Factor(key));
+}
+
+// The policy's figure may be far too high. That costs a request one more call, but would thin shared ones.
+float Pace::OfFullLists(ScorerKey key) const {
+  if (lists_ == ShortLists::kHarmless) return 0;
+  return std::max(At(key).dearest, lists_ == ShortLists::kUnseen ? At(key).stated : 0) / kFullListTimes;
 }
 
 Compute Pace::Fixed(ScorerKey key) const {
@@ -207,6 +217,8 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   const float hoped = (Neglected(now, key) ? 0 : work * HopedFactor(key)) + HopedFixed(key).amount;
   if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
   tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took), hoped / scale);
+  const double halvings = Seconds(now - std::exchange(known.dearest_at, now)) / Seconds(kDearestHalves);
+  known.dearest = std::max(known.dearest * static_cast<float>(std::exp2(-halvings)), Of(key));
   if (key == next_baseline_ && key != baseline_ && ++next_baselines_calls_ >= kCallsToRebase) Rebase();
   return hoping;
 }

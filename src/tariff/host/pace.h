@@ -33,8 +33,13 @@ class Pace {
     int requests = 1;
   };
 
+  // A ranker in the host's process does not say how many items a call found, so short lists pass for cheap
+  // items. That matters where a call cannot be stopped.
+  enum class ShortLists { kHarmless, kUnseen, kUnseenInSharedCalls };
+
   // Unless `calls_cost`, the fixed part is known to be 0.
-  explicit Pace(bool calls_cost = false) : calls_cost_(calls_cost) {}
+  explicit Pace(bool calls_cost = false, ShortLists lists = ShortLists::kHarmless)
+      : calls_cost_(calls_cost), lists_(lists) {}
 
   // Carries what it has learned over to a policy. `speeds` are the class's, by the catalog's scorers.
   void Adopt(Time now, const Catalog& catalog, std::span<const float> speeds);
@@ -52,6 +57,8 @@ class Pace {
 
   // As measured.
   float Of(ScorerKey key) const;
+  // The least to size calls by, until a request's own have shown what its list costs.
+  float OfFullLists(ScorerKey key) const;
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
@@ -109,6 +116,9 @@ class Pace {
     float companions = 0;
     // The greatest share of its items that has lately come back from a call.
     float most_returned = 1;
+    // The highest pace that it has had. It fades slowly.
+    float dearest = 0;
+    Time dearest_at = kLongAgo;
   };
 
   Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }
@@ -122,6 +132,7 @@ class Pace {
   Compute HopedFixed(ScorerKey key) const;
 
   bool calls_cost_;
+  ShortLists lists_;
   // By key. It grows only with new names.
   std::vector<Known> known_;
   std::vector<ScorerKey> keys_;

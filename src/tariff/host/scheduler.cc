@@ -36,6 +36,12 @@ v1::Explanation::Stop StopFor(Fate fate) {
 
 }  // namespace
 
+// A ranker that knows no places returns its items, which the host counts.
+Pace::ShortLists Scheduler::ShortListsOn(const Lanes& lanes) {
+  if (lanes.interruptible() || !lanes.knows_places()) return Pace::ShortLists::kHarmless;
+  return lanes.batch_items() > 0 ? Pace::ShortLists::kUnseenInSharedCalls : Pace::ShortLists::kUnseen;
+}
+
 void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
   if (floor < floor_ && !jobs_.empty()) {
     former_floor_ = std::max(floor_, now < former_until_ ? former_floor_ : Price{});

@@ -40,7 +40,7 @@ class Scheduler {
       : lanes_(lanes),
         listener_(listener),
         ledger_(ledger),
-        pace_(!lanes.interruptible()),
+        pace_(!lanes.interruptible(), ShortListsOn(lanes)),
         knows_places_(lanes.knows_places()) {}
 
   void SetTerms(Time now, Duration deadline, Price floor);
@@ -97,6 +97,8 @@ class Scheduler {
     // The work that can be planned within this time.
     Compute Room(Duration time_left) const;
   };
+
+  static Pace::ShortLists ShortListsOn(const Lanes& lanes);
 
   // admission.cc
   void WithdrawFailing(Time now, Job& job);

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <limits>
 
 #include "tariff/host/dispatch.h"
 
@@ -14,6 +15,10 @@ constexpr float kThin = 8;
 // Each later stage of a request is left time for this many calls' fixed parts, beside its own items.
 constexpr float kCallsAStage = 4;
 constexpr float kCallOverrun = 1.1F;
+// In deadlines: what a job can lose, to others' calls and to the ends of its stages. One that lacks that much
+// passes those whose steps are worth this many times less. That thins the calls, so a near equal does not.
+constexpr float kPackingLoss = 0.5F;
+constexpr float kMuchBetter = 8;
 // A shorter wait is not worth a wake-up.
 constexpr Duration kLeastWait{50};
 
@@ -62,7 +67,7 @@ Queues Survey(const Workload& work, bool alone) {
       std::min(Millis(work.deadline) * kLongestShared, Millis(work.lanes.headroom().longest_call()))};
   for (const auto& job : work.jobs) {
     const std::optional<Job::Ready>& ready = job->ready();
-    if (!ready || ready->alone != alone) continue;
+    if (!ready || !MayRun(*job) || ready->alone != alone) continue;
     // An item that is feared to be longer must be metered whole.
     if (alone) longest = std::max(longest, ready->item_cost);
     const Time end_by = EndBy(work, *job, *ready);
@@ -86,24 +91,48 @@ Queues Survey(const Workload& work, bool alone) {
   return queues;
 }
 
-// Fills a call, baselines first and then by deadline, for as long as that makes none of its requests late.
+// Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work. Returns the
+// best job that may be short of time, if far lesser work is ready too.
+const Job* Pressed(const Workload& work) {
+  const auto rate = static_cast<float>(work.lanes.allowance() * work.lanes.count());
+  const Compute loss{kPackingLoss * Millis(work.deadline) * rate};
+  const Job* pressed = nullptr;
+  Price its_least;
+  Price lesser{std::numeric_limits<float>::infinity()};
+  for (const auto& job : work.jobs) {
+    const std::optional<Knapsack::Standing>& standing = job->standing();
+    if (!standing || !job->has_baseline() || job->ready().value_or(Job::Ready{.alone = true}).alone) continue;
+    lesser = std::min(lesser, standing->best);
+    if (standing->slack >= loss || standing->least <= its_least) continue;
+    pressed = job.get();
+    its_least = standing->least;
+  }
+  return its_least > lesser * kMuchBetter ? pressed : nullptr;
+}
+
+// Fills a call for as long as that makes none of its requests late: baselines first, then the job that is
+// pressed, and then by deadline.
 MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
                            const MeteredLanes::Permit& permit, bool with_optional) {
   MeteredLanes::Running call{{}, queue.scorer, now, FromMillis(queue.fixed.amount), permit.limit};
   Duration room = permit.items;
   int places = work.lanes.batch_items();
-  for (const bool optional : {false, true}) {
+  const Job* pressed = Pressed(work);
+  for (const auto& [optional, first] : {std::pair{false, false}, {true, true}, {true, false}}) {
     for (const auto& job : work.jobs) {
+      if ((job.get() == pressed) != first) continue;
       const std::optional<Job::Ready> ready = job->ready();
-      if (!ready || ready->scorer != queue.scorer || job->has_baseline() != optional ||
+      if (!ready || !MayRun(*job) || ready->scorer != queue.scorer || job->has_baseline() != optional ||
           ready->alone != queue.alone)
         continue;
       if (optional && !with_optional) break;
       const float fitting =
           std::min(Compute{Millis(room)} / ready->item_cost + 0.5F, static_cast<float>(places));
-      const int items = static_cast<int>(std::clamp(fitting, 1.F, static_cast<float>(ready->items)));
+      int items = static_cast<int>(std::clamp(fitting, 1.F, static_cast<float>(ready->items)));
       // Half a stage gains its request nothing, unless no call could hold all of it.
       if (fitting < static_cast<float>(ready->items) && !call.parts.empty()) continue;
+      // The rest of the stage waits for its first call, while other lanes may idle.
+      if (ready->untried && items < ready->items && work.lanes.count() > 1) items = 1;
       // One that is behind already is helped by a short call only as far as its deadline goes.
       const Duration to_end =
           std::max(EndBy(work, *job, *ready) - now, (job->due() - now) * (optional ? 1 : 2) / 3);
@@ -114,6 +143,9 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
       call.item = std::max(call.item, expected / items);
       places -= items;
       room = std::min(room - expected, FromMillis(Millis(to_end) / kCallOverrun) - call.expected);
+      // Others' items delay all of its lanes, since its next stage waits for this call.
+      if (const std::optional<Knapsack::Standing>& standing = job->standing(); first && standing)
+        room = std::min(room, FromMillis(standing->slack.amount) / (2 * work.lanes.count()));
     }
   }
   return call;
@@ -156,6 +188,11 @@ Time StartCallsOfMany(Time now, const Workload& work) {
     if (thin && wait_until > now + kLeastWait) return wait_until;
 
     const Queue* next = urgent.start_by() < now + fullest.length() ? &urgent : &fullest;
+    const Job* pressed = Pressed(work);
+    // It will need the lanes as soon as its first item is back.
+    if (pressed != nullptr && !MayRun(*pressed) && baselines.items == 0) break;
+    if (pressed != nullptr && MayRun(*pressed))
+      next = &queues.all[queues.PlaceOf(pressed->ready().value_or(Job::Ready{}).scorer)];
     if (baselines.start_by() < now + next->length()) next = &queues.all[queues.PlaceOf(baselines.scorer)];
     ready = TryRun(now, work, *next, true);
     // Baselines that can wait no longer need not wait for the pacer.

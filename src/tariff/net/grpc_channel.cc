@@ -17,7 +17,11 @@ class GrpcChannel::Unary final : public GrpcCall {
  private:
   void OnMessage(Time /*now*/, std::string_view message) override { response_ = std::string(message); }
 
+  void OnGoAway() override { sent_away_ = true; }
+
+  // A stopping server may close its connection before the call has even left.
   void OnEnd(Time now, const absl::Status& status) override {
+    if (sent_away_ && absl::IsUnavailable(status)) return Complete(now, RefusedCall());
     Complete(now, status.ok() ? std::move(response_) : status);
   }
 
@@ -28,6 +32,7 @@ class GrpcChannel::Unary final : public GrpcCall {
 
   std::weak_ptr<bool> channel_alive_;
   Done done_;
+  bool sent_away_ = false;
   Timer timeout_;
   absl::StatusOr<std::string> response_ = absl::InternalError("the call ended without a response");
 };

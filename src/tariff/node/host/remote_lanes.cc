@@ -91,8 +91,9 @@ class RemoteLanes::Lane {
     void OnEnd(Time now, const absl::Status& status) override {
       if (lane_ == nullptr) return;
       lane_->stream_.reset();
-      if (lane_->outcome_)
-        lane_->End(now, status.ok() ? absl::InternalError("the ranker ended its stream") : status);
+      if (!lane_->outcome_) return;
+      if (unwanted_ && absl::IsUnavailable(status)) return lane_->End(now, RefusedCall());
+      lane_->End(now, status.ok() ? absl::InternalError("the ranker ended its stream") : status);
     }
 
     Lane* lane_;

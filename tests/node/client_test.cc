@@ -25,8 +25,7 @@ class ClientTest : public NetTest {
         response.mutable_pulse()->set_serving(true);
         response.mutable_pulse()->set_deadline_us(kPatience.count());
       } else {
-        ++received_;
-        most_time_left_ = std::max(most_time_left_.load(), Duration(call.call().time_left_us()));
+        if (++received_ == 1) first_time_left_ = Duration(call.call().time_left_us());
         response.mutable_answer()->set_payload(call.call().payload());
       }
       response.set_received(received_);
@@ -47,7 +46,7 @@ class ClientTest : public NetTest {
   std::unique_ptr<GrpcFront> front_ = GrpcFront::Open(gateway_.board, "127.0.0.1:0", As("router")).value();
   ClientOptions options_{{{front_->address()}}, folder_, "", 1};
   uint64_t received_ = 0;
-  std::atomic<Duration> most_time_left_{};
+  std::atomic<Duration> first_time_left_{};
   std::jthread thread_;
 };
 
@@ -166,8 +165,8 @@ TEST_F(ClientTest, EvenTheFirstOfABurstEndsWithTimeToSpare) {
   for (int id = 0; id < 90'000; ++id) client->Rank({}, 2000ms, [](v1::RankResponse&&) {});
   posted.set_value();
   client.reset();
-  EXPECT_GT(most_time_left_.load(), 0ms);
-  EXPECT_LT(most_time_left_.load(), 1700ms);
+  EXPECT_GT(first_time_left_.load(), 0ms);
+  EXPECT_LT(first_time_left_.load(), 1700ms);
 }
 
 TEST_F(ClientTest, BadOptionsAreNamed) {

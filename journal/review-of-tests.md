@@ -96,3 +96,11 @@ Under `.ci/run` a missing program fails its test, and `grpc-proto` is installed,
 machine, and would not fail CI: Linux before 6.15 (real packet loss), not root (a cut between machines), no user namespaces, no IPv6, and a
 `/tmp` in memory (four ledger tests). On fewer than 8 cores CI leaves out the real faults, the install test, the fuzzers and the sanitizers.
 The thread sanitizer never runs `failures_test` or `control_test`.
+
+## Later edits
+
+A second independent, model-run review read every change to an existing test from f9c9057 to b6c1af7, and the earlier ones to the store's harness.
+It found six weaker, and each was restored: the deleted workload of rankers that go on failing, two `Fears.*` that had moved to a higher allowance,
+`Addresses.TheFirstOfEveryList*`, the bound on every call of a burst, reports in order across a restart, and the moment at which `SilentCell.NotEvenBaselines*` kills its matchers.
+`Fears.ACallThatOutlasts*` stays at the higher allowance, since the lower one now shows `KnownBugOfFears.*`. `Addresses.TheFirstOfEveryList*` still fails
+on seeds where the plan rests its host.

@@ -166,6 +166,12 @@ TEST_P(OneRequest, HangsThreeRankersAtMost) { EXPECT_THAT(Of(Ailment::kHangs).Ho
 
 TEST_P(OneRequest, CrashesThreeGrpcRankersAtMost) { EXPECT_THAT(Of(Ailment::kDies).HostsTaken(), AFew()); }
 
+// Counting such errors as casualties would condemn sound requests whenever a whole cell's rankers fail.
+TEST(KnownBug, ARequestThatLeavesRankersFailingTakesEveryOneThatItIsTriedOn) {
+  const auto taken = Outbreak(Ailment::kFails, 500, 100).HostsTaken();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 3), "taken");
+}
+
 // Each host that it reaches stops at once, as for a core dump.
 size_t HostsStoppedInTwoRegions(int deadline_ms, int cell_hosts) {
   bool sent = false;

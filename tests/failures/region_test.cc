@@ -118,9 +118,7 @@ TEST(Addresses, TheFirstOfEveryListCanBeGoneForGood) {
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
   EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 4s, 5s), 0);
-  // After the cut, the plan may rest it.
-  const bool rests = trial.run().fleet().store().newest()->Allowance({0, 0}, 0) == 0;
-  EXPECT_EQ(trial.Answers(trial.Find(Kind::kHost), 8s, 10s) == 0, rests);
+  EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 8s, 10s), 0);
 }
 
 }  // namespace

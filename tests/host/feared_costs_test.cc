@@ -1,5 +1,6 @@
 // A cost that a gateway only guessed is tested by a short call, whichever way the truth lies.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "host/scheduler_rig.h"
 
@@ -78,6 +79,18 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
 };
 INSTANTIATE_TEST_SUITE_P(, Fears, testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
 
+class KnownBugOfFears : public Fears {};
+
+// The host cannot tell it from an item that is truly so long, which would overspend.
+TEST_P(KnownBugOfFears, ASoundCallerInALargeUnitIsRefusedOnASmallAllowance) {
+  Begin();
+  const std::string depth = Serve(Feared(kLight, 5e5F, true));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(depth, "deep"), "NO_TIME");
+}
+
+INSTANTIATE_TEST_SUITE_P(, KnownBugOfFears,
+                         testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
+
 TEST_P(Fears, ATrueOneOfTheBaselineCostsOneItemAndLeavesThePaceAlone) {
   Begin();
   item_us_["light"] = 10'000;
@@ -103,10 +116,13 @@ TEST_P(Fears, AFalseOneCostsNoDepthEvenOnANewHost) {
 }
 
 TEST_P(Fears, AnItemThatThereIsNoTimeForRunsOnlyIfItIsInsistedOn) {
-  Begin(true, 1, 0.9);
-  EXPECT_EQ(Serve(Feared(kLight, 5e5F)), "NO_TIME");
-  EXPECT_EQ(spent_, Duration{});
-  EXPECT_EQ(Serve(Feared(kHeavy, 5e5F)), "base");
+  for (const double allowance : {0.3, 0.9}) {
+    Begin(true, 1, allowance);
+    spent_ = {};
+    EXPECT_EQ(Serve(Feared(kLight, 5e5F)), "NO_TIME");
+    EXPECT_EQ(spent_, Duration{});
+    EXPECT_EQ(Serve(Feared(kHeavy, 5e5F)), "base");
+  }
   EXPECT_EQ(Serve(Feared(kLight, 5e5F, true)), "deep");
   EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "deep");
 }

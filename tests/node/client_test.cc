@@ -25,6 +25,7 @@ class ClientTest : public NetTest {
         response.mutable_pulse()->set_serving(true);
         response.mutable_pulse()->set_deadline_us(kPatience.count());
       } else {
+        most_time_left_ = std::max(most_time_left_.load(), Duration(call.call().time_left_us()));
         if (++received_ == 1) first_time_left_ = Duration(call.call().time_left_us());
         response.mutable_answer()->set_payload(call.call().payload());
       }
@@ -47,6 +48,7 @@ class ClientTest : public NetTest {
   ClientOptions options_{{{front_->address()}}, folder_, "", 1};
   uint64_t received_ = 0;
   std::atomic<Duration> first_time_left_{};
+  std::atomic<Duration> most_time_left_{};
   std::jthread thread_;
 };
 
@@ -167,6 +169,7 @@ TEST_F(ClientTest, EvenTheFirstOfABurstEndsWithTimeToSpare) {
   client.reset();
   EXPECT_GT(first_time_left_.load(), 0ms);
   EXPECT_LT(first_time_left_.load(), 1700ms);
+  EXPECT_LT(most_time_left_.load(), 1900ms);
 }
 
 TEST_F(ClientTest, BadOptionsAreNamed) {

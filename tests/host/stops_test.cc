@@ -16,5 +16,20 @@ TEST_F(Explanations, NameThePinOnlyAtThePinnedDepth) {
   EXPECT_EQ(stop_, v1::Explanation::DEADLINE);
 }
 
+TEST_F(Explanations, TellTheAllowanceFromTheDeadline) {
+  Start(1);
+  scheduler_->lanes().SetAllowance(now_, 0.2);
+  RunFor(kWindow);
+  EXPECT_EQ(Serve(), "wide");
+  EXPECT_EQ(stop_, v1::Explanation::BUDGET);
+  for (const double allowance : {0.9, 1.0}) {
+    Start(1);
+    scheduler_->lanes().SetAllowance(now_, allowance);
+    item_us_["light"] = 200;
+    EXPECT_EQ(Serve(), "wide");
+    EXPECT_EQ(stop_, v1::Explanation::DEADLINE);
+  }
+}
+
 }  // namespace
 }  // namespace tariff

@@ -229,6 +229,8 @@ std::string WhyItStopped(const v1::Explanation& explanation) {
       return BelowThePrice(explanation);
     case v1::Explanation::DEADLINE:
       return "the next step did not fit before the deadline, after work that was worth more";
+    case v1::Explanation::BUDGET:
+      return "the next step would have fitted before the deadline, but not within the host's allowance";
     case v1::Explanation::PINNED:
       return "the policy pins the depth";
     case v1::Explanation::SHARE:

@@ -182,7 +182,7 @@ Time StartCalls(Time now, const Workload& work) {
     if (job == nullptr) break;
     ready = TryRun(now, work, *job);
     // No window can hold one of its items.
-    if (ready == kNever && lanes.Committed(now) == Compute{}) (*job)->Stop(v1::Explanation::DEADLINE);
+    if (ready == kNever && lanes.Committed(now) == Compute{}) (*job)->Stop(v1::Explanation::BUDGET);
     if ((*job)->done()) ready = now;
   }
   return ready > now ? ready : kNever;

@@ -542,13 +542,18 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
   explanation.set_stop(stop == v1::Explanation::DEEPEST ? steered_.value_or(stop) : stop);
   if (!more) return;
   const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
-  if (stop == v1::Explanation::PRICE && !fixed_ &&
-      Has(untried, catalog().FindDepth(next->depth()).value_or(0)))
-    explanation.set_stop(v1::Explanation::DEADLINE);
-  if (stop != v1::Explanation::DEEPEST) return;
+  const bool too_long = stop == v1::Explanation::DEADLINE || stop == v1::Explanation::DEEPEST ||
+                        (stop == v1::Explanation::PRICE && !fixed_ &&
+                         Has(untried, catalog().FindDepth(next->depth()).value_or(0)));
+  if (!too_long) return;
   const bool failing =
+      stop == v1::Explanation::DEEPEST &&
       Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
-  explanation.set_stop(failing ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
+  const Compute lacking = Compute{next->cost_ms()} - spare_;
+  const bool withheld = lacking > Compute{} && lacking <= withheld_;
+  explanation.set_stop(failing    ? v1::Explanation::FAILURE
+                       : withheld ? v1::Explanation::BUDGET
+                                  : v1::Explanation::DEADLINE);
 }
 
 }  // namespace tariff

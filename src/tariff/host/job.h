@@ -121,6 +121,8 @@ class Job {
   // gives up worth that was planned before.
   bool Aim(int steps, v1::Explanation::Stop stop, Price price, Compute spare);
   Compute spare() const { return spare_; }
+  // What its allowance takes from that.
+  void set_withheld(Compute withheld) { withheld_ = withheld; }
   // As of the last solution.
   const std::optional<Knapsack::Standing>& standing() const { return standing_; }
   void set_standing(const std::optional<Knapsack::Standing>& standing) { standing_ = standing; }
@@ -214,6 +216,7 @@ class Job {
   int target_ = kBaseline;
   Price cleared_;
   Compute spare_;
+  Compute withheld_;
   std::optional<Knapsack::Standing> standing_;
   Compute baseline_left_;
   Compute left_;

@@ -216,11 +216,17 @@ void Scheduler::Solve(Time now) {
   Compute committed = lanes_.Committed(now);
   for (const JobPtr& job : jobs_) committed += job->BaselineLeft();
   const Outlook outlook = OutlookAt(now);
+  Outlook unlimited = outlook;
+  unlimited.working = unlimited.width = static_cast<float>(lanes_.Working(now));
+  unlimited.allowance = 1;
+  unlimited.balance = {};
   knapsack_.Clear();
   for (const JobPtr& job : jobs_) {
     // The little that is always left lets a job wait for its last items, which are on a lane already.
     const Compute room = std::max(outlook.Room(job->due() - now) - committed, Compute{0.01F});
     knapsack_.Add(job->StepsWithin(room), room, job->fixed());
+    if (job->explanation() != nullptr && lanes_.allowance() < 1)
+      job->set_withheld(unlimited.Room(job->due() - now) - committed - room);
   }
   const float rate = std::min(outlook.allowance, outlook.duty) * static_cast<float>(lanes_.count());
   const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});

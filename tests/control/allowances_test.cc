@@ -247,27 +247,33 @@ class Chaos {
   int raises_ = 0;
 };
 
-TEST(Allowances, FitTheBudgetsUnderAnyMixOfVersions) {
-  int raises = 0;
-  for (uint64_t seed = 0; seed < 100; ++seed) {
-    Chaos chaos(seed);
-    for (int step = 0; step < 200; ++step) {
-      chaos.Step();
-      ASSERT_NO_FATAL_FAILURE(chaos.Check()) << "seed " << seed << ", step " << step;
-    }
-    raises += chaos.raises();
+// Returns how many plans raised the fleet's allowance.
+int PlayChaos(uint64_t seed, bool silent) {
+  Chaos chaos(seed, silent);
+  for (int step = 0; step < 200 && !testing::Test::HasFailure(); ++step) {
+    SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
+    chaos.Step();
+    chaos.Check();
   }
-  EXPECT_GT(raises, 500);
+  return chaos.raises();
+}
+
+TEST(Allowances, FitTheBudgetsUnderAnyMixOfVersions) {
+  constexpr int kSeeds = 200;
+  int raises = 0;
+  for (uint64_t seed = 0; seed < kSeeds; ++seed) raises += PlayChaos(seed, /*silent=*/false);
+  EXPECT_GT(raises, 5 * kSeeds);
 }
 
 TEST(Allowances, FitTheBudgetsWhileCellsMissCutsAndRestores) {
-  for (uint64_t seed = 100; seed < 160; ++seed) {
-    Chaos chaos(seed, /*silent=*/true);
-    for (int step = 0; step < 200; ++step) {
-      chaos.Step();
-      ASSERT_NO_FATAL_FAILURE(chaos.Check()) << "seed " << seed << ", step " << step;
-    }
-  }
+  for (uint64_t seed = 0; seed < 200; ++seed) PlayChaos(seed, /*silent=*/true);
+}
+
+// Each of these once passed a budget.
+TEST(Allowances, FitTheBudgetsInRareHistories) {
+  for (const uint64_t seed : {471, 584, 680, 1633, 1923, 5600}) PlayChaos(seed, /*silent=*/false);
+  for (const uint64_t seed : {351, 429, 488, 602, 2041, 2092, 2670, 3579, 4434, 4596, 5356, 5592})
+    PlayChaos(seed, /*silent=*/true);
 }
 
 TEST(Allowances, AnOperatorsCutAppliesInTheSameVersion) {

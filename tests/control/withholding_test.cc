@@ -29,5 +29,21 @@ TEST(Withholding, FollowsWhatIsSpent) {
   EXPECT_EQ(region.withheld(), 0);
 }
 
+TEST(Withholding, ANewPlannerKeepsTheCorrection) {
+  wire::State state;
+  state.mutable_policy()->add_regions();
+  const wire::Plan::Region& region = *state.mutable_plan()->add_regions();
+  Census census{.excess = {.regions = {0}, .fleet = 1}, .in_reach = {4}, .spend_in_reach = {4}};
+  Withholding withholding;
+  for (int second = 0; second < 30; ++second) {
+    if (second == 15) withholding = {};
+    withholding.Update(Time{} + second * 1s, census, state);
+    census.spend_in_reach[0] = 1.9 + 2 * (1 - region.withheld());
+    if (second >= 14) {
+      EXPECT_LE(census.spend_in_reach[0], 1.021 * 3) << second;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tariff

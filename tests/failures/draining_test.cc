@@ -67,6 +67,24 @@ TEST(Draining, EndsThoughTheOthersCannotTakeOver) {
   EXPECT_LE(trial.MostLanes(1s, 10s), 1.05 * 2.4);
 }
 
+// Nobody counts the far region's users until it has some allowance, and the others' reserves fill the budget.
+TEST(Draining, AFarRegionGetsItsAllowanceBackFromABusyFleet) {
+  for (const int rate : {400, 450}) {
+    const std::string busy = "hosts = { gen2 = 6 }, rate = " + std::to_string(rate);
+    Reshaping trial(Script(20s, "fleet_budget = 0.2\nregions.a = { " + busy +
+                                    ", rtt_ms = { b = 20, c = 260 } }\n" + "regions.b = { " + busy +
+                                    ", rtt_ms = { c = 260 } }\n" +
+                                    "regions.c = { hosts = { gen2 = 6 }, rate = 100 }"));
+    trial.Until(5s);
+    trial.Edit([](wire::Policy& policy) { policy.add_drained("c"); });
+    trial.Until(11s);
+    trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+    trial.run().Finish();
+    EXPECT_GT(trial.Lanes(14s, 15s, 2), 0) << rate;
+    EXPECT_LE(trial.Unanswered(16s), 4) << rate;
+  }
+}
+
 TEST(Draining, IsPromptWhereLittleHasToMove) {
   Reshaping trial(Script(6s, "regions.east = { hosts = { gen2 = 12 }, budget = 0.6, rate = 600 }"));
   trial.Until(4s);

@@ -155,23 +155,89 @@ TEST(KnownBug, ACutAfterARestoreOfAnUndividedBackupIsPassedIfTheCoordinatorsHave
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 5), "lanes");
 }
 
-// The backup cannot tell it from a cell that started later, and is now cut off.
-TEST(KnownBug, ARestoreFundsACellThatNeverStarted) {
-  Reshaping trial(Script(18s, kTwoCells));
-  trial.Edit([](wire::Policy& policy) {
-    wire::Policy::Cell& unborn = *policy.add_cells() = policy.cells(1);
-    unborn.set_name("unborn");
-    unborn.set_matchers(0, "nowhere:1");
-    unborn.set_matchers(1, "nowhere:2");
-    FirstPool(policy, 2).set_first(8);
-  });
-  trial.Until(4s);
-  Restore(trial, wire::State(trial.newest()), Version{1000}, 4s);
+void ListACellThatNeverStarts(wire::Policy& policy) {
+  wire::Policy::Cell& unborn = *policy.add_cells() = policy.cells(1);
+  unborn.set_name("unborn");
+  unborn.set_matchers(0, "nowhere:1");
+  unborn.set_matchers(1, "nowhere:2");
+  FirstPool(policy, 2).set_first(8);
+}
+
+double StrandedAfterACut(Reshaping& trial) {
   trial.Until(9s);
   trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(4); });
   trial.Until(17s);
-  const double stranded = trial.Status().regions(0).stranded();
+  return trial.Status().regions(0).stranded();
+}
+
+TEST(SilentCell, ThatNeverStartedGetsNothingFromARestore) {
+  Reshaping trial(Script(18s, kTwoCells));
+  trial.Edit(ListACellThatNeverStarts);
+  trial.Until(4s);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 4s);
+  EXPECT_EQ(StrandedAfterACut(trial), 0);
+  EXPECT_GT(trial.Lanes(14s, 17s), 0.9 * 4);
+}
+
+// Cells serve on the first version without a planner, so nobody can tell it from one that is cut off.
+TEST(KnownBug, TheFirstPolicyFundsACellThatNeverStarts) {
+  Reshaping trial(Script(18s, kTwoCells), WithFirstPolicy(ListACellThatNeverStarts));
+  const double stranded = StrandedAfterACut(trial);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stranded, 0), "stranded");
+}
+
+TEST(SilentCell, ThatStartedAfterTheBackupIsMadeUpFor) {
+  for (const bool forget : {false, true}) {
+    Reshaping trial(Script(24s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+    wire::State backup = trial.newest();
+    backup.mutable_plan()->mutable_cells(1)->mutable_pools(0)->Clear();
+    trial.Until(8s);
+    trial.CutOffCell(1);
+    std::vector<NodeId> restarted;
+    if (forget) restarted = trial.run().fleet().layout().Find(Kind::kCoordinator);
+    for (const NodeId node : restarted) trial.engine().Kill(node);
+    Restore(trial, backup, Version{1000}, 10s);
+    for (const NodeId node : restarted) trial.engine().Start(node);
+    trial.Until(14s);
+    trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(5); });
+    trial.run().Finish();
+    EXPECT_LE(trial.MostLanes(19s, 24s), 1.05 * 5) << forget;
+  }
+}
+
+// Only the west's budget is divided.
+TEST(SilentCell, ARegionThatIsRemovedAfterARestoreIsStillMadeUpFor) {
+  Reshaping trial(Script(24s, R"(
+    regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { west = 40 } }
+    regions.west = { hosts = { gen2 = 4 }, rate = 200, budget = 0.5 })"));
+  trial.Until(4s);
+  trial.CutOffCell(1);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 6s);
+  trial.Until(11s);
+  trial.Edit([](wire::Policy& policy) {
+    policy.mutable_cells()->RemoveLast();
+    policy.mutable_regions()->RemoveLast();
+    policy.mutable_regions(0)->clear_rtt_ms();
+  });
+  trial.Until(14s);
+  EXPECT_NEAR(Granted(trial.newest().policy(), trial.newest().plan()).fleet, 5.4, 0.01);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(4.5); });
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(19s, 24s), 1.05 * 4.5);
+  EXPECT_GT(trial.Lanes(19s, 24s), 0.85 * 4.5);
+}
+
+TEST(SilentCell, ThatHoldsARegionsBudgetAfterARestoreLeavesTheOthersTheirBaselinesAtADeepCut) {
+  Reshaping trial(Script(20s, R"(
+    regions.east = { hosts = { gen2 = 6 }, rate = 200, rtt_ms = { west = 40 } }
+    regions.west = { hosts = { gen2 = 6 }, rate = 0, budget = 0.5 })"));
+  trial.Until(4s);
+  trial.KillCell(1);
+  Restore(trial, wire::State(trial.newest()), Version{1000}, 6s);
+  trial.Until(11s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); });
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(13s), 0);
 }
 
 TEST(SilentCell, ThatWasRemovedLeavesTheOthersWhatTheyHadAfterARestore) {

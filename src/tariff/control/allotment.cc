@@ -57,6 +57,11 @@ void IgnoreSmallCuts(const wire::State& state, double smallest, std::vector<wire
     if (after.regions[region] < (1 - smallest) * before.regions[region]) return;
   }
   for (const allowances::Place& place : allowances::Places(state.policy())) {
+    // So does a region that has nothing.
+    const wire::Plan::Pool& target = wanted[place.cell].pools(place.pool);
+    if (before.regions[place.region] == 0 && target.allowance() * CountIncluded(place, target) > 0) return;
+  }
+  for (const allowances::Place& place : allowances::Places(state.policy())) {
     const wire::Plan::Pool& pool = place.In(state.plan());
     wire::Plan::Pool& target = *wanted[place.cell].mutable_pools(place.pool);
     if (pool.allowance() > 0) KeepOn(place, Leaving(pool, target), target);

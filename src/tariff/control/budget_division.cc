@@ -203,6 +203,23 @@ std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply
                             TimesLeft(bids, snapshot.policy().regions_size()));
 }
 
+// Gateways send nothing to a region without allowance, so its users go uncounted unless another is in reach.
+// The others' reserves give way until it has its minimum. `granted` is by region.
+void MakeRoomForTheUnfunded(std::span<const double> granted, Supply& supply) {
+  double lacking = 0;
+  double movable = 0;
+  for (const Lot& lot : supply.lots) {
+    if (lot.live_lanes == 0 || !lot.confirmable) continue;
+    if (granted[supply.sellers[lot.seller].region] == 0) lacking += Lowest(lot) * lot.charged_lanes;
+    movable += lot.allowance * lot.charged_lanes;
+  }
+  if (lacking == 0 || lacking >= movable) return;
+  for (size_t region = 0; region < granted.size(); ++region) {
+    if (granted[region] > 0)
+      supply.reserves[region] = std::min(supply.reserves[region], granted[region] * (1 - lacking / movable));
+  }
+}
+
 }  // namespace
 
 std::vector<Duration> TimesLeft(std::span<const Bid> bids, int regions) {
@@ -272,6 +289,7 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
     lot.least = Yield(supply.loads[seller.region], lot.least, std::max(few, lot.least / kDeepestYield),
                       lot.allowance);
   }
+  MakeRoomForTheUnfunded(granted, supply);
 }
 
 std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supply& supply,

@@ -34,6 +34,20 @@ void RecallAllowances(const wire::State& lost, wire::State& state) {
   }
 }
 
+// The restore holds all for a cell that the backup gave nothing, in case it had started since.
+void ReleaseUnstartedCells(const wire::State& lost, const wire::State& restored, wire::State& state) {
+  std::set<std::string_view> started =
+      allowances::FundedCells(allowances::Places(lost.policy()), lost.plan());
+  for (const wire::Plan::Hold& hold : lost.plan().holds()) started.insert(hold.cell());
+  std::set<std::string_view> unstarted;
+  for (const wire::Plan::Hold& hold : restored.plan().holds()) {
+    if (hold.until() > restored.version() && !started.contains(hold.cell())) unstarted.insert(hold.cell());
+  }
+  auto& holds = *state.mutable_plan()->mutable_holds();
+  const auto is_void = [&](const wire::Plan::Hold& hold) { return unstarted.contains(hold.cell()); };
+  holds.erase(std::remove_if(holds.begin(), holds.end(), is_void), holds.end());
+}
+
 // A cell under no divided budget has no account. What the restore took from it is held as if an operator had
 // taken it, so that a later cut counts that too.
 void RecallHolds(wire::State lost, wire::State& state) {
@@ -42,6 +56,11 @@ void RecallHolds(wire::State lost, wire::State& state) {
   if (cells.empty()) return;
   const int before = state.plan().holds_size();
   wire::State taken = WithPolicy(lost, state.policy());
+  const std::vector<allowances::Place> places = allowances::Places(state.policy());
+  const std::set<std::string_view> funded = allowances::FundedCells(places, state.plan());
+  for (const allowances::Place& place : places) {
+    if (!funded.contains(place.home->name())) allowances::Lower(place, {}, taken);
+  }
   for (wire::Plan::Hold& hold : *taken.mutable_plan()->mutable_holds()) {
     hold.set_until(state.version());
     if (cells.contains(hold.cell())) *state.mutable_plan()->add_holds() = std::move(hold);
@@ -70,6 +89,8 @@ void LostVersion::EnterIn(wire::State& state) const {
   if (!lost_ || !IsNewsTo(state)) return;
   state.mutable_plan()->mutable_restore()->set_recalled_version(lost_->version());
   RecallAllowances(*lost_, state);
+  LimitReturns(*lost_, state);
+  ReleaseUnstartedCells(*lost_, newest_->state(), state);
   RecallHolds(*lost_, state);
   RecallStrays(*lost_, state);
 }

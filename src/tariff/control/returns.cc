@@ -8,6 +8,7 @@
 #include "tariff/control/sighting.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -86,7 +87,8 @@ bool CountReturns(Time now, const Snapshot& snapshot, const ReportBook& reports,
     // A cell that the backup lacks may be new, so it gets no guess.
     if ((region == nullptr && fleet == nullptr) || (own == nullptr && !before)) continue;
     if (own == nullptr) (own = plan.mutable_restore()->add_accounts())->set_region(cells[index].name());
-    const double returned = before ? Gain(own->returned(), before->returned()) : 0;
+    const double returned =
+        before ? Gain(own->returned(), std::min(before->returned(), MostReturned(*own))) : 0;
     double usable = Gain(own->usable(), own->returned() + returned);
     if (!before && NeedsGuess(*own, parts[index]))
       usable = own->has_recalled() ? own->recalled() : parts[index].even;

@@ -86,18 +86,20 @@ bool Withholding::Update(Time now, const Census& census, wire::State& state) {
   wire::Plan& plan = *state.mutable_plan();
   const std::vector<double> reckoned = Reckon(census, state.policy(), plan);
   const bool settled = now >= changed_at_ + kSettling;
-  if (corrections_.size() != reckoned.size()) corrections_.assign(reckoned.size(), 0);
+  if (regions_.size() != reckoned.size()) regions_.assign(reckoned.size(), {});
   bool changed = false;
   for (int index = 0; index < plan.regions_size(); ++index) {
     const double old = plan.regions(index).withheld();
     // Baselines gather on the classes and regions that suit them, so only what is spent can tell.
-    double& more = corrections_[index];
+    double& more = regions_[index].correction;
+    // Another planner's correction stands until spend shows otherwise.
+    if (old != regions_[index].share) more = std::max(more, old - reckoned[index]);
     if (settled && old >= reckoned[index]) more += Correction(Overspend(census, index));
     more = reckoned[index] > 0 ? std::clamp(more, 0.0, 1 - reckoned[index]) : 0;
     double share = std::max(0.0, std::ceil(kSteps * (reckoned[index] + more) - kNegligible)) / kSteps;
     if (share > 0 && share < old && old - share < 2.5 / kSteps) share = old;
     changed = changed || share != old;
-    plan.mutable_regions(index)->set_withheld(share);
+    plan.mutable_regions(index)->set_withheld(regions_[index].share = share);
   }
   plan.set_withheld_version(state.version());
   if (changed) changed_at_ = now;

@@ -13,8 +13,12 @@ class Withholding {
   bool Update(Time now, const Census& census, wire::State& state);
 
  private:
-  // By region: the further share that reported spend has shown to be needed.
-  std::vector<double> corrections_;
+  struct Region {
+    // The further share that reported spend has shown to be needed, and the share that was last set.
+    double correction = 0;
+    double share = 0;
+  };
+  std::vector<Region> regions_;
   Time changed_at_ = kLongAgo;
 };
 

@@ -139,10 +139,19 @@ LaneTotals Total(const wire::Policy& policy, ClaimBook& book) {
   return totals;
 }
 
-LaneTotals Plus(LaneTotals totals, const LaneTotals& more) {
-  std::ranges::transform(totals.regions, more.regions, totals.regions.begin(), std::plus());
-  totals.fleet += more.fleet;
+template <class Operation>
+LaneTotals Combined(LaneTotals totals, const LaneTotals& others, Operation operation) {
+  std::ranges::transform(totals.regions, others.regions, totals.regions.begin(), operation);
+  totals.fleet = operation(totals.fleet, others.fleet);
   return totals;
+}
+
+LaneTotals Plus(const LaneTotals& totals, const LaneTotals& more) {
+  return Combined(totals, more, std::plus());
+}
+
+LaneTotals Highest(const LaneTotals& one, const LaneTotals& other) {
+  return Combined(one, other, std::ranges::max);
 }
 
 // Without what a restore has lost track of, nor the holds up to the version `after`.
@@ -186,18 +195,22 @@ LaneTotals CutByRemovals(const wire::Policy& policy, const wire::Plan& plan) {
   return cut;
 }
 
+// What `ceilings` and a restore's reserve take of the policy's budgets, if they need only fit `looser` ones.
+LaneTotals Under(const LaneTotals& looser, const LaneTotals& ceilings, const wire::Policy& policy,
+                 const wire::Plan& plan) {
+  return Combined(Plus(ceilings, UnreturnedLanes(policy, plan, looser).reserved),
+                  Combined(looser, Budgets(policy), std::minus()), std::minus());
+}
+
 // What counts against the policy's budgets, of all but the holds up to the version `after`.
 LaneTotals CommittedAfter(uint64_t after, const wire::Policy& policy, const wire::Plan& plan) {
-  LaneTotals totals = CeilingsOf(policy, plan, /*with_leavers=*/true, after);
+  const LaneTotals all = CeilingsOf(policy, plan, /*with_leavers=*/true, after);
+  const LaneTotals reserved = UnreturnedLanes(policy, plan).reserved;
   // Leavers that are left out bring no part of a budget.
-  if (after > 0 || std::ranges::none_of(plan.holds(), &Hold::left)) return totals;
-  const LaneTotals cut = CutByRemovals(policy, plan);
+  if (after > 0 || std::ranges::none_of(plan.holds(), &Hold::left)) return Plus(all, reserved);
   // The rest must fit by itself, for when the removals arrive.
-  const LaneTotals rest = CeilingsOf(policy, plan, /*with_leavers=*/false);
-  for (int region = 0; region < policy.regions_size(); ++region)
-    totals.regions[region] = std::max(totals.regions[region] - cut.regions[region], rest.regions[region]);
-  totals.fleet = std::max(totals.fleet - cut.fleet, rest.fleet);
-  return totals;
+  return Highest(Under(Plus(Budgets(policy), CutByRemovals(policy, plan)), all, policy, plan),
+                 Plus(CeilingsOf(policy, plan, /*with_leavers=*/false), reserved));
 }
 
 // A plan of the policy's shape, with no allowances and no prices.
@@ -340,10 +353,12 @@ void SetLeaversApart(const wire::Policy& before, const HostRanges<Place>& ranges
 void HoldWhatEnded(const wire::State& before, wire::State& after) {
   const std::vector<Place> places = Places(after.policy());
   const HostRanges<Place> ranges = RangesOf(places);
+  // Any host may have a loan of up to the former host budget.
+  const bool loans_fall = after.policy().host_budget() < before.policy().host_budget();
   for (const Place& old : Places(before.policy())) {
     const Place* heir = HeirOf(ranges, old.home->region(), old.home->name(), *old.hosts);
     const Pool& granted = old.In(before.plan());
-    if (!HasAll(heir, *old.hosts) || heir->lanes != old.lanes ||
+    if (loans_fall || !HasAll(heir, *old.hosts) || heir->lanes != old.lanes ||
         heir->In(after.plan()).allowance() < granted.allowance() ||
         Drops(old, granted, heir->In(after.plan()))) {
       AddHold(old, granted, after);
@@ -449,6 +464,39 @@ void Raise(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   for (const Place& place : places) place.In(*state.mutable_plan()).set_allowance(step(place, part));
 }
 
+// The budgets that the versions after a backup may have divided.
+struct Binding {
+  bool fleet = false;
+  std::vector<bool> regions;
+};
+
+// Even one that the policy does not divide binds while a cell may be spending more under an older version, so
+// that the others cannot all have the host budget.
+Binding BindingBudgets(const wire::Policy& policy, wire::Plan plan) {
+  const LaneTotals shares = BudgetShares(policy);
+  const LaneTotals budgets = Budgets(policy);
+  bool stray = false;
+  Binding binding{.regions = std::vector<bool>(policy.regions_size())};
+  for (const Hold& hold : plan.holds()) {
+    if (!IsOfTheRestore(hold, plan)) continue;
+    const int region = IndexOf(policy.regions(), hold.region());
+    if (region < policy.regions_size()) binding.regions[region] = true;
+    stray = stray || region == policy.regions_size();
+  }
+  for (const Place& place : Places(policy)) {
+    place.In(plan).Clear();
+    place.In(plan).set_allowance(policy.host_budget());
+  }
+  plan.clear_restore();
+  const LaneTotals whole = CommittedAfter(0, policy, plan);
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    binding.regions[region] = binding.regions[region] || MayBindRegion(policy, shares, region) ||
+                              whole.regions[region] > budgets.regions[region] * kRounding;
+  }
+  binding.fleet = stray || MayBindFleet(policy, shares) || whole.fleet > budgets.fleet * kRounding;
+  return binding;
+}
+
 }  // namespace
 
 LaneTotals AllLanes(const wire::Policy& policy) {
@@ -509,15 +557,9 @@ LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan) {
     if (!former.missed() || former.until() > missed) continue;
     const LaneTotals ceilings =
         CeilingsOf(policy, plan, /*with_leavers=*/true, std::exchange(after, former.until()));
-    const LaneTotals looser = Looser(policy, former, budgets);
-    for (int region = 0; region < policy.regions_size(); ++region) {
-      totals.regions[region] =
-          std::max(totals.regions[region],
-                   ceilings.regions[region] - looser.regions[region] + budgets.regions[region]);
-    }
-    totals.fleet = std::max(totals.fleet, ceilings.fleet - looser.fleet + budgets.fleet);
+    totals = Highest(totals, Under(Looser(policy, former, budgets), ceilings, policy, plan));
   }
-  return Plus(totals, UnreturnedLanes(policy, plan).reserved);
+  return totals;
 }
 
 bool MayLend(const wire::Policy& policy, const wire::Plan& plan, int cell) {
@@ -539,8 +581,10 @@ bool MayLend(const wire::Policy& policy, const wire::Plan& plan, int cell) {
   // What a restore reserves always fits, though its cells may have more.
   const bool restored = std::ranges::any_of(
       plan.holds(), [&](const Hold& hold) { return IsOfTheRestore(hold, plan) && contests(hold); });
-  return IsDivided(policy, BudgetShares(policy), region) && fit(Committed(policy, plan)) &&
-         (!restored || fit(Ceilings(policy, plan)));
+  return IsDivided(policy, BudgetShares(policy), region) &&
+         allowances::FundedCells(Places(policy), plan).contains(own.name()) && fit(Committed(policy, plan)) &&
+         (!restored ||
+          fit(Plus(CeilingsOf(policy, plan, /*with_leavers=*/true), UnreturnedLanes(policy, plan).possible)));
 }
 
 wire::State FirstState(const wire::Policy& policy) {
@@ -614,16 +658,16 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   plan.clear_restore();
   // Whatever is older than the backup is not worth recalling.
   plan.mutable_restore()->set_recalled_version(backup.version() - 1);
-  plan.clear_former_budgets();
+  for (wire::Plan::FormerBudgets& former : *plan.mutable_former_budgets()) former.clear_missed();
   plan.set_restored_version(state.version());
   state.clear_unaware_cells();
   for (const wire::Policy::Cell& cell : policy.cells()) state.add_unaware_cells(cell.name());
-  const LaneTotals shares = BudgetShares(policy);
   // Until a removal arrives, lost plans may have granted the part of a budget that it cut.
   const LaneTotals budgets = Plus(Budgets(policy), CutByRemovals(policy, backup.plan()));
   const LaneTotals ceilings = Ceilings(policy, backup.plan());
-  const bool fleet = MayBindFleet(policy, shares);
-  const auto may_bind = [&](int region) { return fleet || MayBindRegion(policy, shares, region); };
+  const Binding binding = BindingBudgets(policy, backup.plan());
+  const bool fleet = binding.fleet;
+  const auto may_bind = [&](int region) { return fleet || binding.regions[region]; };
   if (fleet) plan.mutable_restore()->add_accounts()->set_most(std::max(budgets.fleet, ceilings.fleet));
   for (int region = 0; region < policy.regions_size(); ++region) {
     if (!may_bind(region)) continue;
@@ -635,6 +679,7 @@ wire::State RestoredState(const wire::State& backup, Version version) {
     if (may_bind(IndexOf(policy.regions(), cell.region())))
       plan.mutable_restore()->add_accounts()->set_region(cell.name());
   }
+  LimitReturns(backup, state);
   // The accounts cover these. Hosts that have left get no hold below, so theirs remain as the restore's.
   const auto is_covered = [&](const Hold& hold) {
     const int region = IndexOf(policy.regions(), hold.region());
@@ -649,9 +694,19 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   Pool whole;
   whole.set_allowance(policy.host_budget());
   std::vector<wire::Plan::Cell> wanted(plan.cells().begin(), plan.cells().end());
+  const std::set<std::string_view> funded = allowances::FundedCells(Places(policy), plan);
   for (const Place& place : Places(policy)) {
-    *wanted[place.cell].mutable_pools(place.pool) = may_bind(place.region) ? Pool() : whole;
-    if (may_bind(place.region)) place.In(plan) = whole;
+    Pool& pool = *wanted[place.cell].mutable_pools(place.pool);
+    if (may_bind(place.region)) {
+      pool.Clear();
+      place.In(plan) = whole;
+    } else if (funded.contains(place.home->name())) {
+      pool = whole;
+    } else {
+      // It may have started since the backup. The hold is not the restore's, as no account covers it.
+      AddHold(place, whole, state);
+      holds.rbegin()->set_until(state.version() + 1);
+    }
   }
   Grant(wanted, state);
   return state;

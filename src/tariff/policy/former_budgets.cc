@@ -14,12 +14,21 @@ bool HasHoldIn(uint64_t after, uint64_t until, const wire::Plan& plan) {
   });
 }
 
+// Null if there is none, or every cell has confirmed the restore.
+const Former* FirstSinceTheRestore(const wire::Plan& plan) {
+  const auto first =
+      std::ranges::upper_bound(plan.former_budgets(), plan.restored_version(), {}, &Former::until);
+  return first != plan.former_budgets().end() && IsRestoreOpen(plan) ? &*first : nullptr;
+}
+
 }  // namespace
 
 void NoteFormerBudgets(const wire::State& before, wire::State& after) {
   wire::Plan& plan = *after.mutable_plan();
+  const Former* unconfirmed = FirstSinceTheRestore(before.plan());
   for (uint64_t from = 0; const Former& former : before.plan().former_budgets()) {
-    if (HasHoldIn(std::exchange(from, former.until()), former.until(), before.plan()))
+    if (HasHoldIn(std::exchange(from, former.until()), former.until(), before.plan()) ||
+        &former == unconfirmed)
       *plan.add_former_budgets() = former;
   }
   const LaneTotals old = Budgets(before.policy());
@@ -103,6 +112,11 @@ LaneTotals Looser(const wire::Policy& policy, const Former& former, LaneTotals b
       budgets.regions[index] = std::max(budgets.regions[index], region.lanes());
   }
   return budgets;
+}
+
+LaneTotals LoosestSinceTheRestore(const wire::Policy& policy, const wire::Plan& plan) {
+  const Former* first = FirstSinceTheRestore(plan);
+  return first != nullptr ? Looser(policy, *first, Budgets(policy)) : Budgets(policy);
 }
 
 }  // namespace tariff

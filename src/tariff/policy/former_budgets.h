@@ -21,5 +21,7 @@ bool MarkMissedCuts(const wire::Plan& stuck, wire::Plan& plan);
 uint64_t LastMissedCut(const wire::Plan& plan);
 // The higher of the former budgets and the policy's, which are `budgets`.
 LaneTotals Looser(const wire::Policy& policy, const wire::Plan::FormerBudgets& former, LaneTotals budgets);
+// The highest budgets since a restore that is still open.
+LaneTotals LoosestSinceTheRestore(const wire::Policy& policy, const wire::Plan& plan);
 
 }  // namespace tariff

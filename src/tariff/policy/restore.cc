@@ -1,8 +1,11 @@
 #include "tariff/policy/restore.h"
 
+#include <limits>
 #include <map>
 #include <numeric>
+#include <set>
 
+#include "tariff/policy/former_budgets.h"
 #include "tariff/policy/places.h"
 
 namespace tariff {
@@ -50,9 +53,43 @@ bool MayBindFleet(const wire::Policy& policy, const LaneTotals& shares) {
   return shares.fleet * allowances::kRounding < policy.host_budget() || policy.has_fleet_budget_lanes();
 }
 
+void LimitReturns(const wire::State& known, wire::State& state) {
+  const wire::Plan& plan = known.plan();
+  const uint64_t last_cut = plan.former_budgets().empty() ? 0 : plan.former_budgets().rbegin()->until();
+  // 0 stands for no limit.
+  constexpr double kNothing = std::numeric_limits<double>::min();
+  std::map<std::string_view, double> limits;
+  for (const wire::Plan::Hold& hold : plan.holds()) {
+    const Account* earlier = IsOfTheRestore(hold, plan) ? AccountOf(plan, hold.cell()) : nullptr;
+    double& limit = limits[hold.cell()];
+    if (hold.until() <= last_cut) {
+      limit = kNothing;
+    } else if (earlier != nullptr && earlier->most() > 0) {
+      limit = std::max(kNothing, earlier->most() - earlier->usable());
+    }
+  }
+  for (const allowances::Place& place : allowances::Places(known.policy())) {
+    if (const auto limit = limits.find(place.home->name()); limit != limits.end() && limit->second > 0)
+      limit->second += place.GrantedLanes(plan);
+  }
+  std::set<std::string_view> cells;
+  for (const wire::Policy::Cell& cell : state.policy().cells()) cells.insert(cell.name());
+  for (Account& account : *state.mutable_plan()->mutable_restore()->mutable_accounts()) {
+    if (cells.contains(account.region())) account.set_most(limits[account.region()]);
+  }
+}
+
+double MostReturned(const Account& of_cell) {
+  return of_cell.most() > 0 ? of_cell.most() : std::numeric_limits<double>::infinity();
+}
+
 Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan) {
+  return UnreturnedLanes(policy, plan, Budgets(policy));
+}
+
+Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan, const LaneTotals& budgets) {
   const LaneTotals none{std::vector<double>(policy.regions_size())};
-  Unreturned lanes{none, none};
+  Unreturned lanes{none, none, none};
   // By region: all the lanes of the hosts that have not confirmed. Any that the backup lacks bring their part
   // of a share.
   std::map<std::string_view, double> open;
@@ -64,7 +101,6 @@ Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan) {
     all_open += listed;
   }
   if (open.empty()) return lanes;
-  const LaneTotals budgets = Budgets(policy);
   const LaneTotals shares = BudgetShares(policy);
   const Account* fleet = AccountOf(plan, "");
   for (int region = 0; region < policy.regions_size(); ++region) {
@@ -72,13 +108,28 @@ Unreturned UnreturnedLanes(const wire::Policy& policy, const wire::Plan& plan) {
     if (account == nullptr || !open.contains(account->region())) continue;
     const Account& bound = fleet != nullptr ? *fleet : *account;
     lanes.spent.regions[region] = std::min(Spent(*account), Spent(bound));
-    double possible = std::min(Possible(*account), Possible(bound));
+    double& possible = lanes.possible.regions[region] = std::min(Possible(*account), Possible(bound));
     if (!MayBindRegion(policy, shares, region)) possible = std::min(possible, open[account->region()]);
     lanes.reserved.regions[region] = Reserved(possible, *account, budgets.regions[region]);
   }
-  lanes.spent.fleet = fleet != nullptr ? Spent(*fleet) : Sum(lanes.spent.regions);
-  lanes.reserved.fleet =
-      fleet != nullptr ? Reserved(Possible(*fleet), *fleet, budgets.fleet) : Sum(lanes.reserved.regions);
+  if (fleet != nullptr) {
+    lanes.spent.fleet = Spent(*fleet);
+    lanes.possible.fleet = Possible(*fleet);
+    lanes.reserved.fleet = Reserved(Possible(*fleet), *fleet, budgets.fleet);
+  } else {
+    // Neither a cut of a region's budget nor its removal has reached these cells.
+    double& possible = lanes.possible.fleet;
+    for (const auto& [region, listed] : open) {
+      const Account* account = AccountOf(plan, std::string(region));
+      if (account == nullptr) continue;
+      lanes.spent.fleet += Spent(*account);
+      possible += std::max(0.0, account->most() - account->returned());
+    }
+    // Nor has a cut of the fleet's. Depth makes up for that, where the budget binds.
+    const LaneTotals looser = MayBindFleet(policy, shares) ? LoosestSinceTheRestore(policy, plan)
+                                                           : BudgetsWithLeavers(policy, plan);
+    lanes.reserved.fleet = std::clamp(possible - (looser.fleet - budgets.fleet), 0.0, possible);
+  }
   if (!MayBindFleet(policy, shares)) lanes.reserved.fleet = std::min(lanes.reserved.fleet, all_open);
   return lanes;
 }

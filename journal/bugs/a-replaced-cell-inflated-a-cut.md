@@ -10,5 +10,7 @@ both.
 
 **Fix.** That budget is now at most the one from before the removal, which follows later changes of the share. It rises to no more than a budget that
 the silent cell may still have. A first form let it rise to any earlier budget, which the property test showed to overspend.
+Another measured depth against the least of the budgets before several removals, so that removing dead cells one by one ended all depth.
+An independent, model-run check found that. Depth now goes by the greatest (`Reshaping.RemovingDeadCellsOneByOne*`).
 
 **Tests.** `Reshaping.ACutIsMadeUpForThoughOtherHosts*`, `Allowances.FitTheBudgets*`.

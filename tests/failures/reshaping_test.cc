@@ -77,6 +77,21 @@ TEST(Reshaping, RemovingADeadCellTakesNothingFromTheOther) {
   }
 }
 
+TEST(Reshaping, RemovingDeadCellsOneByOneTakesNothingFromTheRest) {
+  for (const double budget : {1.0, 0.6}) {
+    Reshaping trial(Script(18s, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 12 }, rate = 300 }"),
+                    WithFirstPolicy([&](wire::Policy& policy) { policy.set_fleet_budget(budget); }));
+    trial.Until(2s);
+    for (const int cell : {3, 4, 5}) trial.KillCell(cell);
+    for (const Duration at : {6s, 8s, 10s}) {
+      trial.Until(at);
+      trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+    }
+    trial.run().Finish();
+    EXPECT_GT(trial.Lanes(15s, 18s), 0.9 * 6 * std::min(budget, 0.9)) << budget;
+  }
+}
+
 TEST(Reshaping, ARemovedCellConfirmsThatThoughItsMatchersRestartAfterwards) {
   Reshaping trial(Script(24s, kTwoCells), WithFirstPolicy(CapAt3Lanes));
   trial.Until(3s);

@@ -183,11 +183,44 @@ LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes) {
   return lanes;
 }
 
-// The lanes by which removals that have not arrived have cut each budget.
+// The budgets, if their shares also counted the hosts that have left. The fleet may never have had all those
+// at once, so each is at most the one that `pick` takes of the budgets from before their removals.
+template <class Pick>
+LaneTotals BeforeRemovals(const wire::Policy& policy, const wire::Plan& plan, Pick pick) {
+  Pool all;
+  all.set_allowance(1);
+  ClaimBook book;
+  for (const Place& place : Places(policy))
+    book[{place.home->region(), place.hosts->hardware(), {}}].Add(*place.hosts, place.lanes, all);
+  // By region, and last for the fleet.
+  std::vector<std::optional<double>> former(policy.regions_size() + 1);
+  const auto note = [&](std::optional<double>& known, double lanes) {
+    known = pick(known.value_or(lanes), lanes);
+  };
+  for (const Hold& hold : plan.holds()) {
+    book[{hold.region(), hold.hosts().hardware(), {}}].Add(hold.hosts(), hold.lanes(), all);
+    if (!hold.left()) continue;
+    note(former.back(), hold.former_fleet_budget());
+    if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size())
+      note(former[region], hold.former_region_budget());
+  }
+  const LaneTotals budgets = Budgets(policy);
+  LaneTotals looser = BudgetsFor(policy, Total(policy, book));
+  const auto cap = [](double& lanes, double budget, std::optional<double> most) {
+    lanes = std::min(lanes, std::max(budget, most.value_or(lanes)));
+  };
+  cap(looser.fleet, budgets.fleet, former.back());
+  for (int region = 0; region < policy.regions_size(); ++region)
+    cap(looser.regions[region], budgets.regions[region], former[region]);
+  return looser;
+}
+
+// The lanes by which removals that have not arrived have cut each budget. Holds end in any order, so only
+// what every one of them allows counts.
 LaneTotals CutByRemovals(const wire::Policy& policy, const wire::Plan& plan) {
   LaneTotals cut{std::vector<double>(policy.regions_size())};
   if (std::ranges::none_of(plan.holds(), &Hold::left)) return cut;
-  const LaneTotals before = BudgetsWithLeavers(policy, plan);
+  const LaneTotals before = BeforeRemovals(policy, plan, std::ranges::min);
   const LaneTotals budgets = Budgets(policy);
   for (int region = 0; region < policy.regions_size(); ++region)
     cut.regions[region] = std::max(0.0, before.regions[region] - budgets.regions[region]);
@@ -506,26 +539,7 @@ LaneTotals AllLanes(const wire::Policy& policy) {
 LaneTotals Budgets(const wire::Policy& policy) { return BudgetsFor(policy, AllLanes(policy)); }
 
 LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan) {
-  Pool all;
-  all.set_allowance(1);
-  ClaimBook book;
-  for (const Place& place : Places(policy))
-    book[{place.home->region(), place.hosts->hardware(), {}}].Add(*place.hosts, place.lanes, all);
-  for (const Hold& hold : plan.holds())
-    book[{hold.region(), hold.hosts().hardware(), {}}].Add(hold.hosts(), hold.lanes(), all);
-  LaneTotals looser = BudgetsFor(policy, Total(policy, book));
-  // The fleet may never have had all those hosts at once. Holds end in any order, so only what every one of
-  // them allows counts.
-  const LaneTotals budgets = Budgets(policy);
-  for (const Hold& hold : plan.holds()) {
-    if (!hold.left()) continue;
-    looser.fleet = std::min(looser.fleet, std::max(budgets.fleet, hold.former_fleet_budget()));
-    if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size()) {
-      looser.regions[region] =
-          std::min(looser.regions[region], std::max(budgets.regions[region], hold.former_region_budget()));
-    }
-  }
-  return looser;
+  return BeforeRemovals(policy, plan, std::ranges::max);
 }
 
 LaneTotals BudgetShares(const wire::Policy& policy) {

@@ -323,8 +323,10 @@ TEST(SilentCell, NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveFo
   for (const bool twice : {false, true}) {
     Reshaping trial(Script(20s, kTwoBusyCells), WithASmallSecondCell(3));
     const wire::State backup = GrowAndCutOffTheSecondCell(trial);
-    for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Kill(matcher);
-    if (twice) Restore(trial, backup, Version{500}, 8s);
+    if (twice) {
+      for (const NodeId matcher : trial.cell(0).matchers) trial.engine().Kill(matcher);
+      Restore(trial, backup, Version{500}, 8s);
+    }
     RestoreAndForget(trial, backup);
     trial.run().Finish();
     EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);

@@ -11,5 +11,6 @@ ahead.
 **Fix.** A matcher that is in touch with most coordinators reports a host whose version has been above its own for a second, until that host has
 another. Status names it, and `--wait` fails. A backup and a restore then raise the version, as for routers. The hosts cannot simply take the lower
 version, since theirs must never fall.
+A second check found that this named nobody while half of the coordinators were down. Then it is now enough that both matchers are behind the host.
 
 **Tests.** `HostsAheadOfTheStore.*`.

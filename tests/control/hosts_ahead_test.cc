@@ -4,9 +4,11 @@
 namespace tariff {
 namespace {
 
-class HostsAheadOfTheStore : public SmallFleet {};
+// The parameter says whether half of the coordinators stay down.
+class HostsAheadOfTheStore : public SmallFleet, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore, testing::Bool());
 
-TEST_F(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
+TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const size_t old_disk = store().versions().size();
   for (int step = 0; step < 30; ++step) SetBudget(0.99 - step * 0.001);
   RunFor(1s);
@@ -16,6 +18,9 @@ TEST_F(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
     std::ranges::copy(All(kind), back_inserter(restarted));
   for (const NodeId node : restarted) engine().Kill(node);
   store().Rewind(old_disk);
+  if (GetParam())
+    std::erase_if(restarted,
+                  [&](NodeId node) { return node == coordinators_[1] || node == coordinators_[3]; });
   Restart(restarted);
   RunFor(4s);
   int changes = 0;
@@ -32,7 +37,7 @@ TEST_F(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const uint64_t version = SetBudget(0.96);
   RunFor(2s);
   EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), Version{version}), "");
-  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
+  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), GetParam() ? 2 : 0);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 
 #include "absl/strings/str_format.h"
 #include "failures/trial.h"
+#include "failures/ward.h"
 
 namespace tariff::lab {
 namespace {
@@ -121,6 +122,26 @@ TEST_P(AnyLanes, CallersCostsOnAnyScaleCostNobodyAnswersOrDepth) {
     EXPECT_GT(trial.Lift(20s, 40s), 0.75 * trial.Lift(1s, 12s));
     EXPECT_LE(trial.Figure("host_allowance_peak"), 1.05);
   }
+}
+
+TEST(CallersCosts, AHostWhoseRankerFailsLocksNoLargeUnitOut) {
+  const float multiple = 1e4F;
+  std::deque<Misstating> networks;
+  sim::Options options;
+  options.parts.caller = [&](CallerConfig config, Network& network) {
+    return MakeCaller(std::move(config), networks.emplace_back(network, multiple));
+  };
+  std::array<std::unique_ptr<Patient>, 3> patients;
+  options.parts.host = Ward(patients).parts.host;
+  Trial trial(Script(10s, R"(
+      classes.own = { lanes = 2, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
+      surfaces.ads = { share = 1, value_median = 1, value_sigma = 0.5, history_sigma = 0 }
+      regions.east = { hosts = { own = 3 }, rate = 30 })"),
+              options);
+  patients[0]->machine = &trial.engine().machine(trial.Find(Kind::kHost, 0));
+  patients[0]->ailment = Ailment::kFails;
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(6s), 0);
 }
 
 // A model that puts one surface at eight times its cost, while the other keeps the hosts' pace true.

@@ -28,6 +28,7 @@ class ScriptedServer {
   void GoAway() { connections_.back()->GoAway(); }
   // What Describe ends with.
   std::atomic<absl::StatusCode> health = absl::StatusCode::kOk;
+  std::atomic<int> describe_ms = 0;
   // It sends the next connection away without beginning any call.
   std::atomic<bool> stopping = false;
   // It does that by a GOAWAY that names no last stream, and then closes.
@@ -57,6 +58,7 @@ class ScriptedServer {
 
   Script script_;
   Script describe_ = [this](GrpcCall& call, std::string_view /*message*/) {
+    std::this_thread::sleep_for(milliseconds(describe_ms));
     call.Write(v1::DescribeResponse());
     call.Finish({health, ""});
   };
@@ -172,6 +174,20 @@ TEST_F(RemoteLanesTest, ACallIsLostIfItLeavesItsRankerUnavailableWhichIsThenAske
   server_.reset();
   EXPECT_TRUE(Score({1})[0].failed);
   EXPECT_TRUE(BecomesConnected(false));
+}
+
+TEST_F(RemoteLanesTest, ARankerThatIsBackMayTakeLongerToDescribeItselfThanToScore) {
+  Connect(
+      [this](GrpcCall& call, std::string_view /*message*/) {
+        call.Finish({server_->health, ""});
+      },
+      milliseconds(200));
+  server_->health = absl::StatusCode::kUnavailable;
+  EXPECT_TRUE(Score({1})[0].failed);
+  EXPECT_TRUE(BecomesConnected(false));
+  server_->describe_ms = 400;
+  server_->health = absl::StatusCode::kOk;
+  EXPECT_TRUE(BecomesConnected(true));
 }
 
 // What the stream's ranker does for these requests. Any other gets its own id as its item.

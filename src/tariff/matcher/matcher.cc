@@ -490,7 +490,9 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
   roster_.CountHeads(now, report);
-  hosts_ahead_.Describe(now, peers(), version(), !IsApart(now), report);
+  // Hosts get versions only from the two matchers.
+  const bool both_behind = partner_ != nullptr && partner_->version <= version() && ReachesControl(now);
+  hosts_ahead_.Describe(now, peers(), version(), both_behind || !IsApart(now), report);
   before_restore_.Describe(now, roster_, report);
   return message;
 }

@@ -186,8 +186,10 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_horizon(match.horizon);
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
   work.set_trial(order.on_trial && order.attempts.empty());
-  // Its item may hold a lane for long, so one host of a cell at most takes that risk.
-  if (work.study().insist() && (!order.attempts.empty() || order.earlier_casualties > 0))
+  // Its item may hold a lane for long, so a second host takes that risk only if the first's ranker just
+  // erred.
+  const auto erred = [](const Attempt& attempt) { return attempt.failed && !attempt.lost; };
+  if (work.study().insist() && (!std::ranges::all_of(order.attempts, erred) || order.earlier_casualties > 0))
     work.mutable_study()->clear_insist();
   work.clear_fixed_depth();
   if (match.fixed) work.set_fixed_depth(match.depth);

@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/host_credential.h"
 #include "tariff/node/host/guarded_host.h"
+#include "tariff/node/host/restart_turn.h"
 
 namespace tariff {
 namespace {
@@ -81,7 +82,8 @@ absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
     check_hang.Set(now + kHangCheck);
     const Time before = std::exchange(call_since, lanes.InRankerSince());
     hung_for = call_since == before && call_since != kNever ? hung_for + kHangCheck : Duration::zero();
-    if (hung_for >= longest_hang_ && !std::exchange(gave_up, true)) host->Drain(now);
+    const Duration longest = longest_hang_ * (host->Serving() ? RestartTurn(config_) : 1);
+    if (hung_for >= longest && !std::exchange(gave_up, true)) host->Drain(now);
     if (gave_up && host->Drained()) node_->loop().Stop();
   });
   check_hang.Set(Now());

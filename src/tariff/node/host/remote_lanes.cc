@@ -188,7 +188,8 @@ RemoteLanes::~RemoteLanes() = default;
 
 void RemoteLanes::Probe(Time now) {
   probing_ = true;
-  probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), now + patience_,
+  probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(),
+               now + std::max(patience_, kLongestDescribe),
                [this](Time ended, const absl::StatusOr<std::string>& response) {
                  // One that is slow to answer may only be busy.
                  if (!absl::IsDeadlineExceeded(response.status()))

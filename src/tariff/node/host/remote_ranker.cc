@@ -21,7 +21,7 @@ absl::StatusOr<std::string> AskOnce(const std::string& address) {
   Loop loop;
   GrpcChannel channel(loop, address);
   absl::StatusOr<std::string> answer;
-  channel.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), Now() + std::chrono::seconds(2),
+  channel.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), Now() + kLongestDescribe,
                [&](Time /*now*/, absl::StatusOr<std::string> response) {
                  answer = std::move(response);
                  loop.Stop();

@@ -8,6 +8,8 @@
 
 namespace tariff {
 
+inline constexpr Duration kLongestDescribe = std::chrono::seconds(2);
+
 // The host's side of a ranking whose scores come from another process: it keeps the scores, and picks from
 // them.
 class RemoteRanking final : public Ranking {

@@ -12,5 +12,6 @@ both.
 the silent cell may still have. A first form let it rise to any earlier budget, which the property test showed to overspend.
 Another measured depth against the least of the budgets before several removals, so that removing dead cells one by one ended all depth.
 An independent, model-run check found that. Depth now goes by the greatest (`Reshaping.RemovingDeadCellsOneByOne*`).
+The same check found that capping the stored figure made a ratchet of a raise that is taken back, so it is capped only where it is used (`Reshaping.ARaiseThatIsTakenBack*`).
 
 **Tests.** `Reshaping.ACutIsMadeUpForThoughOtherHosts*`, `Allowances.FitTheBudgets*`.

@@ -125,7 +125,7 @@ TEST_P(AnyLanes, CallersCostsOnAnyScaleCostNobodyAnswersOrDepth) {
 }
 
 TEST(CallersCosts, AHostWhoseRankerFailsLocksNoLargeUnitOut) {
-  const float multiple = 1e4F;
+  const float multiple = 1e5F;
   std::deque<Misstating> networks;
   sim::Options options;
   options.parts.caller = [&](CallerConfig config, Network& network) {

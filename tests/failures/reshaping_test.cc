@@ -92,6 +92,21 @@ TEST(Reshaping, RemovingDeadCellsOneByOneTakesNothingFromTheRest) {
   }
 }
 
+TEST(Reshaping, ARaiseThatIsTakenBackBesideARemovedDeadCellTakesNothingFromTheRest) {
+  Reshaping trial(Script(
+      20s, "cell_hosts = 4\nfleet_budget = 0.6\nregions.east = { hosts = { gen2 = 12 }, rate = 400 }"));
+  trial.Until(2s);
+  trial.KillCell(2);
+  trial.Until(5s);
+  trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  for (const auto& [at, budget] : {std::pair(10s, 1.0), std::pair(13s, 0.6)}) {
+    trial.Until(at);
+    trial.Edit([share = budget](wire::Policy& policy) { policy.set_fleet_budget(share); });
+  }
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * trial.Lanes(8s, 10s));
+}
+
 TEST(Reshaping, ARemovedCellConfirmsThatThoughItsMatchersRestartAfterwards) {
   Reshaping trial(Script(24s, kTwoCells), WithFirstPolicy(CapAt3Lanes));
   trial.Until(3s);

@@ -192,6 +192,7 @@ LaneTotals BeforeRemovals(const wire::Policy& policy, const wire::Plan& plan, Pi
   ClaimBook book;
   for (const Place& place : Places(policy))
     book[{place.home->region(), place.hosts->hardware(), {}}].Add(*place.hosts, place.lanes, all);
+  const LaneTotals budgets = Budgets(policy);
   // By region, and last for the fleet.
   std::vector<std::optional<double>> former(policy.regions_size() + 1);
   const auto note = [&](std::optional<double>& known, double lanes) {
@@ -200,11 +201,11 @@ LaneTotals BeforeRemovals(const wire::Policy& policy, const wire::Plan& plan, Pi
   for (const Hold& hold : plan.holds()) {
     book[{hold.region(), hold.hosts().hardware(), {}}].Add(hold.hosts(), hold.lanes(), all);
     if (!hold.left()) continue;
-    note(former.back(), hold.former_fleet_budget());
+    const LaneTotals most = LoosestFor(hold, policy, plan, budgets);
+    note(former.back(), std::min(hold.former_fleet_budget(), most.fleet));
     if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size())
-      note(former[region], hold.former_region_budget());
+      note(former[region], std::min(hold.former_region_budget(), most.regions[region]));
   }
-  const LaneTotals budgets = Budgets(policy);
   LaneTotals looser = BudgetsFor(policy, Total(policy, book));
   const auto cap = [](double& lanes, double budget, std::optional<double> most) {
     lanes = std::min(lanes, std::max(budget, most.value_or(lanes)));

@@ -60,24 +60,22 @@ void NoteFormerBudgets(const wire::State& before, wire::State& after) {
 
 void RescaleLeaversBudgets(const wire::Policy& before, wire::State& after) {
   const wire::Policy& policy = after.policy();
-  const LaneTotals budgets = Budgets(policy);
-  const auto& formers = after.plan().former_budgets();
-  const auto rescaled = [](double lanes, double by, double limit) {
-    return std::min(lanes * by, std::max(lanes, limit));
-  };
   for (wire::Plan::Hold& hold : *after.mutable_plan()->mutable_holds()) {
     if (!hold.left()) continue;
-    const auto former = std::ranges::lower_bound(formers, hold.until(), {}, &Former::until);
-    const LaneTotals most = former == formers.end() ? budgets : Looser(policy, *former, budgets);
-    hold.set_former_fleet_budget(
-        rescaled(hold.former_fleet_budget(), policy.fleet_budget() / before.fleet_budget(), most.fleet));
+    hold.set_former_fleet_budget(hold.former_fleet_budget() *
+                                 (policy.fleet_budget() / before.fleet_budget()));
     const int region = allowances::IndexOf(policy.regions(), hold.region());
     const int old = allowances::IndexOf(before.regions(), hold.region());
     if (region == policy.regions_size() || old == before.regions_size()) continue;
-    hold.set_former_region_budget(rescaled(hold.former_region_budget(),
-                                           policy.regions(region).budget() / before.regions(old).budget(),
-                                           most.regions[region]));
+    hold.set_former_region_budget(hold.former_region_budget() *
+                                  (policy.regions(region).budget() / before.regions(old).budget()));
   }
+}
+
+LaneTotals LoosestFor(const wire::Plan::Hold& hold, const wire::Policy& policy, const wire::Plan& plan,
+                      const LaneTotals& budgets) {
+  const auto former = std::ranges::lower_bound(plan.former_budgets(), hold.until(), {}, &Former::until);
+  return former == plan.former_budgets().end() ? budgets : Looser(policy, *former, budgets);
 }
 
 double HostBudgetOf(const wire::Plan::Hold& hold, const wire::Policy& policy, const wire::Plan& plan) {

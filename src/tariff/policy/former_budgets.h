@@ -8,9 +8,11 @@ namespace tariff {
 // Gives `after` the records of `before` that still have holds, and one of its own if it needs that.
 void NoteFormerBudgets(const wire::State& before, wire::State& after);
 
-// The budgets from before a removal follow later changes of their shares, but rise to no more than a budget
-// that a silent cell may still have.
+// The budgets from before a removal follow later changes of their shares.
 void RescaleLeaversBudgets(const wire::Policy& before, wire::State& after);
+// The highest that the hold's cell may still have, or the policy's, which are `budgets`.
+LaneTotals LoosestFor(const wire::Plan::Hold& hold, const wire::Policy& policy, const wire::Plan& plan,
+                      const LaneTotals& budgets);
 
 double HostBudgetOf(const wire::Plan::Hold& hold, const wire::Policy& policy, const wire::Plan& plan);
 

@@ -82,6 +82,22 @@ INSTANTIATE_TEST_SUITE_P(, Fears, testing::Values(Calls::kInterruptible, Calls::
 class KnownBugOfFears : public Fears {};
 
 // The host cannot tell it from an item that is truly so long, which would overspend.
+TEST_P(KnownBugOfFears, ALargeUnitIsNotTestedWhereBaselinesTakeMostOfTheAllowance) {
+  const auto tested_beside = [this](double lanes_of_baselines) {
+    Begin(true, 2, 0.9);
+    for (int turn = 0; turn < 4; ++turn) {
+      for (const Time until = now_ + FromMillis(1500); now_ < until;
+           RunFor(FromMillis(5 / lanes_of_baselines)))
+        Admit();
+      AdmitDear(FromMillis(5000), true);
+    }
+    RunFor(FromMillis(6000));
+    return std::ranges::any_of(runs_, [](const auto& run) { return run.second - run.first > kWindow; });
+  };
+  EXPECT_TRUE(tested_beside(0.2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tested_beside(1.25)), "tested_beside");
+}
+
 TEST_P(KnownBugOfFears, ASoundCallerInALargeUnitIsRefusedOnASmallAllowance) {
   Begin();
   const std::string depth = Serve(Feared(kLight, 5e5F, true));

@@ -88,9 +88,11 @@ class RemoteLanesTest : public testing::Test {
     });
   }
 
+  Duration feared_{};
+
   // Makes one call, for an item of each of these requests.
   CallResult Score(const std::vector<uint64_t>& request_ids, size_t payload_bytes = 0) {
-    Call call{.limit = milliseconds(1)};
+    Call call{.limit = milliseconds(1), .feared = feared_};
     for (const uint64_t id : request_ids) {
       v1::RankRequest request;
       request.set_request_id(id);
@@ -174,6 +176,18 @@ TEST_F(RemoteLanesTest, ACallIsLostIfItLeavesItsRankerUnavailableWhichIsThenAske
   server_.reset();
   EXPECT_TRUE(Score({1})[0].failed);
   EXPECT_TRUE(BecomesConnected(false));
+}
+
+TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {
+  Connect(
+      [](GrpcCall& call, std::string_view /*message*/) {
+        std::this_thread::sleep_for(milliseconds(400));
+        call.Write(v1::ScoreResponse());
+        call.Finish(absl::OkStatus());
+      },
+      milliseconds(100));
+  feared_ = std::chrono::seconds(30);
+  EXPECT_FALSE(Score({1})[0].failed);
 }
 
 TEST_F(RemoteLanesTest, ARankerThatIsBackMayTakeLongerToDescribeItselfThanToScore) {

@@ -98,7 +98,7 @@ Job::Test Scheduler::Insist(Time now, const JobPtr& job, int scorer, Duration ru
   Job::Test test = lanes_.HasRoom(now, run) ? Job::Test::kOnALane : Job::Test::kNone;
   // No window holds more of an item than this, however long it is.
   const Duration counted = std::min(run, kWindow);
-  if (test == Job::Test::kNone && whole_host && lanes_.Hold(now, job, scorer, counted))
+  if (test == Job::Test::kNone && whole_host && lanes_.Hold(now, job, scorer, run))
     test = Job::Test::kInHeldRoom;
   const double share = Seconds(counted) / (lanes_.allowance() * (whole_host ? lanes_.count() : 1));
   if (test != Job::Test::kNone) {

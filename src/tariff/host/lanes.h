@@ -35,6 +35,8 @@ struct Call {
   // After its first item, an interruptible lane starts none that it expects to end past this much lane time.
   // Other lanes get calls that should fit it.
   Duration limit{};
+  // If it tests a caller's unit of cost: how long that caller said it takes. It does not hang before then.
+  Duration feared{};
 };
 
 struct BatchResult {

@@ -109,7 +109,7 @@ bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration length) cons
 }
 
 bool MeteredLanes::Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length) {
-  if (Holder() != nullptr || !RoomBeside(now, *job, length)) return false;
+  if (Holder() != nullptr || !RoomBeside(now, *job, std::min(length, kWindow))) return false;
   held_ = {job, scorer, length};
   return true;
 }
@@ -222,8 +222,9 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
     if (permit) {
       const Duration length = wish.fixed + permit.items;
       const std::shared_ptr<const Job> holder = Holder();
-      const bool room = RoomAfterOverrun(now, length) &&
-                        (holder == nullptr || RoomBeside(now, *holder, length + held_.length));
+      const bool room =
+          RoomAfterOverrun(now, length) &&
+          (holder == nullptr || RoomBeside(now, *holder, length + std::min(held_.length, kWindow)));
       return room ? permit : Permit{.start = now + kOverrunRetry};
     }
     retry_at = std::min(retry_at, permit.start);
@@ -234,6 +235,7 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
 void MeteredLanes::Run(Time now, int lane, Running running) {
   Call call{running.scorer, {}, running.start, running.limit};
   for (const Part& part : running.parts) call.batches.push_back(part.batch);
+  if (running.parts.front().job == Holder()) call.feared = held_.length;
   if (running.parts.back().optional) headroom_.OnOptionalCall(now);
   states_[lane].running = std::move(running);
   ++running_;

@@ -1,4 +1,5 @@
 // Outcomes that are reported in an order that depends on them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -126,7 +127,7 @@ class SteadyReports : public testing::TestWithParam<int> {
       fleet_.Report(due[second]);
       fleet_.Learn();
       const float error = std::abs(fleet_.Gain(kDeep) - 0.3F);
-      EXPECT_TRUE(whole_seconds_ || error < 0.21) << error << " at " << second;
+      EXPECT_TRUE(whole_seconds_ || !judges_each_second_ || error < 0.21) << error << " at " << second;
       if (second >= 25) worst = std::max(worst, error);
     }
     return worst;
@@ -137,6 +138,7 @@ class SteadyReports : public testing::TestWithParam<int> {
   bool clicks_ = true;
   // Delays are rounded down, so the first reports show no sign of theirs.
   bool whole_seconds_ = false;
+  bool judges_each_second_ = true;
   int rate_ = 800;
   int restart_at_ = -1;
   uint64_t tick_us_ = 1;
@@ -175,6 +177,32 @@ TEST_P(SteadyReports, MayHaveClicksThatTrailFarAcrossARestart) {
   restart_at_ = 30;
   int answers = 0;
   const auto seconds_late = [&](float outcome) { return outcome * std::min(20, ++answers / rate_); };
+  EXPECT_LT(WorstError(seconds_late, 55), 0.1);
+}
+
+class KnownBugOfReports : public SteadyReports {};
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugOfReports, testing::Range(0, 3));
+
+TEST_P(KnownBugOfReports, ARestartSpoilsTheGainIfAllAreLateAndTheLargerOnesMoreSo) {
+  clicks_ = false;
+  restart_at_ = 35;
+  judges_each_second_ = false;
+  const double error = WorstError([](float outcome) { return 8 + 10 * outcome; }, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+}
+
+TEST_P(SteadyReports, MayHaveClicksThatTrailZerosInOrderAcrossARestart) {
+  whole_seconds_ = true;
+  restart_at_ = 30;
+  EXPECT_LT(WorstError([](float outcome) { return 12 * outcome; }), 0.1);
+}
+
+TEST_P(SteadyReports, MayHaveClicksThatStall) {
+  int answers = 0;
+  const auto seconds_late = [&](float outcome) {
+    const int second = answers++ / rate_;
+    return second >= 20 && second < 45 ? outcome * static_cast<float>(45 - second) : 0;
+  };
   EXPECT_LT(WorstError(seconds_late, 55), 0.1);
 }
 

@@ -66,6 +66,11 @@ bool Delays::EndInARun() const {
   return std::pow(share, reports_.end() - run) <= kUnlikely;
 }
 
+bool Delays::EndWithoutTheOthers() const {
+  const auto alike = [&](const Report& report) { return report.outcome == reports_.back().outcome; };
+  return std::any_of(std::find_if_not(reports_.rbegin(), reports_.rend(), alike), reports_.rend(), alike);
+}
+
 void Delays::Note(const Report& report, Duration span, Spans& spans) const {
   spans[KindOf(report)].emplace_back(span, std::abs(report.outcome - mean_));
 }

@@ -30,6 +30,8 @@ class Delays {
   // Whether the latest outcomes are equal beyond chance. Before a late report has come, that is its only
   // sign.
   bool EndInARun() const;
+  // Whether that run is of an outcome that used to come among others, whose reports may have stalled.
+  bool EndWithoutTheOthers() const;
   // Nearly all of each kind took no longer.
   Duration Longest() const;
   // Both kinds have come for the answers before this time. It is the watermark of stream processing: the

@@ -54,9 +54,10 @@ double EnoughOutcomes(std::optional<float> noise, float gain) {
 }
 
 std::vector<float> PlanExploration(const Catalog& catalog, const std::vector<const wire::Sample*>& outcomes,
-                                   double enough, bool trusted) {
+                                   const std::vector<const wire::Sample*>& telling, double enough,
+                                   bool trusted) {
   const DepthSet enabled = catalog.enabled();
-  const Counts all = CountLast(outcomes, outcomes.size());
+  const Counts all = CountLast(telling, telling.size());
   const Counts recent = CountLast(outcomes, kRecent);
   const Counts latest = CountLast(outcomes, kLatest);
   std::vector<float> parts(catalog.depth_count());

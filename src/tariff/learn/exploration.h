@@ -15,8 +15,10 @@ double EnoughOutcomes(std::optional<float> noise, float gain);
 // The market tries most depths unasked, since requests that are alike differ in value. Exploring is for the
 // rest: scorers without `enough` outcomes, those that have just stopped being bought, which may be the
 // estimates' error, and depths without enough, though slowly if the estimates are `trusted`. Returns each
-// depth's part of the share that may explore. They sum to at most 1.
+// depth's part of the share that may explore. They sum to at most 1. Of the outcomes, only the `telling` ones
+// count towards `enough`.
 std::vector<float> PlanExploration(const Catalog& catalog, const std::vector<const wire::Sample*>& outcomes,
-                                   double enough, bool trusted);
+                                   const std::vector<const wire::Sample*>& telling, double enough,
+                                   bool trusted);
 
 }  // namespace tariff

@@ -67,6 +67,12 @@ double Events(const VectorXf& outcomes) {
                                                    : 0;
 }
 
+// Sums for the slope of errors against a scorer's steps.
+struct Slope {
+  double xx = 0;
+  double xy = 0;
+};
+
 // The samples as rows. Where the baseline's quality is known too, the target is the difference and needs no
 // level.
 class GainRows {
@@ -78,6 +84,7 @@ class GainRows {
   Fitted FitWith(const std::vector<size_t>& changes);
   // The place of the likeliest change after the last one, if it is beyond chance.
   std::optional<size_t> FindChange(const std::vector<size_t>& changes, const VectorXf& residuals) const;
+  std::vector<const wire::Sample*> Telling() const;
   // Nothing if the rows cannot tell a gain from the level, or it is out of bounds.
   std::optional<wire::Function> Finish(const Fitted& fitted) const;
 
@@ -86,8 +93,8 @@ class GainRows {
   void SetPrior();
   void SetPatterns();
   void SetNuisance();
-  // From that row on, less each span's mean, since a change of the level is none of the gains.
-  VectorXf WithinSpans(VectorXf column, int first) const;
+  // Over the first 0, 1, 2... of the rows from `from` towards `to`, each span's less their means.
+  std::vector<Slope> Slopes(int scorer, const VectorXf& errors, int from, int to) const;
   wire::Function Describe(const Fitted& fitted) const;
   // In the terms of the targets. Before the last change no model applies, so those rows have the fit's.
   VectorXf Predict(const wire::Model& model, const Fitted& fitted) const;
@@ -104,7 +111,9 @@ class GainRows {
   std::vector<float> blind_gains_;
   std::vector<size_t> places_;
   bool enough_ = false;
-  bool compares_ = false;
+  // The rows whose span has another depth, or that are paired.
+  std::vector<int> comparing_;
+  int first_at_level_ = 0;
   MatrixXf steps_;  // by row and scorer
   std::vector<int> span_ends_;
   std::optional<Retention> retention_;
@@ -154,7 +163,8 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
     std::ranges::copy(sample.supplied_steps(), steps.begin());
     steps_.row(row) = VectorXf::Map(steps.data(), steps_.cols());
   }
-  span_ends_ = CutSpans(problem_.cells, 2 * catalog.depth_count());
+  span_ends_ = CutSpans(problem_.cells, 2 * catalog.depth_count(), targets);
+  first_at_level_ = LastTurnOfLevel(problem_.cells, 2 * catalog.depth_count(), targets);
   SetRetention(usual_gain);
   SetPrior();
   SetPatterns();
@@ -168,11 +178,12 @@ void GainRows::SetRetention(float usual_gain) {
     const auto cells = std::span(problem_.cells).subspan(first, end - first);
     const bool compares = std::ranges::min(cells) < std::ranges::max(cells);
     for (; first < end; ++first) {
-      if (compares || Paired(first)) ++counts[problem_.rows[first]->depth()];
+      if (!compares && !Paired(first)) continue;
+      comparing_.push_back(first);
+      ++counts[problem_.rows[first]->depth()];
       if (Paired(first)) ++counts[kBaseline];
     }
   }
-  compares_ = std::ranges::max(counts) > 0;
   const wire::Function& before = HeadOf(incumbent_, supplied_).gain();
   retention_.emplace(before, std::move(counts),
                      EnoughOutcomes(std::sqrt(std::max(0.F, before.error())), usual_gain));
@@ -264,15 +275,38 @@ Fitted GainRows::FitWith(const std::vector<size_t>& changes) {
   return Fit(problem_);
 }
 
-VectorXf GainRows::WithinSpans(VectorXf column, int first) const {
-  for (const int end : span_ends_) {
-    if (end <= first) continue;
-    const float mean = column.segment(first, end - first).mean();
-    for (; first < end; ++first) column[first] -= Paired(first) ? 0 : mean;
+std::vector<const wire::Sample*> GainRows::Telling() const {
+  std::vector<const wire::Sample*> samples;
+  for (const int row : comparing_) {
+    if (row >= first_at_level_) samples.push_back(problem_.rows[row]);
   }
-  return column;
+  return samples;
 }
 
+std::vector<Slope> GainRows::Slopes(int scorer, const VectorXf& errors, int from, int to) const {
+  std::vector<Slope> slopes(1);
+  double count = 0;
+  double mean_x = 0;
+  double mean_y = 0;
+  for (int edge = from; edge != to; edge += from < to ? 1 : -1) {
+    if (std::ranges::binary_search(span_ends_, edge)) count = mean_x = mean_y = 0;
+    const int row = from < to ? edge : edge - 1;
+    double x = steps_(row, scorer);
+    double y = errors[row];
+    double weight = 1;
+    if (!Paired(row)) {
+      x -= mean_x;
+      y -= mean_y;
+      weight = count / (count + 1);
+      mean_x += x / ++count;
+      mean_y += y / count;
+    }
+    slopes.push_back({slopes.back().xx + weight * x * x, slopes.back().xy + weight * x * y});
+  }
+  return slopes;
+}
+
+// Each side of a change must show its slope by its own rows, or a change of the level would pass for one.
 std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
                                            const VectorXf& residuals) const {
   const int first = changes.empty() ? 0 : RowAt(changes.back());
@@ -280,21 +314,19 @@ std::optional<size_t> GainRows::FindChange(const std::vector<size_t>& changes,
   if (rows <= 2 * kLeastAfterChange) return std::nullopt;
   const double noise = residuals.tail(rows).cast<double>().squaredNorm() / rows;
   const auto most = static_cast<float>(4 * std::sqrt(noise));
-  const VectorXf errors = residuals.tail(rows).cwiseMax(-most).cwiseMin(most);
+  const VectorXf errors = residuals.cwiseMax(-most).cwiseMin(most);
   double best = kChange * kChange;
   std::optional<size_t> change;
   for (int scorer = 0; scorer < steps_.cols(); ++scorer) {
-    const VectorXf x = WithinSpans(steps_.col(scorer), first).tail(rows);
-    const double all_xx = x.cast<double>().squaredNorm();
-    const double all_xy = x.cast<double>().dot(errors.cast<double>());
-    double xx = 0;
-    double xy = 0;
-    for (int row = rows - 1; row >= kLeastAfterChange && all_xx > 0; --row) {
-      xx += static_cast<double>(x[row]) * x[row];
-      xy += static_cast<double>(x[row]) * errors[row];
-      const double share = xx / all_xx;
-      if (rows - row < kLeastAfterChange || share < kRounding || share > 0.999) continue;
-      const double score = std::pow(xy - share * all_xy, 2) / (noise * xx * (1 - share));
+    const std::vector<Slope> heads = Slopes(scorer, errors, first, first + rows);
+    const std::vector<Slope> tails = Slopes(scorer, errors, first + rows, first);
+    for (int row = rows - kLeastAfterChange; row >= kLeastAfterChange; --row) {
+      const Slope& before = heads[row];
+      const Slope& after = tails[rows - row];
+      const double share = after.xx / heads.back().xx;
+      if (!(share >= kRounding) || before.xx < 0.001 * heads.back().xx) continue;
+      const double score =
+          std::pow(after.xy / after.xx - before.xy / before.xx, 2) / (noise * (1 / after.xx + 1 / before.xx));
       if (score > best) std::tie(best, change) = std::pair(score, places_[first + row]);
     }
   }
@@ -328,7 +360,7 @@ VectorXf GainRows::Predict(const wire::Model& model, const Fitted& fitted) const
 }
 
 std::optional<wire::Function> GainRows::Finish(const Fitted& fitted) const {
-  if (!supplied_ && !compares_) return std::nullopt;
+  if (!supplied_ && comparing_.empty()) return std::nullopt;
   wire::Model next = incumbent_;
   wire::Function& function = *MutableHeadOf(next, supplied_).mutable_gain() = Describe(fitted);
   if (!CheckModel(next).ok()) return std::nullopt;
@@ -340,18 +372,24 @@ std::optional<wire::Function> GainRows::Finish(const Fitted& fitted) const {
 
 GainFit FitGains(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
                  std::vector<size_t> changes) {
-  if (samples.size() < kLeastRows || catalog.depth_count() == 1) return {std::nullopt, std::move(changes)};
+  GainFit fit{.changes = std::move(changes)};
+  for (const SamplePtr& sample : samples) fit.telling.push_back(sample.get());
+  if (samples.size() < kLeastRows || catalog.depth_count() == 1) return fit;
   GainRows rows(catalog, incumbent, usual_gain, samples);
-  if (!rows.enough()) return {.changes = std::move(changes), .lacks_events = rows.size() >= kLeastRows};
-  Fitted fitted = rows.FitWith(changes);
-  if (const std::optional<size_t> change = rows.FindChange(changes, fitted.residuals)) {
-    changes.push_back(*change);
+  fit.lacks_events = !rows.enough() && rows.size() >= kLeastRows;
+  if (!rows.enough()) return fit;
+  Fitted fitted = rows.FitWith(fit.changes);
+  if (const std::optional<size_t> change = rows.FindChange(fit.changes, fitted.residuals)) {
+    fit.changes.push_back(*change);
     fitted = {};
-    fitted = rows.FitWith(changes);
+    fitted = rows.FitWith(fit.changes);
   }
   const double noise = std::sqrt(fitted.residuals.cast<double>().array().square().mean());
-  if (!(noise <= 10 * kMaxQuality)) return {std::nullopt, std::move(changes)};
-  return {rows.Finish(fitted), std::move(changes), static_cast<float>(noise)};
+  if (!(noise <= 10 * kMaxQuality)) return fit;
+  fit.function = rows.Finish(fitted);
+  fit.telling = rows.Telling();
+  fit.noise = static_cast<float>(noise);
+  return fit;
 }
 
 std::optional<wire::Function> FitCosts(const Catalog& catalog, const wire::Model& incumbent,

@@ -17,6 +17,9 @@ struct GainFit {
   // The places in the samples at which what some scorer adds changed abruptly. Only the samples since the
   // last say what it adds now, but all show how gains vary with the features.
   std::vector<size_t> changes;
+  // The samples that say what depths gain now: beside another depth, and since the level last turned, since
+  // that may be a change of the gain of the depth that most requests get. All of them before there is a fit.
+  std::vector<const wire::Sample*> telling;
   // The deviation of the outcomes from the function. It is finite.
   float noise = 0;
   // There is no function, though there are outcomes enough, since nearly all are alike.

@@ -83,12 +83,14 @@ Round::Result Round::Run() const {
   for (const std::vector<SamplePtr>& samples : outcomes) {
     for (const SamplePtr& sample : samples) all.push_back(sample.get());
   }
+  std::vector<const wire::Sample*> telling;
   const float usual_gain = UsualGain(catalog, in_force, all);
   for (const bool supplied : {false, true}) {
     wire::Model::Head& head = MutableHeadOf(next, supplied);
     GainFit fit = FitGains(catalog, carried, usual_gain, outcomes[supplied], changes[supplied]);
     result.changes[supplied] = std::move(fit.changes);
     noise = std::max(noise, fit.noise);
+    telling.insert(telling.end(), fit.telling.begin(), fit.telling.end());
     rare |= fit.lacks_events;
     if (fit.function && supplied) result.gain_ratios = GainRatios(catalog, *fit.function, outcomes[supplied]);
     if (Beats(fit.function, head.gain())) {
@@ -109,7 +111,8 @@ Round::Result Round::Run() const {
   result.least_gain = std::min(kLeastGainOverSpread * noise, kMaxQuality);
   const double enough = EnoughOutcomes(rare ? std::nullopt : std::optional(noise), usual_gain);
   // Supplied estimates are trusted until they have been beaten.
-  result.exploration = PlanExploration(catalog, all, enough, outcomes[0].empty() && !in_force.HasGains(true));
+  result.exploration =
+      PlanExploration(catalog, all, telling, enough, outcomes[0].empty() && !in_force.HasGains(true));
   result.holdout = MeasureLift(catalog, snapshot->policy().learning(), all);
   return result;
 }

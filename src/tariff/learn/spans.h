@@ -5,10 +5,17 @@
 
 namespace tariff {
 
-// Cuts rows, which are in order of time, into spans that each get a level of their own. Outcomes drift with
-// the hour, and a drift passes for a gain only in a span in which the mix of depths changes too. So there are
-// a few spans of equal size, cut again wherever that mix turns, as at a pin. `depths` is by row. Returns each
-// span's end.
-std::vector<int> CutSpans(std::span<const int> depths, int depth_count);
+// Rows are in order of time, and `depths` and `outcomes` are by row.
+
+// Returns the end of each stretch in which the mix of depths is steady.
+std::vector<int> CutWhereTheMixTurns(std::span<const int> depths, int depth_count);
+
+// Cuts rows into spans that each get a level of their own. Outcomes drift with the hour, and a drift passes
+// for a gain in a span whose depths are not spread evenly over it. So there are a few spans of equal size,
+// cut again wherever the mix of depths turns, as at a pin, or the level does. Returns each span's end.
+std::vector<int> CutSpans(std::span<const int> depths, int depth_count, std::span<const float> outcomes);
+
+// The first row since the level last turned, or 0.
+int LastTurnOfLevel(std::span<const int> depths, int depth_count, std::span<const float> outcomes);
 
 }  // namespace tariff

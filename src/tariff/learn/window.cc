@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "tariff/economy/random.h"
+#include "tariff/learn/spans.h"
 
 namespace tariff {
 namespace {
@@ -51,7 +52,8 @@ void Window::Add(Time now, std::optional<Time> answered_at, const SamplePtr& sam
   Entry entry{.sample = sample};
   if (answered_at)
     Watch(entry.report.emplace(Delays::Report{*answered_at, now, ++turns_, sample->quality()}));
-  const Time by_chance = now - FromMillis(kScatterMillis * Draw(For::kPlace, sample->id()));
+  const Time by_chance =
+      (answered_at ? since_ : now) - FromMillis(kScatterMillis * Draw(For::kPlace, sample->id()));
   const Key key{Placed(entry) ? entry.report->answered_at : by_chance, sample->id()};
   if (Placed(entry) && !Wants(key)) return;
   ids_.insert(sample->id());
@@ -136,18 +138,48 @@ std::optional<Time> Window::CompleteUntil(Time now) {
   // Until some are of its own time, the reports are those of a stretch of arrivals, which is as good.
   if (latest < since_) return run ? std::optional(since_) : std::nullopt;
   if (!run && KnownDelay(now) == Duration::zero() && !delays.FollowOutcomes(kSuspect)) return std::nullopt;
+  // No delay so far says how long a stall will last.
+  if (run && delays.EndWithoutTheOthers()) return delays.Watermark();
   const Duration wait = kWait * std::max(delays.Longest(), KnownDelay(now));
   if (latest + wait > now) released_at_ = latest + wait;
   return std::max(delays.Watermark(), now - wait + Duration(1));
 }
 
+std::pair<uint64_t, uint64_t> Window::SteadyStretch() const {
+  std::vector<const wire::Sample*> earlier;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.report && !Placed(entry)) earlier.push_back(entry.sample.get());
+  }
+  if (earlier.empty()) return {};
+  // Ids break ties without regard to depth.
+  std::ranges::sort(
+      earlier, {}, [](const wire::Sample* sample) { return std::pair(sample->answered_at(), sample->id()); });
+  std::vector<int> depths(earlier.size());
+  std::ranges::transform(earlier, depths.begin(), &wire::Sample::depth);
+  std::pair<uint64_t, uint64_t> stamps;
+  int most = -1;
+  for (int first = 0; const int end : CutWhereTheMixTurns(depths, kMaxDepths)) {
+    std::array<int, kMaxDepths> counts{};
+    for (int row = first; row < end; ++row) ++counts[depths[row]];
+    if (const int compared = end - first - std::ranges::max(counts); compared > most) {
+      most = compared;
+      stamps = {earlier[first]->answered_at(), earlier[end - 1]->answered_at()};
+    }
+    first = end;
+  }
+  return stamps;
+}
+
 std::vector<SamplePtr> Window::Take(Time now) {
   const std::optional<Time> until = CompleteUntil(now);
+  const auto [from, to] = SteadyStretch();
   added_ = 0;
   std::vector<Key> keys;
   std::vector<SamplePtr> samples;
   for (const auto& [key, entry] : entries_) {
     if (until && (key.first >= *until || !Placed(entry))) continue;
+    const uint64_t stamp = entry.sample->answered_at();
+    if (entry.report && !Placed(entry) && (stamp < from || stamp > to)) continue;
     keys.push_back(key);
     samples.push_back(entry.sample);
   }

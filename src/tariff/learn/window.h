@@ -19,7 +19,8 @@ class Window {
   // Reports that came before `since` are unknown to it.
   explicit Window(size_t most, Time since = kLongAgo) : most_(most), since_(since) {}
 
-  // One whose time is unknown, or before `since`, gets a place by chance among the last minutes' answers.
+  // One whose time is unknown, or before `since`, gets a place by chance in the minutes before `now` or
+  // `since`.
   void Add(Time now, std::optional<Time> answered_at, const SamplePtr& sample);
   // Whether this share of it is new since Take, or what that held back has waited long enough.
   bool Due(Time now, double share) const;
@@ -47,6 +48,10 @@ class Window {
   void Thin(Time now);
   Entries::iterator Drop(Entries::iterator entry);
   void DropOldest();
+  // Answers from before `since_` are scattered, since they may lack their earliest reports. So that a drift
+  // among them passes for no gain, only one stretch with a steady mix of depths counts: the one that compares
+  // most. Returns its first and last stamp.
+  std::pair<uint64_t, uint64_t> SteadyStretch() const;
   // Answers before this have all their reports. Nothing if that does not matter.
   std::optional<Time> CompleteUntil(Time now);
 

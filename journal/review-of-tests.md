@@ -39,6 +39,10 @@ found nothing late, lost or reverted. The numbers in brackets are the shifts tha
 | `HandOver.ABaselineWhose*` | 2 | 8 and 10 requests are held (over 10) |
 | `Overload.NothingDrifts*`, `Idleness.ThePriceRises*`, `Crew.StatusShowsWhoRests*`, `AnyLanes.ASurfaceThatIsWrongly*/1` | 1 each | 0.051 (0.05), 0.467 (0.482), 40 ms (45), 5 refused (4) |
 
+At b57db19 the tests of the first table that still failed ran with the shifts 100 to 800. `DeepCut.OneThatLeavesLittle*` refused 40 and 75. Over 20 shifts it refused
+in 3 runs, 98 at most, and 0.2.0 did in 5, 102 at most. `ShortDeadline.RoomFarAway*`, `SilentLink.*`, `SlowLinks.*`, `WideFault.*` and `RandomFaults.*/15` lost 1 or 2
+requests in 3, 2, 1, 1 and 1 of the 8. `KnownBugOfChance.*` is expected to fail, and shows both kinds.
+
 Twelve tests run on free processors, as all did in 0.1.0 (`tests/failures/machines.cc`). With `TARIFF_NO_FREE_PROCESSORS=1`, ten of them fail.
 The worst is `ShortDeadline.RoomFarAwayIsUsed`, with 1,421 of 6,980 unanswered.
 

@@ -17,4 +17,4 @@ Real processes on four cores of a busy machine, with a ranker patched to answer 
 
 - **What is left.** The host and the gateway still copy the payload in one turn. Answers on one gRPC stream stay in order, so a caller's own requests wait behind its large answer.
 - **Cost.** Two more types of frame, and one field.
-- **Tests.** `LongAnswersTest.*`.
+- **Tests.** `LongAnswersTest.*`. `KnownBugOfLongAnswers.*` is expected to fail, and shows the gateway's copy.

@@ -1,4 +1,6 @@
 // Hosts that are given no number, as by an autoscaler.
+#include <gtest/gtest-spi.h>
+
 #include <map>
 #include <set>
 
@@ -61,6 +63,23 @@ TEST_F(AnyNumber, HostsFillTheCellAndThoseThatWaitReplaceOneThatGoes) {
   EXPECT_EQ(trial_->run().fleet().store().newest()->state().change().version(), 1);
   trial_->run().Finish();
   EXPECT_EQ(trial_->Unanswered(13s), 0);
+}
+
+using KnownBugOfNumbers = AnyNumber;
+
+TEST_F(KnownBugOfNumbers, AHostThatRestartsInAFullCellWaitsForItsOwnNumber) {
+  Begin(30s);
+  const std::vector<NodeId>& hosts = trial_->run().fleet().layout().cells[0].hosts;
+  trial_->run().RunUntil(1s);
+  for (size_t index = kNumbers; index < hosts.size(); ++index) trial_->engine().Kill(hosts[index]);
+  trial_->run().RunUntil(13s);
+  ASSERT_EQ(Serving().size(), kNumbers);
+  trial_->engine().Kill(hosts[0]);
+  trial_->engine().Start(hosts[0]);
+  trial_->run().RunUntil(16s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(Serving().size(), kNumbers), "Serving");
+  trial_->run().RunUntil(25s);
+  EXPECT_EQ(Distinct(Serving()), kNumbers);
 }
 
 TEST_F(AnyNumber, StatusMissesAHostOnlyUntilItsNumberIsVacant) {

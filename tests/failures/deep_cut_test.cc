@@ -1,5 +1,8 @@
 // Goodput under an operator's cut to below the baselines' cost.
+#include <gtest/gtest-spi.h>
+
 #include "absl/strings/str_format.h"
+#include "failures/other_seeds.h"
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -44,7 +47,7 @@ TEST(DeepCut, GoesToTheClassAndRegionThatAnswerTheMostWithOrWithoutThePlanner) {
 
 // The baselines would take 0.8 of an even cut. They outgrow it a second later, so the planner would have
 // to move lane time to the quicker class just when none can be spared.
-TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
+Scenario RiseAfterACutWithLittleToSpare() {
   constexpr std::string_view kFleet = R"(
     deadline_ms = 90
     host_budget = 0.6
@@ -55,10 +58,18 @@ TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
     regions.perth = { hosts = { cpu = 6, tpu = 3 }, rate = 1100, rtt_ms = { accra = 16 } }
     regions.accra = { hosts = { cpu = 13, tpu = 3 }, rate = 1100 }
   )";
-  Trial trial(Script(8s, kFleet, R"({ at_s = 3.1, do = "budget", value = 0.089 },
-                                    { at_s = 4.3, do = "budget", value = 0.074 })"));
+  return Script(8s, kFleet, R"({ at_s = 3.1, do = "budget", value = 0.089 },
+                               { at_s = 4.3, do = "budget", value = 0.074 })");
+}
+
+TEST(DeepCut, OneThatLeavesLittleToSpareHasRoomForARiseInDemand) {
+  Trial trial(RiseAfterACutWithLittleToSpare());
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
+}
+
+TEST(KnownBugOfChance, BaselinesThatAlmostFillADividedBudgetAreRefusedNowAndThen) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RefusedOnOtherSeeds(RiseAfterACutWithLittleToSpare()), 0), "RefusedOn");
 }
 
 // The hosts that the cut leaves working could not serve the baselines, even at the host budget.

@@ -1,5 +1,8 @@
 // Requests that have little time, or that a second fault strikes.
+#include <gtest/gtest-spi.h>
+
 #include "absl/strings/str_cat.h"
+#include "failures/other_seeds.h"
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -43,13 +46,21 @@ TEST(SecondFault, ThatClosesTheNearestRegionAsTheFirstStrikesCostsNoAnswer) {
 }
 
 // A baseline takes 3 ms on gen2 and up to 5.1 ms on gen1, and the way leaves 10.
-TEST(ShortDeadline, RoomFarAwayIsUsed) {
-  Trial trial(Script(10s, R"(
+Scenario LossOfTheNearRoom() {
+  return Script(10s, R"(
       deadline_ms = 60
       regions.east = { hosts = { gen1 = 6, gen2 = 8 }, rate = 400, rtt_ms = { west = 50 } }
       regions.west = { hosts = { gen2 = 6 }, rate = 300 })",
-                     R"({ at_s = 3, do = "kill", role = "all", region = "west" })"),
-              {{.noise = {.stalls_per_second = 0}}});
+                R"({ at_s = 3, do = "kill", role = "all", region = "west" })");
+}
+
+TEST(KnownBugOfChance, ASingleFaultNowAndThenCostsARequestThatHadTimeForAnotherWay) {
+  const sim::Options ideal{{.noise = {.stalls_per_second = 0}, .machines = sim::Machines::kFree}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(RefusedOnOtherSeeds(LossOfTheNearRoom(), ideal), 0), "RefusedOn");
+}
+
+TEST(ShortDeadline, RoomFarAwayIsUsed) {
+  Trial trial(LossOfTheNearRoom(), {{.noise = {.stalls_per_second = 0}}});
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
 }

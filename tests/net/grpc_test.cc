@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include <ctime>
 #include <random>
 #include <thread>
 
@@ -53,6 +56,32 @@ TEST_F(GrpcTest, AUnaryCallGetsOnlyTheFinalResponseAndLeavesNothing) {
   EXPECT_EQ(gateway_.peers[0].kind, Kind::kClient);
   EXPECT_EQ(gateway_.closed, gateway_.opened);
   EXPECT_EQ(gateway_.board.size(), 0);
+}
+
+using KnownBugOfLongAnswers = GrpcTest;
+
+// Between nodes an answer goes in parts of the smaller size.
+TEST_F(KnownBugOfLongAnswers, OneHoldsTheGatewaysThreadWhileItIsCopiedWhole) {
+  const auto least_time = [&](size_t bytes) {
+    std::clock_t least = CLOCKS_PER_SEC * 60;
+    gateway_.on_message = [&](LinkId link, const wire::Message&) {
+      wire::Message answer = Answer(Request(1, bytes));
+      const std::clock_t began = std::clock();
+      gateway_.board.Send(link, std::move(answer));
+      least = std::min(least, std::clock() - began);
+    };
+    const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+    for (int run = 0; run < 5; ++run) {
+      const size_t calls = gateway_.messages.size();
+      Start(*connection, kRankStreamMethod)->Write(Request(1));
+      EXPECT_TRUE(RunUntil([&] { return gateway_.messages.size() > calls; }));
+    }
+    gateway_.on_message = nullptr;
+    return least;
+  };
+  const std::clock_t part = least_time(256 << 10);
+  const std::clock_t whole = least_time(15 << 20);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(whole, 3 * part), "whole");
 }
 
 TEST_F(GrpcTest, TheTimeoutOnlyShortensTheTimeLeft) {

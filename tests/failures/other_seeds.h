@@ -1,0 +1,20 @@
+#pragma once
+
+#include "failures/trial.h"
+
+namespace tariff::lab {
+
+// What the first of 30 other seeds to refuse anything refuses. Which seed that is moves with any change of
+// timing.
+inline int64_t RefusedOnOtherSeeds(Scenario scenario, const sim::Options& options = {}) {
+  for (int tried = 0; tried < 30; ++tried) {
+    scenario.seed += 100;
+    Trial trial(scenario, options);
+    trial.Finish();
+    EXPECT_EQ(trial.Figure("late"), 0);
+    if (trial.Unanswered() > 0) return trial.Unanswered();
+  }
+  return 0;
+}
+
+}  // namespace tariff::lab

@@ -28,6 +28,20 @@ TEST_F(SharedCalls, AStageIsCostedWithEveryCallThatItFills) {
   EXPECT_NEAR(explanation_.steps(0).cost_ms(), 224 * 0.05 + 14 * 3, 8);
 }
 
+TEST_F(SharedCalls, ARequestThatIsTriedAgainAloneWaitsForItsFirstItemBesideIdleLanes) {
+  batch_items_ = 64;
+  call_ = FromMillis(1);
+  Start(4, R"(scorers.light.item_cost_us = 50
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.wide = { stages = [{ light = 250 }], quality = 2 })");
+  whole_calls_fail_for_ = "bad";
+  for (int request = 0; request < 120; ++request) {
+    Admit([&](wire::Work& work) { work.mutable_request()->set_surface(request % 3 == 0 ? "bad" : "feed"); });
+    RunFor(FromMillis(request % 12 == 11 ? 200 : request % 5));
+  }
+  for (const auto& [id, outcome] : outcomes_) EXPECT_EQ(outcome, id % 3 == 1 ? "RANKER_FAILED" : "wide");
+}
+
 TEST_F(SharedCalls, OneThatFailsAsAWholeFailsOnlyTheRequestThatFailsAlone) {
   batch_items_ = 10'000;
   Start(1);

@@ -166,7 +166,7 @@ Time TryRun(Time now, const Workload& work, const Queue& queue, bool with_option
 Time StartLoneCalls(Time now, const Workload& work) {
   Time again = kNever;
   for (const auto& job : work.jobs) {
-    if (!job->ready().value_or(Job::Ready{}).alone || !work.lanes.AnyIdle()) continue;
+    if (!job->ready().value_or(Job::Ready{}).alone || !MayRun(*job) || !work.lanes.AnyIdle()) continue;
     Workload own = work;
     own.jobs = {&job, 1};
     const Time ready = TryRun(now, own, Survey(own, true).all.front(), job->has_baseline());

@@ -19,9 +19,6 @@ they do to a change, and colleagues that follow the fork do not count as holding
 The other design was to adopt the fork and write the change back afterwards. It needs no new rule for the quorum, but hands the lifted cap to the holder's
 region, and for as long as the holder cannot write. It was not built.
 
-**Cost.** A holder that cannot reach the store, or hears too few colleagues, stays at its version and is a laggard until it can refill.
-
-**Not covered.** If the store has taken over 64 changes since it passed the lost change's number, or was refilled twice, nothing in its version shows the fork, and it is adopted without a note
-(`KnownBugOfForks.*`). The store's history could show the first case, but every adoption after a long absence would then wait for a read of it.
+This fix went by receipts and by the size of a refill's leap, and missed several forks. [A lineage](forks-hid-a-lost-change.md) has replaced both.
 
 **Test.** `OvertakingStore.*`. `IsFollowedByACoordinatorThatOnlyMissedChanges` and the two `OutranksTheHolder*` guard the other side.

@@ -148,6 +148,14 @@ class OvertakingStore : public ForkedStore {
     store().Restore(Snapshot::Make(restored).value());
     RunFor(3s);
   }
+  void CutTheHolderFromIt() {
+    Cut([&](NodeId a, NodeId b) { return a == late_ && Is(b, Kind::kStore); });
+  }
+  void EmptyIt() {
+    store().Rewind(0);
+    RunFor(5s);
+    ASSERT_THAT(Summary(), HasSubstr("refilled"));
+  }
   std::string Summary() { return store().newest()->state().change().summary(); }
   void ExpectAllInStep() {
     const Version change{Change(0.7)};
@@ -176,14 +184,12 @@ TEST_F(OvertakingStore, KeepsItsOwnChangeAndTellsOfTheLoss) {
   ExpectAllInStep();
 }
 
-TEST_F(OvertakingStore, IsRefilledOnceTheHolderReachesIt) {
+TEST_F(OvertakingStore, IsRefilledThoughTheHolderCannotReachIt) {
   Fork(30);
   CountPast();
-  Cut([&](NodeId a, NodeId b) { return a == late_ && Is(b, Kind::kStore); });
-  EXPECT_EQ(BudgetAfterItsReturn(), 0.9);
-  Heal();
-  RunFor(6s);
-  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.8);
+  CutTheHolderFromIt();
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+  ExpectAllInStep();
 }
 
 TEST_F(OvertakingStore, IsRefilledAgainIfTheOthersRefilledItWithoutTheChange) {
@@ -230,7 +236,7 @@ TEST_F(OvertakingStore, OutranksTheHolderAfterARestoreAndARefill) {
 TEST_F(OvertakingStore, KeepsItsOwnEarlierChangeThoughTheHolderCannotReachIt) {
   Fork(30);
   Change(0.3);
-  Cut([&](NodeId a, NodeId b) { return a == late_ && Is(b, Kind::kStore); });
+  CutTheHolderFromIt();
   EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
 }
@@ -246,15 +252,51 @@ TEST_F(OvertakingStore, IsFollowedByACoordinatorThatOnlyMissedChanges) {
   }
 }
 
-using KnownBugOfForks = OvertakingStore;
-
-// A version keeps 64 receipts, so this one looks like any that the coordinator has only missed.
-TEST_F(KnownBugOfForks, TheLossIsNotToldAfterManyMoreChanges) {
+TEST_F(OvertakingStore, TellsOfTheLossAfterMoreChangesThanItHasReceiptsFor) {
   Fork(30);
   CountPast();
   for (int step = 1; step <= 70; ++step) Change(0.37 - step * 0.001);
   EXPECT_DOUBLE_EQ(BudgetAfterItsReturn(), 0.3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(Summary(), HasSubstr("are lost")), "are lost");
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+}
+
+TEST_F(OvertakingStore, IsRefilledWithTheChangeAfterAnyNumberOfRefillsWithoutIt) {
+  Fork(30);
+  for (int refills = 0; refills < 3; ++refills) EmptyIt();
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+  ExpectAllInStep();
+}
+
+TEST_F(OvertakingStore, TellsOfTheLossIfItWasChangedAndThenRefilled) {
+  Fork(30);
+  Change(0.3);
+  EmptyIt();
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+}
+
+TEST_F(OvertakingStore, KeepsItsLaterChangeIfItIsEmptiedAsTheHolderOfAHigherNumberReturns) {
+  Fork(80);
+  ASSERT_LT(Version{Change(0.3)}, lost_);
+  Cut([&](NodeId a, NodeId) { return Is(a, Kind::kStore); });
+  engine().Resume(late_);
+  RunFor(4s);
+  store().Rewind(0);
+  Heal();
+  RunFor(10s);
+  EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+}
+
+TEST_F(OvertakingStore, TakesChangesOnTheWordOfAHolderThatCannotReachIt) {
+  Fork(30);
+  CountPast();
+  Change(0.3);
+  CutTheHolderFromIt();
+  for (const int index : {1, 2}) engine().Kill(coordinators_[index]);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
+  EXPECT_NE(Change(0.2), 0);
 }
 
 // The store counts up to the very number that these nodes hold, before anyone hears them.

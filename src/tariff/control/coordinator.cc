@@ -122,11 +122,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     return !peer.Is(wire::Hello::HOST);
   }
   void OnPeerDown(Time now, Peer& peer) override;
-  void OnPeerState(Time now, SnapshotPtr state) override {
-    SnapshotPtr& held = store_.IsFork(*state) ? fork_ : offered_;
-    if (!held || held->version() < state->version()) held = std::move(state);
-    TakeOffer(now);
-  }
+  void OnPeerState(Time now, SnapshotPtr state) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
   void OnCallerGone(Time /*now*/, LinkId link) override {
@@ -161,20 +157,18 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     election_.Restart(now);
     warm_at_ = now + kWarmUp;
   }
-  void TakeOffer(Time now) {
-    if (snapshot() || store_.EverReached() || now - started_at_ >= kStoreFirst)
-      Adopt(now, std::exchange(offered_, nullptr));
-  }
-  void WeighFork(Time now);
+  void TakeOffer(Time now);
   // The highest number that it has seen in the store or at a colleague.
   Version Highest() const {
-    return std::max({version(), store_.Behind().value_or(Version{}), fork_ ? fork_->version() : Version{}});
+    const SnapshotPtr& rival = store_.rival();
+    return std::max({version(), store_.Behind().value_or(Version{}), rival ? rival->version() : Version{}});
   }
   void Share(Time now);
   bool MayStartFleet() const;
   // The address of one that is not heard, or null.
   const std::string* SilentColleague() const;
   bool MayRefill(Time now) const;
+  wire::State Refilled(Time now, Version stored);
   void Refill(Time now, Version stored);
   void Govern(Time now);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
@@ -218,9 +212,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   wire::CellReport parsed_;  // kept for its memory
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
-  // One that lacks this coordinator's last change.
-  SnapshotPtr fork_;
-  bool weighing_fork_ = false;
   Time started_at_;
   Time warm_at_;
   Time tick_at_ = kNever;
@@ -378,8 +369,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 }
 
 void MeshCoordinator::OnVersion(Time now) {
+  const SnapshotPtr rival = store_.rival();
+  const bool rival_led = rival && rival->version() > store_.known()->version();
   store_.Know(snapshot());
-  if (fork_ && fork_->version() <= version()) fork_ = nullptr;
+  // Its holder may be unable to tell the store what cells had under it.
+  if (rival_led && !store_.rival()) lost_.Adopt(rival);
   election_.OnVersion(now, *snapshot());
   lost_.Adopt(snapshot());
   const uint64_t change = snapshot()->state().change().version();
@@ -399,7 +393,6 @@ void MeshCoordinator::OnTick(Time now) {
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
   store_.Tick(now);
   TakeOffer(now);
-  WeighFork(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
@@ -415,14 +408,21 @@ void MeshCoordinator::OnTick(Time now) {
   if (snapshot() && CanWrite(now)) Govern(now);
 }
 
-// If the store has this coordinator's change, then the colleague's version is the one that it lost. Whoever
-// takes that finds the store behind, and refills it even if the colleague cannot.
-void MeshCoordinator::WeighFork(Time now) {
-  if (!fork_ || std::exchange(weighing_fork_, true)) return;
-  store_.Read(now, [this, fork = fork_](Time at, const absl::StatusOr<SnapshotPtr>& read) {
-    weighing_fork_ = false;
-    if (read.ok() && !store_.Behind()) Adopt(at, fork);
-  });
+void MeshCoordinator::OnPeerState(Time now, SnapshotPtr state) {
+  if (!offered_ || offered_->version() < state->version()) offered_ = std::move(state);
+  TakeOffer(now);
+}
+
+void MeshCoordinator::TakeOffer(Time now) {
+  if (!offered_ || (!snapshot() && !store_.EverReached() && now - started_at_ < kStoreFirst)) return;
+  const SnapshotPtr offered = std::exchange(offered_, nullptr);
+  if (store_.IsFork(*offered)) {
+    // Only higher numbers are offered unasked. Whoever reaches the store can now refill it.
+    for (const Peer* colleague : coordinators()) network().SendState(colleague->link, snapshot());
+  } else {
+    Adopt(now, offered);
+  }
+  store_.Weigh(now, offered);
 }
 
 void MeshCoordinator::Share(Time now) {
@@ -441,7 +441,7 @@ void MeshCoordinator::Share(Time now) {
   control.set_heard_planner(planner);
   shared_changing_ = desk_.changing();
   // A refill must get in between the plans of a store that has counted on.
-  control.set_changing(shared_changing_ || (snapshot() && store_.Behind() > version()));
+  control.set_changing(shared_changing_ || (snapshot() && store_.Behind() >= version()));
   std::vector<std::string> told = {config_.name};
   for (const Peer* peer : coordinators()) {
     if (std::ranges::count(told, peer->hello.name()) > 0) continue;
@@ -475,6 +475,8 @@ const std::string* MeshCoordinator::SilentColleague() const {
 // Whatever is written now replaces what the others hold, so it must be the newest that they have.
 bool MeshCoordinator::MayRefill(Time now) const {
   if (!snapshot()) return MayStartFleet();
+  // The store's own version is weighed too, so this replaces no more than an operator's change would.
+  if (store_.LacksOnlyRival()) return quorum_.CanRelease(now);
   using Assent = Quorum::Assent;
   const Time since = store_.behind_since();
   const Assent assent = quorum_.HoldsNewest(now, since, Highest());
@@ -484,31 +486,41 @@ bool MeshCoordinator::MayRefill(Time now) const {
   return assent == Assent::kMajority && now - since >= kWarmUp;
 }
 
+// Of all that the store has had, this keeps what was changed last.
+wire::State MeshCoordinator::Refilled(Time now, Version stored) {
+  SnapshotPtr kept = snapshot();
+  const SnapshotPtr& rival = store_.rival();
+  const SnapshotPtr& read = store_.last_read();
+  if (rival && HasLaterChange(*rival, *kept, false)) kept = rival;
+  if (read && HasLaterChange(*read, *kept, true)) kept = read;
+  std::vector<SnapshotPtr> lost = {snapshot(), rival, read};
+  std::erase_if(lost, [&](const SnapshotPtr& other) { return !other || AccountsFor(*kept, *other); });
+  wire::State state = RestoredState(kept->state(), Version{Number(Highest()) + kLostVersions});
+  EnterRefill(*kept, lost, store_.Draw(now), state);
+  EnterInHistory(
+      state, config_.name,
+      lost.empty()
+          ? absl::StrCat("refilled from the coordinator's version ", Number(kept->version()),
+                         "; the store had ", stored == Version{} ? "none" : absl::StrCat(Number(stored)))
+          : absl::StrCat("kept version ", Number(kept->version()),
+                         ", which was changed after the store had lost version ",
+                         Number(lost.front()->version()), "; any changes that only that one had are lost"));
+  return state;
+}
+
 // The store is new, or has lost versions that it once gave to the coordinators.
 void MeshCoordinator::Refill(Time now, Version stored) {
   wire::State state;
-  std::string summary = "the first policy";
-  const Version above{Number(Highest()) + kLostVersions};
-  const auto is_later = [&](const SnapshotPtr& other) {
-    return snapshot() && other && HasLaterChange(*other, *snapshot());
-  };
-  if (const SnapshotPtr& kept = is_later(store_.last_read()) ? store_.last_read() : fork_; is_later(kept)) {
-    state = RestoredState(kept->state(), above);
-    summary = absl::StrCat("kept version ", Number(kept->version()),
-                           ", which was changed after the store had lost version ", Number(version()),
-                           "; the changes that only that one had are lost");
-  } else if (snapshot()) {
-    state = RestoredState(snapshot()->state(), above);
-    summary = absl::StrCat("refilled from the coordinator's version ", Number(version()), "; the store had ",
-                           stored == Version{} ? "none" : absl::StrCat(Number(stored)));
+  if (snapshot()) {
+    state = Refilled(now, stored);
   } else if (const std::optional<wire::Policy>& policy = config_.first_policy) {
     state = FirstState(*policy);
     state.set_fleet(config_.new_fleet);
+    EnterInHistory(state, config_.name, "the first policy");
   } else {
     if (config_.on_no_policy) config_.on_no_policy();
     return;
   }
-  EnterInHistory(state, config_.name, summary);
   state.mutable_plan()->set_planner(config_.name);
   writing_ = true;
   store_.Swap(now, stored, std::move(state), [this](Time /*at*/, const absl::Status&) { writing_ = false; });

@@ -41,39 +41,31 @@ bool IsBackupOf(const Snapshot& stored, const Snapshot& fleet) {
          std::ranges::any_of(stored.policy().cells(), is_ours);
 }
 
-// Receipts after the last change are of applies that made no difference.
-bool LacksLastReceipt(const wire::Change& next, const wire::Change& held) {
-  for (int index = std::min(held.recent_ids_size(), held.recent_versions_size()) - 1; index >= 0; --index) {
-    if (held.recent_versions(index) > held.version()) continue;
-    return held.recent_versions(index) > next.forgotten_version() &&
-           std::ranges::count(next.recent_ids(), held.recent_ids(index)) == 0;
-  }
-  return false;
-}
-
-// Whether the break that led to `next` was a refill that did not know of `held`. A restore would have taken
-// its number from the clock, and left a later time.
-bool FollowsBlindRefill(const Snapshot& next, const Snapshot& held) {
-  if (Number(next.version()) >= Number(held.version()) + 2 * kLostVersions) return false;
-  const wire::Change& change = next.state().change();
-  if (change.previous_version() != 0) return HasLaterChange(next, held);
-  const wire::Change& last = held.state().change();
-  return change.unix_ms() == 0 &&
-         change.former_unix_ms() < (last.unix_ms() != 0 ? last.unix_ms() : last.former_unix_ms());
+bool Covers(const Snapshot& next, const Snapshot& held) {
+  return next.version() >= held.version() && AccountsFor(next, held);
 }
 
 }  // namespace
 
 bool StoreLink::IsFork(const Snapshot& next) const {
-  if (!known_ || next.version() <= known_->version() || next.state().fleet() != known_->state().fleet())
-    return false;
-  const wire::Change& change = next.state().change();
-  const wire::Change& held = known_->state().change();
-  // An operator's restore gives changes up on purpose, and its entry in the history says so.
-  const bool after_break = next.plan().restored_version() > known_->plan().restored_version() ||
-                           Number(next.version()) >= Number(known_->version()) + kLostVersions;
-  if (after_break && !FollowsBlindRefill(next, *known_)) return false;
-  return change.version() < held.version() || LacksLastReceipt(change, held);
+  return known_ && next.version() > known_->version() && next.state().fleet() == known_->state().fleet() &&
+         !AccountsFor(next, *known_);
+}
+
+void StoreLink::Weigh(Time now, const SnapshotPtr& offered) {
+  if (!known_ || offered->state().fleet() != known_->state().fleet() || Covers(*known_, *offered)) return;
+  // Any other is offered again after the refill.
+  if (rival_ && rival_->version() >= offered->version()) return;
+  if (!std::exchange(rival_, offered)) Read(now, [](Time, const absl::StatusOr<SnapshotPtr>&) {});
+}
+
+void StoreLink::Know(SnapshotPtr newest) {
+  known_ = std::move(newest);
+  if (rival_ && Covers(*known_, *rival_)) rival_ = nullptr;
+}
+
+uint64_t StoreLink::Draw(Time now) {
+  return Random::Mix(new_fleet_ + Random::Mix(++writes_ + Random::Mix(static_cast<uint64_t>(Stamp(now)))));
 }
 
 void StoreLink::Start(Time now) {
@@ -101,7 +93,7 @@ void StoreLink::StartRead(Time now) {
   // Nodes vouch for their versions on the strength of a read that they asked for, and of a coordinator's
   // first.
   const auto ask = waiting_.empty() && EverReached() ? &Store::Probe : &Store::Read;
-  (store_.*ask)([this, now, known = known_ ? known_->version() : Version{},
+  (store_.*ask)([this, now, known = known_ ? known_->version() : Version{}, rival = rival_,
                  readers = std::exchange(waiting_, {})](Time at, absl::StatusOr<SnapshotPtr> read) {
     --reading_;
     const bool false_start = read.ok() && *read && IsFalseStart(**read);
@@ -114,7 +106,9 @@ void StoreLink::StartRead(Time now) {
       if (false_start) stored_fleet_ = known_->state().fleet();
       const bool twin = *read && IsTwin(known_, stored, (*read)->state().mark());
       const bool fork = *read && IsFork(**read);
-      behind_ = stored < known || !*read || twin || fork ? std::optional(stored) : std::nullopt;
+      const bool lacks_known = stored < known || !*read || twin || fork;
+      lacks_only_rival_ = !lacks_known && rival && rival_ && !Covers(**read, *rival);
+      behind_ = lacks_known || lacks_only_rival_ ? std::optional(stored) : std::nullopt;
       matched_at_ = behind_ ? kLongAgo : std::max(matched_at_, now);
       behind_since_ = behind_ ? std::min(behind_since_, at) : kNever;
       if (*read && !fork) on_version_(at, *read);
@@ -180,7 +174,9 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
   const bool refills = behind_ && next.version() != Number(expected) + 1;
   if (expected != Version{} && !refills && matched_at_ < now - kMatchLasts)
     return done(now, absl::AbortedError("the store is not known to have this version"));
-  next.set_mark(Random::Mix(new_fleet_ + Random::Mix(++writes_)));
+  next.set_mark(Draw(now));
+  if (known_ && next.version() == Number(expected) + 1 && !IsPlan(next))
+    run_.Extend(known_->state(), next.mark(), next);
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
   behind_.reset();
@@ -193,6 +189,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
                   stored_fleet_ = next->state().fleet();
                   on_version_(at, next);
                 }
+                if (absl::IsAborted(status)) run_.Withdraw(Number(next->version()));
                 done(at, std::move(status));
               });
 }

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "tariff/control/lineage.h"
 #include "tariff/mesh/store.h"
 
 namespace tariff {
@@ -33,22 +34,31 @@ class StoreLink {
   // which the router will take.
   bool Disowns(Version version, uint64_t mark);
 
-  // Whether a version has a higher number than the newest and yet lacks its last change, as when a store that
-  // lost that has counted on. Such a version is not handed over.
+  // Whether a version has a higher number than the newest and yet does not account for it, as when a store
+  // that lost that has counted on. Such a version is not handed over.
   bool IsFork(const Snapshot& next) const;
+  // A colleague's version that cannot be adopted. Unless the newest is above it and accounts for it, it
+  // becomes the rival, and the store must do that too.
+  void Weigh(Time now, const SnapshotPtr& offered);
+  const SnapshotPtr& rival() const { return rival_; }
 
   bool Reachable(Time now) const;
   bool EverReached() const { return reached_at_ != kLongAgo; }
   // What the last read found, if it started after a version was known and still found less, another of
-  // that number, or a fork: the store has lost versions, or has never had any.
+  // that number, or a fork, or else did not cover the rival: the store has lost versions, or has never had
+  // any.
   std::optional<Version> Behind() const { return behind_; }
+  // Whether it is behind the rival alone.
+  bool LacksOnlyRival() const { return behind_ && lacks_only_rival_; }
   // The version that it found, or null.
   const SnapshotPtr& last_read() const { return last_read_; }
   // When the first of the reads in a row that found it so ended.
   Time behind_since() const { return behind_since_; }
   // The newest version that the coordinator has from any source, or null.
   const SnapshotPtr& known() const { return known_; }
-  void Know(SnapshotPtr newest) { known_ = std::move(newest); }
+  void Know(SnapshotPtr newest);
+  // A number that no other call, and no other process, draws.
+  uint64_t Draw(Time now);
 
  private:
   void StartRead(Time now);
@@ -73,6 +83,9 @@ class StoreLink {
   // When the last call began that showed the store to have the known version, or a later one.
   Time matched_at_ = kLongAgo;
   SnapshotPtr known_;
+  SnapshotPtr rival_;
+  bool lacks_only_rival_ = false;
+  ChangeRun run_;
   SnapshotPtr last_read_;
   std::optional<Version> behind_;
   Time behind_since_ = kNever;

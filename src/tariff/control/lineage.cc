@@ -1,0 +1,126 @@
+#include "tariff/control/lineage.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tariff {
+namespace {
+
+using Numbers = google::protobuf::RepeatedField<uint64_t>;
+
+struct Link {
+  uint64_t run = 0;
+  uint64_t version = 0;
+  // Release 0.2.0 enters no runs, so the receipt of its change stands for one.
+  bool is_receipt = false;
+};
+
+Link LastChange(const wire::State& state) {
+  const wire::Lineage& lineage = state.lineage();
+  const int runs = std::min(lineage.runs_size(), lineage.run_versions_size());
+  const Link last = runs > 0 ? Link{lineage.runs(runs - 1), lineage.run_versions(runs - 1)} : Link();
+  const wire::Change& change = state.change();
+  for (int index = std::min(change.recent_ids_size(), change.recent_versions_size()); index-- > 0;) {
+    // Later receipts are of applies that made no difference, which a refill drops.
+    const uint64_t version = change.recent_versions(index);
+    if (version > last.version && version <= change.version())
+      return {change.recent_ids(index), version, true};
+  }
+  return last;
+}
+
+bool Lists(const Numbers& runs, const Numbers& versions, const Link& link) {
+  const auto index = static_cast<int>(std::ranges::find(runs, link.run) - runs.begin());
+  return index < std::min(runs.size(), versions.size()) && versions[index] >= link.version;
+}
+
+// That of the last operator's restore, or 0.
+uint64_t RestoredVersion(const wire::State& state) {
+  const wire::Change& change = state.change();
+  // The entry of a refill has no time.
+  const bool is_restore = change.previous_version() == 0 && change.unix_ms() != 0;
+  if (state.plan().restored_version() > change.version()) return state.plan().restored_version();
+  return is_restore ? change.version() : state.lineage().restored_version();
+}
+
+int64_t ChangedAtMs(const wire::State& state) {
+  return state.change().unix_ms() != 0 ? state.change().unix_ms() : state.change().former_unix_ms();
+}
+
+enum class Descent { kYes, kNo, kForgotten };
+
+Descent DescentOf(const wire::State& next, const wire::State& held) {
+  if (RestoredVersion(held) > next.version()) return Descent::kNo;
+  const Link last = LastChange(held);
+  const wire::Lineage& lineage = next.lineage();
+  const wire::Change& change = next.change();
+  if (last.version == 0 || Lists(lineage.runs(), lineage.run_versions(), last) ||
+      Lists(change.recent_ids(), change.recent_versions(), last))
+    return Descent::kYes;
+  const uint64_t forgotten = last.is_receipt ? change.forgotten_version() : lineage.forgotten_version();
+  return last.version <= forgotten ? Descent::kForgotten : Descent::kNo;
+}
+
+void Enter(const Link& link, wire::Lineage& lineage) {
+  Numbers& runs = *lineage.mutable_runs();
+  Numbers& versions = *lineage.mutable_run_versions();
+  versions.Resize(runs.size(), 0);
+  const auto erase = [&](std::ptrdiff_t index) {
+    runs.erase(runs.begin() + index);
+    versions.erase(versions.begin() + index);
+  };
+  if (const auto same = std::ranges::find(runs, link.run); same != runs.end()) erase(same - runs.begin());
+  runs.Add(link.run);
+  versions.Add(link.version);
+  if (runs.size() <= kRememberedRuns) return;
+  lineage.set_forgotten_version(std::max(lineage.forgotten_version(), versions[0]));
+  erase(0);
+}
+
+}  // namespace
+
+bool AccountsFor(const Snapshot& next, const Snapshot& held) {
+  if (RestoredVersion(next.state()) > Number(held.version())) return true;
+  const Descent descent = DescentOf(next.state(), held.state());
+  // Receipts are soon forgotten, which is no sign of a fork.
+  return descent == Descent::kYes || (descent == Descent::kForgotten && LastChange(held.state()).is_receipt);
+}
+
+bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored) {
+  const Descent descent = DescentOf(other.state(), one.state());
+  if (descent == Descent::kYes) return false;
+  // A restore may have given that change up on purpose.
+  if (descent == Descent::kNo && RestoredVersion(other.state()) <= Number(one.version())) {
+    // What the store has taken since its last break, it took after it had lost the other.
+    const bool taken = stored && LastChange(one.state()).version > one.plan().restored_version();
+    if (taken || AccountsFor(one, other)) return true;
+  }
+  return ChangedAtMs(one.state()) > ChangedAtMs(other.state());
+}
+
+void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, wire::State& next) {
+  wire::Lineage& lineage = *next.mutable_lineage();
+  lineage.set_restored_version(RestoredVersion(base));
+  if (last_ == 0 || !Lists(lineage.runs(), lineage.run_versions(), {id_, last_})) {
+    id_ = fresh_id;
+    last_ = 0;
+  }
+  before_last_ = std::exchange(last_, next.version());
+  Enter({id_, last_}, lineage);
+}
+
+void ChangeRun::Withdraw(uint64_t version) {
+  if (version == last_) last_ = before_last_;
+}
+
+void EnterRefill(const Snapshot& kept, std::span<const SnapshotPtr> lost, uint64_t fresh_id,
+                 wire::State& refill) {
+  wire::Lineage& lineage = *refill.mutable_lineage();
+  lineage.set_restored_version(RestoredVersion(kept.state()));
+  if (lost.empty()) return;
+  for (const SnapshotPtr& version : lost) Enter(LastChange(version->state()), lineage);
+  // To give changes up is itself a change.
+  Enter({fresh_id, refill.version()}, lineage);
+}
+
+}  // namespace tariff

@@ -1,0 +1,155 @@
+#include "tariff/control/lineage.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "control/paper_fleet.h"
+#include "tariff/admin/change.h"
+#include "tariff/economy/random.h"
+#include "tariff/policy/allowances.h"
+
+namespace tariff {
+namespace {
+
+class Lineage : public testing::Test {
+ protected:
+  static SnapshotPtr First() {
+    const lab::Scenario scenario =
+        lab::ParseScenario("seed = 1\nduration_s = 20\nregions.east = { hosts = { gen2 = 1 }, rate = 1 }")
+            .value();
+    return Snapshot::Make(FirstState(lab::FirstPolicy(scenario, lab::Layout(scenario)))).value();
+  }
+
+  // Without a run, as release 0.2.0 does it.
+  SnapshotPtr Make(const SnapshotPtr& base, ChangeRun* run, wire::ChangeRequest request) {
+    request.set_id(random_.Next());
+    request.set_unix_ms(++unix_ms_);
+    const Proposal proposal = Propose(*base, request, "ann").value();
+    wire::State next = WithPolicy(base->state(), proposal.policy.value_or(base->policy()));
+    *next.mutable_change() = proposal.change;
+    if (run != nullptr) run->Extend(base->state(), random_.Next(), next);
+    return Snapshot::Make(next).value();
+  }
+  SnapshotPtr Change(const SnapshotPtr& base, ChangeRun* run) {
+    wire::ChangeRequest request;
+    request.mutable_budget()->set_share(0.3);
+    return Make(base, run, request);
+  }
+  SnapshotPtr ApplyIdly(const SnapshotPtr& base, ChangeRun* run) {
+    wire::ChangeRequest request;
+    *request.mutable_apply()->mutable_policy() = base->policy();
+    request.mutable_apply()->set_knows_settings(true);
+    return Make(base, run, request);
+  }
+  SnapshotPtr Refill(const SnapshotPtr& kept, const std::vector<SnapshotPtr>& lost = {}) {
+    wire::State state = RestoredState(kept->state(), Version{leap_ += 1 << 20});
+    EnterRefill(*kept, lost, random_.Next(), state);
+    EnterInHistory(state, "coordinator", "refilled");
+    return Snapshot::Make(state).value();
+  }
+  SnapshotPtr Restore(const SnapshotPtr& backup) {
+    wire::State state = RestoredState(backup->state(), Version{leap_ += 1 << 30});
+    EnterInHistory(state, "store", "restored");
+    state.mutable_change()->set_unix_ms(++unix_ms_);
+    return Snapshot::Make(state).value();
+  }
+
+  const SnapshotPtr first_ = First();
+  ChangeRun run_;
+  Random random_{1};
+  int64_t unix_ms_ = 5000;
+  uint64_t leap_ = 0;
+};
+
+// Every version is built on any earlier one, by one of a few processes that restart now and then.
+TEST_F(Lineage, TellsExactlyWhichChangesAVersionHas) {
+  std::vector<std::pair<SnapshotPtr, std::set<int>>> versions = {{first_, {}}};
+  std::array<ChangeRun, 3> runs;
+  for (int step = 0; step < 400; ++step) {
+    const size_t back = random_.Uniform() < 0.1 ? random_.Next() % versions.size() : 0;
+    auto [version, changes] = versions[versions.size() - 1 - back];
+    ChangeRun& run = runs[random_.Next() % runs.size()];
+    if (random_.Uniform() < 0.05) run = {};
+    if (random_.Uniform() < 0.1) {
+      version = Refill(version);
+    } else {
+      version = Change(version, &run);
+      changes.insert(step);
+    }
+    versions.emplace_back(version, changes);
+  }
+  for (const auto& [next, has] : versions) {
+    for (const auto& [held, had] : versions)
+      ASSERT_EQ(AccountsFor(*next, *held), std::ranges::includes(has, had));
+  }
+}
+
+TEST_F(Lineage, AWriteThatLostARaceStartsNoRun) {
+  const SnapshotPtr base = Change(first_, &run_);
+  run_.Withdraw(Number(Change(base, &run_)->version()));
+  ChangeRun other;
+  EXPECT_EQ(Change(Change(base, &other), &run_)->state().lineage().runs_size(), 2);
+}
+
+TEST_F(Lineage, AChangeInAForgottenRunCountsAsLostUntilThatIsTold) {
+  const SnapshotPtr held = Change(first_, &run_);
+  SnapshotPtr next = held;
+  for (int restarts = 0; restarts < kRememberedRuns; ++restarts) {
+    ASSERT_TRUE(AccountsFor(*next, *held));
+    run_ = {};
+    next = Change(next, &run_);
+  }
+  EXPECT_FALSE(AccountsFor(*next, *held));
+  EXPECT_TRUE(HasLaterChange(*next, *held, true));
+  EXPECT_FALSE(HasLaterChange(*held, *next, true));
+  EXPECT_TRUE(AccountsFor(*Refill(next, {held}), *held));
+}
+
+TEST_F(Lineage, ALossIsToldOnceWhicheverReleaseMadeTheChanges) {
+  for (ChangeRun* run : {&run_, static_cast<ChangeRun*>(nullptr)}) {
+    const SnapshotPtr lost = Change(first_, run);
+    const SnapshotPtr kept = Change(first_, run);
+    EXPECT_FALSE(AccountsFor(*kept, *lost));
+    const SnapshotPtr refill = Refill(kept, {lost});
+    for (const SnapshotPtr& held : {lost, kept}) {
+      EXPECT_TRUE(AccountsFor(*refill, *held));
+      EXPECT_FALSE(HasLaterChange(*held, *refill, true));
+    }
+  }
+}
+
+TEST_F(Lineage, TheStoresOwnChangeIsLaterWhateverTheClocksSay) {
+  const SnapshotPtr lost = Change(first_, &run_);
+  unix_ms_ = 1;
+  EXPECT_TRUE(HasLaterChange(*Change(first_, &run_), *lost, true));
+}
+
+TEST_F(Lineage, ARestoreGivesUpEarlierChangesButNotOneThatAnOldDiskTakesAfterIt) {
+  const SnapshotPtr given_up = Change(first_, &run_);
+  const SnapshotPtr restored = Refill(Change(Restore(first_), &run_));
+  EXPECT_TRUE(AccountsFor(*restored, *given_up));
+  EXPECT_FALSE(HasLaterChange(*given_up, *restored, true));
+  EXPECT_TRUE(HasLaterChange(*Change(given_up, &run_), *restored, true));
+}
+
+TEST_F(Lineage, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill) {
+  const SnapshotPtr lost = Refill(first_);
+  const SnapshotPtr idle = ApplyIdly(first_, nullptr);
+  EXPECT_FALSE(HasLaterChange(*idle, *lost, true));
+  for (ChangeRun* run : {&run_, static_cast<ChangeRun*>(nullptr)})
+    EXPECT_TRUE(HasLaterChange(*ApplyIdly(Change(idle, run), run), *lost, true));
+}
+
+TEST_F(Lineage, ARefillThatHasForgottenTheReceiptsStillTellsALaterChangeByItsTime) {
+  SnapshotPtr lost = first_;
+  for (int changes = 0; changes < 2 * kRememberedChanges; ++changes) lost = Change(lost, nullptr);
+  lost = Refill(lost);
+  for (const int64_t unix_ms : {4000, 6000}) {
+    unix_ms_ = unix_ms;
+    EXPECT_EQ(HasLaterChange(*Change(first_, nullptr), *lost, true), unix_ms > 5000);
+  }
+}
+
+}  // namespace
+}  // namespace tariff

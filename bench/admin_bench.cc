@@ -6,6 +6,7 @@
 #include "tariff/admin/change.h"
 #include "tariff/admin/status.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/slice_tree.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -61,6 +62,19 @@ void ValidateHostsSlice(benchmark::State& state) {
   while (state.KeepRunning()) benchmark::DoNotOptimize(ValidatePolicy(slice->policy()));
 }
 BENCHMARK(ValidateHostsSlice)->Unit(benchmark::kMicrosecond);
+
+// What each version costs a router's loop, and what it costs a matcher's on top of that.
+void UnpackVersion(benchmark::State& state) {
+  const SnapshotPtr fleet = WholeFleet(static_cast<int>(state.range(0)));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(Snapshot::Unpack(fleet->packing().abridged(), fleet));
+}
+BENCHMARK(UnpackVersion)->Arg(kCells)->Arg(10 * kCells)->Unit(benchmark::kMicrosecond);
+
+void BuildSliceTree(benchmark::State& state) {
+  const SnapshotPtr fleet = WholeFleet(static_cast<int>(state.range(0)));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(SliceTree(*fleet));
+}
+BENCHMARK(BuildSliceTree)->Arg(kCells)->Arg(10 * kCells)->Unit(benchmark::kMicrosecond);
 
 void ProposeBudget(benchmark::State& state) {
   const SnapshotPtr fleet = WholeFleet();

@@ -1,9 +1,7 @@
-# A stolen router's key gives false versions, and callers are believed (open)
+# Callers are believed, and so is a stolen coordinator's key (open)
 
 - **Found by** the developers, who list these under [what is not protected](../../docs/security.md#what-is-not-protected).
-- **A router's or coordinator's key** can pass on a version that was never stored, since versions are not signed. Such a key can now be revoked, but nodes keep the false version until they restart.
-  Signing was weighed and not built: matchers cut each host's slice out of the version, so the signer would have to sign every cell's slice of every version, and matchers would still set hosts' shares.
-  A coordinator's key is the signer's, so nothing can protect against it. Test, expected to fail: `KnownBug.AStolenRouterKeyGivesHostsAVersionThatWasNeverStored`.
+- **A router's key** could pass on a version that was never stored. That is [fixed](a-router-could-make-up-a-version.md). A coordinator's key is the signer's, so nothing can protect against it.
 - **Any local user** can call a gateway that lacks `--tls`. No default can stop that and keep documented programs working. The manual's first example is a stock
   client with no key on loopback, of any user: the package's nodes run as a user of their own, and a proxy serves a whole machine. An intruder can run that same program, so
   the bytes, the address and the user that the kernel reports are all ones that the gateway must serve. Only a secret or a list of users tells them apart, and the operator must give either; `--tls` is the first.

@@ -21,6 +21,7 @@ class Liar : public Network {
   }
   void SendState(LinkId link, const SnapshotPtr& snapshot) override { network_.SendState(link, snapshot); }
   void Close(LinkId link) override { network_.Close(link); }
+  Notary* notary() override { return network_.notary(); }
 
  private:
   Network& network_;

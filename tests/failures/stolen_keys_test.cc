@@ -1,6 +1,4 @@
 // Nodes that have a valid key, and lie. A simulated host's key is good for its class in its region.
-#include <gtest/gtest-spi.h>
-
 #include <deque>
 
 #include "failures/liar.h"
@@ -56,28 +54,53 @@ TEST_F(StolenHostKey, CannotSignAnAnswerWithAnotherHostsName) {
   EXPECT_EQ(trial.Figure("answers_not_covered_by_grants"), 0);
 }
 
+// Passes on each version that is `of_hosts` or not under a number that was never stored.
 class Forger final : public Liar {
  public:
   static constexpr uint64_t kVersion = 1'000'000;
 
-  explicit Forger(Network& network) : Liar(network, [](wire::Message& /*message*/) {}) {}
+  Forger(Network& network, bool of_hosts, bool strips)
+      : Liar(network, [](wire::Message& /*message*/) {}), of_hosts_(of_hosts), strips_(strips) {}
   void SendState(LinkId link, const SnapshotPtr& snapshot) override {
     wire::State state = snapshot->state();
-    if (state.slice()) state.set_version(kVersion);
+    if (state.slice() != of_hosts_) return Liar::SendState(link, snapshot);
+    state.set_version(kVersion);
+    if (!strips_) *state.mutable_signature() = snapshot->signature();
     Liar::SendState(link, Snapshot::Make(std::move(state)).value());
   }
+
+ private:
+  bool of_hosts_;
+  bool strips_;
 };
 
-TEST(KnownBug, AStolenRouterKeyGivesHostsAVersionThatWasNeverStored) {
-  std::deque<Forger> forgers;
-  sim::Options options;
-  options.parts.matcher = [&](MatcherConfig config, Network& network) {
-    return MakeMatcher(std::move(config), forgers.emplace_back(network));
-  };
-  Trial trial(Script(3s, kOneRegion), options);
-  trial.Finish();
-  const double version = trial.Metric(trial.Find(Kind::kHost), "tariff_version");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(version, Forger::kVersion), "version");
+TEST(AStolenRouterKey, GivesHostsNoVersionThatWasNeverStored) {
+  for (const bool strips : {false, true}) {
+    std::deque<Forger> forgers;
+    sim::Options options;
+    options.parts.matcher = [&](MatcherConfig config, Network& network) {
+      return MakeMatcher(std::move(config), forgers.emplace_back(network, /*of_hosts=*/true, strips));
+    };
+    Trial trial(Script(3s, kOneRegion), options);
+    trial.Finish();
+    EXPECT_LT(trial.Metric(trial.Find(Kind::kHost), "tariff_version"), Forger::kVersion);
+  }
+}
+
+TEST(AStolenRouterKey, GivesRoutersNoVersionThatWasNeverStored) {
+  for (const bool strips : {false, true}) {
+    std::deque<Forger> forgers;
+    sim::Options options;
+    options.parts.gateway = [&](GatewayConfig config, Network& network, ValueModel* model) {
+      return MakeGateway(std::move(config), forgers.emplace_back(network, /*of_hosts=*/false, strips), model);
+    };
+    Trial trial(Script(5s, kOneRegion), options);
+    trial.Finish();
+    for (const Kind kind : {Kind::kMatcher, Kind::kHost}) {
+      EXPECT_GT(trial.Metric(trial.Find(kind), "tariff_version"), 1);
+      EXPECT_LT(trial.Metric(trial.Find(kind), "tariff_version"), Forger::kVersion);
+    }
+  }
 }
 
 }  // namespace

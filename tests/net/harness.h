@@ -5,10 +5,12 @@
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 #include <functional>
 #include <string>
 #include <vector>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/net/certificates.h"
 #include "tariff/net/listener.h"
 #include "tariff/net/switchboard.h"
@@ -94,6 +96,23 @@ class NetTest : public testing::Test {
   ~NetTest() override { std::filesystem::remove_all(folder_); }
 
   TlsPtr As(std::string_view name) const { return Tls::Load(folder_, name).value(); }
+
+  void OpenSsl(const std::string& words) const {
+    ASSERT_EQ(
+        std::system(absl::StrCat("cd ", folder_.string(), " && openssl ", words, " 2>/dev/null").c_str()), 0);
+  }
+
+  void Issue(const std::string& name, const std::string& signer, int days, bool authority = false) const {
+    OpenSsl(
+        absl::StrCat("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout ", name,
+                     ".key -out ", name, ".crt -subj /OU=", name, "/CN=", days, " -days ", days,
+                     " -addext basicConstraints=CA:", authority ? "TRUE" : "FALSE",
+                     signer.empty() ? "" : absl::StrCat(" -CA ", signer, ".crt -CAkey ", signer, ".key")));
+  }
+
+  void Append(const std::string& to, const std::string& from) const {
+    std::ofstream(folder_ / to, std::ios::app) << std::ifstream(folder_ / from).rdbuf();
+  }
 
   // Runs the loop until `done`, and says whether that came about.
   bool RunUntil(const std::function<bool()>& done) {

@@ -34,7 +34,9 @@ struct End {
     return frame.substr(kHeaderBytes);
   }
   absl::StatusOr<SnapshotPtr> Read(std::string_view body, uint8_t type = kStateFrame) {
-    return frames.Read(type, body, peer_cells);
+    absl::StatusOr<SnapshotPtr> snapshot = frames.Read(type, body, peer_cells);
+    if (snapshot.ok()) frames.Remember(*snapshot);
+    return snapshot;
   }
 
   StateFrames frames;

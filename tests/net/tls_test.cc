@@ -48,23 +48,6 @@ struct Pair {
 
 class TlsTest : public NetTest {
  protected:
-  void OpenSsl(const std::string& words) const {
-    ASSERT_EQ(
-        std::system(absl::StrCat("cd ", folder_.string(), " && openssl ", words, " 2>/dev/null").c_str()), 0);
-  }
-
-  void Issue(const std::string& name, const std::string& signer, int days, bool authority = false) const {
-    OpenSsl(
-        absl::StrCat("req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout ", name,
-                     ".key -out ", name, ".crt -subj /OU=", name, "/CN=", days, " -days ", days,
-                     " -addext basicConstraints=CA:", authority ? "TRUE" : "FALSE",
-                     signer.empty() ? "" : absl::StrCat(" -CA ", signer, ".crt -CAkey ", signer, ".key")));
-  }
-
-  void Append(const std::string& to, const std::string& from) const {
-    std::ofstream(folder_ / to, std::ios::app) << std::ifstream(folder_ / from).rdbuf();
-  }
-
   static double DaysLeft(const TlsPtr& tls) {
     return static_cast<double>(tls->expires_at() - time(nullptr)) / 86400;
   }

@@ -18,7 +18,8 @@ void ControlMeter::Count(const SnapshotPtr& state, uint64_t& peer_cells) {
   const Packing& packing = state->packing();
   const bool has_cells = std::exchange(peer_cells, packing.cells_digest()) == packing.cells_digest();
   reading_.version_bytes +=
-      static_cast<double>(packing.abridged().size() + (has_cells ? 0 : packing.cells().size()));
+      static_cast<double>(packing.abridged().size() + state->signature().ByteSizeLong() +
+                          (has_cells ? 0 : packing.cells().size()));
   if (newest_ && newest_->version() >= state->version()) return;
   if (timed_) Snapshot::Unpack(packing.abridged() + packing.cells(), newest_).IgnoreError();
   newest_ = state;

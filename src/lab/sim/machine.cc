@@ -17,7 +17,7 @@ Duration Scale(Duration duration, double factor) {
 Machine::Machine(Port port, MachineSpec spec, const Noise& noise)
     : Process(spec.weight),
       port_(port),
-      tcp_(port_, noise.jitter, spec.meter.get()),
+      tcp_(port_, noise.jitter, spec.meter.get(), spec.credential.kind),
       noise_(noise),
       spec_(std::move(spec)) {
   if (spec_.cpu != nullptr) spec_.cpu->Join(port_);

@@ -6,6 +6,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "lab/sim/control_meter.h"
+#include "lab/sim/notary.h"
 #include "lab/sim/packet.h"
 #include "lab/sim/paths.h"
 #include "tariff/economy/random.h"
@@ -44,13 +45,15 @@ class Port {
 class Tcp final : public Network {
  public:
   // Each packet takes up to `jitter` longer than its path. `meter` may be null.
-  Tcp(Port& port, Duration jitter, ControlMeter* meter) : port_(port), jitter_(jitter), meter_(meter) {}
+  Tcp(Port& port, Duration jitter, ControlMeter* meter, Credential::Kind kind)
+      : port_(port), jitter_(jitter), meter_(meter), notary_(kind == Credential::Kind::kCoordinator) {}
 
   LinkId Dial(const std::string& address) override;
   void Send(LinkId link, wire::Message&& message) override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   float Loss(LinkId link) const override;
+  Notary* notary() override { return &notary_; }
 
   // While it is corked, what is sent waits for Write.
   void Cork(bool corked) { corked_ = corked; }
@@ -112,6 +115,7 @@ class Tcp final : public Network {
   Port& port_;
   Duration jitter_;
   ControlMeter* meter_;
+  KeylessNotary notary_;
   absl::flat_hash_map<LinkId, End> ends_;
   uint32_t dialled_ = 0;
   bool corked_ = false;

@@ -42,7 +42,10 @@ bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
 std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(fleet, absl::kZeroPad16)); }
 
 MeshRole::MeshRole(Network& network, wire::Hello self, uint64_t seed)
-    : network_(network), self_(std::move(self)), dialer_(network, seed) {
+    : network_(network),
+      self_(std::move(self)),
+      signatures_(network.notary(), self_.kind()),
+      dialer_(network, seed) {
   self_.set_protocol(kProtocol);
 }
 
@@ -148,6 +151,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
     peer.beat = message.beat();
+    if (PassesVersions(peer.hello.kind(), self_.kind())) signatures_.OnBeat(peer.beat);
     peer.serving = peer.beat.serving();
     peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
     peer.version = Version{peer.beat.version()};
@@ -210,6 +214,9 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
     return Drop(now, link);
   }
   if (RefuseStranger(now, link, snapshot->state().fleet())) return;
+  // What follows on the link counts on this version, so the link cannot go on without it.
+  if (const absl::Status vouched = signatures_.Check(*snapshot); !vouched.ok())
+    return Refuse(now, link, std::string(vouched.message()));
   peer->heard_at = now;
   peer->offered = std::max(peer->offered, snapshot->version());
   peer->hello.set_fleet(snapshot->state().fleet());
@@ -231,6 +238,7 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
   if (snapshot_ && snapshot_->catalog().layout() != snapshot->catalog().layout())
     layouts_.Remember(snapshot_->catalog());
   snapshot_ = std::move(snapshot);
+  signatures_.Adopt(snapshot_);
   OnVersion(now);
   OfferVersion();
   for (const LinkId id : std::vector(greeting_)) {
@@ -267,7 +275,7 @@ void MeshRole::Offer(Peer& peer) {
   if (peer.offered >= version() || !PassesVersions(self_.kind(), peer.hello.kind())) return;
   const SnapshotPtr state = StateFor(peer);
   if (!state || state->version() <= peer.offered) return;
-  network_.SendState(peer.link, state);
+  network_.SendState(peer.link, peer.Is(wire::Hello::COORDINATOR) ? state : signatures_.Signed(state));
   peer.offered = state->version();
 }
 
@@ -280,6 +288,8 @@ void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {
   beat.set_received(peer.received);
   beat.set_serving(Serving());
   beat.set_urgent(urgent);
+  if (snapshot_ && self_.kind() != wire::Hello::HOST && !peer.Is(wire::Hello::HOST))
+    signatures_.FillBeat(peer.beat, StateFor(peer), beat);
   FillBeat(now, peer, beat);
   peer.beat_at = now;
   peer.pulser.Spoke(now);

@@ -7,6 +7,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/layouts.h"
+#include "tariff/mesh/signatures.h"
 #include "tariff/mesh/upstream.h"
 
 namespace tariff {
@@ -154,6 +155,7 @@ class MeshRole : public virtual Role {
   Network& network_;
   wire::Hello self_;
   SnapshotPtr snapshot_;
+  Signatures signatures_;
   Layouts layouts_;
   Dialer dialer_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;

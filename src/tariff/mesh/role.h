@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "tariff/economy/units.h"
+#include "tariff/mesh/notary.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
 
@@ -47,6 +48,8 @@ class Network {
   virtual void Close(LinkId link) = 0;
   // The same, for a cause that an operator must hear of.
   virtual void Refuse(LinkId link, const std::string& /*why*/) { Close(link); }
+  // Signs and checks versions with the links' credentials. Null if they have none.
+  virtual Notary* notary() { return nullptr; }
 };
 
 // Receives a role's figures when they are scraped.

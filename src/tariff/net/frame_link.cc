@@ -172,7 +172,9 @@ class FrameLink final : public Link, Stream::Handler {
     if (type == kStateFrame || type == kSliceFrame) {
       absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_cells_);
       if (!snapshot.ok()) return OnEnd(now, absl::StrCat("bad state: ", snapshot.status().message()));
-      return board_.role().OnState(now, id_, *std::move(snapshot));
+      board_.role().OnState(now, id_, *snapshot);
+      if (open_) board_.states().Remember(*snapshot);
+      return;
     }
     if (type != kMessageFrame && type != kAfterPartsFrame)
       return OnEnd(now, absl::StrCat("unknown frame type ", int{type}));

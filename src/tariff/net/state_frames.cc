@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "tariff/net/frames.h"
+#include "tariff/wire/packed.pb.h"
 
 namespace tariff {
 namespace {
@@ -11,11 +12,20 @@ constexpr size_t kKeptVersions = 2;
 constexpr size_t kKeptInAll = 5;
 
 uint64_t CellsOf(const SnapshotPtr& snapshot) { return snapshot->packing().cells_digest(); }
+const std::string& DigestOf(const SnapshotPtr& snapshot) { return snapshot->packing().digest(); }
+
+// To be appended to the bytes of such a message.
+template <class Message>
+std::string SignatureField(const Snapshot& snapshot) {
+  Message field;
+  if (!snapshot.signature().value().empty()) *field.mutable_signature() = snapshot.signature();
+  return field.SerializeAsString();
+}
 
 }  // namespace
 
 void StateFrames::Remember(const SnapshotPtr& snapshot) {
-  if (std::ranges::count(recent_, snapshot) > 0) return;
+  if (snapshot->state().slice() || std::ranges::count(recent_, DigestOf(snapshot), DigestOf) > 0) return;
   recent_.push_front(snapshot);
   if (recent_.size() <= kKeptVersions) return;
   const auto older = recent_.begin() + kKeptVersions;
@@ -24,11 +34,13 @@ void StateFrames::Remember(const SnapshotPtr& snapshot) {
 }
 
 void StateFrames::Append(std::string& out, const SnapshotPtr& snapshot, uint64_t& peer_cells) {
-  if (snapshot->state().slice()) return AppendFrame(out, kSliceFrame, snapshot->bytes());
+  if (snapshot->state().slice())
+    return AppendFrame(out, kSliceFrame, snapshot->bytes() + SignatureField<wire::State>(*snapshot));
   Remember(snapshot);
   const Packing& packing = snapshot->packing();
   const bool has_cells = std::exchange(peer_cells, packing.cells_digest()) == packing.cells_digest();
-  AppendFrame(out, kStateFrame, has_cells ? packing.abridged() : packing.abridged() + packing.cells());
+  const std::string body = packing.abridged() + SignatureField<wire::PackedState>(*snapshot);
+  AppendFrame(out, kStateFrame, has_cells ? body : body + packing.cells());
 }
 
 absl::StatusOr<SnapshotPtr> StateFrames::Read(uint8_t type, std::string_view body, uint64_t& peer_cells) {
@@ -44,9 +56,7 @@ absl::StatusOr<SnapshotPtr> StateFrames::Read(uint8_t type, std::string_view bod
     if (body.starts_with(known->packing().abridged())) return known;
   }
   const auto base = std::ranges::find(recent_, *cells, CellsOf);
-  absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Unpack(body, base == recent_.end() ? nullptr : *base);
-  if (snapshot.ok()) Remember(*snapshot);
-  return snapshot;
+  return Snapshot::Unpack(body, base == recent_.end() ? nullptr : *base);
 }
 
 }  // namespace tariff

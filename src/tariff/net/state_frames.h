@@ -23,12 +23,13 @@ class StateFrames {
   // `type` is one of the two above. It fails if the cells are missing here after all, which takes several
   // changes of them that the link missed. A new link then starts afresh.
   absl::StatusOr<SnapshotPtr> Read(uint8_t type, std::string_view body, uint64_t& peer_cells);
+  // For what was read, once the node has taken it. Later states are unpacked with its cells, and it is easy
+  // to make false ones with the same digest.
+  void Remember(const SnapshotPtr& snapshot);
   // What to tell a new peer.
   uint64_t own_cells() const { return recent_.empty() ? 0 : recent_.front()->packing().cells_digest(); }
 
  private:
-  void Remember(const SnapshotPtr& snapshot);
-
   // The latest first: two versions, since copies of one keep coming while the next follows, and then only
   // those with other cells.
   std::deque<SnapshotPtr> recent_;

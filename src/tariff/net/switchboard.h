@@ -31,7 +31,8 @@ class Switchboard final : public Network {
  public:
   using Dialler = std::function<std::shared_ptr<Link>(Switchboard&, LinkId, const std::string& address)>;
 
-  Switchboard(Loop& loop, Dialler dialler) : loop_(loop), dialler_(std::move(dialler)) {}
+  Switchboard(Loop& loop, Dialler dialler, std::unique_ptr<Notary> notary = nullptr)
+      : loop_(loop), dialler_(std::move(dialler)), notary_(std::move(notary)) {}
   ~Switchboard() override;
 
   // Starts `role`, and drives it until Detach(), which closes every link.
@@ -46,6 +47,7 @@ class Switchboard final : public Network {
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   void Refuse(LinkId link, const std::string& why) override;
+  Notary* notary() override { return notary_.get(); }
 
   // The rest is for transports.
 
@@ -64,6 +66,7 @@ class Switchboard final : public Network {
  private:
   Loop& loop_;
   Dialler dialler_;
+  std::unique_ptr<Notary> notary_;
   Roll roll_;
   StateFrames states_;
   Role* role_ = nullptr;

@@ -9,6 +9,7 @@
 #include "tariff/net/log.h"
 #include "tariff/net/metrics.h"
 #include "tariff/net/signal_watch.h"
+#include "tariff/net/tls_notary.h"
 #include "tariff/node/seed.h"
 #include "tariff/node/stagger.h"
 
@@ -40,7 +41,8 @@ std::vector<Kind> DialledBy(Kind kind) {
 Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
     : tls_(std::move(tls)),
       seed_(SeedOrRandom(options.seed)),
-      network_(loop_, FrameDialler({.tls = tls_, .peers = DialledBy(kind), .bind = options.bind})),
+      network_(loop_, FrameDialler({.tls = tls_, .peers = DialledBy(kind), .bind = options.bind}),
+               tls_ ? std::make_unique<TlsNotary>(tls_) : nullptr),
       http_(loop_) {
   if (tls_) Follow(tls_);
   if (options.batch_us) loop_.Batch(Duration(*options.batch_us));

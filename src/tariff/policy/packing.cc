@@ -15,6 +15,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
+#include "tariff/policy/digest.h"
 #include "tariff/wire/packed.pb.h"
 
 namespace tariff {
@@ -51,10 +52,12 @@ std::optional<std::string> Inflate(std::string_view deflated) {
   return result == Z_OK && size == stated ? std::optional(std::move(bytes)) : std::nullopt;
 }
 
-bool Open(std::string_view bytes, wire::PackedState& packed, wire::Remainder& remainder) {
-  if (!Parse(bytes, packed) || packed.format() != kPackedFormat) return false;
-  const std::optional<std::string> inflated = Inflate(packed.remainder());
-  return inflated && Parse(*inflated, remainder);
+// Returns the remainder's bytes.
+std::optional<std::string> Open(std::string_view bytes, wire::PackedState& packed,
+                                wire::Remainder& remainder) {
+  if (!Parse(bytes, packed) || packed.format() != kPackedFormat) return std::nullopt;
+  std::optional<std::string> inflated = Inflate(packed.remainder());
+  return inflated && Parse(*inflated, remainder) ? std::move(inflated) : std::nullopt;
 }
 
 // The same in every process, which the standard library's hashes need not be.
@@ -276,6 +279,7 @@ Packing::Packing(wire::State& state, const Packing* before) {
   cells_digest_ = DigestOf(cells);
   const bool known = before != nullptr && before->cells_digest_ == cells_digest_;
   cells_ = known ? before->cells_ : CellsField(Deflate(cells));
+  strong_cells_digest_ = known ? before->strong_cells_digest_ : Digest({cells});
   settings_ = SerializeInOrder(state.policy());
 
   wire::Remainder remainder;
@@ -287,7 +291,9 @@ Packing::Packing(wire::State& state, const Packing* before) {
   packed.set_format(kPackedFormat);
   packed.set_version(state.version());
   packed.set_cells_digest(cells_digest_);
-  packed.set_remainder(Deflate(SerializeInOrder(remainder)));
+  const std::string rest = SerializeInOrder(remainder);
+  packed.set_remainder(Deflate(rest));
+  digest_ = Digest({strong_cells_digest_, rest});
   abridged_ = packed.SerializeAsString();
   swap_large_parts();
 }
@@ -309,8 +315,10 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
                                         const wire::Policy* policy, wire::State& state) {
   wire::PackedState packed;
   wire::Remainder remainder;
-  if (!Open(bytes, packed, remainder)) return Damaged();
+  const std::optional<std::string> rest = Open(bytes, packed, remainder);
+  if (!rest) return Damaged();
   state = remainder.state();
+  *state.mutable_signature() = packed.signature();
   if (state.version() != packed.version() || state.slice() || state.policy().cells_size() > 0 ||
       state.plan().cells_size() > 0 || state.plan().holds_size() > 0)
     return Damaged();
@@ -320,6 +328,7 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
   packing.settings_ = SerializeInOrder(state.policy());
   if (base != nullptr && base->cells_digest_ == packed.cells_digest()) {
     packing.cells_ = base->cells_;
+    packing.strong_cells_digest_ = base->strong_cells_digest_;
     if (packing.HasPolicyOf(*base)) {
       state.unsafe_arena_set_allocated_policy(const_cast<wire::Policy*>(policy));
     } else {
@@ -332,10 +341,13 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
     if (!cells || DigestOf(*cells) != packed.cells_digest() || !Parse(*cells, only_cells)) return Damaged();
     state.mutable_policy()->mutable_cells()->Swap(only_cells.mutable_cells());
     packing.cells_ = CellsField(packed.cells());
+    packing.strong_cells_digest_ = Digest({*cells});
   }
   if (!UnpackPlan(remainder, state)) return Damaged();
   UnpackNames(state);
+  packing.digest_ = Digest({packing.strong_cells_digest_, *rest});
   packed.clear_cells();
+  packed.clear_signature();
   packing.abridged_ = packed.SerializeAsString();
   return packing;
 }

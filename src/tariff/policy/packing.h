@@ -32,12 +32,14 @@ class Packing {
   static absl::StatusOr<wire::State> OutlineIn(std::string_view bytes);
   // Fills an empty `state` on an arena, which is yet to be validated. Bytes that are abridged need a `base`,
   // with the `policy` that it was made from. Otherwise both may be null. If the result HasPolicyOf the base,
-  // `state` only borrows that `policy`.
+  // `state` only borrows that `policy`. It gets the bytes' signature, and the result keeps none.
   static absl::StatusOr<Packing> Unpack(std::string_view bytes, const Packing* base,
                                         const wire::Policy* policy, wire::State& state);
 
   // 0 only if it is empty.
   uint64_t cells_digest() const { return cells_digest_; }
+  // Of the whole state, and unlike the one above it cannot be forged.
+  const std::string& digest() const { return digest_; }
   bool HasPolicyOf(const Packing& other) const {
     return cells_digest_ != 0 && cells_digest_ == other.cells_digest_ && settings_ == other.settings_;
   }
@@ -47,6 +49,9 @@ class Packing {
 
  private:
   uint64_t cells_digest_ = 0;
+  // Of the bytes before they are deflated, which libraries do differently.
+  std::string digest_;
+  std::string strong_cells_digest_;
   // The policy, but for its cells.
   std::string settings_;
   std::string abridged_;

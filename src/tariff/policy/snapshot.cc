@@ -68,6 +68,12 @@ absl::Status Check(const wire::State& state, const Packing& packing, const Snaps
   return absl::InvalidArgumentError("the plan does not fit the policy");
 }
 
+wire::Signature TakeSignature(wire::State& state) {
+  wire::Signature signature = state.signature();
+  state.clear_signature();
+  return signature;
+}
+
 // Debian's Abseil has a string_view of its own.
 absl::string_view View(std::string_view text) { return {text.data(), text.size()}; }
 
@@ -96,12 +102,13 @@ std::string HostName(std::string_view region, std::string_view hardware, uint32_
 }
 
 absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr& earlier) {
+  wire::Signature signature = TakeSignature(state);
   const bool fits = PlanFitsPolicy(state.plan(), state.policy());
   Packing packing =
       fits && !state.slice() ? Packing(state, earlier ? &earlier->packing_ : nullptr) : Packing();
   if (absl::Status valid = Check(state, packing, earlier); !valid.ok()) return valid;
-  return SnapshotPtr(
-      new Snapshot(std::make_shared<wire::State>(std::move(state)), std::move(packing), earlier));
+  return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(state)), std::move(packing),
+                                  earlier, std::move(signature)));
 }
 
 // Routers do this between requests. An arena makes it quick to make and to free, and can borrow a policy.
@@ -115,7 +122,7 @@ absl::StatusOr<SnapshotPtr> Snapshot::Unpack(std::string_view packed, const Snap
               : Packing::Unpack(packed, nullptr, nullptr, state);
   if (!packing.ok()) return packing.status();
   if (absl::Status valid = Check(state, *packing, earlier); !valid.ok()) return valid;
-  return SnapshotPtr(new Snapshot({arena, &state}, *std::move(packing), earlier));
+  return SnapshotPtr(new Snapshot({arena, &state}, *std::move(packing), earlier, TakeSignature(state)));
 }
 
 absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
@@ -126,12 +133,20 @@ absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
   return Make(std::move(state));
 }
 
-Snapshot::Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier)
+Snapshot::Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,
+                   wire::Signature signature)
     : state_(std::move(state)),
       packing_(std::move(packing)),
       index_(earlier && packing_.HasPolicyOf(earlier->packing_)
                  ? earlier->index_
-                 : std::make_shared<Index>(std::shared_ptr<const wire::Policy>(state_, &state_->policy()))) {}
+                 : std::make_shared<Index>(std::shared_ptr<const wire::Policy>(state_, &state_->policy()))),
+      signature_(std::move(signature)) {}
+
+SnapshotPtr Snapshot::With(wire::Signature signature) const {
+  const auto copy = std::make_shared<Snapshot>(*this);
+  copy->signature_ = std::move(signature);
+  return copy;
+}
 
 Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of)
     : policy(std::move(of)),

@@ -53,6 +53,9 @@ class Snapshot {
   // the others.
   std::string Record() const;
   const Packing& packing() const { return packing_; }
+  // It travels beside the state, and is in none of those bytes. Empty if there is none.
+  const wire::Signature& signature() const { return signature_; }
+  SnapshotPtr With(wire::Signature signature) const;
 
   Duration deadline() const { return FromMillis(policy().deadline_ms()); }
   // Of this version and all before it.
@@ -87,7 +90,7 @@ class Snapshot {
   // Whether it drains the cell or the cell's region.
   bool IsCellDrained(int cell) const;
 
-  // What the hosts of one cell need.
+  // What the hosts of one cell need. It is signed, so see slice_tree.h before changing it.
   SnapshotPtr SliceFor(int cell) const;
 
  private:
@@ -106,11 +109,13 @@ class Snapshot {
     std::vector<float> speeds;
   };
 
-  Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier);
+  Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,
+           wire::Signature signature = {});
 
   std::shared_ptr<const wire::State> state_;
   Packing packing_;
   std::shared_ptr<const Index> index_;
+  wire::Signature signature_;
 };
 
 }  // namespace tariff

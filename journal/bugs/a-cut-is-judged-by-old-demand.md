@@ -1,4 +1,4 @@
-# A cut is judged by old demand (open)
+# A cut was judged by old demand
 
 **Found by** an independent, model-run check of the fixes to learning.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A plan's demand is stored only with a new plan, which may take two minutes.
 
-**Fix.** A fix was begun and not finished: the command would also read the present traffic from status.
+**Fix.** The read that precedes a change also brings the traffic that the gateways last reported. The warning goes by the higher of the two, region by region, so that
+a lull hides nothing. Every cut of a fleet that is idle again warns, as in a new one. A first attempt asked for status beside the read: a second call, which a silent coordinator could delay.
 
-**Tests.** None yet.
+**Cost.** A new field in the reply. With a coordinator of 0.2.0, only the plan counts.
+
+**Tests.** `ShortfallTest.GoesByTrafficThatHasRisenSinceThePlan` and `ShortfallTest.IsGivenForEveryCutOfAFleetThatIsIdleAgain`.

@@ -85,20 +85,22 @@ absl::Status DryRun(const wire::ChangeRequest& request, const Snapshot& current,
 
 // A cut only draws a warning, since it may be an emergency.
 absl::Status ForeseeRefusals(const wire::ChangeRequest& request, const Snapshot& current,
-                             const std::vector<std::string>& absent) {
+                             const Operator::Present& present) {
   const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   if (!proposal.ok() || !proposal->policy) return absl::OkStatus();
-  if (absl::Status left = CheckHostIsLeft(current.policy(), *proposal->policy, absent); !left.ok())
+  if (absl::Status left = CheckHostIsLeft(current.policy(), *proposal->policy, present.absent_hosts);
+      !left.ok())
     return left;
-  for (const Shortfall& shortfall : Shortfalls(current.state(), *proposal->policy, absent))
+  for (const Shortfall& shortfall :
+       Shortfalls(current.state(), *proposal->policy, present.absent_hosts, present.arriving))
     std::cerr << "tariff: warning: " << FormatShortfall(shortfall);
   return absl::OkStatus();
 }
 
 absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const ChangeFlags& flags,
                     const Printer& print) {
-  std::vector<std::string> absent;
-  const absl::StatusOr<wire::State> current = fleet.Read(&absent);
+  Operator::Present present;
+  const absl::StatusOr<wire::State> current = fleet.Read(&present);
   if (!current.ok()) return current.status();
   absl::StatusOr<wire::ChangeRequest> request = make(fleet, *current);
   if (!request.ok()) return request.status();
@@ -116,7 +118,7 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
   if (snapshot.ok()) {
-    if (absl::Status served = ForeseeRefusals(*request, **snapshot, absent); !served.ok()) return served;
+    if (absl::Status served = ForeseeRefusals(*request, **snapshot, present); !served.ok()) return served;
   }
   if (flags.dry_run) return snapshot.ok() ? DryRun(*request, **snapshot, print) : snapshot.status();
 
@@ -126,7 +128,8 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
         absl::StrCat(Outcome(*request, *result, current->policy()), "Stored as version ", result->version(),
                      ".", flags.wait ? "\n" : " `tariff status` shows where it is in force.\n"));
   if (!flags.wait) return absl::OkStatus();
-  absl::Status in_force = fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s));
+  absl::Status in_force =
+      fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s), SetsModel(*request, *result));
   if (in_force.ok()) std::cerr << "In force in every region.\n";
   return in_force;
 }

@@ -20,12 +20,14 @@ class ShortfallTest : public testing::Test {
 
   std::string Warnings() const {
     std::string text;
-    for (const Shortfall& shortfall : Shortfalls(state_, policy_)) text += FormatShortfall(shortfall);
+    for (const Shortfall& shortfall : Shortfalls(state_, policy_, {}, arriving_))
+      text += FormatShortfall(shortfall);
     return text;
   }
 
   wire::Policy policy_ = SamplePolicy();
   wire::State state_ = FirstState(policy_);
+  std::map<std::string, double> arriving_;
 };
 
 TEST_F(ShortfallTest, GivesTheFiguresOfACut) {
@@ -37,6 +39,19 @@ TEST_F(ShortfallTest, GivesTheFiguresOfACut) {
   EXPECT_EQ(Warnings(),
             "this leaves 6.00 lanes, enough for about 600 baselines a second, and 800 arrive. "
             "About 25% of them will be refused.\n");
+}
+
+TEST_F(ShortfallTest, GoesByTrafficThatHasRisenSinceThePlan) {
+  policy_.set_fleet_budget(0.5);
+  arriving_[policy_.regions(0).name()] = 800;
+  EXPECT_THAT(Warnings(), testing::HasSubstr("1000 baselines a second, and 1200 arrive"));
+}
+
+TEST_F(ShortfallTest, IsGivenForEveryCutOfAFleetThatIsIdleAgain) {
+  arriving_[policy_.regions(0).name()] = 0;
+  EXPECT_EQ(Warnings(), "");
+  policy_.set_fleet_budget(0.5);
+  EXPECT_THAT(Warnings(), testing::HasSubstr("no traffic has been measured"));
 }
 
 TEST_F(ShortfallTest, IsSilentOnWhatMakesAnOverloadNoWorse) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "policy/sample_policy.h"
+#include "tariff/admin/change.h"
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
@@ -133,6 +134,64 @@ TEST_F(StatusTest, OnlyAFreezeWaitsForASilentGatewaysModel) {
   EXPECT_EQ(Lacking(), "east (east/gateway/0 is silent)");
   state_.mutable_change()->set_summary("~ fleet_budget = 0.8 -> 0.1");
   EXPECT_EQ(Lacking(), "");
+}
+
+// The policy is frozen at model 3, and east has two gateways that have the last change and that model.
+class FrozenStatusTest : public StatusTest {
+ protected:
+  FrozenStatusTest() {
+    state_.mutable_policy()->mutable_learning()->set_frozen_model(3);
+    for (const char* name : {"east/gateway/0", "east/gateway/1"}) {
+      wire::GatewayReport& gateway = gateways_.emplace_back();
+      gateway.set_name(name);
+      gateway.set_region("east");
+      gateway.set_version(kChange);
+      gateway.set_model(3);
+    }
+  }
+  bool WaitsForModel() { return !DescribeLacking(Make(), Version{kChange}, /*with_model=*/true).empty(); }
+};
+
+TEST_F(FrozenStatusTest, AWaitForAModelEndsOnlyWithEveryGatewaysWordWhateverTheLastChange) {
+  for (const char* summary : {"+ learning.frozen_model = 3", "~ fleet_budget = 0.8 -> 0.1"}) {
+    state_.mutable_change()->set_summary(summary);
+    for (const Duration age : {0s, 10s}) {
+      gateway_age_ = age;
+      gateways_[1].set_model(4);
+      EXPECT_TRUE(WaitsForModel());
+      gateways_[1].set_model(3);
+      gateways_[1].set_version(kChange - 1);
+      EXPECT_TRUE(WaitsForModel()) << "it may have taken another since";
+      gateways_[1].set_version(kChange);
+      EXPECT_FALSE(WaitsForModel());
+    }
+  }
+}
+
+TEST_F(FrozenStatusTest, AFreezeIsNotInForceAtAGatewayThatWentSilentBeforeIt) {
+  state_.mutable_change()->set_summary("+ learning.frozen_model = 3");
+  gateways_[1].set_version(kChange - 1);
+  gateway_age_ = 10s;
+  EXPECT_FALSE(Make().in_force());
+}
+
+TEST_F(FrozenStatusTest, NorIsARepeatedOne) {
+  wire::ChangeRequest request;
+  request.mutable_freeze()->set_model(3);
+  const Proposal again = Propose(*Snapshot::Make(state_).value(), request, "").value();
+  EXPECT_TRUE(SetsModel(request, again.result));
+  state_.mutable_change()->set_summary(again.change.summary());
+  EXPECT_TRUE(Make().in_force());
+  gateways_[1].set_model(4);
+  EXPECT_FALSE(Make().in_force());
+}
+
+// The store may have lost it, so that the others never get it.
+TEST_F(FrozenStatusTest, AModelThatOnlySomeGatewaysHaveHoldsBackNoLaterChange) {
+  state_.mutable_change()->set_summary("~ fleet_budget = 0.8 -> 0.1");
+  gateways_[1].set_model(0);
+  EXPECT_EQ(Lacking(), "");
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("east/gateway/1"));
 }
 
 TEST_F(StatusTest, NamesAHostThatIsBehind) {

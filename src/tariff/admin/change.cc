@@ -244,6 +244,8 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
     change.set_version(version);
     change.set_author(author);
     change.set_summary(Summarize({result->differences().begin(), result->differences().end()}));
+    if (result->differences().empty() && SetsModel(request, *result))
+      absl::StrAppend(change.mutable_summary(), " to ", kFrozenModelPath);
     change.set_unix_ms(request.unix_ms());
     change.clear_former_unix_ms();
     change.set_reason(request.reason());
@@ -290,6 +292,13 @@ bool HasLaterChange(const Snapshot& stored, const Snapshot& lost) {
     if (kept.recent_versions(index) <= kept.version()) break;
   }
   return false;
+}
+
+bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result) {
+  const auto& differences = result.differences();
+  return (request.freeze().has_model() || request.apply().policy().learning().has_frozen_model()) &&
+         (differences.empty() ||
+          std::ranges::count(differences, kFrozenModelPath, &wire::Difference::path) > 0);
 }
 
 void ClearOverrides(Policy& policy) {

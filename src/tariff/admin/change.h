@@ -13,6 +13,9 @@ namespace tariff {
 // How many of the latest changes a version remembers the ids of.
 inline constexpr int kRememberedChanges = 64;
 
+// The summary of a freeze names it, even if that made no difference.
+inline constexpr char kFrozenModelPath[] = "learning.frozen_model";
+
 // What an operator's request makes of one version.
 struct Proposal {
   // Valid, and to be stored as the very next version. Absent if an earlier attempt is already stored.
@@ -31,6 +34,10 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const wire::ChangeRequ
 
 // Makes the request's edit and validates the outcome. Returns what it changed and kept, without a version.
 absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire::Policy& policy);
+
+// Whether the request, which had this result, is in force only once the gateways have its model: it changes
+// the frozen model, or repeats it and changes nothing.
+bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result);
 
 // Fails if `before` leaves a host to serve and `after` does not. `absent` names hosts that are not running.
 absl::Status CheckHostIsLeft(const wire::Policy& before, const wire::Policy& after,

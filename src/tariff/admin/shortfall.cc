@@ -164,15 +164,8 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
   return shortfalls;
 }
 
-}  // namespace
-
-std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
-                                  const std::vector<std::string>& absent) {
-  if (Demand(current) == 0) {
-    const double lanes = UsableLanes(WithPolicy(current, policy), absent);
-    if (lanes >= kWorse * UsableLanes(current, absent)) return {};
-    return {{.lanes = lanes, .unmeasured = true}};
-  }
+std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& policy,
+                                const std::vector<std::string>& absent) {
   const ByClass yields = Yields(current, absent);
   ByClass next_yields = yields;
   const double dearer = BaselineCost(policy, policy) / BaselineCost(current.policy(), policy);
@@ -187,6 +180,32 @@ std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy
   shortfalls = compare(policy, /*granted=*/true);
   for (Shortfall& shortfall : shortfalls) shortfall.brief = true;
   return shortfalls;
+}
+
+wire::State WithDemand(wire::State state, const std::map<std::string, double>& arriving) {
+  for (int index = 0; index < state.policy().regions_size(); ++index) {
+    wire::Plan::Region& planned = *state.mutable_plan()->mutable_regions(index);
+    if (const auto rate = arriving.find(state.policy().regions(index).name()); rate != arriving.end())
+      planned.set_demand(std::max<double>(planned.demand(), rate->second));
+  }
+  return state;
+}
+
+}  // namespace
+
+std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
+                                  const std::vector<std::string>& absent,
+                                  const std::map<std::string, double>& arriving) {
+  // A plan without demand has no speeds either.
+  if (Demand(current) > 0) {
+    std::vector<Shortfall> shortfalls = Measured(WithDemand(current, arriving), policy, absent);
+    const bool idle =
+        !arriving.empty() && std::ranges::all_of(arriving, [](const auto& rate) { return rate.second == 0; });
+    if (!shortfalls.empty() || !idle) return shortfalls;
+  }
+  const double lanes = UsableLanes(WithPolicy(current, policy), absent);
+  if (lanes >= kWorse * UsableLanes(current, absent)) return {};
+  return {{.lanes = lanes, .unmeasured = true}};
 }
 
 }  // namespace tariff

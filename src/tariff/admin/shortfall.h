@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,8 +24,10 @@ struct Shortfall {
 
 // What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names
 // only what the change makes worse: the fleet, or else regions that are too far from the room that is left.
-// `absent` names hosts that are not running.
+// `absent` names hosts that are not running. A plan may be minutes old, so the requests a second that are
+// `arriving` at a region count where they are more.
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
-                                  const std::vector<std::string>& absent = {});
+                                  const std::vector<std::string>& absent = {},
+                                  const std::map<std::string, double>& arriving = {});
 
 }  // namespace tariff

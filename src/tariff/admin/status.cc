@@ -175,6 +175,7 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   Status::Region region;
   region.set_name(policy.regions(index).name());
   region.set_version_in_force(seen.in_force);
+  region.set_version_with_model(seen.with_model);
   region.set_in_force(region.version_in_force() >=
                       std::max<uint64_t>(snapshot.state().change().version(), 1));
   region.set_stranded(snapshot.plan().regions(index).stranded());

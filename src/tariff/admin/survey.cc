@@ -9,6 +9,7 @@
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/change.h"
 
 namespace tariff {
 namespace {
@@ -105,12 +106,10 @@ class Surveyor {
       region.answers_by_depth.resize(policy_.depths_size());
       region.errors_by_scorer.resize(policy_.scorers_size());
       region.routed.resize(regions_.size());
-      region.in_force = Number(snapshot.version());
+      region.in_force = region.with_model = Number(snapshot.version());
     }
-    for (const auto& gateway : view.gateways) {
+    for (const auto& gateway : view.gateways)
       oldest_gateway_ = std::min(oldest_gateway_, gateway.report->version());
-      frozen_model_held_ |= gateway.report->model() == policy_.learning().frozen_model();
-    }
     for (const FleetView::Router& router : view.ahead) ahead_.emplace(router.name, &router);
   }
 
@@ -124,6 +123,7 @@ class Surveyor {
     AddRemovedCells();
     for (int cell = 0; cell < policy_.cells_size(); ++cell) AddMatchers(cell, cells[cell]);
     for (const auto& gateway : view_.gateways) AddGateway(gateway);
+    AwaitFrozenModel();
     while (!ahead_.empty()) {
       const FleetView::Router& router = *ahead_.begin()->second;
       NameIfLagging(snapshot_.FindRegion(router.region).value_or(0), router.name, false, 0);
@@ -201,7 +201,7 @@ class Surveyor {
       const auto [name, missing] = known.insert(absl::StrCat(region.name(), "/gateway/", number));
       if (!missing) continue;
       NameIfLagging(index, *name, false, 0);
-      if (LacksModel(nullptr)) HoldBackChange(index);
+      regions_[index].with_model = 0;
       ++regions_[index].silent_gateways;
       oldest_gateway_ = 0;
     }
@@ -239,23 +239,23 @@ class Surveyor {
     }
   }
 
-  // The model travels apart from the versions. A gateway that has a freeze and its model keeps that. Later
-  // changes wait neither for a gateway that may be dead, nor for a model that the store may have lost.
-  bool LacksModel(const FleetView::Heard<wire::GatewayReport>* gateway) const {
-    const wire::Policy::Learning& settings = policy_.learning();
-    if (!settings.has_frozen_model() || settings.off()) return false;
-    const wire::Change& change = snapshot_.state().change();
-    const bool just_frozen = absl::StrContains(change.summary(), "learning.frozen_model");
-    if (gateway == nullptr) return just_frozen;
-    const wire::GatewayReport& report = *gateway->report;
-    if (report.has_model() && report.model() != settings.frozen_model())
-      return just_frozen || (IsFresh(gateway) && frozen_model_held_);
-    return just_frozen && IsFresh(gateway) && report.version() < change.version();
+  bool IsFrozen() const { return policy_.learning().has_frozen_model() && !policy_.learning().off(); }
+
+  // The model travels apart from the versions. A gateway that has a freeze and its model keeps that.
+  // After a thaw, only a gateway that has heard of it is excused.
+  bool LacksModel(const wire::GatewayReport& report) const {
+    if (!IsFrozen()) return report.version() < snapshot_.state().change().version();
+    return report.has_model() && report.model() != policy_.learning().frozen_model();
   }
 
-  void HoldBackChange(int region) {
-    regions_[region].in_force =
-        std::min(regions_[region].in_force, std::max<uint64_t>(snapshot_.state().change().version(), 1) - 1);
+  // Later changes wait neither for a gateway that may be dead, nor for a model that the store may have lost.
+  void AwaitFrozenModel() {
+    const wire::Change& change = snapshot_.state().change();
+    if (!IsFrozen() || !absl::StrContains(change.summary(), kFrozenModelPath)) return;
+    for (RegionSurvey& region : regions_) {
+      if (region.with_model < change.version())
+        region.in_force = std::min(region.in_force, change.version() - 1);
+    }
   }
 
   void AddGateway(const FleetView::Heard<wire::GatewayReport>& heard) {
@@ -264,13 +264,11 @@ class Surveyor {
     if (!index) return;
     const uint32_t named = regions_[*index].laggard_count;
     NameIfLagging(*index, report.name(), IsFresh(&heard), report.version());
-    if (LacksModel(&heard)) {
-      HoldBackChange(*index);
-      if (named == regions_[*index].laggard_count && view_.change_age >= kReportLife)
-        AddLaggard(
-            *index, [&] { return report.name(); }, false, report.version());
-    }
     RegionSurvey& region = regions_[*index];
+    region.with_model = std::min(region.with_model, LacksModel(report) ? 0 : report.version());
+    if (LacksModel(report) && named == region.laggard_count && view_.change_age >= kReportLife)
+      AddLaggard(
+          *index, [&] { return report.name(); }, false, report.version());
     ++(IsFresh(&heard) ? region.live_gateways : region.silent_gateways);
     if (!IsFresh(&heard)) return;
     const double rate = PerSecond(report);
@@ -375,13 +373,22 @@ class Surveyor {
   // Those that are not yet named.
   std::map<std::string, const FleetView::Router*> ahead_;
   uint64_t oldest_gateway_ = UINT64_MAX;
-  bool frozen_model_held_ = false;
 };
 
 }  // namespace
 
 std::vector<RegionSurvey> Survey(const Snapshot& snapshot, const FleetView& view) {
   return Surveyor(snapshot, view).Run();
+}
+
+std::map<std::string, double> Arriving(const FleetView& view) {
+  std::map<std::string, double> rates;
+  for (const auto& heard : view.gateways) {
+    const wire::GatewayReport& report = *heard.report;
+    if (IsFresh(&heard))
+      rates[report.region()] += (1.0 * report.answers() + report.refusals()) * PerSecond(report);
+  }
+  return rates;
 }
 
 std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& view) {

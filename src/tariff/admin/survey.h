@@ -57,12 +57,17 @@ struct RegionSurvey {
 
   // The newest version that every node that may be doing work is known to have applied.
   uint64_t in_force = 0;
+  // As `version_with_model` in status.
+  uint64_t with_model = 0;
   // Hosts come last.
   std::vector<wire::FleetStatus::Laggard> laggards;
   uint32_t laggard_count = 0;
 };
 
 std::vector<RegionSurvey> Survey(const Snapshot& snapshot, const FleetView& view);
+
+// Requests a second by the region that they enter at, where some gateway has reported lately.
+std::map<std::string, double> Arriving(const FleetView& view);
 
 // The names of the hosts that their matchers do not hear, and of the cells that have been silent while
 // others reported. Routers also report by way of their neighbours, so those serve no gateway that is heard.

@@ -342,10 +342,12 @@ std::string FormatAnswer(const v1::Answer& answer) {
   return Table("ll", rows) + (answer.has_explanation() ? "\n" + FormatExplanation(answer) : "");
 }
 
-std::string DescribeLacking(const Status& status, Version version) {
+std::string DescribeLacking(const Status& status, Version version, bool with_model) {
   std::vector<std::string> regions;
   for (const auto& region : status.regions()) {
-    if (region.version_in_force() >= Number(version)) continue;
+    const bool lacks_model =
+        with_model && region.has_version_with_model() && region.version_with_model() < Number(version);
+    if (region.version_in_force() >= Number(version) && !lacks_model) continue;
     const std::string cause = Laggards(status, region.name());
     regions.push_back(cause.empty() ? region.name() : absl::StrCat(region.name(), " (", cause, ")"));
   }

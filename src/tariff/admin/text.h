@@ -24,6 +24,7 @@ std::string FormatShortfall(const Shortfall& shortfall);
 std::string FormatAnswer(const v1::Answer& answer);
 
 // The regions where `version` is not yet in force, with their laggards. Empty if there are none.
-std::string DescribeLacking(const wire::FleetStatus& status, Version version);
+// `with_model` also asks that every gateway is known to have the frozen model.
+std::string DescribeLacking(const wire::FleetStatus& status, Version version, bool with_model = false);
 
 }  // namespace tariff

@@ -101,6 +101,7 @@ void OperatorDesk::Read(Time now, bool with_absent_hosts, std::function<void(Ans
       FleetView view;
       reports_.Fill(at, view);
       for (std::string& name : AbsentHosts(**stored, view)) response.add_absent_hosts(std::move(name));
+      for (const auto& [region, rate] : Arriving(view)) (*response.mutable_arriving())[region] = rate;
     }
     done(std::move(response));
   });

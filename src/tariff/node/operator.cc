@@ -116,13 +116,15 @@ absl::StatusOr<wire::ChangeResult> Operator::Change(wire::ChangeRequest request)
   return response->changed();
 }
 
-absl::StatusOr<wire::State> Operator::Read(std::vector<std::string>* absent_hosts) const {
+absl::StatusOr<wire::State> Operator::Read(Present* present) const {
   wire::AdminRequest admin;
-  admin.mutable_read()->set_with_absent_hosts(absent_hosts != nullptr);
+  admin.mutable_read()->set_with_absent_hosts(present != nullptr);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
-  if (absent_hosts != nullptr)
-    absent_hosts->assign(response->absent_hosts().begin(), response->absent_hosts().end());
+  if (present != nullptr) {
+    *present = {{response->absent_hosts().begin(), response->absent_hosts().end()},
+                {response->arriving().begin(), response->arriving().end()}};
+  }
   return response->state();
 }
 
@@ -154,14 +156,14 @@ absl::StatusOr<wire::FleetStatus> Operator::Status() const {
   return response->status();
 }
 
-absl::Status Operator::AwaitInForce(Version version, Duration timeout) const {
+absl::Status Operator::AwaitInForce(Version version, Duration timeout, bool with_model) const {
   const Clock::time_point deadline = Clock::now() + timeout;
   std::string lacking;
   do {
     OperatorCall call = call_;
     call.timeout = std::max(Until(deadline), kAttempt);
     const absl::StatusOr<wire::FleetStatus> status = Operator(call).Status();
-    lacking = status.ok() ? DescribeLacking(*status, version)
+    lacking = status.ok() ? DescribeLacking(*status, version, with_model)
                           : absl::StrCat("a fleet whose state is unknown: ", status.status().message());
     if (lacking.empty()) return absl::OkStatus();
     std::this_thread::sleep_for(kPause);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "absl/status/statusor.h"
 #include "tariff/net/operator_call.h"
 #include "tariff/wire/admin.pb.h"
@@ -19,8 +21,13 @@ class Operator {
   // beforehand, keeps a late attempt from being made again.
   absl::StatusOr<wire::ChangeResult> Change(wire::ChangeRequest request) const;
 
-  // The newest version, by a linearizable read. `absent_hosts`, if given, gets those that are not running.
-  absl::StatusOr<wire::State> Read(std::vector<std::string>* absent_hosts = nullptr) const;
+  // What the coordinator hears of the fleet, as in `AdminResponse`.
+  struct Present {
+    std::vector<std::string> absent_hosts;
+    std::map<std::string, double> arriving;
+  };
+  // The newest version, by a linearizable read.
+  absl::StatusOr<wire::State> Read(Present* present = nullptr) const;
   absl::StatusOr<wire::ChangeHistory> History(const wire::AdminRequest::History& request) const;
   // The policy that `version` held, with the change that made it.
   absl::StatusOr<wire::ChangeHistory::Entry> PolicyAt(Version version) const;
@@ -29,8 +36,9 @@ class Operator {
 
   // The view of a coordinator that reaches the store, if one answers.
   absl::StatusOr<wire::FleetStatus> Status() const;
-  // DeadlineExceeded names the regions and nodes that still lack the version.
-  absl::Status AwaitInForce(Version version, Duration timeout) const;
+  // DeadlineExceeded names the regions and nodes that still lack the version or, `with_model`, the frozen
+  // model.
+  absl::Status AwaitInForce(Version version, Duration timeout, bool with_model) const;
 
   // The change that restores the policy of `version`, with today's drains, floors and pin unless `exact`.
   absl::StatusOr<wire::ChangeRequest> MakeRollback(Version version, bool exact) const;

@@ -18,5 +18,5 @@
 - **On real processes,** with made-up outcomes and a true gain of 0.3, the stored models said: for dwell times 0.01 to 0.04 before and 0.31 after; for zeros 5 s late up to
   0.88, and 0.27 to 0.32; across a restart with clicks 20 s late 0 for 30 s, and 0.30 throughout.
 - **Cost.** Learning lags by the longest delay, also after a restart, when the model in force stays. The window can take twice the samples, within the same bytes.
-- **What cannot be known.** A kind of outcome of which no report has come yet. A new fleet believes 10,000 zeros until its first click.
+- **What cannot be known.** A kind of outcome of which no report has come yet. So [equal outcomes wait](equal-outcomes-were-believed-too-soon.md).
 - **Tests.** `SteadyReports.*` and `Window.*`.

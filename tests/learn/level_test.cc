@@ -1,5 +1,4 @@
 // A change of the level of all outcomes is no gain.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "learn/three_depths.h"
@@ -22,18 +21,6 @@ class Level : public testing::TestWithParam<int> {
     fleet_.Run(rounds, 300, depths, outcome_);
   }
   float Exploring(int depth) const { return fleet_.learner->Guide(fleet_.now).explore(depth); }
-  // To -0.4.
-  double GainAfterItsFall() {
-    Explore(12);
-    fleet_.Run(10, 300, {kDeep}, outcome_);
-    EXPECT_EQ(Exploring(kBase), 0);
-    gain_ = -0.4;
-    fleet_.Run(2, 300, {kDeep}, outcome_);
-    EXPECT_GT(Exploring(kBase), 0);
-    Explore(20);
-    EXPECT_EQ(Exploring(kBase), 0);
-    return fleet_.Gain(kDeep);
-  }
 
   ThreeDepths fleet_{static_cast<uint64_t>(GetParam())};
   double level_ = 5;
@@ -56,14 +43,16 @@ TEST_P(Level, AStepJustAfterExploringIsNoGain) {
   }
 }
 
-TEST_P(Level, AStepIsExploredSinceItMayBeOneOfTheGain) { EXPECT_LT(GainAfterItsFall(), 0); }
-
-class KnownBugOfLevel : public Level {};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugOfLevel, testing::Values(0, 3, 4));
-
-TEST_P(KnownBugOfLevel, ASuddenChangeOfAGainIsLearnedOnlyInPart) {
-  const double gain = GainAfterItsFall();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(gain, -0.4, 0.1), "gain");
+TEST_P(Level, AStepIsExploredSinceItMayBeOneOfTheGainAndThenLearnedInFull) {
+  Explore(12);
+  fleet_.Run(10, 300, {kDeep}, outcome_);
+  EXPECT_EQ(Exploring(kBase), 0);
+  gain_ = -0.4;
+  fleet_.Run(2, 300, {kDeep}, outcome_);
+  EXPECT_GT(Exploring(kBase), 0);
+  Explore(20);
+  EXPECT_EQ(Exploring(kBase), 0);
+  EXPECT_NEAR(fleet_.Gain(kDeep), -0.4, 0.1);
 }
 
 TEST_P(Level, OutcomesThatCompareNothingDoNotEndExploring) {
@@ -83,6 +72,15 @@ TEST_P(Level, ADriftUnderAPinIsNoGainInAnEarlierPlannersReceipts) {
   answer(7, {kBase});
   fleet_.Restart();
   if (GetParam() % 2 == 1) std::ranges::sort(batch, {}, &wire::Sample::id);
+  fleet_.Report(batch);
+  fleet_.Learn();
+  EXPECT_NEAR(fleet_.Gain(kDeep), 0.3, 0.05);
+}
+
+TEST_P(Level, AnEarlierPlannersReceiptsCountThoughTheirMixTurns) {
+  std::vector<wire::Sample> batch = fleet_.Answer(2000, {kBase, kMid, kDeep}, outcome_);
+  std::ranges::move(fleet_.Answer(2000, {kBase, kDeep, kDeep, kDeep}, outcome_), std::back_inserter(batch));
+  fleet_.Restart();
   fleet_.Report(batch);
   fleet_.Learn();
   EXPECT_NEAR(fleet_.Gain(kDeep), 0.3, 0.05);

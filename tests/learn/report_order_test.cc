@@ -104,7 +104,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ReportOrder, testing::Range(0, 4));
 // By seed. A steady stream of answers, whose deep depth gains 0.3.
 class SteadyReports : public testing::TestWithParam<int> {
  protected:
-  // The most by which that gain is misjudged from second 25 on. Before, a learned one must be near it too.
+  // The most by which that gain is misjudged from `learned_by_` on. Before, a learned one must be near it
+  // too.
   float WorstError(const std::function<double(float outcome)>& seconds_late, int seconds = 45) {
     const ThreeDepths::Outcome outcome = [&](int depth, double) {
       const double mean = depth == kDeep ? 0.4 : 0.1;
@@ -127,8 +128,8 @@ class SteadyReports : public testing::TestWithParam<int> {
       fleet_.Report(due[second]);
       fleet_.Learn();
       const float error = std::abs(fleet_.Gain(kDeep) - 0.3F);
-      EXPECT_TRUE(whole_seconds_ || !judges_each_second_ || error < 0.21) << error << " at " << second;
-      if (second >= 25) worst = std::max(worst, error);
+      EXPECT_TRUE(whole_seconds_ || error < 0.21) << error << " at " << second;
+      if (second >= learned_by_) worst = std::max(worst, error);
     }
     return worst;
   }
@@ -138,7 +139,7 @@ class SteadyReports : public testing::TestWithParam<int> {
   bool clicks_ = true;
   // Delays are rounded down, so the first reports show no sign of theirs.
   bool whole_seconds_ = false;
-  bool judges_each_second_ = true;
+  int learned_by_ = 25;
   int rate_ = 800;
   int restart_at_ = -1;
   uint64_t tick_us_ = 1;
@@ -180,15 +181,31 @@ TEST_P(SteadyReports, MayHaveClicksThatTrailFarAcrossARestart) {
   EXPECT_LT(WorstError(seconds_late, 55), 0.1);
 }
 
-class KnownBugOfReports : public SteadyReports {};
-INSTANTIATE_TEST_SUITE_P(Seeds, KnownBugOfReports, testing::Range(0, 3));
-
-TEST_P(KnownBugOfReports, ARestartSpoilsTheGainIfAllAreLateAndTheLargerOnesMoreSo) {
+// Learning lags by the longest delay, which is near 30 s.
+TEST_P(SteadyReports, MayAllBeLateAndTheLargerOnesMoreSoAcrossARestart) {
   clicks_ = false;
-  restart_at_ = 35;
-  judges_each_second_ = false;
-  const double error = WorstError([](float outcome) { return 8 + 10 * outcome; }, 60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(error, 0.1), "error");
+  learned_by_ = restart_at_ = 35;
+  EXPECT_LT(WorstError([](float outcome) { return 8 + 10 * outcome; }, 60), 0.1);
+}
+
+TEST_P(SteadyReports, MayAllBeLateAndClicksMoreSoAcrossARestart) {
+  learned_by_ = restart_at_ = 50;
+  EXPECT_LT(WorstError([&](float outcome) { return 8 + 30 * outcome * fleet_.random.Uniform(); }, 75), 0.1);
+}
+
+TEST_P(SteadyReports, MayHaveNoClickAmongTheFirstTenThousand) {
+  learned_by_ = 40;
+  EXPECT_LT(WorstError([](float outcome) { return 25 * outcome; }), 0.1);
+}
+
+TEST_P(SteadyReports, MayHaveClicksThatStallAcrossARestart) {
+  restart_at_ = 22;
+  int answers = 0;
+  const auto seconds_late = [&](float outcome) {
+    const int second = answers++ / rate_;
+    return second >= 20 && second < 50 ? outcome * static_cast<float>(50 - second) : 0;
+  };
+  EXPECT_LT(WorstError(seconds_late, 55), 0.1);
 }
 
 TEST_P(SteadyReports, MayHaveClicksThatTrailZerosInOrderAcrossARestart) {
@@ -217,6 +234,37 @@ TEST_P(SteadyReports, MayHaveZerosThatTrailClicksOfTheSameStamp) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyReports, testing::Range(0, 3));
+
+TEST(KnownBugOfReports, AFirstFitCanLackClicksThatAreSpreadOverLongDelays) {
+  int misled = 0;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    ThreeDepths fleet(seed);
+    const ThreeDepths::Outcome click = [&](int depth, double) {
+      return fleet.random.Uniform() < (depth == kDeep ? 0.4 : 0.1) ? 1 : 0;
+    };
+    std::map<int, Batch> due;
+    for (int second = 0; second < 16; ++second) {
+      for (wire::Sample& sample : fleet.Answer(800, {kBase, kDeep}, click))
+        due[second + 8 + static_cast<int>(30 * sample.quality() * fleet.random.Uniform())].push_back(sample);
+      std::ranges::sort(due[second], {}, &wire::Sample::id);
+      fleet.Report(due[second]);
+      fleet.Learn();
+    }
+    if (fleet.Gain(kDeep) < 0.09) ++misled;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misled, 0), "misled");
+}
+
+TEST(EqualReports, AreBelievedOnceNoOtherHasComeForHours) {
+  ThreeDepths fleet(1);
+  const ThreeDepths::Outcome zero = [](int, double) { return 0; };
+  fleet.Run(4, 4000, {kBase, kDeep}, zero);
+  EXPECT_FALSE(fleet.model.blind().has_gain());
+  EXPECT_GT(fleet.learner->Guide(fleet.now).explore(ThreeDepths::kMid), 0);
+  fleet.now += std::chrono::hours(2);
+  fleet.Run(1, 4000, {kBase, kDeep}, zero);
+  EXPECT_NEAR(fleet.Gain(kDeep), 0, 1e-3);
+}
 
 double ShareOfClicks(const std::vector<SamplePtr>& samples) {
   return static_cast<double>(std::ranges::count(samples, 1.F, &wire::Sample::quality)) /

@@ -77,7 +77,8 @@ struct Slope {
 // level.
 class GainRows {
  public:
-  GainRows(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples);
+  GainRows(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
+           bool awaits_events);
 
   size_t size() const { return places_.size(); }
   bool enough() const { return enough_; }
@@ -126,7 +127,8 @@ class GainRows {
 
 float Outcome(const wire::Sample& sample) { return sample.quality() - sample.baseline_quality(); }
 
-GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples)
+GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
+                   bool awaits_events)
     : catalog_(catalog),
       incumbent_(incumbent),
       supplied_(!samples.front()->supplied_steps().empty()),
@@ -151,8 +153,8 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
     problem_.cells.push_back(static_cast<int>(sample.depth()) + (paired ? catalog.depth_count() : 0));
   }
   problem_.targets = VectorXf::Map(targets.data(), std::ssize(targets));
-  enough_ =
-      size() >= kLeastRows && (size() >= kRowsWithoutEvents || Events(problem_.targets) >= kLeastEvents);
+  const bool waited = size() >= kRowsWithoutEvents && !awaits_events;
+  enough_ = size() >= kLeastRows && (waited || Events(problem_.targets) >= kLeastEvents);
   if (!enough_) return;
 
   steps_.resize(std::ssize(targets), catalog.scorer_count());
@@ -168,7 +170,6 @@ GainRows::GainRows(const Catalog& catalog, const wire::Model& incumbent, float u
   SetRetention(usual_gain);
   SetPrior();
   SetPatterns();
-  SetNuisance();
 }
 
 // A span with one depth shows its level, and no gain.
@@ -250,8 +251,14 @@ void GainRows::SetNuisance() {
   baseline /= std::max(baseline.cwiseAbs().maxCoeff(), 1e-30F);
 }
 
-// Each period has a ratio for each scorer, and all share one scale.
+// Each period has a ratio for each scorer, and all share one scale. It has levels of its own too, or one
+// depth's outcomes on both sides of a change would be compared, and a step in the level would be a gain.
 Fitted GainRows::FitWith(const std::vector<size_t>& changes) {
+  for (const size_t change : changes) {
+    const auto end = std::ranges::lower_bound(span_ends_, RowAt(change));
+    if (*end != RowAt(change)) span_ends_.insert(end, RowAt(change));
+  }
+  SetNuisance();
   const auto rows = steps_.rows();
   const auto scorers = steps_.cols();
   problem_.extras.setZero(rows, 1 + scorers * (std::ssize(changes) + 1));
@@ -371,11 +378,11 @@ std::optional<wire::Function> GainRows::Finish(const Fitted& fitted) const {
 }  // namespace
 
 GainFit FitGains(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
-                 std::vector<size_t> changes) {
+                 std::vector<size_t> changes, bool awaits_events) {
   GainFit fit{.changes = std::move(changes)};
   for (const SamplePtr& sample : samples) fit.telling.push_back(sample.get());
   if (samples.size() < kLeastRows || catalog.depth_count() == 1) return fit;
-  GainRows rows(catalog, incumbent, usual_gain, samples);
+  GainRows rows(catalog, incumbent, usual_gain, samples, awaits_events);
   fit.lacks_events = !rows.enough() && rows.size() >= kLeastRows;
   if (!rows.enough()) return fit;
   Fitted fitted = rows.FitWith(fit.changes);

@@ -27,9 +27,9 @@ struct GainFit {
 };
 
 // Fits what each depth gains. `changes` are those found before, and at most one more is found. `usual_gain`
-// is the size of the gains that matter.
+// is the size of the gains that matter. With `awaits_events`, no number of equal outcomes is enough.
 GainFit FitGains(const Catalog& catalog, const wire::Model& incumbent, float usual_gain, Samples samples,
-                 std::vector<size_t> changes);
+                 std::vector<size_t> changes, bool awaits_events);
 
 // Fits how each scorer's cost varies from request to request. Its mean is for each host to measure.
 std::optional<wire::Function> FitCosts(const Catalog& catalog, const wire::Model& incumbent, Samples samples);

@@ -23,8 +23,6 @@ constexpr double kNewCosts = 1.0 / 3;
 constexpr Duration kLeastRest = FromMillis(400);
 
 constexpr double kRateSeconds = 2;
-// Exploring is of no use unless outcomes come, but they may come in hourly batches.
-constexpr Duration kOutcomesLapse = std::chrono::hours(2);
 constexpr Duration kUnknownNameLapse = std::chrono::minutes(1);
 // Gateways count the clock on by their own, which may run a little fast.
 constexpr Duration kClockSlack = std::chrono::minutes(1);
@@ -129,6 +127,7 @@ void Learner::StartRound(Time now, const wire::Model& incumbent) {
     if (!gains_due) continue;
     round.outcomes[supplied] = outcomes_[supplied].Take(now);
     round.changes[supplied] = outcomes_[supplied].changes();
+    round.awaits_events[supplied] = outcomes_[supplied].AwaitsOthers(now);
   }
   round_layout_ = snapshot_->catalog().layout();
   round_incumbent_ = incumbent.number();
@@ -151,8 +150,9 @@ wire::Guidance Learner::Guide(Time now) const {
     guidance.set_outcome_share(share(kWantedOutcomes, rates_.reported));
     guidance.set_least_gain(last_.least_gain);
   }
+  // Exploring is of no use unless outcomes come.
   if (!settings.off() && !settings.has_frozen_model() && settings.judge().empty() &&
-      !snapshot_->pinned_depth() && now < outcome_at_ + kOutcomesLapse) {
+      !snapshot_->pinned_depth() && now < outcome_at_ + kLongestDelay) {
     const double most = settings.has_explore_share() ? settings.explore_share() : kDefaultExploreShare;
     for (const float part : last_.exploration) guidance.add_explore(static_cast<float>(most * part));
   }

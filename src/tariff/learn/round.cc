@@ -87,7 +87,8 @@ Round::Result Round::Run() const {
   const float usual_gain = UsualGain(catalog, in_force, all);
   for (const bool supplied : {false, true}) {
     wire::Model::Head& head = MutableHeadOf(next, supplied);
-    GainFit fit = FitGains(catalog, carried, usual_gain, outcomes[supplied], changes[supplied]);
+    GainFit fit = FitGains(catalog, carried, usual_gain, outcomes[supplied], changes[supplied],
+                           awaits_events[supplied]);
     result.changes[supplied] = std::move(fit.changes);
     noise = std::max(noise, fit.noise);
     telling.insert(telling.end(), fit.telling.begin(), fit.telling.end());

@@ -31,6 +31,8 @@ struct Round {
   // fitted.
   std::array<std::vector<SamplePtr>, 2> outcomes;
   std::array<std::vector<size_t>, 2> changes;
+  // As `Window::AwaitsOthers`.
+  std::array<bool, 2> awaits_events{};
   std::array<std::vector<SamplePtr>, 2> costs;
 };
 

@@ -49,6 +49,11 @@ void Even(std::span<SamplePtr> samples) {
 
 void Window::Add(Time now, std::optional<Time> answered_at, const SamplePtr& sample) {
   if (ids_.contains(sample->id())) return;
+  // What a host has measured is never late.
+  if (sample->cost_ratios().empty()) {
+    if (sample->quality() != run_.outcome) run_ = {.outcome = sample->quality(), .since = now};
+    ++run_.length;
+  }
   Entry entry{.sample = sample};
   if (answered_at)
     Watch(entry.report.emplace(Delays::Report{*answered_at, now, ++turns_, sample->quality()}));
@@ -145,29 +150,43 @@ std::optional<Time> Window::CompleteUntil(Time now) {
   return std::max(delays.Watermark(), now - wait + Duration(1));
 }
 
+// Those answers are scattered, since they may lack their earliest reports. Whole, they are a stretch of
+// arrivals, which is fair. If their mix of depths turns, a drift would pass for a gain, so only the stretch
+// that compares most counts. But where delays follow outcomes, to pick answers by their time is to pick
+// outcomes. So none counts if the outcomes that compare anything depend on their time.
 std::pair<uint64_t, uint64_t> Window::SteadyStretch() const {
   std::vector<const wire::Sample*> earlier;
   for (const auto& [key, entry] : entries_) {
     if (entry.report && !Placed(entry)) earlier.push_back(entry.sample.get());
   }
-  if (earlier.empty()) return {};
+  constexpr std::pair<uint64_t, uint64_t> kNone{1, 0};
+  if (earlier.empty()) return kNone;
   // Ids break ties without regard to depth.
   std::ranges::sort(
       earlier, {}, [](const wire::Sample* sample) { return std::pair(sample->answered_at(), sample->id()); });
   std::vector<int> depths(earlier.size());
   std::ranges::transform(earlier, depths.begin(), &wire::Sample::depth);
-  std::pair<uint64_t, uint64_t> stamps;
-  int most = -1;
-  for (int first = 0; const int end : CutWhereTheMixTurns(depths, kMaxDepths)) {
+  const std::vector<int> ends = CutWhereTheMixTurns(depths, kMaxDepths);
+  if (ends.size() == 1) return {0, UINT64_MAX};
+  std::pair<uint64_t, uint64_t> stamps = kNone;
+  std::vector<int> compared_depths;
+  std::vector<float> outcomes;
+  int most = 0;
+  for (int first = 0; const int end : ends) {
     std::array<int, kMaxDepths> counts{};
     for (int row = first; row < end; ++row) ++counts[depths[row]];
-    if (const int compared = end - first - std::ranges::max(counts); compared > most) {
+    const int compared = end - first - std::ranges::max(counts);
+    if (compared > most) {
       most = compared;
       stamps = {earlier[first]->answered_at(), earlier[end - 1]->answered_at()};
     }
+    for (int row = first; compared > 0 && row < end; ++row) {
+      compared_depths.push_back(depths[row]);
+      outcomes.push_back(earlier[row]->quality());
+    }
     first = end;
   }
-  return stamps;
+  return LastTurnOfLevel(compared_depths, kMaxDepths, outcomes) == 0 ? stamps : kNone;
 }
 
 std::vector<SamplePtr> Window::Take(Time now) {

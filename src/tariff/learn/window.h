@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <optional>
 #include <vector>
@@ -10,6 +11,9 @@
 #include "tariff/learn/sample.h"
 
 namespace tariff {
+
+// Reports may come in hourly batches, so only after this long are none expected.
+inline constexpr Duration kLongestDelay = std::chrono::hours(2);
 
 // The latest samples of one kind, without repeats, in the order of their answers. How long a report takes may
 // depend on its outcome, as when clicks come before zeros. Then only stretches of answers whose reports have
@@ -25,6 +29,8 @@ class Window {
   // Whether this share of it is new since Take, or what that held back has waited long enough.
   bool Due(Time now, double share) const;
   std::vector<SamplePtr> Take(Time now);
+  // Whether it is mostly one run of equal reports, beside which others may still come.
+  bool AwaitsOthers(Time now) const { return 2 * run_.length > size() && now < run_.since + kLongestDelay; }
   size_t size() const { return entries_.size(); }
   // Places in what the last Take returned, as in `GainFit`.
   std::vector<size_t> changes() const;
@@ -48,9 +54,7 @@ class Window {
   void Thin(Time now);
   Entries::iterator Drop(Entries::iterator entry);
   void DropOldest();
-  // Answers from before `since_` are scattered, since they may lack their earliest reports. So that a drift
-  // among them passes for no gain, only one stretch with a steady mix of depths counts: the one that compares
-  // most. Returns its first and last stamp.
+  // The first and last stamp of those answers from before `since_` that may be learned from.
   std::pair<uint64_t, uint64_t> SteadyStretch() const;
   // Answers before this have all their reports. Nothing if that does not matter.
   std::optional<Time> CompleteUntil(Time now);
@@ -74,6 +78,12 @@ class Window {
   std::vector<Delays::Report> block_;
   Duration delay_{};
   Time delay_seen_at_ = kLongAgo;
+  // The equal outcomes that callers reported last.
+  struct Run {
+    float outcome = NAN;
+    Time since = kLongAgo;
+    size_t length = 0;
+  } run_;
 };
 
 }  // namespace tariff

@@ -35,6 +35,8 @@ struct Request : OpenRequest {
   v1::RankResponse held;
   // Of its value, from 0 to 1, once a gateway that sheds has been considered.
   std::optional<float> rank;
+  // A gateway has refused it, or is struggling with it, and so counts it.
+  bool refused = false;
 };
 
 class CallerRole final : public Caller, private Dispatcher::Hop {
@@ -244,6 +246,7 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   call.set_margin_us(std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left)).count());
   call.set_may_bounce(may_bounce);
   call.set_duplicate(!first);
+  call.set_refused_before(static_cast<Request&>(open).refused);
   call.set_casualties(open.casualties());
   network_.SendCopy(gateway.link, open.message);
   return may_bounce;
@@ -293,6 +296,8 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   directory.OnGateways(pulse.gateways());
   if (was_usable != gateway.usable()) gateways_.Invalidate();
   if (pulse.struggling()) {
+    if (OpenRequest* open = dispatcher_.requests().Find(response.tag()))
+      static_cast<Request*>(open)->refused = true;
     dispatcher_.OnRefusal(now, gateway, response.tag(), v1::Refusal::NO_TIME,
                           Dispatcher::Refused::kStillTrying, response.casualties());
   }
@@ -309,6 +314,7 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   }
   if (response.has_refusal()) {
     using enum Dispatcher::Refused;
+    request->refused = true;
     if (!request->answered()) *request->held.mutable_refusal() = response.refusal();
     const v1::Refusal& refusal = response.refusal();
     const bool bounced = refusal.gateway_cut_off() && refusal.reason() == v1::Refusal::OVER_HARD_LIMIT;

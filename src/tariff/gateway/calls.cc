@@ -227,7 +227,8 @@ void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
   } else {
     if (response.has_answer()) parts_.estimator.OnAnswer(call.message.work(), *response.mutable_answer());
     if (response.has_refusal()) parts_.estimator.OnRefusal(call.message.work(), call.casualties() > 0);
-    parts_.tally.OnResponse(response, now - call.arrived, deadline());
+    if (!response.has_refusal() || !call.refused_before)
+      parts_.tally.OnResponse(response, now - call.arrived, deadline());
   }
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }

@@ -22,6 +22,7 @@ struct Inquiry : OpenRequest {
   // As in `RankRequest`.
   Duration margin{};
   bool may_bounce = false;
+  bool refused_before = false;
   Addressee caller;
   // Of its value, from 0 to 1. Only worked out under pressure.
   float rank = 1;

@@ -206,6 +206,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   const bool keeps_time = request->provisional() && given < deadline_;
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
   auto& call = calls_.Open(now, now + std::min(given, deadline_) - waited.whole - margin, addressee);
+  call.refused_before = request->refused_before();
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
@@ -225,6 +226,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   work.set_retry(request->duplicate());
   request->clear_copy_key();
   request->clear_duplicate();
+  request->clear_refused_before();
   request->clear_casualties();
   request->clear_may_bounce();
   request->clear_margin_us();

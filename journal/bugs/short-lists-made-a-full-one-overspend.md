@@ -3,8 +3,14 @@
 - **Found by** an independent, model-run check of the rankers' interfaces.
 - **How it showed.** After 5 s of lists of 2 items, an in-process ranker with costly calls got a whole stage as one call of 200 ms, and its host spent 1.16 times its budget.
 - **Cause.** Such a ranker does not say how many items a call found, so the pace fell a hundredfold.
-- **Fix.** Until a request's own call has been timed, its calls are sized by at least a fifth of the highest pace that the scorer has had, and where calls are not shared, of the policy's figure.
-  Lanes have room for that much. The highest pace halves in ten minutes.
-- **Cost.** One more call for each scorer that the policy overstates over five times. Shared calls are thinner for a while after the pace has fallen that far.
-- **What is left.** The bound is lower than the truth if a host has seen only short lists since its start, or for over ten minutes, and its calls are shared or the policy's figure is too low.
-- **Test.** `Fears.ASpellOfShortLists*`
+- **First fix.** Until a request's own call has been timed, its calls were sized by at least a fifth of the highest pace that the scorer had had, which halves in ten minutes, and where
+  calls were not shared, by a fifth of the policy's figure.
+- **What that left.** After only short lists, a host at 0.4 peaked at 1.10 to 1.31 in unit tests, if its estimates had fallen too or the policy's figure was too low. So did one with a gRPC ranker,
+  whose scorer is taken to drop its items after some hundred short lists.
+- **Fix.** A forecast under half of the policy's figure is suspect, whether the pace or the estimate made it so, and the request's calls are sized by that figure until one is timed. So a host is as
+  safe as at its start. A gRPC ranker is trusted again once 16 calls have returned their items. Where the figure is over 3 ms an item, the first call has one item.
+- **A second cause.** When lists turned full, the pace's jump also multiplied a call's fixed part, to 10 ms where it was 0.5. Calls then grew to match, up to 200 ms, and the host peaked at 1.16
+  even with the fix above. A suspect pace now jumps alone.
+- **Cost.** Where the policy overstates a scorer more than twofold, or a request is that much cheaper than it says: one more call for that scorer, or shared calls that are thinner by that factor.
+- **Not built.** A request's second call could prove that its list is long and its items truly cheap, which would end that cost. One stall would be a false proof.
+- **Tests.** `Fears.ASpellOfShortLists*`, `Fears.AFullListKeepsToTheBudget*`

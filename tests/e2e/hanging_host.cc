@@ -1,4 +1,4 @@
-// A host whose ranker never returns from a request whose payload is `hang`.
+// A host whose ranker never returns from a request whose payload is `hang`, nor begins one of `stuck`.
 #include <thread>
 
 #include "tariff/node/host/run_host.h"
@@ -25,6 +25,7 @@ class HangingRanker final : public tariff::Ranker {
   std::vector<std::string> Scorers() const override { return {}; }
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
                                                          const tariff::Catalog& /*catalog*/) override {
+    if (request.payload() == "stuck") std::this_thread::sleep_for(std::chrono::hours(1));
     return std::make_unique<HangingRanking>(request.payload() == "hang");
   }
 };

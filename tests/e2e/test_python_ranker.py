@@ -166,13 +166,14 @@ def test_a_request_that_leaves_rankers_unavailable_takes_three_at_most(example, 
         server.stop(0)
 
 
-def test_a_host_whose_thread_hangs_for_good_restarts_and_serves_again(example, example_fleet):
+@pytest.mark.parametrize("word", ["hang", "stuck"])
+def test_a_host_whose_thread_hangs_for_good_restarts_and_serves_again(example, example_fleet, word):
     example_fleet.start(POLICY)
     host = example_fleet.add_host(0, BIN.parent / "tests/bin/hanging-host", "--hang-s", 1)
     with grpc.insecure_channel(example_fleet.gateway) as channel:
         for lives in (2, 3):
             wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
-            assert example.client.correct(channel, "hang", 0).HasField("refusal")
+            assert example.client.correct(channel, word, 0).HasField("refusal")
             wait_for(lambda: example_fleet.host_log(0).count("ready\n") == lives)
         wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
     host.terminate()

@@ -51,5 +51,26 @@ TEST(Shares, AreNotUsedUpByRequestsThatNeverRun) {
   }
 }
 
+// The tenant's baselines take several times its share, and the others' sound requests little.
+TEST(Shares, HoldNothingBackForOthersRequestsThatNeverRun) {
+  sim::Options options;
+  options.edit_policy = [](wire::Policy& policy) { (*policy.mutable_shares())["surface/feed"] = 0.05; };
+  options.wrap_ranker = [&](const Node&, Ranker& ranker) {
+    return std::make_unique<Choosy>(ranker, absl::InvalidArgumentError("bad"));
+  };
+  Trial trial(Script(6s, R"(
+      surfaces.feed = { share = 0.6, value_median = 1, value_sigma = 0.9 }
+      surfaces.batch = { share = 0.4, value_median = 1, value_sigma = 0.9 }
+      regions.east = { hosts = { gen2 = 6 }, rate = 600 })"),
+              options);
+  trial.run().Finish();
+  EXPECT_EQ(std::ranges::count_if(trial.records(),
+                                  [](const RecordRow& row) {
+                                    return row.request.surface != kBatch &&
+                                           row.outcome != RecordRow::Outcome::kAnswered;
+                                  }),
+            0);
+}
+
 }  // namespace
 }  // namespace tariff::lab

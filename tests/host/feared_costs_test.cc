@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "absl/strings/str_cat.h"
 #include "host/scheduler_rig.h"
 
 namespace tariff {
@@ -82,22 +83,6 @@ INSTANTIATE_TEST_SUITE_P(, Fears, testing::Values(Calls::kInterruptible, Calls::
 class KnownBugOfFears : public Fears {};
 
 // The host cannot tell it from an item that is truly so long, which would overspend.
-TEST_P(KnownBugOfFears, ALargeUnitIsNotTestedWhereBaselinesTakeMostOfTheAllowance) {
-  const auto tested_beside = [this](double lanes_of_baselines) {
-    Begin(true, 2, 0.9);
-    for (int turn = 0; turn < 4; ++turn) {
-      for (const Time until = now_ + FromMillis(1500); now_ < until;
-           RunFor(FromMillis(5 / lanes_of_baselines)))
-        Admit();
-      AdmitDear(FromMillis(5000), true);
-    }
-    RunFor(FromMillis(6000));
-    return std::ranges::any_of(runs_, [](const auto& run) { return run.second - run.first > kWindow; });
-  };
-  EXPECT_TRUE(tested_beside(0.2));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(tested_beside(1.25)), "tested_beside");
-}
-
 TEST_P(KnownBugOfFears, ASoundCallerInALargeUnitIsRefusedOnASmallAllowance) {
   Begin();
   const std::string depth = Serve(Feared(kLight, 5e5F, true));
@@ -183,6 +168,23 @@ TEST_P(Fears, ABusyHostSavesUpToTestALargeUnit) {
   }
 }
 
+TEST_P(Fears, ALargeUnitIsTestedWithinTheBudgetWhereBaselinesTakeMostOfIt) {
+  for (const auto& [lanes, allowance] : {std::pair{2, 0.9}, {2, 0.5}, {4, 0.3}}) {
+    for (const double of_baselines : {0.1, 0.7, 0.85}) {
+      SCOPED_TRACE(testing::Message() << lanes << " lanes at " << allowance << ", " << of_baselines);
+      Begin(true, lanes, allowance);
+      for (int turn = 0; turn < 4; ++turn) {
+        Load(5 * of_baselines * lanes * allowance, FromMillis(1500));
+        AdmitDear(FromMillis(5000), true);
+      }
+      RunFor(FromMillis(6000));
+      EXPECT_TRUE(
+          std::ranges::any_of(runs_, [](const auto& run) { return run.second - run.first > kWindow; }));
+      EXPECT_LE(Peak() / (lanes * allowance), 1.05);
+    }
+  }
+}
+
 TEST_P(Fears, TheFirstStageShowsTheUnitOfTheRestOfTheBaseline) {
   Begin();
   Adopt(R"(scorers.light.item_cost_us = 50
@@ -246,6 +248,44 @@ TEST_P(Fears, ASpellOfShortListsMakesNoCallOfAFullOneFarLongerThanItsForecast) {
       EXPECT_LT(Duration(batch.scorer == kHeavy ? 500 : 50) * batch.size(), 10 * batch.expected) << round;
     }
     for (int request = 0; request < 20; ++request) Serve();
+  }
+}
+
+TEST_P(Fears, AFullListKeepsToTheBudgetOfAHostThatHasSeenOnlyShortOnes) {
+  for (const bool counted : {false, true}) {
+    for (const int understated : {1, 3, 8}) {
+      for (const float estimated : {1.F, 0.01F}) {
+        SCOPED_TRACE(testing::Message() << counted << " " << understated << " " << estimated);
+        knows_places_ = !counted;
+        Begin(false, 1, 0.4);
+        Adopt(absl::StrCat("scorers.light.item_cost_us = ", 50 / understated,
+                           "\nscorers.heavy.item_cost_us = ", 1000 / understated, R"(
+            depths.base = { stages = [{ light = 200 }], quality = 1 }
+            depths.deep = { stages = [{ light = 200 }, { heavy = 200 }], quality = 2 })"));
+        item_us_ = {{"light", 50}, {"heavy", 1000}};
+        int length = 2;
+        on_batch_ = [&, record = on_batch_](const Batch& batch, BatchResult& result) {
+          const int found = std::clamp(length - batch.begin, 0, result.scored);
+          result.took -=
+              Duration(item_us_[batch.scorer == kHeavy ? "heavy" : "light"]) * (result.scored - found);
+          if (counted) result.returned = found;
+          record(batch, result);
+        };
+        // Short lists teach a gateway low costs too.
+        const auto estimate = [&](wire::Work& work) {
+          for (float& cost : *work.mutable_item_cost_us()) cost *= estimated;
+        };
+        for (int request = 0; request < 600 && !interruptible_; ++request) Serve(estimate);
+        runs_.clear();
+        length = 200;
+        for (int request = 0; request < 60; ++request) {
+          Admit(estimate);
+          RunFor(FromMillis(request < 5 ? 1 : 50));
+        }
+        RunFor(kWindow);
+        EXPECT_LE(Peak() / 0.4, 1.05);
+      }
+    }
   }
 }
 

@@ -57,5 +57,19 @@ TEST_F(SharedCalls, OneThatFailsAsAWholeFailsOnlyTheRequestThatFailsAlone) {
               ElementsAre(Pair(1, "base"), Pair(2, "base"), Pair(3, "RANKER_FAILED"), Pair(4, "base")));
 }
 
+TEST_F(SharedCalls, HoldNoBaselineThatMayHaveHungOrKilledAnotherRanker) {
+  batch_items_ = 10'000;
+  Start(1);
+  for (int request = 0; request < 4; ++request) {
+    Admit([](wire::Work& work) {
+      work.set_value(0);
+      work.set_casualties(1);
+    });
+  }
+  RunFor(kWindow);
+  EXPECT_THAT(outcomes_, testing::Each(Pair(testing::_, "base")));
+  for (const Call& call : calls_) EXPECT_EQ(call.batches.size(), 1);
+}
+
 }  // namespace
 }  // namespace tariff

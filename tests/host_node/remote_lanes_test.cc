@@ -178,6 +178,16 @@ TEST_F(RemoteLanesTest, ACallIsLostIfItLeavesItsRankerUnavailableWhichIsThenAske
   EXPECT_TRUE(BecomesConnected(false));
 }
 
+TEST_F(RemoteLanesTest, AnIdleRankerIsFoundGoneWithoutACallAndTheFirstAfterItsReturnCanBeLost) {
+  Connect([](GrpcCall& call, std::string_view /*message*/) { call.Finish(absl::UnavailableError("")); });
+  server_->health = absl::StatusCode::kUnavailable;
+  EXPECT_TRUE(BecomesConnected(false));
+  EXPECT_FALSE(Score({1})[0].lost);
+  server_->health = absl::StatusCode::kOk;
+  EXPECT_TRUE(BecomesConnected(true));
+  EXPECT_TRUE(Score({666})[0].lost);
+}
+
 TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {
   Connect(
       [](GrpcCall& call, std::string_view /*message*/) {

@@ -54,6 +54,9 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
     estimated_item_costs_[scorer] = {work.item_cost_us(scorer) * 1e-3F};
   discounts_.fill(1);
+  // It may be what a shared call was lost to, or be sent on beside that request.
+  for (const Stage& stage : catalog().depths()[kBaseline].stages)
+    isolated_[stage.scorer] = work.casualties() > 0;
   Reprice(pace);
   for (int depth = 1; depth < catalog().depth_count(); ++depth)
     worth_[depth] = {work.value() * work.gain(depth)};
@@ -130,7 +133,7 @@ void Job::Reprice(const Pace& pace) {
     if (feared_.any()) short_calls_[scorer] = FearedCosts::ShortCall(pace.Fixed(key));
     if (Tried(scorer)) continue;
     paces_[scorer] = pace.Of(key);
-    full_list_paces_[scorer] = pace.OfFullLists(key);
+    full_list_items_[scorer] = pace.ItemOfFullList(key, Estimate(scorer, 1));
     unit_costs_.item[scorer] = estimated_item_costs_[scorer] * pace.HopedOf(key) * discounts_[scorer];
   }
   costed_ = false;
@@ -145,8 +148,7 @@ Compute Job::ItemCost(int scorer) const {
   const Compute forecast =
       Tried(scorer) ? unit_costs_.item[scorer] : estimated_item_costs_[scorer] * paces_[scorer];
   // That makes for a short call, and must not make an item too long for the meter.
-  const Compute of_full_list =
-      std::min(Estimate(scorer, 1) * full_list_paces_[scorer], FearedCosts::ShortCall({}));
+  const Compute of_full_list = std::min(full_list_items_[scorer], FearedCosts::ShortCall({}));
   return std::max({forecast, feared_.Of(scorer) * paces_[scorer], timed_[scorer] ? Compute{} : of_full_list});
 }
 
@@ -265,14 +267,16 @@ void Job::Refresh() {
     auto items = static_cast<float>(claim->items.size());
     if (feared_.Of(stage.scorer) > Compute{})
       items = std::clamp(short_calls_[stage.scorer] / item_cost, 1.F, items);
+    // A full list's items may cost more than they are metered by, so one goes ahead.
+    const bool scouts = !Tried(stage.scorer) && full_list_items_[stage.scorer] > item_cost;
     ready_ = {.scorer = keys_[stage.scorer],
-              .items = static_cast<int>(items),
+              .items = scouts ? 1 : static_cast<int>(items),
               .item_cost = item_cost,
               .stage_items = stage.items,
               .later_stages = static_cast<int>(aim().stages.size()) - claim->stage - 1,
               .untried = !Tried(stage.scorer),
               .hoped = unit_costs_.item[stage.scorer] < item_cost,
-              .alone = alone || isolated_[stage.scorer]};
+              .alone = alone || scouts || isolated_[stage.scorer]};
   }
 }
 

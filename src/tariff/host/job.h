@@ -147,9 +147,11 @@ class Job {
   Batch Take(int items);
   // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
   void Return(const Batch& batch, const BatchResult& result, const std::optional<Timing>& timing);
-  // These three number scorers as the job's own catalog does.
+  // These four number scorers as the job's own catalog does.
   bool Tried(int scorer) const { return measured_[scorer] != Compute{}; }
   bool Doubted(int scorer) const { return feared_.Doubted(scorer); }
+  // Its forecast may have come of short lists.
+  bool Suspect(int scorer) const { return full_list_items_[scorer] > Estimate(scorer, 1) * paces_[scorer]; }
   // Of this many items, before the host's pace counts.
   Compute Estimate(int scorer, int items) const {
     return estimated_item_costs_[scorer] * static_cast<float>(items);
@@ -245,8 +247,8 @@ class Job {
   std::array<float, kMaxScorers> discounts_{};
   // By scorer: the measured pace, until it tried that scorer.
   std::array<float, kMaxScorers> paces_{};
-  // The least that its calls are sized by, until one of its own has been timed.
-  std::array<float, kMaxScorers> full_list_paces_{};
+  // The least that its items are sized by, until a call of its own has been timed.
+  std::array<Compute, kMaxScorers> full_list_items_{};
   std::array<Compute, kMaxScorers> measured_{};
   // The scorers whose cost its own calls have shown, and the one that it last called.
   std::bitset<kMaxScorers> timed_;

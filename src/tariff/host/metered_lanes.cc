@@ -29,6 +29,7 @@ constexpr Duration kLeastOverrun = FromMillis(2);
 constexpr Duration kOverrunRepeats = FromMillis(100);
 constexpr Duration kOverrunRetry = FromMillis(2);
 constexpr Duration kLongestRepayment = std::chrono::seconds(10);
+constexpr Duration kRoomStep = FromMillis(4);
 constexpr Duration kLeaseRetry = FromMillis(50);
 // The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
 constexpr float kDutyMemoryMs = 300;
@@ -99,17 +100,37 @@ std::shared_ptr<const Job> MeteredLanes::Holder() const {
   return job != nullptr && !job->Tried(held_.scorer) ? job : nullptr;
 }
 
-bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration length) const {
+// While a run goes on, older spend leaves the window, so even a busy host may have room for a long one.
+bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration held, Duration length) const {
+  // From and until when, counted from now.
+  absl::InlinedVector<std::pair<Duration, Duration>, 8> runs{{{}, held}, {{}, length}};
   for (const State& state : states_) {
-    length += state.window.Spent(now);
-    if (state.running && state.running->parts.front().job.get() != &holder)
-      length += std::clamp(now - state.running->start, std::min(state.running->limit, kWindow), kWindow);
+    if (!state.running) continue;
+    const Duration from = state.running->start - now;
+    const bool holds = state.running->parts.front().job.get() == &holder;
+    if (holds) runs.front() = {from, from + held};
+    if (!holds) runs.emplace_back(from, from + state.running->limit);
   }
-  return length <= Times(kWindow, kWindowLimit * allowance_ * count());
+  const Duration limit = Times(kWindow, kWindowLimit * allowance_ * count());
+  for (Duration ahead{}; ahead <= kWindow; ahead += kRoomStep) {
+    // At most this is in the windows that end within the step, and in all from then on.
+    Duration soon{};
+    for (const State& state : states_) soon += state.window.Spent(now + ahead);
+    Duration ever = soon;
+    for (const auto& [from, until] : runs) {
+      const Duration left =
+          std::clamp(std::max(until, kRoomStep) - std::max(from, ahead - kWindow), {}, kWindow);
+      soon += std::clamp(ahead + kRoomStep - from, {}, left);
+      ever += left;
+    }
+    if (ever <= limit) return true;
+    if (soon > limit) return false;
+  }
+  return true;
 }
 
 bool MeteredLanes::Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length) {
-  if (Holder() != nullptr || !RoomBeside(now, *job, std::min(length, kWindow))) return false;
+  if (Holder() != nullptr || !RoomBeside(now, *job, length, {})) return false;
   held_ = {job, scorer, length};
   return true;
 }
@@ -222,9 +243,8 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
     if (permit) {
       const Duration length = wish.fixed + permit.items;
       const std::shared_ptr<const Job> holder = Holder();
-      const bool room =
-          RoomAfterOverrun(now, length) &&
-          (holder == nullptr || RoomBeside(now, *holder, length + std::min(held_.length, kWindow)));
+      const bool room = RoomAfterOverrun(now, length) &&
+                        (holder == nullptr || RoomBeside(now, *holder, held_.length, length));
       return room ? permit : Permit{.start = now + kOverrunRetry};
     }
     retry_at = std::min(retry_at, permit.start);

@@ -74,8 +74,8 @@ class MeteredLanes {
   void Save(Time now, double share);
   // Whether some lane's meter could grant a run of this length now, and a lease cover it.
   bool HasRoom(Time now, Duration length);
-  // Keeps `length` of the whole host's window free until the job has tried the scorer or ended, if there is
-  // that much and no other job has any.
+  // Keeps room in the whole host's windows for a run of `length`, until the job has tried the scorer or
+  // ended, if there is that much and no other job has any.
   bool Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length);
   // What a call costs beyond its items.
   void SetFixed(Time now, Duration fixed);
@@ -164,8 +164,8 @@ class MeteredLanes {
   bool RoomAfterOverrun(Time now, Duration length) const;
   // The job that room is held for, if any.
   std::shared_ptr<const Job> Holder() const;
-  // Whether they have that beside the calls of all but the `holder`.
-  bool RoomBeside(Time now, const Job& holder, Duration length) const;
+  // Whether every window to come has room for the `holder`'s run, the calls under way and one of `length`.
+  bool RoomBeside(Time now, const Job& holder, Duration held, Duration length) const;
   void Interrupt(Time now, int lane);
   Time OverdueAt(const Running& running) const;
   // Notes that a call held its lane for `held`, and got on for `took` of it.

@@ -11,6 +11,8 @@ namespace {
 constexpr float kRequestNoise = 0.015F;
 constexpr float kDriftPerSecond = 1e-4F;
 constexpr float kUnknown = 0.05F;
+// The mean of the latest errors, in deviations, from which they are taken for a jump.
+constexpr float kJump = 1.4F;
 // A call this short is half measurement error.
 constexpr float kShortCallMs = 0.3F;
 // A figure is in doubt once nothing has confirmed it for this long. A host that seems far slower than its
@@ -31,6 +33,9 @@ constexpr float kCompanionsMemory = 0.1F;
 // A call has room to take ten times its forecast, so a full list may be this many times what it is sized by.
 constexpr float kFullListTimes = 5;
 constexpr Duration kDearestHalves = std::chrono::minutes(10);
+// A forecast under this share of the policy's figure may come of short lists.
+constexpr float kSuspiciouslyCheap = 0.5F;
+constexpr int kCallsToShowFullLists = 16;
 
 float Square(float number) { return number * number; }
 
@@ -42,7 +47,11 @@ void Pace::Tracker::GuessFixed(float fixed, float work, float took) {
 }
 
 void Pace::Tracker::Scale(float by) {
-  factor_ *= by;
+  ScaleFactor(by);
+  ScaleFixed(by);
+}
+
+void Pace::Tracker::ScaleFixed(float by) {
   fixed_ *= by;
   fixed_variance_ *= Square(by);
   covariance_ *= by;
@@ -56,10 +65,10 @@ void Pace::Tracker::Jump(float by, float expected, float noise) {
   covariance_ = surprise_ = 0;
 }
 
-void Pace::Tracker::Observe(Time now, float work, float took, float noise, float hoped) {
+float Pace::Tracker::Observe(Time now, float work, float took, float noise, float hoped, bool suspect) {
   const float believed = std::max(took, hoped);
-  if (const float before = factor_ * work + fixed_; doubted_ && believed < kQuick * before)
-    Jump(believed / before, believed, noise);
+  if (const float forecast = factor_ * work + fixed_; doubted_ && believed < kQuick * forecast)
+    Jump(believed / forecast, believed, noise);
   fresh_ = doubted_ = false;
 
   const float drift =
@@ -82,7 +91,12 @@ void Pace::Tracker::Observe(Time now, float work, float took, float noise, float
   const float sigma = std::sqrt(variance);
   const float bounded = std::clamp(error, -3 * sigma, 3 * sigma);
   surprise_ = 0.75F * surprise_ + 0.25F * bounded / sigma;
-  if (std::abs(surprise_) > 1.4F) {
+  const float before = factor_;
+  const bool fuller = suspect && surprise_ > kJump && error > 0;
+  if (fuller) {
+    factor_ = (took - fixed_) / work;
+    Jump(1, took, noise);
+  } else if (std::abs(surprise_) > kJump) {
     const float jump = std::exp(std::clamp(error, -2.F, 2.F) * kUnknown / (kUnknown + noise));
     Jump(jump, expected * jump, noise);
   } else {
@@ -93,6 +107,7 @@ void Pace::Tracker::Observe(Time now, float work, float took, float noise, float
     if (has_fixed) fixed_variance_ = std::max(fixed_variance_ - to_fixed * to_fixed / variance, 1e-12F);
   }
   factor_ = std::clamp(factor_, 1e-4F, 1e4F);
+  return fuller ? factor_ / before : 1;
 }
 
 void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds) {
@@ -167,10 +182,14 @@ float Pace::Of(ScorerKey key) const {
   return At(key).stated * (unproved ? 1 : Factor(key));
 }
 
-// The policy's figure may be far too high. That costs a request one more call, but would thin shared ones.
-float Pace::OfFullLists(ScorerKey key) const {
-  if (lists_ == ShortLists::kHarmless) return 0;
-  return std::max(At(key).dearest, lists_ == ShortLists::kUnseen ? At(key).stated : 0) / kFullListTimes;
+// Short lists lower gateways' estimates too, so only the policy's figure is free of them. If that is too
+// high, it costs a request one more call, or thins shared ones.
+Compute Pace::ItemOfFullList(ScorerKey key, Compute estimated) const {
+  const Known& known = At(key);
+  if (lists_ != ShortLists::kUnseen && known.full_calls_wanted == 0) return {};
+  const Compute by_policy = std::max(estimated, Compute{known.item_cost_us * 1e-3F}) * known.stated;
+  const bool suspect = estimated * Of(key) < by_policy * kSuspiciouslyCheap;
+  return std::max(estimated * known.dearest / kFullListTimes, suspect ? by_policy : Compute{});
 }
 
 Compute Pace::Fixed(ScorerKey key) const {
@@ -196,6 +215,9 @@ Compute Pace::HopedFixed(ScorerKey key) const {
 std::optional<Compute> Pace::Scored(ScorerKey key, const Observation& call) {
   float& most_returned = At(key).most_returned;
   most_returned = std::max({most_returned * kReturnedMemory, call.returned / call.asked, 1e-6F});
+  int& wanted = At(key).full_calls_wanted;
+  if (call.returned >= call.asked * kQuick) wanted = std::max(wanted - 1, 0);
+  if (lists_ == ShortLists::kLikeDrops && most_returned < kQuick) wanted = kCallsToShowFullLists;
   const Compute least{FewestScored(key, call.asked.amount, call.returned.amount)};
   const Compute implied = (Compute{Millis(call.took)} - Fixed(key)) / Of(key);
   if (least >= call.asked * kQuick || implied >= call.asked) return call.asked;
@@ -216,7 +238,10 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   // A trial's call may overturn even the policy's figure.
   const float hoped = (Neglected(now, key) ? 0 : work * HopedFactor(key)) + HopedFixed(key).amount;
   if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
-  tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took), hoped / scale);
+  const float fuller = tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took),
+                                       hoped / scale, call.suspect);
+  // Lists that turn full make no call dearer by itself. If that were thought, calls would grow to match.
+  for (Known& other : known_) other.tracker.ScaleFixed(key == baseline_ ? 1 / fuller : 1);
   const double halvings = Seconds(now - std::exchange(known.dearest_at, now)) / Seconds(kDearestHalves);
   known.dearest = std::max(known.dearest * static_cast<float>(std::exp2(-halvings)), Of(key));
   if (key == next_baseline_ && key != baseline_ && ++next_baselines_calls_ >= kCallsToRebase) Rebase();

@@ -31,11 +31,13 @@ class Pace {
     Duration took{};
     // That shared it.
     int requests = 1;
+    // Each one's forecast may have come of short lists.
+    bool suspect = false;
   };
 
-  // A ranker in the host's process does not say how many items a call found, so short lists pass for cheap
-  // items. That matters where a call cannot be stopped.
-  enum class ShortLists { kHarmless, kUnseen, kUnseenInSharedCalls };
+  // Short lists pass for cheap items, which matters where a call cannot be stopped. A ranker in the host's
+  // process does not say how many items a call found. Another returns them, but may have dropped the rest.
+  enum class ShortLists { kHarmless, kUnseen, kLikeDrops };
 
   // Unless `calls_cost`, the fixed part is known to be 0.
   explicit Pace(bool calls_cost = false, ShortLists lists = ShortLists::kHarmless)
@@ -57,8 +59,8 @@ class Pace {
 
   // As measured.
   float Of(ScorerKey key) const;
-  // The least to size calls by, until a request's own have shown what its list costs.
-  float OfFullLists(ScorerKey key) const;
+  // The least to size an item by, until a request's own calls have shown what its list costs.
+  Compute ItemOfFullList(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
@@ -80,9 +82,11 @@ class Pace {
     // Before the first Observe, if there is a fixed part: a guess, which the first call may overturn.
     void GuessFixed(float fixed, float work, float took);
     // In doubt, a quick call is believed at once, as far down as the time that was `hoped` for.
-    void Observe(Time now, float work, float took, float noise, float hoped);
+    // If the factor is `suspect`, a jump upwards is its alone. Returns by how much it then rose, or else 1.
+    float Observe(Time now, float work, float took, float noise, float hoped, bool suspect);
     // For a change of the units in which `work`, or both it and `took`, are counted.
     void ScaleFactor(float by) { factor_ *= by; }
+    void ScaleFixed(float by);
     void Scale(float by);
     void Doubt() { doubted_ = true; }
 
@@ -116,6 +120,8 @@ class Pace {
     float companions = 0;
     // The greatest share of its items that has lately come back from a call.
     float most_returned = 1;
+    // After few have come back, so many calls must return theirs before the pace holds for full lists.
+    int full_calls_wanted = 0;
     // The highest pace that it has had. It fades slowly.
     float dearest = 0;
     Time dearest_at = kLongAgo;

@@ -38,8 +38,8 @@ v1::Explanation::Stop StopFor(Fate fate) {
 
 // A ranker that knows no places returns its items, which the host counts.
 Pace::ShortLists Scheduler::ShortListsOn(const Lanes& lanes) {
-  if (lanes.interruptible() || !lanes.knows_places()) return Pace::ShortLists::kHarmless;
-  return lanes.batch_items() > 0 ? Pace::ShortLists::kUnseenInSharedCalls : Pace::ShortLists::kUnseen;
+  if (lanes.interruptible()) return Pace::ShortLists::kHarmless;
+  return lanes.knows_places() ? Pace::ShortLists::kUnseen : Pace::ShortLists::kLikeDrops;
 }
 
 void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
@@ -61,7 +61,7 @@ void Scheduler::DoubtPace(Time now) {
 }
 
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
-  Pace::Observation seen{.requests = static_cast<int>(call.parts.size())};
+  Pace::Observation seen{.requests = static_cast<int>(call.parts.size()), .suspect = true};
   bool telling = true;
   const bool first = !lanes_.interruptible() && pace_.Unmeasured(call.scorer);
   for (size_t index = 0; index < call.parts.size(); ++index) {
@@ -81,6 +81,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     seen.asked += job->Estimate(batch.scorer, part.scored);
     seen.returned += job->Estimate(batch.scorer, part.returned.value_or(part.scored));
     seen.took += part.took;
+    seen.suspect = seen.suspect && job->Suspect(batch.scorer);
   }
   const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
   // Nobody can tell which request failed such a call, so each is tried again alone.

@@ -15,6 +15,8 @@ constexpr float kShortestQueue = 0.5F;
 constexpr float kLongestQueue = 0.8F;
 // A hedge ejects its host, so none is sent until a known queue has taken this many times its forecast.
 constexpr float kQueueOverrun = 1.5F;
+// Hosts state the lane time only of work with a tenant. No share can have this name.
+constexpr const char* kOthers = "-";
 
 }  // namespace
 
@@ -67,6 +69,8 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
 
 void Orders::Start(Time now, Order& order) {
   const float value = order.message.work().value();
+  if (order.message.work().tenant().empty() && !mesh_.snapshot()->policy().shares().empty())
+    order.message.mutable_work()->set_tenant(kOthers);
   const TenantShares::Verdict verdict = shares_.Judge(now, order.message.work().tenant(), value);
   order.over_share = verdict == TenantShares::Verdict::kBaselineOnly;
   if (order.over_share) order.message.mutable_work()->set_baseline_only(true);
@@ -185,6 +189,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_price(match.price.amount);
   work.set_horizon(match.horizon);
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
+  work.set_casualties(order.casualties());
   work.set_trial(order.on_trial && order.attempts.empty());
   // Its item may hold a lane for long, so a second host takes that risk only if the first's ranker just
   // erred.

@@ -8,7 +8,7 @@
 namespace tariff {
 namespace {
 
-// The others are taken to want more unless they leave this much idle. Costs are forecasts, so it cannot be
+// The others are taken to want more unless they leave this much idle. They come in bursts, so it cannot be
 // none, and the price falls to where they buy only while lanes idle.
 constexpr float kIdleShare = 0.2F;
 // A tenant may run this many deadlines ahead of its share before all its depth is gone.
@@ -52,7 +52,9 @@ void TenantShares::Survey(Time now, const Snapshot& snapshot, float lanes, bool 
     const Use own = std::exchange(account.use, {});
     float& here = (*load_.mutable_tenants())[tenant];
     here = rate(here, own);
-    const float others = (*load_.mutable_others_lanes())[tenant] = (all.spent - own.spent).amount / period_ms;
+    // A period may hold the corrections of the last one's forecasts.
+    const float others = std::max((all.spent - own.spent).amount, 0.F) / period_ms;
+    (*load_.mutable_others_lanes())[tenant] = others;
     if (lanes <= 0) continue;
     const float there = Stated(partners.tenants(), tenant);
     const float left =
@@ -94,8 +96,11 @@ void TenantShares::Charge(const std::string& tenant, Compute cost, Compute basel
 }
 
 void TenantShares::Settle(const std::string& tenant, Compute more, Compute more_baseline) {
+  use_.spent += more;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
-  if (found != accounts_.end()) found->second.Owe(more, more_baseline);
+  if (found == accounts_.end()) return;
+  found->second.use.spent += more;
+  found->second.Owe(more, more_baseline);
 }
 
 void TenantShares::Account::SetLanes(float now_lanes, Duration deadline) {

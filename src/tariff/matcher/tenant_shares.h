@@ -26,8 +26,7 @@ class TenantShares {
   Verdict Judge(Time now, const std::string& tenant, float value);
   // By the forecast. `baseline` is a part of `cost`.
   void Charge(const std::string& tenant, Compute cost, Compute baseline);
-  // Corrects the tenant's debt by what a host measured. What the others want stays as forecast, since they
-  // may have got less for want of room.
+  // Corrects that by what a host measured.
   void Settle(const std::string& tenant, Compute more, Compute more_baseline);
 
  private:

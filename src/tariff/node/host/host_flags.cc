@@ -52,10 +52,11 @@ int HostMain(int argc, char** argv, const std::shared_ptr<Ranker>& ranker) {
   AddHostFlags(app, options);
   std::error_code unknown;
   const std::filesystem::path program = std::filesystem::read_symlink("/proc/self/exe", unknown);
+  // Should this fail, the exit code tells a supervisor to do it.
+  options.restart = [&] { execv(program.c_str(), argv); };
   absl::Status ran;
   const int code = ParseAndRun(app, argc, argv, [&] { return ran = RunHost(options, ranker); });
-  // Should this fail, the exit code tells a supervisor to do it.
-  if (absl::IsAborted(ran)) execv(program.c_str(), argv);
+  if (absl::IsAborted(ran)) options.restart();
   return code;
 }
 

@@ -6,6 +6,7 @@
 #include "tariff/mesh/host_credential.h"
 #include "tariff/node/host/guarded_host.h"
 #include "tariff/node/host/restart_turn.h"
+#include "tariff/node/host/watchdog.h"
 
 namespace tariff {
 namespace {
@@ -45,6 +46,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   process.node_ = *std::move(node);
   process.config_ = options.host;
   process.longest_hang_ = options.longest_hang;
+  process.restart_ = options.restart;
   process.config_.seed = process.node_->seed();
   if (!options.ledger.empty()) {
     auto ledger = LedgerWriter::Open(options.ledger, uint64_t{options.ledger_mb} << 20);
@@ -55,7 +57,7 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   return process;
 }
 
-absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
+absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes, bool foreign) {
   const auto host = std::make_shared<GuardedHost>(
       node_->loop(), MakeHost(config_, node_->network(), ranker, lanes, ledger()));
   lanes.ReportTo(std::bind_front(&GuardedHost::OnCallDone, host));
@@ -74,12 +76,23 @@ absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
     spdlog::warn("this host {}", trouble);
   });
   log_trouble.Set(Now() + kTroublePeriod);
+  std::atomic<bool> told_to_stop = false;
+  node_->on_drain = [&] { told_to_stop = true; };
+  std::optional<Watchdog> watchdog;
+  if (foreign) {
+    watchdog.emplace(longest_hang_, [&] {
+      spdlog::error("this host's own thread hangs, perhaps in the ranker's Begin, Open or Conclude");
+      if (restart_ && !told_to_stop) restart_();
+      std::_Exit(EXIT_FAILURE);
+    });
+  }
   // Checks are counted, so that a pause of the whole process is not taken for a hang.
   Time call_since = kNever;
   Duration hung_for{};
   bool gave_up = false;
   Timer check_hang(node_->loop(), [&](Time now) {
     check_hang.Set(now + kHangCheck);
+    if (watchdog) watchdog->Feed();
     const Time before = std::exchange(call_since, lanes.InRankerSince());
     hung_for = call_since == before && call_since != kNever ? hung_for + kHangCheck : Duration::zero();
     const Duration longest = longest_hang_ * (host->Serving() ? RestartTurn(config_) : 1);
@@ -87,8 +100,6 @@ absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes) {
     if (gave_up && host->Drained()) node_->loop().Stop();
   });
   check_hang.Set(Now());
-  bool told_to_stop = false;
-  node_->on_drain = [&] { told_to_stop = true; };
   node_->Run(*host);
   node_->on_drain = nullptr;
   host->Close();

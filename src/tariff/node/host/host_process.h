@@ -22,14 +22,15 @@ class HostProcess {
   Ledger* ledger() { return ledger_.get(); }
 
   // Runs a host on these lanes until it is told to stop, and has drained. If a call hangs for good, it
-  // drains by itself and returns Aborted.
-  absl::Status Run(Ranker& ranker, RealLanes& lanes);
+  // drains by itself and returns Aborted. If a `foreign` ranker hangs this thread, the process ends.
+  absl::Status Run(Ranker& ranker, RealLanes& lanes, bool foreign = false);
 
  private:
   HostProcess() = default;
 
   HostConfig config_;
   Duration longest_hang_{};
+  std::function<void()> restart_;
   std::unique_ptr<LedgerWriter> ledger_;
   std::unique_ptr<Node> node_;
 };

@@ -37,7 +37,7 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
     return absl::FailedPreconditionError(
         absl::StrCat("the ranker failed to describe itself: ", described.message()));
   ThreadLanes lanes(options.lanes, options.chunk, ranker);
-  return process->Run(*ranker, lanes);
+  return process->Run(*ranker, lanes, /*foreign=*/true);
 }
 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -23,6 +24,9 @@ struct HostOptions {
   Duration chunk = std::chrono::microseconds(500);
   // A thread that stays in one call for this long is taken to hang for good.
   Duration longest_hang = std::chrono::seconds(30);
+  // If the host's own thread hangs that long, as in Begin, RunHost cannot return. Another thread then calls
+  // this, if it is set, and ends the process with code 1.
+  std::function<void()> restart;
   // A folder for the host's ledger; none is kept if empty.
   std::filesystem::path ledger;
   uint32_t ledger_mb = 64;

@@ -127,6 +127,21 @@ TEST(AbleHosts, AHostWhoseRankerHasDiedLendsItsShareUntilThatIsBack) {
   EXPECT_GT(trial.Answers(sick, 25s, 26s), 100);
 }
 
+// It is lent a little now and then, to learn whether it has recovered. Baselines take 0.93 of the budget.
+TEST(AbleHosts, TryingAHostWhoseRankerKeepsFailingRefusesNothingThoughTheOthersAreNearlyFull) {
+  std::array<std::unique_ptr<Patient>, 3> patients;
+  Reshaping trial(Script(24s, "regions.east = { hosts = { gen2 = 3 }, budget = 0.4, rate = 360 }"),
+                  Ward(patients));
+  trial.Until(4s);
+  patients[2]->ailment = Ailment::kRefuses;
+  trial.Until(8s);
+  const int failures = patients[2]->failures;
+  trial.run().Finish();
+  EXPECT_GT(patients[2]->failures, failures);
+  EXPECT_EQ(trial.Unanswered(8s), 0);
+  EXPECT_GT(trial.Lanes(8s, 24s), 0.98 * 1.2);
+}
+
 TEST(AbleHosts, StatusLeavesOutTheAllowanceOfDrainedHosts) {
   Reshaping trial(Script(8s, kOneRegion));
   trial.Edit([](wire::Policy& policy) { policy.add_drained("east/gen2/0"); });

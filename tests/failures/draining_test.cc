@@ -67,22 +67,39 @@ TEST(Draining, EndsThoughTheOthersCannotTakeOver) {
   EXPECT_LE(trial.MostLanes(1s, 10s), 1.05 * 2.4);
 }
 
+Scenario WithAFarRegion(int rate) {
+  const std::string busy = "hosts = { gen2 = 6 }, rate = " + std::to_string(rate);
+  return Script(20s, "fleet_budget = 0.2\nregions.a = { " + busy + ", rtt_ms = { b = 20, c = 260 } }\n" +
+                         "regions.b = { " + busy + ", rtt_ms = { c = 260 } }\n" +
+                         "regions.c = { hosts = { gen2 = 6 }, rate = 100 }");
+}
+
+// Returns when its end was acknowledged.
+Duration DrainTheFarRegionForAWhile(Reshaping& trial) {
+  trial.Until(5s);
+  trial.Edit([](wire::Policy& policy) { policy.add_drained("c"); });
+  trial.Until(11s);
+  trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
+  const Duration acknowledged = trial.run().now();
+  trial.run().Finish();
+  return acknowledged;
+}
+
 // Nobody counts the far region's users until it has some allowance, and the others' reserves fill the budget.
 TEST(Draining, AFarRegionGetsItsAllowanceBackFromABusyFleet) {
   for (const int rate : {400, 450}) {
-    const std::string busy = "hosts = { gen2 = 6 }, rate = " + std::to_string(rate);
-    Reshaping trial(Script(20s, "fleet_budget = 0.2\nregions.a = { " + busy +
-                                    ", rtt_ms = { b = 20, c = 260 } }\n" + "regions.b = { " + busy +
-                                    ", rtt_ms = { c = 260 } }\n" +
-                                    "regions.c = { hosts = { gen2 = 6 }, rate = 100 }"));
-    trial.Until(5s);
-    trial.Edit([](wire::Policy& policy) { policy.add_drained("c"); });
-    trial.Until(11s);
-    trial.Edit([](wire::Policy& policy) { policy.clear_drained(); });
-    trial.run().Finish();
+    Reshaping trial(WithAFarRegion(rate));
+    DrainTheFarRegionForAWhile(trial);
     EXPECT_GT(trial.Lanes(14s, 15s, 2), 0) << rate;
     EXPECT_LE(trial.Unanswered(16s), 4) << rate;
   }
+}
+
+// Its allowance comes in steps, each of which is stored, confirmed and stored again over the long way.
+TEST(KnownBug, AnUndrainedFarRegionRefusesItsUsersForSecondsInABusyFleet) {
+  Reshaping trial(WithAFarRegion(400));
+  const Duration in_force = DrainTheFarRegionForAWhile(trial) + 1s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(in_force), 0), "Unanswered");
 }
 
 TEST(Draining, IsPromptWhereLittleHasToMove) {

@@ -28,6 +28,7 @@ TEST(KnownBug, ABaselineThatTurnsTenfoldSlowerInOverloadOverspendsItsHost) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.Figure("host_spend_peak"), 1.05), "host_spend_peak");
 }
 
+// Depth that was bought before the baselines came cannot be taken back.
 TEST(KnownBug, ARegionBesideStrandedAllowancePassesItsTenSecondMean) {
   Trial trial(
       Script(20s, R"(

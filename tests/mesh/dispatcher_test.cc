@@ -67,8 +67,10 @@ class Rule : public ::testing::Test, private Dispatcher::Hop {
   Dispatcher dispatcher_;
   std::deque<Upstream> peers_;
   std::vector<uint64_t> finished_;
+  bool crowded_ = false;
 
  private:
+  bool crowded() const override { return crowded_; }
   static char Name(const Upstream& peer) { return static_cast<char>('a' - 1 + static_cast<int>(peer.link)); }
   void Log(const std::string& what) {
     log_.push_back(absl::StrFormat("%.0f %s", Millis(now_ - kStart), what));
@@ -322,6 +324,21 @@ TEST_F(HostRule, AFailingRankerIsEjectedForLongerEachTimeWhileHalfRemain) {
     Wait(length);
   }
   EXPECT_THAT(Sent(), IsEmpty());
+}
+
+TEST_F(HostRule, ARequestThatFindsTheOthersCrowdedReadmitsALateHostButNoFailingOne) {
+  Upstream& late = AddPeer();
+  Upstream& failing = AddPeer();
+  for (int others = 0; others < 3; ++others) AddPeer();
+  failing.suspect_until = kNever;
+  dispatcher_.OnFailure(now_, late);
+  dispatcher_.OnFailure(now_, failing);
+  Request();
+  EXPECT_TRUE(late.Ejected(now_));
+  crowded_ = true;
+  Request();
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 c", "0 send 2 a"));
+  EXPECT_TRUE(failing.Ejected(now_));
 }
 
 TEST_F(Rule, WhateverPeersDoEachRequestEndsOnceAndResendsStayWithinTheBudget) {

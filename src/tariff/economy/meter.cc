@@ -23,6 +23,8 @@ constexpr double kAlarmingDebtMs = 70;
 // depth.
 constexpr Duration kDeadlinePerDebt = FromMillis(200);
 constexpr double kMostDebts = 5;
+// In milliseconds of allowance: what ten seconds at the hard limit spend beyond 1.01.
+constexpr double kKeptDebtMs = (kWindowLimit - 1.01) * 10'000;
 
 double DeepestDebt(double allowance) { return -std::max(kDebtMs * allowance, kLeastDebtMs); }
 
@@ -207,23 +209,31 @@ double Pacer::BalanceMs(Time now) const {
   return std::min(Capacity(), balance_ms_ + allowance_ * Micros(now - at_) * 1e-3);
 }
 
+double Pacer::LowestMs(double allowance) const {
+  return std::min(debts_kept_ * DeepestDebt(allowance), keeps_debts_ ? -kKeptDebtMs * allowance : 0);
+}
+
 void Pacer::SetDeadline(Duration deadline) {
   debts_kept_ = std::clamp(Seconds(deadline) / Seconds(kDeadlinePerDebt), 1.0, kMostDebts);
 }
 
 void Pacer::SetAllowance(Time now, double allowance) {
-  balance_ms_ = std::max(BalanceMs(now), debts_kept_ * DeepestDebt(allowance));
+  balance_ms_ = std::max(BalanceMs(now), LowestMs(allowance));
   at_ = now;
   allowance_ = allowance;
 }
 
 void Pacer::Record(Time start, Duration took) {
-  balance_ms_ = std::max(BalanceMs(start) - (1 - allowance_) * Micros(took) * 1e-3,
-                         debts_kept_ * DeepestDebt(allowance_));
+  balance_ms_ = std::max(BalanceMs(start) - (1 - allowance_) * Micros(took) * 1e-3, LowestMs(allowance_));
   at_ = start + took;
 }
 
 Compute Pacer::Balance(Time now) const { return {static_cast<float>(BalanceMs(now))}; }
+
+Compute Pacer::Deficit(Time now) const {
+  const double balance_ms = std::max(BalanceMs(now), debts_kept_ * DeepestDebt(allowance_));
+  return Compute{static_cast<float>(Capacity())} - Compute{static_cast<float>(balance_ms)};
+}
 
 float Pacer::Overdrawn(Time now) const {
   const double alarming = std::clamp(-kAlarmingDebtMs * allowance_, DeepestDebt(allowance_), -1e-3);

@@ -97,13 +97,17 @@ constexpr float BucketMs(float allowance) { return 35 + 55 * (1 - allowance); }
 class Pacer {
  public:
   void SetDeadline(Duration deadline);
+  // Whether to keep as much debt as would take ten seconds past 1.01. Depth returns sooner after an overload
+  // if that is forgiven.
+  void KeepDebts(bool keep) { keeps_debts_ = keep; }
   void SetAllowance(Time now, double allowance);
   void Record(Time start, Duration took);
 
   // Lane time in hand; negative after baselines have overdrawn it.
   Compute Balance(Time now) const;
-  // What the balance lacks of being full. A full bucket wastes allowance.
-  Compute Deficit(Time now) const { return Compute{static_cast<float>(Capacity())} - Balance(now); }
+  // What the balance lacks of being full. A full bucket wastes allowance. It leaves out what only KeepDebts
+  // keeps: that holds up no baseline, and a host that seemed busy for it would get none.
+  Compute Deficit(Time now) const;
   // From 0 to 1: the debt beyond what a few baselines cause.
   float Overdrawn(Time now) const;
   // The longest run that may start now, up to `at_most`.
@@ -114,10 +118,12 @@ class Pacer {
  private:
   double Capacity() const;
   double BalanceMs(Time now) const;
+  double LowestMs(double allowance) const;
 
   double allowance_ = 0;
   double balance_ms_ = 0;
   double debts_kept_ = 1;
+  bool keeps_debts_ = false;
   Time at_;
 };
 

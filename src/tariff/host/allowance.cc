@@ -15,6 +15,8 @@ constexpr double kAll = std::numeric_limits<double>::infinity();
 
 void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> planned, int stated_lanes) {
   divided_ = snapshot.DividesBudgets();
+  // Baselines may then overdraw it outside overload, while allowance is stranded elsewhere.
+  lanes().KeepDebts(divided_);
   longest_lease_ = LongestLease(snapshot.deadline());
   lanes_ = lanes().count();
   planned_ = planned.value_or(0) * stated_lanes;

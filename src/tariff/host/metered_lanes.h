@@ -68,6 +68,10 @@ class MeteredLanes {
   bool Lapsed(Time now) const { return now >= lapse_; }
   Time lapse() const { return lapse_; }
   void SetDeadline(Duration deadline);
+  // See Pacer::KeepDebts.
+  void KeepDebts(bool keep) {
+    for (State& state : states_) state.pacer.KeepDebts(keep);
+  }
   // Optional work is to leave this share of the allowance unspent. Baselines may still have it all.
   void Withhold(Time now, double share);
   // And this share of the rest, so that the windows come to have room for a long item.

@@ -36,7 +36,7 @@ class Orders final : private Dispatcher::Hop {
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
   // A crowded cell hands work straight back if the gateway knows of room elsewhere.
   void SetCrowded(bool crowded) { crowded_ = crowded; }
-  bool crowded() const { return crowded_; }
+  bool crowded() const override { return crowded_; }
   // How long messages lie unread, here and on the way to a host and back.
   Duration lag() const { return input_lag_.get() + dispatcher_.lag(); }
   size_t size() const { return dispatcher_.requests().size(); }

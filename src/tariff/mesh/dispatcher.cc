@@ -122,6 +122,14 @@ void Dispatcher::OnFailure(Time now, Upstream& peer) {
   hop_.OnHealth(now, peer);
 }
 
+void Dispatcher::Readmit(Time now) {
+  for (Upstream* peer : peers_) {
+    if (now >= peer->ejected_until || now < peer->suspect_until) continue;
+    peer->ejected_until = now;
+    hop_.OnHealth(now, *peer);
+  }
+}
+
 void Dispatcher::Probe(Time now, int zone) {
   const Time quiet_since = now - 2 * rhythm_.pulse;
   for (Upstream* peer : peers_) {
@@ -249,6 +257,8 @@ bool Dispatcher::IsOnLossyLink(const OpenRequest& request) const {
 void Dispatcher::Start(Time now, OpenRequest& request) {
   budget_.OnRequest(now, deadline_);
   request.started = now;
+  // Otherwise the others' queues would make them late in turn.
+  if (review_at_ != kNever && hop_.crowded()) Readmit(now);
   MoveOn(now, request);
 }
 

@@ -18,7 +18,8 @@ namespace tariff {
 //    has caught up. The timeout is a patience, or twice the usual delay where all peers are slow.
 // 2. Probe. Its quiet neighbours are asked for a sign of life, and are doubtful until they give it.
 // 3. Resend. A request without an answer goes to another peer when its own has timed out, or as a hedge when
-//    it is later than usual and the last useful moment for another way has come.
+//    it is later than usual and the last useful moment for another way has come. A host that was that late
+//    is ejected, until a request finds the others crowded.
 // 4. Budget. Those resends are paid from a RetryBudget. Those after a closed or lossy link are free.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
@@ -44,6 +45,8 @@ class Dispatcher {
     virtual void Warn(Time now, OpenRequest& request) = 0;
     // The request has been closed without a final answer.
     virtual void Finish(Time now, OpenRequest& request) = 0;
+    // Whether all the peers that are in use have long queues.
+    virtual bool crowded() const { return false; }
   };
   enum class Refused { kFinally, kBounced, kStillTrying };
 
@@ -139,6 +142,8 @@ class Dispatcher {
   // Asks those that have been quiet for a sign of life.
   void Probe(Time now, int zone);
   void Review(Time now);
+  // Ends the ejections of hosts that were only late.
+  void Readmit(Time now);
   void Survey(Time now);
 
   Hop& hop_;

@@ -1,0 +1,78 @@
+// Open bugs that random faults find. Each shows on some seeds only, so its test plays them until one does.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
+#include "absl/functional/function_ref.h"
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+constexpr std::string_view kTwoWideRegions = R"(
+  cell_hosts = 3
+  min_entry_routers = 10
+  regions.east = { hosts = { gen2 = 20, gen3 = 10 }, rate = 1800, rtt_ms = { west = 60 } }
+  regions.west = { hosts = { gen1 = 8, gen2 = 16 }, rate = 900 }
+)";
+constexpr std::string_view kManyCells = R"(
+  cell_hosts = 4
+  min_entry_routers = 16
+  regions.east = { hosts = { gen1 = 16, gen2 = 32, gen3 = 16 }, rate = 3200 }
+)";
+
+bool HoldsOnEverySeed(Scenario scenario, absl::FunctionRef<bool(const Trial&)> holds) {
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    Trial trial(scenario);
+    trial.run().Finish();
+    if (!holds(trial)) return false;
+  }
+  return true;
+}
+
+// Their baselines are lost on the way back, and their callers try a neighbour before they go abroad.
+TEST(KnownBug, RoutersThatAllStopRefuseRequestsThatTheyHadSentAbroad) {
+  const bool holds = HoldsOnEverySeed(
+      Script(6s, kTwoWideRegions, R"({ at_s = 4, do = "pause", role = "router", region = "east" })"),
+      [](const Trial& trial) { return trial.Unanswered() <= std::ssize(trial.records()) / 10'000; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
+// East has room for them, but the plan's shares go by lanes.
+TEST(KnownBug, RequestsAreSentToARegionThatIsShortOfProcessorTimeAndRefusedThere) {
+  const bool holds = HoldsOnEverySeed(
+      Script(8s, kTwoWideRegions,
+             R"({ at_s = 3, do = "squeeze", region = "west", fraction = 0.5, cores = 0.027 })"),
+      [](const Trial& trial) {
+        return std::ranges::none_of(trial.records(), [](const RecordRow& row) {
+          return row.request.origin == kEast && row.request.due > 4s &&
+                 row.outcome != RecordRow::Outcome::kAnswered;
+        });
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
+// About a quarter of the hosts are left, and would do. Half of those restart, and must then wait until their
+// earlier work is paid for. The rest carry the baselines only until their windows are full.
+TEST(KnownBug, HostsThatBarelyCarryTheBaselinesRefuseSomeWhileRestartedOnesWait) {
+  const bool holds = HoldsOnEverySeed(Script(6s, kManyCells, R"(
+      { at_s = 2, do = "kill", role = "host", fraction = 0.5, pick = 1 },
+      { at_s = 3, do = "pause", role = "host", fraction = 0.5, pick = 2 },
+      { at_s = 4, for_s = 0.25, do = "kill", role = "host", fraction = 0.5, pick = 3 })"),
+                                      [](const Trial& trial) { return trial.Unanswered(4250ms) == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
+// A matcher cannot tell a host that stops reading from one that the request has brought down.
+TEST(KnownBug, ASoundRequestThatMeetsThreeHostsWhichFallSilentIsRefusedAsAFailureOfTheRanker) {
+  const bool holds = HoldsOnEverySeed(
+      Script(5s, "fleet_budget = 0.66" + std::string(kManyCells),
+             R"({ at_s = 4, do = "isolate", role = "host", from = "everyone", direction = "in" })"),
+      [](const Trial& trial) {
+        return std::ranges::count(trial.records(), v1::Refusal::RANKER_FAILED, &RecordRow::reason) == 0;
+      });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
+}  // namespace
+}  // namespace tariff::lab

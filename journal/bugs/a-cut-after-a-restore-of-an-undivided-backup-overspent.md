@@ -1,4 +1,4 @@
-# A cut after the restore of an undivided backup was not made up for (partly open)
+# A cut after the restore of an undivided backup was not made up for
 
 **Found by** an independent, model-run check of budgets.
 
@@ -8,7 +8,10 @@
 
 **Fix.** A coordinator that still has a lost version holds what the restore took from each such cell, as if an operator had taken it (`control/lost_version.cc`).
 
-**What stays open.** If every coordinator has restarted too, only routers know of the growth, and they report sums only while a restore has accounts. To open accounts
-at every restore would count a silent cell twice, or stop service where nothing is divided. That was weighed, and not built.
+**Second fix.** If every coordinator has restarted too, or those that have not had missed the growth, the silent cell may have any number of hosts. Routers may have restarted as well, so no reserve is sure to be enough.
+A restored version is therefore marked as unrecalled, until a coordinator that could poll up to the restore has entered its memory. While the mark and such a cell remain, all depth is withheld under a budget that has come to bind (`control/withholding.cc`).
+To open accounts at every restore would count a silent cell twice, or stop service where nothing is divided. That was weighed, and not built.
 
-**Tests.** `SilentCell.ACutAfterARestoreOfAnUndividedBackup*`. Expected to fail: `KnownBug.ACutAfterARestoreOfAnUndividedBackup*`.
+**Cost.** After such a restore, a cut leaves only baselines until the silent cell confirms or is retired. That includes a restore while half of the coordinators had been down.
+
+**Tests.** `SilentCell.ACutAfterARestoreOfAnUndividedBackup*`, `SilentCell.ACutAfterARestoreHolds*`.

@@ -7,15 +7,17 @@
 1. If the store then took over 64 changes, was refilled twice, or took a change and was refilled, the holder gave its change up and the history did not say so.
 2. If the store took a cut and was emptied as the holder returned with a higher number, the older branch was written back and the cut was gone.
 3. A holder that could not reach the store stayed at its version. Its word released nothing, so with one more coordinator down no change was taken, and restarted nodes in its region never became ready.
+4. The older branch's higher number spread through the routers, and lifted a later cut that was safely in the store.
 
 **Cause.** Descent was guessed from the last 64 receipts, the size of a leap and the operators' clocks. And only higher numbers were passed between coordinators, so only the holder knew of the fork.
 
-**Fix.** Each version carries a version vector (`control/lineage.h`). A rewind cannot be seen when it happens, so there is no moment at which to note a branch point. But a process
+**Fix.** Each version carries a version vector (`policy/lineage.h`). A rewind cannot be seen when it happens, so there is no moment at which to note a branch point. But a process
 can see whether the version that it builds on has its own last change. While it does, its changes form one run, and the run's last version stands for all of them. Otherwise it starts a new run.
 One look-up then tells whether a version has another's last change, after any number of changes and refills. A refill that gives changes up enters them and itself, so the loss is told once.
 
 A coordinator that is offered a fork sends its own version back. Whoever has a version that the store does not account for treats the store as behind, and refills it with the
 policy that was changed last. So the holder need not reach the store, and nobody adopts a version that lacks a change.
+A router declines what another router offers if its own policy was changed later. It takes whatever a coordinator offers, since no coordinator may have the change that it holds.
 
 **Weighed, and not built.** A list of all changes grows without bound. Hashes at doubling distances show only forks from before a common checkpoint. The store's history is gone once it is emptied.
 To merge two changed policies needs their common ancestor, which nobody may have, and would put in force a policy that no operator wrote.
@@ -25,5 +27,5 @@ To merge two changed policies needs their common ancestor, which nobody may have
 **What it does not do.** A restore accounts for every lower number, as its entry says. A disk from before the restore can still take a change afterwards. The clocks then decide, and only while the store has that change.
 Changes made by release 0.2.0 are known only by their receipts.
 
-**Tests.** `Lineage.*`, of which the first compares 160,000 pairs of versions with their true sets of changes. Six new cases of `OvertakingStore.*` failed before.
+**Tests.** `Lineage.*`, of which the first compares 160,000 pairs of versions with their true sets of changes. Seven new cases of `OvertakingStore.*`, and `ForkedStoreThatLost.KeepsItsChangeInForce*`, failed before.
 `IsRefilledOnceTheHolderReachesIt` expected the lost cut to stay lifted while the holder was cut off from the store, and is replaced by `IsRefilledThoughTheHolderCannotReachIt`.

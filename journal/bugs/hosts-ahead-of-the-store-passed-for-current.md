@@ -11,6 +11,7 @@ ahead.
 **Fix.** A matcher that is in touch with most coordinators reports a host whose version has been above its own for a second, until that host has
 another. Status names it, and `--wait` fails. A backup and a restore then raise the version, as for routers. The hosts cannot simply take the lower
 version, since theirs must never fall.
-A second check found that this named nobody while half of the coordinators were down. Then it is now enough that both matchers are behind the host.
+A second check found that this named nobody while half of the coordinators were down, and a third that its remedy needed both matchers. So a matcher no longer guesses whether a newer version may be on its way.
+It makes a read, which finds every version that was released, and names the host if that is still ahead.
 
 **Tests.** `HostsAheadOfTheStore.*`.

@@ -14,4 +14,4 @@ A version keeps 64 receipts, and a restore drops some, so beyond those the two c
 A check of this fix found that an idle `apply` after the change hid it, if the lost version was itself a refill. The receipts are now read back to the last real change.
 A refill also keeps the time of the change before it, for when those receipts are forgotten.
 
-**Test.** `ChangeTest.AnApplyThatMakesNoDifferenceDoesNotHide*`, `ChangeTest.ARefillThatHasForgotten*`, and `ForkedStoreThatLost.*`, which also checks that a store with no change of its own is still refilled.
+**Test.** `Lineage.AnApplyThatMakesNoDifferenceDoesNotHide*`, `Lineage.ARefillThatHasForgotten*`, and `ForkedStoreThatLost.*`, which also checks that a store with no change of its own is still refilled.

@@ -15,8 +15,15 @@ itself while another cell of its region is unaware, and a coordinator that recal
 
 **Cost.** Restarted matchers take their hosts one write of the store later, or 0.5 s if all coordinators have restarted too.
 
-**What no design can do.** If every coordinator that had the move has restarted too, or is out of reach, the restored cell hears exactly what it would if the other cell were dead and no host had moved. Hosts keep
-nothing on disk, and the cut-off cell cannot know of the restore. So every host of the region would have to wait while any of its cells is silent. One dead cell would then stop a region after the
-very disaster that a restore is for, to prevent a fault that also needs an operator to start the host in a cell that does not list it.
+**Third fix.** If every coordinator that had the move has restarted too, the restored cell hears exactly what it would if the other cell were dead and no host had moved. We had concluded that a whole
+region would have to wait. But the *later* of two versions knows of the move between them. So versions now keep each host's former home. If the cut-off cell has the later version, its matchers do not vouch for that host, which
+needs a read. If the backup is the later one, the restored cell admits the host only once its former home has confirmed. A host that is added while nobody recalls the lost versions counts as having been anywhere.
 
-**Tests.** `Handover.AHostThatARestoreMovesBack*`, `Handover.OneCoordinatorThatOutlives*`. Expected to fail: `KnownBugOfHandovers.*`.
+**Cost.** A host that has moved between two existing cells cannot restart while no read can be had, until its former cell is retired. Some such cost is needed: the cut-off cell hears the same whether
+the host has only restarted, or has served under a restore meanwhile. Each moved or removed range of hosts stays in every version.
+
+**What no design can do.** A first restore gives up a history in which a host was added to one cell. The host is then added to another, which is cut off. A backup of the first history is restored, and its cell's matchers
+and the coordinators restart. Now neither side has ever seen the host elsewhere. The restored cell hears what it would beside a dead cell with hosts that never moved, and the cut-off cell what it would after any host's restart. Hosts keep nothing on disk.
+So one of those two must always wait: every region beside a dead cell after a restore, or every restarted host behind a partition. Both are promised to serve. Moves made by release 0.2.0 have left no former home either.
+
+**Tests.** `Handover.AHostThatARestoreMovesBack*`, `Handover.OneCoordinatorThatOutlives*`, `Handover.NorDoes*`, `Handover.OnlyAMovedHost*`. Expected to fail: `KnownBugOfHandovers.*`.

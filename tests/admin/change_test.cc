@@ -362,38 +362,6 @@ TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceIsNoChange) {
   EXPECT_EQ(Submit(guarded).status(), absl::OkStatus());
 }
 
-TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill) {
-  wire::State refilled = RestoredState(stored()->state(), Version{version() + 1000});
-  EnterInHistory(refilled, "coordinator", "refilled");
-  const SnapshotPtr lost = Snapshot::Make(refilled).value();
-  wire::ChangeRequest request = Apply(policy());
-  request.set_id(1);
-  ASSERT_TRUE(Submit(request).ok());
-  EXPECT_FALSE(HasLaterChange(*stored(), *lost));
-  request = Request("budget { share: 0.3 }");
-  request.set_id(2);
-  ASSERT_TRUE(Submit(request).ok());
-  request = Apply(policy());
-  request.set_id(3);
-  ASSERT_TRUE(Submit(request).ok());
-  EXPECT_TRUE(HasLaterChange(*stored(), *lost));
-}
-
-TEST_F(ChangeTest, ARefillThatHasForgottenTheReceiptsStillTellsALaterChangeByItsTime) {
-  wire::State refilled = RestoredState(stored()->state(), Version{version() + 1000});
-  refilled.mutable_change()->set_forgotten_version(version() + 100);
-  refilled.mutable_change()->set_unix_ms(5000);
-  EnterInHistory(refilled, "coordinator", "refilled");
-  const SnapshotPtr lost = Snapshot::Make(refilled).value();
-  for (const int64_t unix_ms : {4000, 6000}) {
-    wire::ChangeRequest request = Request("budget { share: 0.3 }");
-    request.set_id(unix_ms);
-    request.set_unix_ms(unix_ms);
-    ASSERT_TRUE(Submit(request).ok());
-    EXPECT_EQ(HasLaterChange(*stored(), *lost), unix_ms > 5000);
-  }
-}
-
 TEST_F(ChangeTest, TheReasonOfAnApplyThatMakesNoDifferenceIsRecordedOnce) {
   wire::ChangeRequest idle = Apply(policy());
   for (const char* reason : {"checked before the launch", "hourly"}) {

@@ -4,9 +4,10 @@
 namespace tariff {
 namespace {
 
-// The parameter says whether half of the coordinators stay down.
-class HostsAheadOfTheStore : public SmallFleet, public testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore, testing::Bool());
+enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };
+class HostsAheadOfTheStore : public SmallFleet, public testing::WithParamInterface<StayDown> {};
+INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore,
+                         testing::Values(kNone, kHalfOfTheCoordinators, kThoseAndAMatcher));
 
 TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const size_t old_disk = store().versions().size();
@@ -18,7 +19,8 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
     std::ranges::copy(All(kind), back_inserter(restarted));
   for (const NodeId node : restarted) engine().Kill(node);
   store().Rewind(old_disk);
-  if (GetParam())
+  if (GetParam() == kThoseAndAMatcher) std::erase(restarted, All(Kind::kMatcher)[1]);
+  if (GetParam() != kNone)
     std::erase_if(restarted,
                   [&](NodeId node) { return node == coordinators_[1] || node == coordinators_[3]; });
   Restart(restarted);
@@ -37,7 +39,9 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   const uint64_t version = SetBudget(0.96);
   RunFor(2s);
   EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), Version{version}), "");
-  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), GetParam() ? 2 : 0);
+  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), GetParam() == kNone                    ? 0
+                                                        : GetParam() == kHalfOfTheCoordinators ? 2
+                                                                                               : 3);
 }
 
 }  // namespace

@@ -96,6 +96,10 @@ class ForkedStore : public SmallFleet {
     std::vector<NodeId> restarted(coordinators_.begin(), coordinators_.end() - 1);
     for (const Kind kind : {Kind::kMatcher, Kind::kGateway})
       std::ranges::copy(All(kind), back_inserter(restarted));
+    for (const NodeId node : paused_) {
+      std::erase(restarted, node);
+      engine().Pause(node);
+    }
     for (const NodeId node : restarted) engine().Kill(node);
     store().Rewind(old_disk);
     Restart(restarted);
@@ -107,8 +111,13 @@ class ForkedStore : public SmallFleet {
     EXPECT_GT(store().newest()->version(), lost_);
     return store().newest()->policy().fleet_budget();
   }
+  double BudgetAt(NodeId node) {
+    return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)).snapshot()->policy().fleet_budget();
+  }
 
   const NodeId late_ = coordinators_.back();
+  // Routers that are away with it.
+  std::vector<NodeId> paused_;
   Version lost_{};
   uint64_t changes_ = 100;
 };
@@ -127,6 +136,18 @@ TEST_P(ForkedStoreThatLost, KeepsAChangeThatItHasAcknowledgedSince) {
 TEST_P(ForkedStoreThatLost, IsRefilledIfItHasAcknowledgedNone) {
   Fork(GetParam());
   EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
+}
+
+TEST_P(ForkedStoreThatLost, KeepsItsChangeInForceWhenARouterReturnsWithAHigherNumber) {
+  paused_ = {All(Kind::kGateway).back()};
+  Fork(GetParam());
+  ASSERT_LT(Version{Change(0.3)}, lost_);
+  RunFor(500ms);
+  engine().Resume(paused_[0]);
+  RunFor(3s);
+  for (const NodeId matcher : All(Kind::kMatcher)) EXPECT_EQ(BudgetAt(matcher), 0.3);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_EQ(BudgetAt(paused_[0]), 0.3);
 }
 
 // The second is more than a version has receipts for.
@@ -190,6 +211,19 @@ TEST_F(OvertakingStore, IsRefilledThoughTheHolderCannotReachIt) {
   CutTheHolderFromIt();
   EXPECT_EQ(BudgetAfterItsReturn(), 0.8);
   ExpectAllInStep();
+}
+
+TEST_F(OvertakingStore, TakesALostChangeFromNoRouterByWayOfAnother) {
+  paused_ = {All(Kind::kGateway).back()};
+  Fork(30);
+  CountPast();
+  Cut([&](NodeId a, NodeId b) { return a == paused_[0] && Is(b, Kind::kCoordinator); });
+  engine().Resume(paused_[0]);
+  RunFor(3s);
+  EXPECT_EQ(BudgetAt(paused_[0]), 0.8);
+  Change(0.3);
+  RunFor(1s);
+  EXPECT_EQ(BudgetAt(paused_[0]), 0.3);
 }
 
 TEST_F(OvertakingStore, IsRefilledAgainIfTheOthersRefilledItWithoutTheChange) {
@@ -324,9 +358,6 @@ class TwinVersion : public ForkedStore {
     ASSERT_EQ(store().newest()->version(), lost_);
     for (const NodeId node : away) engine().Resume(node);
     RunFor(4s);
-  }
-  double BudgetAt(NodeId node) {
-    return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)).snapshot()->policy().fleet_budget();
   }
 };
 

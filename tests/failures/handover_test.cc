@@ -46,6 +46,20 @@ class Handover : public ::testing::Test {
     }
   }
   std::vector<NodeId> FirstMatchers() { return {trial_->cell(0).matchers[0], trial_->cell(0).matchers[1]}; }
+  void ForgetAllAtTheRestore() {
+    down_ = FirstMatchers();
+    for (const int index : {0, 1}) down_.push_back(trial_->Find(Kind::kCoordinator, index));
+  }
+  // As a backup from another history has it: the host has only ever been in the first cell, or in none.
+  wire::State BackupWithoutAMove(uint32_t first_cells_hosts) {
+    wire::Policy policy = trial_->newest().policy();
+    FirstPool(policy, 0).set_count(first_cells_hosts);
+    FirstPool(policy, 1).set_first(3);
+    FirstPool(policy, 1).set_count(1);
+    wire::State backup = FirstState(policy);
+    backup.set_fleet(trial_->newest().fleet());
+    return backup;
+  }
   void Wait(Duration length) { trial_->Until(trial_->run().now() + length); }
   void CutOffSecondCellsRouters() {
     trial_->Partition({});
@@ -70,6 +84,9 @@ class Handover : public ::testing::Test {
     ListIn(1);
     RestartIn(1);
     Wait(3s);
+    RestoreBehindACut(backup, restarted);
+  }
+  void RestoreBehindACut(const wire::State& backup, const std::vector<NodeId>& restarted = {}) {
     CutOffSecondCellsRouters();
     Wait(2s);
     for (const NodeId node : down_) trial_->engine().Kill(node);
@@ -164,14 +181,74 @@ TEST_F(Handover, AHostThatWasAddedBetweenTwoRestoresWaitsForNoOtherCell) {
   EXPECT_TRUE(trial_->Serving(host()));
 }
 
+TEST_F(Handover, AHostThatARestoreMovesBackServesNoOlderVersionThoughAllWhoKnewHaveRestarted) {
+  Begin(30s, 400);
+  ForgetAllAtTheRestore();
+  MoveAndRestoreBehindACut();
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(trial_->Find(Kind::kHost, 0), 16s, 18s), 0) << "the cell's own hosts serve";
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, NorDoesOneWhoseFirstMoveCameAfterTheBackup) {
+  Begin(30s, 400);
+  const wire::State backup = BackupWithoutAMove(3);
+  for (const int cell : {0, 1}) {
+    ListIn(cell);
+    RestartIn(cell);
+    Wait(3s);
+  }
+  ForgetAllAtTheRestore();
+  RestoreBehindACut(backup);
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 14s, 16s), 0);
+}
+
+TEST_F(Handover, NorDoesOneThatIsAddedAgainAfterSuchARestore) {
+  Begin(30s, 400);
+  ForgetAllAtTheRestore();
+  CutOffSecondCellsRouters();
+  for (const NodeId node : down_) trial_->engine().Kill(node);
+  trial_->run().fleet().store().Restore(
+      Snapshot::Make(RestoredState(BackupWithoutAMove(2), Version{1000})).value());
+  for (const NodeId node : down_) trial_->engine().Start(node);
+  Wait(4s);
+  ListIn(0);
+  for (const int cell : {0, 1}) {
+    RestartIn(cell);
+    Wait(4s);
+  }
+  trial_->Partition({});
+  RestartIn(0);
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, OnlyAMovedHostNeedsAReadToRestart) {
+  Begin(20s, 400);
+  ListIn(0);
+  RestartIn(0);
+  Wait(3s);
+  const std::vector<NodeId> coordinators = trial_->run().fleet().layout().Find(Kind::kCoordinator);
+  for (const NodeId node : coordinators) trial_->engine().Kill(node);
+  const NodeId unmoved = trial_->Find(Kind::kHost, 0);
+  Restart({unmoved, host()});
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(unmoved));
+  EXPECT_FALSE(trial_->Serving(host()));
+  for (const NodeId node : coordinators) trial_->engine().Start(node);
+  Wait(3s);
+  EXPECT_TRUE(trial_->Serving(host()));
+}
+
 using KnownBugOfHandovers = Handover;
 
-// Nothing that the restored cell then hears shows that the host was ever elsewhere.
-TEST_F(KnownBugOfHandovers, AHostThatARestoreMovesBackCanServeAnOlderVersionIfAllWhoKnewHaveRestarted) {
+// An earlier restore gave up the history of this backup, and each history then added the host to another
+// cell.
+TEST_F(KnownBugOfHandovers, AHostThatTwoHistoriesAddedToTwoCellsCanServeAnOlderVersion) {
   Begin(30s, 400);
-  down_ = FirstMatchers();
-  for (const int index : {0, 1}) down_.push_back(trial_->Find(Kind::kCoordinator, index));
-  MoveAndRestoreBehindACut();
+  ForgetAllAtTheRestore();
+  RestoreBehindACut(BackupWithoutAMove(3));
   const double reversions = Reversions();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reversions, 0), "reversions");
 }

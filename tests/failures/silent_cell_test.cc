@@ -149,10 +149,33 @@ TEST(SilentCell, ACutAfterARestoreOfAnUndividedBackupIsMadeUpFor) {
   EXPECT_LE(CutAfterRestoringAnUndividedBackup(lower_hosts, false), 1.05 * 5);
 }
 
-// Only routers then know that the cell had grown.
-TEST(KnownBug, ACutAfterARestoreOfAnUndividedBackupIsPassedIfTheCoordinatorsHaveRestarted) {
-  const double lanes = CutAfterRestoringAnUndividedBackup(ShrinkTheSecondCell, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lanes, 1.05 * 5), "lanes");
+TEST(SilentCell, ACutAfterARestoreOfAnUndividedBackupHoldsThoughTheCoordinatorsHaveRestarted) {
+  EXPECT_LE(CutAfterRestoringAnUndividedBackup(ShrinkTheSecondCell, true), 1.05 * 5);
+}
+
+TEST(SilentCell, ACutAfterARestoreHoldsThoughTheOnlyCoordinatorThatOutlivedItHadMissedTheCellsGrowth) {
+  Reshaping trial(Script(30s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 500 }"));
+  const wire::Policy full = trial.newest().policy();
+  trial.Edit(ShrinkTheSecondCell);
+  trial.Until(3s);
+  const wire::State backup = trial.newest();
+  const NodeId stale = trial.Find(Kind::kCoordinator, 1);
+  const NodeId other = trial.Find(Kind::kCoordinator, 0);
+  trial.Partition({stale});
+  trial.Edit([&](wire::Policy& policy) { policy = full; });
+  trial.Until(9s);
+  trial.engine().Kill(other);
+  trial.CutOffCell(1);
+  Restore(trial, backup, Version{1000}, 9s);
+  trial.engine().Start(other);
+  trial.Until(14s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget_lanes(5); });
+  trial.Until(24s);
+  EXPECT_GT(trial.newest().plan().restore().recalled_version(), backup.version() - 1);
+  trial.Partition({});
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(19s, 30s), 1.05 * 5);
+  EXPECT_EQ(trial.newest().plan().regions(0).withheld(), 0) << "depth returns with the cell";
 }
 
 void ListACellThatNeverStarts(wire::Policy& policy) {

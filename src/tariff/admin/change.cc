@@ -273,34 +273,6 @@ bool IsPlan(const wire::State& state) {
          std::ranges::count(state.change().recent_versions(), state.version()) == 0;
 }
 
-bool HasLaterChange(const Snapshot& stored, const Snapshot& lost) {
-  const wire::Change& kept = stored.state().change();
-  const wire::Change& other = lost.state().change();
-  const auto is_later = [&](uint64_t id, uint64_t version) {
-    if (std::ranges::count(other.recent_ids(), id) > 0) return false;
-    const bool forgotten = version <= other.forgotten_version();
-    if (!forgotten && version > lost.plan().restored_version()) return true;
-    // The receipt may only be too old, or from before a restore. A refill has no time, and drops only idle
-    // applies.
-    if (other.unix_ms() == 0 && !forgotten) return version <= kept.version();
-    const int64_t other_ms = other.unix_ms() != 0 ? other.unix_ms() : other.former_unix_ms();
-    return other_ms != 0 && kept.unix_ms() > other_ms;
-  };
-  // Applies that made no difference may follow the last change.
-  for (int index = std::min(kept.recent_ids_size(), kept.recent_versions_size()) - 1; index >= 0; --index) {
-    if (is_later(kept.recent_ids(index), kept.recent_versions(index))) return true;
-    if (kept.recent_versions(index) <= kept.version()) break;
-  }
-  return false;
-}
-
-bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result) {
-  const auto& differences = result.differences();
-  return (request.freeze().has_model() || request.apply().policy().learning().has_frozen_model()) &&
-         (differences.empty() ||
-          std::ranges::count(differences, kFrozenModelPath, &wire::Difference::path) > 0);
-}
-
 void ClearOverrides(Policy& policy) {
   policy.clear_drained();
   policy.clear_price_floors();

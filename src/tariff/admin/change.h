@@ -46,10 +46,6 @@ absl::Status CheckHostIsLeft(const wire::Policy& before, const wire::Policy& aft
 // Whether no operator's request made this version, not even one that made no difference.
 bool IsPlan(const wire::State& state);
 
-// Whether `stored` has an operator's change that was made after the store had lost `lost`, whose number may
-// be higher.
-bool HasLaterChange(const Snapshot& stored, const Snapshot& lost);
-
 // Removes the drains, the floors and the pin.
 void ClearOverrides(wire::Policy& policy);
 

@@ -158,6 +158,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     warm_at_ = now + kWarmUp;
   }
   void TakeOffer(Time now);
+  void NoteCurrency(Time now);
+  bool WasCurrent(Time now) const { return now - current_at_ <= kStall; }
   // The highest number that it has seen in the store or at a colleague.
   Version Highest() const {
     const SnapshotPtr& rival = store_.rival();
@@ -213,6 +215,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   Time started_at_;
+  // When it last knew that routers have no later version than its own.
+  Time current_at_ = kLongAgo;
   Time warm_at_;
   Time tick_at_ = kNever;
   Time ticked_at_;
@@ -373,9 +377,9 @@ void MeshCoordinator::OnVersion(Time now) {
   const bool rival_led = rival && rival->version() > store_.known()->version();
   store_.Know(snapshot());
   // Its holder may be unable to tell the store what cells had under it.
-  if (rival_led && !store_.rival()) lost_.Adopt(rival);
+  if (rival_led && !store_.rival()) lost_.Adopt(rival, false);
   election_.OnVersion(now, *snapshot());
-  lost_.Adopt(snapshot());
+  lost_.Adopt(snapshot(), !rival && WasCurrent(now));
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
@@ -393,6 +397,7 @@ void MeshCoordinator::OnTick(Time now) {
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
   store_.Tick(now);
   TakeOffer(now);
+  NoteCurrency(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
@@ -423,6 +428,13 @@ void MeshCoordinator::TakeOffer(Time now) {
     Adopt(now, offered);
   }
   store_.Weigh(now, offered);
+}
+
+// Half hold every version that was released, so a poll would meet one of those. While the store is behind,
+// nobody can finish a poll, but neither is any version made.
+void MeshCoordinator::NoteCurrency(Time now) {
+  if (quorum_.HoldsNewest(now, now, version()) == Quorum::Assent::kContradicted) return;
+  if (quorum_.CanPoll(now) || (store_.Behind() && WasCurrent(now))) current_at_ = now;
 }
 
 void MeshCoordinator::Share(Time now) {

@@ -73,7 +73,7 @@ void RecallHolds(wire::State lost, wire::State& state) {
 
 }  // namespace
 
-void LostVersion::Adopt(SnapshotPtr snapshot) {
+void LostVersion::Adopt(SnapshotPtr snapshot, bool was_current) {
   const SnapshotPtr last = std::exchange(newest_, std::move(snapshot));
   if (newest_->state().unaware_cells().empty() && !IsRestoreOpen(newest_->plan())) return lost_.reset();
   if (!last || last->version() >= Version{newest_->plan().restored_version()}) return;
@@ -82,10 +82,12 @@ void LostVersion::Adopt(SnapshotPtr snapshot) {
   lost.set_version(lost.version() + 1);
   EnterIn(lost);
   lost.set_version(Number(last->version()));
+  was_last_ = was_current && !lost.plan().restore().unrecalled();
   lost_ = std::move(lost);
 }
 
 void LostVersion::EnterIn(wire::State& state) const {
+  if (lost_ && Settles(state)) state.mutable_plan()->mutable_restore()->clear_unrecalled();
   if (!lost_ || !IsNewsTo(state)) return;
   state.mutable_plan()->mutable_restore()->set_recalled_version(lost_->version());
   RecallAllowances(*lost_, state);

@@ -10,11 +10,12 @@ namespace tariff {
 // a silent cell may still have, which the backup does not, nor matchers that have restarted.
 class LostVersion {
  public:
-  void Adopt(SnapshotPtr snapshot);
+  // `was_current` says that no later version than its last had been released until now.
+  void Adopt(SnapshotPtr snapshot, bool was_current);
 
   bool known() const { return lost_.has_value(); }
   // Whether no coordinator has entered it yet, nor a later one.
-  bool IsNews() const { return lost_ && IsNewsTo(newest_->state()); }
+  bool IsNews() const { return lost_ && (IsNewsTo(newest_->state()) || Settles(newest_->state())); }
   // `state` follows the same restore as the newest.
   void EnterIn(wire::State& state) const;
 
@@ -22,10 +23,13 @@ class LostVersion {
   bool IsNewsTo(const wire::State& state) const {
     return lost_->version() > state.plan().restore().recalled_version();
   }
+  bool Settles(const wire::State& state) const { return was_last_ && state.plan().restore().unrecalled(); }
 
   SnapshotPtr newest_;
   // Until every cell has confirmed the restore.
   std::optional<wire::State> lost_;
+  // It is known to be the last of the lost versions, and to show all that cells had.
+  bool was_last_ = false;
 };
 
 }  // namespace tariff

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
-#include "tariff/control/lineage.h"
 #include "tariff/mesh/store.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "tariff/policy/places.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -62,6 +64,27 @@ std::vector<double> Reckon(const Census& census, const wire::Policy& policy, con
   return shares;
 }
 
+// A cell that has missed a restore, and has no account, may have any number of hosts if nobody recalls the
+// last version. So all depth is withheld under a budget that has come to bind since.
+void WithholdForTheUnrecalled(const wire::State& state, std::vector<double>& shares) {
+  if (!state.plan().restore().unrecalled()) return;
+  std::set<std::string_view> unknown(state.unaware_cells().begin(), state.unaware_cells().end());
+  for (const auto& account : state.plan().restore().accounts()) unknown.erase(account.region());
+  if (unknown.empty()) return;
+  const wire::Policy& policy = state.policy();
+  std::set<std::string_view> regions;
+  for (const wire::Policy::Cell& cell : policy.cells()) {
+    if (unknown.erase(cell.name()) > 0) regions.insert(cell.region());
+  }
+  // One that has been removed may have been in any region.
+  const LaneTotals budgets = BudgetShares(policy);
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    const bool has_one = !unknown.empty() || regions.contains(policy.regions(region).name());
+    if (MayBindFleet(policy, budgets) || (has_one && MayBindRegion(policy, budgets, region)))
+      shares[region] = 1;
+  }
+}
+
 // The share of their allowances by which the cells in reach spend more than the region's budget or the
 // fleet's leaves them.
 double Overspend(const Census& census, int region) {
@@ -84,7 +107,8 @@ double Correction(double overspend) {
 
 bool Withholding::Update(Time now, const Census& census, wire::State& state) {
   wire::Plan& plan = *state.mutable_plan();
-  const std::vector<double> reckoned = Reckon(census, state.policy(), plan);
+  std::vector<double> reckoned = Reckon(census, state.policy(), plan);
+  WithholdForTheUnrecalled(state, reckoned);
   const bool settled = now >= changed_at_ + kSettling;
   if (regions_.size() != reckoned.size()) regions_.assign(reckoned.size(), {});
   bool changed = false;

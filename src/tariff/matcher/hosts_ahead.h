@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <utility>
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/mesh_role.h"
@@ -11,29 +12,36 @@ namespace tariff {
 // is in force on them, whatever its number.
 class HostsAhead {
  public:
-  // With each report. `informed` says that the matcher would soon be given any newer version than its `own`.
-  void Describe(Time now, std::span<Peer* const> peers, Version own, bool informed,
-                wire::CellReport& report) {
+  // With each report. Returns whether the matcher must start a read, to tell such a host from one that the
+  // other matcher has given a version that is still on its way.
+  bool Describe(Time now, std::span<Peer* const> peers, Version own, wire::CellReport& report) {
     absl::flat_hash_map<LinkId, Lead> leads;
+    bool asks = false;
     for (const Peer* peer : peers) {
       if (!peer->Is(wire::Hello::HOST) || peer->hello.unnumbered()) continue;
       const auto known = leads_.find(peer->link);
       Lead lead = known != leads_.end() && known->second.version == peer->version ? known->second
                                                                                   : Lead{peer->version, now};
-      if (!lead.lost && (!informed || peer->version <= own)) continue;
-      lead.lost = lead.lost || now >= lead.since + kLongestDelivery;
+      if (!lead.lost && peer->version <= own) continue;
+      if (now >= lead.since + kUsualDelivery && !std::exchange(lead.asked, true)) asks = true;
       leads[peer->link] = lead;
       if (lead.lost) Name(*peer, report);
     }
     leads_ = std::move(leads);
+    return asks;
+  }
+  // The last read that it started has ended, and left it with that version.
+  void OnRead(Version own) {
+    for (auto& [link, lead] : leads_) lead.lost = lead.lost || (lead.asked && lead.version > own);
   }
 
  private:
-  static constexpr Duration kLongestDelivery = std::chrono::seconds(1);
+  static constexpr Duration kUsualDelivery = FromMillis(400);
 
   struct Lead {
     Version version{};
     Time since;
+    bool asked = false;
     // It stays so when the store gives that number to another state.
     bool lost = false;
   };

@@ -281,6 +281,7 @@ void Matcher::Lend(Time now) {
 
 void Matcher::OnRead(Time now) {
   vouches_ = informed_ = true;
+  hosts_ahead_.OnRead(version());
   pledges_.OnRead();
   roster_.lending().OnRead();
   Trust(now);
@@ -332,7 +333,8 @@ void Matcher::Announce(Time now) {
 void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_trusted(trusted_);
   if (peer.Is(wire::Hello::HOST)) {
-    beat.set_vouches(vouches_ || (informed_ && overtaken_.contains(peer.hello.name())));
+    beat.set_vouches((vouches_ || (informed_ && overtaken_.contains(peer.hello.name()))) &&
+                     !strays_.MayHaveStrayed(peer.hello));
     if (trusted_) pledges_.Give(now, peer, beat);
     roster_.StateTerms(now, peer, beat);
     return;
@@ -490,9 +492,7 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
   roster_.CountHeads(now, report);
-  // Hosts get versions only from the two matchers.
-  const bool both_behind = partner_ != nullptr && partner_->version <= version() && ReachesControl(now);
-  hosts_ahead_.Describe(now, peers(), version(), both_behind || !IsApart(now), report);
+  if (hosts_ahead_.Describe(now, peers(), version(), report)) Read(now);
   before_restore_.Describe(now, roster_, report);
   return message;
 }

@@ -23,6 +23,11 @@ bool Strays::Had(const Snapshot& snapshot, const std::string& region, const std:
   return seat && snapshot.policy().cells(seat->cell).name() == cell_;
 }
 
+const wire::Plan::Handover* Strays::OtherHome(const wire::Hello& host) const {
+  return newest_ ? OtherHomeOf(newest_->state(), cell_, host.region(), host.hardware(), host.number())
+                 : nullptr;
+}
+
 void Strays::NoteGains(const Snapshot& before, const Snapshot& after) {
   const std::optional<int> index = after.FindCell(cell_);
   if (!index) return;
@@ -42,9 +47,15 @@ const std::string* Strays::AwaitedFor(const wire::Hello& host) const {
       return &stray.from();
   }
   const bool untold = !after_ && newest_->version() == Version{newest_->plan().restored_version()};
-  if (!untold && !gained_.contains(HostName(host.region(), host.hardware(), host.number()))) return nullptr;
-  const Snapshot& restored = untold ? *newest_ : *after_;
+  const bool awaits_all = untold || gained_.contains(HostName(host.region(), host.hardware(), host.number()));
+  // Nobody can say that the lost versions did not have it there.
+  const bool doubtful = newest_->plan().restore().unrecalled() &&
+                        !(after_ && Had(*after_, host.region(), host.hardware(), host.number()));
+  const wire::Plan::Handover* home = doubtful ? OtherHome(host) : nullptr;
+  if (!awaits_all && home == nullptr) return nullptr;
+  const Snapshot& restored = after_ ? *after_ : *newest_;
   for (const std::string& name : newest_->state().unaware_cells()) {
+    if (!awaits_all && !home->from().empty() && home->from() != name) continue;
     const std::optional<int> cell = restored.FindCell(name);
     if (name != cell_ && (!cell || restored.policy().cells(*cell).region() == host.region())) return &name;
   }

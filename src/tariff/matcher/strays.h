@@ -18,10 +18,14 @@ class Strays {
   void Adopt(const SnapshotPtr& snapshot);
   // A cell that must settle the restore before this one may have the host, or null.
   const std::string* AwaitedFor(const wire::Hello& host) const;
+  // Whether a restore that this cell has missed may have given the host to another, so that only a read can
+  // tell how new a version it has had.
+  bool MayHaveStrayed(const wire::Hello& host) const { return OtherHome(host) != nullptr; }
 
  private:
   bool Had(const Snapshot& snapshot, const std::string& region, const std::string& hardware,
            uint32_t number) const;
+  const wire::Plan::Handover* OtherHome(const wire::Hello& host) const;
   void NoteGains(const Snapshot& before, const Snapshot& after);
 
   std::string cell_;

@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/host_credential.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
@@ -35,6 +36,12 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
 bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
   const bool upwards = to == wire::Hello::COORDINATOR || to == wire::Hello::RELAY;
   return upwards ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
+}
+
+// After the store has lost versions, a router may pass on a high number with an older policy. Only
+// coordinators can give a change up.
+bool Undoes(const Snapshot& offered, const Snapshot& own) {
+  return !own.state().slice() && !AccountsFor(offered, own) && HasLaterChange(own, offered, /*stored=*/false);
 }
 
 }  // namespace
@@ -220,10 +227,12 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   peer->heard_at = now;
   peer->offered = std::max(peer->offered, snapshot->version());
   peer->hello.set_fleet(snapshot->state().fleet());
+  const bool declined = snapshot_ && !peer->IsControl() && Undoes(*snapshot, *snapshot_);
   // That peer's work follows it, though another has brought a newer one.
-  if (snapshot->version() < version() && snapshot->catalog().layout() != snapshot_->catalog().layout())
+  if ((declined || snapshot->version() < version()) &&
+      snapshot->catalog().layout() != snapshot_->catalog().layout())
     layouts_.Remember(snapshot->catalog());
-  OnPeerState(now, std::move(snapshot));
+  if (!declined) OnPeerState(now, std::move(snapshot));
 }
 
 void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {

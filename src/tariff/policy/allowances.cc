@@ -673,6 +673,7 @@ wire::State RestoredState(const wire::State& backup, Version version) {
   plan.clear_restore();
   // Whatever is older than the backup is not worth recalling.
   plan.mutable_restore()->set_recalled_version(backup.version() - 1);
+  plan.mutable_restore()->set_unrecalled(true);
   for (wire::Plan::FormerBudgets& former : *plan.mutable_former_budgets()) former.clear_missed();
   plan.set_restored_version(state.version());
   state.clear_unaware_cells();

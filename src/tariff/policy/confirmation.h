@@ -27,11 +27,12 @@ inline bool Confirms(const wire::CellReport& report, const wire::Plan::Hold& hol
          hold.until();
 }
 
-// Whether the holds that depth is withheld for remain. A planner that does not know of that share passes it
-// on.
+// Whether what depth is withheld for remains: holds, or a restore that nobody recalls. A planner that does
+// not know of that share passes it on.
 inline bool IsWithholding(const wire::Plan& plan) {
-  return std::ranges::any_of(plan.holds(),
-                             [&](const auto& hold) { return hold.until() <= plan.withheld_version(); });
+  return plan.restore().unrecalled() || std::ranges::any_of(plan.holds(), [&](const auto& hold) {
+           return hold.until() <= plan.withheld_version();
+         });
 }
 
 }  // namespace tariff

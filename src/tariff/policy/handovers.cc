@@ -61,7 +61,6 @@ void Record(const Ways& ways, Handovers& handovers) {
   for (const auto& entry : ways) {
     const auto& [region, hardware, number] = entry.first;
     const Way& way = entry.second;
-    if (way.from == way.to) continue;
     if (last == nullptr || last->second != way || last->first != HostKey(region, hardware, number - 1)) {
       Handover& handover = *handovers.Add();
       handover.set_region(std::string(region));
@@ -77,12 +76,61 @@ void Record(const Ways& ways, Handovers& handovers) {
   }
 }
 
+void RecordMoves(Ways ways, Handovers& handovers) {
+  std::erase_if(ways, [](const auto& host) { return host.second.from == host.second.to; });
+  Record(ways, handovers);
+}
+
+const Handover* FindIn(const Handovers& handovers, const HostKey& host) {
+  const auto& [region, hardware, number] = host;
+  for (const Handover& handover : handovers) {
+    if (Includes(handover, region, hardware, number)) return &handover;
+  }
+  return nullptr;
+}
+
+void NoteFormerHomes(const wire::State& before, const std::set<std::string_view>& old_cells,
+                     wire::State& after) {
+  Ways homes;
+  for (const Handover& home : before.former_homes()) {
+    ForEachHost(home.region(), home.hosts(), [&](const HostKey& host) { homes[host].from = home.from(); });
+  }
+  Ways moves;
+  ForEachHost(before.policy(),
+              [&](const HostKey& host, const std::string& cell) { moves[host].from = cell; });
+  ForEachHost(after.policy(), [&](const HostKey& host, const std::string& cell) { moves[host].to = cell; });
+  for (const auto& [host, move] : moves) {
+    if (move.from == move.to) continue;
+    const auto known = homes.find(host);
+    // A cell that has missed a restore may have had any name that the backup lacks.
+    if (move.from.empty() && known == homes.end() && before.plan().restore().unrecalled()) {
+      homes[host] = {};
+    } else if (!move.to.empty() && !old_cells.contains(move.to)) {
+      // A backup that has the host elsewhere lacks this cell, which must then be stopped.
+      homes.erase(host);
+    } else if (!move.from.empty()) {
+      homes[host].from = known == homes.end() || known->second.from == move.from ? move.from : "";
+    } else if (known != homes.end() && known->second.from == move.to) {
+      homes.erase(known);
+    }
+  }
+  after.clear_former_homes();
+  Record(homes, *after.mutable_former_homes());
+}
+
+void ForgetRetiredHomes(wire::State& state) {
+  const std::set<std::string_view> retired(state.policy().retired().begin(), state.policy().retired().end());
+  const auto is_gone = [&](const Handover& home) { return retired.contains(home.from()); };
+  Handovers& homes = *state.mutable_former_homes();
+  homes.erase(std::remove_if(homes.begin(), homes.end(), is_gone), homes.end());
+}
+
 }  // namespace
 
 void HandOver(const wire::State& before, wire::State& after) {
   if (SameCells(before.policy(), after.policy())) {
     *after.mutable_plan()->mutable_handovers() = before.plan().handovers();
-    return;
+    return ForgetRetiredHomes(after);
   }
   std::set<std::string_view> old_cells;
   for (const wire::Policy::Cell& cell : before.policy().cells()) old_cells.insert(cell.name());
@@ -92,7 +140,9 @@ void HandOver(const wire::State& before, wire::State& after) {
     if (ways.contains(host) || !old_cells.contains(cell)) ways[host].to = cell;
   });
   after.mutable_plan()->clear_handovers();
-  Record(ways, *after.mutable_plan()->mutable_handovers());
+  RecordMoves(std::move(ways), *after.mutable_plan()->mutable_handovers());
+  NoteFormerHomes(before, old_cells, after);
+  ForgetRetiredHomes(after);
 }
 
 int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
@@ -124,6 +174,8 @@ void SetUnaware(google::protobuf::RepeatedPtrField<std::string> cells, wire::Sta
   const auto is_over = [&](const Handover& stray) { return std::ranges::count(cells, stray.from()) == 0; };
   Handovers& strays = *state.mutable_strays();
   strays.erase(std::remove_if(strays.begin(), strays.end(), is_over), strays.end());
+  if (cells.empty() && state.plan().restore().unrecalled())
+    state.mutable_plan()->mutable_restore()->clear_unrecalled();
   *state.mutable_unaware_cells() = std::move(cells);
 }
 
@@ -135,7 +187,7 @@ void RecallStrays(const wire::State& lost, wire::State& state) {
     return same != restored.end() && same->second.from == host.second.from;
   });
   *state.mutable_strays() = lost.strays();
-  Record(ways, *state.mutable_strays());
+  RecordMoves(std::move(ways), *state.mutable_strays());
   SetUnaware(state.unaware_cells(), state);
 }
 
@@ -146,10 +198,13 @@ bool Includes(const Handover& handover, std::string_view region, std::string_vie
 
 const Handover* HandoverOf(const wire::Plan& plan, std::string_view region, std::string_view hardware,
                            uint32_t number) {
-  const auto found = std::ranges::find_if(plan.handovers(), [&](const Handover& handover) {
-    return Includes(handover, region, hardware, number);
-  });
-  return found == plan.handovers().end() ? nullptr : &*found;
+  return FindIn(plan.handovers(), {region, hardware, number});
+}
+
+const Handover* OtherHomeOf(const wire::State& state, std::string_view cell, std::string_view region,
+                            std::string_view hardware, uint32_t number) {
+  const Handover* home = FindIn(state.former_homes(), {region, hardware, number});
+  return home != nullptr && home->from() != cell ? home : nullptr;
 }
 
 }  // namespace tariff

@@ -11,7 +11,7 @@
 // then vouch for its version, know what it has spent, and grant its number.
 namespace tariff {
 
-// Sets the handovers of `after`, whose policy has replaced that of `before`.
+// Sets the handovers and former homes of `after`, whose policy has replaced that of `before`.
 void HandOver(const wire::State& before, wire::State& after);
 
 // Removes the handovers that both of their cells are ready for, and returns how many. `settled` gives the
@@ -36,5 +36,9 @@ bool Includes(const wire::Plan::Handover& handover, std::string_view region, std
 // What keeps the cell that lists this host from having it, or null.
 const wire::Plan::Handover* HandoverOf(const wire::Plan& plan, std::string_view region,
                                        std::string_view hardware, uint32_t number);
+// If a version that does not list this host in `cell` may yet be restored, or may have been lost: where that
+// has it. Null otherwise.
+const wire::Plan::Handover* OtherHomeOf(const wire::State& state, std::string_view cell,
+                                        std::string_view region, std::string_view hardware, uint32_t number);
 
 }  // namespace tariff

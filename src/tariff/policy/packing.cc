@@ -206,6 +206,7 @@ bool UnpackPlan(const wire::Remainder& remainder, wire::State& state) {
 void ForEachCellName(wire::State& state, absl::FunctionRef<void(std::string&)> visit) {
   for (std::string& cell : *state.mutable_unaware_cells()) visit(cell);
   for (wire::Plan::Handover& stray : *state.mutable_strays()) visit(*stray.mutable_from());
+  for (wire::Plan::Handover& home : *state.mutable_former_homes()) visit(*home.mutable_from());
   if (!state.has_plan()) return;
   wire::Plan& plan = *state.mutable_plan();
   for (wire::Plan::Handover& handover : *plan.mutable_handovers()) visit(*handover.mutable_from());

@@ -1,4 +1,4 @@
-#include "tariff/control/lineage.h"
+#include "tariff/policy/lineage.h"
 
 #include <algorithm>
 #include <utility>

@@ -273,6 +273,13 @@ bool IsPlan(const wire::State& state) {
          std::ranges::count(state.change().recent_versions(), state.version()) == 0;
 }
 
+bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result) {
+  const auto& differences = result.differences();
+  return (request.freeze().has_model() || request.apply().policy().learning().has_frozen_model()) &&
+         (differences.empty() ||
+          std::ranges::count(differences, kFrozenModelPath, &wire::Difference::path) > 0);
+}
+
 void ClearOverrides(Policy& policy) {
   policy.clear_drained();
   policy.clear_price_floors();

@@ -10,6 +10,7 @@
   and found them again by a 64-bit digest that is easy to match. So false cells could have got into a coordinator's next version. It now keeps them only once its role has taken the state,
   and the signature covers their SHA-256.
 - **Tests:** `AStolenRouterKey.*` (simulated, with signatures that have no keys), `Signing.*` (real keys and frames), and `tests/e2e/test_signed_versions.py`, whose first test failed on the programs from before.
+  Its second failed with renewed signatures left out, and both simulated tests with the check left out.
 
 ## Choices
 
@@ -28,7 +29,8 @@
 - **Hosts must trust the coordinators' authority,** and a region that is cut off from every coordinator must not be told to distrust its version's signer.
 - **Time,** for each version, on one core of a busy machine: 22 µs to sign, and 57 to 61 µs for a router or host to check. Copies from other links are not checked again.
   Coordinators, relays and matchers also build the tree: 0.24 ms at 300 cells and 2.3 ms at 3,000, where unpacking takes 0.05 and 0.28 ms (`tariff-bench`, `BuildSliceTree`).
-- **Bytes:** 677 more with each version on each link, and 983 with a slice at 300 cells. Most are the certificate.
+- **Bytes:** 677 more with each version on each link, and 983 with a slice at 300 cells. Most are the certificate. In a simulation of 30,000 hosts (`tenfold`, seed 4711), a gateway's control traffic rose
+  from 1.16 to 1.31 MB a second and a matcher's from 0.40 to 0.44. Every figure of service stayed the same.
 - **Slices are now a format.** A release that cuts them differently cannot work beside this one, which `SliceTree.HasTheRootThatReleasesAgreeOn` shows.
 
 On real processes (two regions, three coordinators, six hosts), every request was answered in these runs, one of each:

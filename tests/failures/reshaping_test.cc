@@ -107,6 +107,55 @@ TEST(Reshaping, ARaiseThatIsTakenBackBesideARemovedDeadCellTakesNothingFromTheRe
   EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * trial.Lanes(8s, 10s));
 }
 
+TEST(Reshaping, ALimitInLanesBesideARemovedDeadCellTakesDepthOnlyIfItIsACut) {
+  for (const double lanes : {4.8, 4.5}) {
+    Reshaping trial(Script(
+        18s, "cell_hosts = 4\nfleet_budget = 0.6\nregions.east = { hosts = { gen2 = 12 }, rate = 400 }"));
+    trial.Until(2s);
+    trial.KillCell(2);
+    trial.Until(5s);
+    trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+    trial.Until(10s);
+    // As `apply` does when it adds hosts.
+    trial.Edit([&](wire::Policy& policy) {
+      policy.set_fleet_budget_lanes(lanes);
+      *policy.add_cells() = policy.cells(1);
+      policy.mutable_cells(2)->set_name("new");
+      policy.mutable_cells(2)->set_matchers(0, "new:1");
+      policy.mutable_cells(2)->set_matchers(1, "new:2");
+      FirstPool(policy, 2).set_first(20);
+    });
+    trial.run().Finish();
+    if (lanes == 4.8) {
+      EXPECT_GT(trial.Lanes(15s, 18s), 0.9 * trial.Lanes(8s, 10s));
+      EXPECT_LE(trial.MostLanes(11s, 18s), 1.05 * lanes);
+    } else {
+      EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * lanes - 4 * 0.6);
+    }
+  }
+}
+
+TEST(Reshaping, ARestoreBesideARemovedDeadCellTakesNothingFromTheRest) {
+  Reshaping trial(Script(
+      28s, "cell_hosts = 4\nfleet_budget = 0.6\nregions.east = { hosts = { gen2 = 12 }, rate = 400 }"));
+  trial.Until(2s);
+  trial.KillCell(2);
+  trial.Until(5s);
+  trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  trial.Until(10s);
+  const std::vector<NodeId> members = trial.run().fleet().layout().Find(Kind::kStore);
+  for (const NodeId member : members) trial.engine().Kill(member);
+  trial.run().fleet().store().Restore(Snapshot::Make(RestoredState(trial.newest(), Version{1000})).value());
+  trial.Until(11s);
+  for (const NodeId member : members) trial.engine().Start(member);
+  trial.Until(20s);
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(0.8); });
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * trial.Lanes(8s, 10s));
+  // The dead cell may have only been cut off, and has heard of no raise.
+  EXPECT_LE(trial.MostLanes(21s, 28s), 1.05 * 12 * 0.6 - 4 * 0.6);
+}
+
 TEST(Reshaping, ARemovedCellConfirmsThatThoughItsMatchersRestartAfterwards) {
   Reshaping trial(Script(24s, kTwoCells), WithFirstPolicy(CapAt3Lanes));
   trial.Until(3s);

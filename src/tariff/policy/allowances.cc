@@ -14,6 +14,7 @@
 #include "tariff/policy/former_budgets.h"
 #include "tariff/policy/handovers.h"
 #include "tariff/policy/host_ranges.h"
+#include "tariff/policy/leavers.h"
 #include "tariff/policy/loans.h"
 #include "tariff/policy/places.h"
 #include "tariff/policy/restore.h"
@@ -201,18 +202,20 @@ LaneTotals BeforeRemovals(const wire::Policy& policy, const wire::Plan& plan, Pi
   for (const Hold& hold : plan.holds()) {
     book[{hold.region(), hold.hosts().hardware(), {}}].Add(hold.hosts(), hold.lanes(), all);
     if (!hold.left()) continue;
-    const LaneTotals most = LoosestFor(hold, policy, plan, budgets);
-    note(former.back(), std::min(hold.former_fleet_budget(), most.fleet));
+    const BudgetsBeforeRemoval before = BeforeTheRemovalOf(hold, policy, plan, budgets);
+    note(former.back(), before.fleet);
     if (const int region = IndexOf(policy.regions(), hold.region()); region < policy.regions_size())
-      note(former[region], std::min(hold.former_region_budget(), most.regions[region]));
+      note(former[region], before.region);
   }
-  LaneTotals looser = BudgetsFor(policy, Total(policy, book));
-  const auto cap = [](double& lanes, double budget, std::optional<double> most) {
-    lanes = std::min(lanes, std::max(budget, most.value_or(lanes)));
-  };
-  cap(looser.fleet, budgets.fleet, former.back());
-  for (int region = 0; region < policy.regions_size(); ++region)
-    cap(looser.regions[region], budgets.regions[region], former[region]);
+  const LaneTotals lanes = Total(policy, book);
+  LaneTotals looser = BudgetsFor(policy, lanes);
+  if (const std::optional<double> most = former.back())
+    looser.fleet = std::max(budgets.fleet, std::min(lanes.fleet * policy.fleet_budget(), *most));
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    const double share = lanes.regions[region] * policy.regions(region).budget();
+    if (const std::optional<double> most = former[region])
+      looser.regions[region] = std::max(budgets.regions[region], std::min(share, *most));
+  }
   return looser;
 }
 
@@ -645,6 +648,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   allowances::LeaveRoomForTheUnreturned(policy, plan);
   HoldWhatEnded(before, after);
   RescaleLeaversBudgets(before.policy(), after);
+  NoteLimitsThatKeep(before.policy(), after);
   HandOver(before, after);
   return after;
 }
@@ -702,8 +706,11 @@ wire::State RestoredState(const wire::State& backup, Version version) {
     return region < policy.regions_size() ? may_bind(region) : fleet;
   };
   auto& holds = *plan.mutable_holds();
+  const LaneTotals stated = Budgets(policy);
   for (Hold& hold : holds) {
-    if (is_covered(hold)) hold.set_until(state.version());
+    if (!is_covered(hold)) continue;
+    KeepLoosest(policy, backup.plan(), stated, hold);
+    hold.set_until(state.version());
   }
   const auto is_replaced = [&](const Hold& hold) { return is_covered(hold) && !hold.left(); };
   holds.erase(std::remove_if(holds.begin(), holds.end(), is_replaced), holds.end());

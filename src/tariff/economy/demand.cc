@@ -113,19 +113,20 @@ std::span<float> DemandCurves::SumsOf(uint32_t key) {
   return std::span(sums_).subspan(place->second, width());
 }
 
-void DemandCurves::Add(DemandKey key, const Catalog& catalog, const wire::Work& work) {
+void DemandCurves::Add(DemandKey key, const Catalog& catalog, const wire::Work& work, float weight) {
   const std::span<float> sums = SumsOf(key.bits);
   if (sums.empty()) return;
-  sums[0] += 1;
+  sums[0] += weight;
   // The margin is time that neither a trip nor a lane can use.
-  sums[1] += Millis(Duration(std::max<int64_t>(work.entry_time_left_us() - work.margin_us(), 0)));
+  sums[1] += weight * Millis(Duration(std::max<int64_t>(work.entry_time_left_us() - work.margin_us(), 0)));
   const float* item_cost_us = work.item_cost_us().data();
   const float* gain = work.gain().data();
-  const float value = work.value();
+  const float value = weight * work.value();
   const bool callers = work.study().cost_source() != 0;
   for (size_t scorer = 0; scorer < scorers_; ++scorer) {
     const float cost = item_cost_us[scorer];
-    sums[2 + scorer] += callers ? std::min(cost, kDearest * catalog.scorers()[scorer].item_cost_us) : cost;
+    sums[2 + scorer] +=
+        weight * (callers ? std::min(cost, kDearest * catalog.scorers()[scorer].item_cost_us) : cost);
   }
   for (size_t depth = 0; depth < depths_; ++depth) sums[2 + scorers_ + depth] += value * gain[depth];
 }
@@ -194,6 +195,11 @@ void DemandRecorder::Add(const Catalog& catalog, const wire::Work& work) {
   curves_.Follow(catalog);
   curves_.Add(DemandKey::Of(work.entry_region(), work.segment()), catalog, work);
   ++count_;
+}
+
+void DemandRecorder::TakeBack(const Catalog& catalog, const wire::Work& work) {
+  curves_.Add(DemandKey::Of(work.entry_region(), work.segment()), catalog, work, -1);
+  --count_;
 }
 
 bool DemandRecorder::HasJumped(Duration period) const {

@@ -82,8 +82,8 @@ class DemandCurves {
   void Follow(const Catalog& catalog);
   // Numbers its keys by these regions from now on, and drops the rows of any other.
   void FollowRegions(const std::vector<std::string>& regions);
-  // `work` follows the layout, which is the catalog's.
-  void Add(DemandKey key, const Catalog& catalog, const wire::Work& work);
+  // `work` follows the layout, which is the catalog's. A `weight` of -1 takes it out again.
+  void Add(DemandKey key, const Catalog& catalog, const wire::Work& work, float weight = 1);
   // Ignores demand of another layout, and rows that make no sense.
   void Add(const wire::Demand& demand);
   // `other` numbers the regions alike.
@@ -118,6 +118,8 @@ class DemandRecorder {
   void FollowRegions(const std::vector<std::string>& regions) { curves_.FollowRegions(regions); }
   // `work` follows `catalog`'s layout, and its gains are already corrected.
   void Add(const Catalog& catalog, const wire::Work& work);
+  // Undoes an Add since the last Flush.
+  void TakeBack(const Catalog& catalog, const wire::Work& work);
   // Whether requests have come so much faster or slower over this `period` than over the last that the
   // planner should hear of it now, or did so only a few short periods ago.
   bool HasJumped(Duration period) const;

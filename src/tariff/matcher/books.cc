@@ -19,6 +19,8 @@ std::optional<int> DepthOf(const Catalog& catalog, const wire::Reply& reply) {
 void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   snapshot_ = snapshot;
   cell_ = cell;
+  ++page_;
+  usual_deadline_.SetLongest(snapshot->deadline());
   demand_.FollowRegions(RegionNames(snapshot->policy()));
   if (std::exchange(layout_, catalog().layout()) == layout_) return;
   real_gains_ = {};
@@ -38,11 +40,20 @@ void Books::OnOrder(Time now, Order& order) {
     study.set_explained_for_log(!work.request().explain());
     work.mutable_request()->set_explain(true);
   }
-  if (!work.retry()) demand_.Add(catalog(), work);
+  if (!work.retry()) {
+    demand_.Add(catalog(), work);
+    order.page = page_;
+    usual_deadline_.Add(Duration(work.entry_time_left_us()));
+  }
   if (work.turnout() && !work.retry() && cell_ &&
       std::cmp_equal(work.entry_region(), snapshot_->RegionOf(*cell_))) {
     turnout_.Add(now);
   }
+}
+
+Duration Books::DeadlineOf(const Order& order) const {
+  const Duration given(order.message.work().entry_time_left_us());
+  return std::min(std::max(given, usual_deadline()), snapshot_->deadline());
 }
 
 void Books::KeepToOneUnit(Time now, wire::Work& work) {
@@ -91,8 +102,20 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   if (work.study().explained_for_log() || !work.request().explain()) answer.clear_explanation();
 }
 
+void Books::TakeBackDemand(const Order& order) {
+  if (order.page == page_) demand_.TakeBack(catalog(), order.message.work());
+}
+
+void Books::OnRejection(Order& order) {
+  // As it was counted.
+  order.message.mutable_work()->set_margin_us(order.margin.count());
+  TakeBackDemand(order);
+  market_.OnRejection(order.trade.match);
+}
+
 void Books::OnRefusal(const Order& order, v1::Refusal::Reason reason) {
   ++refusals_;
+  if (reason == v1::Refusal::OVER_SHARE) TakeBackDemand(order);
   const wire::Work& work = order.message.work();
   if (work.study().logged() && config_.on_decision) {
     config_.on_decision({catalog(), work, v1::Answer::default_instance(), reason});
@@ -103,6 +126,7 @@ void Books::Flush(Duration period, wire::CellReport& report) {
   report.set_layout(layout_);
   report.set_refusals(static_cast<uint32_t>(refusals_ - std::exchange(refusals_reported_, refusals_)));
   for (uint32_t& count : answers_by_depth_) report.add_answers(std::exchange(count, 0));
+  ++page_;
   demand_.Flush(period, *report.mutable_demand());
 }
 

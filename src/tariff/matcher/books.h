@@ -8,6 +8,7 @@
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
+#include "tariff/matcher/usual_deadline.h"
 #include "tariff/policy/recall.h"
 
 namespace tariff {
@@ -26,7 +27,13 @@ class Books {
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
   void OnRefusal(const Order& order, v1::Refusal::Reason reason);
+  // Its host's ranker found it malformed.
+  void OnRejection(Order& order);
 
+  // What queues are measured by.
+  Duration usual_deadline() const { return usual_deadline_.get(); }
+  // The same for one order, which may wait for longer if it was given more time.
+  Duration DeadlineOf(const Order& order) const;
   double Turnout(Time now) const { return turnout_.Rate(now); }
   // Whether the planner should hear of the demand before the next report is due.
   bool DemandHasJumped(Duration since_report) { return demand_.HasJumped(since_report); }
@@ -36,6 +43,8 @@ class Books {
 
  private:
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
+  // For an order that no allowance would have let run.
+  void TakeBackDemand(const Order& order);
   const Catalog& catalog() const { return snapshot_->catalog(); }
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
   // others'.
@@ -48,7 +57,10 @@ class Books {
   uint64_t layout_ = 0;
   MeanGains real_gains_;
   DemandRecorder demand_;
+  // It turns with each report and version, after which an order's demand stands.
+  uint64_t page_ = 1;
   TurnoutMeter turnout_;
+  UsualDeadline usual_deadline_;
   EvenSequence sampling_;
 
   std::vector<uint32_t> answers_by_depth_;

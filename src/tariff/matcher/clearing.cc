@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tariff {
 namespace {
@@ -29,22 +30,42 @@ void Clearing::Reset() {
   top_ = -1;
   samples_ = baseline_ = optional_ = 0;
   emphasis_ = 1;
+  latest_ = {};
 }
 
-void Clearing::OnSample(Compute baseline, const Hull& steps, float weight, bool haste) {
+uint32_t Clearing::OnSample(Compute baseline, const Hull& steps, float weight, bool haste) {
   emphasis_ *= 1 + 1 / (haste ? kHastySamples : kMemorySamples);
   if (emphasis_ > 1e3F) {
     for (float& cost : cost_by_yield_) cost /= emphasis_;
     for (float* sum : {&samples_, &baseline_, &optional_}) *sum /= emphasis_;
+    for (Sample& sample : latest_) sample.emphasis /= emphasis_;
     emphasis_ = 1;
   }
-  samples_ += emphasis_;
-  baseline_ += emphasis_ * weight * baseline.amount;
-  for (const Step& step : steps) {
-    const float place = std::log2(step.yield().amount / weight) * kBinsPerOctave + kBins / 2.F;
+  sampled_ = std::max(sampled_ + 1, 1U);
+  Count(latest_[sampled_ % latest_.size()] = {sampled_, baseline, steps, weight, emphasis_}, emphasis_);
+  return sampled_;
+}
+
+void Clearing::TakeBack(uint32_t sample) {
+  // The latest arrival stands for it.
+  if (counted_ > 1) {
+    --arrived_;
+    --counted_;
+  }
+  Sample& known = latest_[sample % latest_.size()];
+  if (sample != 0 && known.number == sample) Count(known, -std::exchange(known.emphasis, 0));
+}
+
+void Clearing::Count(const Sample& sample, float emphasis) {
+  // Rounding must not leave a sum below 0.
+  const auto add = [](float& sum, float amount) { sum = std::max(sum + amount, 0.F); };
+  add(samples_, emphasis);
+  add(baseline_, emphasis * sample.weight * sample.baseline.amount);
+  for (const Step& step : sample.steps) {
+    const float place = std::log2(step.yield().amount / sample.weight) * kBinsPerOctave + kBins / 2.F;
     const auto bin = static_cast<int>(std::clamp(place, 0.F, kBins - 1.F));
-    cost_by_yield_[bin] += emphasis_ * weight * step.cost.amount;
-    optional_ += emphasis_ * weight * step.cost.amount;
+    add(cost_by_yield_[bin], emphasis * sample.weight * step.cost.amount);
+    add(optional_, emphasis * sample.weight * step.cost.amount);
     top_ = std::max(top_, bin);
   }
 }

@@ -15,8 +15,10 @@ class Clearing {
   // Every request. The rate is that of the last `span`, or of a longer one if that holds too few.
   void OnArrival(Time now, Duration span);
   // Some of them: the baseline's cost and the steps beyond it, with every cost multiplied by `weight`.
-  // In `haste`, earlier samples fade several times faster.
-  void OnSample(Compute baseline, const Hull& steps, float weight, bool haste);
+  // In `haste`, earlier samples fade several times faster. Returns its number, which is not 0.
+  uint32_t OnSample(Compute baseline, const Hull& steps, float weight, bool haste);
+  // Forgets one arrival, and its sample if that is among the latest.
+  void TakeBack(uint32_t sample);
   // Forgets the requests, whose choices a new policy has changed.
   void Reset();
 
@@ -38,6 +40,16 @@ class Clearing {
   static constexpr int kBins = 160 * kBinsPerOctave;
   static constexpr size_t kArrivals = 1024;
 
+  struct Sample {
+    uint32_t number = 0;
+    Compute baseline;
+    Hull steps;
+    float weight = 0;
+    float emphasis = 0;
+  };
+
+  // A negative `emphasis` takes it out of the sums.
+  void Count(const Sample& sample, float emphasis);
   bool Knows() const;
   // Lane time for each request, at the latest rate of arrivals.
   float MsARequest(Time now, float capacity) const;
@@ -50,6 +62,8 @@ class Clearing {
   float baseline_ = 0;
   float optional_ = 0;
   float emphasis_ = 1;
+  std::array<Sample, 32> latest_;
+  uint32_t sampled_ = 0;
 
   std::array<Time, kArrivals> arrivals_{};
   size_t arrived_ = 0;

@@ -71,6 +71,9 @@ struct Match {
   bool fixed = false;
   // As in `Work`.
   float horizon = 1;
+  // Whether the prices count it as demand, and as which sample, if any.
+  bool counted = false;
+  uint32_t sample = 0;
 };
 
 // Decides where in a cell each request goes.
@@ -85,6 +88,8 @@ class Market {
                                       Duration time_left) = 0;
   // A match ended in a final answer at `depth`, this long after it was made.
   virtual void OnAnswer(Time /*now*/, const Match& /*match*/, int /*depth*/, Duration /*took*/) {}
+  // A match took no lane time, since the ranker rejected its request.
+  virtual void OnRejection(const Match& /*match*/) {}
   virtual Price PriceOf(int pool) const = 0;
 };
 

@@ -16,6 +16,8 @@ struct Order : OpenRequest {
   bool may_bounce = false;
   // Its tenant's share keeps it to the baseline.
   bool over_share = false;
+  // The page of the books on which it counts as demand, or 0.
+  uint64_t page = 0;
   Trader::Trade trade;
   // What its tenant is charged for its latest attempt, until the host says what that took.
   struct Deposit {

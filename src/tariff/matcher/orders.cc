@@ -82,7 +82,7 @@ void Orders::Start(Time now, Order& order) {
   // The price of a place in the queue rises with its length, so an overload refuses the least worth first.
   const auto outbid = [&] {
     const float longest = std::lerp(kShortestQueue, kLongestQueue, ranks_.Of(value));
-    return Millis(roster_.ShortestWait(now)) > longest * Millis(dispatcher_.deadline());
+    return Millis(roster_.ShortestWait(now)) > longest * Millis(books_.DeadlineOf(order));
   };
   if (!crowded_ || !(order.may_bounce || (now < full_until_ && AtLimit() && outbid())))
     return dispatcher_.Start(now, order);
@@ -95,7 +95,8 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
   const wire::Work& work = order.message.work();
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   const auto soonest = [&]() -> std::optional<Trader::Trade> {
-    const std::optional<Match> match = MatchSoonest(now, *mesh_.snapshot(), pools, work, time_left);
+    const std::optional<Match> match =
+        MatchSoonest(now, *mesh_.snapshot(), pools, work, time_left, books_.usual_deadline());
     if (!match) return std::nullopt;
     return Trader::Trade{*match};
   };
@@ -157,7 +158,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   }
   if (!trade && AtLimit() && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
-    if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(dispatcher_.deadline()))
+    if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(books_.DeadlineOf(order)))
       full_until_ = now + kWindow;
   }
   if (!trade) return nullptr;
@@ -269,6 +270,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
     if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
     books_.OnAnswer(now, *order, reply);
   }
+  if (reply.has_error()) books_.OnRejection(*order);
   reply.clear_load();
   reply.set_transit_us(transit.count());
   const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);

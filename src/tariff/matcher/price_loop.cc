@@ -73,9 +73,10 @@ void PriceLoop::Seed(std::span<const PoolView> pools, Price hint) {
   }
 }
 
-void PriceLoop::OnSample(int pool, Compute baseline, const Hull& steps) {
+uint32_t PriceLoop::OnSample(int pool, Compute baseline, const Hull& steps) {
+  if (!seeded_ || level_ <= Price{}) return 0;
   // Lane time counts by its price, which puts the classes on one curve.
-  if (seeded_ && level_ > Price{}) clearing_.OnSample(baseline, steps, pools_[pool].price / level_, starved_);
+  return clearing_.OnSample(baseline, steps, pools_[pool].price / level_, starved_);
 }
 
 float PriceLoop::CommonMove(Time now, float lanes, float deadlines, bool recovering) const {

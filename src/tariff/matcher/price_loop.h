@@ -20,8 +20,9 @@ class PriceLoop {
   // Call for every request. One that is tried `again` is no more demand.
   void Advance(Time now, std::span<const PoolView> pools, Duration deadline, bool again = false);
   void OnMatch(Time now, int pool) { pools_[pool].matched_at = now; }
-  // What a request would buy on the pool that it went to.
-  void OnSample(int pool, Compute baseline, const Hull& steps);
+  // What a request would buy on the pool that it went to. Returns the sample's number, or 0.
+  uint32_t OnSample(int pool, Compute baseline, const Hull& steps);
+  void TakeBack(uint32_t sample) { clearing_.TakeBack(sample); }
 
   // In deadlines.
   float horizon() const { return horizon_; }

@@ -40,6 +40,9 @@ class PricedMarket final : public Market {
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
                               Duration time_left) override;
+  void OnRejection(const Match& match) override {
+    if (match.counted) prices_.TakeBack(match.sample);
+  }
   Price PriceOf(int pool) const override { return prices_.price(pool); }
 
  private:
@@ -63,7 +66,7 @@ class PricedMarket final : public Market {
   void Ask(Time now, const PoolView& pool, int index, int offset, Duration time_left, Compute saving,
            Offer& best);
 
-  void Sample(const PoolView& pool, const Match& match, const wire::Work& work, Duration time_left);
+  uint32_t Sample(const PoolView& pool, const Match& match, const wire::Work& work, Duration time_left);
 
   SnapshotPtr snapshot_;
   Time sample_at_ = kLongAgo;
@@ -163,8 +166,8 @@ void PricedMarket::Ask(Time now, const PoolView& pool, int index, int offset, Du
                 .horizon = prices_.horizon()};
 }
 
-void PricedMarket::Sample(const PoolView& pool, const Match& match, const wire::Work& work,
-                          Duration time_left) {
+uint32_t PricedMarket::Sample(const PoolView& pool, const Match& match, const wire::Work& work,
+                              Duration time_left) {
   const Catalog& catalog = snapshot_->catalog();
   const HostView& host = pool.hosts[match.host];
   pool.Costs(catalog, work, costs_);
@@ -175,7 +178,7 @@ void PricedMarket::Sample(const PoolView& pool, const Match& match, const wire::
     if (costs_[depth] <= most) fitting |= DepthSet{1} << depth;
     costs_[depth] -= baseline;
   }
-  prices_.OnSample(match.pool, baseline, ConcaveHull(worth_, costs_, fitting & host.depths, Worth{}));
+  return prices_.OnSample(match.pool, baseline, ConcaveHull(worth_, costs_, fitting & host.depths, Worth{}));
 }
 
 std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
@@ -202,10 +205,11 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (best.surplus == kNoSurplus) return std::nullopt;
   writes_.Add(now, best.match);
   prices_.OnMatch(now, best.match.pool);
+  best.match.counted = !again;
   if (now >= sample_at_ && !again) {
     sample_at_ =
         std::max(sample_at_, now - snapshot_->deadline()) + snapshot_->deadline() / kSamplesADeadline;
-    Sample(pools[best.match.pool], best.match, work, time_left);
+    best.match.sample = Sample(pools[best.match.pool], best.match, work, time_left);
   }
   return best.match;
 }

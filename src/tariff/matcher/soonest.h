@@ -6,8 +6,9 @@ namespace tariff {
 
 // The baseline alone, on the host that would finish it first, whatever the price. Hosts run baselines by
 // deadline, so one that is due soon passes a queue of others, as long as those can spare the time.
+// `deadline` is theirs.
 std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
-                                  const wire::Work& work, Duration time_left);
+                                  const wire::Work& work, Duration time_left, Duration deadline);
 
 // The baseline alone on a host that is leaving, if the others would keep it waiting for longer.
 std::optional<Match> MatchLeaving(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,

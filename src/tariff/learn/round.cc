@@ -16,6 +16,10 @@ namespace {
 // expected to be worse, and is tried again with each few more, so chance must not be enough for it.
 constexpr float kClearWin = 2;
 constexpr float kSureWin = 4;
+// A first fit that leads by this many is given more outcomes. Only a
+// quarter of them are held out, so those that are enough for a fit may be too few to prove it.
+constexpr float kPromising = 1;
+constexpr double kMoreForProof = 4;
 constexpr double kFewerSamples = 0.5;
 constexpr double kMoreSamples = 1.2;
 // Of the error. Less may be certain, and is still of no use.
@@ -79,6 +83,7 @@ Round::Result Round::Run() const {
   bool won = false;
   float noise = 0;
   bool rare = false;
+  bool unproven = false;
   std::vector<const wire::Sample*> all;
   for (const std::vector<SamplePtr>& samples : outcomes) {
     for (const SamplePtr& sample : samples) all.push_back(sample.get());
@@ -97,6 +102,8 @@ Round::Result Round::Run() const {
     if (Beats(fit.function, head.gain())) {
       *head.mutable_gain() = *std::move(fit.function);
       won = true;
+    } else if (fit.function && head.gain().fitted_on() == 0) {
+      unproven |= fit.function->z() > kPromising;
     }
   }
   for (const bool supplied : {false, true}) {
@@ -110,7 +117,8 @@ Round::Result Round::Run() const {
   if (won && CheckModel(next).ok()) result.better = std::move(next);
   if (all.empty()) return result;
   result.least_gain = std::min(kLeastGainOverSpread * noise, kMaxQuality);
-  const double enough = EnoughOutcomes(rare ? std::nullopt : std::optional(noise), usual_gain);
+  double enough = EnoughOutcomes(rare ? std::nullopt : std::optional(noise), usual_gain);
+  if (unproven) enough = std::min(kMoreForProof * enough, EnoughOutcomes(std::nullopt, usual_gain));
   // Supplied estimates are trusted until they have been beaten.
   result.exploration =
       PlanExploration(catalog, all, telling, enough, outcomes[0].empty() && !in_force.HasGains(true));

@@ -9,4 +9,5 @@
   ten times a second, or more seldom if that takes it over 3 ms. And the first call to a ranker that had come back could make no casualty. Now it can.
 - **Cost.** Those probes. A sound request is still refused if it is the first to meet three rankers that answered their last `Describe`, and no other request meets one meanwhile. All that the
   hosts see is then the same as for a deadly request, so no design serves the one and stops the other.
-- **Tests.** `test_a_request_that_leaves_rankers_unavailable_takes_three_at_most`, `RemoteLanesTest.ACallIsLostIfItLeaves*`, `RemoteLanesTest.AnIdleRankerIsFoundGone*`, `RemoteLanesTest.ACallThatCrossesAGoAway*`
+- **Tests.** `test_a_request_that_leaves_rankers_unavailable_takes_three_at_most`, `RemoteLanesTest.ACallIsLostIfItLeaves*`, `RemoteLanesTest.AnIdleRankerIsFoundGone*`, `RemoteLanesTest.ACallThatCrossesAGoAway*`.
+  `KnownBug.ASoundRequestThatIsTheFirstToFind*` is expected to fail.

@@ -1,4 +1,5 @@
 // A host whose ranker never returns from a request whose payload is `hang`, nor begins one of `stuck`.
+// One of `slow` takes half a second.
 #include <thread>
 
 #include "tariff/node/host/run_host.h"
@@ -7,17 +8,18 @@ namespace {
 
 class HangingRanking final : public tariff::Ranking {
  public:
-  explicit HangingRanking(bool hangs) : hangs_(hangs) {}
+  explicit HangingRanking(std::string payload) : payload_(std::move(payload)) {}
 
   void Open(const tariff::Depth& /*depth*/, int /*stage*/) override {}
   absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override {
-    if (hangs_) std::this_thread::sleep_for(std::chrono::hours(1));
+    if (payload_ == "hang") std::this_thread::sleep_for(std::chrono::hours(1));
+    if (payload_ == "slow") std::this_thread::sleep_for(std::chrono::milliseconds(500));
     return absl::OkStatus();
   }
   tariff::Ranked Conclude(const tariff::Depth& /*depth*/) override { return {}; }
 
  private:
-  bool hangs_;
+  std::string payload_;
 };
 
 class HangingRanker final : public tariff::Ranker {
@@ -26,7 +28,7 @@ class HangingRanker final : public tariff::Ranker {
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
                                                          const tariff::Catalog& /*catalog*/) override {
     if (request.payload() == "stuck") std::this_thread::sleep_for(std::chrono::hours(1));
-    return std::make_unique<HangingRanking>(request.payload() == "hang");
+    return std::make_unique<HangingRanking>(request.payload());
   }
 };
 

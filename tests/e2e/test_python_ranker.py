@@ -180,6 +180,30 @@ def test_a_host_whose_thread_hangs_for_good_restarts_and_serves_again(example, e
     assert host.wait(timeout=30) == 0
 
 
+def test_a_slow_call_does_not_end_a_hung_hosts_wait_for_its_turn(example, example_fleet, tmp_path):
+    policy = tmp_path / "wide.toml"
+    policy.write_text(POLICY.read_text().replace("lanes = 1", "lanes = 2"))
+    example_fleet.start(policy)
+    # Its turn is the tenth.
+    example_fleet.add_host(0, BIN.parent / "tests/bin/hanging-host", "--lanes", 2, "--hang-s", 3)
+    with grpc.insecure_channel(example_fleet.gateway) as channel:
+        wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
+        for word, seconds in (("hang", 3.5), ("slow", 2)):
+            example.client.correct(channel, word, 0)
+            time.sleep(seconds)
+    assert example_fleet.host_log(0).count("ready\n") == 1
+
+
+def test_a_host_whose_own_thread_hangs_still_exits_on_sigterm(example, example_fleet):
+    example_fleet.start(POLICY)
+    host = example_fleet.add_host(0, BIN.parent / "tests/bin/hanging-host", "--hang-s", 3)
+    with grpc.insecure_channel(example_fleet.gateway) as channel:
+        wait_for(lambda: example.client.correct(channel, TYPO, 0).HasField("answer"))
+        example.client.correct(channel, "stuck", 0)
+    host.terminate()
+    host.wait(timeout=30)
+
+
 def test_a_host_that_does_not_fit_the_policy_says_how(example, example_fleet):
     example_fleet.start(POLICY)
     rankers = [Fickle(example.ranker, names) for names in (["runs", "edits"], ["letters", "runs"])]

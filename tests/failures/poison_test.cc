@@ -172,6 +172,32 @@ TEST(KnownBug, ARequestThatLeavesRankersFailingTakesEveryOneThatItIsTriedOn) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 3), "taken");
 }
 
+// They gave no sign before, so their hosts see just what they would of a deadly request.
+TEST(KnownBug, ASoundRequestThatIsTheFirstToFindThreeRankersUnavailableIsRefused) {
+  std::array<std::unique_ptr<Patient>, 8> patients;
+  std::optional<uint64_t> first;
+  int met = 0;
+  sim::Options options = Ward(patients);
+  bool failing = false;
+  options.wrap_ranker = FailingOn([&](const Node& host, uint64_t request) {
+                          if (failing && !first) first = request;
+                          if (request == first && met++ < 3) patients[host.number]->ailment = Ailment::kDies;
+                          return false;
+                        }).wrap_ranker;
+  bool answered = false;
+  options.on_response = [&](const Request& request, Duration, const v1::RankResponse& response) {
+    if (request.id == first) answered = response.has_answer();
+  };
+  Trial trial(Script(6s, "regions.east = { hosts = { gen2 = 8 }, rate = 2 }"), options);
+  trial.run().RunUntil(2s);
+  for (int number = 0; number < std::ssize(patients); ++number)
+    patients[number]->machine = &trial.engine().machine(trial.Find(Kind::kHost, number));
+  failing = true;
+  trial.run().Finish();
+  ASSERT_GE(met, 3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answered), "answered");
+}
+
 // Each host that it reaches stops at once, as for a core dump.
 size_t HostsStoppedInTwoRegions(int deadline_ms, int cell_hosts) {
   bool sent = false;

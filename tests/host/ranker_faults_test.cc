@@ -187,6 +187,30 @@ TEST_F(RankerFaults, EmptyListsDoNotMakeFullOnesSeemCheap) {
   EXPECT_NEAR(scheduler_->pace().Of(scheduler_->pace().keys()[0]), 1, 0.2);
 }
 
+TEST_F(RankerFaults, AHungLaneMakesItsHostSitOnNoBaselineThatItHasNoAllowanceFor) {
+  for (const auto& [allowance, hung] : {std::pair{0.3, true}, {0.45, true}, {0.5, true}, {0.6, false}}) {
+    SCOPED_TRACE(allowance);
+    Start(2);
+    scheduler_->lanes().SetAllowance(now_, allowance);
+    Duration hang = std::chrono::hours(1);
+    on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) { result.took += std::exchange(hang, {}); };
+    Admit(WantNoDepth);
+    RunFor(2 * kWindow);
+    EXPECT_EQ(scheduler_->hung(), hung);
+    int sat_on = 0;
+    for (int request = 0; request < 300; ++request) {
+      const uint64_t id = Admit(WantNoDepth);
+      RunFor(Duration(250));
+      const bool handed_back = outcomes_.contains(id);
+      RunFor(FromMillis(10));
+      if (request % 50 != 49) continue;
+      RunFor(FromMillis(200));
+      sat_on += handed_back || outcomes_[id] == "base" ? 0 : 1;
+    }
+    EXPECT_EQ(sat_on, 0);
+  }
+}
+
 TEST_F(RankerFaults, OnlyAPinIsCalledOne) {
   Start(1);
   const auto fix = [](wire::Work& work) { work.set_fixed_depth(kBaseline); };

@@ -26,6 +26,8 @@ struct Traffic {
   int switch_ms = INT32_MAX;
   // A survey finds only these lanes at the start of the count.
   float lanes_at_start = kLanes;
+  // This often, a baseline takes 700 ms more.
+  int stall_every_ms = 0;
 };
 
 struct Served {
@@ -41,6 +43,7 @@ Served Serve(const Traffic& traffic) {
   std::array<TenantShares, 2> seats;
   Random random(1);
   Served served;
+  int stall_at = 0;
   for (int ms = -2000; ms < kMillis; ++ms) {
     if (ms == 0) served = {};
     const Time now = Time() + FromMillis(2000 + ms);
@@ -63,6 +66,10 @@ Served Serve(const Traffic& traffic) {
     const Compute more = cost * (1 - traffic.forecast);
     shares.Settle(tenant, more, verdict == TenantShares::Verdict::kAnyDepth ? Compute{} : more);
     served.lanes += cost.amount / kMillis;
+    if (traffic.stall_every_ms == 0 || ms < stall_at) continue;
+    stall_at = ms + traffic.stall_every_ms;
+    shares.Settle(tenant, {700}, {700});
+    served.lanes += 700.0 / kMillis;
   }
   return served;
 }
@@ -80,6 +87,12 @@ TEST(TenantShares, BaselinesBeyondTheShareAreRefused) {
   const Served served = Serve({.requests_a_second = 800});
   EXPECT_NEAR(served.refused, 0.5, 0.03);
   EXPECT_NEAR(served.lanes, 0.8, 0.04);
+}
+
+TEST(TenantShares, AStallRefusesNothingUnlessSuchCallsGoOnPassingTheShare) {
+  EXPECT_EQ(Serve({.share = 0.1, .requests_a_second = 60, .stall_every_ms = 4000}).refused, 0);
+  const Served served = Serve({.share = 0.1, .requests_a_second = 60, .stall_every_ms = 100});
+  EXPECT_GT(served.refused, 0.5);
 }
 
 TEST(TenantShares, GoByTheLaneTimeThatWasTaken) {

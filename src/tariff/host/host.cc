@@ -443,7 +443,7 @@ std::string HostRole::Trouble() const {
   if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
   if (!seated_) return "takes no work: the policy does not list it";
   if (!connected_) return "takes no work: its ranker does not answer";
-  if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane";
+  if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane that it has allowance for";
   if (!error_.empty()) return "fails requests, as its ranker does: " + error_;
   return Misfit(*snapshot(), self());
 }

@@ -201,21 +201,21 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   return {lane, start, std::min(wish.items, items), limit};
 }
 
-bool MeteredLanes::RoomAfterOverrun(Time now, Duration length) const {
+std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
   Duration overrun = now - overran_at_ < kOverrunRepeats ? overran_by_ : Duration::zero();
   for (const State& state : states_) {
     if (state.running) overrun = std::max(overrun, now - state.running->start - state.running->limit);
   }
-  if (overrun < kLeastOverrun && now - overran_at_ > kWindow) return true;
+  if (overrun < kLeastOverrun && now - overran_at_ > kWindow) return std::nullopt;
   // While a call runs on, as much of the window's older spend leaves it.
   const Duration again = Times(std::min(overrun, kOverrunRepeats), 1 - allowance_);
-  Duration spent = length + again;
+  Duration spent = again;
   for (const State& state : states_) {
     spent += state.window.Spent(now);
     if (state.running)
       spent += std::clamp(now - state.running->start + again, state.running->expected, kWindow);
   }
-  return spent <= Times(kWindow, kWindowLimit * allowance_ * count());
+  return Times(kWindow, kWindowLimit * allowance_ * count()) - spent;
 }
 
 int MeteredLanes::Width(Time now) const {
@@ -243,7 +243,7 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
     if (permit) {
       const Duration length = wish.fixed + permit.items;
       const std::shared_ptr<const Job> holder = Holder();
-      const bool room = RoomAfterOverrun(now, length) &&
+      const bool room = length <= RoomAfterOverrun(now).value_or(length) &&
                         (holder == nullptr || RoomBeside(now, *holder, held_.length, length));
       return room ? permit : Permit{.start = now + kOverrunRetry};
     }
@@ -388,6 +388,12 @@ Compute MeteredLanes::ForBaselines(Time now, Duration span, Compute enough) {
     available += std::clamp(state.window.Available(from, kWindowLimit, now - from + span) - ran,
                             Duration::zero(), span);
   }
+  if (std::optional<Duration> room = RoomBesideHung(now)) {
+    for (const State& state : states_) {
+      if (!state.running) *room += state.window.Spent(now) - state.window.Spent(now + span);
+    }
+    available = std::clamp(*room, Duration::zero(), available);
+  }
   return {Millis(available)};
 }
 
@@ -426,6 +432,7 @@ float MeteredLanes::Overdrawn(Time now) const {
 
 Duration MeteredLanes::Blocked(Time now, Duration length) {
   length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * allowance_));
+  if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
   Time ready = running_ > 0 ? now : now + kWindow;
   for (auto state = states_.begin(); state != states_.end() && ready > now; ++state) {
     ready = std::min(ready, state->window.WhenFits(now, kWindowLimit, length));
@@ -434,12 +441,21 @@ Duration MeteredLanes::Blocked(Time now, Duration length) {
 }
 
 Time MeteredLanes::HungAt(Duration patience) const {
-  if (AnyIdle()) return kNever;
-  Time hung_at = kLongAgo;
+  // A hung call counts as spend, and this many fill the host's window.
+  const int filling = std::max(
+      static_cast<int>(std::ceil(kWindowLimit * allowance_ * count() - Seconds(kOverrunRepeats))), 1);
+  if (running_ < std::min(filling, count())) return kNever;
+  Time all_at = kLongAgo;
+  absl::InlinedVector<Time, 8> filled_at;
   for (const State& state : states_) {
-    if (state.running) hung_at = std::max(hung_at, OverdueAt(*state.running) + patience);
+    if (!state.running) continue;
+    const Time hung_at = OverdueAt(*state.running) + patience;
+    all_at = std::max(all_at, hung_at);
+    filled_at.push_back(std::max(hung_at, state.running->start + kWindow));
   }
-  return hung_at;
+  if (filling >= count()) return all_at;
+  std::ranges::nth_element(filled_at, filled_at.begin() + filling - 1);
+  return std::min(AnyIdle() ? kNever : all_at, filled_at[filling - 1]);
 }
 
 bool MeteredLanes::Hangs(Time now, const Job& job, Duration patience) const {

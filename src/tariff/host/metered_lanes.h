@@ -133,7 +133,8 @@ class MeteredLanes {
   // How long until the hard limit lets a baseline of this length start, and run a little over.
   Duration Blocked(Time now, Duration length);
 
-  // When every lane will be so far past its call's limit that the ranker must have hung.
+  // When every lane will be so far past its call's limit that the ranker must have hung, or so many that they
+  // leave the others no allowance.
   Time HungAt(Duration patience) const;
   // Whether one of the job's calls is that far past its limit.
   bool Hangs(Time now, const Job& job, Duration patience) const;
@@ -164,8 +165,12 @@ class MeteredLanes {
   void NoteOwed(State& state, Time start, Duration took) const;
   void Repace(Time now);
   Permit Ask(Time now, int lane, const Wish& wish);
-  // Whether the lanes' windows together have room for a call, if one has overrun and this one may too.
-  bool RoomAfterOverrun(Time now, Duration length) const;
+  // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
+  std::optional<Duration> RoomAfterOverrun(Time now) const;
+  // The same, only while a lane hangs. Until then it comes back in a moment, and is worth waiting for.
+  std::optional<Duration> RoomBesideHung(Time now) const {
+    return Working(now) < count() ? RoomAfterOverrun(now) : std::nullopt;
+  }
   // The job that room is held for, if any.
   std::shared_ptr<const Job> Holder() const;
   // Whether every window to come has room for the `holder`'s run, the calls under way and one of `length`.

@@ -23,6 +23,12 @@ constexpr float kNewestWeight = 0.25F;
 constexpr float kTellingRequests = 10;
 // Requests a second that count as none.
 constexpr float kNoRequests = 1;
+// A baseline that took this long, and this many times the usual, may have met a stall of its ranker. So much
+// of such time, and so many units of debt more, refuse nothing.
+constexpr Compute kLeastStall{100};
+constexpr float kStallTimes = 4;
+constexpr Compute kMostStalls{2000};
+constexpr float kUnitsOfStalls = 4;
 
 float Stated(const google::protobuf::Map<std::string, float>& figures, const std::string& tenant) {
   const auto found = figures.find(tenant);
@@ -78,6 +84,8 @@ TenantShares::Verdict TenantShares::Judge(Time now, const std::string& tenant, f
   const Compute paid{account.lanes * Millis(now - std::exchange(account.paid_at, now))};
   ++account.use.requests;
   account.debt = std::max(account.debt - paid / account.most_debt, 0.F);
+  const Compute unused = std::max(paid - account.BaselineUnit() * account.baseline_debt, Compute{});
+  account.stalls = std::max(account.stalls - unused, Compute{});
   account.baseline_debt = std::max(account.baseline_debt - paid / account.BaselineUnit(), 0.F);
   account.ranks.Add(value);
   const float rank = account.ranks.Of(value);
@@ -99,8 +107,11 @@ void TenantShares::Settle(const std::string& tenant, Compute more, Compute more_
   use_.spent += more;
   const auto found = tenant.empty() ? accounts_.end() : accounts_.find(tenant);
   if (found == accounts_.end()) return;
-  found->second.use.spent += more;
-  found->second.Owe(more, more_baseline);
+  Account& account = found->second;
+  account.use.spent += more;
+  const bool stalled = more_baseline > std::max(kLeastStall, account.baseline * kStallTimes);
+  const Compute room = kMostStalls + account.BaselineUnit() * kUnitsOfStalls - account.stalls;
+  account.Owe(more, more_baseline, stalled ? std::clamp(room, Compute{}, more_baseline) : Compute{});
 }
 
 void TenantShares::Account::SetLanes(float now_lanes, Duration deadline) {
@@ -110,8 +121,9 @@ void TenantShares::Account::SetLanes(float now_lanes, Duration deadline) {
   if (debt > 1) debt = 1 + (debt - 1) * (before / most_debt);
 }
 
-void TenantShares::Account::Owe(Compute cost, Compute of_baseline) {
-  baseline_debt = std::min(baseline_debt + of_baseline / BaselineUnit(), kMostOwed);
+void TenantShares::Account::Owe(Compute cost, Compute of_baseline, Compute put_off) {
+  stalls += put_off;
+  baseline_debt = std::min(baseline_debt + (of_baseline - put_off) / BaselineUnit(), kMostOwed);
   debt =
       std::min(debt + of_baseline / most_debt, std::max(debt, kMostOwed)) + (cost - of_baseline) / most_debt;
 }

@@ -38,7 +38,8 @@ class TenantShares {
     // However small the share, it has room for a few baselines at once.
     Compute BaselineUnit() const { return std::max(baseline_unit, baseline * 4); }
     void SetLanes(float now_lanes, Duration deadline);
-    void Owe(Compute cost, Compute of_baseline);
+    // Its baselines' debt leaves out what is `put_off`.
+    void Owe(Compute cost, Compute of_baseline, Compute put_off = {});
 
     ValueRanks ranks{1};
     // The lanes that it may keep busy, and the debt at which it has no depth left.
@@ -50,6 +51,8 @@ class TenantShares {
     float baseline_debt = 0;
     Compute baseline_unit{1};
     Compute baseline;
+    // What stalls have added to them. It is paid from the part of the share that they leave.
+    Compute stalls;
     Time paid_at;
     Use use;
   };

@@ -10,9 +10,11 @@ namespace {
 
 // A signalfd would need the signal blocked in every thread, those of libraries and users too.
 std::array<std::atomic<int>, NSIG> doorbells;
+std::array<std::atomic<bool>, NSIG> raised;
 
 void Ring(int signal) {
   const int error = errno;
+  raised[signal] = true;
   eventfd_write(doorbells[signal], 1);
   errno = error;
 }
@@ -27,6 +29,7 @@ SignalWatch::SignalWatch(Loop& loop, int signal, Loop::Task task)
                   eventfd_read(doorbell_.number(), &rings);
                   task();
                 }) {
+  raised[signal] = false;
   doorbells[signal] = doorbell_.number();
   struct sigaction action {};
   action.sa_handler = Ring;
@@ -35,5 +38,7 @@ SignalWatch::SignalWatch(Loop& loop, int signal, Loop::Task task)
 }
 
 SignalWatch::~SignalWatch() { sigaction(signal_, &before_, nullptr); }
+
+bool SignalWatch::Raised(int signal) { return raised[signal]; }
 
 }  // namespace tariff

@@ -12,6 +12,9 @@ class SignalWatch {
   SignalWatch(Loop& loop, int signal, Loop::Task task);
   ~SignalWatch();
 
+  // Whether the signal has come since its last watch began, even if the loop is stuck. For any thread.
+  static bool Raised(int signal);
+
  private:
   const int signal_;
   Watch doorbell_;

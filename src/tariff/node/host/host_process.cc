@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/host_credential.h"
+#include "tariff/net/signal_watch.h"
 #include "tariff/node/host/guarded_host.h"
 #include "tariff/node/host/restart_turn.h"
 #include "tariff/node/host/watchdog.h"
@@ -76,34 +77,34 @@ absl::Status HostProcess::Run(Ranker& ranker, RealLanes& lanes, bool foreign) {
     spdlog::warn("this host {}", trouble);
   });
   log_trouble.Set(Now() + kTroublePeriod);
-  std::atomic<bool> told_to_stop = false;
-  node_->on_drain = [&] { told_to_stop = true; };
+  const auto told_to_stop = [] { return SignalWatch::Raised(SIGTERM) || SignalWatch::Raised(SIGINT); };
   std::optional<Watchdog> watchdog;
   if (foreign) {
     watchdog.emplace(longest_hang_, [&] {
       spdlog::error("this host's own thread hangs, perhaps in the ranker's Begin, Open or Conclude");
-      if (restart_ && !told_to_stop) restart_();
+      if (restart_ && !told_to_stop()) restart_();
       std::_Exit(EXIT_FAILURE);
     });
   }
   // Checks are counted, so that a pause of the whole process is not taken for a hang.
   Time call_since = kNever;
   Duration hung_for{};
+  Duration out_for{};
   bool gave_up = false;
   Timer check_hang(node_->loop(), [&](Time now) {
     check_hang.Set(now + kHangCheck);
     if (watchdog) watchdog->Feed();
     const Time before = std::exchange(call_since, lanes.InRankerSince());
     hung_for = call_since == before && call_since != kNever ? hung_for + kHangCheck : Duration::zero();
-    const Duration longest = longest_hang_ * (host->Serving() ? RestartTurn(config_) : 1);
-    if (hung_for >= longest && !std::exchange(gave_up, true)) host->Drain(now);
+    out_for = host->Serving() ? Duration::zero() : std::min(out_for + kHangCheck, hung_for);
+    const bool due = out_for >= longest_hang_ || hung_for >= longest_hang_ * RestartTurn(config_);
+    if (due && !std::exchange(gave_up, true)) host->Drain(now);
     if (gave_up && host->Drained()) node_->loop().Stop();
   });
   check_hang.Set(Now());
   node_->Run(*host);
-  node_->on_drain = nullptr;
   host->Close();
-  if (!gave_up || told_to_stop) return absl::OkStatus();
+  if (!gave_up || told_to_stop()) return absl::OkStatus();
   return absl::AbortedError("a call of the ranker hangs, and only a restart frees its lane");
 }
 

@@ -1,9 +1,43 @@
 # What random faults still refuse, by cause
 
-## The problem
+Most refusals in random faults come while no host is in reach or the baselines do not fit. The rest could be our own doing, so we sorted them, twice. All figures are simulated.
 
-Most refusals in random faults come while no host is in reach or the baselines do not fit. The rest could be our own doing, so we sorted them.
-All figures are simulated. Free processors keep a lack of processor time out of the count; [pressure](pressure.md) has that.
+## The seeds that break a rule
+
+    tariff lab simulate scenarios/fleets --seeds 70001..71000 --no-scoring
+
+At b57db19, 80 of these seeds broke a rule of the checker. Counting them by rule misleads, since a refusal is charged to the latest event near it, and that is often a bystander.
+So we replayed all 80 without the machines' usual stalls. For 59, we also dropped events for as long as the same rule stayed broken, which mostly left two to four.
+Each seed counts under its main cause, as a model read it from those events and from the refusals' times and ways. Only the mended cause was traced in the code and proved by a switch.
+
+| cause | seeds, less 70000 | then | at 26ad412 | test that is expected to fail |
+| --- | --- | --- | --- | --- |
+| The only room is 45 to 50 ms away under a deadline of 60. | 5 109 229 237 405 421 501 517 549 597 605 685 693 701 741 765 797 821 837 845 901 925 941 973 989 997 | 26 | 24 | `*RoomThatTakesMost*` |
+| Requests go to a region whose processors stall or are short, by the plan or since their own has failed. | 85 125 149 263 293 433 455 538 565 602 621 665 799 838 853 887 927 991 | 18 | 18 | `*RequestsAreSentToARegion*` |
+| The users' own region stalls or is short of processor time, beside a lesser event that is charged for it. | 103 123 413 496 511 633 692 718 823 933 | 10 | 8 | `*ASuddenShortage*`, `*RoutersThatKeepStalling*` |
+| Every way that is left loses packets. | 147 344 485 827 924 956 | 6 | 4 | `*PacketLossOnEveryWay*` |
+| A whole region's routers or hosts stop, and what was under way has no time for the long way. | 55 111 215 712 719 | 5 | 4 | `*RoutersThatAllStop*` |
+| Three hosts fall silent with a request, whose refusal then says `RANKER_FAILED`. | 43 351 589 939 | 4 | 1 | `*ASoundRequestThatMeetsThreeHosts*` |
+| The hosts that are left barely carry the baselines. | 227 323 326 | 3 | 3 | `*HostsThatBarelyCarry*` |
+| Stalling hosts are taken for full ones. | 181 453 949 | 3 | 2 | `*HostsThatBeginToStall*` |
+| [Late hosts lie idle](bugs/late-hosts-lay-idle-while-the-rest-refused.md) while the rest refuse. | 269 333 | 2 | 0 | **mended** |
+| Allowance is stranded. | 952 | 1 | 1 | `*ASilentCellKeeps*` |
+| All routers restart while no coordinator runs. | 795 | 1 | 1 | `*AllRoutersThatRestart*` |
+| Five refusals after hosts resume, not traced. | 659 | 1 | 0 | |
+
+The mended cause had a part in others too: 70845 refuses half as many. But most of the seeds that now pass were near their limits, and as many may have come to fail. On 90001 to 90200,
+which we had not tuned on, 24 broke a rule before and 21 now, with the same share of the optimum. Refusals without cause went from 1,017 to 744, and false hard limits from 51 to 63.
+We did not play all 1,000 again. Seed 70991 also passes [the ten-second mean](#the-ten-second-mean).
+
+**Why the commonest cause stays.** Over 45 ms, a baseline comes back after 53 ms, and the caller must give up at 58.5. The simulated machines lose 3% of their time in stalls of 1 to 8 ms,
+and 3.6% of such requests are refused. Without stalls none is. Over 50 ms nearly all are, though the checker counts that way as in reach, since it leaves out the hops within a region.
+[Sending each request twice](silence.md#requests-with-one-chance) cost more than it gained.
+
+**The next two** would need the plan's shares to follow processor time, which it does not measure. We did not try that.
+
+## An earlier sorting, of all refusals
+
+Free processors keep a lack of processor time out of the count; [pressure](pressure.md) has that.
 
     tariff lab simulate scenarios/fleets --seeds 40001..41500 --no-scoring --machines free
 
@@ -51,21 +85,8 @@ In 40183 the returning cells wait for their paused hosts, and the gateways for m
 
 ## The ten-second mean
 
-Two promises can contradict each other. This fleet strands half of east's budget for six seconds, and west then averages 1.029 of its own over ten:
-
-```toml
-seed = 1
-duration_s = 22
-regions.east = { hosts = { gen2 = 12 }, budget = 0.4, rate = 1400, rtt_ms = { west = 30 } }
-regions.west = { hosts = { gen2 = 4 }, rate = 800 }
-events = [{ at_s = 8, for_s = 6, do = "kill", region = "east", fraction = 0.5, role = "all" }]
-```
-
-West spends its whole budget until the fault, as it should. Then it gets more baselines than fit, with nowhere to send them, and may refuse none below its hard limit. After 2.2 s at 1.046, the ten seconds
-that end then hold more than 1.01. Paying back afterwards cannot mend those. The checker excuses an overload, but sees none, since it counts the stranded allowance as room.
-
-So a design must refuse below the hard limit or pass the mean. West's hosts cannot tell this from a true overload. To hold the mean, they would refuse another 3.5% of their capacity in every overload under a
-divided budget. The planner could do it only where it sees stranded allowance, but the faults that strand it often stop the planner. We kept the promise about baselines, and built neither.
+Beside stranded allowance, two promises contradict each other: a region must refuse baselines below its hard limit, or pass 1.01 over ten seconds. We kept the one about baselines.
+[Its entry](bugs/ten-second-mean-beside-stranded-allowance.md) has the argument, and the part that depth now repays.
 
 ## False hard limits
 
@@ -103,5 +124,3 @@ None fails if the owner ignores which hosts the standby finds out. That stays: a
 
 In 60572 all hosts restarted while one matcher was paused. A plan that idle hosts could wait for came between a host's hello and the reply to its read, so the reply named a version that the host lacked.
 A host asks only once, and then waits for both matchers. The matcher now sends the version before the reply.
-
-Seed 70991, with processors that cost time, has a ten-second mean of 1.014. Its hosts slow threefold while half of the other region is paused under a divided budget, which looks like the case above.

@@ -22,9 +22,9 @@ constexpr std::string_view kManyCells = R"(
 )";
 
 bool HoldsOnEverySeed(Scenario scenario, absl::FunctionRef<bool(const Trial&)> holds) {
-  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+  for (scenario.seed = 1; scenario.seed <= 40; ++scenario.seed) {
     Trial trial(scenario);
-    trial.run().Finish();
+    trial.Finish();
     if (!holds(trial)) return false;
   }
   return true;
@@ -41,7 +41,10 @@ TEST(KnownBug, RoutersThatAllStopRefuseRequestsThatTheyHadSentAbroad) {
 // East has room for them, but the plan's shares go by lanes.
 TEST(KnownBug, RequestsAreSentToARegionThatIsShortOfProcessorTimeAndRefusedThere) {
   const bool holds = HoldsOnEverySeed(
-      Script(8s, kTwoWideRegions,
+      Script(6s, R"(
+      cell_hosts = 3
+      regions.east = { hosts = { gen2 = 6 }, rate = 900, rtt_ms = { west = 60 } }
+      regions.west = { hosts = { gen2 = 12 }, rate = 300 })",
              R"({ at_s = 3, do = "squeeze", region = "west", fraction = 0.5, cores = 0.027 })"),
       [](const Trial& trial) {
         return std::ranges::none_of(trial.records(), [](const RecordRow& row) {
@@ -60,6 +63,23 @@ TEST(KnownBug, HostsThatBarelyCarryTheBaselinesRefuseSomeWhileRestartedOnesWait)
       { at_s = 3, do = "pause", role = "host", fraction = 0.5, pick = 2 },
       { at_s = 4, for_s = 0.25, do = "kill", role = "host", fraction = 0.5, pick = 3 })"),
                                       [](const Trial& trial) { return trial.Unanswered(4250ms) == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+}
+
+// A matcher names no hard limit once most of its hosts have timed out. Until then their queues look full.
+TEST(KnownBug, HostsThatBeginToStallAreReportedAsTheHardLimitForAMoment) {
+  const Scenario scenario = Script(7s, R"(
+      deadline_ms = 60
+      cell_hosts = 6
+      fleet_budget = 0.52
+      regions.near = { hosts = { gen2 = 12, gen3 = 6 }, rate = 1000, rtt_ms = { next = 8, far = 45 } }
+      regions.next = { hosts = { gen1 = 6, gen2 = 6 }, rate = 500, rtt_ms = { far = 50 } }
+      regions.far = { hosts = { gen2 = 6 }, rate = 300 })",
+                                   R"(
+      { at_s = 3, do = "squeeze", region = "near", cores = 0.054 },
+      { at_s = 4, do = "stall", role = "host", fraction = 0.5, pick = 1, length_ms = [10, 40], share = 0.7 })");
+  const bool holds = HoldsOnEverySeed(
+      scenario, [](const Trial& trial) { return trial.Figure("hard_limit_falsely_named") == 0; });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
 }
 

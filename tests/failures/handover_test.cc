@@ -387,6 +387,37 @@ TEST_F(Handover, HostsComeBackFromACellThatNeverStarted) {
   EXPECT_GT(trial_->Answers(host(), 9s, 12s), 0);
 }
 
+TEST_F(Handover, ACellsConfirmationOutlastsThatCellAndEveryCoordinator) {
+  Begin(28s);
+  trial_->Edit([](wire::Policy& policy) {
+    wire::Policy::Cell& cell = *policy.mutable_cells(1);
+    cell.set_name("late");
+    cell.set_matchers(0, "nowhere:1");
+    cell.set_matchers(1, "nowhere:2");
+  });
+  Wait(13s);
+  trial_->KillCell(1);
+  Restart(trial_->run().fleet().layout().Find(Kind::kCoordinator));
+  Wait(7s);
+  const wire::FleetStatus status = trial_->Status();
+  EXPECT_TRUE(std::ranges::none_of(status.laggards(), [](const auto& one) { return one.removed(); }));
+  wire::Plan plan = trial_->newest().plan();
+  ASSERT_EQ(plan.handovers_size(), 1);
+  EndHandovers(
+      trial_->newest().policy(), [](const std::string&) { return uint64_t{0}; },
+      [](const std::string&) { return true; }, plan);
+  EXPECT_EQ(plan.handovers_size(), 0);
+}
+
+TEST_F(KnownBugOfHandovers, ARemovedCellThatRunsTakesTenSecondsToConfirmThat) {
+  Begin(18s);
+  trial_->Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
+  Wait(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial_->Status().laggard_count(), 0), "laggard_count");
+  Wait(10s);
+  EXPECT_EQ(trial_->Status().laggard_count(), 0);
+}
+
 TEST(Handovers, WaitForTheCellThatHadTheHostsLastHoweverTheyAreListedSince) {
   const Scenario scenario = Script(3s, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 6 }, rate = 1 }");
   wire::State state = FirstState(FirstPolicy(scenario, Layout(scenario)));

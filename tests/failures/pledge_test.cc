@@ -105,6 +105,17 @@ int64_t UnansweredAfterARestart(std::string_view fleet, Duration down) {
   return trial.Unanswered(down + 5s);
 }
 
+// As in an autoscaled cell. A restarted matcher cannot tell a vacant number from a host that is cut off.
+TEST(KnownBug, MatchersThatRestartWithoutAReadServeNothingInACellThatIsHalfEmpty) {
+  Reshaping trial(Script(8s, kOneRegion, kNoCoordinator),
+                  WithFirstPolicy([](wire::Policy& policy) { FirstPool(policy, 0).set_count(12); }));
+  trial.Until(3s);
+  RestartMatchers(trial, 1s);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2s, 2700ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(6s), 0), "Unanswered");
+}
+
 // Their predecessors may only have been cut off from the hosts, and have given their allowance away.
 TEST(KnownBug, MatchersThatRestartWithoutAReadServeNothingUnderADividedBudgetOrAfterTenSeconds) {
   const int64_t divided = UnansweredAfterARestart("fleet_budget = 0.6" + std::string(kOneRegion), 1s);

@@ -315,6 +315,49 @@ TEST_F(LedgerFileTest, TheReaderFollowsAHostToAnEmptiedFolder) {
   EXPECT_TRUE(CountUp(read_.ids));
 }
 
+TEST_F(LedgerFileTest, GoesOnInAFolderThatIsEmptiedBesideIt) {
+  for (const char* memory : {"/dev/shm", "/none"}) {
+    setenv("TARIFF_LEDGER_MEMORY", memory, 1);  // NOLINT(concurrency-mt-unsafe)
+    fs::remove_all(folder_);
+    auto writer = *LedgerWriter::Open(folder_, kRoomy);
+    unsetenv("TARIFF_LEDGER_MEMORY");  // NOLINT(concurrency-mt-unsafe)
+    const bool linked = fs::is_symlink(ledger_format::RecentPath(folder_));
+    AwaitSaved(1);
+    fs::remove(ledger_format::RecentPath(folder_));
+    fs::remove(ledger_format::SegmentPath(folder_, 1));
+    for (int tries = 0; tries < 2000 && ledger_format::ListSegments(folder_)->empty(); ++tries) {
+      writer->OnGrant({0, kNow, Duration(1), false});
+      std::this_thread::sleep_for(FromMillis(10));
+    }
+    EXPECT_EQ(fs::is_symlink(ledger_format::RecentPath(folder_)), linked);
+    writer->OnGrant({7, kNow, Duration(1), false});
+    writer.reset();
+    Transcript read;
+    LedgerReader reader(folder_);
+    // Without memory, what was deleted is gone.
+    EXPECT_EQ(absl::IsDataLoss(reader.ReadNew(read)), !linked);
+    EXPECT_EQ(reader.ReadNew(read), absl::OkStatus());
+    EXPECT_THAT(read.ids, testing::Contains(7)) << memory;
+  }
+}
+
+TEST_F(LedgerFileTest, StartsOnADiskThatHasFailedSinceItsLastUse) {
+  setenv("TARIFF_LEDGER_MEMORY", "/none", 1);  // NOLINT(concurrency-mt-unsafe)
+  fs::create_directories(folder_ / "next");
+  EXPECT_FALSE(LedgerWriter::Open(folder_, kRoomy).ok());
+  fs::remove(folder_ / "next");
+  (*LedgerWriter::Open(folder_, kRoomy))->OnGrant({1, kNow, Duration(1), false});
+  fs::create_directory(folder_ / "next");
+  const auto writer = LedgerWriter::Open(folder_, kRoomy);
+  unsetenv("TARIFF_LEDGER_MEMORY");  // NOLINT(concurrency-mt-unsafe)
+  ASSERT_TRUE(writer.ok()) << writer.status();
+  (*writer)->OnGrant({2, kNow, Duration(1), false});
+  fs::remove(folder_ / "next");
+  (*writer)->OnGrant({3, kNow + std::chrono::minutes(1), Duration(1), false});
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_THAT(read_.ids, testing::ElementsAre(1, 3));
+}
+
 TEST_F(LedgerFileTest, RefusesASecondWriter) {
   const auto first = LedgerWriter::Open(folder_, kRoomy);
   EXPECT_THAT(LedgerWriter::Open(folder_, kRoomy).status().ToString(), HasSubstr("another host"));

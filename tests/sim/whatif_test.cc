@@ -27,6 +27,20 @@ TEST(WhatIf, StrayRowsLeaveALogsRateAsItIs) {
   EXPECT_NEAR(RateWith(earlier_burst), 500, 1);
 }
 
+TEST(WhatIf, MoreOfARareClassCountThoughALargeFleetIsScaledDown) {
+  for (const int rare : {14, 16}) {
+    const std::string text = absl::StrCat(
+        "seed = 1\nduration_s = 3\nwarmup_s = 1\nregions.east = { rate = 3000, hosts = { gen1 = 3000, gen3 "
+        "= ",
+        rare, " } }");
+    const Subject subject = FromScenario(ParseScenario(text, "fleet").value(), 60s);
+    const Study study = Conduct(subject, {.hosts = {"gen3:10"}}, 1, true).value();
+    const int gen3 = subject.scenario.FindClass("gen3").value_or(0);
+    const auto hosts = [&](int index) { return study.cases[index].scenario.regions[0].hosts[gen3]; };
+    EXPECT_NEAR(hosts(1) - hosts(0), 9 * rare / 30.0, 1);
+  }
+}
+
 TEST(WhatIf, AClassIsTriedInEachRegionThatLacksIt) {
   for (const int in_quiet_region : {0, 1}) {
     const Scenario scenario =

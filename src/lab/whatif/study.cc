@@ -31,7 +31,8 @@ std::string Names(const std::vector<Named>& all) {
   return names;
 }
 
-absl::StatusOr<Case> BiggerModel(const Scenario& today, const std::string& question) {
+absl::StatusOr<Case> BiggerModel(const Subject& subject, const std::string& question) {
+  const Scenario& today = subject.scenario;
   std::vector<std::string> words = Words(question);
   if (words.size() == 2) words.emplace_back("1");
   const std::optional<fennel::ScorerId> scorer = fennel::FindScorer(words[0]);
@@ -47,7 +48,8 @@ absl::StatusOr<Case> BiggerModel(const Scenario& today, const std::string& quest
   return what;
 }
 
-absl::StatusOr<Case> OtherHosts(const Scenario& today, const std::string& question) {
+absl::StatusOr<Case> OtherHosts(const Subject& subject, const std::string& question) {
+  const Scenario& today = subject.scenario;
   const std::vector<std::string> words = Words(question);
   const std::optional<int> hardware = today.FindClass(words[0]);
   const std::optional<double> factor = Factor(words.back(), 10);
@@ -58,6 +60,12 @@ absl::StatusOr<Case> OtherHosts(const Scenario& today, const std::string& questi
   }
   Case what{"", today};
   ScaleHosts(what.scenario, *factor, hardware);
+  // A rare class may have been rounded to nothing, or to double its share.
+  for (size_t region = 0; hardware && region < subject.exact_hosts.size(); ++region) {
+    const auto more = static_cast<int>(std::lround(subject.exact_hosts[region][*hardware] * (*factor - 1)));
+    const int hosts = today.regions[region].hosts[*hardware] + more;
+    if (hosts > 0) what.scenario.regions[region].hosts[*hardware] = hosts;
+  }
   const double lanes =
       static_cast<double>(what.scenario.Lanes(std::nullopt)) / static_cast<double>(today.Lanes(std::nullopt));
   what.title = fmt::format("{:g}x the {}hosts ({:+.0f}% lanes)", *factor, hardware ? words[0] + " " : "",
@@ -65,7 +73,8 @@ absl::StatusOr<Case> OtherHosts(const Scenario& today, const std::string& questi
   return what;
 }
 
-absl::StatusOr<Case> LostRegion(const Scenario& today, const std::string& question) {
+absl::StatusOr<Case> LostRegion(const Subject& subject, const std::string& question) {
+  const Scenario& today = subject.scenario;
   Event loss;
   loss.at = today.warmup;
   loss.role = Event::Role::kAll;
@@ -79,7 +88,8 @@ absl::StatusOr<Case> LostRegion(const Scenario& today, const std::string& questi
   return what;
 }
 
-absl::StatusOr<std::vector<Case>> CasesFor(const Scenario& today, Questions questions) {
+absl::StatusOr<std::vector<Case>> CasesFor(const Subject& subject, Questions questions) {
+  const Scenario& today = subject.scenario;
   if (questions.bigger_models.empty() && questions.hosts.empty() && questions.lost_regions.empty()) {
     questions = {{"large:2:1.2"}, {"0.8"}, {}, {}};
     if (today.region_count() > 1)
@@ -90,7 +100,7 @@ absl::StatusOr<std::vector<Case>> CasesFor(const Scenario& today, Questions ques
                                     {&questions.hosts, &OtherHosts},
                                     {&questions.lost_regions, &LostRegion}}) {
     for (const std::string& question : *asked) {
-      absl::StatusOr<Case> what = make(today, question);
+      absl::StatusOr<Case> what = make(subject, question);
       if (!what.ok()) return what.status();
       cases.push_back(*std::move(what));
     }
@@ -174,7 +184,7 @@ absl::StatusOr<Study> Conduct(const Subject& subject, Questions questions, int t
   const Scenario& scenario = subject.scenario;
   absl::StatusOr<std::vector<Purchase>> purchases = PurchasesFor(scenario, questions.host_costs);
   if (!purchases.ok()) return purchases.status();
-  absl::StatusOr<std::vector<Case>> cases = CasesFor(scenario, std::move(questions));
+  absl::StatusOr<std::vector<Case>> cases = CasesFor(subject, std::move(questions));
   if (!cases.ok()) return cases.status();
   Study study{subject.assumptions, *std::move(cases), *std::move(purchases)};
 

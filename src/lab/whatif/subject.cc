@@ -28,6 +28,10 @@ void Shrink(Subject& subject) {
   const double share = kMostHostsPerRegion * scenario.region_count() / hosts;
   if (share >= 1) return;
   const auto lanes = static_cast<double>(scenario.Lanes(std::nullopt));
+  for (const Region& region : scenario.regions) {
+    std::vector<double>& exact = subject.exact_hosts.emplace_back();
+    for (const int count : region.hosts) exact.push_back(count * share);
+  }
   ScaleHosts(scenario, share);
   subject.sample = static_cast<double>(scenario.Lanes(std::nullopt)) / lanes;
   ScaleTraffic(scenario, subject.sample);
@@ -179,7 +183,7 @@ absl::StatusOr<Subject> FromLog(RequestLog log, std::optional<Scenario> fleet, D
   subject.assumptions = std::move(log.assumptions);
   if (subject.period < scenario.duration - warmup) {
     subject.assumptions.push_back(
-        fmt::format("The log spans {:.3g} s, and was repeated.", Seconds(subject.period)));
+        fmt::format("{:.3g} s of the log were repeated without a pause.", Seconds(subject.period)));
   }
   Shrink(subject);
 

@@ -18,6 +18,8 @@ struct Subject {
   Duration period{};
   // The share of the real hosts and requests that is simulated.
   double sample = 1;
+  // By region and class, if that is under 1: that share of the hosts, before it was rounded.
+  std::vector<std::vector<double>> exact_hosts;
   std::vector<std::string> assumptions;
 
   sim::Users::Source Replay(int region, int shard, int shards) const;

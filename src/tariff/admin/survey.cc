@@ -10,6 +10,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
+#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
@@ -185,7 +186,7 @@ class Surveyor {
     for (const wire::Plan::Hold& hold : snapshot_.plan().holds())
       await(hold.cell(), hold.region(), hold.until());
     for (const wire::Plan::Handover& handover : snapshot_.plan().handovers()) {
-      if (!handover.from().empty()) await(handover.from(), handover.region(), handover.until());
+      if (!IsGivenUp(handover)) await(handover.from(), handover.region(), handover.until());
     }
   }
 

@@ -54,7 +54,7 @@ std::string WhyItWaitsFor(const std::string& cell, const char* news) {
 }
 
 std::string WhyItWaits(const wire::Plan::Handover& handover) {
-  if (handover.from().empty()) return "the planner has yet to hear of its cell";
+  if (IsGivenUp(handover)) return "the planner has yet to hear of its cell";
   return WhyItWaitsFor(handover.from(), "that it has left them");
 }
 

@@ -145,17 +145,24 @@ void HandOver(const wire::State& before, wire::State& after) {
   ForgetRetiredHomes(after);
 }
 
+bool IsGivenUp(const Handover& handover) { return handover.from().empty() || handover.until() == 0; }
+
 int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
                  absl::FunctionRef<bool(const std::string& cell)> runs, wire::Plan& plan) {
   const auto has_ended = [&](const Handover& handover) {
-    const bool given_up = handover.from().empty() || settled(handover.from()) >= handover.until() ||
-                          std::ranges::count(policy.retired(), handover.from()) > 0;
-    return given_up && (handover.to().empty() || runs(handover.to()));
+    return IsGivenUp(handover) && (handover.to().empty() || runs(handover.to()));
   };
+  int moved_on = 0;
   auto& handovers = *plan.mutable_handovers();
-  const int before = handovers.size();
+  for (Handover& handover : handovers) {
+    const bool confirms = !IsGivenUp(handover) && (settled(handover.from()) >= handover.until() ||
+                                                   std::ranges::count(policy.retired(), handover.from()) > 0);
+    // The plan keeps that, since the cell may be stopped long before the other starts.
+    if (confirms) handover.clear_until();
+    if (confirms || has_ended(handover)) ++moved_on;
+  }
   handovers.erase(std::remove_if(handovers.begin(), handovers.end(), has_ended), handovers.end());
-  return before - handovers.size();
+  return moved_on;
 }
 
 std::optional<google::protobuf::RepeatedPtrField<std::string>> StillUnaware(

@@ -14,8 +14,12 @@ namespace tariff {
 // Sets the handovers and former homes of `after`, whose policy has replaced that of `before`.
 void HandOver(const wire::State& before, wire::State& after);
 
-// Removes the handovers that both of their cells are ready for, and returns how many. `settled` gives the
-// version up to which a cell has let its former hosts go, and `runs` whether it is heard.
+// Whether it waits only for the cell that lists the hosts.
+bool IsGivenUp(const wire::Plan::Handover& handover);
+
+// Notes which handovers are given up, removes those that both of their cells are ready for, and returns how
+// many it changed. `settled` gives the version up to which a cell has let its former hosts go, and `runs`
+// whether it is heard.
 int EndHandovers(const wire::Policy& policy, absl::FunctionRef<uint64_t(const std::string& cell)> settled,
                  absl::FunctionRef<bool(const std::string& cell)> runs, wire::Plan& plan);
 

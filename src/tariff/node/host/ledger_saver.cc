@@ -66,6 +66,7 @@ absl::Status LedgerSaver::Save(uint64_t newest) {
   for (; unsaved_ <= newest; ++unsaved_) {
     for (; oldest_ + most_segments_ <= unsaved_; ++oldest_)
       unlink(format::SegmentPath(folder_, oldest_).c_str());
+    NoticeDeletion();
     absl::Status status = copies() ? CopyNewRecords(unsaved_ < newest) : absl::OkStatus();
     // Someone may have cleared the memory, and waiting would not bring it back.
     if (!status.ok() && (from_ || unsaved_ == newest)) return status;
@@ -75,6 +76,18 @@ absl::Status LedgerSaver::Save(uint64_t newest) {
     if (copies()) unlink(format::SegmentPath(recent_, unsaved_).c_str());
   }
   return absl::OkStatus();
+}
+
+// Writes to a deleted file succeed, and nobody could read them.
+void LedgerSaver::NoticeDeletion() {
+  if (access(format::SegmentPath(folder_, unsaved_).c_str(), F_OK) == 0 || errno != ENOENT) return;
+  if (!copies()) {
+    deleted_ = unsaved_.load();
+    return;
+  }
+  to_ = Descriptor();
+  std::error_code ignored;
+  std::filesystem::create_directory_symlink(recent_, format::RecentPath(folder_), ignored);
 }
 
 absl::Status LedgerSaver::CopyNewRecords(bool complete) {

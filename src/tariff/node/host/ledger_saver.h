@@ -26,10 +26,13 @@ class LedgerSaver {
   void OnNewSegment(uint64_t number);
   // The first segment that is not wholly on the disk.
   uint64_t unsaved() const { return unsaved_; }
+  // Whether that segment, which the writer keeps in the folder itself, has been deleted there.
+  bool IsDeleted(uint64_t number) const { return deleted_ == number; }
 
  private:
   void Run();
   absl::Status Save(uint64_t newest);
+  void NoticeDeletion();
   absl::Status CopyNewRecords(bool complete);
 
   const std::filesystem::path folder_;
@@ -37,6 +40,7 @@ class LedgerSaver {
   const uint64_t most_segments_;
   uint64_t oldest_;
   std::atomic<uint64_t> unsaved_;
+  std::atomic<uint64_t> deleted_ = 0;
   // That segment in memory and on the disk, and how far the two agree.
   ledger_format::Segment from_;
   Descriptor to_;

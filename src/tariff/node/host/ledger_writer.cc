@@ -37,17 +37,19 @@ absl::StatusOr<std::unique_ptr<LedgerWriter>> LedgerWriter::Open(const std::file
   if (flock(lock, LOCK_EX | LOCK_NB) != 0) {
     return absl::FailedPreconditionError("another host keeps its ledger in " + folder.string());
   }
-  if (access(folder.c_str(), W_OK) != 0)
+  const auto saved = format::ListSegments(folder);
+  // A folder that has held a ledger is no mistake, so its disk has failed since.
+  const bool used = saved.ok() && !saved->empty();
+  if (access(folder.c_str(), W_OK) != 0 && !(used && errno == EROFS))
     return absl::ErrnoToStatus(errno, "cannot keep a ledger in " + folder.string());
   writer->recent_ = format::ClaimRecent(folder);
-  const auto saved = format::ListSegments(folder);
   const auto recent = format::ListSegments(writer->recent_);
   if (!saved.ok() || !recent.ok()) return (saved.ok() ? recent : saved).status();
   writer->newest_ = std::max(saved->empty() ? 0 : saved->back(), recent->empty() ? 0 : recent->back());
   const uint64_t first = recent->empty() || writer->recent_ == folder ? writer->newest_ + 1 : recent->front();
   writer->saver_.emplace(folder, writer->recent_, saved->empty() ? first : saved->front(), first,
                          std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2));
-  if (absl::Status status = writer->NextSegment(true); !status.ok()) return status;
+  if (absl::Status status = writer->NextSegment(); !status.ok() && !used) return status;
   return writer;
 }
 
@@ -92,7 +94,7 @@ void LedgerWriter::Collect(MetricSink& sink) const {
 }
 
 void LedgerWriter::Append(Time now, Kind kind, std::span<const std::byte> body) {
-  const bool full = used_ + sizeof(Frame) + body.size() > format::kSegmentBytes;
+  const bool full = used_ + sizeof(Frame) + body.size() > format::kSegmentBytes || saver_->IsDeleted(newest_);
   // Records are taken again as soon as the disk has made room.
   const bool behind = full && newest_ + 1 - saver_->unsaved() >= kMostUnsaved;
   if (!std::exchange(behind_, behind) && behind)
@@ -101,7 +103,7 @@ void LedgerWriter::Append(Time now, Kind kind, std::span<const std::byte> body) 
     ++lost_;
     return;
   }
-  absl::Status status = full ? NextSegment(false) : absl::OkStatus();
+  absl::Status status = full ? NextSegment() : absl::OkStatus();
   if (status.ok()) status = Store(kind, body);
   if (status.ok()) return;
   spdlog::error("the ledger is losing records: {}", std::string(status.message()));
@@ -122,12 +124,12 @@ absl::Status LedgerWriter::Store(Kind kind, std::span<const std::byte> body) {
   return format::WriteRecords(file_, std::exchange(used_, used_ + record.size()), record);
 }
 
-absl::Status LedgerWriter::NextSegment(bool starts_process) {
+absl::Status LedgerWriter::NextSegment() {
   if (saver_->copies()) {
     if (absl::Status kept = format::KeepRecent(recent_); !kept.ok()) return kept;
   }
   absl::StatusOr<Descriptor> file =
-      format::CreateSegment(format::SegmentPath(recent_, newest_ + 1), {.starts_process = starts_process});
+      format::CreateSegment(format::SegmentPath(recent_, newest_ + 1), {.starts_process = !file_});
   if (!file.ok()) return file.status();
   absl::StatusOr<format::Segment> segment = format::MapSegment(*file);
   if (!segment.ok()) return segment.status();

@@ -39,7 +39,7 @@ class LedgerWriter final : public Ledger {
 
   void Append(Time now, ledger_format::Kind kind, std::span<const std::byte> body);
   absl::Status Store(ledger_format::Kind kind, std::span<const std::byte> body);
-  absl::Status NextSegment(bool starts_process);
+  absl::Status NextSegment();
 
   Descriptor lock_;
   std::filesystem::path recent_;
@@ -48,7 +48,7 @@ class LedgerWriter final : public Ledger {
   // Without memory to write to, `segment_` is null, and each record is a write to `file_`.
   Descriptor file_;
   ledger_format::Segment segment_;
-  size_t used_ = 0;
+  size_t used_ = ledger_format::kSegmentBytes;
   bool behind_ = false;
   Time retry_at_ = kLongAgo;
   Time cuts_paid_at_ = kLongAgo;

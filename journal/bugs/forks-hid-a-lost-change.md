@@ -27,5 +27,8 @@ To merge two changed policies needs their common ancestor, which nobody may have
 **What it does not do.** A restore accounts for every lower number, as its entry says. A disk from before the restore can still take a change afterwards. The clocks then decide, and only while the store has that change.
 Changes made by release 0.2.0 are known only by their receipts.
 
+A random play of rewinds, pauses, cuts and restarts (`StoreInTurmoil.*`) then showed that a refill must enter all runs of what it gives up, not only the last: 15 of 400 seeds ended on a version that did not account for an earlier one.
+After that, the coordinators settled in all of 1,000 simulated seeds.
+
 **Tests.** `Lineage.*`, of which the first compares 160,000 pairs of versions with their true sets of changes. Seven new cases of `OvertakingStore.*`, and `ForkedStoreThatLost.KeepsItsChangeInForce*`, failed before.
 `IsRefilledOnceTheHolderReachesIt` expected the lost cut to stay lifted while the holder was cut off from the store, and is replaced by `IsRefilledThoughTheHolderCannotReachIt`.

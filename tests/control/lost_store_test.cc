@@ -4,6 +4,7 @@
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/lineage.h"
 #include "tariff/wire/learning.pb.h"
 
 namespace tariff {
@@ -111,9 +112,8 @@ class ForkedStore : public SmallFleet {
     EXPECT_GT(store().newest()->version(), lost_);
     return store().newest()->policy().fleet_budget();
   }
-  double BudgetAt(NodeId node) {
-    return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)).snapshot()->policy().fleet_budget();
-  }
+  SnapshotPtr Held(NodeId node) { return dynamic_cast<const MeshRole&>(*run_.fleet().role(node)).snapshot(); }
+  double BudgetAt(NodeId node) { return Held(node)->policy().fleet_budget(); }
 
   const NodeId late_ = coordinators_.back();
   // Routers that are away with it.
@@ -331,6 +331,66 @@ TEST_F(OvertakingStore, TakesChangesOnTheWordOfAHolderThatCannotReachIt) {
   EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
   EXPECT_THAT(Summary(), HasSubstr("are lost"));
   EXPECT_NE(Change(0.2), 0);
+}
+
+// Coordinators pause, restart and lose the store, which goes back to any of its former disks.
+class StoreInTurmoil : public OvertakingStore, public testing::WithParamInterface<int> {
+ protected:
+  void Disturb() {
+    const NodeId node = coordinators_[random_.Next() % coordinators_.size()];
+    const uint64_t fault = random_.Next() % 10;
+    if (fault < 3) {
+      wire::AdminRequest request;
+      request.mutable_change()->set_id(++changes_);
+      request.mutable_change()->set_unix_ms(static_cast<int64_t>(changes_));
+      request.mutable_change()->mutable_budget()->set_share(0.5 + 0.4 * random_.Uniform());
+      run_.Ask(request, [](Time, const wire::AdminResponse&) {});
+    } else if (fault < 5) {
+      away_.erase(node) > 0 ? engine().Resume(node) : (away_.insert(node), engine().Pause(node));
+    } else if (fault < 7) {
+      Cut([this, node, whole = fault == 5](NodeId a, NodeId b) {
+        return a == node && (whole || Is(b, Kind::kStore));
+      });
+    } else if (fault == 7) {
+      disks_.push_back(store().versions());
+    } else {
+      std::vector<NodeId> restarted;
+      for (const NodeId other : coordinators_) {
+        if (other != late_ && !away_.contains(other) && random_.Uniform() < 0.8) restarted.push_back(other);
+      }
+      store().Rewind(0);
+      for (const SnapshotPtr& version : disks_[random_.Next() % disks_.size()]) store().Restore(version);
+      Restart(restarted);
+    }
+    RunFor(FromSeconds(3 * random_.Uniform()));
+  }
+
+  Random random_{static_cast<uint64_t>(GetParam())};
+  std::set<NodeId> away_;
+  std::vector<std::vector<SnapshotPtr>> disks_ = {{}, store().versions()};
+};
+INSTANTIATE_TEST_SUITE_P(, StoreInTurmoil, testing::Values(1, 2, 3, 42, 79, 120, 183, 725));
+
+TEST_P(StoreInTurmoil, SettlesOnAVersionThatAccountsForAllThatCoordinatorsHold) {
+  for (int step = 0; step < 30; ++step) Disturb();
+  std::vector<SnapshotPtr> held;
+  for (const NodeId node : coordinators_) {
+    if (const SnapshotPtr own = Held(node)) held.push_back(own);
+  }
+  for (const NodeId node : away_) engine().Resume(node);
+  Heal();
+  RunFor(15s);
+  ASSERT_NE(store().newest(), nullptr);
+  const uint64_t last_break = store().newest()->plan().restored_version();
+  for (const SnapshotPtr& version : held) EXPECT_TRUE(AccountsFor(*store().newest(), *version));
+  const Version change{Change(0.4)};
+  ASSERT_NE(change, Version{});
+  RunFor(5s);
+  for (const NodeId node : coordinators_) EXPECT_EQ(BudgetAt(node), 0.4);
+  EXPECT_EQ(store().newest()->plan().restored_version(), last_break);
+  // Routers whose version every coordinator has lost are only named.
+  const bool named = !DescribeLacking(StatusAt(coordinators_[0]), change).empty();
+  for (const NodeId node : All(Kind::kMatcher)) EXPECT_TRUE(named || BudgetAt(node) == 0.4);
 }
 
 // The store counts up to the very number that these nodes hold, before anyone hears them.

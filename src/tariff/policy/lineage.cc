@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 namespace tariff {
 namespace {
@@ -15,10 +16,16 @@ struct Link {
   bool is_receipt = false;
 };
 
+std::vector<Link> Runs(const wire::Lineage& lineage) {
+  std::vector<Link> runs;
+  for (int index = 0; index < std::min(lineage.runs_size(), lineage.run_versions_size()); ++index)
+    runs.push_back({lineage.runs(index), lineage.run_versions(index)});
+  return runs;
+}
+
 Link LastChange(const wire::State& state) {
-  const wire::Lineage& lineage = state.lineage();
-  const int runs = std::min(lineage.runs_size(), lineage.run_versions_size());
-  const Link last = runs > 0 ? Link{lineage.runs(runs - 1), lineage.run_versions(runs - 1)} : Link();
+  const std::vector<Link> runs = Runs(state.lineage());
+  const Link last = runs.empty() ? Link() : runs.back();
   const wire::Change& change = state.change();
   for (int index = std::min(change.recent_ids_size(), change.recent_versions_size()); index-- > 0;) {
     // Later receipts are of applies that made no difference, which a refill drops.
@@ -61,7 +68,9 @@ Descent DescentOf(const wire::State& next, const wire::State& held) {
   return last.version <= forgotten ? Descent::kForgotten : Descent::kNo;
 }
 
-void Enter(const Link& link, wire::Lineage& lineage) {
+// Makes that run the latest.
+void Enter(Link link, wire::Lineage& lineage) {
+  if (link.version == 0) return;
   Numbers& runs = *lineage.mutable_runs();
   Numbers& versions = *lineage.mutable_run_versions();
   versions.Resize(runs.size(), 0);
@@ -69,7 +78,10 @@ void Enter(const Link& link, wire::Lineage& lineage) {
     runs.erase(runs.begin() + index);
     versions.erase(versions.begin() + index);
   };
-  if (const auto same = std::ranges::find(runs, link.run); same != runs.end()) erase(same - runs.begin());
+  if (const auto same = std::ranges::find(runs, link.run); same != runs.end()) {
+    link.version = std::max(link.version, versions[static_cast<int>(same - runs.begin())]);
+    erase(same - runs.begin());
+  }
   runs.Add(link.run);
   versions.Add(link.version);
   if (runs.size() <= kRememberedRuns) return;
@@ -118,6 +130,11 @@ void EnterRefill(const Snapshot& kept, std::span<const SnapshotPtr> lost, uint64
   wire::Lineage& lineage = *refill.mutable_lineage();
   lineage.set_restored_version(RestoredVersion(kept.state()));
   if (lost.empty()) return;
+  for (const SnapshotPtr& version : lost) {
+    for (const Link& run : Runs(version->state().lineage())) Enter(run, lineage);
+  }
+  // These are the last to be forgotten.
+  Enter(LastChange(kept.state()), lineage);
   for (const SnapshotPtr& version : lost) Enter(LastChange(version->state()), lineage);
   // To give changes up is itself a change.
   Enter({fresh_id, refill.version()}, lineage);

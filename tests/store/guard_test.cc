@@ -5,6 +5,7 @@
 
 #include "store/harness.h"
 #include "tariff/disk/files.h"
+#include "tariff/net/certificates.h"
 #include "tariff/store/etcd_api.h"
 
 namespace tariff::store {
@@ -231,6 +232,49 @@ TEST(Guard, TwoMembersThatRejoinAtOnceNeverHaveMoreVotesThanTwo) {
     rejoined = true;
   });
   while (!rejoined) ASSERT_LE(std::ranges::count(roster(), false, &Seat::learner), 5);
+}
+
+// Adds another folder's authority, and returns the access by that folder's client key.
+StoreAccess AddAnAuthority(const Members& members) {
+  StoreAccess fresh = members.access();
+  fresh.certs = members.folder() / "new";
+  EXPECT_TRUE(MakeCertificates(fresh.certs, {.operators = {}, .hosts = {"localhost"}}).ok());
+  const std::filesystem::path files[] = {fresh.certs / "store-ca.crt",
+                                         members.access().certs / "store-ca.crt"};
+  const std::string both = ReadFile(files[0]).value() + ReadFile(files[1]).value();
+  for (const std::filesystem::path& file : files) EXPECT_TRUE(WriteFile(file, both).ok());
+  return fresh;
+}
+
+TEST(Guard, TakesUpANewAuthorityWhileAMemberIsDown) {
+  Members members(3);
+  members.Create();
+  members.Kill(2);
+  Client(members.access()).Append("before");
+  Client fresh(AddAnAuthority(members));
+  ASSERT_TRUE(Eventually([&] { return fresh.Read().ok(); }));
+  EXPECT_EQ(MarkOf(fresh.Newest()), "before");
+  fresh.Append("after");
+  members.Start(2);
+  EXPECT_TRUE(Eventually([&] { return members.AllVoting(); }));
+  EXPECT_EQ(MarkOf(Client(members.Only(2)).Newest()), "after");
+}
+
+TEST(Guard, KeepsNoIdentityForANewAuthorityIfItsFilesHaveGoneBackMeanwhile) {
+  namespace fs = std::filesystem;
+  Members members(3);
+  members.Create();
+  members.Kill(2);
+  Client(members.access()).Append("first");
+  const fs::path log = members.DatabaseOf(1).parent_path().parent_path() / "wal";
+  fs::copy(log, members.folder() / "old");
+  Client(members.access()).Append("acknowledged");
+  fs::rename(log, members.folder() / "in-use");
+  fs::rename(members.folder() / "old", log);
+  AddAnAuthority(members);
+  EXPECT_TRUE(Eventually([&] { return members.ReportOf(1).phase() == Report::WAITING; }));
+  members.Start(2);
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
 }
 
 TEST(Guard, SurvivesKillsAndPausesInTheMiddleOfFounding) {

@@ -9,7 +9,7 @@ refused every time. With three hosts at 80% its first answer came after 23 s.
 the window while the item runs. One lane's item adds at most one lane, so a host that may spend a lane has room for any item however busy it is.
 
 **Fix.** Held room is checked against each window to come, with the item and the calls under way in it. The same caller's first answer came after
-0.4 s on real processes.
+0.4 s on real processes. In 450 random cases of one host's scheduler, with true items of 0.02 to 3 s under uneven load, the highest second was 1.046.
 
 **Cost.** An item that is truly so long now runs on busy hosts too, and their baselines meet the hard limit meanwhile.
 

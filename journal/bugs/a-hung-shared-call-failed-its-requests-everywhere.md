@@ -1,6 +1,6 @@
 # A shared call that hung failed its requests on the next host too
 
-- **Found by** reading, after [a throw's fix](a-throw-failed-a-whole-shared-call.md).
+- **Found by** reading, after [a throw's fix](a-throw-failed-a-whole-shared-call.md). On real processes, 14 bursts that each held a hanging request cost no sound one its answer, with or without the fix.
 - **Cause.** The requests of a call that never ended, or that its ranker died under, were sent on at the same moment. They could share the next host's call with the guilty one, and so on to three casualties.
 - **Fix.** A matcher tells the host when a request has a casualty, which a hedged one has too. Its baseline's scorers then share no call.
 - **Cost.** Such a request pays for whole calls.

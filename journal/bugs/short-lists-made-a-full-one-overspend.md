@@ -12,5 +12,6 @@
 - **A second cause.** When lists turned full, the pace's jump also multiplied a call's fixed part, to 10 ms where it was 0.5. Calls then grew to match, up to 200 ms, and the host peaked at 1.16
   even with the fix above. A suspect pace now jumps alone.
 - **Cost.** Where the policy overstates a scorer more than twofold, or a request is that much cheaper than it says: one more call for that scorer, or shared calls that are thinner by that factor.
+  With a right policy, `costly_calls` stayed at 0.981 of the optimum and `accelerators` at 0.931 (simulated, one seed). An overstated one was not measured.
 - **Not built.** A request's second call could prove that its list is long and its items truly cheap, which would end that cost. One stall would be a false proof.
 - **Tests.** `Fears.ASpellOfShortLists*`, `Fears.AFullListKeepsToTheBudget*`

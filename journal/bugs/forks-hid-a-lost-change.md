@@ -30,5 +30,8 @@ Changes made by release 0.2.0 are known only by their receipts.
 A random play of rewinds, pauses, cuts and restarts (`StoreInTurmoil.*`) then showed that a refill must enter all runs of what it gives up, not only the last: 15 of 400 seeds ended on a version that did not account for an earlier one.
 After that, the coordinators settled in all of 1,000 simulated seeds.
 
+An independent, model-run check of this fix found two more. An hourly `apply` that made no difference counted as a change, and so cost a lost drain its place; it now enters no run.
+And a change by a coordinator of 0.2.0 erased both marks of a restore, so a late holder caused a needless refill. The restore now writes itself into the lineage, which that release passes on.
+
 **Tests.** `Lineage.*`, of which the first compares 160,000 pairs of versions with their true sets of changes. Seven new cases of `OvertakingStore.*`, and `ForkedStoreThatLost.KeepsItsChangeInForce*`, failed before.
 `IsRefilledOnceTheHolderReachesIt` expected the lost cut to stay lifted while the holder was cut off from the store, and is replaced by `IsRefilledThoughTheHolderCannotReachIt`.

@@ -141,6 +141,25 @@ TEST_F(Lineage, AnApplyThatMakesNoDifferenceDoesNotHideAChangeFromALateRefill) {
     EXPECT_TRUE(HasLaterChange(*ApplyIdly(Change(idle, run), run), *lost, true));
 }
 
+TEST_F(Lineage, AnApplyThatMakesNoDifferenceCostsNoLostChangeItsPlace) {
+  const SnapshotPtr lost = Change(first_, &run_);
+  const SnapshotPtr idle = ApplyIdly(first_, &run_);
+  EXPECT_FALSE(HasLaterChange(*idle, *lost, true));
+  EXPECT_TRUE(AccountsFor(*lost, *idle));
+}
+
+// It overwrites the restore's entry, and drops the plan's mark. Its refills have no time at all.
+TEST_F(Lineage, ARestoreStandsAfterAChangeByTheEarlierRelease) {
+  const SnapshotPtr given_up = Change(first_, &run_);
+  leap_ = 1'700'000'000'000;
+  wire::State state = Change(Restore(first_), nullptr)->state();
+  state.mutable_plan()->clear_restored_version();
+  state.mutable_change()->clear_unix_ms();
+  const SnapshotPtr next = Snapshot::Make(state).value();
+  EXPECT_TRUE(AccountsFor(*next, *given_up));
+  EXPECT_FALSE(HasLaterChange(*given_up, *next, true));
+}
+
 TEST_F(Lineage, ARefillThatHasForgottenTheReceiptsStillTellsALaterChangeByItsTime) {
   SnapshotPtr lost = first_;
   for (int changes = 0; changes < 2 * kRememberedChanges; ++changes) lost = Change(lost, nullptr);

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/admin/change.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -175,8 +174,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
   if (expected != Version{} && !refills && matched_at_ < now - kMatchLasts)
     return done(now, absl::AbortedError("the store is not known to have this version"));
   next.set_mark(Draw(now));
-  if (known_ && next.version() == Number(expected) + 1 && !IsPlan(next))
-    run_.Extend(known_->state(), next.mark(), next);
+  if (known_ && next.version() == Number(expected) + 1) run_.Extend(known_->state(), next.mark(), next);
   const absl::StatusOr<SnapshotPtr> made = Snapshot::Make(std::move(next), known_);
   if (!made.ok()) return done(now, made.status());
   behind_.reset();

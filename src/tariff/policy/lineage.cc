@@ -50,6 +50,13 @@ uint64_t RestoredVersion(const wire::State& state) {
   return is_restore ? change.version() : state.lineage().restored_version();
 }
 
+// Whether an operator has restored the store between the two.
+bool IsRestoredAbove(const wire::State& next, const wire::State& held) {
+  // A restore by release 0.2.0 leaves no lasting mark, but only a clock leaps this far.
+  constexpr uint64_t kLeapToTheClock = uint64_t{1} << 40;
+  return RestoredVersion(next) > held.version() || next.version() >= held.version() + kLeapToTheClock;
+}
+
 int64_t ChangedAtMs(const wire::State& state) {
   return state.change().unix_ms() != 0 ? state.change().unix_ms() : state.change().former_unix_ms();
 }
@@ -57,7 +64,7 @@ int64_t ChangedAtMs(const wire::State& state) {
 enum class Descent { kYes, kNo, kForgotten };
 
 Descent DescentOf(const wire::State& next, const wire::State& held) {
-  if (RestoredVersion(held) > next.version()) return Descent::kNo;
+  if (IsRestoredAbove(held, next)) return Descent::kNo;
   const Link last = LastChange(held);
   const wire::Lineage& lineage = next.lineage();
   const wire::Change& change = next.change();
@@ -92,7 +99,7 @@ void Enter(Link link, wire::Lineage& lineage) {
 }  // namespace
 
 bool AccountsFor(const Snapshot& next, const Snapshot& held) {
-  if (RestoredVersion(next.state()) > Number(held.version())) return true;
+  if (IsRestoredAbove(next.state(), held.state())) return true;
   const Descent descent = DescentOf(next.state(), held.state());
   // Receipts are soon forgotten, which is no sign of a fork.
   return descent == Descent::kYes || (descent == Descent::kForgotten && LastChange(held.state()).is_receipt);
@@ -102,15 +109,16 @@ bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored) {
   const Descent descent = DescentOf(other.state(), one.state());
   if (descent == Descent::kYes) return false;
   // A restore may have given that change up on purpose.
-  if (descent == Descent::kNo && RestoredVersion(other.state()) <= Number(one.version())) {
+  if (descent == Descent::kNo && !IsRestoredAbove(other.state(), one.state())) {
     // What the store has taken since its last break, it took after it had lost the other.
     const bool taken = stored && LastChange(one.state()).version > one.plan().restored_version();
     if (taken || AccountsFor(one, other)) return true;
   }
-  return ChangedAtMs(one.state()) > ChangedAtMs(other.state());
+  return ChangedAtMs(other.state()) != 0 && ChangedAtMs(one.state()) > ChangedAtMs(other.state());
 }
 
 void ChangeRun::Extend(const wire::State& base, uint64_t fresh_id, wire::State& next) {
+  if (next.change().version() != next.version()) return;
   wire::Lineage& lineage = *next.mutable_lineage();
   lineage.set_restored_version(RestoredVersion(base));
   if (last_ == 0 || !Lists(lineage.runs(), lineage.run_versions(), {id_, last_})) {

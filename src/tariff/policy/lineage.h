@@ -22,8 +22,8 @@ bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored);
 // One process's run of changes.
 class ChangeRun {
  public:
-  // Enters `next`, an operator's change to `base`. `fresh_id` is random, and names a new run if `base` lacks
-  // the last change of this one.
+  // Enters `next`, the version after `base`, unless it is a plan or an apply that made no difference.
+  // `fresh_id` is random, and names a new run if `base` lacks the last change of this one.
   void Extend(const wire::State& base, uint64_t fresh_id, wire::State& next);
   // The change that was entered as that version is known not to be stored.
   void Withdraw(uint64_t version);

@@ -75,6 +75,7 @@ absl::Status Supersede(Rpc& rpc, const Snapshot& last, const SeedSource& source)
                  absl::StrCat(source.copy ? "recovered" : "restored", " from version ",
                               Number(last.version()), "; later changes may be lost"));
   state.mutable_change()->set_unix_ms(absl::ToUnixMillis(now));
+  state.mutable_lineage()->set_restored_version(state.version());
   const absl::StatusOr<SnapshotPtr> next = Snapshot::Make(std::move(state));
   if (!next.ok()) return next.status();
   const auto response = rpc.Await(PrivateUrl(), kTxn, WriteVersion(last.version(), **next, 0));

@@ -1,8 +1,7 @@
 // Callers give far less time than the policy allows them.
-#include <gtest/gtest-spi.h>
-
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "failures/reshaping.h"
 
 namespace tariff::lab {
@@ -10,6 +9,20 @@ namespace {
 
 sim::Options Allowing(uint32_t deadline_ms) {
   return WithFirstPolicy([=](wire::Policy& policy) { policy.set_deadline_ms(deadline_ms); });
+}
+
+// From the third second, so many in ten requests are sent late, with only `timeout` left of the deadline.
+sim::Options SomeGiving(const Scenario& scenario, Duration timeout, uint64_t tenths) {
+  sim::Options options;
+  options.traffic = [&scenario, timeout, tenths](int region, int shard, int shards) {
+    return [&scenario, timeout, tenths, count = uint64_t{0},
+            traffic = Traffic(scenario, region, shard, shards)]() mutable {
+      std::optional<Request> next = traffic.Next();
+      if (next && next->due > 2s && ++count % 10 < tenths) next->due -= scenario.deadline - timeout;
+      return next;
+    };
+  };
+  return options;
 }
 
 // The baselines are 1.4 times what the hosts can do.
@@ -39,19 +52,39 @@ TEST(ShortCallers, OverflowToARegionThatHasRoom) {
   EXPECT_EQ(trial.Unanswered(4s), 0);
 }
 
-// Every node's pulses and timeouts go by the policy's deadline, so there is time to give up on one peer only.
-TEST(KnownBug, ShortCallersFailOverTooLateToReachAnotherRegion) {
-  const Scenario scenario = Script(6s, R"(
-      regions.east = { hosts = { gen2 = 6 }, rate = 500, rtt_ms = { west = 20 } }
-      regions.west = { hosts = { gen2 = 6 }, rate = 100 })",
-                                   R"({ at_s = 4, do = "pause", role = "all", region = "east" })");
-  const auto unanswered = [&](uint32_t allowed) {
-    Trial trial(scenario, Allowing(allowed));
+constexpr std::string_view kTwoRegions = R"(
+    regions.east = { hosts = { gen2 = 6 }, rate = 500, rtt_ms = { west = 20 } }
+    regions.west = { hosts = { gen2 = 6 }, rate = 100 }
+)";
+
+std::vector<std::string> FaultsOfEast() {
+  std::vector<std::string> events;
+  for (const char* fault : {R"("pause", role = "all")", R"("pause", role = "router")",
+                            R"("pause", role = "host")", R"("isolate", from = "everyone", role = "all")",
+                            R"("isolate", from = "everyone", role = "all", direction = "in")",
+                            R"("isolate", from = "everyone", role = "all", direction = "out")"})
+    events.push_back(absl::StrCat(R"({ at_s = 4, for_s = 1.5, region = "east", do = )", fault, " }"));
+  return events;
+}
+
+TEST(ShortCallers, FailOverInTimeToReachAnotherRegion) {
+  for (const std::string& fault : FaultsOfEast()) {
+    for (const uint32_t allowed : {1000, 60'000}) {
+      Trial trial(Script(6s, kTwoRegions, fault), Allowing(allowed));
+      trial.run().Finish();
+      EXPECT_EQ(trial.Unanswered(), 0) << allowed << fault;
+    }
+  }
+}
+
+TEST(ShortCallers, FailOverInTimeThoughTheyAreFew) {
+  for (const std::string& fault : FaultsOfEast()) {
+    const Scenario scenario =
+        Script(6s, absl::StrCat("deadline_ms = 1000\n", std::string(kTwoRegions)), fault);
+    Trial trial(scenario, SomeGiving(scenario, 150ms, 2));
     trial.run().Finish();
-    return trial.Unanswered();
-  };
-  EXPECT_EQ(unanswered(180), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered(1000), 0), "unanswered");
+    EXPECT_EQ(trial.Unanswered(), 0) << fault;
+  }
 }
 
 }  // namespace

@@ -34,10 +34,11 @@ class Rule : public ::testing::Test, private Dispatcher::Hop {
     dispatcher_.Add(peer);
     return peer;
   }
-  uint64_t Request(bool waits = false) {
+  uint64_t Request(bool waits = false, Duration timeout = Duration::max()) {
     auto& request = dispatcher_.Open<OpenRequest>(now_ + 175ms);
     const uint64_t id = request.id;
     request.waits = waits;
+    request.timeout = timeout;
     dispatcher_.Start(now_, request);
     return id;
   }
@@ -138,6 +139,40 @@ TEST_F(Rule, APeerThatPulsesIsWaitedFor) {
     Pulse(a);
   }
   EXPECT_THAT(Sent(), ElementsAre("0 send 1 a"));
+}
+
+TEST_F(Rule, AShortRequestAsksForPulsesAndTimesOutByItsOwnTime) {
+  dispatcher_.SetDeadline(1s);
+  AddPeer();
+  AddPeer();
+  Request(false, 180ms);
+  Wait(31ms);
+  EXPECT_THAT(Sent(), ElementsAre("0 send 1 a", "10 probe a", "20 probe a", "30 probe a", "30 probe a",
+                                  "30 probe b", "30 send 1 b"));
+}
+
+TEST_F(Rule, ShortRequestsShareThePulsesThatTheyAskFor) {
+  dispatcher_.SetDeadline(1s);
+  Upstream& a = AddPeer();
+  AddPeer();
+  Request(false, 180ms);
+  Request(false, 180ms);
+  Sent();
+  for (int pulse = 1; pulse < 16; ++pulse) {
+    Wait(10ms);
+    EXPECT_THAT(Sent(), ElementsAre(absl::StrFormat("%d probe a", 10 * pulse)));
+    Pulse(a);
+  }
+}
+
+TEST_F(Rule, APulseThatWasAskedForLateIsWaitedFor) {
+  dispatcher_.SetDeadline(1s);
+  AddPeer(0, 20ms);
+  AddPeer(0, 20ms);
+  Request(false, 180ms);
+  dispatcher_.OnWake(now_ += 60ms, 50ms);
+  Wait(21ms);
+  EXPECT_FALSE(peers_.front().Ejected(now_));
 }
 
 TEST_F(Rule, AStallResendsOnlyWhatHasWaitedATimeout) {

@@ -29,7 +29,6 @@ struct Request : OpenRequest {
   }
 
   Time deadline;
-  Duration allowed{};
   Caller::Done done;
   // An answer or a refusal: what to say if nothing better comes in time.
   v1::RankResponse held;
@@ -104,6 +103,9 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   ValueRanks ranks_;
   HandOver hand_over_;
   std::optional<Duration> policy_deadline_;
+  // Of recent requests. Pings state it, since a gateway sees only what the way there has left.
+  Duration shortest_timeout_ = Duration::max();
+  Time shortest_at_ = kLongAgo;
   int region_in_use_ = -1;
   Time ping_at_ = kNever;
   Time ran_at_ = kLongAgo;
@@ -143,6 +145,7 @@ void CallerRole::Ping(Time now, LinkId link, std::optional<double> place) {
   wire::Message message;
   if (place) message.mutable_call()->set_place(*place);
   message.mutable_call()->set_ping(true);
+  message.mutable_call()->set_time_left_us(shortest_timeout_.count());
   message.mutable_call()->set_sent_us(Stamp(now));
   message.mutable_call()->set_tag(kPingBit | static_cast<uint64_t>(Stamp(now)));
   network_.Send(link, std::move(message));
@@ -175,7 +178,9 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   deadline = now + allowed;
   auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));
   open.deadline = deadline;
-  open.allowed = allowed;
+  open.timeout = allowed;
+  if (allowed <= shortest_timeout_ || now > shortest_at_ + kWindow)
+    std::tie(shortest_timeout_, shortest_at_) = std::pair(allowed, now);
   open.waits = true;
   open.done = std::move(done);
   open.held.set_request_id(request.request_id());
@@ -210,18 +215,19 @@ bool CallerRole::Admits(Request& request, const Gateway& gateway) {
 Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
   const Duration time_left = request.due - now;
-  Gateway* next = request.attempts.empty() ? gateways_.Next(now, time_left, rhythm()) : nullptr;
+  const Rhythm rhythm = dispatcher_.RhythmOf(request);
+  Gateway* next = request.attempts.empty() ? gateways_.Next(now, time_left, rhythm) : nullptr;
   if (next != nullptr && !network_.BackedUp(next->link) && Admits(request, *next)) return next;
   // A gateway tries other cells and regions itself, so only its own trouble is worth another gateway.
   const bool cut_off = request.held.refusal().gateway_cut_off() && request.attempts.size() == 1;
   const bool its_own = cut_off || MayPass(request.reason) || request.reason == v1::Refusal::TOO_MANY_REQUESTS;
   if (!its_own) return nullptr;
   bool shed = false;
-  Gateway* best = gateways_.Best(now, time_left, rhythm(), [&](const Gateway& gateway) {
+  Gateway* best = gateways_.Best(now, time_left, rhythm, [&](const Gateway& gateway) {
     if (!dispatcher_.MayTry(now, request, gateway)) return false;
     if (network_.BackedUp(gateway.link)) {
       // A burst waits for room. In a lasting overload, what is sent must still have most of its time.
-      shed = shed || time_left < request.allowed * 3 / 4;
+      shed = shed || time_left < request.timeout * 3 / 4;
       return false;
     }
     shed = shed || !Admits(request, gateway);
@@ -234,7 +240,7 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
 bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   const bool first = open.attempts.empty();
   const Duration trip = gateway.round_trip();
-  const bool may_bounce = first && trip < rhythm().pulse && gateways_.several();
+  const bool may_bounce = first && trip < dispatcher_.RhythmOf(open).pulse && gateways_.several();
   if (first) hand_over_.OnWay(gateway.way());
   if (first) region_in_use_ = gateway.region;
   v1::RankRequest& call = *open.message.mutable_call();
@@ -328,13 +334,13 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   // It is handed over only if the final answer fails to come.
   if (v1::Answer& baseline = *request->held.mutable_answer(); baseline.has_explanation())
     baseline.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
-  const Time early = request->deadline - HandOver::WithBaseline(request->allowed - gateway.way());
+  const Time early = request->deadline - HandOver::WithBaseline(request->timeout - gateway.way());
   if (early < request->due) dispatcher_.requests().SetDue(*request, early);
 }
 
 v1::Refusal::Reason CallerRole::Lacking(Time now, const Request& request) const {
   // A request that was given very little time says nothing of the gateways.
-  const Duration usual = std::max(request.allowed, policy_deadline_.value_or(Duration::zero()));
+  const Duration usual = std::max(request.timeout, policy_deadline_.value_or(Duration::zero()));
   // A gateway within reach still answers, so what was lacking is a host, or the time to find one.
   const bool heard = std::ranges::any_of(gateways_.all(), [&](const auto& gateway) {
     return !gateway->silent() && now - gateway->heard_at < 2 * kBeatPeriod &&

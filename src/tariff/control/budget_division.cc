@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "tariff/control/reserves.h"
+#include "tariff/policy/callers_deadline.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -164,10 +165,10 @@ std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids,
   for (const Bid& bid : bids) {
     const int home = bid.key.entry_region();
     const Duration left = FromMillis(bid.time_left_ms);
+    const Duration deadline = CallersDeadline(snapshot.policy(), home, left);
     int reached = 0;
     for (int region = 0; region < std::ssize(live); ++region) {
-      for (const Duration reach :
-           {PlannedReach(snapshot.deadline(), left), StrainedReach(snapshot.deadline(), left)})
+      for (const Duration reach : {PlannedReach(deadline, left), StrainedReach(deadline, left)})
         reached += snapshot.RoundTrip(home, region) <= reach ? 1 : 0;
     }
     auto& [time_left, work] = groups[{home, reached}];

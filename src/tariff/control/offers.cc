@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tariff/policy/callers_deadline.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -27,7 +28,9 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
   std::array<Compute, kMaxDepths> costs{};
   for (const Bid& bid : bids) {
     first_offers_.push_back(offers_.size());
-    const double reach_ms = Millis(PlannedReach(snapshot.deadline(), FromMillis(bid.time_left_ms)));
+    const Duration left = FromMillis(bid.time_left_ms);
+    const Duration deadline = CallersDeadline(snapshot.policy(), bid.key.entry_region(), left);
+    const double reach_ms = Millis(PlannedReach(deadline, left));
     for (int index = 0; index < std::ssize(sellers); ++index) {
       const Seller& seller = sellers[index];
       const bool abroad = seller.region != bid.key.entry_region();

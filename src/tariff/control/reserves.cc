@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "tariff/policy/callers_deadline.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -19,7 +20,8 @@ using Reach = Duration (*)(Duration deadline, Duration time_left);
 // By region: its part of the origin's requests, if those within reach but the `lost` one share them evenly.
 std::vector<double> Parts(const Snapshot& snapshot, std::span<const double> even, const Origin& origin,
                           Reach reach, int lost) {
-  const Duration longest = reach(snapshot.deadline(), origin.time_left);
+  const Duration longest =
+      reach(CallersDeadline(snapshot.policy(), origin.region, origin.time_left), origin.time_left);
   std::vector<double> parts(even.size());
   for (int region = 0; region < std::ssize(even); ++region) {
     if (region != lost && (region == origin.region || snapshot.RoundTrip(origin.region, region) <= longest))

@@ -37,6 +37,8 @@ void Calls::Start(Time now, Inquiry& call, const std::string& caller) {
   if (pressed && !work.study().holdout() && !work.study().has_explored_depth())
     parts_.streams.OnRanked(now, call.caller.stream, work.request(), call.rank);
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
+  // A matcher cannot tell a short request from one that a long way has left as little time.
+  if (dispatcher_.IsShort(call)) work.mutable_request()->set_time_left_us(call.timeout.count());
   call.waits = call.waits && !cells(now).LongEmpty(now);
   dispatcher_.Start(now, call);
 }
@@ -46,11 +48,11 @@ Peer* Calls::ByPlan(Time now, Inquiry& call) {
   const Duration time_left = call.due - now;
   const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
   const RegionSet usable =
-      map.Within(std::max(reach(dispatcher_.deadline(), time_left - call.margin), map.Nearest()));
+      map.Within(std::max(reach(dispatcher_.DeadlineOf(call), time_left - call.margin), map.Nearest()));
   if (usable == 0 || map.Nearest() >= time_left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
   const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());
-  return map.Pick(region, time_left, call.rank);
+  return map.Pick(region, {time_left, dispatcher_.RhythmOf(call)}, call.rank);
 }
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
@@ -59,12 +61,14 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   parts_.mesh.CarryOver(*call.message.mutable_work());
   call.message.mutable_work()->set_entry_region(*home_);
   const Duration time_left = call.due - now;
+  const Duration deadline = dispatcher_.DeadlineOf(call);
+  const CellMap::Timing time{time_left, dispatcher_.RhythmOf(call)};
   CellMap& map = cells(now);
   Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;
   if (planned != nullptr && !Admits(now, call, planned->region)) planned = nullptr;
   // A copy has met one fault already, and would not survive another far away.
-  const bool stays_near = call.message.work().retry() && map.Nearest() > PlannedReach(deadline(), time_left);
-  if (planned != nullptr && !stays_near && map.Roomy(*planned, time_left)) return planned;
+  const bool stays_near = call.message.work().retry() && map.Nearest() > PlannedReach(deadline, time_left);
+  if (planned != nullptr && !stays_near && map.Roomy(*planned, time)) return planned;
 
   bool shed = false;
   const auto eligible = [&](const Peer& matcher) {
@@ -73,20 +77,20 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
     return Admits(now, call, matcher.region);
   };
   const auto nearer = [&](const Peer& matcher) {
-    return matcher.round_trip() + dispatcher_.rhythm().pulse < map.Nearest() && eligible(matcher);
+    return matcher.round_trip() + time.rhythm.pulse < map.Nearest() && eligible(matcher);
   };
-  if (Peer* returning = stays_near ? map.Returning(time_left, nearer) : nullptr) return returning;
-  Peer* best = map.Best(time_left, eligible);
-  if (best != nullptr && map.Roomy(*best, time_left)) return best;
+  if (Peer* returning = stays_near ? map.Returning(time, nearer) : nullptr) return returning;
+  Peer* best = map.Best(time, eligible);
+  if (best != nullptr && map.Roomy(*best, time)) return best;
   // An overflow would swamp the first cell that is back.
-  const bool sound = best != nullptr && !best->Doubtful(now, dispatcher_.rhythm());
-  if (Peer* returning = sound ? nullptr : map.Returning(time_left, eligible)) return returning;
+  const bool sound = best != nullptr && !best->Doubtful(now, time.rhythm);
+  if (Peer* returning = sound ? nullptr : map.Returning(time, eligible)) return returning;
   if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
   // What is left is crowded or far. Once a queue is about to overflow, a bounce from it would put that out of
   // reach.
-  const bool overflows = best != nullptr && CellMap::Wait(*best) > deadline() / 3;
+  const bool overflows = best != nullptr && CellMap::Wait(*best) > deadline / 3;
   if (overflows && call.attempts.empty() && map.TimeToRoom() > Duration::zero()) {
-    Peer* far = map.Best(time_left, [&](const Peer& matcher) {
+    Peer* far = map.Best(time, [&](const Peer& matcher) {
       return CellMap::JustInReach(matcher, time_left) && eligible(matcher);
     });
     if (far != nullptr) return far;
@@ -102,7 +106,7 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
 }
 
 bool Calls::MayBounceToCaller(Time now, const Inquiry& call) {
-  return call.may_bounce && call.due - now > deadline() * 2 / 3 && cells(now).CutOff();
+  return call.may_bounce && call.due - now > dispatcher_.DeadlineOf(call) * 2 / 3 && cells(now).CutOff();
 }
 
 bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
@@ -114,10 +118,10 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   const auto untried = [&](const Peer& other) {
     return &other != &matcher && call.On(other.link) == nullptr;
   };
-  const bool may_bounce =
-      Dispatcher::MayBounce(call) && call.On(matcher.link) == nullptr &&
-      (cells(now).AnyRoom(time_left, untried) ||
-       (matcher.round_trip() < dispatcher_.rhythm().pulse && MayBounceToCaller(now, call)));
+  const Rhythm rhythm = dispatcher_.RhythmOf(call);
+  const bool may_bounce = Dispatcher::MayBounce(call) && call.On(matcher.link) == nullptr &&
+                          (cells(now).AnyRoom({time_left, rhythm}, untried) ||
+                           (matcher.round_trip() < rhythm.pulse && MayBounceToCaller(now, call)));
   call.region = matcher.region;
   if (call.attempts.empty()) parts_.tally.OnRouted(matcher.region);
   wire::Work& work = *call.message.mutable_work();

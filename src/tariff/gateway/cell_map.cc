@@ -161,7 +161,7 @@ Duration CellMap::FindRoom() const {
       for (const Peer* matcher : {cell.active, cell.second}) {
         if (matcher == nullptr || matcher->beat.cell().crowded()) continue;
         if (region.round_trip == nearest_) return {};
-        least = std::min(least, matcher->round_trip() + Ample(*matcher));
+        least = std::min(least, matcher->round_trip() + Ample(*matcher, rhythm_));
       }
     }
   }
@@ -250,7 +250,7 @@ RegionSet CellMap::Within(Duration round_trip) const {
   return near & serving_;
 }
 
-Peer* CellMap::Pick(int region, Duration time_left, float rank) {
+Peer* CellMap::Pick(int region, const Timing& time, float rank) {
   const std::vector<Cell>& cells = regions_[region].cells;
   const auto weight = regions_[region].few_unsteady && rank > kNeedsSteadyCell ? &Cell::steady_weight
                                                                                : &Cell::cumulative_weight;
@@ -258,8 +258,9 @@ Peer* CellMap::Pick(int region, Duration time_left, float rank) {
   const Cell& cell = *std::ranges::find_if(
       cells, [&](const Cell& one) { return one.active != nullptr && one.*weight >= point; });
   Peer* picked = cell.second_share > 0 && random_.Uniform() < cell.second_share ? cell.second : cell.active;
-  if (!picked->IsOutlier(now_, *regions_[region].best, time_left, random_.Uniform(), rhythm_)) return picked;
-  Peer* better = Best(time_left, [&](const Peer& matcher) { return matcher.region == region; });
+  if (!picked->IsOutlier(now_, *regions_[region].best, time.left, random_.Uniform(), time.rhythm))
+    return picked;
+  Peer* better = Best(time, [&](const Peer& matcher) { return matcher.region == region; });
   return better != nullptr ? better : picked;
 }
 
@@ -268,13 +269,13 @@ Duration CellMap::Wait(const Peer& matcher) {
   return FromMillis(wait_ms > 0 ? std::min(wait_ms, 1e6F) : 0);
 }
 
-Peer* CellMap::Best(Duration time_left, Filter eligible) {
+Peer* CellMap::Best(const Timing& time, Filter eligible) {
   Peer* best = nullptr;
   std::tuple<bool, bool, Duration> best_rank;
   const auto consider = [&](Peer& matcher, Duration extra) {
-    if (matcher.round_trip() >= time_left) return;
-    const std::tuple rank(!Roomy(matcher, time_left), matcher.round_trip() + Wait(matcher) >= time_left,
-                          Score(matcher) + Wait(matcher) + extra);
+    if (matcher.round_trip() >= time.left) return;
+    const std::tuple rank(!Roomy(matcher, time), matcher.round_trip() + Wait(matcher) >= time.left,
+                          matcher.Score(now_, time.rhythm) + Wait(matcher) + extra);
     if (best != nullptr && rank >= best_rank) return;
     best = &matcher;
     best_rank = rank;
@@ -283,9 +284,9 @@ Peer* CellMap::Best(Duration time_left, Filter eligible) {
     for (const Cell& cell : region.cells) {
       if (cell.active == nullptr) continue;
       // Chance spreads the work of a peer that has failed over those that are as good.
-      Duration extra = FromMillis(Millis(rhythm_.pulse) * random_.Uniform() / 2);
+      Duration extra = FromMillis(Millis(time.rhythm.pulse) * random_.Uniform() / 2);
       if (cell.second != nullptr && eligible(*cell.second))
-        consider(*cell.second, extra + (cell.second_share > 0 ? Duration{} : 2 * rhythm_.patience));
+        consider(*cell.second, extra + (cell.second_share > 0 ? Duration{} : 2 * time.rhythm.patience));
       Peer* matcher = cell.active;
       Peer* partner = cell.matchers[matcher == cell.matchers[0] ? 1 : 0];
       if (!eligible(*matcher)) {
@@ -293,14 +294,15 @@ Peer* CellMap::Best(Duration time_left, Filter eligible) {
         std::swap(matcher, partner);
       }
       // Where both have the same hosts, the second helps only if the first was itself at fault.
-      if (partner != nullptr && !partner->Ejected(now_) && !eligible(*partner)) extra += 2 * rhythm_.patience;
+      if (partner != nullptr && !partner->Ejected(now_) && !eligible(*partner))
+        extra += 2 * time.rhythm.patience;
       consider(*matcher, extra);
     }
   }
   return best;
 }
 
-Peer* CellMap::Returning(Duration time_left, Filter eligible) {
+Peer* CellMap::Returning(const Timing& time, Filter eligible) {
   Peer* picked = nullptr;
   float capacity = 0;
   for (const Region& region : regions_) {
@@ -308,8 +310,7 @@ Peer* CellMap::Returning(Duration time_left, Filter eligible) {
       Peer* matcher = cell.returning;
       if (matcher == nullptr || !eligible(*matcher)) continue;
       // A request that has waited for a silent region has little time left, and needs no trip here.
-      if (!Roomy(*matcher, time_left) && !(matcher->region == home_ && JustInReach(*matcher, time_left)))
-        continue;
+      if (!Roomy(*matcher, time) && !(matcher->region == home_ && JustInReach(*matcher, time.left))) continue;
       capacity += matcher->beat.cell().capacity();
       if (random_.Uniform() * capacity <= matcher->beat.cell().capacity()) picked = matcher;
     }
@@ -317,9 +318,9 @@ Peer* CellMap::Returning(Duration time_left, Filter eligible) {
   return picked;
 }
 
-Duration CellMap::Ample(const Peer& matcher) const {
+Duration CellMap::Ample(const Peer& matcher, const Rhythm& rhythm) {
   const float baselines_ms = kAmpleBaselines * matcher.beat.cell().baseline_ms();
-  return FromMillis(std::min(std::max(Millis(rhythm_.patience) / 2, baselines_ms), 1e6F));
+  return FromMillis(std::min(std::max(Millis(rhythm.patience) / 2, baselines_ms), 1e6F));
 }
 
 bool CellMap::JustInReach(const Peer& matcher, Duration time_left) {
@@ -328,20 +329,20 @@ bool CellMap::JustInReach(const Peer& matcher, Duration time_left) {
   return !load.crowded() && kFewestBaselines * load.baseline_ms() <= Millis(left);
 }
 
-bool CellMap::Roomy(const Peer& matcher, Duration time_left) const {
+bool CellMap::Roomy(const Peer& matcher, const Timing& time) const {
   const wire::CellLoad& load = matcher.beat.cell();
-  const Duration longest_trip = time_left - matcher.lag() - Ample(matcher);
+  const Duration longest_trip = time.left - matcher.lag() - Ample(matcher, time.rhythm);
   if (load.crowded() || matcher.round_trip() > longest_trip) return false;
   // Room that comes and goes may be gone on arrival, so the trip must not put lasting room out of reach.
   const bool gamble = now_ < strained_until_[matcher.region] && calm_ <= longest_trip &&
                       calm_ > longest_trip - matcher.round_trip();
   // Abroad, there is seldom time to find out that a matcher is as silent as its neighbour.
-  return matcher.region == home_ || (!gamble && !matcher.Doubtful(now_, rhythm_));
+  return matcher.region == home_ || (!gamble && !matcher.Doubtful(now_, time.rhythm));
 }
 
-bool CellMap::AnyRoom(Duration time_left, Filter eligible) const {
+bool CellMap::AnyRoom(const Timing& time, Filter eligible) const {
   const auto has_room = [&](const Peer* matcher) {
-    return matcher != nullptr && Roomy(*matcher, time_left) && eligible(*matcher);
+    return matcher != nullptr && Roomy(*matcher, time) && eligible(*matcher);
   };
   return std::ranges::any_of(regions_, [&](const Region& region) {
     return std::ranges::any_of(

@@ -18,6 +18,11 @@ namespace tariff {
 class CellMap {
  public:
   using Filter = absl::FunctionRef<bool(const Peer&)>;
+  // Of one request.
+  struct Timing {
+    Duration left;
+    Rhythm rhythm;
+  };
 
   // `peers` are the gateway's, and outlive it.
   CellMap(const std::vector<Peer*>& peers, uint64_t seed) : peers_(peers), picks_(seed), random_(seed) {}
@@ -69,16 +74,16 @@ class CellMap {
 
   // A serving region's cell, by capacity and a little by price, or a better one if that is an outlier.
   // `rank` is where the request's value stands, from 0 to 1. It is looked at only if AnyUnsteady().
-  Peer* Pick(int region, Duration time_left, float rank);
+  Peer* Pick(int region, const Timing& time, float rank);
   // The matcher with room and the best score, or else the one that would leave a baseline the most time.
-  Peer* Best(Duration time_left, Filter eligible);
+  Peer* Best(const Timing& time, Filter eligible);
   // By capacity, one with room that is kept from its share until more of its cell or region is back.
-  Peer* Returning(Duration time_left, Filter eligible);
+  Peer* Returning(const Timing& time, Filter eligible);
   // It is neither crowded nor in doubt, and near enough to leave a baseline ample time.
-  bool Roomy(const Peer& matcher, Duration time_left) const;
+  bool Roomy(const Peer& matcher, const Timing& time) const;
   // It is not crowded, and leaves a baseline little more than its own time.
   static bool JustInReach(const Peer& matcher, Duration time_left);
-  bool AnyRoom(Duration time_left, Filter eligible) const;
+  bool AnyRoom(const Timing& time, Filter eligible) const;
   // How long a baseline would queue there.
   static Duration Wait(const Peer& matcher);
 
@@ -118,7 +123,7 @@ class CellMap {
   void FindSecond(Cell& cell, bool desperate) const;
   void NoteCrowding(Cell& cell) const;
   // What a trip there must leave of a request's time.
-  Duration Ample(const Peer& matcher) const;
+  static Duration Ample(const Peer& matcher, const Rhythm& rhythm);
   Duration FindRoom() const;
   Turnout TurnoutOf(const Region& region) const;
   // Returns the regions that serve.

@@ -206,6 +206,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   const bool keeps_time = request->provisional() && given < deadline_;
   const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
   auto& call = calls_.Open(now, now + std::min(given, deadline_) - waited.whole - margin, addressee);
+  call.timeout = std::max(given, streams_.ShortestTimeout(link));
   call.refused_before = request->refused_before();
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");

@@ -75,6 +75,7 @@ Streams::Wait Streams::Waited(Time now, Stream& stream, const wire::Message& mes
 void Streams::OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse) {
   Stream& stream = Open(link, true);
   Waited(now, stream, ping);
+  stream.shortest_timeout = Duration(ping.call().time_left_us());
   Pulse(now, stream, ping.call().tag(), std::move(pulse));
 }
 

@@ -54,6 +54,8 @@ class Streams {
   // Replies with `pulse` and the news.
   void OnPing(Time now, LinkId link, const wire::Message& ping, v1::Pulse pulse);
   Wait OnRequest(Time now, LinkId link, const wire::Message& message);
+  // The least time that the link's caller gives a request, as its pings state, or zero.
+  Duration ShortestTimeout(LinkId link) { return Open(link, false).shortest_timeout; }
   // `rank` is where a request of that link stands in the order of shedding.
   void OnRanked(Time now, LinkId link, const v1::RankRequest& request, float rank);
   // Notes a call that a cancel with its tag would mean. Callers need not make tags unique.
@@ -76,6 +78,7 @@ class Streams {
     LinkClock clock;
     Pulser pulser;
     uint64_t received = 0;
+    Duration shortest_timeout{};
     Lag link_lag;
     // The last announcement that it has heard.
     uint64_t told = 0;

@@ -52,6 +52,10 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.gateway = gateway.link;
   order.gateway_id = work.id();
   order.waited = waited;
+  if (work.request().has_time_left_us()) {
+    order.timeout = Duration(work.request().time_left_us());
+    message.mutable_work()->mutable_request()->clear_time_left_us();
+  }
   order.may_bounce = work.may_bounce();
   order.earlier_casualties = StatedCasualties(work.casualties());
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
@@ -176,15 +180,16 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   // Where calls cost time, a baseline also waits for one to end or fill.
   const bool calls = std::ranges::max(pool.call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
-                       (calls ? dispatcher_.deadline() / 3 : Duration::zero());
+                       (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
   ReturnDeposit(order);
   shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
   if (!order.message.work().tenant().empty())
     order.deposit = Order::Deposit{host.link, match.cost, match.baseline_cost};
 
   wire::Work& work = *order.message.mutable_work();
-  work.set_time_left_us(
-      (order.due - now - HopMargin(order.due - now) - std::min(host.round_trip(), rhythm().pulse)).count());
+  work.set_time_left_us((order.due - now - HopMargin(order.due - now) -
+                         std::min(host.round_trip(), dispatcher_.RhythmOf(order).pulse))
+                            .count());
   work.set_sent_us(Stamp(now));
   work.set_margin_us((order.margin + host.lateness.get()).count());
   work.set_price(match.price.amount);

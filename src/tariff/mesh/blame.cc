@@ -13,7 +13,8 @@ void Blame::OnLoss(Time now, const Upstream& peer) {
 // It would have answered a probe at once. And its timeout ran from its last word, a pulse or so before its
 // end.
 Time Blame::GoneBy(const Upstream& peer) const {
-  const Rhythm rhythm = Rhythm::For(deadline_);
+  const auto known = timed_out_by_.find(peer.link);
+  const Rhythm rhythm = known != timed_out_by_.end() ? known->second : Rhythm::For(deadline_);
   const Time by_timeout = peer.silent_since - rhythm.patience / 2;
   return peer.probed_at != kNever ? std::min(by_timeout, peer.probed_at + rhythm.pulse / 2) : by_timeout;
 }

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/requests.h"
 #include "tariff/mesh/upstream.h"
 
@@ -16,6 +17,9 @@ class Blame {
   explicit Blame(bool silence_counts) : silence_counts_(silence_counts) {}
 
   void SetDeadline(Duration deadline) { deadline_ = deadline; }
+  // The peer has timed out by this rhythm. That is kept until it is gone.
+  void OnSilence(const Upstream& peer, const Rhythm& rhythm) { timed_out_by_[peer.link] = rhythm; }
+  void OnGone(LinkId link) { timed_out_by_.erase(link); }
   // The peer's link has closed, or its ranker has lost a call.
   void OnLoss(Time now, const Upstream& peer);
   // Of a peer that is silent, or whose link has just closed. One that was gone before the request got there
@@ -39,6 +43,7 @@ class Blame {
   Duration deadline_ = std::chrono::seconds(1);
   // One for each link.
   std::vector<Loss> losses_;
+  absl::flat_hash_map<LinkId, Rhythm> timed_out_by_;
 };
 
 }  // namespace tariff

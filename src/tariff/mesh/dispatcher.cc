@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tariff/policy/callers_deadline.h"
+
 namespace tariff {
 namespace {
 
@@ -9,6 +11,8 @@ using State = Attempt::State;
 using Need = RetryBudget::Need;
 
 constexpr int kMostDoublings = 6;
+// No rhythm is faster than this deadline's.
+constexpr Duration kShortestDeadline = FromMillis(60);
 
 Attempt* Awaited(OpenRequest& request) {
   const auto found = std::ranges::find(request.attempts, State::kAwaited, &Attempt::state);
@@ -21,6 +25,14 @@ void Dispatcher::SetDeadline(Duration deadline) {
   deadline_ = deadline;
   rhythm_ = Rhythm::For(deadline);
   blame_.SetDeadline(deadline);
+}
+
+Duration Dispatcher::DeadlineOf(const OpenRequest& request) const {
+  return IsShort(request) ? std::min(std::max(request.timeout, kShortestDeadline), deadline_) : deadline_;
+}
+
+bool Dispatcher::IsShort(const OpenRequest& request) const {
+  return tariff::IsShort(request.timeout, deadline_);
 }
 
 void Dispatcher::Add(Upstream& peer) {
@@ -36,12 +48,14 @@ Upstream* Dispatcher::Find(LinkId link) const {
 void Dispatcher::Remove(Time now, Upstream& peer) {
   if (by_link_.erase(peer.link) == 0) return;
   std::erase(peers_, &peer);
+  asked_at_.erase(peer.link);
   survey_at_ = now;
   blame_.OnLoss(now, peer);
   const std::vector<uint64_t> ids = requests_.On(peer.link);
-  if (ids.empty()) return;
-  trouble_at_ = now;
-  Probe(now, peer.zone);
+  if (!ids.empty()) {
+    trouble_at_ = now;
+    Probe(now, peer.zone, deadline_);
+  }
   for (const uint64_t id : ids) {
     OpenRequest* request = requests_.Find(id);
     if (request == nullptr) continue;
@@ -50,6 +64,7 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
     if (blame_.MayHaveFelled(now, attempt, peer)) OnLost(now, *request, attempt);
     OnRefusal(now, peer, id, v1::Refusal::REASON_UNSPECIFIED, Refused::kFinally, attempt.casualties);
   }
+  blame_.OnGone(peer.link);
 }
 
 void Dispatcher::OnLost(Time now, OpenRequest& request, Attempt& attempt) const {
@@ -57,7 +72,7 @@ void Dispatcher::OnLost(Time now, OpenRequest& request, Attempt& attempt) const 
   CountCasualties(request);
   // A rack's nodes die moments apart, so the last try waits to see whether they go on dying without it.
   if ((kind_ == Peers::kHosts ? request.casualties() : request.deaths) == kMostCasualties - 1)
-    request.held_until = now + std::min(rhythm_.patience, (request.due - now) / 5);
+    request.held_until = now + std::min(RhythmOf(request).patience, (request.due - now) / 5);
 }
 
 void Dispatcher::CountCasualties(OpenRequest& request) const {
@@ -130,22 +145,25 @@ void Dispatcher::Readmit(Time now) {
   }
 }
 
-void Dispatcher::Probe(Time now, int zone) {
-  const Time quiet_since = now - 2 * rhythm_.pulse;
+void Dispatcher::Probe(Time now, int zone, Duration deadline) {
+  const Time quiet_since = now - 2 * Rhythm::For(deadline).pulse;
+  // Each is spared for the policy's deadline, of which a short request respects only its own part.
+  const Time respected_until = now + (deadline_ - deadline);
   for (Upstream* peer : peers_) {
     if (peer->zone != zone || peer->silent() || peer->probed_at != kNever || peer->heard_at >= quiet_since ||
-        now < peer->spared_until)
+        respected_until < peer->spared_until)
       continue;
     peer->spared_until = now + deadline_;
     peer->probed_at = survey_at_ = now;
-    review_at_ = std::min(review_at_, now + peer->round_trip() + Timeout());
+    review_at_ = std::min(review_at_, now + peer->round_trip() + Timeout(rhythm_));
     hop_.Probe(now, *peer);
     hop_.OnHealth(now, *peer);
   }
 }
 
-void Dispatcher::Eject(Time now, Upstream& peer) {
+void Dispatcher::Eject(Time now, Upstream& peer, const Rhythm& by) {
   if (peer.silent()) return;
+  blame_.OnSilence(peer, by);
   peer.silent_since = peer.timed_out_at = survey_at_ = trouble_at_ = now;
   // Its answer shows at once that it is back.
   if (peer.probed_at == kNever) hop_.Probe(now, peer);
@@ -163,7 +181,8 @@ void Dispatcher::Review(Time now) {
     if (peer->ejected_until > now) review_at_ = std::min(review_at_, peer->ejected_until);
     if (peer->ejected_until >= due && peer->ejected_until <= now) hop_.OnHealth(now, *peer);
     if (peer->probed_at == kNever || peer->silent()) continue;
-    const Time at = TimesOutAt({.number = UINT64_MAX, .at = peer->probed_at}, *peer);
+    const Time at =
+        QuietAt({.number = UINT64_MAX, .at = peer->probed_at}, *peer, Timeout(rhythm_), rhythm_.pulse);
     if (now >= at) Eject(now, *peer);
     if (now < at) review_at_ = std::min(review_at_, at);
   }
@@ -192,42 +211,64 @@ void Dispatcher::Survey(Time now) {
   }
 }
 
-Duration Dispatcher::Timeout() const {
-  return std::clamp(usual_silence_.get() + 2 * rhythm_.pulse, rhythm_.patience,
+Duration Dispatcher::Timeout(const Rhythm& rhythm) const {
+  return std::clamp(usual_silence_.get() + 2 * rhythm.pulse, rhythm.patience,
                     std::max(rhythm_.patience, deadline_ / 2));
 }
 
-Time Dispatcher::QuietAt(const Attempt& attempt, const Upstream& peer, Duration length) const {
+Time Dispatcher::QuietAt(const Attempt& attempt, const Upstream& peer, Duration length,
+                         Duration pulse) const {
   const Time since = peer.read >= attempt.number ? peer.heard_at : attempt.at + peer.round_trip();
   // A peer that stood still with this node speaks now, and is heard after the way here.
-  return std::max(since + length, stalled_at_ + peer.round_trip() / 2 + rhythm_.pulse);
+  return std::max(since + length, stalled_at_ + peer.round_trip() / 2 + pulse);
 }
 
-Time Dispatcher::OverdueAt(const Attempt& attempt, const Upstream& peer) const {
-  return peer.silent() ? attempt.at
-                       : QuietAt(attempt, peer, Timeout() - rhythm_.patience + rhythm_.pulse * 4 / 3);
+Time Dispatcher::QuietAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer,
+                         Duration length) const {
+  const Duration pulse = RhythmOf(request).pulse;
+  // A pulse that was asked for late comes as late.
+  return std::max(QuietAt(attempt, peer, length, pulse), request.stalled_at + peer.round_trip() + pulse);
+}
+
+Time Dispatcher::AskAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+  const Duration pulse = RhythmOf(request).pulse;
+  if (pulse == rhythm_.pulse || peer.silent()) return kNever;
+  const auto asked = asked_at_.find(peer.link);
+  return std::max({attempt.at, peer.heard_at - peer.round_trip(),
+                   asked != asked_at_.end() ? asked->second : kLongAgo}) +
+         pulse;
+}
+
+Time Dispatcher::OverdueAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+  const Rhythm rhythm = RhythmOf(request);
+  return peer.silent()
+             ? attempt.at
+             : QuietAt(request, attempt, peer, Timeout(rhythm) - rhythm.patience + rhythm.pulse * 4 / 3);
 }
 
 Time Dispatcher::HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
   const Time last = LastUseful(request);
-  const Time overdue = OverdueAt(attempt, peer);
+  const Time overdue = OverdueAt(request, attempt, peer);
+  const Duration patience = RhythmOf(request).patience;
   // The router above needs time for another way too.
   if (kind_ == Peers::kHosts) {
     const Duration time = std::max(last - attempt.at, Duration::zero());
     return attempt.at + std::clamp(std::min(overdue - attempt.at, 2 * usual_.get()), time / 3,
-                                   std::max(time / 2, rhythm_.patience));
+                                   std::max(time / 2, patience));
   }
   // Another region is the better way, since this one may be down.
   for (const Duration way : {peer.elsewhere, peer.way()}) {
-    if (way <= last - overdue) return std::max(overdue, last - way - rhythm_.patience * 3 / 2);
+    if (way <= last - overdue) return std::max(overdue, last - way - patience * 3 / 2);
   }
   return kNever;
 }
 
 void Dispatcher::Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer) {
   // What has waited less than the others may yet be spared its resend, if the peer has only stalled.
-  const Time timeout = peer.silent() ? attempt.at + Timeout() : TimesOutAt(attempt, peer);
-  requests_.SetResend(request, std::min(timeout, HedgeAt(request, attempt, peer)));
+  const Time timeout =
+      peer.silent() ? attempt.at + Timeout(RhythmOf(request)) : TimesOutAt(request, attempt, peer);
+  requests_.SetResend(request,
+                      std::min({timeout, HedgeAt(request, attempt, peer), AskAt(request, attempt, peer)}));
 }
 
 bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& peer) const {
@@ -237,7 +278,7 @@ bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& pe
   const bool in_time = request.attempts.empty() || peer.way() < last - now;
   return in_time && !peer.Ejected(now) && peer.region != request.avoids &&
          (earlier == nullptr || earlier->state == State::kBounced ||
-          (earlier->state == State::kEnded && now >= earlier->at + rhythm_.patience));
+          (earlier->state == State::kEnded && now >= earlier->at + RhythmOf(request).patience));
 }
 
 bool Dispatcher::IsQueued(const OpenRequest& request) const {
@@ -250,7 +291,7 @@ bool Dispatcher::IsQueued(const OpenRequest& request) const {
 bool Dispatcher::IsOnLossyLink(const OpenRequest& request) const {
   return std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
     const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
-    return peer != nullptr && IsLossy(*peer);
+    return peer != nullptr && IsLossy(request, *peer);
   });
 }
 
@@ -278,14 +319,14 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
   Arm(request, request.attempts.back(), *peer);
   if (kind_ == Peers::kHosts) ++request.own_casualties;
-  if (now < trouble_at_ + deadline_ && !request.avoids) SendTwice(now, request, *peer);
+  if (now < trouble_at_ + DeadlineOf(request) && !request.avoids) SendTwice(now, request, *peer);
   return true;
 }
 
 // Faults come in heaps. A request that has no time to find out whether its peer was spared the last one also
 // goes to another region.
 void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first) {
-  const Duration afterwards = LastUseful(request) - OverdueAt(request.attempts.back(), first);
+  const Duration afterwards = LastUseful(request) - OverdueAt(request, request.attempts.back(), first);
   const bool spared = first.heard_at >= trouble_at_ + first.round_trip();
   if (spared || first.elsewhere <= afterwards || first.elsewhere == Duration::max() ||
       !budget_.Affords(Need::kGuess))
@@ -301,14 +342,15 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
 bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled) {
   if (troubled == nullptr || troubled->elsewhere == Duration::max()) return Send(now, request);
   const Duration spare = LastUseful(request) - now - troubled->elsewhere;
+  const Rhythm rhythm = RhythmOf(request);
   const bool last_try = request.casualties() + 1 >= kMostCasualties;
-  if (request.casualties() == 0 && spare >= troubled->way() + Timeout() + rhythm_.patience)
+  if (request.casualties() == 0 && spare >= troubled->way() + Timeout(rhythm) + rhythm.patience)
     return Send(now, request);
   request.avoids = troubled->region;
   const bool left = Send(now, request);
   request.avoids.reset();
   if (!left) return Send(now, request);
-  const bool both = !last_try || spare < rhythm_.patience / 2;
+  const bool both = !last_try || spare < rhythm.patience / 2;
   if (both && budget_.Affords(Need::kGuess) && Send(now, request)) budget_.Spend();
   // This gateway may be cut off from the other regions, and would find that out too late.
   if (request.casualties() == 0 && !troubled->serving) Warn(now, request);
@@ -320,7 +362,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   CountCasualties(request);
   if (!may_answer && std::max(request.casualties(), request.deaths) >= kMostCasualties) {
     // Near its deadline, its hosts may only have been slow.
-    if (now + rhythm_.pulse < request.due) request.reason = v1::Refusal::RANKER_FAILED;
+    if (now + RhythmOf(request).pulse < request.due) request.reason = v1::Refusal::RANKER_FAILED;
     return Finish(now, request);
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
@@ -332,7 +374,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
     return;
   }
   if (!may_answer && !(request.waits && MayPass(request.reason))) return Finish(now, request);
-  requests_.SetResend(request, now + rhythm_.pulse);
+  requests_.SetResend(request, now + RhythmOf(request).pulse);
   Warn(now, request);
 }
 
@@ -341,30 +383,39 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (attempt == nullptr) return MoveOn(now, request);
   Upstream& peer = *Find(attempt->link);
   const Time sent_at = attempt->at;
-  if (now >= TimesOutAt(*attempt, peer)) Eject(now, peer);
+  const Rhythm rhythm = RhythmOf(request);
+  const Duration deadline = DeadlineOf(request);
+  if (IsShort(request) && now > request.resend_at + rhythm.pulse / 2 &&
+      now > request.stalled_at + deadline / 2)
+    request.stalled_at = now;
+  if (now >= AskAt(request, *attempt, peer)) {
+    asked_at_[peer.link] = now;
+    hop_.Probe(now, peer);
+  }
+  if (now >= TimesOutAt(request, *attempt, peer)) Eject(now, peer, rhythm);
   const bool urgent = now >= HedgeAt(request, *attempt, peer);
-  if (!urgent && !(peer.silent() && now >= sent_at + Timeout())) return Arm(request, *attempt, peer);
+  if (!urgent && !(peer.silent() && now >= sent_at + Timeout(rhythm))) return Arm(request, *attempt, peer);
 
-  const bool quiet = now >= OverdueAt(*attempt, peer);
-  if (quiet) Probe(now, peer.zone);
+  const bool quiet = now >= OverdueAt(request, *attempt, peer);
+  if (quiet) Probe(now, peer.zone, deadline);
   // The hedge takes over the request's timer. But a request that is unread has probed a far peer since it was
   // sent.
-  if (quiet && peer.round_trip() > rhythm_.patience && peer.probed_at != kNever &&
+  if (quiet && peer.round_trip() > rhythm.patience && peer.probed_at != kNever &&
       peer.read < attempt->number) {
     peer.probed_at = std::min(peer.probed_at, sent_at);
-    review_at_ = std::min(review_at_, TimesOutAt(*attempt, peer));
+    review_at_ = std::min(review_at_, TimesOutAt(request, *attempt, peer));
   }
   const bool affords =
-      IsLossy(peer) ||
+      IsLossy(request, peer) ||
       budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
   const bool sent = affords && Send(now, request);
-  if (sent && !IsLossy(peer)) budget_.Spend();
-  if (!sent) requests_.SetResend(request, now + rhythm_.pulse);
+  if (sent && !IsLossy(request, peer)) budget_.Spend();
+  if (!sent) requests_.SetResend(request, now + rhythm.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.
-  const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout();
-  if (!sent || afterwards < deadline_ / 2 || request.warned) Warn(now, request);
+  const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout(rhythm);
+  if (!sent || afterwards < deadline / 2 || request.warned) Warn(now, request);
 }
 
 OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {

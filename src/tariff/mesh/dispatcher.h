@@ -26,6 +26,9 @@ namespace tariff {
 // 7. Blame. A host that has a request, or crashed or hung with it, is its casualty, unless others fail too.
 //    All hops share that count, and at three the request is sent to no more. So it is after three routers
 //    have died with it. A host whose ranker fails is ejected only once another has served the same request.
+//
+// A request is short if its caller gave it clearly less than the policy's deadline, and these rules then go
+// by its own time. Peers pulse by the policy's, so they are asked for the pulses in between.
 class Dispatcher {
  public:
   // What differs from hop to hop. Only Finish may call back.
@@ -59,6 +62,10 @@ class Dispatcher {
   void SetDeadline(Duration deadline);
   Duration deadline() const { return deadline_; }
   const Rhythm& rhythm() const { return rhythm_; }
+  // The policy's, unless the request is short.
+  Duration DeadlineOf(const OpenRequest& request) const;
+  Rhythm RhythmOf(const OpenRequest& request) const { return Rhythm::For(DeadlineOf(request)); }
+  bool IsShort(const OpenRequest& request) const;
 
   // The reference holds until Remove, which is for a link that has closed.
   void Add(Upstream& peer);
@@ -67,7 +74,7 @@ class Dispatcher {
   // read, and `transit` is how long the message and its cause lay unread further down.
   void OnHeard(Time now, Upstream& peer, uint64_t read, Duration transit = {});
   // Until it answers a probe, and has read all that it was sent.
-  void Eject(Time now, Upstream& peer);
+  void Eject(Time now, Upstream& peer) { Eject(now, peer, rhythm_); }
   // Ejects a host that has failed or been late, for longer each time, as long as half remain.
   void OnFailure(Time now, Upstream& peer);
 
@@ -109,25 +116,30 @@ class Dispatcher {
   static constexpr size_t kMostAttempts = 4;
 
   Upstream* Find(LinkId link) const;
+  void Eject(Time now, Upstream& peer, const Rhythm& by);
   void OnLost(Time now, OpenRequest& request, Attempt& attempt) const;
   void CountCasualties(OpenRequest& request) const;
   // Whether those counts allow another attempt.
   bool MayRisk(const OpenRequest& request) const;
   void Warn(Time now, OpenRequest& request);
-  Duration Timeout() const;
+  Duration Timeout(const Rhythm& rhythm) const;
   // A way is of use only if it leaves a baseline some time.
-  Time LastUseful(const OpenRequest& request) const { return request.due - rhythm_.pulse / 2; }
+  Time LastUseful(const OpenRequest& request) const { return request.due - RhythmOf(request).pulse / 2; }
   // When the peer will have said nothing of the attempt for this long.
-  Time QuietAt(const Attempt& attempt, const Upstream& peer, Duration length) const;
-  Time TimesOutAt(const Attempt& attempt, const Upstream& peer) const {
-    return QuietAt(attempt, peer, Timeout());
+  Time QuietAt(const Attempt& attempt, const Upstream& peer, Duration length, Duration pulse) const;
+  Time QuietAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer,
+               Duration length) const;
+  Time TimesOutAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const {
+    return QuietAt(request, attempt, peer, Timeout(RhythmOf(request)));
   }
-  Time OverdueAt(const Attempt& attempt, const Upstream& peer) const;
+  // When to ask the peer for a pulse that it would not send by itself.
+  Time AskAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
+  Time OverdueAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
   Time HedgeAt(const OpenRequest& request, const Attempt& attempt, const Upstream& peer) const;
   void Arm(OpenRequest& request, const Attempt& attempt, const Upstream& peer);
   // Whether lost packets delay its messages more than queues delay all peers'.
-  bool IsLossy(const Upstream& peer) const {
-    return DelayOfLoss(peer.loss) > rhythm_.pulse + usual_silence_.get();
+  bool IsLossy(const OpenRequest& request, const Upstream& peer) const {
+    return DelayOfLoss(peer.loss) > RhythmOf(request).pulse + usual_silence_.get();
   }
   // Whether it may only be waiting for a lost packet, so that a copy feeds no overload.
   bool IsOnLossyLink(const OpenRequest& request) const;
@@ -139,8 +151,8 @@ class Dispatcher {
   bool SendOn(Time now, OpenRequest& request, const Upstream* troubled);
   // For a request that awaits no attempt.
   void MoveOn(Time now, OpenRequest& request, const Upstream* troubled = nullptr);
-  // Asks those that have been quiet for a sign of life.
-  void Probe(Time now, int zone);
+  // Asks those that have been quiet for a sign of life, at most once a `deadline`.
+  void Probe(Time now, int zone, Duration deadline);
   void Review(Time now);
   // Ends the ejections of hosts that were only late.
   void Readmit(Time now);
@@ -151,6 +163,8 @@ class Dispatcher {
   OpenRequests requests_;
   std::vector<Upstream*> peers_;
   absl::flat_hash_map<LinkId, Upstream*> by_link_;
+  // When each peer was last asked for a pulse.
+  absl::flat_hash_map<LinkId, Time> asked_at_;
   RetryBudget budget_;
   Blame blame_{kind_ == Peers::kHosts};
   Duration deadline_ = std::chrono::seconds(1);

@@ -85,6 +85,8 @@ struct OpenRequest {
 
   uint64_t id = 0;
   Time due;
+  // The whole time that its caller gave it, if known. `due` is what the way here has left of that.
+  Duration timeout = Duration::max();
   // Holds the request, ready to send again.
   wire::Message message;
   absl::InlinedVector<Attempt, 2> attempts;
@@ -110,6 +112,8 @@ struct OpenRequest {
   // A region that the next attempt must leave.
   std::optional<int> avoids;
   Time resend_at = kNever;
+  // If it is short, when this node last came late to its timer.
+  Time stalled_at = kLongAgo;
 };
 
 // Requests in flight, by id and by two timers. Each is closed when it is due at the latest, which is what

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <optional>
 
+#include "tariff/policy/callers_deadline.h"
 #include "tariff/policy/reach.h"
 #include "tariff/policy/snapshot.h"
 
@@ -48,7 +49,8 @@ std::vector<Taker> Takers(const wire::Policy& policy, std::span<const BaselineSo
     for (int other = 0; other < policy.regions_size(); ++other) {
       const Duration left =
           times_left.empty() || times_left[other] <= Duration::zero() ? deadline : times_left[other];
-      if (other != region && StatedRoundTrip(policy, region, other) <= PlannedReach(deadline, left))
+      if (other != region &&
+          StatedRoundTrip(policy, region, other) <= PlannedReach(CallersDeadline(policy, other, left), left))
         taker.origins.push_back(other);
     }
   }

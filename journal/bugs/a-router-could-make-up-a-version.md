@@ -32,6 +32,8 @@
 - **Bytes:** 677 more with each version on each link, and 983 with a slice at 300 cells. Most are the certificate. In a simulation of 30,000 hosts (`tenfold`, seed 4711), a gateway's control traffic rose
   from 1.16 to 1.31 MB a second and a matcher's from 0.40 to 0.44. Every figure of service stayed the same.
 - **Slices are now a format.** A release that cuts them differently cannot work beside this one, which `SliceTree.HasTheRootThatReleasesAgreeOn` shows.
+  Machines cannot differ: a slice's only computed numbers are the budgets' shares, each one division by a whole number of lanes below 2^37, which is exact with or without fused multiply-add.
+  `SliceTree.SharesAreTheSameToTheBitOnEveryMachine` holds them to that. Both tests passed on x86 with the shares compiled by GCC and by Clang under `-O3 -mfma -ffp-contract=fast`. No ARM machine was tried.
 
 On real processes (two regions, three coordinators, six hosts), every request was answered in these runs, one of each:
 
@@ -44,3 +46,7 @@ On real processes (two regions, three coordinators, six hosts), every request wa
 ## What is left
 
 A router is still believed in what it says itself: reports, work, leases, and that a version is current. So a thief can hold a restarted node at an earlier true version, until it hears an honest peer.
+`KnownBug.AStolenRouterKey*` show that, and a false report.
+
+Signing caused three outages, since fixed: when [one coordinator was revoked](revoking-one-coordinator-stopped-hosts.md), when [one restarted alone](a-restarted-coordinator-did-not-sign-again.md),
+and [under an intermediate authority](a-signature-lacked-its-intermediates.md).

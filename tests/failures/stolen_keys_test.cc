@@ -1,4 +1,6 @@
 // Nodes that have a valid key, and lie. A simulated host's key is good for its class in its region.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "failures/liar.h"
@@ -101,6 +103,60 @@ TEST(AStolenRouterKey, GivesRoutersNoVersionThatWasNeverStored) {
       EXPECT_LT(trial.Metric(trial.Find(kind), "tariff_version"), Forger::kVersion);
     }
   }
+}
+
+// Gives hosts the first slice that it ever passed on, with its true signature, and calls that current.
+class Replayer final : public Liar {
+ public:
+  explicit Replayer(Network& network)
+      : Liar(network, [this](wire::Message& message) {
+          if (lies && message.has_read_reply()) message.mutable_read_reply()->set_version(1);
+        }) {}
+  void SendState(LinkId link, const SnapshotPtr& snapshot) override {
+    if (!first_ && snapshot->state().slice()) first_ = snapshot;
+    Liar::SendState(link, lies && snapshot->state().slice() ? first_ : snapshot);
+  }
+
+  bool lies = false;
+
+ private:
+  SnapshotPtr first_;
+};
+
+// A signature says that a version was stored, and not that it is the newest.
+TEST(KnownBug, AStolenRouterKeyTellsARestartedHostThatAnEarlierVersionIsCurrent) {
+  std::deque<Replayer> replayers;
+  sim::Options options;
+  options.parts.matcher = [&](MatcherConfig config, Network& network) {
+    return MakeMatcher(std::move(config), replayers.emplace_back(network));
+  };
+  Trial trial(Script(7s, kOneRegion), options);
+  const NodeId host = trial.Find(Kind::kHost);
+  trial.run().RunUntil(4s);
+  const double before = trial.Metric(host, "tariff_version");
+  for (Replayer& replayer : replayers) replayer.lies = true;
+  trial.engine().Kill(host);
+  trial.engine().Start(host);
+  trial.run().RunUntil(6s);
+  const bool went_back = trial.Serving(host) && trial.Metric(host, "tariff_version") < before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(went_back), "went_back");
+}
+
+TEST(KnownBug, AStolenRouterKeysFalseReportsAreBelieved) {
+  std::deque<Liar> liars;
+  sim::Options options;
+  options.parts.gateway = [&](GatewayConfig config, Network& network, ValueModel* model) {
+    const Edit lie = [](wire::Message& message) {
+      if (message.has_gateway_report()) message.mutable_gateway_report()->set_errors(1000);
+    };
+    return MakeGateway(std::move(config), liars.emplace_back(network, lie), model);
+  };
+  Trial trial(Script(5s, kOneRegion), options);
+  trial.run().RunUntil(3s);
+  const double errors = trial.Status().traffic().errors();
+  trial.Finish();
+  EXPECT_EQ(trial.Unanswered(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(errors, 0), "errors");
 }
 
 }  // namespace

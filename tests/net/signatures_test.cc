@@ -190,6 +190,38 @@ TEST_F(Signing, AnOperatorsOwnKeysAndIntermediatesWillDo) {
   }
 }
 
+TEST_F(Signing, TheSignerBringsIntermediatesThatOnlyItsOwnAuthoritiesName) {
+  Issue("ca", "", 90, true);
+  Issue("upper", "ca", 30, true);
+  Issue("lower", "upper", 20, true);
+  Issue("coordinator", "lower", 7);
+  Issue("router", "ca", 20);
+  Party gateway(As("router"), wire::Hello::GATEWAY);
+  Append("ca.crt", "upper.crt");
+  Append("ca.crt", "lower.crt");
+  coordinator_.Reload();
+  EXPECT_EQ(gateway.Take(coordinator_.Whole()), absl::OkStatus());
+}
+
+TEST_F(Signing, ASecondCopyOfAVersionKeepsItsOwnSignature) {
+  StateFrames frames;
+  frames.Remember(matcher_.state);
+  RenewCoordinator();
+  std::string frame;
+  uint64_t cells = 0;
+  StateFrames().Append(frame, coordinator_.Whole(), cells);
+  EXPECT_EQ(frames.Read(kStateFrame, frame.substr(5), cells).value()->signature().signer(),
+            coordinator_.notary.Signer());
+}
+
+TEST_F(Signing, ARouterLetsNoOfferWithUnknownCellsWait) {
+  const wire::Signature genuine = matcher_.Whole()->signature();
+  ASSERT_TRUE(Revoke(folder_, folder_ / "coordinator.crt").ok());
+  matcher_.Reload();
+  EXPECT_TRUE(matcher_.signatures.MayWait(*WithCells(5, 8)->With(genuine)));
+  EXPECT_FALSE(matcher_.signatures.MayWait(*WithCells(4, 8)->With(genuine)));
+}
+
 TEST_F(Signing, AVersionOutlastsTheEndOfItsSignersCertificate) {
   const TlsPtr tls = As("coordinator");
   X509* certificate = SSL_CTX_get0_certificate(tls->context().get());
@@ -242,6 +274,20 @@ TEST_F(Signing, FalseCellsAreNotKeptForLaterVersions) {
   StateFrames frames;
   ASSERT_TRUE(frames.Read(kStateFrame, frame.substr(5), cells).ok());
   EXPECT_EQ(frames.own_cells(), 0);
+}
+
+// The only numbers of a slice that are not copied. Each must be one division of exact operands, which has
+// the same result on every machine, with or without fused multiply-add.
+TEST(SliceTree, SharesAreTheSameToTheBitOnEveryMachine) {
+  for (int cells = 1; cells <= 40; ++cells) {
+    wire::Policy policy = WithCells(cells)->policy();
+    policy.mutable_classes(0)->set_lanes(7);
+    policy.set_fleet_budget_lanes(4.7 * cells);
+    policy.mutable_regions(0)->set_budget_lanes(3.1 * cells);
+    const SnapshotPtr slice = Snapshot::Make(FirstState(policy)).value()->SliceFor(0);
+    EXPECT_EQ(slice->policy().fleet_budget(), policy.fleet_budget_lanes() / (14 * cells));
+    EXPECT_EQ(slice->policy().regions(0).budget(), policy.regions(0).budget_lanes() / (14 * cells));
+  }
 }
 
 // Matchers and coordinators of different releases must agree on this.

@@ -16,6 +16,9 @@ constexpr Duration kHostBeatPeriod = 500ms;
 // A peer without a place is parked before it begins to back off, and remembered for longer than it ever does.
 constexpr Duration kParkedAfter = 2000ms;
 constexpr Duration kPlacelessMemory = 10'000ms;
+// Another coordinator's signature comes with its own copy of the version, or with its next beat.
+constexpr Duration kLongestDoubt = 500ms;
+constexpr size_t kMostBytesInDoubt = 16 << 20;
 
 bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   switch (kind) {
@@ -122,6 +125,7 @@ void MeshRole::Forget(Time now, LinkId link) {
   const auto node = links_.extract(link);
   dialer_.OnClose(now, link);
   std::erase(greeting_, link);
+  doubts_.erase(link);
   if (!node || !node.mapped()->up) return;
   std::erase(peers_, &node.mapped()->peer);
   std::erase(coordinators_, &node.mapped()->peer);
@@ -148,6 +152,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   }
   if (from.up ? message.has_hello() : from.heard || !message.has_hello()) return Drop(now, link);
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
+  if (doubts_.contains(link)) return WaitBehind(now, link, std::move(message));
 
   if (message.has_work()) ++peer.received;
   if (message.has_work() && snapshot_) CarryOver(*message.mutable_work());
@@ -158,7 +163,6 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
     peer.beat = message.beat();
-    if (PassesVersions(peer.hello.kind(), self_.kind())) signatures_.OnBeat(peer.beat);
     peer.serving = peer.beat.serving();
     peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
     peer.version = Version{peer.beat.version()};
@@ -169,6 +173,10 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     const bool due =
         self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
     if (peer.beat.urgent() || due) SendBeat(now, peer);
+    if (PassesVersions(peer.hello.kind(), self_.kind()) && signatures_.OnBeat(peer.beat)) {
+      for (Peer* other : peers_) SendSignatures(now, *other);
+    }
+    SendSignatures(now, peer);
   }
   OnPeerMessage(now, peer, std::move(message));
 }
@@ -221,13 +229,48 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
     return Drop(now, link);
   }
   if (RefuseStranger(now, link, snapshot->state().fleet())) return;
-  // What follows on the link counts on this version, so the link cannot go on without it.
-  if (const absl::Status vouched = signatures_.Check(*snapshot); !vouched.ok())
-    return Refuse(now, link, std::string(vouched.message()));
+  // Its sender no longer has signatures of the earlier one.
+  if (const auto doubt = doubts_.find(link); doubt != doubts_.end())
+    return Refuse(now, link, std::string(signatures_.Check(*doubt->second.offer).message()));
   peer->heard_at = now;
-  peer->offered = std::max(peer->offered, snapshot->version());
-  peer->hello.set_fleet(snapshot->state().fleet());
-  const bool declined = snapshot_ && !peer->IsControl() && Undoes(*snapshot, *snapshot_);
+  if (const absl::Status vouched = signatures_.Check(*snapshot); !vouched.ok()) {
+    // What follows on the link counts on this version, so the link cannot go on without it.
+    if (!signatures_.MayWait(*snapshot)) return Refuse(now, link, std::string(vouched.message()));
+    doubts_[link] = {std::move(snapshot), now};
+    return SendBeat(now, *peer);
+  }
+  TakeState(now, *peer, std::move(snapshot));
+  SettleDoubts(now);
+}
+
+void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {
+  Doubt& doubt = doubts_[link];
+  if (message.beat().has_signature()) doubt.offer = doubt.offer->With(message.beat().signature());
+  const bool signature = message.beat().has_signature();
+  doubt.bytes += message.SpaceUsedLong();
+  doubt.behind.push_back(std::move(message));
+  if (doubt.bytes > kMostBytesInDoubt) return Drop(now, link);
+  if (signature) SettleDoubts(now);
+}
+
+void MeshRole::SettleDoubts(Time now) {
+  const auto passes = [&](const auto& doubt) { return signatures_.Check(*doubt.second.offer).ok(); };
+  for (auto found = std::ranges::find_if(doubts_, passes); found != doubts_.end();
+       found = std::ranges::find_if(doubts_, passes)) {
+    const auto settled = doubts_.extract(found);
+    TakeState(now, *FindPeer(settled.key()), std::move(settled.mapped().offer));
+    for (wire::Message& message : settled.mapped().behind) OnMessage(now, settled.key(), std::move(message));
+  }
+}
+
+void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
+  peer.offered = std::max(peer.offered, snapshot->version());
+  peer.hello.set_fleet(snapshot->state().fleet());
+  peer.signatures.Add(snapshot->version(), snapshot->signature());
+  if (snapshot->version() == version() && signatures_.Keep(snapshot->signature())) {
+    for (Peer* other : peers_) SendSignatures(now, *other);
+  }
+  const bool declined = snapshot_ && !peer.IsControl() && Undoes(*snapshot, *snapshot_);
   // That peer's work follows it, though another has brought a newer one.
   if ((declined || snapshot->version() < version()) &&
       snapshot->catalog().layout() != snapshot_->catalog().layout())
@@ -284,11 +327,33 @@ void MeshRole::Offer(Peer& peer) {
   if (peer.offered >= version() || !PassesVersions(self_.kind(), peer.hello.kind())) return;
   const SnapshotPtr state = StateFor(peer);
   if (!state || state->version() <= peer.offered) return;
-  network_.SendState(peer.link, peer.Is(wire::Hello::COORDINATOR) ? state : signatures_.Signed(state));
-  peer.offered = state->version();
+  const SnapshotPtr sent = peer.Is(wire::Hello::COORDINATOR) ? state : signatures_.Signed(state);
+  network_.SendState(peer.link, sent);
+  peer.offered = sent->version();
+  peer.signatures.Add(sent->version(), sent->signature());
+}
+
+// A coordinator that has restarted may be unable to release a version that routers have had for long.
+SnapshotPtr MeshRole::SharedWith(const Peer& peer) const {
+  if (!PassesVersions(self_.kind(), peer.hello.kind())) return nullptr;
+  SnapshotPtr state = !peer.Is(wire::Hello::HOST) && peer.offered == version() ? snapshot_ : StateFor(peer);
+  return state && state->version() == peer.offered ? state : nullptr;
+}
+
+void MeshRole::SendSignatures(Time now, Peer& peer) {
+  if (!peer.beat.has_signer_issued() || peer.beat.signer_issued() != 0) return;
+  const SnapshotPtr state = SharedWith(peer);
+  if (!state) return;
+  while (std::optional<wire::Signature> another = signatures_.Another(state, peer.signatures))
+    SendBeat(now, peer, /*urgent=*/false, std::move(another));
 }
 
 void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {
+  const SnapshotPtr state = peer.beat.has_signer_issued() ? SharedWith(peer) : nullptr;
+  SendBeat(now, peer, urgent, state ? signatures_.Another(state, peer.signatures) : std::nullopt);
+}
+
+void MeshRole::SendBeat(Time now, Peer& peer, bool urgent, std::optional<wire::Signature> signature) {
   wire::Message message;
   wire::Beat& beat = *message.mutable_beat();
   beat.set_version(Number(version()));
@@ -298,7 +363,9 @@ void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {
   beat.set_serving(Serving());
   beat.set_urgent(urgent);
   if (snapshot_ && self_.kind() != wire::Hello::HOST && !peer.Is(wire::Hello::HOST))
-    signatures_.FillBeat(peer.beat, StateFor(peer), beat);
+    signatures_.FillBeat(peer.beat, peer.version == version() ? snapshot_ : StateFor(peer), beat);
+  if (signature) *beat.mutable_signature() = *std::move(signature);
+  if (doubts_.contains(peer.link)) beat.set_signer_issued(0);
   FillBeat(now, peer, beat);
   peer.beat_at = now;
   peer.pulser.Spoke(now);
@@ -379,6 +446,11 @@ void MeshRole::Sweep(Time now) {
     }
   }
   for (const LinkId link : dead) Drop(now, link);
+  SettleDoubts(now);
+  const auto lapsed = [&](const auto& doubt) { return now - doubt.second.since >= kLongestDoubt; };
+  for (auto found = std::ranges::find_if(doubts_, lapsed); found != doubts_.end();
+       found = std::ranges::find_if(doubts_, lapsed))
+    Refuse(now, found->first, std::string(signatures_.Check(*found->second.offer).message()));
 }
 
 }  // namespace tariff

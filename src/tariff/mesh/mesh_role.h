@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -34,6 +35,7 @@ struct Peer : Upstream {
   // Work read from it, and the first answers that it is owed.
   uint64_t received = 0;
   Pulser pulser;
+  Signatures::Crossed signatures;
 
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }
   bool IsControl() const { return Is(wire::Hello::COORDINATOR) || Is(wire::Hello::RELAY); }
@@ -140,6 +142,24 @@ class MeshRole : public virtual Role {
     bool parked = false;
   };
 
+  // An offer whose signer is not trusted here. What follows on its link counts on it, and so waits too, as it
+  // would in a slow network.
+  struct Doubt {
+    SnapshotPtr offer;
+    Time since;
+    std::vector<wire::Message> behind;
+    size_t bytes = 0;
+  };
+
+  void TakeState(Time now, Peer& peer, SnapshotPtr snapshot);
+  void WaitBehind(Time now, LinkId link, wire::Message&& message);
+  // Goes on with each link whose offer now passes the check.
+  void SettleDoubts(Time now);
+  // The version that a signature for this peer would be of, or null.
+  SnapshotPtr SharedWith(const Peer& peer) const;
+  void SendBeat(Time now, Peer& peer, bool urgent, std::optional<wire::Signature> signature);
+  // All that have not crossed the link, if the peer trusts none that has.
+  void SendSignatures(Time now, Peer& peer);
   void OnHello(Time now, Link& link, wire::Hello&& hello);
   void Greet(Time now, Link& link);
   // Once both ends have said hello.
@@ -156,6 +176,7 @@ class MeshRole : public virtual Role {
   wire::Hello self_;
   SnapshotPtr snapshot_;
   Signatures signatures_;
+  std::map<LinkId, Doubt> doubts_;
   Layouts layouts_;
   Dialer dialer_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;

@@ -1,10 +1,14 @@
 #include "tariff/mesh/signatures.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/digest.h"
 
 namespace tariff {
 namespace {
+
+constexpr size_t kMostKept = 32;
 
 // The same keys sign in TLS, where no statement begins so.
 std::string Statement(const std::string& whole, const std::string& slices) {
@@ -18,6 +22,16 @@ std::string StatementOf(const Snapshot& state, const wire::Signature& signature)
 }
 
 }  // namespace
+
+bool Signatures::Crossed::Add(Version version, const wire::Signature& signature) {
+  if (version < version_) return false;
+  if (std::exchange(version_, version) != version) signers_.clear();
+  const size_t signer = std::hash<std::string>()(signature.signer());
+  if (std::ranges::count(signers_, signer) > 0) return false;
+  if (signers_.size() > 2 * kMostKept) signers_.clear();
+  signers_.push_back(signer);
+  return true;
+}
 
 absl::Status Signatures::Verify(const Snapshot& state, const wire::Signature& signature) const {
   if (signature.value().empty())
@@ -38,9 +52,16 @@ absl::Status Signatures::Check(const Snapshot& offered) const {
                                                  Number(offered.version()), ": ", status.message()));
 }
 
+bool Signatures::MayWait(const Snapshot& offered) const {
+  if (offered.signature().value().empty() || Issued(offered.signature()) > 0) return false;
+  // A link that stays open keeps the cells for later versions, so they must be known to be true.
+  return !is_router() || (own_ && own_->packing().cells() == offered.packing().cells());
+}
+
 void Signatures::Adopt(SnapshotPtr own) {
   if (signs()) return;
   own_ = std::move(own);
+  if (is_router()) kept_ = {own_->signature()};
   tree_.reset();
   bare_ = nullptr;
 }
@@ -79,12 +100,37 @@ void Signatures::FillBeat(const wire::Beat& peers, const SnapshotPtr& state, wir
   if (Issued(passed->signature()) > peers.signer_issued()) *beat.mutable_signature() = passed->signature();
 }
 
-void Signatures::OnBeat(const wire::Beat& beat) {
-  if (!beat.has_signature() || notary_ == nullptr || !is_router() || !own_ ||
-      Issued(beat.signature()) <= Issued(own_->signature()) || !Verify(*own_, beat.signature()).ok())
-    return;
-  own_ = own_->With(beat.signature());
-  bare_ = nullptr;
+std::optional<wire::Signature> Signatures::Another(const SnapshotPtr& state, Crossed& crossed) {
+  if (notary_ == nullptr) return std::nullopt;
+  const SnapshotPtr passed = Signed(state);
+  if (crossed.Add(state->version(), passed->signature())) return passed->signature();
+  for (const wire::Signature& kept : kept_) {
+    if (!crossed.Add(state->version(), kept)) continue;
+    wire::Signature signature = passed->signature();
+    signature.set_signer(kept.signer());
+    signature.set_value(kept.value());
+    return signature;
+  }
+  return std::nullopt;
+}
+
+bool Signatures::Keep(const wire::Signature& signature) {
+  if (notary_ == nullptr || kept_.empty()) return false;
+  const auto issued = [&](const wire::Signature& kept) { return Issued(kept); };
+  const auto same = [&](const wire::Signature& kept) { return kept.signer() == signature.signer(); };
+  const bool further =
+      !signature.value().empty() && std::ranges::none_of(kept_, same) && Verify(*own_, signature).ok();
+  if (further) {
+    if (kept_.size() == kMostKept) kept_.erase(std::ranges::min_element(kept_, {}, issued));
+    kept_.push_back(signature);
+  }
+  // A revocation may have changed which is the best.
+  const wire::Signature& best = *std::ranges::max_element(kept_, {}, issued);
+  if (best.signer() != own_->signature().signer()) {
+    own_ = own_->With(best);
+    bare_ = nullptr;
+  }
+  return further;
 }
 
 }  // namespace tariff

@@ -53,7 +53,14 @@ absl::StatusOr<SnapshotPtr> StateFrames::Read(uint8_t type, std::string_view bod
   if (!cells.ok()) return cells.status();
   peer_cells = *cells;
   for (const SnapshotPtr& known : recent_) {
-    if (body.starts_with(known->packing().abridged())) return known;
+    if (!body.starts_with(known->packing().abridged())) continue;
+    // This copy may be another signer's.
+    wire::PackedState rest;
+    rest.ParseFromString(std::string(body.substr(known->packing().abridged().size())));
+    return rest.signature().signer() == known->signature().signer() &&
+                   rest.signature().value() == known->signature().value()
+               ? known
+               : known->With(rest.signature());
   }
   const auto base = std::ranges::find(recent_, *cells, CellsOf);
   return Snapshot::Unpack(body, base == recent_.end() ? nullptr : *base);

@@ -28,6 +28,28 @@ void AppendDer(const X509* certificate, std::string& out) {
   OPENSSL_free(bytes);
 }
 
+// Those in the certificate's file, and those on its way to a root that only the authorities' file has.
+void AppendIntermediates(SSL_CTX* context, std::string& out) {
+  STACK_OF(X509)* given = nullptr;
+  SSL_CTX_get0_chain_certs(context, &given);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> search(X509_STORE_CTX_new(),
+                                                                               X509_STORE_CTX_free);
+  X509_STORE_CTX_init(search.get(), SSL_CTX_get_cert_store(context), SSL_CTX_get0_certificate(context),
+                      given);
+  // It would stop at the first that is trusted here. If it finds no root, it keeps what it has found.
+  X509_VERIFY_PARAM_clear_flags(X509_STORE_CTX_get0_param(search.get()), X509_V_FLAG_PARTIAL_CHAIN);
+  X509_verify_cert(search.get());
+  ERR_clear_error();
+  const auto free_list = [](STACK_OF(X509) * list) { sk_X509_free(list); };
+  const std::unique_ptr<STACK_OF(X509), decltype(free_list)> all(sk_X509_new_null());
+  X509_add_certs(all.get(), given, X509_ADD_FLAG_DEFAULT);
+  STACK_OF(X509)* found = X509_STORE_CTX_get0_chain(search.get());
+  for (int index = 1; index < sk_X509_num(found); ++index)
+    X509_add_cert(all.get(), sk_X509_value(found, index), X509_ADD_FLAG_NO_DUP | X509_ADD_FLAG_NO_SS);
+  for (int index = 0; index < sk_X509_num(all.get()); ++index)
+    AppendDer(sk_X509_value(all.get(), index), out);
+}
+
 absl::StatusOr<std::shared_ptr<X509>> CoordinatorIn(const std::string& signer, SSL_CTX* trust) {
   const auto free_all = [](STACK_OF(X509) * all) { sk_X509_pop_free(all, X509_free); };
   const std::unique_ptr<STACK_OF(X509), decltype(free_all)> chain(sk_X509_new_null());
@@ -53,10 +75,7 @@ const std::string& TlsNotary::Signer() {
   if (std::exchange(signing_, current) == current) return signer_;
   signer_.clear();
   AppendDer(SSL_CTX_get0_certificate(current.get()), signer_);
-  STACK_OF(X509)* intermediates = nullptr;
-  SSL_CTX_get0_chain_certs(current.get(), &intermediates);
-  for (int index = 0; index < sk_X509_num(intermediates); ++index)
-    AppendDer(sk_X509_value(intermediates, index), signer_);
+  AppendIntermediates(current.get(), signer_);
   return signer_;
 }
 

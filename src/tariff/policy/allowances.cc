@@ -546,6 +546,8 @@ LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan
   return BeforeRemovals(policy, plan, std::ranges::max);
 }
 
+// Slices hold these and are signed, so every machine must get the same bits. It does, fused or not: whole
+// numbers multiply and add up exactly, and one division is rounded the same everywhere.
 LaneTotals BudgetShares(const wire::Policy& policy) {
   LaneTotals shares = AllLanes(policy);
   for (int index = 0; index < policy.regions_size(); ++index) {

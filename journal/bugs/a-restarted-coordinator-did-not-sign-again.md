@@ -1,0 +1,14 @@
+# A coordinator that restarted alone did not sign the routers' version again
+
+- **Found by** an independent, model-run check of signed versions. [Signing](a-router-could-make-up-a-version.md) caused it, and no release had it.
+- **Showed as** hosts that never served after a restart, on real processes. Two of three coordinators were down, the third was restarted with a new key, and the old key was revoked.
+- **Cause.** It signed only what it had released, and it releases nothing until half of the coordinators hold it.
+- **Fix.** It also signs the version that it holds for a router that says it has that version. It sends only the signature, so it releases nothing. A thief who lies about that
+  gets a signature of a version that was stored.
+- **Test:** `Signers.ACoordinatorThatRestartsAloneSignsTheRoutersVersionAgain`, which failed before. The script that found it passes.
+- **Cost.** None measured.
+
+## What is left
+
+A coordinator cannot sign a version that it does not hold. That is so if all have restarted while the store is down (`KnownBugSigners.*`), and, by reading, if the store has a later version than
+the routers, which too few coordinators run to release. Signing a router's copy would mend both, and was not built: the new key would then vouch for whatever the stolen one had made up.

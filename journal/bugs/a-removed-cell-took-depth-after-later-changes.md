@@ -12,5 +12,11 @@ removed cell to that limit too.
 **Fix.** The hold records both: the loosest budget at a restore, and a limit that came with new hosts and left the budget where it was. Any other
 limit in lanes counts the removed cell, as before. It costs two fields.
 
+A first form knew such a limit by its figure alone, so an operator who later stated the same figure got 1.47 times that. Another independent, model-run check found it. The record now ends
+with any change of the limit or the share.
+
+**What is left.** After a restore, the cells that have not confirmed it count together for all that they may have had. When one of two is retired, the other is charged with its part, and
+depth pays for that until it is retired too. No fix was tried: lost versions may really have moved that part. `KnownBug.RetiringOneOfTwo*` is expected to fail.
+
 **Tests.** `Reshaping.ALimitInLanesBesideARemoved*` and `Reshaping.ARestoreBesideARemoved*`. The property test of allowances held on 3,000 seeds, and
 on 3,000 with such limits added.

@@ -11,6 +11,8 @@ had lost, kept every later change from being in force.
 **Fix.** Status also gives, by region, the newest version that every gateway has reported together with the frozen model. A command that sets or repeats a model waits for that too, whatever follows it.
 No other change waits for a model. The heading of status uses the same figure if the last change was a freeze, and the summary of a repeated freeze now says that it was one.
 
+A first form also took an `apply` that changed nothing for a repeated freeze, and so failed beside a stopped gateway. Another independent, model-run check found that.
+
 **An option that lost.** Waiting until no gateway is among the laggards misses those past a region's first 50, and made every `apply` of a file with `frozen_model` wait for dead gateways.
 
 **Cost.** A new field in status. A freeze is not in force while a gateway is silent, even one whose last report named that model.

@@ -186,6 +186,17 @@ TEST_F(FrozenStatusTest, NorIsARepeatedOne) {
   EXPECT_FALSE(Make().in_force());
 }
 
+TEST_F(FrozenStatusTest, AFileThatChangesNothingWaitsForNoModel) {
+  wire::ChangeRequest request;
+  request.set_reason("hourly");
+  *request.mutable_apply()->mutable_policy() = state_.policy();
+  const Proposal same = Propose(*Snapshot::Make(state_).value(), request, "").value();
+  EXPECT_FALSE(SetsModel(request, same.result));
+  state_.mutable_change()->set_summary(same.change.summary());
+  gateways_[1].set_model(4);
+  EXPECT_TRUE(Make().in_force());
+}
+
 // The store may have lost it, so that the others never get it.
 TEST_F(FrozenStatusTest, AModelThatOnlySomeGatewaysHaveHoldsBackNoLaterChange) {
   state_.mutable_change()->set_summary("~ fleet_budget = 0.8 -> 0.1");

@@ -1,6 +1,8 @@
 // Hosts, cells and regions are added, moved and removed while some of the fleet cannot hear of it.
 #include "failures/reshaping.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tariff/economy/random.h"
 #include "tariff/policy/allowances.h"
 
@@ -107,53 +109,97 @@ TEST(Reshaping, ARaiseThatIsTakenBackBesideARemovedDeadCellTakesNothingFromTheRe
   EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * trial.Lanes(8s, 10s));
 }
 
-TEST(Reshaping, ALimitInLanesBesideARemovedDeadCellTakesDepthOnlyIfItIsACut) {
-  for (const double lanes : {4.8, 4.5}) {
-    Reshaping trial(Script(
-        18s, "cell_hosts = 4\nfleet_budget = 0.6\nregions.east = { hosts = { gen2 = 12 }, rate = 400 }"));
-    trial.Until(2s);
-    trial.KillCell(2);
-    trial.Until(5s);
-    trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
-    trial.Until(10s);
-    // As `apply` does when it adds hosts.
-    trial.Edit([&](wire::Policy& policy) {
-      policy.set_fleet_budget_lanes(lanes);
-      *policy.add_cells() = policy.cells(1);
-      policy.mutable_cells(2)->set_name("new");
-      policy.mutable_cells(2)->set_matchers(0, "new:1");
-      policy.mutable_cells(2)->set_matchers(1, "new:2");
-      FirstPool(policy, 2).set_first(20);
-    });
-    trial.run().Finish();
-    if (lanes == 4.8) {
-      EXPECT_GT(trial.Lanes(15s, 18s), 0.9 * trial.Lanes(8s, 10s));
-      EXPECT_LE(trial.MostLanes(11s, 18s), 1.05 * lanes);
-    } else {
-      EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * lanes - 4 * 0.6);
-    }
-  }
-}
+constexpr std::string_view kThreeCellsUnderACut = R"(
+  cell_hosts = 4
+  fleet_budget = 0.6
+  regions.east = { hosts = { gen2 = 12 }, rate = 400 }
+)";
+// It may only be cut off.
+constexpr double kOfTheDeadCell = 4 * 0.6;
 
-TEST(Reshaping, ARestoreBesideARemovedDeadCellTakesNothingFromTheRest) {
-  Reshaping trial(Script(
-      28s, "cell_hosts = 4\nfleet_budget = 0.6\nregions.east = { hosts = { gen2 = 12 }, rate = 400 }"));
+void RemoveTheLastCellOnceItIsDead(Reshaping& trial) {
   trial.Until(2s);
   trial.KillCell(2);
   trial.Until(5s);
   trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
   trial.Until(10s);
+}
+
+// As `apply` does, if `lanes` is the present budget.
+void AddHostsUnderALimit(Reshaping& trial, double lanes) {
+  trial.Edit([&](wire::Policy& policy) {
+    policy.set_fleet_budget_lanes(lanes);
+    *policy.add_cells() = policy.cells(1);
+    policy.mutable_cells(2)->set_name("new");
+    policy.mutable_cells(2)->set_matchers(0, "new:1");
+    policy.mutable_cells(2)->set_matchers(1, "new:2");
+    FirstPool(policy, 2).set_first(20);
+  });
+}
+
+void RestoreTheNewest(Reshaping& trial) {
   const std::vector<NodeId> members = trial.run().fleet().layout().Find(Kind::kStore);
   for (const NodeId member : members) trial.engine().Kill(member);
   trial.run().fleet().store().Restore(Snapshot::Make(RestoredState(trial.newest(), Version{1000})).value());
-  trial.Until(11s);
+  trial.Until(trial.run().now() + 1s);
   for (const NodeId member : members) trial.engine().Start(member);
+}
+
+TEST(Reshaping, ALimitInLanesBesideARemovedDeadCellTakesNoDepthIfItOnlyKeepsTheBudget) {
+  Reshaping trial(Script(18s, kThreeCellsUnderACut));
+  RemoveTheLastCellOnceItIsDead(trial);
+  AddHostsUnderALimit(trial, 4.8);
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(15s, 18s), 0.9 * trial.Lanes(8s, 10s));
+  EXPECT_LE(trial.MostLanes(11s, 18s), 1.05 * 4.8);
+}
+
+TEST(Reshaping, ALimitInLanesBesideARemovedDeadCellCountsItIfItIsACut) {
+  Reshaping trial(Script(18s, kThreeCellsUnderACut));
+  RemoveTheLastCellOnceItIsDead(trial);
+  AddHostsUnderALimit(trial, 4.5);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(15s, 18s), 1.05 * 4.5 - kOfTheDeadCell);
+}
+
+TEST(Reshaping, ALimitInLanesBesideARemovedDeadCellCountsItOnceTheOperatorStatesIt) {
+  Reshaping trial(Script(20s, kThreeCellsUnderACut));
+  RemoveTheLastCellOnceItIsDead(trial);
+  AddHostsUnderALimit(trial, 4.8);
+  // As `tariff budget --lanes` does.
+  trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(1); });
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(17s, 20s), 1.05 * 4.8 - kOfTheDeadCell);
+}
+
+TEST(Reshaping, ARestoreBesideARemovedDeadCellTakesNothingFromTheRest) {
+  Reshaping trial(Script(28s, kThreeCellsUnderACut));
+  RemoveTheLastCellOnceItIsDead(trial);
+  RestoreTheNewest(trial);
   trial.Until(20s);
   trial.Edit([](wire::Policy& policy) { policy.set_fleet_budget(0.8); });
   trial.run().Finish();
   EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * trial.Lanes(8s, 10s));
-  // The dead cell may have only been cut off, and has heard of no raise.
-  EXPECT_LE(trial.MostLanes(21s, 28s), 1.05 * 12 * 0.6 - 4 * 0.6);
+  EXPECT_LE(trial.MostLanes(21s, 28s), 1.05 * 12 * 0.6 - kOfTheDeadCell);
+}
+
+// Lost versions may have given either of them all that both had.
+TEST(KnownBug, RetiringOneOfTwoRemovedCellsAfterARestoreTakesDepthFromTheRest) {
+  Reshaping trial(Script(
+      28s, "cell_hosts = 3\nfleet_budget = 0.6\nregions.east = { hosts = { gen2 = 12 }, rate = 300 }"));
+  trial.Until(2s);
+  const std::string retired = trial.newest().policy().cells(3).name();
+  for (const int cell : {2, 3}) trial.KillCell(cell);
+  trial.Until(5s);
+  trial.Edit([](wire::Policy& policy) { policy.mutable_cells()->DeleteSubrange(2, 2); });
+  trial.Until(10s);
+  RestoreTheNewest(trial);
+  trial.Until(20s);
+  trial.Edit([&](wire::Policy& policy) { policy.add_retired(retired); });
+  trial.run().Finish();
+  EXPECT_GT(trial.Lanes(17s, 20s), 0.9 * trial.Lanes(8s, 10s));
+  EXPECT_EQ(trial.Unanswered(20s), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Lanes(25s, 28s), 0.9 * trial.Lanes(8s, 10s)), "Lanes");
 }
 
 TEST(Reshaping, ARemovedCellConfirmsThatThoughItsMatchersRestartAfterwards) {

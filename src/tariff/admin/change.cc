@@ -274,10 +274,9 @@ bool IsPlan(const wire::State& state) {
 }
 
 bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result) {
-  const auto& differences = result.differences();
-  return (request.freeze().has_model() || request.apply().policy().learning().has_frozen_model()) &&
-         (differences.empty() ||
-          std::ranges::count(differences, kFrozenModelPath, &wire::Difference::path) > 0);
+  if (request.freeze().has_model()) return true;
+  return request.apply().policy().learning().has_frozen_model() &&
+         std::ranges::count(result.differences(), kFrozenModelPath, &wire::Difference::path) > 0;
 }
 
 void ClearOverrides(Policy& policy) {

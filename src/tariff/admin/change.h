@@ -36,7 +36,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const wire::ChangeRequ
 absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire::Policy& policy);
 
 // Whether the request, which had this result, is in force only once the gateways have its model: it changes
-// the frozen model, or repeats it and changes nothing.
+// the frozen model, or repeats a freeze.
 bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result);
 
 // Fails if `before` leaves a host to serve and `after` does not. `absent` names hosts that are not running.

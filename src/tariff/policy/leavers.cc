@@ -14,6 +14,22 @@ using Hold = wire::Plan::Hold;
 
 bool Same(double one, double other) { return one <= other * kRounding && other <= one * kRounding; }
 
+// One budget across a change of policy.
+struct Restated {
+  bool had_limit = false;
+  // 0 if it has none now.
+  double limit = 0;
+  double old_budget = 0;
+  bool same_share = false;
+  bool more_lanes = false;
+
+  // Once the operator states the budget, it counts every host, whatever its figure.
+  void NoteIn(Hold::Since& since) const {
+    const bool keeps = had_limit ? limit == since.kept_at() : more_lanes && Same(limit, old_budget);
+    since.set_kept_at(keeps && same_share ? limit : 0);
+  }
+};
+
 }  // namespace
 
 BudgetsBeforeRemoval BeforeTheRemovalOf(const Hold& hold, const wire::Policy& policy, const wire::Plan& plan,
@@ -41,19 +57,18 @@ void NoteLimitsThatKeep(const wire::Policy& before, wire::State& after) {
   const LaneTotals old = Budgets(before);
   const LaneTotals old_lanes = AllLanes(before);
   const LaneTotals lanes = AllLanes(policy);
-  const bool fleet = !before.has_fleet_budget_lanes() && Same(policy.fleet_budget_lanes(), old.fleet) &&
-                     policy.fleet_budget() == before.fleet_budget() && lanes.fleet > old_lanes.fleet;
+  const Restated fleet{before.has_fleet_budget_lanes(), policy.fleet_budget_lanes(), old.fleet,
+                       policy.fleet_budget() == before.fleet_budget(), lanes.fleet > old_lanes.fleet};
   for (Hold& hold : *after.mutable_plan()->mutable_holds()) {
     if (!hold.left()) continue;
-    if (fleet) hold.mutable_fleet_since()->set_kept_at(policy.fleet_budget_lanes());
+    fleet.NoteIn(*hold.mutable_fleet_since());
     const int index = IndexOf(policy.regions(), hold.region());
     const int was = IndexOf(before.regions(), hold.region());
     if (index == policy.regions_size() || was == before.regions_size()) continue;
-    const wire::Policy::Region& region = policy.regions(index);
-    if (!before.regions(was).has_budget_lanes() && Same(region.budget_lanes(), old.regions[was]) &&
-        region.budget() == before.regions(was).budget() && lanes.regions[index] > old_lanes.regions[was]) {
-      hold.mutable_region_since()->set_kept_at(region.budget_lanes());
-    }
+    const Restated region{before.regions(was).has_budget_lanes(), policy.regions(index).budget_lanes(),
+                          old.regions[was], policy.regions(index).budget() == before.regions(was).budget(),
+                          lanes.regions[index] > old_lanes.regions[was]};
+    region.NoteIn(*hold.mutable_region_since());
   }
 }
 

@@ -1,5 +1,8 @@
 // Callers give far less time than the policy allows them.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
+#include <set>
 
 #include "absl/strings/str_cat.h"
 #include "failures/reshaping.h"
@@ -12,17 +15,45 @@ sim::Options Allowing(uint32_t deadline_ms) {
 }
 
 // From the third second, so many in ten requests are sent late, with only `timeout` left of the deadline.
-sim::Options SomeGiving(const Scenario& scenario, Duration timeout, uint64_t tenths) {
+sim::Options SomeGiving(const Scenario& scenario, Duration timeout, uint64_t tenths,
+                        std::set<uint64_t>* ids = nullptr) {
   sim::Options options;
-  options.traffic = [&scenario, timeout, tenths](int region, int shard, int shards) {
-    return [&scenario, timeout, tenths, count = uint64_t{0},
+  options.traffic = [&scenario, timeout, tenths, ids](int region, int shard, int shards) {
+    return [&scenario, timeout, tenths, ids, count = uint64_t{0},
             traffic = Traffic(scenario, region, shard, shards)]() mutable {
       std::optional<Request> next = traffic.Next();
-      if (next && next->due > 2s && ++count % 10 < tenths) next->due -= scenario.deadline - timeout;
+      if (!next || next->due <= 2s || ++count % 10 >= tenths) return next;
+      next->due -= scenario.deadline - timeout;
+      if (ids != nullptr) ids->insert(next->id);
       return next;
     };
   };
   return options;
+}
+
+// Once three hosts, which can do 900 baselines a second, have settled under a policy of one second.
+struct Mixed {
+  Mixed(int rate, Duration timeout, uint64_t tenths) {
+    const Scenario scenario = Script(
+        12s, absl::StrCat("deadline_ms = 1000\nregions.east = { hosts = { gen2 = 3 }, rate = ", rate, " }"));
+    std::set<uint64_t> ids;
+    Trial trial(scenario, SomeGiving(scenario, timeout, tenths, &ids));
+    trial.run().Finish();
+    for (const RecordRow& row : trial.records()) {
+      if (row.request.due >= 6s) (ids.contains(row.request.id) ? short_ones : others).push_back(row);
+    }
+  }
+
+  std::vector<RecordRow> short_ones;
+  std::vector<RecordRow> others;
+};
+
+// The share that is refused of the most valuable `part`.
+double Refused(std::vector<RecordRow> rows, double part = 1) {
+  std::ranges::sort(rows, std::greater(), [](const RecordRow& row) { return row.request.value; });
+  rows.resize(static_cast<size_t>(part * static_cast<double>(rows.size())));
+  return static_cast<double>(std::ranges::count(rows, RecordRow::Outcome::kRefused, &RecordRow::outcome)) /
+         static_cast<double>(rows.size());
 }
 
 // The baselines are 1.4 times what the hosts can do.
@@ -39,6 +70,46 @@ TEST(ShortCallers, LoseTheLeastValuableRequestsInAnOverload) {
         << allowed;
     EXPECT_GT(trial.Sum(4s, 10s).inflow, 0.95 * 6 * 900) << allowed;
   }
+}
+
+TEST(ShortCallers, AndOthersAreRefusedByValueAlikeInAnOverload) {
+  for (const uint64_t tenths : {2, 5, 7, 9}) {
+    const Mixed mixed(1270, 140ms, tenths);
+    EXPECT_LT(Refused(mixed.short_ones, 0.25), 0.05) << tenths;
+    EXPECT_LT(Refused(mixed.others, 0.25), 0.05) << tenths;
+  }
+}
+
+TEST(ShortCallers, GetNoOtherRequestRefusedThatHasTimeToWait) {
+  for (const Duration timeout : {4ms, 20ms, 140ms}) {
+    for (const uint64_t tenths : {7, 9})
+      EXPECT_EQ(Refused(Mixed(820, timeout, tenths).others), 0) << Millis(timeout) << " " << tenths;
+  }
+}
+
+// Hosts keep no room in their meters for baselines that cannot wait for more.
+TEST(KnownBug, VeryShortCallersAreRefusedAtAnyValueBesideOthers) {
+  EXPECT_LT(Refused(Mixed(1270, 20ms, 10).short_ones, 0.25), 0.05);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(Refused(Mixed(1270, 20ms, 7).short_ones, 0.25), 0.05), "Refused");
+}
+
+// Baselines take nine tenths of both regions. Prices and hosts' plans go by the policy's deadline.
+TEST(KnownBug, ShortCallersAreRefusedMoreOftenInANearlyFullFleet) {
+  const auto unanswered = [](uint32_t allowed) {
+    Scenario scenario = Script(14s, R"(
+        deadline_ms = 140
+        regions.east = { hosts = { gen2 = 3 }, rate = 1600, rtt_ms = { west = 50 } }
+        regions.west = { hosts = { gen2 = 3 }, rate = 60 })");
+    int64_t sum = 0;
+    for (scenario.seed = 1; scenario.seed <= 5; ++scenario.seed) {
+      Trial trial(scenario, Allowing(allowed));
+      trial.run().Finish();
+      sum += trial.Unanswered(4s);
+    }
+    return sum;
+  };
+  const int64_t usual = unanswered(140);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unanswered(1000), usual), "unanswered");
 }
 
 // East's baselines are 1.35 times what its hosts can do.

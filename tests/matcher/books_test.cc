@@ -52,19 +52,6 @@ TEST_F(MatchersBooks, ASampledRefusalIsLoggedWithItsReason) {
   EXPECT_NEAR(logged, 10, 2);
 }
 
-TEST_F(MatchersBooks, ManyShortRequestsShortenNoOtherRequestsWait) {
-  const auto given = [&](Duration time) {
-    Order order = Take({}, 1, true);
-    order.message.mutable_work()->set_entry_time_left_us(time.count());
-    return order;
-  };
-  const Duration longest = snapshot_->deadline();
-  Order brief = given(longest / 10);
-  for (int request = 0; request < 1000; ++request) books_.OnOrder({}, brief);
-  EXPECT_NEAR(Millis(books_.DeadlineOf(brief)), Millis(longest / 10), Millis(longest / 100));
-  EXPECT_EQ(books_.DeadlineOf(given(longest)), longest);
-}
-
 TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChanged) {
   Order order = Take({}, 1, true);
   wire::Work& work = *order.message.mutable_work();

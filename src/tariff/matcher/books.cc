@@ -20,7 +20,6 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   snapshot_ = snapshot;
   cell_ = cell;
   ++page_;
-  usual_deadline_.SetLongest(snapshot->deadline());
   demand_.FollowRegions(RegionNames(snapshot->policy()));
   if (std::exchange(layout_, catalog().layout()) == layout_) return;
   real_gains_ = {};
@@ -43,17 +42,11 @@ void Books::OnOrder(Time now, Order& order) {
   if (!work.retry()) {
     demand_.Add(catalog(), work);
     order.page = page_;
-    usual_deadline_.Add(Duration(work.entry_time_left_us()));
   }
   if (work.turnout() && !work.retry() && cell_ &&
       std::cmp_equal(work.entry_region(), snapshot_->RegionOf(*cell_))) {
     turnout_.Add(now);
   }
-}
-
-Duration Books::DeadlineOf(const Order& order) const {
-  const Duration given(order.message.work().entry_time_left_us());
-  return std::min(std::max(given, usual_deadline()), snapshot_->deadline());
 }
 
 void Books::KeepToOneUnit(Time now, wire::Work& work) {

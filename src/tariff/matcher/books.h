@@ -8,7 +8,6 @@
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
-#include "tariff/matcher/usual_deadline.h"
 #include "tariff/policy/recall.h"
 
 namespace tariff {
@@ -30,10 +29,6 @@ class Books {
   // Its host's ranker found it malformed.
   void OnRejection(Order& order);
 
-  // What queues are measured by.
-  Duration usual_deadline() const { return usual_deadline_.get(); }
-  // The same for one order, which may wait for longer if it was given more time.
-  Duration DeadlineOf(const Order& order) const;
   double Turnout(Time now) const { return turnout_.Rate(now); }
   // Whether the planner should hear of the demand before the next report is due.
   bool DemandHasJumped(Duration since_report) { return demand_.HasJumped(since_report); }
@@ -60,7 +55,6 @@ class Books {
   // It turns with each report and version, after which an order's demand stands.
   uint64_t page_ = 1;
   TurnoutMeter turnout_;
-  UsualDeadline usual_deadline_;
   EvenSequence sampling_;
 
   std::vector<uint32_t> answers_by_depth_;

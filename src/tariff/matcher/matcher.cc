@@ -312,7 +312,7 @@ void Matcher::Announce(Time now) {
       (serving_ || 10 * roster_.usable() >= 9 * roster_.expected() || now >= hosts_since_ + kGathering);
   const bool serving = trusted_ && gathered && drain_at_ == kNever;
   // Once crowded, a cell stays so until its queues have halved.
-  const Duration patience = PatienceFor(books_.usual_deadline());
+  const Duration patience = PatienceFor(orders_.queue_deadline());
   const bool crowded = serving && roster_.Crowded(now, orders_.crowded() ? patience / 2 : patience);
   const bool gathering = trusted_ && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
   const Duration wait = crowded ? roster_.ShortestWait(now) : Duration{};

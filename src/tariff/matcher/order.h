@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tariff/matcher/queue_deadline.h"
 #include "tariff/matcher/trader.h"
 #include "tariff/mesh/requests.h"
 
@@ -30,6 +31,8 @@ struct Order : OpenRequest {
   bool on_trial = false;
   bool long_shot = false;
   Time matched_at;
+  // From when it is sent until its first answer.
+  std::unique_ptr<QueueDeadline::Place> place;
   // Until then its host is only working off the queue that it was known to have.
   Time queued_until = kLongAgo;
   // The gateway has been sent a reply of any kind.

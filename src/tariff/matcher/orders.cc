@@ -86,7 +86,8 @@ void Orders::Start(Time now, Order& order) {
   // The price of a place in the queue rises with its length, so an overload refuses the least worth first.
   const auto outbid = [&] {
     const float longest = std::lerp(kShortestQueue, kLongestQueue, ranks_.Of(value));
-    return Millis(roster_.ShortestWait(now)) > longest * Millis(books_.DeadlineOf(order));
+    return Millis(roster_.ShortestWait(now)) > longest * Millis(queue_deadline()) &&
+           !queue_.Outlasts(TimeoutOf(order));
   };
   if (!crowded_ || !(order.may_bounce || (now < full_until_ && AtLimit() && outbid())))
     return dispatcher_.Start(now, order);
@@ -98,9 +99,13 @@ void Orders::Start(Time now, Order& order) {
 std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::span<const PoolView> pools) {
   const wire::Work& work = order.message.work();
   const Duration time_left = order.due - now - HopMargin(order.due - now);
+  // A short request may pass the others, which only its host can tell. So it may join any queue that they
+  // may.
+  const float longest_wait_ms =
+      (dispatcher_.IsShort(order) ? kLongestQueue : kShortestQueue) * Millis(queue_deadline());
   const auto soonest = [&]() -> std::optional<Trader::Trade> {
     const std::optional<Match> match =
-        MatchSoonest(now, *mesh_.snapshot(), pools, work, time_left, books_.usual_deadline());
+        MatchSoonest(now, *mesh_.snapshot(), pools, work, time_left, longest_wait_ms);
     if (!match) return std::nullopt;
     return Trader::Trade{*match};
   };
@@ -162,7 +167,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   }
   if (!trade && AtLimit() && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
-    if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(books_.DeadlineOf(order)))
+    if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(queue_deadline()))
       full_until_ = now + kWindow;
   }
   if (!trade) return nullptr;
@@ -176,6 +181,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const Match& match = order.trade.match;
   order.matched_at = now;
   roster_.Charge(now, match, host.sent);
+  order.place = std::make_unique<QueueDeadline::Place>(queue_, match.baseline_cost, TimeoutOf(order),
+                                                       dispatcher_.IsShort(order));
   const PoolView& pool = roster_.views()[match.pool];
   // Where calls cost time, a baseline also waits for one to end or fill.
   const bool calls = std::ranges::max(pool.call) > Compute{};
@@ -269,6 +276,8 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
+  if (order->place) queue_.OnServed(now, now - order->started);
+  order->place.reset();
   if (reply.has_answer()) {
     answered_at_ = now;
     if (std::exchange(order->on_trial, false)) trials_.OnAnswer(order->message.work());

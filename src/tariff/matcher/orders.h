@@ -34,6 +34,8 @@ class Orders final : private Dispatcher::Hop {
   // Of any version so far.
   Duration longest_deadline() const { return longest_deadline_; }
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
+  // The policy's, or less while requests that were given less are queued.
+  Duration queue_deadline() const { return queue_.Within(dispatcher_.deadline()); }
   // A crowded cell hands work straight back if the gateway knows of room elsewhere.
   void SetCrowded(bool crowded) { crowded_ = crowded; }
   bool crowded() const override { return crowded_; }
@@ -72,6 +74,10 @@ class Orders final : private Dispatcher::Hop {
   bool Stranded(const Order& order) const;
   // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
   bool AtLimit() const { return crowded_ && 2 * roster_.usable() > usual_hosts_; }
+  // The policy's deadline, unless the order is short.
+  Duration TimeoutOf(const Order& order) const {
+    return dispatcher_.IsShort(order) ? order.timeout : dispatcher_.deadline();
+  }
   // Passes a reply on, or tries its order elsewhere.
   void Follow(Time now, Peer& host, wire::Message&& message);
   void ReturnDeposit(Order& order);
@@ -82,6 +88,8 @@ class Orders final : private Dispatcher::Hop {
   Roster& roster_;
   Trader& trader_;
   Books& books_;
+  // It outlives the orders.
+  QueueDeadline queue_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;

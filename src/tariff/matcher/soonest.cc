@@ -6,8 +6,7 @@
 namespace tariff {
 
 std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
-                                  const wire::Work& work, Duration time_left, Duration deadline) {
-  const float longest_wait_ms = Millis(deadline) / 2;
+                                  const wire::Work& work, Duration time_left, float longest_wait_ms) {
   std::optional<Match> best;
   float best_ms = 0;
   std::array<Compute, kMaxDepths> costs{};
@@ -39,7 +38,7 @@ std::optional<Match> MatchLeaving(Time now, const Snapshot& snapshot, std::span<
       }
     }
   }
-  return MatchSoonest(now, snapshot, pools, work, time_left, snapshot.deadline());
+  return MatchSoonest(now, snapshot, pools, work, time_left, Millis(snapshot.deadline()) / 2);
 }
 
 std::optional<Match> Packer::Match(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,

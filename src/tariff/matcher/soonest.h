@@ -6,9 +6,9 @@ namespace tariff {
 
 // The baseline alone, on the host that would finish it first, whatever the price. Hosts run baselines by
 // deadline, so one that is due soon passes a queue of others, as long as those can spare the time.
-// `deadline` is theirs.
+// That is taken for granted up to `longest_wait_ms`.
 std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
-                                  const wire::Work& work, Duration time_left, Duration deadline);
+                                  const wire::Work& work, Duration time_left, float longest_wait_ms);
 
 // The baseline alone on a host that is leaving, if the others would keep it waiting for longer.
 std::optional<Match> MatchLeaving(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,

@@ -6,5 +6,5 @@
 - **Cause.** A matcher counts a request as it arrives, both for the planner and for its own prediction of the price. Nothing took back one that no allowance would have let run.
 - **Fix.** The matcher takes it out of the planner's demand if it is refused for its share or rejected, and a rejected one out of the prediction too. Counting requests only at their answers
   would have delayed all demand, and hidden an overload.
-- **Cost.** None for sound traffic, whose runs are the same. A request that is rejected after the next report or version still counts.
+- **Cost.** None for sound traffic, whose runs are the same. [Other floods](cancelled-failed-and-brief-floods-counted-as-demand.md) were mended later.
 - **Tests.** `UnrunRequests.*`. Simulated, the far region refused about 1,000 requests in 8 s and now refuses none, and the cell spent 0.9 of 5.4 lanes and now over 4.9.

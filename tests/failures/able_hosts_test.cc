@@ -127,6 +127,23 @@ TEST(AbleHosts, AHostWhoseRankerHasDiedLendsItsShareUntilThatIsBack) {
   EXPECT_GT(trial.Answers(sick, 25s, 26s), 100);
 }
 
+// The others rest, so none can show that the requests are sound.
+TEST(AbleHosts, RestingHostsTakeOverIfEveryWorkingRankerDies) {
+  std::array<std::unique_ptr<Patient>, 8> patients;
+  Reshaping trial(Script(12s, "regions.east = { hosts = { gen2 = 8 }, budget = 0.04, rate = 30 }"),
+                  Ward(patients));
+  trial.Until(4s);
+  int resting = 0;
+  for (int host = 0; host < std::ssize(patients); ++host) {
+    const bool rests = trial.Answers(trial.Find(Kind::kHost, host), 2s, 4s) == 0;
+    resting += rests ? 1 : 0;
+    if (!rests) patients[host]->ailment = Ailment::kRefuses;
+  }
+  ASSERT_GT(resting, 0);
+  trial.run().Finish();
+  EXPECT_LT(trial.Unanswered(5s), trial.Sum(5s, 12s).offered / 30);
+}
+
 // It is lent a little now and then, to learn whether it has recovered. Baselines take 0.93 of the budget.
 TEST(AbleHosts, TryingAHostWhoseRankerKeepsFailingRefusesNothingThoughTheOthersAreNearlyFull) {
   std::array<std::unique_ptr<Patient>, 3> patients;

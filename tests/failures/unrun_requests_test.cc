@@ -1,4 +1,8 @@
 // Requests that no allowance would let run draw no budget and raise no price.
+#include <deque>
+#include <map>
+
+#include "failures/liar.h"
 #include "failures/reshaping.h"
 
 namespace tariff::lab {
@@ -8,28 +12,85 @@ constexpr int kFlood = 1;
 
 class Rejecting final : public Ranker {
  public:
-  explicit Rejecting(Ranker& ranker) : ranker_(ranker) {}
+  Rejecting(Ranker& ranker, absl::Status status) : ranker_(ranker), status_(std::move(status)) {}
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override {
-    if (request.surface() == "flood") return absl::InvalidArgumentError("bad");
+    if (request.surface() == "flood") return status_;
     return ranker_.Begin(request, catalog);
   }
 
  private:
   Ranker& ranker_;
+  absl::Status status_;
 };
 
-sim::Options RejectingTheFlood() {
+sim::Options RejectingTheFlood(const absl::Status& status = absl::InvalidArgumentError("bad")) {
   sim::Options options;
-  options.wrap_ranker = [](const Node&, Ranker& ranker) { return std::make_unique<Rejecting>(ranker); };
+  options.wrap_ranker = [status](const Node&, Ranker& ranker) {
+    return std::make_unique<Rejecting>(ranker, status);
+  };
   return options;
+}
+
+// Follows each request of the flood with its cancel.
+class Cancelling final : public Liar {
+ public:
+  explicit Cancelling(Network& network) : Liar(network, [](wire::Message& /*message*/) {}) {}
+
+  void Send(LinkId link, wire::Message&& message) override {
+    const bool flood = message.call().surface() == "flood";
+    wire::Message cancel;
+    cancel.mutable_call()->set_ping(true);
+    cancel.mutable_call()->set_cancel(true);
+    cancel.mutable_call()->set_tag(message.call().tag());
+    Liar::Send(link, std::move(message));
+    if (flood) Liar::Send(link, std::move(cancel));
+  }
+};
+
+// At a gateway, stands in for callers of the flood that cancel once they hold the baseline.
+class ContentWithBaselines final : public Liar {
+ public:
+  explicit ContentWithBaselines(Network& network) : Liar(network, [](wire::Message& /*message*/) {}) {}
+
+  void Send(LinkId link, wire::Message&& message) override {
+    const wire::Work& work = message.work();
+    if (work.request().surface() == "flood") flood_[work.request().request_id()] = {link, work.id()};
+    const auto found = flood_.find(message.response().request_id());
+    if (message.response().provisional() && found != flood_.end()) {
+      wire::Message cancel;
+      cancel.mutable_cancel()->set_id(found->second.second);
+      Liar::Send(found->second.first, std::move(cancel));
+    }
+    Liar::Send(link, std::move(message));
+  }
+
+ private:
+  // By request: its matcher, and its id there.
+  std::map<uint64_t, std::pair<LinkId, uint64_t>> flood_;
+};
+
+template <class Wrapper, class... Arguments>
+sim::Options WithCallers(Arguments... arguments) {
+  sim::Options options;
+  options.parts.caller = [=, wrappers = std::make_shared<std::deque<Wrapper>>()](CallerConfig config,
+                                                                                 Network& network) {
+    return MakeCaller(std::move(config), wrappers->emplace_back(network, arguments...));
+  };
+  return options;
+}
+
+sim::Options GivingTheFlood(Duration time) {
+  return WithCallers<Liar>([time](wire::Message& message) {
+    if (message.call().surface() == "flood") message.mutable_call()->set_time_left_us(time.count());
+  });
 }
 
 // The regions are out of each other's reach, and their sound baselines take a third of the budget. The
 // flood's would take all of it twice over, on the hardware where they cost least.
-int64_t RefusedFarFromAFlood(sim::Options options) {
+std::unique_ptr<Trial> FloodEast(sim::Options options) {
   const Scenario scenario = Script(16s, R"(
       fleet_budget = 0.3
       surfaces.feed = { share = 0.06, value_median = 1, value_sigma = 0.9 }
@@ -43,13 +104,47 @@ int64_t RefusedFarFromAFlood(sim::Options options) {
       return next;
     };
   };
-  Trial trial(scenario, options);
+  auto trial = std::make_unique<Trial>(scenario, options);
+  trial->run().Finish();
+  return trial;
+}
+
+int64_t RefusedFarFromAFlood(const sim::Options& options) {
+  return FloodEast(options)->Sum(8s, 16s, kWest).refused;
+}
+
+// Of the cell's allowance.
+double SpentBesideAValuableFlood(const sim::Options& options) {
+  Reshaping trial(Script(8s, R"(
+      surfaces.feed = { share = 0.5, value_median = 1, value_sigma = 0.9 }
+      surfaces.flood = { share = 0.5, value_median = 100, value_sigma = 0.9 }
+      regions.east = { hosts = { gen2 = 6 }, rate = 600 })"),
+                  options);
   trial.run().Finish();
-  return trial.Sum(8s, 16s, kWest).refused;
+  return trial.Lanes(4s, 8s) / 5.4;
 }
 
 TEST(UnrunRequests, ThatTheRankerRejectsTakeNoOtherRegionsBudget) {
   EXPECT_EQ(RefusedFarFromAFlood(RejectingTheFlood()), 0);
+}
+
+TEST(UnrunRequests, ThatTheRankerFailsBenchNoHostAndTakeNoOtherRegionsBudget) {
+  const std::unique_ptr<Trial> trial = FloodEast(RejectingTheFlood(absl::InternalError("failed")));
+  EXPECT_EQ(trial->Sum(8s, 16s, kWest).refused, 0);
+  const auto sound_and_refused = [](const RecordRow& row) {
+    return row.request.surface != kFlood && row.outcome != RecordRow::Outcome::kAnswered;
+  };
+  // Of 4,800.
+  EXPECT_LT(std::ranges::count_if(trial->records(), sound_and_refused), 24);
+}
+
+TEST(UnrunRequests, ThatAreCancelledTakeNoOtherRegionsBudget) {
+  EXPECT_EQ(RefusedFarFromAFlood(WithCallers<Cancelling>()), 0);
+}
+
+TEST(UnrunRequests, WithTooLittleTimeTakeNoOtherRegionsBudget) {
+  // A baseline fits no host, and then only an idle one.
+  for (const Duration time : {5ms, 8ms}) EXPECT_EQ(RefusedFarFromAFlood(GivingTheFlood(time)), 0);
 }
 
 TEST(UnrunRequests, BeyondTheirShareTakeNoOtherRegionsBudget) {
@@ -58,14 +153,46 @@ TEST(UnrunRequests, BeyondTheirShareTakeNoOtherRegionsBudget) {
             0);
 }
 
-TEST(UnrunRequests, OfGreatValueLeaveTheOthersTheirDepth) {
-  Reshaping trial(Script(8s, R"(
-      surfaces.feed = { share = 0.5, value_median = 1, value_sigma = 0.9 }
-      surfaces.flood = { share = 0.5, value_median = 100, value_sigma = 0.9 }
-      regions.east = { hosts = { gen2 = 6 }, rate = 600 })"),
-                  RejectingTheFlood());
+// The budget has room for the surge, but East starts with too little of it.
+TEST(ASurge, DrawsBudgetThoughItsCallersAreShortOfTime) {
+  const Scenario scenario = Script(18s, R"(
+      fleet_budget = 0.4
+      surfaces.feed = { share = 0.06, value_median = 1, value_sigma = 0.9 }
+      surfaces.flood = { share = 0.94, value_median = 1, value_sigma = 0.9 }
+      regions.east = { hosts = { gen2 = 6 }, rate = 800, rtt_ms = { west = 200 } }
+      regions.west = { hosts = { gen2 = 8 }, rate = 1500 })");
+  sim::Options options = GivingTheFlood(25ms);
+  options.traffic = [&](int region, int shard, int shards) {
+    return [region, traffic = std::make_shared<Traffic>(scenario, region, shard, shards)] {
+      std::optional<Request> next = traffic->Next();
+      while (next && next->surface == kFlood && (region == kWest || next->due < 8s)) next = traffic->Next();
+      return next;
+    };
+  };
+  Trial trial(scenario, options);
   trial.run().Finish();
-  EXPECT_GT(trial.Lanes(4s, 8s), 0.9 * 5.4);
+  EXPECT_LT(trial.Sum(12s, 18s).refused, trial.Sum(12s, 18s).offered / 100);
+}
+
+TEST(UnrunRequests, OfGreatValueLeaveTheOthersTheirDepth) {
+  EXPECT_GT(SpentBesideAValuableFlood(RejectingTheFlood()), 0.9);
+}
+
+TEST(UnrunRequests, OfGreatValueThatFailLeaveTheOthersTheirDepth) {
+  EXPECT_GT(SpentBesideAValuableFlood(RejectingTheFlood(absl::InternalError("failed"))), 0.9);
+}
+
+TEST(UnrunRequests, OfGreatValueThatAreCancelledLeaveTheOthersTheirDepth) {
+  EXPECT_GT(SpentBesideAValuableFlood(WithCallers<Cancelling>()), 0.9);
+}
+
+TEST(UnrunRequests, OfGreatValueThatAreCancelledAtTheirBaselineLeaveTheOthersTheirDepth) {
+  std::deque<ContentWithBaselines> gateways;
+  sim::Options options;
+  options.parts.gateway = [&](GatewayConfig config, Network& network, ValueModel* model) {
+    return MakeGateway(std::move(config), gateways.emplace_back(network), model);
+  };
+  EXPECT_GT(SpentBesideAValuableFlood(options), 0.8);
 }
 
 }  // namespace

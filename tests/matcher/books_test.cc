@@ -52,6 +52,37 @@ TEST_F(MatchersBooks, ASampledRefusalIsLoggedWithItsReason) {
   EXPECT_NEAR(logged, 10, 2);
 }
 
+TEST_F(MatchersBooks, ARejectionAfterAReportComesOffTheNext) {
+  const auto reported = [&] {
+    wire::CellReport report;
+    books_.Flush(std::chrono::seconds(1), report);
+    return report.demand().requests().at(0);
+  };
+  Order rejected = Take({}, 1, true);
+  EXPECT_EQ(reported(), 1);
+  books_.OnRejection(rejected);
+  for (int request = 0; request < 3; ++request) Take({}, 1, true);
+  EXPECT_EQ(reported(), 2);
+}
+
+TEST_F(MatchersBooks, ARequestThatWaitedStaysDemandHoweverItEnds) {
+  const Time later(snapshot_->deadline() / 2);
+  Order answered = Take({}, 1, true);
+  wire::Reply reply;
+  books_.OnAnswer(later, answered, reply);
+  Order cancelled = Take({}, 1, true);
+  EXPECT_FALSE(books_.OnCancel(later, cancelled));
+  for (const auto reason : {v1::Refusal::OVER_HARD_LIMIT, v1::Refusal::NO_TIME, v1::Refusal::RANKER_FAILED}) {
+    Order refused = Take({}, 1, true);
+    refused.message.mutable_work()->set_entry_time_left_us(snapshot_->deadline().count());
+    refused.reason = reason;
+    books_.OnUnanswered(later, refused);
+  }
+  wire::CellReport report;
+  books_.Flush(std::chrono::seconds(1), report);
+  EXPECT_EQ(report.demand().requests().at(0), 5);
+}
+
 TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChanged) {
   Order order = Take({}, 1, true);
   wire::Work& work = *order.message.mutable_work();

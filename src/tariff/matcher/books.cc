@@ -14,6 +14,13 @@ std::optional<int> DepthOf(const Catalog& catalog, const wire::Reply& reply) {
   return alike ? static_cast<int>(reply.depth()) : catalog.FindDepth(name);
 }
 
+bool AnyOverdrawn(std::span<const PoolView> pools) {
+  return std::ranges::any_of(pools, [](const PoolView& pool) {
+    return std::ranges::any_of(pool.hosts,
+                               [](const HostView& host) { return host.usable && host.overdrawn; });
+  });
+}
+
 }  // namespace
 
 void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
@@ -28,7 +35,24 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   answers_by_depth_.assign(catalog().depth_count(), 0);
 }
 
-void Books::OnOrder(Time now, Order& order) {
+bool Books::Brief(const Order& order) const {
+  return Duration(order.message.work().entry_time_left_us()) < rhythm().patience;
+}
+
+bool Books::Hopeless(Time now, const Order& order, std::span<const PoolView> pools) const {
+  const wire::Work& work = order.message.work();
+  if (pools.empty() || !Brief(order)) return false;
+  std::array<Compute, kMaxDepths> costs{};
+  return std::ranges::none_of(pools, [&](const PoolView& pool) {
+    pool.Costs(catalog(), work, costs);
+    return std::ranges::any_of(pool.hosts, [&](const HostView& host) {
+      const HostView idle{.lanes = host.lanes, .speed = host.speed, .usable = true};
+      return idle.FitsBaseline(now, costs[kBaseline], order.due - now);
+    });
+  });
+}
+
+void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
   wire::Work& work = *order.message.mutable_work();
   Conform(catalog(), work);
   if (!catalog().states_quality()) KeepToOneUnit(now, work);
@@ -39,7 +63,7 @@ void Books::OnOrder(Time now, Order& order) {
     study.set_explained_for_log(!work.request().explain());
     work.mutable_request()->set_explain(true);
   }
-  if (!work.retry()) {
+  if (!work.retry() && !Hopeless(now, order, pools)) {
     demand_.Add(catalog(), work);
     order.page = page_;
   }
@@ -84,6 +108,7 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
     answer.mutable_explanation()->set_plan_price(
         static_cast<float>(plan.class_prices(snapshot_->FindClass(hardware).value_or(0))));
   }
+  answered_at_ = now;
   if (!reply.provisional()) ++answers_;
   if (const std::optional<int> depth = DepthOf(catalog(), reply);
       depth && !reply.provisional() && work.layout() == layout_) {
@@ -95,20 +120,49 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   if (work.study().explained_for_log() || !work.request().explain()) answer.clear_explanation();
 }
 
-void Books::TakeBackDemand(const Order& order) {
-  if (order.page == page_) demand_.TakeBack(catalog(), order.message.work());
+void Books::TakeBackDemand(Order& order) {
+  const uint64_t page = std::exchange(order.page, 0);
+  wire::Work& work = *order.message.mutable_work();
+  if (page == page_) {
+    // As it was counted.
+    work.set_margin_us(order.margin.count());
+    demand_.TakeBack(catalog(), work);
+  } else if (page != 0) {
+    ++overcounted_[DemandKey::Of(work.entry_region(), work.segment()).source()];
+  }
 }
 
+void Books::TakeOutOfPrices(Order& order) { market_.OnRejection(std::exchange(order.first_match, {})); }
+
 void Books::OnRejection(Order& order) {
-  // As it was counted.
-  order.message.mutable_work()->set_margin_us(order.margin.count());
   TakeBackDemand(order);
-  market_.OnRejection(order.trade.match);
+  TakeOutOfPrices(order);
+}
+
+bool Books::OnCancel(Time now, Order& order) {
+  // One that is cancelled later may have waited for a lane, or have lost to a copy, which is not counted.
+  const bool unrun = !order.replied && now < order.started + rhythm().pulse;
+  const bool cut_short = order.answered() && now < order.matched_at + rhythm().patience;
+  if (unrun) TakeBackDemand(order);
+  if (unrun || cut_short) TakeOutOfPrices(order);
+  return unrun || cut_short;
+}
+
+void Books::OnRankerFailure(Time now, Order& order) {
+  if (now < order.matched_at + rhythm().pulse) TakeOutOfPrices(order);
+}
+
+void Books::OnUnanswered(Time now, Order& order, std::span<const PoolView> pools) {
+  const bool failed = order.reason == v1::Refusal::RANKER_FAILED && now < order.matched_at + rhythm().pulse;
+  // Any queue is too long for a brief one, so only the hosts can tell whether they lack allowance.
+  const bool too_brief = Brief(order) && !order.may_bounce && !AnyOverdrawn(pools);
+  // A cell that answers nothing may be at fault itself. Another then serves it, and does not count it.
+  const bool sound = now < answered_at_ + kWindow;
+  if (order.reason == v1::Refusal::OVER_SHARE || (sound && (failed || too_brief))) TakeBackDemand(order);
 }
 
 void Books::OnRefusal(const Order& order, v1::Refusal::Reason reason) {
   ++refusals_;
-  if (reason == v1::Refusal::OVER_SHARE) TakeBackDemand(order);
   const wire::Work& work = order.message.work();
   if (work.study().logged() && config_.on_decision) {
     config_.on_decision({catalog(), work, v1::Answer::default_instance(), reason});
@@ -121,6 +175,9 @@ void Books::Flush(Duration period, wire::CellReport& report) {
   for (uint32_t& count : answers_by_depth_) report.add_answers(std::exchange(count, 0));
   ++page_;
   demand_.Flush(period, *report.mutable_demand());
+  for (auto& [source, count] : *report.mutable_demand()->mutable_requests())
+    count -= std::min(count, overcounted_[source]);
+  overcounted_.clear();
 }
 
 void Books::Collect(MetricSink& sink) const {

@@ -3,11 +3,13 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/economy/demand.h"
 #include "tariff/economy/random.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
+#include "tariff/mesh/silence.h"
 #include "tariff/policy/recall.h"
 
 namespace tariff {
@@ -21,11 +23,18 @@ class Books {
 
   void Adopt(const SnapshotPtr& snapshot, std::optional<int> cell);
 
-  // Counts the work as demand, and may sample it for the decision log.
-  void OnOrder(Time now, Order& order);
+  // Counts the work as demand, unless it was given too little time for any host of `pools`. May sample it for
+  // the decision log.
+  void OnOrder(Time now, Order& order, std::span<const PoolView> pools = {});
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
   void OnRefusal(const Order& order, v1::Refusal::Reason reason);
+  // Returns whether it came so soon that little of its forecast was spent.
+  bool OnCancel(Time now, Order& order);
+  // On one host.
+  void OnRankerFailure(Time now, Order& order);
+  // It has ended so, for its `reason`.
+  void OnUnanswered(Time now, Order& order, std::span<const PoolView> pools = {});
   // Its host's ranker found it malformed.
   void OnRejection(Order& order);
 
@@ -38,8 +47,13 @@ class Books {
 
  private:
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
+  // Given too little time for a trial, or for a trip to another region.
+  bool Brief(const Order& order) const;
+  bool Hopeless(Time now, const Order& order, std::span<const PoolView> pools) const;
+  Rhythm rhythm() const { return Rhythm::For(snapshot_->deadline()); }
   // For an order that no allowance would have let run.
-  void TakeBackDemand(const Order& order);
+  void TakeBackDemand(Order& order);
+  void TakeOutOfPrices(Order& order);
   const Catalog& catalog() const { return snapshot_->catalog(); }
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
   // others'.
@@ -52,13 +66,16 @@ class Books {
   uint64_t layout_ = 0;
   MeanGains real_gains_;
   DemandRecorder demand_;
-  // It turns with each report and version, after which an order's demand stands.
+  // It turns with each report and version, after which an order stays in the curves.
   uint64_t page_ = 1;
+  // By source: orders that were taken back after that. They come off the next report's count.
+  absl::flat_hash_map<uint32_t, uint32_t> overcounted_;
   TurnoutMeter turnout_;
   EvenSequence sampling_;
 
   std::vector<uint32_t> answers_by_depth_;
   uint64_t answers_ = 0;
+  Time answered_at_ = kLongAgo;
   uint64_t refusals_ = 0;
   uint64_t refusals_reported_ = 0;
 };

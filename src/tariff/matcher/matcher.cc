@@ -364,7 +364,7 @@ void Matcher::DescribeReach(wire::CellLoad& load) {
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {
-  if (peer.Is(wire::Hello::GATEWAY)) orders_.OnGatewayGone(peer);
+  if (peer.Is(wire::Hello::GATEWAY)) orders_.OnGatewayGone(now, peer);
   if (&peer == partner_) {
     const auto other = std::ranges::find_if(peers(), [&](const Peer* link) { return IsPartner(*link); });
     Meet(now, other == peers().end() ? nullptr : *other);
@@ -387,7 +387,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     roster_.OnReply(now, peer, message.reply());
     return orders_.OnReply(now, peer, std::move(message));
   }
-  if (message.has_cancel()) return orders_.OnCancel(peer, message.cancel().id());
+  if (message.has_cancel()) return orders_.OnCancel(now, peer, message.cancel().id());
   if (message.has_lease()) {
     const Duration length =
         trusted_ ? roster_.Lease(now, peer, Duration(message.lease().length_us())) : Duration{};
@@ -431,6 +431,7 @@ void Matcher::OnPartnerBeat(Time now, const Peer& partner) {
 void Matcher::OnShares(Time now, const wire::Shares& shares) {
   roster_.lending().OnPartnerMessage(now, shares);
   for (const Lending::Place& place : roster_.lending().TakeSuspects()) {
+    roster_.OnReportedOut(now, place);
     if (Peer* host = roster_.HostAt(place)) orders_.dispatcher().Eject(now, *host);
   }
 }

@@ -20,6 +20,8 @@ struct Order : OpenRequest {
   // The page of the books on which it counts as demand, or 0.
   uint64_t page = 0;
   Trader::Trade trade;
+  // The one by which the prices count it.
+  Match first_match;
   // What its tenant is charged for its latest attempt, until the host says what that took.
   struct Deposit {
     LinkId host{};

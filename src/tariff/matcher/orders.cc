@@ -67,7 +67,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   ids_[{order.gateway, order.gateway_id}] = order.id;
   order.message = std::move(message);
   order.message.mutable_work()->set_id(order.id);
-  books_.OnOrder(now, order);
+  books_.OnOrder(now, order, roster_.views());
   return &order;
 }
 
@@ -172,6 +172,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   }
   if (!trade) return nullptr;
   order.trade = *trade;
+  if (order.attempts.empty()) order.first_match = trade->match;
   return &roster_.HostOf(trade->match);
 }
 
@@ -180,7 +181,9 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   auto& host = static_cast<Peer&>(to);
   const Match& match = order.trade.match;
   order.matched_at = now;
-  roster_.Charge(now, match, host.sent);
+  // What two rankers have failed is likely to fail again, so it counts only once its host says so.
+  const bool doomed = std::ranges::count_if(order.attempts, &Attempt::failed) >= 2;
+  roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, host.sent);
   order.place = std::make_unique<QueueDeadline::Place>(queue_, match.baseline_cost, TimeoutOf(order),
                                                        dispatcher_.IsShort(order));
   const PoolView& pool = roster_.views()[match.pool];
@@ -220,22 +223,27 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   return work.may_bounce();
 }
 
-void Orders::OnCancel(Peer& gateway, uint64_t id) {
+void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
   const auto found = ids_.extract({gateway.link, id});
   if (!found) return;
   auto& order = static_cast<Order&>(*dispatcher_.requests().Find(found.mapped()));
   if (!order.replied) gateway.pulser.Paid();
+  if (books_.OnCancel(now, order) && !order.attempts.empty()) {
+    const Match& match = order.trade.match;
+    roster_.Refund(now, order.attempts.back().link, order.attempts.back().number, match.cost,
+                   order.answered() ? Compute{} : match.baseline_cost);
+  }
   ReturnDeposit(order);
   dispatcher_.Close(order);
 }
 
-void Orders::OnGatewayGone(Peer& gateway) {
+void Orders::OnGatewayGone(Time now, Peer& gateway) {
   std::vector<uint64_t> ids;
   for (const auto& [from, id] : ids_) {
     if (from.first == gateway.link) ids.push_back(from.second);
   }
   std::ranges::sort(ids);
-  for (const uint64_t id : ids) OnCancel(gateway, id);
+  for (const uint64_t id : ids) OnCancel(now, gateway, id);
 }
 
 void Orders::OnBeat(Time now, Peer& peer) {
@@ -270,6 +278,10 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
+    if (OpenRequest* request = dispatcher_.requests().Find(reply.id());
+        request != nullptr && reason == v1::Refusal::RANKER_FAILED) {
+      books_.OnRankerFailure(now, static_cast<Order&>(*request));
+    }
     return dispatcher_.OnRefusal(now, host, reply.id(), reason,
                                  reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
                                  reply.casualties());
@@ -303,6 +315,7 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
       now > answered_at_ + std::max(kWindow / 2, dispatcher_.deadline()))
     order.reason = v1::Refusal::NO_TIME;
   if (!order.replied) books_.OnRefusal(order, order.reason);
+  if (!still_trying && !order.answered()) books_.OnUnanswered(now, order, roster_.views());
   wire::Message message;
   message.mutable_reply()->set_provisional(still_trying);
   message.mutable_reply()->set_casualties(order.own_casualties);

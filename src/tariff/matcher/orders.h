@@ -47,8 +47,8 @@ class Orders final : private Dispatcher::Hop {
   // Otherwise Start must follow.
   Order* Open(Time now, Peer& gateway, wire::Message&& message, bool trusted);
   void Start(Time now, Order& order);
-  void OnCancel(Peer& gateway, uint64_t id);
-  void OnGatewayGone(Peer& gateway);
+  void OnCancel(Time now, Peer& gateway, uint64_t id);
+  void OnGatewayGone(Time now, Peer& gateway);
   void OnReply(Time now, Peer& host, wire::Message&& message);
   // A host's or a gateway's.
   void OnBeat(Time now, Peer& peer);

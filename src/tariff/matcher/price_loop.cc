@@ -90,8 +90,8 @@ float PriceLoop::CommonMove(Time now, float lanes, float deadlines, bool recover
   return std::clamp(wanted, range->low / 2, range->high * 2) / level_;
 }
 
-void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration deadline, bool again) {
-  if (!again) clearing_.OnArrival(now, FromMillis(kRateSpan * Millis(deadline)));
+void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration deadline) {
+  clearing_.OnArrival(now, FromMillis(kRateSpan * Millis(deadline)));
   const Duration elapsed = now - at_;
   if (!seeded_ || Millis(elapsed) < kStep * Millis(deadline)) return;
   const bool first = std::exchange(at_, now) == kLongAgo;

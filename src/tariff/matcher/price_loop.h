@@ -17,8 +17,8 @@ class PriceLoop {
   void Adopt(std::span<const PoolView> pools, int baseline_scorer, bool choices_changed);
   // Gives unpriced pools a first price. `hint` is the right order of magnitude.
   void Seed(std::span<const PoolView> pools, Price hint);
-  // Call for every request. One that is tried `again` is no more demand.
-  void Advance(Time now, std::span<const PoolView> pools, Duration deadline, bool again = false);
+  // Call once for every request, with all of the cell's hosts.
+  void Advance(Time now, std::span<const PoolView> pools, Duration deadline);
   void OnMatch(Time now, int pool) { pools_[pool].matched_at = now; }
   // What a request would buy on the pool that it went to. Returns the sample's number, or 0.
   uint32_t OnSample(int pool, Compute baseline, const Hull& steps);

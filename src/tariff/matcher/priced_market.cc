@@ -188,9 +188,10 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
     worth_[depth] = {work.value() * work.gain(depth)};
   }
   if (!prices_.seeded()) Seed(pools, work);
-  // Work has a horizon once it has been sent to a host.
+  // Work has a horizon once it has been sent to a host. It is then no more demand, and is shown only the
+  // hosts that it may still try.
   const bool again = work.horizon() > 0;
-  prices_.Advance(now, pools, snapshot_->deadline(), again);
+  if (!again) prices_.Advance(now, pools, snapshot_->deadline());
 
   Offer best;
   for (int pool = 0; pool < static_cast<int>(pools.size()); ++pool) {

@@ -11,6 +11,9 @@ namespace tariff {
 class RankerRecord {
  public:
   void OnAnswer() { *this = {}; }
+  void ExcuseBefore(Time time) {
+    if (failed_at_ < time) *this = {};
+  }
   void OnFailure(Time now) {
     if (now >= failed_at_ + kRemembered) *this = {};
     if (failures_ == 0) since_ = now;

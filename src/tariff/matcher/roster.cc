@@ -175,12 +175,27 @@ void Roster::Refresh(Time now, const Peer& peer) {
 void Roster::OnReply(Time now, const Peer& peer, const wire::Reply& reply) {
   const auto place = places_.find(peer.link);
   if (place == places_.end()) return;
-  if (reply.has_answer()) At(place->second).ranker.OnAnswer();
-  if (reply.refusal().reason() == v1::Refusal::RANKER_FAILED) At(place->second).ranker.OnFailure(now);
+  RankerRecord& ranker = At(place->second).ranker;
+  if (reply.has_answer()) {
+    ranker.OnAnswer();
+    answered_at_ = now;
+  }
+  if (reply.refusal().reason() != v1::Refusal::RANKER_FAILED) return;
+  // The requests may be at fault, unless another host has answered one that this one failed, or none answers
+  // anything. Once it is benched, those that stand in for it do answer.
+  if (peer.suspect_until != kNever && !ranker.Failing(now)) ranker.ExcuseBefore(answered_at_);
+  ranker.OnFailure(now);
+}
+
+// A standby may get only requests that have failed before, so it needs more than its own record.
+bool Roster::TrustsRecord(Time now, const Member& member) const {
+  return owner_ || now < member.reported_out_at + kWindow ||
+         (member.peer != nullptr && member.peer->suspect_until == kNever);
 }
 
 bool Roster::Benched(Time now, const Member& member) const {
   if (!member.ranker.Benched(now) || !lending_.divided() || !lending_.paired(now)) return false;
+  if (!TrustsRecord(now, member)) return false;
   return std::ranges::any_of(pools_, [&](const Pool& pool) {
     return std::ranges::any_of(pool.hosts, [&](const Member& other) {
       return other.peer != nullptr && other.peer->beat.serving() && !other.drained &&
@@ -249,6 +264,18 @@ void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
   lending_.OnWork(now, {match.pool, match.host});
   baselines_.Add(now, match.baseline_cost);
   views_[match.pool].hosts[match.host].Charge(now, match.cost, match.baseline_cost);
+}
+
+void Roster::Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost) {
+  const auto place = places_.find(link);
+  if (place == places_.end()) return;
+  auto& unread = At(place->second).unread;
+  if (const auto* work = std::ranges::find(unread, ticket, &Unread::ticket); work != unread.end())
+    unread.erase(work);
+  HostView& host = views_[place->second.first].hosts[place->second.second];
+  if (host.rate <= 0) return;
+  host.Charge(now, cost * -1, baseline_cost * -1);
+  host.free_at = std::max(host.free_at, host.baselines_done_at);
 }
 
 Duration Roster::Lease(Time now, const Peer& peer, Duration length) {
@@ -415,7 +442,8 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     Member& member = pool.hosts[offset];
     member.slowness.Observe(period, view.hosts[offset], speeds);
     Refresh(now, {index, offset});
-    if (member.attendance.Gone(now) || member.attendance.Stopped(now) || member.ranker.Lasting(now))
+    if (member.attendance.Gone(now) || member.attendance.Stopped(now) ||
+        (member.ranker.Lasting(now) && TrustsRecord(now, member)))
       report.add_unable(member.number);
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);

@@ -21,7 +21,7 @@ namespace tariff {
 // The cell's hosts as one matcher knows them: who is there, how busy, how fast, and at which version.
 class Roster {
  public:
-  explicit Roster(bool owner) : lending_(owner) {}
+  explicit Roster(bool owner) : owner_(owner), lending_(owner) {}
 
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
   // hosts that no longer belong. Drained hosts stop at once unless it is `heard`, since an operator who waits
@@ -33,6 +33,8 @@ class Roster {
   void Leave(Time now, const Peer& peer);
   void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
   void OnReply(Time now, const Peer& peer, const wire::Reply& reply);
+  // By the owner.
+  void OnReportedOut(Time now, Lending::Place place) { At(place).reported_out_at = now; }
   // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
 
@@ -41,6 +43,8 @@ class Roster {
   Peer* HostAt(Lending::Place place) { return At(place).peer; }
   // Counts work against a host from the moment that it is picked.
   void Charge(Time now, const Match& match, uint64_t ticket);
+  // For work that is cancelled before it has taken much, of which its host says nothing.
+  void Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost);
   // The lease that the host gets when it asks for this long, or zero.
   Duration Lease(Time now, const Peer& peer, Duration length);
   Lending& lending() { return lending_; }
@@ -102,6 +106,7 @@ class Roster {
     Price cell_price;
     absl::InlinedVector<float, 4> pace;
     std::array<float, kMaxScorers> call_ms{};
+    Time reported_out_at = kLongAgo;
     absl::InlinedVector<Unread, 4> unread;
   };
   struct Pool {
@@ -121,6 +126,7 @@ class Roster {
   Version InForce(Place place, Version version) const {
     return lending_.Leaving(place) ? std::min(version, At(place).undrained) : version;
   }
+  bool TrustsRecord(Time now, const Member& member) const;
   // Whether its share is better spent by another host, since its ranker fails.
   bool Benched(Time now, const Member& member) const;
   void Refresh(Time now, Place place);
@@ -128,6 +134,7 @@ class Roster {
   void Describe(Time now, Duration period, int index, wire::CellReport::Pool& report);
   int baseline_scorer() const { return snapshot_->catalog().depths()[kBaseline].stages.front().scorer; }
 
+  bool owner_;
   Lending lending_;
   SnapshotPtr snapshot_;
   std::optional<int> cell_;
@@ -136,6 +143,8 @@ class Roster {
   absl::flat_hash_map<LinkId, Place> places_;
   int usable_ = 0;
   int expected_ = 0;
+  // By any host.
+  Time answered_at_ = kLongAgo;
   // By all work, as the hosts state it, and by the baselines that this matcher has sent.
   BusyLanes busy_;
   BusyLanes baselines_;

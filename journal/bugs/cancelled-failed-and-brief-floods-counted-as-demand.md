@@ -14,7 +14,7 @@ left its cell spending 0.4 of 1.6 lanes, and now over 1.4.
 
 ## Causes and fixes
 
-1. **Only rejections were taken back** from the planner's demand and the price's prediction. Now these are too, by [rules](../../docs/planning.md#requests-that-never-run) that keep any request which waited for a lane.
+1. **Only rejections were taken back** from the planner's demand and the price's prediction. Now these are too, by [rules](../../docs/planning.md#requests-that-never-run) that keep any request which waited for a lane or took lane time.
    One that is taken back after a report comes off the next.
 2. **A host says nothing of a cancel,** so its matcher went on seeing a queue. The matcher now takes an early cancel's forecast off its picture of the host. Nor does it charge for work that two rankers have failed.
 3. **A retry moved the prices as if the hosts that it may still try were the whole cell.** One step raised them up to ninefold. Only first attempts move them now.
@@ -32,7 +32,7 @@ left its cell spending 0.4 of 1.6 lanes, and now over 1.4.
 
 We feared that leaving out refusals for a share would keep a poor region poor. In a simulated surge it drew budget within 4 s, as it did without a share.
 
-**Cost.** A first copy that loses to its duplicate within a pulse is not counted, which can happen for one deadline after a fault. A flood that fails in a cell with no sound traffic still counts for the planner.
+**Cost.** A first copy that loses to its duplicate within a pulse is not counted in full, which can happen for one deadline after a fault. A flood that fails in a cell with no sound traffic still counts for the planner.
 So does one that more allowance would serve, which is a real overload: from 11 ms in the simulator. On real processes, hosts answered a third of a flood of 8 ms,
 and the far region still refused a quarter to a half of its users (83% before).
 

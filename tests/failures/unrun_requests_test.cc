@@ -1,6 +1,7 @@
 // Requests that no allowance would let run draw no budget and raise no price.
 #include <deque>
 #include <map>
+#include <set>
 
 #include "failures/liar.h"
 #include "failures/reshaping.h"
@@ -33,6 +34,40 @@ sim::Options RejectingTheFlood(const absl::Status& status = absl::InvalidArgumen
   };
   return options;
 }
+
+// Rejects the flood from its baseline's call, once that has taken its time.
+class RejectingLate final : public Ranker, public Lanes {
+ public:
+  RejectingLate(Ranker& ranker, Lanes& lanes) : ranker_(ranker), lanes_(lanes) {}
+
+  std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
+                                                 const Catalog& catalog) override {
+    absl::StatusOr<std::unique_ptr<Ranking>> ranking = ranker_.Begin(request, catalog);
+    flood_.erase(ranking->get());
+    if (request.surface() == "flood") flood_.insert(ranking->get());
+    return ranking;
+  }
+
+  int count() const override { return lanes_.count(); }
+  bool interruptible() const override { return false; }
+  void Interrupt(Time /*now*/, int /*lane*/) override {}
+  void Run(Time now, int lane, Call call) override {
+    const Duration took = call.batches.front().expected;
+    if (!flood_.contains(call.batches.front().ranking.get())) return lanes_.Run(now, lane, std::move(call));
+    machine->After(took, [=, this](Time then) {
+      host->OnCallDone(then, lane, {{.started = now, .took = took, .failed = true, .malformed = "bad"}});
+    });
+  }
+
+  Host* host = nullptr;
+  sim::Machine* machine = nullptr;
+
+ private:
+  Ranker& ranker_;
+  Lanes& lanes_;
+  std::set<const Ranking*> flood_;
+};
 
 // Follows each request of the flood with its cancel.
 class Cancelling final : public Liar {
@@ -151,6 +186,38 @@ TEST(UnrunRequests, BeyondTheirShareTakeNoOtherRegionsBudget) {
   EXPECT_EQ(RefusedFarFromAFlood(WithFirstPolicy(
                 [](wire::Policy& policy) { (*policy.mutable_shares())["surface/flood"] = 0.1; })),
             0);
+}
+
+// West's requests are worth more, and East's baselines take a third of the budget.
+TEST(LateRejections, KeepTheAllowanceThatTheyUse) {
+  const Scenario scenario = Script(16s, R"(
+      fleet_budget = 0.5
+      surfaces.feed = { share = 0.1, value_median = 1, value_sigma = 0.9 }
+      surfaces.flood = { share = 0.6, value_median = 1, value_sigma = 0.9 }
+      surfaces.paid = { share = 0.3, value_median = 50, value_sigma = 0.9 }
+      regions.east = { hosts = { gen2 = 6 }, rate = 800, rtt_ms = { west = 200 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 800 })");
+  std::map<int, RejectingLate> east;
+  sim::Options options;
+  options.parts.host = [&](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
+                           Ledger* ledger) {
+    if (config.region != "east") return MakeHost(std::move(config), network, ranker, lanes, ledger);
+    RejectingLate& late = east.try_emplace(static_cast<int>(config.number), ranker, lanes).first->second;
+    std::unique_ptr<Host> host = MakeHost(std::move(config), network, late, late, ledger);
+    late.host = host.get();
+    return host;
+  };
+  options.traffic = [&](int region, int shard, int shards) {
+    return [region, traffic = std::make_shared<Traffic>(scenario, region, shard, shards)] {
+      std::optional<Request> next = traffic->Next();
+      while (next && (next->surface > kFlood) != (region == kWest)) next = traffic->Next();
+      return next;
+    };
+  };
+  Trial trial(scenario, options);
+  for (auto& [number, late] : east) late.machine = &trial.engine().machine(trial.Find(Kind::kHost, number));
+  trial.run().Finish();
+  EXPECT_LT(trial.Sum(6s, 16s).refused, trial.Sum(6s, 16s).offered / 100);
 }
 
 // The budget has room for the surge, but East starts with too little of it.

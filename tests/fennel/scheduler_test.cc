@@ -121,7 +121,10 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
   void OnRefusal(Time /*now*/, const Job& job, tariff::v1::Refusal::Reason /*reason*/) override {
     refused.push_back(job.origin().id);
   }
-  void OnMalformed(Time /*now*/, const Job::Origin& /*origin*/, std::string /*cause*/) override { FAIL(); }
+  void OnMalformed(Time /*now*/, const Job::Origin& /*origin*/, std::string /*cause*/,
+                   Duration /*spent*/) override {
+    FAIL();
+  }
   void OnRankerError(Time /*now*/, const absl::Status& error) override { FAIL() << error; }
   void OnGrant(const Grant& grant) override {
     EXPECT_LE(grant.start + grant.duration, now);

@@ -143,7 +143,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   void OnRefusal(Time /*now*/, const Job& job, v1::Refusal::Reason reason) override {
     outcomes_[job.origin().id] = v1::Refusal::Reason_Name(reason);
   }
-  void OnMalformed(Time /*now*/, const Job::Origin& origin, std::string cause) override {
+  void OnMalformed(Time /*now*/, const Job::Origin& origin, std::string cause, Duration /*spent*/) override {
     outcomes_[origin.id] = cause;
   }
   void OnRankerError(Time /*now*/, const absl::Status& /*error*/) override {}

@@ -60,9 +60,39 @@ TEST_F(MatchersBooks, ARejectionAfterAReportComesOffTheNext) {
   };
   Order rejected = Take({}, 1, true);
   EXPECT_EQ(reported(), 1);
-  books_.OnRejection(rejected);
+  wire::Reply reply;
+  reply.set_lane_us(0);
+  books_.OnRejection(rejected, reply);
   for (int request = 0; request < 3; ++request) Take({}, 1, true);
   EXPECT_EQ(reported(), 2);
+}
+
+TEST_F(MatchersBooks, RejectionsAndFailuresCountForTheLaneTimeThatTheyTook) {
+  const auto counted = [&](std::optional<uint32_t> lane_us) {
+    wire::Reply reply;
+    if (lane_us) reply.set_lane_us(*lane_us);
+    for (int request = 0; request < 100; ++request) {
+      Order order = Take({}, 1, true);
+      order.trade.match.baseline_cost = {4};
+      order.reason = v1::Refusal::RANKER_FAILED;
+      if (request % 2 == 0) {
+        books_.OnRejection(order, reply);
+      } else {
+        books_.OnRankerFailure(order, reply);
+        books_.OnUnanswered({}, order);
+      }
+    }
+    wire::CellReport report;
+    books_.Flush(std::chrono::seconds(1), report);
+    return report.demand().requests().at(0);
+  };
+  Order sound = Take({}, 1, true);
+  wire::Reply answer;
+  books_.OnAnswer({}, sound, answer);
+  EXPECT_EQ(counted(0), 1);
+  EXPECT_NEAR(counted(1000), 25, 1);
+  EXPECT_EQ(counted(9000), 100);
+  EXPECT_EQ(counted(std::nullopt), 100);
 }
 
 TEST_F(MatchersBooks, ARequestThatWaitedStaysDemandHoweverItEnds) {
@@ -72,7 +102,7 @@ TEST_F(MatchersBooks, ARequestThatWaitedStaysDemandHoweverItEnds) {
   books_.OnAnswer(later, answered, reply);
   Order cancelled = Take({}, 1, true);
   EXPECT_FALSE(books_.OnCancel(later, cancelled));
-  for (const auto reason : {v1::Refusal::OVER_HARD_LIMIT, v1::Refusal::NO_TIME, v1::Refusal::RANKER_FAILED}) {
+  for (const auto reason : {v1::Refusal::OVER_HARD_LIMIT, v1::Refusal::NO_TIME}) {
     Order refused = Take({}, 1, true);
     refused.message.mutable_work()->set_entry_time_left_us(snapshot_->deadline().count());
     refused.reason = reason;
@@ -80,7 +110,7 @@ TEST_F(MatchersBooks, ARequestThatWaitedStaysDemandHoweverItEnds) {
   }
   wire::CellReport report;
   books_.Flush(std::chrono::seconds(1), report);
-  EXPECT_EQ(report.demand().requests().at(0), 5);
+  EXPECT_EQ(report.demand().requests().at(0), 4);
 }
 
 TEST_F(MatchersBooks, AnExplanationMadeForTheLogStaysHereThoughTheDepthsHaveChanged) {

@@ -136,12 +136,14 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) override {
     ++refusals_;
     wire::Message message = RefusalFor(reason);
+    if (reason == v1::Refusal::RANKER_FAILED) message.mutable_reply()->set_lane_us(job.spent().count());
     if (job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse))
       message.mutable_reply()->set_casualties(1);
     Reply(now, job.origin(), std::move(message));
   }
-  void OnMalformed(Time now, const Job::Origin& origin, std::string cause) override {
+  void OnMalformed(Time now, const Job::Origin& origin, std::string cause, Duration spent) override {
     wire::Message message;
+    message.mutable_reply()->set_lane_us(spent.count());
     message.mutable_reply()->set_error(AsCause(cause));
     Reply(now, origin, std::move(message));
   }
@@ -315,11 +317,13 @@ void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration t
       Contain([&] { ranking = ranker_.Begin(work.request(), snapshot()->catalog()); });
   if (!called.ok()) ranking = called;
   if (absl::IsInvalidArgument(ranking.status())) {
-    return OnMalformed(now, origin, std::string(ranking.status().message()));
+    return OnMalformed(now, origin, std::string(ranking.status().message()), {});
   }
   if (!ranking.ok() || *ranking == nullptr) {
     OnRankerError(now, ranking.ok() ? absl::InternalError("Begin gave no ranking") : ranking.status());
-    return Reply(now, origin, Refuse(now, work, v1::Refusal::RANKER_FAILED));
+    wire::Message message = Refuse(now, work, v1::Refusal::RANKER_FAILED);
+    message.mutable_reply()->set_lane_us(0);
+    return Reply(now, origin, std::move(message));
   }
 
   Conform(snapshot()->catalog(), work);

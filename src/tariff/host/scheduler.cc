@@ -280,7 +280,7 @@ bool Scheduler::Conclude(Time now, Job& job, bool baseline) {
 
 void Scheduler::SendFailure(Time now, const Job& job) {
   if (absl::IsInvalidArgument(job.status()))
-    return listener_.OnMalformed(now, job.origin(), std::string(job.status().message()));
+    return listener_.OnMalformed(now, job.origin(), std::string(job.status().message()), job.spent());
   Record(now, job, {.reason = v1::Refusal::RANKER_FAILED});
   listener_.OnRefusal(now, job, v1::Refusal::RANKER_FAILED);
 }

@@ -23,7 +23,7 @@ class Scheduler {
     // The job has concluded. A provisional answer is the baseline.
     virtual void OnAnswer(Time now, Job& job, bool provisional) = 0;
     virtual void OnRefusal(Time now, const Job& job, v1::Refusal::Reason reason) = 0;
-    virtual void OnMalformed(Time now, const Job::Origin& origin, std::string cause) = 0;
+    virtual void OnMalformed(Time now, const Job::Origin& origin, std::string cause, Duration spent) = 0;
     // Of a call that does not score. It must send nothing.
     virtual void OnRankerError(Time now, const absl::Status& error) = 0;
   };

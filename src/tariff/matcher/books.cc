@@ -14,6 +14,10 @@ std::optional<int> DepthOf(const Catalog& catalog, const wire::Reply& reply) {
   return alike ? static_cast<int>(reply.depth()) : catalog.FindDepth(name);
 }
 
+float InBaselines(const Order& order, Duration lane_time) {
+  return Millis(lane_time) / std::max(order.trade.match.baseline_cost.amount, 1e-3F);
+}
+
 bool AnyOverdrawn(std::span<const PoolView> pools) {
   return std::ranges::any_of(pools, [](const PoolView& pool) {
     return std::ranges::any_of(pool.hosts,
@@ -134,31 +138,47 @@ void Books::TakeBackDemand(Order& order) {
 
 void Books::TakeOutOfPrices(Order& order) { market_.OnRejection(std::exchange(order.first_match, {})); }
 
-void Books::OnRejection(Order& order) {
-  TakeBackDemand(order);
+void Books::TakeBackUnrun(Order& order) {
+  if (order.page == 0) return;
+  ran_ += std::min(order.ran, 1.F);
+  if (ran_ < 1) return TakeBackDemand(order);
+  ran_ -= 1;
+}
+
+void Books::OnRankerFailure(Order& order, const wire::Reply& reply) {
+  // An older host does not say.
+  order.ran += reply.has_lane_us() ? InBaselines(order, Duration(reply.lane_us())) : 1;
   TakeOutOfPrices(order);
+}
+
+void Books::OnRejection(Order& order, const wire::Reply& reply) {
+  OnRankerFailure(order, reply);
+  TakeBackUnrun(order);
 }
 
 bool Books::OnCancel(Time now, Order& order) {
   // One that is cancelled later may have waited for a lane, or have lost to a copy, which is not counted.
   const bool unrun = !order.replied && now < order.started + rhythm().pulse;
   const bool cut_short = order.answered() && now < order.matched_at + rhythm().patience;
-  if (unrun) TakeBackDemand(order);
+  if (unrun) {
+    order.ran += InBaselines(order, now - order.started);
+    TakeBackUnrun(order);
+  }
   if (unrun || cut_short) TakeOutOfPrices(order);
   return unrun || cut_short;
 }
 
-void Books::OnRankerFailure(Time now, Order& order) {
-  if (now < order.matched_at + rhythm().pulse) TakeOutOfPrices(order);
-}
-
 void Books::OnUnanswered(Time now, Order& order, std::span<const PoolView> pools) {
-  const bool failed = order.reason == v1::Refusal::RANKER_FAILED && now < order.matched_at + rhythm().pulse;
-  // Any queue is too long for a brief one, so only the hosts can tell whether they lack allowance.
-  const bool too_brief = Brief(order) && !order.may_bounce && !AnyOverdrawn(pools);
+  if (order.reason == v1::Refusal::OVER_SHARE) return TakeBackDemand(order);
   // A cell that answers nothing may be at fault itself. Another then serves it, and does not count it.
-  const bool sound = now < answered_at_ + kWindow;
-  if (order.reason == v1::Refusal::OVER_SHARE || (sound && (failed || too_brief))) TakeBackDemand(order);
+  if (now >= answered_at_ + kWindow) return;
+  if (order.reason == v1::Refusal::RANKER_FAILED) {
+    // A host that has died or hung on it states no lane time.
+    if (order.own_casualties == 0) TakeBackUnrun(order);
+  } else if (Brief(order) && !order.may_bounce && !AnyOverdrawn(pools)) {
+    // Any queue is too long for it, so only the hosts can tell whether they lack allowance.
+    TakeBackDemand(order);
+  }
 }
 
 void Books::OnRefusal(const Order& order, v1::Refusal::Reason reason) {

@@ -32,11 +32,11 @@ class Books {
   // Returns whether it came so soon that little of its forecast was spent.
   bool OnCancel(Time now, Order& order);
   // On one host.
-  void OnRankerFailure(Time now, Order& order);
+  void OnRankerFailure(Order& order, const wire::Reply& reply);
   // It has ended so, for its `reason`.
   void OnUnanswered(Time now, Order& order, std::span<const PoolView> pools = {});
   // Its host's ranker found it malformed.
-  void OnRejection(Order& order);
+  void OnRejection(Order& order, const wire::Reply& reply);
 
   double Turnout(Time now) const { return turnout_.Rate(now); }
   // Whether the planner should hear of the demand before the next report is due.
@@ -53,6 +53,8 @@ class Books {
   Rhythm rhythm() const { return Rhythm::For(snapshot_->deadline()); }
   // For an order that no allowance would have let run.
   void TakeBackDemand(Order& order);
+  // The same, as far as it has not taken lane time.
+  void TakeBackUnrun(Order& order);
   void TakeOutOfPrices(Order& order);
   const Catalog& catalog() const { return snapshot_->catalog(); }
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
@@ -70,6 +72,8 @@ class Books {
   uint64_t page_ = 1;
   // By source: orders that were taken back after that. They come off the next report's count.
   absl::flat_hash_map<uint32_t, uint32_t> overcounted_;
+  // Parts of baselines that have run, and do not yet add up to a request that stays counted.
+  float ran_ = 0;
   TurnoutMeter turnout_;
   EvenSequence sampling_;
 

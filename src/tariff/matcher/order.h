@@ -19,6 +19,8 @@ struct Order : OpenRequest {
   bool over_share = false;
   // The page of the books on which it counts as demand, or 0.
   uint64_t page = 0;
+  // The lane time that its failed or rejected attempts took, in baselines.
+  float ran = 0;
   Trader::Trade trade;
   // The one by which the prices count it.
   Match first_match;

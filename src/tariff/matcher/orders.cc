@@ -280,7 +280,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
     const v1::Refusal::Reason reason = reply.refusal().reason();
     if (OpenRequest* request = dispatcher_.requests().Find(reply.id());
         request != nullptr && reason == v1::Refusal::RANKER_FAILED) {
-      books_.OnRankerFailure(now, static_cast<Order&>(*request));
+      books_.OnRankerFailure(static_cast<Order&>(*request), reply);
     }
     return dispatcher_.OnRefusal(now, host, reply.id(), reason,
                                  reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
@@ -296,7 +296,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
     if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
     books_.OnAnswer(now, *order, reply);
   }
-  if (reply.has_error()) books_.OnRejection(*order);
+  if (reply.has_error()) books_.OnRejection(*order, reply);
   reply.clear_load();
   reply.set_transit_us(transit.count());
   const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);

@@ -32,8 +32,11 @@ left its cell spending 0.4 of 1.6 lanes, and now over 1.4.
 
 We feared that leaving out refusals for a share would keep a poor region poor. In a simulated surge it drew budget within 4 s, as it did without a share.
 
-**Cost.** A first copy that loses to its duplicate within a pulse is not counted in full, which can happen for one deadline after a fault. A flood that fails in a cell with no sound traffic still counts for the planner.
-So does one that more allowance would serve, which is a real overload: from 11 ms in the simulator. On real processes, hosts answered a third of a flood of 8 ms,
+**Cost.** A first copy that loses to its duplicate within a pulse is not counted in full, which can happen for one deadline after a fault.
+
+**Still open.** In a cell that answers nothing else, a flood that fails or just lacks the time still counts: the far region refused 172 and 531 requests in 8 s.
+Leaving it out would hide the demand of a cell whose own rankers are broken. A flood also counts if more allowance would serve it, which is a real overload: from 11 ms in the simulator. On real processes, hosts answered a third of a flood of 8 ms,
 and the far region still refused a quarter to a half of its users (83% before).
 
 **Tests.** `UnrunRequests.*`, `MatchersBooks.ARejectionAfterAReport*`. Against leaving out too much: `MatchersBooks.ARequestThatWaited*`, `ASurge.DrawsBudget*`, `AbleHosts.RestingHostsTakeOver*`.
+Expected to fail: `KnownBug.AFloodThatNeverRuns*`.

@@ -1,4 +1,6 @@
 // Requests that no allowance would let run draw no budget and raise no price.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 #include <map>
 #include <set>
@@ -125,7 +127,7 @@ sim::Options GivingTheFlood(Duration time) {
 
 // The regions are out of each other's reach, and their sound baselines take a third of the budget. The
 // flood's would take all of it twice over, on the hardware where they cost least.
-std::unique_ptr<Trial> FloodEast(sim::Options options) {
+std::unique_ptr<Trial> FloodEast(sim::Options options, bool flood_alone = false) {
   const Scenario scenario = Script(16s, R"(
       fleet_budget = 0.3
       surfaces.feed = { share = 0.06, value_median = 1, value_sigma = 0.9 }
@@ -133,9 +135,10 @@ std::unique_ptr<Trial> FloodEast(sim::Options options) {
       regions.east = { hosts = { gen2 = 6 }, rate = 2500, rtt_ms = { west = 200 } }
       regions.west = { hosts = { gen1 = 4 }, rate = 2500 })");
   options.traffic = [&](int region, int shard, int shards) {
-    return [region, traffic = std::make_shared<Traffic>(scenario, region, shard, shards)] {
+    return [region, flood_alone, traffic = std::make_shared<Traffic>(scenario, region, shard, shards)] {
       std::optional<Request> next = traffic->Next();
-      while (next && region == kWest && next->surface == kFlood) next = traffic->Next();
+      while (next && (next->surface == kFlood ? region == kWest : region == kEast && flood_alone))
+        next = traffic->Next();
       return next;
     };
   };
@@ -180,6 +183,15 @@ TEST(UnrunRequests, ThatAreCancelledTakeNoOtherRegionsBudget) {
 TEST(UnrunRequests, WithTooLittleTimeTakeNoOtherRegionsBudget) {
   // A baseline fits no host, and then only an idle one.
   for (const Duration time : {5ms, 8ms}) EXPECT_EQ(RefusedFarFromAFlood(GivingTheFlood(time)), 0);
+}
+
+// A cell that answers nothing cannot tell such a flood from a fault of its own.
+TEST(KnownBug, AFloodThatNeverRunsDrawsBudgetWhereNothingElseIsAsked) {
+  for (const sim::Options& options :
+       {RejectingTheFlood(absl::InternalError("failed")), GivingTheFlood(8ms)}) {
+    const int64_t refused = FloodEast(options, /*flood_alone=*/true)->Sum(8s, 16s, kWest).refused;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  }
 }
 
 TEST(UnrunRequests, BeyondTheirShareTakeNoOtherRegionsBudget) {

@@ -18,6 +18,7 @@ itself while another cell of its region is unaware, and a coordinator that recal
 **Third fix.** If every coordinator that had the move has restarted too, the restored cell hears exactly what it would if the other cell were dead and no host had moved. We had concluded that a whole
 region would have to wait. But the *later* of two versions knows of the move between them. So versions now keep each host's former home. If the cut-off cell has the later version, its matchers do not vouch for that host, which
 needs a read. If the backup is the later one, the restored cell admits the host only once its former home has confirmed. A host that is added while nobody recalls the lost versions counts as having been anywhere.
+So does one that has been in three cells. An independent, model-run check found that a move and its undoing counted so too, which is mended (`Handovers.LeaveAHostThatWasMovedBack*`).
 
 **Cost.** A host that has moved between two existing cells cannot restart while no read can be had, until its former cell is retired. Some such cost is needed: the cut-off cell hears the same whether
 the host has only restarted, or has served under a restore meanwhile. Each moved or removed range of hosts stays in every version.

@@ -418,6 +418,25 @@ TEST_F(KnownBugOfHandovers, ARemovedCellThatRunsTakesTenSecondsToConfirmThat) {
   EXPECT_EQ(trial_->Status().laggard_count(), 0);
 }
 
+TEST(Handovers, LeaveAHostThatWasMovedBackOneFormerHomeUntilThatIsRetired) {
+  const Scenario scenario = Script(3s, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 4 }, rate = 1 }");
+  const wire::Policy first = FirstPolicy(scenario, Layout(scenario));
+  wire::Policy policy = first;
+  FirstPool(policy, 0).set_count(1);
+  FirstPool(policy, 1).set_first(1);
+  FirstPool(policy, 1).set_count(3);
+  const wire::State back = WithPolicy(WithPolicy(FirstState(first), policy), first);
+  const auto home = [&](const wire::State& state) {
+    return OtherHomeOf(state, first.cells(0).name(), "east", "gen2", 1);
+  };
+  ASSERT_NE(home(back), nullptr);
+  EXPECT_EQ(home(back)->from(), first.cells(1).name());
+  policy = first;
+  policy.mutable_cells()->RemoveLast();
+  policy.add_retired(first.cells(1).name());
+  EXPECT_EQ(home(WithPolicy(back, policy)), nullptr);
+}
+
 TEST(Handovers, WaitForTheCellThatHadTheHostsLastHoweverTheyAreListedSince) {
   const Scenario scenario = Script(3s, "cell_hosts = 2\nregions.east = { hosts = { gen2 = 6 }, rate = 1 }");
   wire::State state = FirstState(FirstPolicy(scenario, Layout(scenario)));

@@ -1,4 +1,7 @@
 // A tenant is charged the lane time that it took, however its requests end.
+#include <gtest/gtest-spi.h>
+
+#include "absl/strings/str_format.h"
 #include "failures/trial.h"
 
 namespace tariff::lab {
@@ -70,6 +73,32 @@ TEST(Shares, HoldNothingBackForOthersRequestsThatNeverRun) {
                                            row.outcome != RecordRow::Outcome::kAnswered;
                                   }),
             0);
+}
+
+// The part of the allowance that the depth of a tenant with a share of 0.2 and far higher values takes.
+double PartOfAValuableTenant(double depth_ms) {
+  constexpr double kMediumMs = 6;
+  sim::Options options;
+  options.edit_policy = [](wire::Policy& policy) { (*policy.mutable_shares())["surface/batch"] = 0.2; };
+  Scenario scenario = Script(14s, absl::StrFormat(R"(
+      classes.own = { lanes = 1, speed = { light = 30, medium = %g, large = 1, rerank = 1 } }
+      surfaces.feed = { share = 0.5, value_median = 1, value_sigma = 1, history_sigma = 0 }
+      surfaces.batch = { share = 0.5, value_median = 300, value_sigma = 1, history_sigma = 0 }
+      regions.east = { hosts = { own = 3 }, rate = 160 })",
+                                                  kMediumMs / depth_ms));
+  scenario.disabled = {"large", "rerank"};
+  Trial trial(scenario, options);
+  trial.run().Finish();
+  const auto deep = std::ranges::count_if(trial.records(), [](const RecordRow& row) {
+    return row.request.surface == kBatch && row.model != 0 && row.request.due > 4s;
+  });
+  return static_cast<double>(deep) * depth_ms / (10'000 * 3 * 0.9);
+}
+
+// Such lanes never fill, so the others seem to want no more.
+TEST(KnownBug, ATenantPassesItsShareWhereADepthTakesMuchOfTheDeadline) {
+  EXPECT_LT(PartOfAValuableTenant(30), 0.25);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(PartOfAValuableTenant(110), 0.25), "PartOfAValuableTenant");
 }
 
 }  // namespace

@@ -358,6 +358,22 @@ TEST_F(LedgerFileTest, StartsOnADiskThatHasFailedSinceItsLastUse) {
   EXPECT_THAT(read_.ids, testing::ElementsAre(1, 3));
 }
 
+TEST_F(LedgerFileTest, SavesAKilledHostsRecordsThoughItsMemoryTakesNoMore) {
+  (*LedgerWriter::Open(folder_, kRoomy))->OnGrant({1, kNow, Duration(1), false});
+  const auto killed = [&] {
+    const auto writer = *LedgerWriter::Open(folder_, kRoomy);
+    AwaitSaved(2);
+    writer->OnGrant({2, kNow, Duration(1), false});
+    std::raise(SIGKILL);
+  };
+  EXPECT_EXIT(killed(), testing::KilledBySignal(SIGKILL), "");
+  if (!fs::exists(ledger_format::RecentPath(folder_))) GTEST_SKIP() << "the folder is not on a disk";
+  fs::create_directory(ledger_format::RecentPath(folder_) / "next");
+  ASSERT_TRUE(LedgerWriter::Open(folder_, kRoomy).ok());
+  ASSERT_TRUE(reader_.ReadNew(read_).ok());
+  EXPECT_THAT(read_.ids, testing::ElementsAre(1, 2));
+}
+
 TEST_F(LedgerFileTest, RefusesASecondWriter) {
   const auto first = LedgerWriter::Open(folder_, kRoomy);
   EXPECT_THAT(LedgerWriter::Open(folder_, kRoomy).status().ToString(), HasSubstr("another host"));

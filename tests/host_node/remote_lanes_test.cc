@@ -178,14 +178,25 @@ TEST_F(RemoteLanesTest, ACallIsLostIfItLeavesItsRankerUnavailableWhichIsThenAske
   EXPECT_TRUE(BecomesConnected(false));
 }
 
-TEST_F(RemoteLanesTest, AnIdleRankerIsFoundGoneWithoutACallAndTheFirstAfterItsReturnCanBeLost) {
+TEST_F(RemoteLanesTest, TheFirstCallAfterARankersReturnCanBeLost) {
   Connect([](GrpcCall& call, std::string_view /*message*/) { call.Finish(absl::UnavailableError("")); });
   server_->health = absl::StatusCode::kUnavailable;
+  Score({1});
   EXPECT_TRUE(BecomesConnected(false));
-  EXPECT_FALSE(Score({1})[0].lost);
+  EXPECT_FALSE(Score({2})[0].lost);
   server_->health = absl::StatusCode::kOk;
   EXPECT_TRUE(BecomesConnected(true));
   EXPECT_TRUE(Score({666})[0].lost);
+}
+
+// A ranker may admit no more calls at once than its host has lanes.
+TEST_F(RemoteLanesTest, AnIdleRankerIsNotCalled) {
+  Connect([](GrpcCall& call, std::string_view /*message*/) { call.Finish(absl::UnavailableError("")); });
+  server_->health = absl::StatusCode::kUnavailable;
+  Timer idle(loop_, [&](Time) { loop_.Stop(); });
+  idle.Set(Now() + milliseconds(400));
+  loop_.Run();
+  EXPECT_TRUE(Score({1})[0].lost);
 }
 
 TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {

@@ -109,7 +109,9 @@ void NoteFormerHomes(const wire::State& before, const std::set<std::string_view>
       // A backup that has the host elsewhere lacks this cell, which must then be stopped.
       homes.erase(host);
     } else if (!move.from.empty()) {
-      homes[host].from = known == homes.end() || known->second.from == move.from ? move.from : "";
+      const bool only = known == homes.end() || known->second.from == move.from ||
+                        (!move.to.empty() && known->second.from == move.to);
+      homes[host].from = only ? move.from : "";
     } else if (known != homes.end() && known->second.from == move.to) {
       homes.erase(known);
     }

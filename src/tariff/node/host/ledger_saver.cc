@@ -16,12 +16,13 @@ constexpr auto kSaveEvery = std::chrono::seconds(1);
 }  // namespace
 
 LedgerSaver::LedgerSaver(std::filesystem::path folder, std::filesystem::path recent, uint64_t oldest,
-                         uint64_t first, uint64_t most_segments)
+                         uint64_t first, uint64_t newest, uint64_t most_segments)
     : folder_(std::move(folder)),
       recent_(std::move(recent)),
       most_segments_(most_segments),
       oldest_(oldest),
-      unsaved_(first) {
+      unsaved_(first),
+      newest_(newest) {
   // The thread inherits the mask, and signals are the loop's.
   sigset_t all;
   sigset_t before;

@@ -14,9 +14,9 @@ namespace tariff {
 // of its own, so that only it ever waits for the disk.
 class LedgerSaver {
  public:
-  // `recent` holds the segments from `first` on. If it is `folder` itself, there is nothing to copy.
+  // `recent` holds the segments from `first` to `newest`. If it is `folder` itself, there is nothing to copy.
   LedgerSaver(std::filesystem::path folder, std::filesystem::path recent, uint64_t oldest, uint64_t first,
-              uint64_t most_segments);
+              uint64_t newest, uint64_t most_segments);
   // Saves what is left, and if that succeeds gives the memory back.
   ~LedgerSaver();
 
@@ -48,7 +48,7 @@ class LedgerSaver {
 
   std::mutex mutex_;
   std::condition_variable wake_;
-  uint64_t newest_ = 0;
+  uint64_t newest_;
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -48,7 +48,7 @@ absl::StatusOr<std::unique_ptr<LedgerWriter>> LedgerWriter::Open(const std::file
   writer->newest_ = std::max(saved->empty() ? 0 : saved->back(), recent->empty() ? 0 : recent->back());
   const uint64_t first = recent->empty() || writer->recent_ == folder ? writer->newest_ + 1 : recent->front();
   writer->saver_.emplace(folder, writer->recent_, saved->empty() ? first : saved->front(), first,
-                         std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2));
+                         writer->newest_, std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2));
   if (absl::Status status = writer->NextSegment(); !status.ok() && !used) return status;
   return writer;
 }

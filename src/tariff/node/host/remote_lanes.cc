@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kStall = std::chrono::milliseconds(5);
 constexpr Duration kLongestTest = std::chrono::seconds(60);
 constexpr Duration kProbePeriod = std::chrono::milliseconds(50);
-// An idle ranker is probed this often, or so that it spends little of its time on that.
-constexpr Duration kIdle = std::chrono::milliseconds(100);
-constexpr int kRestsAProbe = 30;
 
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
 
@@ -158,8 +155,6 @@ class RemoteLanes::Lane {
     response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
     call_ = {};
     if (stream_ && stream_->unwanted()) std::exchange(stream_, nullptr)->Drop();
-    --owner_.running_;
-    owner_.call_ended_at_ = now;
     owner_.Finished(number_, outcome);
   }
 
@@ -186,11 +181,10 @@ RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
       batch_items_(static_cast<int>(ranker.batch_items())),
       patience_(patience),
       full_call_bytes_(full_call_bytes),
-      next_probe_(loop, [this](Time now) { ProbeIfDue(now); }),
+      next_probe_(loop, [this](Time now) { Probe(now); }),
       probes_(loop, address) {
   for (int lane = 0; lane < count; ++lane)
     lanes_.push_back(std::make_unique<Lane>(*this, loop, lane, address));
-  ProbeIfDue(Now());
 }
 
 RemoteLanes::~RemoteLanes() = default;
@@ -199,35 +193,17 @@ void RemoteLanes::Probe(Time now) {
   probing_ = true;
   probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(),
                now + std::max(patience_, kLongestDescribe),
-               [this, now](Time ended, const absl::StatusOr<std::string>& response) {
-                 OnProbed(ended, ended - now, response.status());
+               [this](Time ended, const absl::StatusOr<std::string>& response) {
+                 // One that is slow to answer may only be busy.
+                 if (!absl::IsDeadlineExceeded(response.status())) {
+                   const bool was_gone = !std::exchange(connected_, !absl::IsUnavailable(response.status()));
+                   if (was_gone && connected_) available_ = true;
+                 }
+                 probing_ = !connected_;
+                 if (probing_) next_probe_.Set(ended + kProbePeriod);
                });
 }
 
-void RemoteLanes::OnProbed(Time now, Duration took, const absl::Status& status) {
-  probing_ = false;
-  if (absl::IsUnavailable(status)) {
-    ++failed_probes_;
-    // One failure may be only that of its connection.
-    if (std::exchange(available_, false)) return Probe(now);
-    connected_ = false;
-  } else if (!absl::IsDeadlineExceeded(status)) {
-    // One that is slow to answer may only be busy.
-    available_ = std::exchange(failed_probes_, 0) > 0 || available_;
-    connected_ = true;
-  }
-  next_probe_.Set(now + (connected_ ? std::max(kIdle, took * kRestsAProbe) : kProbePeriod));
-}
-
-void RemoteLanes::ProbeIfDue(Time now) {
-  if (probing_) return;
-  const Time due = (running_ > 0 ? now : call_ended_at_) + kIdle;
-  connected_&& now < due ? next_probe_.Set(due) : Probe(now);
-}
-
-void RemoteLanes::Run(Time now, int lane, Call call) {
-  ++running_;
-  lanes_[lane]->Run(now, std::move(call));
-}
+void RemoteLanes::Run(Time now, int lane, Call call) { lanes_[lane]->Run(now, std::move(call)); }
 
 }  // namespace tariff

@@ -35,9 +35,6 @@ class RemoteLanes final : public RealLanes {
 
   // Asks whether the ranker is there, and again until it is. That takes no allowance.
   void Probe(Time now);
-  void OnProbed(Time now, Duration took, const absl::Status& status);
-  // A request that was the first to find its ranker gone would be blamed for that, so an idle one is probed.
-  void ProbeIfDue(Time now);
 
   const bool streams_;
   const int batch_items_;
@@ -46,9 +43,6 @@ class RemoteLanes final : public RealLanes {
   // Reused, so that its buffers are.
   v1::ScoreCall asked_;
   std::vector<std::unique_ptr<Lane>> lanes_;
-  int running_ = 0;
-  Time call_ended_at_ = Now();
-  int failed_probes_ = 0;
   // No call has ended in UNAVAILABLE since the last response, or since the ranker came back.
   bool available_ = true;
   bool connected_ = true;

@@ -9,7 +9,6 @@
 **Fix.** In a folder that already holds a ledger, it is treated as any later failure: records are counted as lost, and the disk is tried again. Any
 other folder is still refused.
 
-Another such check found that a host which could make no segment in a full memory then deleted its predecessor's unsaved ones, 24 of 100 grants. It now saves them. Its own records are lost, and counted,
-until there is room.
+Another such check found that a host which could make no segment in a full memory then deleted its predecessor's unsaved ones, 24 of 100 grants. It now saves them, and goes on without that memory.
 
 **Tests.** `LedgerFileTest.SavesAKilledHostsRecords*`, `LedgerFileTest.StartsOnADiskThatHasFailed*`.

@@ -9,10 +9,10 @@
 **Fix.** libcurl reads them for each connection. A guard restarts its etcd when they change: alone if it can be spared, or together with the others if
 all are there. Strictly one at a time was rejected, since it can take longer than new certificates do to arrive.
 
-**Second fix.** Another independent, model-run check replaced the authority while one of three members was down. The two others waited for it without limit, so the new client key was refused and the old one still let in.
-A new identity needs a quorum of the others, and a new generation needs all. So there the guard ends its etcd and starts it again on the same files. The rule against that is for disks that change while no guard runs.
-To catch one that has changed under etcd, the guard first asks for its commit index, and goes on only if the copy is sound and its log reaches that far. Otherwise the identity ends, and the store waits for the missing member.
+**What is left.** Another independent, model-run check replaced the authority while one of three members was down. The two others waited for it, so the new client key was refused and the old one let in.
+A new identity needs a quorum of the others, and a new generation needs all.
 
-**Cost.** The store is away for one election. Files that are swapped in the moment of the reload, for a copy that lacks only the last uncommitted entries, would go unnoticed.
+**Tried and undone.** A running guard restarted its etcd under the same identity, after checking its log against etcd's commit index. That took up the authority and lost no change. But a third check
+showed two ways in which it cost a quorum until the dead member returned: wrong files on one member for 8 s, and a damaged log in a store of five. It also needed an exception to the guards' first rule.
 
-**Tests.** `Guard.TakesUpANewAuthorityWhileAMemberIsDown`, `Guard.KeepsNoIdentityForANewAuthority*`, `test_a_member_and_a_coordinator_take_up_a_new_authority`, `Rules.ANewAuthorityNeverCostsAQuorumThatCouldNotBeRegained`.
+**Tests.** `KnownBugOfGuards.*` is expected to fail. `test_a_member_and_a_coordinator_take_up_a_new_authority`, `Rules.ANewAuthorityNeverCostsAQuorumThatCouldNotBeRegained`.

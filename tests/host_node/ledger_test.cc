@@ -369,9 +369,9 @@ TEST_F(LedgerFileTest, SavesAKilledHostsRecordsThoughItsMemoryTakesNoMore) {
   EXPECT_EXIT(killed(), testing::KilledBySignal(SIGKILL), "");
   if (!fs::exists(ledger_format::RecentPath(folder_))) GTEST_SKIP() << "the folder is not on a disk";
   fs::create_directory(ledger_format::RecentPath(folder_) / "next");
-  ASSERT_TRUE(LedgerWriter::Open(folder_, kRoomy).ok());
+  (*LedgerWriter::Open(folder_, kRoomy))->OnGrant({3, kNow, Duration(1), false});
   ASSERT_TRUE(reader_.ReadNew(read_).ok());
-  EXPECT_THAT(read_.ids, testing::ElementsAre(1, 2));
+  EXPECT_THAT(read_.ids, testing::ElementsAre(1, 2, 3));
 }
 
 TEST_F(LedgerFileTest, RefusesASecondWriter) {

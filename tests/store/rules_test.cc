@@ -466,11 +466,6 @@ TEST(Rules, ANewAuthorityNeverCostsAQuorumThatCouldNotBeRegained) {
   EXPECT_EQ(Decide(view).kind, Action::kStop);
   view.peers.pop_back();
   view.unfit = 1h;
-  EXPECT_EQ(Decide(view).kind, Action::kReload);
-  for (Report* report : {&view.self, view.peers.data()}) report->set_quorum(false);
-  EXPECT_EQ(Decide(view).kind, Action::kReload);
-  for (Report* report : {&view.self, view.peers.data()}) report->set_quorum(true);
-  view.self.set_harm(wire::Holdings::DAMAGED);
   EXPECT_EQ(Decide(view).kind, Action::kWait);
 }
 

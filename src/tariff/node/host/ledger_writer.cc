@@ -42,15 +42,26 @@ absl::StatusOr<std::unique_ptr<LedgerWriter>> LedgerWriter::Open(const std::file
   const bool used = saved.ok() && !saved->empty();
   if (access(folder.c_str(), W_OK) != 0 && !(used && errno == EROFS))
     return absl::ErrnoToStatus(errno, "cannot keep a ledger in " + folder.string());
-  writer->recent_ = format::ClaimRecent(folder);
-  const auto recent = format::ListSegments(writer->recent_);
-  if (!saved.ok() || !recent.ok()) return (saved.ok() ? recent : saved).status();
-  writer->newest_ = std::max(saved->empty() ? 0 : saved->back(), recent->empty() ? 0 : recent->back());
-  const uint64_t first = recent->empty() || writer->recent_ == folder ? writer->newest_ + 1 : recent->front();
-  writer->saver_.emplace(folder, writer->recent_, saved->empty() ? first : saved->front(), first,
-                         writer->newest_, std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2));
-  if (absl::Status status = writer->NextSegment(); !status.ok() && !used) return status;
+  absl::Status status = writer->Begin(folder, most_bytes);
+  if (!status.ok() && writer->saver_ && writer->saver_->copies()) {
+    // A predecessor's memory may have filled. This saves what it holds, and gives it back.
+    writer->saver_.reset();
+    status = writer->Begin(folder, most_bytes);
+  }
+  if (!status.ok() && !(used && writer->saver_)) return status;
   return writer;
+}
+
+absl::Status LedgerWriter::Begin(const std::filesystem::path& folder, uint64_t most_bytes) {
+  recent_ = format::ClaimRecent(folder);
+  const auto saved = format::ListSegments(folder);
+  const auto recent = format::ListSegments(recent_);
+  if (!saved.ok() || !recent.ok()) return (saved.ok() ? recent : saved).status();
+  newest_ = std::max(saved->empty() ? 0 : saved->back(), recent->empty() ? 0 : recent->back());
+  const uint64_t first = recent->empty() || recent_ == folder ? newest_ + 1 : recent->front();
+  saver_.emplace(folder, recent_, saved->empty() ? first : saved->front(), first, newest_,
+                 std::max<uint64_t>(most_bytes / format::kSegmentBytes, 2));
+  return NextSegment();
 }
 
 void LedgerWriter::OnGrant(const Grant& grant) {

@@ -37,6 +37,7 @@ class LedgerWriter final : public Ledger {
  private:
   explicit LedgerWriter(Descriptor lock) : lock_(std::move(lock)) {}
 
+  absl::Status Begin(const std::filesystem::path& folder, uint64_t most_bytes);
   void Append(Time now, ledger_format::Kind kind, std::span<const std::byte> body);
   absl::Status Store(ledger_format::Kind kind, std::span<const std::byte> body);
   absl::Status NextSegment();

@@ -179,8 +179,6 @@ class Guard {
         etcd_.reset();
         if (const absl::Status started = StartEtcd(); !started.ok()) Fail(started);
         break;
-      case Action::kReload:
-        return Reload();
       case Action::kPromote:
         caught_up_at_.reset();
         if (absl::Status labelled = WriteLabel(*running_); !labelled.ok()) return labelled;
@@ -274,22 +272,6 @@ class Guard {
     Enter(Report::JOINING);
     absl::Status started = BeginLog(running_->data(), added->header().cluster_id(), added->member().id());
     if (started.ok()) started = StartEtcd();
-    if (!started.ok()) Fail(started);
-    return absl::OkStatus();
-  }
-
-  // The files may have been damaged or replaced under etcd, so they are held against what it had in memory.
-  absl::Status Reload() {
-    const auto before = rpc_.Await(UrlOf(options_.listen, Port::kClient), kStatus, {});
-    if (!before.ok()) return before.status();
-    etcd_->Terminate(kGrace);
-    etcd_.reset();
-    const auto is_whole = [&](const Copy& copy) {
-      return copy.folder == running_->folder && copy.sound() &&
-             ReadLogEnd(copy.data()).index >= before->raft_index();
-    };
-    const bool whole = std::ranges::any_of(ReadCopies().value_or(std::vector<Copy>()), is_whole);
-    const absl::Status started = whole ? StartEtcd() : absl::DataLossError("its files lack what etcd had");
     if (!started.ok()) Fail(started);
     return absl::OkStatus();
   }

@@ -221,14 +221,6 @@ Duration TimeToElect(const View& view) {
   return view.election_timeout * (may_be_stuck ? 6 : 100);
 }
 
-// Without the missing member, neither a new identity nor a new generation may be had.
-std::optional<Action> Reload(const View& view) {
-  if (view.self.phase() != Report::VOTING || !view.self.stale_trust() || view.unfit < kCompareUnfit ||
-      view.self.harm() != wire::Holdings::NONE || Missing(view).empty())
-    return std::nullopt;
-  return Action{Action::kReload, "store-ca.crt has changed; reloading"};
-}
-
 // A restart gives a member a sound database and the present authorities. It waits until it can be spared.
 Action DecideUnfit(const View& view) {
   const bool harmed = view.self.harm() != wire::Holdings::NONE;
@@ -250,7 +242,6 @@ Action DecideUnfit(const View& view) {
   const bool most_are_stale = 1 + std::ranges::count_if(view.peers, &Report::stale_trust) >= majority;
   if (view.self.stale_trust() && Missing(view).empty() && (most_are_stale || view.unfit > kLongestStale))
     return stop;
-  if (const auto reload = Reload(view)) return *reload;
   return {.note = why + "; restarting once the others can spare it"};
 }
 
@@ -264,8 +255,7 @@ Action DecideRunning(const View& view) {
     if (view.stalled > TimeToElect(view)) {
       return {Action::kStop, "every guard is here and there is no quorum; stopping to compare logs"};
     }
-    // The other may have reloaded first, and now shows a certificate of the new authority.
-    if (sponsor == nullptr) return Reload(view).value_or(Action{.note = "no quorum"});
+    if (sponsor == nullptr) return {.note = "no quorum"};
   }
   if (view.self.phase() == Report::JOINING) return DecideJoining(view);
   if (IsUnfit(view.self)) return DecideUnfit(view);

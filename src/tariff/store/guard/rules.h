@@ -9,8 +9,9 @@
 #include "tariff/wire/guard.pb.h"
 
 // What a guard does next, as a pure function of what it sees. Safety rests on three rules.
-//  1. No etcd identity starts again once its guard has stopped, nor once it has asked for a vote, unless that
-//     guard has just ended it and found its log whole. So no voter can have forgotten a vote or an entry.
+//  1. No etcd identity starts again once it has asked for a vote, or its guard has stopped. So no voter can
+//  have
+//     forgotten a vote or an entry.
 //  2. A former identity is removed only if a quorum will still be a majority of all members.
 //  3. A new generation starts only from the best log of all members, seen while all were stopped at once. A
 //     damaged log counts for all that it held, and only an operator may go on from less.
@@ -73,8 +74,6 @@ struct Action {
     kAddLearner,
     // Start the learner's etcd again, on the same files.
     kRestart,
-    // The same for a voter, if those still have all that it had.
-    kReload,
     kPromote,
     kVote,
   };

@@ -25,12 +25,16 @@ Requests that never get a place do not count, and with no short request queued t
 - Taking a host's refusal for an overflow changed nothing of note.
 - Letting only requests that are short beside the queue join it up to 0.8 of the measure refused about 180 of 16,600 in a nearly full fleet, against 46.
 
-**Cost.** Where callers are short of time, a cell counts as crowded sooner, and more requests go to other cells. In an overload, the least valuable requests with the whole deadline are now refused too.
+**A regression of the first fix**, found by a second model-run check: short requests no longer passed a queue of patient ones, and a burst that the queue could absorb refused 7 to 8% of them.
+They may again join any queue up to half of the policy's deadline, and their hosts judge. The cell counts as overflowing once hosts turn away over 3.5% of the orders.
+Simulated, with seven in ten giving 120 ms, a burst refused 2.1% of them before that, and 0.3% after. Taking any one refusal by a host for an overflow refused 2.8%. Without any such sign, overloads ignored value again.
 
-**Still open**, simulated. Both causes are by reading.
+**Cost.** Where callers are short of time, a cell counts as crowded sooner, and more requests go to other cells. In an overload, the least valuable requests with the whole deadline are now refused too.
+A burst that does overflow costs more refusals than with no shedding by value: 1.8% against 0.85%, simulated, where the patient requests were as valuable as the short ones.
+
+**Still open**, simulated. The cause is by reading.
 
 - Beside callers with the whole deadline, callers of 20 ms lose up to 37% of their most valuable quarter in an overload, and 1 to 6% of all at nine tenths of capacity. A host keeps no room in its meter for them.
-- With two regions nine tenths full, callers of 140 ms lose 0.3% under a policy of 1,000 ms, and 0.1% under one of 140. Prices and hosts' plans still go by the policy's deadline.
 
 Shedding for processor time also goes by the policy's deadline, and was not tried with short callers.
 

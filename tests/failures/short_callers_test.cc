@@ -87,14 +87,51 @@ TEST(ShortCallers, GetNoOtherRequestRefusedThatHasTimeToWait) {
   }
 }
 
+// For 1.5 s in every 5, baselines are 1.2 times what the hosts can do. Three in ten are a batch of little
+// value, with the time to wait that out.
+TEST(ShortCallers, PassAQueueOfOthersThatABurstHasBuilt) {
+  std::string fleet = R"(
+      deadline_ms = 1000
+      classes.slow = { lanes = 1, speed = { light = 0.35, medium = 0.35, large = 0.35, rerank = 0.35 } }
+      regions.east = { hosts = { slow = 3 }, rate = [[0, 227])";
+  for (int at = 0; at < 20; at += 5)
+    absl::StrAppend(&fleet, ", [", at + 3.49, ", 227], [", at + 3.5, ", 378], [", at + 4.99, ", 378], [",
+                    at + 5, ", 227]");
+  Scenario scenario = Script(22s, fleet + "] }");
+  std::vector<RecordRow> rows;
+  for (scenario.seed = 1; scenario.seed <= 9; ++scenario.seed) {
+    std::set<uint64_t> ids;
+    sim::Options options = SomeGiving(scenario, 120ms, 7, &ids);
+    options.traffic = [&ids, traffic = options.traffic](int region, int shard, int shards) {
+      return [&ids, source = traffic(region, shard, shards)] {
+        std::optional<Request> next = source();
+        if (next && !ids.contains(next->id)) next->value /= 1000;
+        return next;
+      };
+    };
+    Trial trial(scenario, options);
+    trial.run().Finish();
+    std::ranges::copy_if(trial.records(), std::back_inserter(rows), [&](const RecordRow& row) {
+      return row.request.due > 6s && ids.contains(row.request.id);
+    });
+  }
+  EXPECT_LT(Refused(rows), 0.01);
+}
+
+TEST(ShortCallers, WasteNoLanesOnCopiesInAnOverloadUnderAVeryLongPolicy) {
+  Trial trial(Script(8s, "regions.east = { hosts = { gen2 = 3 }, rate = 1270 }"), Allowing(60'000));
+  trial.run().Finish();
+  EXPECT_GT(trial.Sum(2s, 8s).inflow, 0.95 * 6 * 900);
+}
+
 // Hosts keep no room in their meters for baselines that cannot wait for more.
 TEST(KnownBug, VeryShortCallersAreRefusedAtAnyValueBesideOthers) {
   EXPECT_LT(Refused(Mixed(1270, 20ms, 10).short_ones, 0.25), 0.05);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(Refused(Mixed(1270, 20ms, 7).short_ones, 0.25), 0.05), "Refused");
 }
 
-// Baselines take nine tenths of both regions. Prices and hosts' plans go by the policy's deadline.
-TEST(KnownBug, ShortCallersAreRefusedMoreOftenInANearlyFullFleet) {
+// Baselines take nine tenths of both regions.
+TEST(ShortCallers, AreRefusedNoMoreOftenForALongPolicyInANearlyFullFleet) {
   const auto unanswered = [](uint32_t allowed) {
     Scenario scenario = Script(14s, R"(
         deadline_ms = 140
@@ -108,8 +145,7 @@ TEST(KnownBug, ShortCallersAreRefusedMoreOftenInANearlyFullFleet) {
     }
     return sum;
   };
-  const int64_t usual = unanswered(140);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(unanswered(1000), usual), "unanswered");
+  EXPECT_LE(unanswered(1000), unanswered(140));
 }
 
 // East's baselines are 1.35 times what its hosts can do.

@@ -263,6 +263,23 @@ TEST_F(Rule, TheBudgetEndsResendsButNotThoseOfAClosedLink) {
   EXPECT_EQ(b.sent, 1000);
 }
 
+TEST_F(Rule, ShortRequestsSpendNoResendsOfLongerOnes) {
+  dispatcher_.SetDeadline(300ms);
+  Upstream& a = AddPeer();
+  Upstream& b = AddPeer();
+  for (int request = 0; request < 1000; ++request) Request(false, 30ms);
+  Request();
+  for (int step = 0; step < 49; ++step) {
+    Wait(1ms);
+    Pulse(b);
+  }
+  ASSERT_EQ(a.sent, 1001);
+  ASSERT_LT(b.sent, 1000);
+  Sent();
+  Wait(2ms);
+  EXPECT_THAT(Sent(), ::testing::Contains("50 send 1001 b"));
+}
+
 TEST_F(Rule, TheBudgetDoesNotEndTheResendsOfALossyLink) {
   AddPeer().loss = 0.01F;
   Upstream& b = AddPeer();

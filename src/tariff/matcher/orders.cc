@@ -13,6 +13,10 @@ constexpr float kFewBaselines = 5;
 // As shares of the deadline, the longest queues that the least and the most valuable baselines may join.
 constexpr float kShortestQueue = 0.5F;
 constexpr float kLongestQueue = 0.8F;
+// Hosts turn a few short requests away in a burst that the queue can absorb. More than this share, of the
+// last few hundred orders, is an overflow.
+constexpr float kFewTurnedAway = 0.035F;
+constexpr float kStep = 1.F / 256;
 // A hedge ejects its host, so none is sent until a known queue has taken this many times its forecast.
 constexpr float kQueueOverrun = 1.5F;
 // Hosts state the lane time only of work with a tenant. No share can have this name.
@@ -83,6 +87,7 @@ void Orders::Start(Time now, Order& order) {
     return dispatcher_.Finish(now, order);
   }
   if (!order.may_bounce) ranks_.Add(value);
+  turned_away_ *= 1 - kStep;
   // The price of a place in the queue rises with its length, so an overload refuses the least worth first.
   const auto outbid = [&] {
     const float longest = std::lerp(kShortestQueue, kLongestQueue, ranks_.Of(value));
@@ -102,7 +107,8 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
   // A short request may pass the others, which only its host can tell. So it may join any queue that they
   // may.
   const float longest_wait_ms =
-      (dispatcher_.IsShort(order) ? kLongestQueue : kShortestQueue) * Millis(queue_deadline());
+      std::max(kShortestQueue * Millis(dispatcher_.deadline()),
+               dispatcher_.IsShort(order) ? kLongestQueue * Millis(queue_deadline()) : 0);
   const auto soonest = [&]() -> std::optional<Trader::Trade> {
     const std::optional<Match> match =
         MatchSoonest(now, *mesh_.snapshot(), pools, work, time_left, longest_wait_ms);
@@ -139,6 +145,11 @@ void Orders::MayPutOnTrial(Time now, Order& order, std::optional<Trader::Trade>&
   order.long_shot = !trials_.Begin(now, work) && ruled_out;
 }
 
+void Orders::OnOverflow(Time now) {
+  if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(queue_deadline()))
+    full_until_ = now + kWindow;
+}
+
 bool Orders::Stranded(const Order& order) const {
   const Peer* host = order.attempts.empty() ? nullptr : mesh_.FindPeer(order.attempts.back().link);
   return host != nullptr && !host->beat.serving();
@@ -167,8 +178,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   }
   if (!trade && AtLimit() && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
-    if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(queue_deadline()))
-      full_until_ = now + kWindow;
+    OnOverflow(now);
   }
   if (!trade) return nullptr;
   order.trade = *trade;
@@ -314,6 +324,11 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   if (order.reason == v1::Refusal::OVER_HARD_LIMIT &&
       now > answered_at_ + std::max(kWindow / 2, dispatcher_.deadline()))
     order.reason = v1::Refusal::NO_TIME;
+  const bool had_no_room = !still_trying && !order.attempts.empty() && !order.answered() && AtLimit();
+  if (had_no_room && dispatcher_.IsShort(order) && !order.may_bounce) {
+    turned_away_ += kStep;
+    if (turned_away_ > kFewTurnedAway) OnOverflow(now);
+  }
   if (!order.replied) books_.OnRefusal(order, order.reason);
   if (!still_trying && !order.answered()) books_.OnUnanswered(now, order, roster_.views());
   wire::Message message;

@@ -78,6 +78,8 @@ class Orders final : private Dispatcher::Hop {
   Duration TimeoutOf(const Order& order) const {
     return dispatcher_.IsShort(order) ? order.timeout : dispatcher_.deadline();
   }
+  // A baseline has found no place.
+  void OnOverflow(Time now);
   // Passes a reply on, or tries its order elsewhere.
   void Follow(Time now, Peer& host, wire::Message&& message);
   void ReturnDeposit(Order& order);
@@ -104,6 +106,8 @@ class Orders final : private Dispatcher::Hop {
   bool crowded_ = false;
   // A queue that may yet drain refuses nobody. This one has overflowed within the last second.
   Time full_until_ = kLongAgo;
+  // The share of recent orders that were short, and that the hosts had no room for.
+  float turned_away_ = 0;
   // The share of recent replies in which a host said so.
   float short_of_cores_ = 0;
   // The most that were usable at the last two surveys.

@@ -1,6 +1,7 @@
 #include "tariff/mesh/dispatcher.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "tariff/policy/callers_deadline.h"
 
@@ -33,6 +34,11 @@ Duration Dispatcher::DeadlineOf(const OpenRequest& request) const {
 
 bool Dispatcher::IsShort(const OpenRequest& request) const {
   return tariff::IsShort(request.timeout, deadline_);
+}
+
+RetryBudget& Dispatcher::BudgetOf(const OpenRequest& request) {
+  const size_t doublings = std::bit_width(static_cast<uint64_t>(Millis(DeadlineOf(request))));
+  return budgets_[IsShort(request) ? std::clamp<size_t>(doublings, 1, budgets_.size() - 1) : 0];
 }
 
 void Dispatcher::Add(Upstream& peer) {
@@ -296,7 +302,7 @@ bool Dispatcher::IsOnLossyLink(const OpenRequest& request) const {
 }
 
 void Dispatcher::Start(Time now, OpenRequest& request) {
-  budget_.OnRequest(now, deadline_);
+  BudgetOf(request).OnRequest(now, DeadlineOf(request));
   request.started = now;
   // Otherwise the others' queues would make them late in turn.
   if (review_at_ != kNever && hop_.crowded()) Readmit(now);
@@ -329,10 +335,10 @@ void Dispatcher::SendTwice(Time now, OpenRequest& request, const Upstream& first
   const Duration afterwards = LastUseful(request) - OverdueAt(request, request.attempts.back(), first);
   const bool spared = first.heard_at >= trouble_at_ + first.round_trip();
   if (spared || first.elsewhere <= afterwards || first.elsewhere == Duration::max() ||
-      !budget_.Affords(Need::kGuess))
+      !BudgetOf(request).Affords(Need::kGuess))
     return;
   request.avoids = first.region;
-  if (Send(now, request)) budget_.Spend();
+  if (Send(now, request)) BudgetOf(request).Spend();
   request.avoids.reset();
 }
 
@@ -351,7 +357,7 @@ bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled
   request.avoids.reset();
   if (!left) return Send(now, request);
   const bool both = !last_try || spare < rhythm.patience / 2;
-  if (both && budget_.Affords(Need::kGuess) && Send(now, request)) budget_.Spend();
+  if (both && BudgetOf(request).Affords(Need::kGuess) && Send(now, request)) BudgetOf(request).Spend();
   // This gateway may be cut off from the other regions, and would find that out too late.
   if (request.casualties() == 0 && !troubled->serving) Warn(now, request);
   return true;
@@ -368,8 +374,8 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
   // With another attempt still open, the work may run twice.
   const bool paid = may_answer && !IsOnLossyLink(request);
-  if ((!paid || budget_.Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
-    if (paid) budget_.Spend();
+  if ((!paid || BudgetOf(request).Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
+    if (paid) BudgetOf(request).Spend();
     if (request.warned) Warn(now, request);
     return;
   }
@@ -407,10 +413,10 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   }
   const bool affords =
       IsLossy(request, peer) ||
-      budget_.Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
+      BudgetOf(request).Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
   const bool sent = affords && Send(now, request);
-  if (sent && !IsLossy(request, peer)) budget_.Spend();
+  if (sent && !IsLossy(request, peer)) BudgetOf(request).Spend();
   if (!sent) requests_.SetResend(request, now + rhythm.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
@@ -117,6 +118,9 @@ class Dispatcher {
 
   Upstream* Find(LinkId link) const;
   void Eject(Time now, Upstream& peer, const Rhythm& by);
+  // Short requests have one for each doubling of their time, since they resend at stalls that others wait
+  // out.
+  RetryBudget& BudgetOf(const OpenRequest& request);
   void OnLost(Time now, OpenRequest& request, Attempt& attempt) const;
   void CountCasualties(OpenRequest& request) const;
   // Whether those counts allow another attempt.
@@ -165,7 +169,7 @@ class Dispatcher {
   absl::flat_hash_map<LinkId, Upstream*> by_link_;
   // When each peer was last asked for a pulse.
   absl::flat_hash_map<LinkId, Time> asked_at_;
-  RetryBudget budget_;
+  std::array<RetryBudget, 17> budgets_;
   Blame blame_{kind_ == Peers::kHosts};
   Duration deadline_ = std::chrono::seconds(1);
   Rhythm rhythm_ = Rhythm::For({});

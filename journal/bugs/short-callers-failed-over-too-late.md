@@ -19,10 +19,12 @@ Faster pulses from the peers would have a new matcher eject sound hosts that wer
 
 **Tried.** With the gateways' reach mended and not the planner's, a busy region exported only in bursts, which crowded its neighbour: 3 refusals in 8 simulated runs. With both, none.
 
-**Two regressions of this fix.** Short requests resend sooner, and drew on the node's one budget for resends. A model-run check found that callers of 30 ms emptied it at small stalls, so a pause refused
+**Regressions of this fix.** Short requests resend sooner, and drew on the node's one budget for resends. A model-run check found that callers of 30 ms emptied it at small stalls, so a pause refused
 other callers' requests. And its burst went by the policy's deadline, so under one of 60 s, copies took a fifth of the lanes in a simulated overload. Short requests now have budgets of their own, sized by their own time.
+
+The same check found that short requests could eject all of a cell's hosts in a stall of 55 ms. With one host down, the cell then waited 400 ms for it. It now serves at once if its hosts are back within the policy's patience.
 
 **Cost.** While a short request has no answer, its peer gets up to one probe a pulse, whatever the number of requests. A short request can eject a peer that stalls for its own
 patience, until that peer has caught up. Callers need the new library or proxy.
 
-**Tests.** `ShortCallers.FailOver*`, `ShortCallers.WasteNoLanes*`, `Rule.*Short*`, `Rule.APulseThatWasAskedForLateIsWaitedFor`.
+**Tests.** `ShortCallers.FailOver*`, `ShortCallers.WasteNoLanes*`, `ShortCallers.MakeNoOutage*`, `Rule.*Short*`, `Rule.APulseThatWasAskedForLateIsWaitedFor`.

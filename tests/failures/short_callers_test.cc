@@ -184,6 +184,20 @@ TEST(ShortCallers, FailOverInTimeToReachAnotherRegion) {
   }
 }
 
+// With a host down, a cell that has lost all waits for the rest before it serves again.
+TEST(ShortCallers, MakeNoOutageOfAStallThatOthersWaitOut) {
+  const Scenario scenario =
+      Script(6s, R"(
+      deadline_ms = 500
+      regions.east = { hosts = { gen2 = 3 }, rate = 400, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 1 }, rate = 20 })",
+             R"({ at_s = 2, do = "kill", role = "host", region = "east", fraction = 0.34 },
+         { at_s = 4, for_s = 0.055, do = "pause", role = "host", region = "east" })");
+  Trial trial(scenario, SomeGiving(scenario, 80ms, 5));
+  trial.run().RunUntil(4100ms);
+  EXPECT_TRUE(trial.Serving(trial.Find(Kind::kMatcher)));
+}
+
 TEST(ShortCallers, FailOverInTimeThoughTheyAreFew) {
   for (const std::string& fault : FaultsOfEast()) {
     const Scenario scenario =

@@ -307,9 +307,11 @@ void Matcher::Announce(Time now) {
     most_hosts_ = roster_.usable();
     hosts_since_ = most_hosts_ == 0 ? kNever : now;
   }
+  // Hosts that only short requests gave up on were never away for the others.
+  const bool stalled = now < orders_.dispatcher().hasty_until();
   const bool gathered =
-      hosts_since_ != kNever &&
-      (serving_ || 10 * roster_.usable() >= 9 * roster_.expected() || now >= hosts_since_ + kGathering);
+      hosts_since_ != kNever && (serving_ || stalled || 10 * roster_.usable() >= 9 * roster_.expected() ||
+                                 now >= hosts_since_ + kGathering);
   const bool serving = trusted_ && gathered && drain_at_ == kNever;
   // Once crowded, a cell stays so until its queues have halved.
   const Duration patience = PatienceFor(orders_.queue_deadline());

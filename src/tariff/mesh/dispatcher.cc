@@ -170,6 +170,7 @@ void Dispatcher::Probe(Time now, int zone, Duration deadline) {
 void Dispatcher::Eject(Time now, Upstream& peer, const Rhythm& by) {
   if (peer.silent()) return;
   blame_.OnSilence(peer, by);
+  hasty_until_ = now + rhythm_.patience - by.patience;
   peer.silent_since = peer.timed_out_at = survey_at_ = trouble_at_ = now;
   // Its answer shows at once that it is back.
   if (peer.probed_at == kNever) hop_.Probe(now, peer);

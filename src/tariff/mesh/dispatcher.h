@@ -104,6 +104,8 @@ class Dispatcher {
   static bool MayBounce(const OpenRequest& request) { return request.attempts.size() + 1 < kMostAttempts; }
   // How long messages have lately lain unread on the way to a host and back.
   Duration lag() const { return lag_.get(); }
+  // Until then, the peer that was last ejected has been silent for too long only for short requests.
+  Time hasty_until() const { return hasty_until_; }
   uint64_t resends() const { return resends_; }
 
   // Finishes the requests that are due, and says whether there were any. It judges no peer.
@@ -178,6 +180,7 @@ class Dispatcher {
   Lateness usual_silence_;
   Lag lag_;
   Time trouble_at_ = kLongAgo;
+  Time hasty_until_ = kLongAgo;
   // The end of this node's last stall.
   Time stalled_at_ = kLongAgo;
   // When a probe or an ejection may run out.

@@ -99,7 +99,7 @@ TEST(Draining, AFarRegionGetsItsAllowanceBackFromABusyFleet) {
 TEST(KnownBug, AnUndrainedFarRegionRefusesItsUsersForSecondsInABusyFleet) {
   Reshaping trial(WithAFarRegion(400));
   const Duration in_force = DrainTheFarRegionForAWhile(trial) + 1s;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(in_force), 0), "Unanswered");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Sum(in_force, 20s, 2).refused, 0), "refused");
 }
 
 TEST(Draining, IsPromptWhereLittleHasToMove) {

@@ -124,8 +124,7 @@ TEST_P(AnyLanes, CallersCostsOnAnyScaleCostNobodyAnswersOrDepth) {
   }
 }
 
-TEST(CallersCosts, AHostWhoseRankerFailsLocksNoLargeUnitOut) {
-  const float multiple = 1e5F;
+int64_t UnansweredBesideAFailingRanker(float multiple) {
   std::deque<Misstating> networks;
   sim::Options options;
   options.parts.caller = [&](CallerConfig config, Network& network) {
@@ -141,7 +140,12 @@ TEST(CallersCosts, AHostWhoseRankerFailsLocksNoLargeUnitOut) {
   patients[0]->machine = &trial.engine().machine(trial.Find(Kind::kHost, 0));
   patients[0]->ailment = Ailment::kFails;
   trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(6s), 0);
+  return trial.Unanswered(6s);
+}
+
+TEST(CallersCosts, AHostWhoseRankerFailsLocksNoLargeUnitOut) {
+  for (const float multiple : {1e4F, 1e5F})
+    EXPECT_EQ(UnansweredBesideAFailingRanker(multiple), 0) << multiple;
 }
 
 // A model that puts one surface at eight times its cost, while the other keeps the hosts' pace true.

@@ -38,13 +38,9 @@ TEST(KnownBug, RoutersThatAllStopRefuseRequestsThatTheyHadSentAbroad) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
 }
 
-// East has room for them, but the plan's shares go by lanes.
-TEST(KnownBug, RequestsAreSentToARegionThatIsShortOfProcessorTimeAndRefusedThere) {
-  const bool holds = HoldsOnEverySeed(
-      Script(6s, R"(
-      cell_hosts = 3
-      regions.east = { hosts = { gen2 = 6 }, rate = 900, rtt_ms = { west = 60 } }
-      regions.west = { hosts = { gen2 = 12 }, rate = 300 })",
+bool EastIsServedBesideASqueezedWest(Duration duration, std::string_view fleet) {
+  return HoldsOnEverySeed(
+      Script(duration, fleet,
              R"({ at_s = 3, do = "squeeze", region = "west", fraction = 0.5, cores = 0.027 })"),
       [](const Trial& trial) {
         return std::ranges::none_of(trial.records(), [](const RecordRow& row) {
@@ -52,7 +48,17 @@ TEST(KnownBug, RequestsAreSentToARegionThatIsShortOfProcessorTimeAndRefusedThere
                  row.outcome != RecordRow::Outcome::kAnswered;
         });
       });
+}
+
+// East has room for them, but the plan's shares go by lanes.
+TEST(KnownBug, RequestsAreSentToARegionThatIsShortOfProcessorTimeAndRefusedThere) {
+  const bool holds = EastIsServedBesideASqueezedWest(6s, R"(
+      cell_hosts = 3
+      regions.east = { hosts = { gen2 = 6 }, rate = 900, rtt_ms = { west = 60 } }
+      regions.west = { hosts = { gen2 = 12 }, rate = 300 })");
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(holds), "holds");
+  const bool wide = EastIsServedBesideASqueezedWest(8s, kTwoWideRegions);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wide), "wide");
 }
 
 // About a quarter of the hosts are left, and would do. Half of those restart, and must then wait until their

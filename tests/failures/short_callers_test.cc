@@ -175,8 +175,10 @@ std::vector<std::string> FaultsOfEast() {
 }
 
 TEST(ShortCallers, FailOverInTimeToReachAnotherRegion) {
-  for (const std::string& fault : FaultsOfEast()) {
-    for (const uint32_t allowed : {1000, 60'000}) {
+  std::vector<std::string> faults = FaultsOfEast();
+  faults.emplace_back(R"({ at_s = 4, do = "pause", role = "all", region = "east" })");
+  for (const std::string& fault : faults) {
+    for (const uint32_t allowed : {180, 1000, 60'000}) {
       Trial trial(Script(6s, kTwoRegions, fault), Allowing(allowed));
       trial.run().Finish();
       EXPECT_EQ(trial.Unanswered(), 0) << allowed << fault;

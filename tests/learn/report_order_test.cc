@@ -107,6 +107,7 @@ class SteadyReports : public testing::TestWithParam<int> {
   // The most by which that gain is misjudged from `learned_by_` on. Before, a learned one must be near it
   // too.
   float WorstError(const std::function<double(float outcome)>& seconds_late, int seconds = 45) {
+    const float stated = fleet_.Gain(kDeep);
     const ThreeDepths::Outcome outcome = [&](int depth, double) {
       const double mean = depth == kDeep ? 0.4 : 0.1;
       if (!clicks_) return Exponential(mean);
@@ -129,7 +130,8 @@ class SteadyReports : public testing::TestWithParam<int> {
       fleet_.Learn();
       const float error = std::abs(fleet_.Gain(kDeep) - 0.3F);
       EXPECT_TRUE(whole_seconds_ || error < 0.21) << error << " at " << second;
-      if (second >= learned_by_) worst = std::max(worst, error);
+      const bool judged = second >= judges_a_model_from_ && fleet_.Gain(kDeep) != stated;
+      if (judged || second >= learned_by_) worst = std::max(worst, error);
     }
     return worst;
   }
@@ -140,6 +142,8 @@ class SteadyReports : public testing::TestWithParam<int> {
   // Delays are rounded down, so the first reports show no sign of theirs.
   bool whole_seconds_ = false;
   int learned_by_ = 25;
+  // From then on, only the lack of a model is excused.
+  int judges_a_model_from_ = 1000;
   int rate_ = 800;
   int restart_at_ = -1;
   uint64_t tick_us_ = 1;
@@ -185,6 +189,7 @@ TEST_P(SteadyReports, MayHaveClicksThatTrailFarAcrossARestart) {
 TEST_P(SteadyReports, MayAllBeLateAndTheLargerOnesMoreSoAcrossARestart) {
   clicks_ = false;
   learned_by_ = restart_at_ = 35;
+  judges_a_model_from_ = 25;
   EXPECT_LT(WorstError([](float outcome) { return 8 + 10 * outcome; }, 60), 0.1);
 }
 

@@ -256,6 +256,9 @@ TEST(KnownBugOfGuards, ANewAuthorityWaitsForAMemberThatIsDown) {
   members.Start(2);
   ASSERT_TRUE(Eventually([&] { return fresh.Read().ok(); }));
   EXPECT_EQ(MarkOf(fresh.Newest()), "before");
+  fresh.Append("after");
+  EXPECT_TRUE(Eventually([&] { return members.AllVoting(); }));
+  EXPECT_EQ(MarkOf(Client(members.Only(2)).Newest()), "after");
 }
 
 TEST(Guard, SurvivesKillsAndPausesInTheMiddleOfFounding) {

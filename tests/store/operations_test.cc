@@ -23,6 +23,18 @@ void StartEmpty(Members& members) {
   }
 }
 
+TEST(Restore, WaitsForAMemberThatHasYetToListen) {
+  Members members(1);
+  members.Create();
+  const auto file = members.folder() / "backup";
+  Client(members.access()).Append("saved");
+  ASSERT_TRUE(Backup(members.access(), file).ok());
+  members.KillAll(Members::kEmpty);
+  std::jthread restore([&] { EXPECT_EQ(Restore(members.access(), file, {}).status(), absl::OkStatus()); });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  members.StartAll();
+}
+
 TEST(Restore, VersionsRiseAboveAllThatFollowedTheBackup) {
   Members members(3);
   members.Create();

@@ -1,6 +1,8 @@
 // What requests pay for, and suffer from, calls that they share.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "absl/strings/str_cat.h"
 #include "host/scheduler_rig.h"
 
 namespace tariff {
@@ -12,6 +14,11 @@ using testing::Pair;
 class SharedCalls : public SchedulerRig {
  protected:
   SharedCalls() { interruptible_ = false; }
+
+  auto Refused() const {
+    return std::ranges::count_if(
+        outcomes_, [this](const auto& outcome) { return !snapshot_->catalog().FindDepth(outcome.second); });
+  }
 };
 
 TEST_F(SharedCalls, AStageIsCostedWithEveryCallThatItFills) {
@@ -57,18 +64,118 @@ TEST_F(SharedCalls, OneThatFailsAsAWholeFailsOnlyTheRequestThatFailsAlone) {
               ElementsAre(Pair(1, "base"), Pair(2, "base"), Pair(3, "RANKER_FAILED"), Pair(4, "base")));
 }
 
-TEST_F(SharedCalls, HoldNoBaselineThatMayHaveHungOrKilledAnotherRanker) {
+TEST_F(SharedCalls, KeepUpWithBaselinesThatAreFarCheaperThanThePolicySays) {
+  batch_items_ = 8192;
+  call_ = FromMillis(15);
+  item_us_ = {{"light", 30}, {"heavy", 120}};
+  for (const bool drops : {false, true}) {
+    for (const int times : {10, 100}) {
+      for (const bool estimated : {false, true}) {
+        SCOPED_TRACE(testing::Message() << drops << " " << times << " " << estimated);
+        knows_places_ = !drops;
+        on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) {
+          if (drops) result.returned = (result.scored + 9) / 10;
+        };
+        Start(1, absl::StrCat("scorers.light.item_cost_us = ", 30 * times,
+                              "\nscorers.heavy.item_cost_us = ", 120 * times, R"(
+            depths.base = { stages = [{ light = 100 }], quality = 1 }
+            depths.deep = { stages = [{ light = 100 }, { heavy = 50 }], quality = 3 })"));
+        scheduler_->lanes().SetAllowance(now_, 0.9);
+        const auto send = [&](int requests, Duration apart) {
+          for (int request = 0; request < requests; ++request, RunFor(apart)) {
+            Admit([&](wire::Work& work) {
+              work.set_trial(request % 10 == 0);
+              for (float& cost : *work.mutable_item_cost_us())
+                cost /= estimated ? static_cast<float>(times) : 1;
+            });
+          }
+        };
+        send(50, FromMillis(100));
+        send(1000, FromMillis(10));
+        outcomes_.clear();
+        send(400, FromMillis(10));
+        RunFor(kWindow);
+        EXPECT_EQ(Refused(), 0);
+      }
+    }
+  }
+}
+
+TEST_F(SharedCalls, AreAsFullAsBeforeSoonAfterASecondOfStutter) {
+  batch_items_ = 4096;
+  call_ = FromMillis(3);
+  item_us_ = {{"light", 17}, {"heavy", 170}};
+  Start(2, R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 500
+      depths.base = { stages = [{ light = 100 }], quality = 1 }
+      depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
+  int slow = 1;
+  on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) { result.took *= slow; };
+  const auto baselines_forecast_after = [this](int requests) {
+    for (int request = 0; request < requests; ++request, RunFor(FromMillis(25))) Admit();
+    RunFor(kWindow);
+    calls_.clear();
+    Serve();
+    return Millis(calls_.at(0).batches.front().expected);
+  };
+  const double before = baselines_forecast_after(400);
+  slow = 13;
+  for (int request = 0; request < 40; ++request, RunFor(FromMillis(25))) Admit();
+  slow = 1;
+  EXPECT_LT(baselines_forecast_after(800), 1.5 * before);
+}
+
+TEST_F(SharedCalls, TakeTheRequestsOfAFailedHostAllAtOnce) {
+  batch_items_ = 8192;
+  call_ = FromMillis(15);
+  item_us_["light"] = 5;
+  Start(1, R"(scorers.light.item_cost_us = 5
+      depths.base = { stages = [{ light = 100 }], quality = 1 })");
+  for (int request = 0; request < 600; ++request, RunFor(FromMillis(3))) Admit();
+  RunFor(FromMillis(100));
+  outcomes_.clear();
+  for (int request = 0; request < 15; ++request) Admit([](wire::Work& work) { work.set_casualties(1); });
+  RunFor(kWindow);
+  EXPECT_EQ(Refused(), 0);
+}
+
+TEST_F(SharedCalls, HoldNoBaselineThatMayHaveHungOrKilledTwoRankers) {
   batch_items_ = 10'000;
   Start(1);
   for (int request = 0; request < 4; ++request) {
     Admit([](wire::Work& work) {
       work.set_value(0);
-      work.set_casualties(1);
+      work.set_casualties(2);
     });
   }
   RunFor(kWindow);
   EXPECT_THAT(outcomes_, testing::Each(Pair(testing::_, "base")));
   for (const Call& call : calls_) EXPECT_EQ(call.batches.size(), 1);
+}
+
+class KnownBugOfSharedCalls : public SharedCalls {};
+
+// Until the call ends, the host cannot tell these baselines from those that are as cheap as the last.
+TEST_F(KnownBugOfSharedCalls, ManyFullBaselinesAfterOnlyShortOnesPassTheBudget) {
+  batch_items_ = 8192;
+  call_ = FromMillis(1);
+  const auto spend_after = [this](int item_us) {
+    Start(1, R"(scorers.light.item_cost_us = 400
+        depths.base = { stages = [{ light = 200 }], quality = 1 })");
+    scheduler_->lanes().SetAllowance(now_, 0.4);
+    Duration spent{};
+    on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) { spent += result.took; };
+    item_us_["light"] = item_us;
+    for (int request = 0; request < 600; ++request) Serve();
+    for (int request = 0; request < 2000; ++request, RunFor(FromMillis(2))) Admit();
+    item_us_["light"] = 400;
+    spent = {};
+    for (int request = 0; request < 30; ++request) Admit();
+    RunFor(kWindow);
+    return Seconds(spent) / 0.4;
+  };
+  EXPECT_LE(spend_after(400), 1.05);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(spend_after(1), 1.05), "spend_after");
 }
 
 }  // namespace

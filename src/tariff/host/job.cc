@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/host/contain.h"
+#include "tariff/mesh/requests.h"
 
 namespace tariff {
 namespace {
@@ -54,9 +55,10 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
     estimated_item_costs_[scorer] = {work.item_cost_us(scorer) * 1e-3F};
   discounts_.fill(1);
-  // It may be what a shared call was lost to, or be sent on beside that request.
+  // It may be what shared calls were lost to, or be sent on beside that request. Only its last try runs
+  // alone, since one fault gives a casualty to more requests than a host has calls for.
   for (const Stage& stage : catalog().depths()[kBaseline].stages)
-    isolated_[stage.scorer] = work.casualties() > 0;
+    isolated_[stage.scorer] = work.casualties() >= kMostCasualties - 1;
   Reprice(pace);
   for (int depth = 1; depth < catalog().depth_count(); ++depth)
     worth_[depth] = {work.value() * work.gain(depth)};
@@ -144,11 +146,18 @@ Compute Job::CostOf(int depth) const {
   return progress_.Remaining(catalog().depths()[depth], unit_costs_).value_or(Compute{});
 }
 
+// A baseline in a shared call is never timed. If the policy overstates it, calls that were packed by that
+// figure would hold too few to keep up, for good.
+Compute Job::ItemOfFullList(int scorer) const {
+  const bool shared_baseline = !has_baseline_ && unit_costs_.batch_items > 0;
+  return shared_baseline ? full_list_items_[scorer].seen : full_list_items_[scorer].feared;
+}
+
 Compute Job::ItemCost(int scorer) const {
   const Compute forecast =
       Tried(scorer) ? unit_costs_.item[scorer] : estimated_item_costs_[scorer] * paces_[scorer];
   // That makes for a short call, and must not make an item too long for the meter.
-  const Compute of_full_list = std::min(full_list_items_[scorer], FearedCosts::ShortCall({}));
+  const Compute of_full_list = std::min(ItemOfFullList(scorer), FearedCosts::ShortCall({}));
   return std::max({forecast, feared_.Of(scorer) * paces_[scorer], timed_[scorer] ? Compute{} : of_full_list});
 }
 
@@ -268,7 +277,7 @@ void Job::Refresh() {
     if (feared_.Of(stage.scorer) > Compute{})
       items = std::clamp(short_calls_[stage.scorer] / item_cost, 1.F, items);
     // A full list's items may cost more than they are metered by, so one goes ahead.
-    const bool scouts = !Tried(stage.scorer) && full_list_items_[stage.scorer] > item_cost;
+    const bool scouts = !Tried(stage.scorer) && ItemOfFullList(stage.scorer) > item_cost;
     ready_ = {.scorer = keys_[stage.scorer],
               .items = scouts ? 1 : static_cast<int>(items),
               .item_cost = item_cost,

@@ -151,7 +151,9 @@ class Job {
   bool Tried(int scorer) const { return measured_[scorer] != Compute{}; }
   bool Doubted(int scorer) const { return feared_.Doubted(scorer); }
   // Its forecast may have come of short lists.
-  bool Suspect(int scorer) const { return full_list_items_[scorer] > Estimate(scorer, 1) * paces_[scorer]; }
+  bool Suspect(int scorer) const {
+    return full_list_items_[scorer].feared > Estimate(scorer, 1) * paces_[scorer];
+  }
   // Of this many items, before the host's pace counts.
   Compute Estimate(int scorer, int items) const {
     return estimated_item_costs_[scorer] * static_cast<float>(items);
@@ -182,6 +184,7 @@ class Job {
   int best() const { return Judged() ? catalog().depths().back().parent : best_; }
   Compute CostOf(int depth) const;
   absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
+  Compute ItemOfFullList(int scorer) const;
   // Of one item, as it is to be metered.
   Compute ItemCost(int scorer) const;
   bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
@@ -248,7 +251,7 @@ class Job {
   // By scorer: the measured pace, until it tried that scorer.
   std::array<float, kMaxScorers> paces_{};
   // The least that its items are sized by, until a call of its own has been timed.
-  std::array<Compute, kMaxScorers> full_list_items_{};
+  std::array<Pace::FullListItem, kMaxScorers> full_list_items_{};
   std::array<Compute, kMaxScorers> measured_{};
   // The scorers whose cost its own calls have shown, and the one that it last called.
   std::bitset<kMaxScorers> timed_;

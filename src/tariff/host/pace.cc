@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 namespace tariff {
@@ -36,6 +37,9 @@ constexpr Duration kDearestHalves = std::chrono::minutes(10);
 // A forecast under this share of the policy's figure may come of short lists.
 constexpr float kSuspiciouslyCheap = 0.5F;
 constexpr int kCallsToShowFullLists = 16;
+// A spell has at least this long, and this many calls.
+constexpr Duration kSpell = std::chrono::seconds(3);
+constexpr int kCallsASpell = 16;
 
 float Square(float number) { return number * number; }
 
@@ -110,6 +114,15 @@ float Pace::Tracker::Observe(Time now, float work, float took, float noise, floa
   return fuller ? factor_ / before : 1;
 }
 
+void Pace::Dearest::Observe(Time now, float latest) {
+  if (calls++ == 0) std::tie(since, lowest) = std::pair(now, latest);
+  lowest = std::min(lowest, latest);
+  if (calls < kCallsASpell || now - since < kSpell) return;
+  const double halvings = Seconds(now - since) / Seconds(kDearestHalves);
+  pace = std::max(pace * static_cast<float>(std::exp2(-halvings)), lowest);
+  calls = 0;
+}
+
 void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds) {
   keys_.clear();
   for (int index = 0; index < catalog.scorer_count(); ++index) {
@@ -145,7 +158,8 @@ void Pace::Restate(ScorerKey key, float item_cost_us, float stated) {
   Known& known = At(key);
   const float cost_by = std::exchange(known.item_cost_us, item_cost_us) / item_cost_us;
   const float speed_by = std::exchange(known.stated, stated) / stated;
-  known.dearest *= std::min(cost_by, 1.F);
+  known.dearest.pace *= std::min(cost_by, 1.F);
+  known.dearest.lowest *= std::min(cost_by, 1.F);
   Tracker& tracker = key == baseline_ ? host_ : known.tracker;
   if (tracker.fresh() || (cost_by == 1 && speed_by == 1)) return;
   // A value model's costs need not follow the policy's, so a new cost moves the factor only towards 1.
@@ -183,13 +197,15 @@ float Pace::Of(ScorerKey key) const {
 }
 
 // Short lists lower gateways' estimates too, so only the policy's figure is free of them. If that is too
-// high, it costs a request one more call, or thins shared ones.
-Compute Pace::ItemOfFullList(ScorerKey key, Compute estimated) const {
+// high, it costs a request one more call, or thins shared calls of optional work.
+Pace::FullListItem Pace::ItemOfFullList(ScorerKey key, Compute estimated) const {
   const Known& known = At(key);
   if (lists_ != ShortLists::kUnseen && known.full_calls_wanted == 0) return {};
   const Compute by_policy = std::max(estimated, Compute{known.item_cost_us * 1e-3F}) * known.stated;
   const bool suspect = estimated * Of(key) < by_policy * kSuspiciouslyCheap;
-  return std::max(estimated * known.dearest / kFullListTimes, suspect ? by_policy : Compute{});
+  const Compute seen = estimated * known.dearest.pace / kFullListTimes;
+  // While a scorer's usual drops are being learned, its pace is too high.
+  return {lists_ == ShortLists::kUnseen ? seen : Compute{}, std::max(seen, suspect ? by_policy : Compute{})};
 }
 
 Compute Pace::Fixed(ScorerKey key) const {
@@ -242,8 +258,7 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
                                        hoped / scale, call.suspect);
   // Lists that turn full make no call dearer by itself. If that were thought, calls would grow to match.
   for (Known& other : known_) other.tracker.ScaleFixed(key == baseline_ ? 1 / fuller : 1);
-  const double halvings = Seconds(now - std::exchange(known.dearest_at, now)) / Seconds(kDearestHalves);
-  known.dearest = std::max(known.dearest * static_cast<float>(std::exp2(-halvings)), Of(key));
+  known.dearest.Observe(now, Of(key));
   if (key == next_baseline_ && key != baseline_ && ++next_baselines_calls_ >= kCallsToRebase) Rebase();
   return hoping;
 }

@@ -39,6 +39,13 @@ class Pace {
   // process does not say how many items a call found. Another returns them, but may have dropped the rest.
   enum class ShortLists { kHarmless, kUnseen, kLikeDrops };
 
+  struct FullListItem {
+    // By the dearest lists that the host has had lately.
+    Compute seen;
+    // By the policy's figure too, which no measurement lowers.
+    Compute feared;
+  };
+
   // Unless `calls_cost`, the fixed part is known to be 0.
   explicit Pace(bool calls_cost = false, ShortLists lists = ShortLists::kHarmless)
       : calls_cost_(calls_cost), lists_(lists) {}
@@ -60,7 +67,7 @@ class Pace {
   // As measured.
   float Of(ScorerKey key) const;
   // The least to size an item by, until a request's own calls have shown what its list costs.
-  Compute ItemOfFullList(ScorerKey key, Compute estimated) const;
+  FullListItem ItemOfFullList(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
@@ -110,6 +117,16 @@ class Pace {
     bool doubted_ = false;
     Time at_;
   };
+  // The highest pace that has held for a whole spell, so neither a first guess nor a stall. It fades slowly.
+  struct Dearest {
+    void Observe(Time now, float latest);
+
+    float pace = 0;
+    // Of the spell under way.
+    Time since = kLongAgo;
+    int calls = 0;
+    float lowest = 0;
+  };
   struct Known {
     std::string name;
     // The policy's figures.
@@ -122,9 +139,7 @@ class Pace {
     float most_returned = 1;
     // After few have come back, so many calls must return theirs before the pace holds for full lists.
     int full_calls_wanted = 0;
-    // The highest pace that it has had. It fades slowly.
-    float dearest = 0;
-    Time dearest_at = kLongAgo;
+    Dearest dearest{};
   };
 
   Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }

@@ -169,7 +169,11 @@ Time StartLoneCalls(Time now, const Workload& work) {
     if (!job->ready().value_or(Job::Ready{}).alone || !MayRun(*job) || !work.lanes.AnyIdle()) continue;
     Workload own = work;
     own.jobs = {&job, 1};
-    const Time ready = TryRun(now, own, Survey(own, true).all.front(), job->has_baseline());
+    const Queue queue = Survey(own, true).all.front();
+    // Every request may want a lone call of optional work, which would leave baselines no lane.
+    const auto cannot_wait = [&](const Queue& others) { return others.start_by() < now + queue.length(); };
+    if (job->has_baseline() && std::ranges::any_of(Survey(work, false).baselines, cannot_wait)) continue;
+    const Time ready = TryRun(now, own, queue, job->has_baseline());
     if (ready > now) again = std::min(again, ready);
   }
   return again;

@@ -112,4 +112,4 @@ on seeds where the plan rests its host.
 A third review read every such change from b6c1af7 to d1336ff, and found eight weaker. Two had gone with fixes that were undone. Five were restored as it asked:
 `CallersCosts.AHostWhoseRankerFails*`, `ShortCallers.FailOverInTime*`, `KnownBug.RequestsAreSentToARegion*`, `KnownBugOfGuards.*`, and a unit test of `QueueDeadline`.
 `SteadyReports.MayAllBeLateAndTheLarger*` fails its first form on two seeds of three, as 2883786 did, since no model exists at second 25. It now excuses only that, until second 35.
-Four expected failures show their bugs, but other refusals could keep them failing after a fix: `*RoutersThatAllStop*`, `*HostsThatBarelyCarry*`, `*RequestsAreSentToARegion*` and `*ShortCallersAreRefusedMoreOften*`.
+Three expected failures show their bugs, but other refusals could keep them failing after a fix: `*RoutersThatAllStop*`, `*HostsThatBarelyCarry*` and `*RequestsAreSentToARegion*`.

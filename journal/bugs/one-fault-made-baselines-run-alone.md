@@ -5,4 +5,4 @@
 - **Cause.** [A fix](a-hung-shared-call-failed-its-requests-everywhere.md) gave a call of its own to each request with a casualty. That is every request of a dead host, and every hedge.
 - **Fix.** Only a last try runs alone. On real processes none was refused after a pause or kill of one host of two, or of two of three.
 - **Cost.** A request that hangs a scorer can hold up its companions twice. Where many requests have two casualties at once, some are refused: 4 of 15 in a unit test.
-- **Test.** `SharedCalls.TakeTheRequestsOfAFailedHostAllAtOnce`
+- **Test.** `AfterAFailover.*`, `KnownBugOfLastTries.*` (expected to fail)

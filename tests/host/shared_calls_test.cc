@@ -125,18 +125,31 @@ TEST_F(SharedCalls, AreAsFullAsBeforeSoonAfterASecondOfStutter) {
   EXPECT_LT(baselines_forecast_after(800), 1.5 * before);
 }
 
-TEST_F(SharedCalls, TakeTheRequestsOfAFailedHostAllAtOnce) {
-  batch_items_ = 8192;
-  call_ = FromMillis(15);
-  item_us_["light"] = 5;
-  Start(1, R"(scorers.light.item_cost_us = 5
-      depths.base = { stages = [{ light = 100 }], quality = 1 })");
-  for (int request = 0; request < 600; ++request, RunFor(FromMillis(3))) Admit();
-  RunFor(FromMillis(100));
-  outcomes_.clear();
-  for (int request = 0; request < 15; ++request) Admit([](wire::Work& work) { work.set_casualties(1); });
-  RunFor(kWindow);
-  EXPECT_EQ(Refused(), 0);
+class AfterAFailover : public SharedCalls {
+ protected:
+  int64_t RefusedOfABurst(uint32_t casualties) {
+    batch_items_ = 8192;
+    call_ = FromMillis(15);
+    item_us_["light"] = 5;
+    Start(1, R"(scorers.light.item_cost_us = 5
+        depths.base = { stages = [{ light = 100 }], quality = 1 })");
+    for (int request = 0; request < 600; ++request, RunFor(FromMillis(3))) Admit();
+    RunFor(FromMillis(100));
+    outcomes_.clear();
+    for (int request = 0; request < 15; ++request)
+      Admit([&](wire::Work& work) { work.set_casualties(casualties); });
+    RunFor(kWindow);
+    return Refused();
+  }
+};
+
+TEST_F(AfterAFailover, SharedCallsTakeTheRequestsOfAFailedHostAllAtOnce) { EXPECT_EQ(RefusedOfABurst(1), 0); }
+
+using KnownBugOfLastTries = AfterAFailover;
+
+TEST_F(KnownBugOfLastTries, ManyAtOnceEachRunAloneAndSomeAreRefused) {
+  const int64_t refused = RefusedOfABurst(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 TEST_F(SharedCalls, HoldNoBaselineThatMayHaveHungOrKilledTwoRankers) {

@@ -27,7 +27,7 @@ Each seed counts under its main cause, as a model read it from those events and 
 
 The mended cause had a part in others too: 70845 refuses half as many. But most of the seeds that now pass were near their limits, and as many may have come to fail. On 90001 to 90200,
 which we had not tuned on, 24 broke a rule before and 21 now, with the same share of the optimum. Refusals without cause went from 1,017 to 744, and false hard limits from 51 to 63.
-We did not play all 1,000 again. Seed 70991 also passes [the ten-second mean](#the-ten-second-mean).
+All 1,000 were played again at 7fc402e, and 82 broke a rule, so the count as a whole has not fallen. Seed 70991 also passes [the ten-second mean](#the-ten-second-mean).
 
 **Why the commonest cause stays.** Over 45 ms, a baseline comes back after 53 ms, and the caller must give up at 58.5. The simulated machines lose 3% of their time in stalls of 1 to 8 ms,
 and 3.6% of such requests are refused. Without stalls none is. Over 50 ms nearly all are, though the checker counts that way as in reach, since it leaves out the hops within a region.

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "failures/reshaping.h"
+#include "tariff/policy/allowances.h"
 
 namespace tariff::lab {
 namespace {
@@ -128,6 +129,68 @@ TEST(ShortCallers, WasteNoLanesOnCopiesInAnOverloadUnderAVeryLongPolicy) {
 TEST(KnownBug, VeryShortCallersAreRefusedAtAnyValueBesideOthers) {
   EXPECT_LT(Refused(Mixed(1270, 20ms, 10).short_ones, 0.25), 0.05);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(Refused(Mixed(1270, 20ms, 7).short_ones, 0.25), 0.05), "Refused");
+}
+
+// The users need 0.8 of the hosts. Seven in ten requests are a flood of a thousandth of their value.
+double UsersRefusedBesideAFloodThatGives(Duration timeout) {
+  const Scenario scenario = Script(14s, R"(
+      deadline_ms = 1000
+      classes.slow = { lanes = 1, speed = { light = 0.175, medium = 0.175, large = 0.175, rerank = 0.175 } }
+      regions.east = { hosts = { slow = 3 }, rate = [[2, 125], [2.1, 420]] })");
+  std::set<uint64_t> flood;
+  sim::Options options = SomeGiving(scenario, timeout, 7, &flood);
+  options.traffic = [&flood, traffic = options.traffic](int region, int shard, int shards) {
+    return [&flood, source = traffic(region, shard, shards)] {
+      std::optional<Request> next = source();
+      if (next && flood.contains(next->id)) next->value /= 1000;
+      return next;
+    };
+  };
+  Trial trial(scenario, options);
+  trial.run().Finish();
+  std::vector<RecordRow> users;
+  std::ranges::copy_if(trial.records(), std::back_inserter(users), [&](const RecordRow& row) {
+    return row.request.due > 6s && !flood.contains(row.request.id);
+  });
+  return Refused(users);
+}
+
+// The flood's own requests shorten the deadline that the queue is measured against.
+TEST(KnownBug, ACheapFloodWithShortTimeoutsGetsPatientUsersRefused) {
+  EXPECT_LT(UsersRefusedBesideAFloodThatGives(1000ms), 0.03);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(UsersRefusedBesideAFloodThatGives(70ms), 0.03), "UsersRefused");
+}
+
+// West is out of reach, and east buys depth with most of the budget until west's callers surge.
+double WestsLanesSoonAfterASurgeThatGives(Duration timeout) {
+  Scenario scenario = Script(9s, R"(
+      deadline_ms = 300
+      fleet_budget = 0.5
+      classes.slow = { lanes = 1, speed = { light = 0.175, medium = 0.175, large = 0.175, rerank = 0.175 } }
+      classes.fast = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
+      regions.east = { hosts = { fast = 3 }, rate = 100, rtt_ms = { west = 400 } }
+      regions.west = { hosts = { slow = 3 }, rate = [[6, 10], [6.1, 110]] })");
+  double lanes = 0;
+  constexpr uint64_t kSeeds = 6;
+  for (scenario.seed = 1; scenario.seed <= kSeeds; ++scenario.seed) {
+    sim::Options options = SomeGiving(scenario, timeout, 8);
+    options.traffic = [&scenario, brief = options.traffic](int region, int shard, int shards) {
+      if (region == kWest) return brief(region, shard, shards);
+      return sim::Users::Source(
+          [traffic = Traffic(scenario, region, shard, shards)]() mutable { return traffic.Next(); });
+    };
+    Reshaping trial(scenario, options);
+    trial.Until(8s);
+    lanes += Granted(trial.newest().policy(), trial.newest().plan()).regions[kWest] / kSeeds;
+  }
+  return lanes;
+}
+
+TEST(KnownBug, ARegionWhoseShortCallersSurgeGetsItsBudgetLate) {
+  const double patient = WestsLanesSoonAfterASurgeThatGives(120ms);
+  const double brief = WestsLanesSoonAfterASurgeThatGives(25ms);
+  EXPECT_GT(patient, 1.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(brief, 0.85 * patient), "brief");
 }
 
 // Baselines take nine tenths of both regions.

@@ -71,7 +71,7 @@ TEST(Learner, ANewJudgeEndsTheOutcomesInTheOldUnit) {
     policy.mutable_learning()->set_judge(judge);
     policy.mutable_learning()->set_judge_items(judge.empty() ? 0 : 5);
     policy.mutable_learning()->set_judge_share(judge.empty() ? 0 : 0.02);
-    learner.Adopt(Snapshot::Make(FirstState(policy)).value());
+    learner.Adopt(std::make_shared<Pipeline>(policy));
     wire::Observations batch;
     batch.set_layout(market.catalog().layout());
     for (const PaperMarket::Request& request : market.Draw(100)) {

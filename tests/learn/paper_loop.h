@@ -12,7 +12,7 @@ class PaperLoop {
   // Changes a sample on its way, or adds more.
   using Tamper = std::function<void(wire::Sample& sample, wire::Observations& batch)>;
 
-  explicit PaperLoop(PaperMarket& market) : market_(market) { learner_.Adopt(market.snapshot()); }
+  explicit PaperLoop(PaperMarket& market) : market_(market) { learner_.Adopt(market.snapshot()->pipeline()); }
 
   // One second, and one round if that is due.
   void Step(int outcomes, double noise, const Tamper& tamper = {}) {

@@ -17,7 +17,7 @@ class Clicks {
     policy.mutable_depths(1)->set_quality(2 * rate);
     policy.mutable_learning()->set_holdout_depth(policy.depths(0).name());
     policy.mutable_learning()->set_holdout_share(0.5);
-    round_.snapshot = Snapshot::Make(FirstState(policy)).value();
+    round_.pipeline = Snapshot::Make(FirstState(policy)).value()->pipeline();
   }
 
   // `credit` is the most that is added to each outcome.
@@ -28,7 +28,7 @@ class Clicks {
       sample.set_depth(depth);
       sample.set_value(1);
       sample.set_weight(1);
-      sample.set_holdout_key(HoldoutKey(round_.snapshot->policy().learning()));
+      sample.set_holdout_key(HoldoutKey(round_.pipeline->learning()));
       sample.set_holdout(depth == kBaseline);
       sample.set_user_bucket(random_.Next() % kUserBuckets);
       const bool click = clicks && random_.Uniform() < rate_ * (1 + depth);
@@ -49,7 +49,7 @@ class Clicks {
     wire::Sample sample;
     sample.set_depth(1);
     sample.set_value(1);
-    const Catalog& catalog = round_.snapshot->catalog();
+    const Catalog& catalog = round_.pipeline->catalog();
     return LearnedModel(round_.incumbent, catalog).Gain(catalog, sample);
   }
 

@@ -139,7 +139,7 @@ TEST(Pinning, NothingIsSaidToExplore) {
   ASSERT_GT(fleet.learner->Guide(fleet.now).status().explore_share(), 0);
   wire::Policy policy = fleet.snapshot->policy();
   policy.set_pinned_depth("base");
-  fleet.learner->Adopt(Snapshot::Make(FirstState(policy)).value());
+  fleet.learner->Adopt(std::make_shared<Pipeline>(policy));
   EXPECT_EQ(fleet.learner->Guide(fleet.now).status().explore_share(), 0);
 }
 

@@ -37,7 +37,7 @@ class ThreeDepths {
 
   void Restart() {
     learner.emplace(std::launch::deferred, now);
-    learner->Adopt(snapshot);
+    learner->Adopt(snapshot->pipeline());
   }
 
   // They take one second, and the depths take turns.

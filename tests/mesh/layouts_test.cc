@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/snapshot.h"
 
 namespace tariff {
 namespace {
@@ -51,7 +52,7 @@ TEST_F(CarriedOver, WorkKeepsItsFiguresAndItsFixedDepthByName) {
   layouts_.Remember(before_->catalog());
   work_.set_fixed_depth(1);
   const SnapshotPtr after = With(kTopFirst, absl::StrCat(kBest, kTrial, kWide));
-  layouts_.CarryOver(*after, work_);
+  layouts_.CarryOver(*after->pipeline(), work_);
   EXPECT_EQ(work_.layout(), after->catalog().layout());
   EXPECT_THAT(work_.gain(), ElementsAre(0, 0.5, 0.5, 0.5));
   EXPECT_THAT(work_.item_cost_us(), ElementsAre(7, 2));
@@ -61,13 +62,13 @@ TEST_F(CarriedOver, WorkKeepsItsFiguresAndItsFixedDepthByName) {
 
 TEST_F(CarriedOver, ADepthThatWasLeftOutGainsNothingWhenItsParentGoes) {
   layouts_.Remember(before_->catalog());
-  layouts_.CarryOver(*With(kLightFirst, std::string(kBest)), work_);
+  layouts_.CarryOver(*With(kLightFirst, std::string(kBest))->pipeline(), work_);
   EXPECT_THAT(work_.gain(), ElementsAre(0, 0));
 }
 
 TEST_F(CarriedOver, WorkOfASkippedVersionBuysOnlyThePin) {
   work_.set_fixed_depth(1);
-  layouts_.CarryOver(*With(kLightFirst, absl::StrCat(kTrial, kWide, kBest), "wide"), work_);
+  layouts_.CarryOver(*With(kLightFirst, absl::StrCat(kTrial, kWide, kBest), "wide")->pipeline(), work_);
   EXPECT_THAT(work_.gain(), ElementsAre(0, 0, 0, 0));
   EXPECT_EQ(work_.fixed_depth(), 2);
 }

@@ -71,7 +71,7 @@ void LearningDesk::PassUp(Time now, const Peer* to) {
 
 void LearningDesk::Lead(Time now, bool reaches_store) {
   if (!learner_) learner_.emplace(launch_, now);
-  learner_->Adopt(mesh_.snapshot());
+  learner_->Adopt(mesh_.snapshot()->pipeline());
   std::optional<wire::Model> better = learner_->Tick(now, model_);
   guidance_ = learner_->Guide(now);
   guided_at_ = now;

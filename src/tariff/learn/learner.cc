@@ -42,14 +42,14 @@ std::optional<Time> Learner::AnsweredAt(Time now, const wire::Sample& sample) co
   return std::min(now, started_at_ + std::chrono::microseconds(since_start));
 }
 
-void Learner::Adopt(const SnapshotPtr& snapshot) {
-  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout()) {
+void Learner::Adopt(const PipelinePtr& pipeline) {
+  if (!pipeline_ || pipeline_->id() != pipeline->id()) {
     Forget();
-  } else if (JudgeKey(snapshot_->policy().learning()) != JudgeKey(snapshot->policy().learning()) ||
-             (snapshot_->policy().learning().off() && !snapshot->policy().learning().off())) {
+  } else if (JudgeKey(pipeline_->learning()) != JudgeKey(pipeline->learning()) ||
+             (pipeline_->learning().off() && !pipeline->learning().off())) {
     ForgetOutcomes();
   }
-  snapshot_ = snapshot;
+  pipeline_ = pipeline;
 }
 
 void Learner::Forget() {
@@ -61,11 +61,11 @@ void Learner::Forget() {
 void Learner::ForgetOutcomes() {
   outcomes_.assign(2, Window(kMostOutcomes, ticked_at_));
   last_ = {};
-  round_layout_ = 0;
+  round_pipeline_ = 0;
 }
 
 void Learner::Add(Time now, wire::Observations observations) {
-  const Catalog& catalog = snapshot_->catalog();
+  const Catalog& catalog = pipeline_->catalog();
   if (observations.layout() != catalog.layout() || observations.blind() > observations.requests()) return;
   rates_.requests += static_cast<double>(observations.requests()) / kRateSeconds;
   rates_.blind += static_cast<double>(observations.blind()) / kRateSeconds;
@@ -80,7 +80,7 @@ void Learner::Add(Time now, wire::Observations observations) {
     unknown_name_ = observations.unknown_name();
     unknown_at_ = now;
   }
-  const uint32_t judge = JudgeKey(snapshot_->policy().learning());
+  const uint32_t judge = JudgeKey(pipeline_->learning());
   for (wire::Sample& received : *observations.mutable_samples()) {
     if (!CheckSample(catalog, received).ok()) continue;
     const auto sample = std::make_shared<const wire::Sample>(std::move(received));
@@ -97,7 +97,7 @@ void Learner::Add(Time now, wire::Observations observations) {
 
 std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent) {
   const Duration elapsed = now - std::min(now, std::exchange(ticked_at_, now));
-  supplied_.Update(now, snapshot_->catalog());
+  supplied_.Update(now, pipeline_->catalog());
   for (double* rate : {&rates_.requests, &rates_.blind, &rates_.reported, &rates_.outcomes, &rates_.ranked}) {
     *rate *= std::exp(-Seconds(elapsed) / kRateSeconds);
   }
@@ -109,7 +109,7 @@ std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent)
   Round::Result result = round_.get();
   // Rounds take at most a third of a processor.
   rest_until_ = now + std::max(kLeastRest, 2 * (now - round_at_));
-  if (round_layout_ != snapshot_->catalog().layout()) return std::nullopt;
+  if (round_pipeline_ != pipeline_->id()) return std::nullopt;
   std::optional<wire::Model> better = std::exchange(result.better, std::nullopt);
   if (!result.exploration.empty()) {
     for (const bool supplied : {false, true}) outcomes_[supplied].SetChanges(result.changes[supplied]);
@@ -121,7 +121,7 @@ std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent)
 void Learner::StartRound(Time now, const wire::Model& incumbent) {
   const bool gains_due = outcomes_[0].Due(now, kNewOutcomes) || outcomes_[1].Due(now, kNewOutcomes);
   if (!gains_due && !costs_[0].Due(now, kNewCosts) && !costs_[1].Due(now, kNewCosts)) return;
-  Round round{.snapshot = snapshot_, .incumbent = incumbent};
+  Round round{.pipeline = pipeline_, .incumbent = incumbent};
   for (const bool supplied : {false, true}) {
     if (costs_[supplied].Due(now, kNewCosts)) round.costs[supplied] = costs_[supplied].Take(now);
     if (!gains_due) continue;
@@ -129,16 +129,16 @@ void Learner::StartRound(Time now, const wire::Model& incumbent) {
     round.changes[supplied] = outcomes_[supplied].changes();
     round.awaits_events[supplied] = outcomes_[supplied].AwaitsOthers(now);
   }
-  round_layout_ = snapshot_->catalog().layout();
+  round_pipeline_ = pipeline_->id();
   round_incumbent_ = incumbent.number();
   round_at_ = now;
   round_ = std::async(launch_, &Round::Run, std::move(round));
 }
 
 wire::Guidance Learner::Guide(Time now) const {
-  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  const wire::Policy::Learning& settings = pipeline_->learning();
   wire::Guidance guidance;
-  guidance.set_layout(snapshot_->catalog().layout());
+  guidance.set_layout(pipeline_->id());
   guidance.set_clock(Clock(now));
   for (const float gain : supplied_.Mean()) guidance.add_mean_gain(gain);
   if (!settings.off()) {
@@ -152,7 +152,7 @@ wire::Guidance Learner::Guide(Time now) const {
   }
   // Exploring is of no use unless outcomes come.
   if (!settings.off() && !settings.has_frozen_model() && settings.judge().empty() &&
-      !snapshot_->pinned_depth() && now < outcome_at_ + kLongestDelay) {
+      !pipeline_->pinned_depth() && now < outcome_at_ + kLongestDelay) {
     const double most = settings.has_explore_share() ? settings.explore_share() : kDefaultExploreShare;
     for (const float part : last_.exploration) guidance.add_explore(static_cast<float>(most * part));
   }
@@ -168,10 +168,9 @@ void Learner::Describe(Time now, wire::Guidance& guidance) const {
   status.set_explore_share(std::accumulate(guidance.explore().begin(), guidance.explore().end(), 0.0));
   status.set_blind_share(rates_.requests > 0 ? rates_.blind / rates_.requests : 0);
   const Status::Source otherwise = guidance.mean_gain().empty() ? Status::GUESSED : Status::OTHER_REQUESTS;
-  status.set_blind_source(snapshot_->catalog().states_quality() ? Status::POLICY : otherwise);
+  status.set_blind_source(pipeline_->catalog().states_quality() ? Status::POLICY : otherwise);
   status.mutable_gain_ratio()->Add(last_.gain_ratios.begin(), last_.gain_ratios.end());
-  if (last_.holdout && snapshot_->policy().learning().holdout_share() > 0)
-    *status.mutable_holdout() = *last_.holdout;
+  if (last_.holdout && pipeline_->learning().holdout_share() > 0) *status.mutable_holdout() = *last_.holdout;
   if (now < unknown_at_ + kUnknownNameLapse) status.set_unknown_name(unknown_name_);
 }
 

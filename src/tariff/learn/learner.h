@@ -16,7 +16,7 @@ class Learner {
 
   // Comes first. A change of the depths drops the samples, and one of the judge, or a pause of learning, the
   // outcomes.
-  void Adopt(const SnapshotPtr& snapshot);
+  void Adopt(const PipelinePtr& pipeline);
   void Add(Time now, wire::Observations observations);
   // Returns a model that has beaten `incumbent`, when a round has found one. It has no number.
   std::optional<wire::Model> Tick(Time now, const wire::Model& incumbent);
@@ -47,7 +47,7 @@ class Learner {
   std::launch launch_;
   Time started_at_;
   Time ticked_at_;
-  SnapshotPtr snapshot_;
+  PipelinePtr pipeline_;
   std::vector<Window> outcomes_;  // blind, supplied
   std::vector<Window> costs_;
   MeanGains supplied_;
@@ -58,7 +58,7 @@ class Learner {
   Time unknown_at_ = kLongAgo;
 
   std::future<Round::Result> round_;
-  uint64_t round_layout_ = 0;
+  uint64_t round_pipeline_ = 0;
   uint64_t round_incumbent_ = 0;
   Time round_at_ = kLongAgo;
   Time rest_until_ = kLongAgo;

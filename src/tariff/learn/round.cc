@@ -75,7 +75,7 @@ std::vector<float> GainRatios(const Catalog& catalog, const wire::Function& fit,
 }  // namespace
 
 Round::Result Round::Run() const {
-  const Catalog& catalog = snapshot->catalog();
+  const Catalog& catalog = pipeline->catalog();
   const LearnedModel in_force(incumbent, catalog);
   const wire::Model carried = CarriedOver(incumbent, catalog);
   wire::Model next = carried;
@@ -122,7 +122,7 @@ Round::Result Round::Run() const {
   // Supplied estimates are trusted until they have been beaten.
   result.exploration =
       PlanExploration(catalog, all, telling, enough, outcomes[0].empty() && !in_force.HasGains(true));
-  result.holdout = MeasureLift(catalog, snapshot->policy().learning(), all);
+  result.holdout = MeasureLift(catalog, pipeline->learning(), all);
   return result;
 }
 

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "tariff/economy/pipeline.h"
 #include "tariff/learn/sample.h"
-#include "tariff/policy/snapshot.h"
 
 namespace tariff {
 
@@ -25,7 +25,7 @@ struct Round {
 
   Result Run() const;
 
-  SnapshotPtr snapshot;
+  PipelinePtr pipeline;
   wire::Model incumbent;
   // Each list is for requests without a supplied estimate, then for those with one. An empty one is not
   // fitted.

@@ -50,11 +50,11 @@ void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
   *study.mutable_supplied_cost_us() = fit ? Costs(*from, to, study.supplied_cost_us()) : Figures();
 }
 
-int FixedDepth(const Catalog* from, const Snapshot& snapshot, uint32_t depth) {
+int FixedDepth(const Catalog* from, const Pipeline& pipeline, uint32_t depth) {
   if (depth == kBaseline) return kBaseline;
-  const int otherwise = snapshot.pinned_depth().value_or(kBaseline);
+  const int otherwise = pipeline.pinned_depth().value_or(kBaseline);
   if (from == nullptr || depth >= from->depths().size()) return otherwise;
-  return snapshot.catalog().FindDepth(from->depths()[depth].name).value_or(otherwise);
+  return pipeline.catalog().FindDepth(from->depths()[depth].name).value_or(otherwise);
 }
 
 }  // namespace
@@ -65,13 +65,13 @@ void Layouts::Remember(const Catalog& former) {
   former_.push_back(former);
 }
 
-void Layouts::CarryOver(const Snapshot& snapshot, wire::Work& work) const {
-  const Catalog& to = snapshot.catalog();
+void Layouts::CarryOver(const Pipeline& pipeline, wire::Work& work) const {
+  const Catalog& to = pipeline.catalog();
   if (work.layout() == to.layout()) return;
   const auto found = std::ranges::find(former_, work.layout(), &Catalog::layout);
   const Catalog* from =
       found != former_.end() && Fit(*found, work.gain(), work.item_cost_us()) ? &*found : nullptr;
-  if (work.has_fixed_depth()) work.set_fixed_depth(FixedDepth(from, snapshot, work.fixed_depth()));
+  if (work.has_fixed_depth()) work.set_fixed_depth(FixedDepth(from, pipeline, work.fixed_depth()));
   if (work.has_study()) CarryStudy(from, to, *work.mutable_study());
   if (from != nullptr) {
     work.set_layout(to.layout());

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "tariff/policy/snapshot.h"
+#include "tariff/economy/pipeline.h"
 #include "tariff/wire/link.pb.h"
 
 namespace tariff {
@@ -13,9 +13,9 @@ class Layouts {
  public:
   void Remember(const Catalog& former);
 
-  // Makes `work` follow `snapshot`. It keeps its fixed depth, gains and costs, and gains nothing from a depth
+  // Makes `work` follow `pipeline`. It keeps its fixed depth, gains and costs, and gains nothing from a depth
   // that it did not know or left out. If its catalog is unknown, its estimate buys no depth at all.
-  void CarryOver(const Snapshot& snapshot, wire::Work& work) const;
+  void CarryOver(const Pipeline& pipeline, wire::Work& work) const;
 
  private:
   // The latest last.

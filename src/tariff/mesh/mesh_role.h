@@ -59,7 +59,7 @@ class MeshRole : public virtual Role {
   const SnapshotPtr& snapshot() const { return snapshot_; }
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
   // Makes work that has waited here follow snapshot(), as work that arrives already does.
-  void CarryOver(wire::Work& work) const { layouts_.CarryOver(*snapshot_, work); }
+  void CarryOver(wire::Work& work) const { layouts_.CarryOver(*snapshot_->pipeline(), work); }
 
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }

@@ -150,21 +150,14 @@ SnapshotPtr Snapshot::With(wire::Signature signature) const {
 
 Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of)
     : policy(std::move(of)),
-      catalog(*policy),
+      pipeline(std::make_shared<Pipeline>(*policy)),
       budget_shares(BudgetShares(*policy)),
-      pinned_depth(catalog.FindDepth(policy->pinned_depth())),
       drained(policy->drained().begin(), policy->drained().end()),
       region_cells(policy->regions_size()) {
   for (int cell = 0; cell < policy->cells_size(); ++cell) {
     cells[policy->cells(cell).name()] = cell;
     cell_regions.push_back(FindNamed(policy->regions(), policy->cells(cell).region()).value_or(0));
     region_cells[cell_regions.back()].push_back(cell);
-  }
-  for (const auto& hardware : policy->classes()) {
-    for (const Scorer& scorer : catalog.scorers()) {
-      const auto speed = hardware.speed().find(scorer.name);
-      speeds.push_back(speed == hardware.speed().end() ? 1 : static_cast<float>(speed->second));
-    }
   }
 }
 
@@ -210,15 +203,6 @@ Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_reg
     if (trip != trips.end()) return FromMillis(trip->second);
   }
   return Duration::zero();
-}
-
-float Snapshot::MeanSpeed(int hardware) const {
-  const int scorers = index_->catalog.scorer_count();
-  float mean = 0;
-  for (int scorer = 0; scorer < scorers; ++scorer) {
-    mean += std::log(Speed(hardware, scorer)) / static_cast<float>(scorers);
-  }
-  return std::exp(mean);
 }
 
 float Snapshot::SurfaceWeight(const std::string& surface) const {

@@ -9,7 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
-#include "tariff/economy/catalog.h"
+#include "tariff/economy/pipeline.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/packing.h"
 #include "tariff/wire/state.pb.h"
@@ -47,7 +47,8 @@ class Snapshot {
   const wire::State& state() const { return *state_; }
   const wire::Policy& policy() const { return state_->policy(); }
   const wire::Plan& plan() const { return state_->plan(); }
-  const Catalog& catalog() const { return index_->catalog; }
+  const PipelinePtr& pipeline() const { return index_->pipeline; }
+  const Catalog& catalog() const { return pipeline()->catalog(); }
   std::string bytes() const { return SerializeInOrder(*state_); }
   // Neither is for a slice. The store's record is packed only if it is large, so that release 0.1.0 reads
   // the others.
@@ -57,10 +58,10 @@ class Snapshot {
   const wire::Signature& signature() const { return signature_; }
   SnapshotPtr With(wire::Signature signature) const;
 
-  Duration deadline() const { return FromMillis(policy().deadline_ms()); }
+  Duration deadline() const { return pipeline()->deadline(); }
   // Of this version and all before it.
   Duration longest_deadline() const { return std::max(deadline(), FromMillis(plan().former_deadline_ms())); }
-  std::optional<int> pinned_depth() const { return index_->pinned_depth; }
+  std::optional<int> pinned_depth() const { return pipeline()->pinned_depth(); }
 
   std::optional<int> FindRegion(std::string_view name) const;
   std::optional<int> FindClass(std::string_view name) const;
@@ -72,12 +73,8 @@ class Snapshot {
   Duration RoundTrip(int from_region, int to_region) const {
     return StatedRoundTrip(policy(), from_region, to_region);
   }
-  // The class's stated speed for a scorer.
-  float Speed(int hardware, int scorer) const {
-    return index_->speeds[hardware * index_->catalog.scorer_count() + scorer];
-  }
-  // The geometric mean of those.
-  float MeanSpeed(int hardware) const;
+  float Speed(int hardware, int scorer) const { return pipeline()->Speed(hardware, scorer); }
+  float MeanSpeed(int hardware) const { return pipeline()->MeanSpeed(hardware); }
   float SurfaceWeight(const std::string& surface) const;
   Price Floor(std::string_view region, std::string_view hardware) const;
   // The share of its lane time that a host may spend.
@@ -99,14 +96,12 @@ class Snapshot {
     explicit Index(std::shared_ptr<const wire::Policy> of);
 
     std::shared_ptr<const wire::Policy> policy;
-    Catalog catalog;
+    PipelinePtr pipeline;
     LaneTotals budget_shares;
-    std::optional<int> pinned_depth;
     absl::flat_hash_map<std::string, int> cells;
     absl::flat_hash_set<std::string> drained;
     std::vector<int> cell_regions;
     std::vector<std::vector<int>> region_cells;
-    std::vector<float> speeds;
   };
 
   Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,

@@ -1,5 +1,4 @@
 // Outcomes that are reported in an order that depends on them.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
@@ -240,7 +239,7 @@ TEST_P(SteadyReports, MayHaveZerosThatTrailClicksOfTheSameStamp) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SteadyReports, testing::Range(0, 3));
 
-TEST(KnownBugOfReports, AFirstFitCanLackClicksThatAreSpreadOverLongDelays) {
+TEST(AFirstFit, WaitsForClicksThatAreSpreadOverLongDelays) {
   int misled = 0;
   for (uint64_t seed = 0; seed < 30; ++seed) {
     ThreeDepths fleet(seed);
@@ -257,7 +256,7 @@ TEST(KnownBugOfReports, AFirstFitCanLackClicksThatAreSpreadOverLongDelays) {
     }
     if (fleet.Gain(kDeep) < 0.09) ++misled;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(misled, 0), "misled");
+  EXPECT_EQ(misled, 0);
 }
 
 TEST(EqualReports, AreBelievedOnceNoOtherHasComeForHours) {

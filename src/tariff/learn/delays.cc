@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "tariff/learn/sample.h"
 
@@ -16,6 +17,26 @@ constexpr int kStragglers = 3;
 // No report can be later than the first answer is old. With this margin, no answer counts as complete while
 // even the first ones' reports still come.
 constexpr double kMargin = 1.2;
+
+// The earliest answers are this share of all, or enough of them to show `kThinner`.
+constexpr double kEarliest = 0.1;
+// Standard errors by which fewer reports must have come in the second half of their time than in the first.
+constexpr double kThinner = 3;
+// With this many of a kind, a batch that lacks its later ones shows that: their mean delay is then off by a
+// sixth of its span, which is sqrt(kTelling / 3) standard errors.
+constexpr size_t kTelling = 3 * Delays::kSure * Delays::kSure;
+
+// `arrivals` are in the order of their answers.
+bool StillCome(Time now, std::span<const Time> arrivals) {
+  if (arrivals.empty()) return false;
+  const double wanted = std::max(kEarliest * static_cast<double>(arrivals.size()), 2 * kThinner * kThinner);
+  arrivals = arrivals.first(std::min(arrivals.size(), static_cast<size_t>(wanted)));
+  const Time first = std::ranges::min(arrivals);
+  const Time half = first + (now - first) / 2;
+  const auto all = static_cast<double>(arrivals.size());
+  const auto later = static_cast<double>(std::ranges::count_if(arrivals, [&](Time at) { return at > half; }));
+  return all - 2 * later < kThinner * std::sqrt(all);
+}
 
 // The longest but for the tail.
 Duration NearlyAll(std::vector<std::pair<Duration, double>>& spans) {
@@ -69,6 +90,15 @@ bool Delays::EndInARun() const {
 bool Delays::EndWithoutTheOthers() const {
   const auto alike = [&](const Report& report) { return report.outcome == reports_.back().outcome; };
   return std::any_of(std::find_if_not(reports_.rbegin(), reports_.rend(), alike), reports_.rend(), alike);
+}
+
+bool Delays::FirstAnswersOpen(Time now) const {
+  std::array<std::vector<Time>, 2> arrivals;
+  for (const Report& report : reports_) arrivals[KindOf(report)].push_back(report.arrived_at);
+  if (StillCome(now, arrivals[0]) || StillCome(now, arrivals[1])) return true;
+  // One batch looks finished until the next comes, and the reporter's period is within its delays.
+  return std::min(arrivals[0].size(), arrivals[1].size()) < kTelling &&
+         now <= std::ranges::min(reports_, {}, &Report::arrived_at).arrived_at + 2 * Longest();
 }
 
 void Delays::Note(const Report& report, Duration span, Spans& spans) const {

@@ -32,6 +32,9 @@ class Delays {
   bool EndInARun() const;
   // Whether that run is of an outcome that used to come among others, whose reports may have stalled.
   bool EndWithoutTheOthers() const;
+  // Whether reports of the earliest answers have yet to thin out, in either kind. Until
+  // they do, the delays seen so far are cut off by the clock, and bound nothing.
+  bool FirstAnswersOpen(Time now) const;
   // Nearly all of each kind took no longer.
   Duration Longest() const;
   // Both kinds have come for the answers before this time. It is the watermark of stream processing: the

@@ -13,6 +13,7 @@ constexpr size_t kMostBytes = 128 << 20;
 constexpr size_t kMostChanges = 2;
 constexpr double kLeastNew = 20;
 constexpr double kScatterMillis = 600'000;
+constexpr Duration kLookAgain = std::chrono::seconds(1);
 constexpr size_t kBlock = 2000;
 // Standard errors. A false alarm only keeps one round from the latest answers.
 constexpr double kSuspect = 2.5;
@@ -138,10 +139,17 @@ std::optional<Time> Window::CompleteUntil(Time now) {
   std::ranges::stable_partition(reports, [&](const auto& report) { return report.answered_at < since_; });
   if (reports.empty()) return std::nullopt;
   const Time latest = reports.back().answered_at;
+  const Time earliest = reports.front().answered_at;
   const Delays delays(std::move(reports));
   const bool run = delays.EndInARun();
   // Until some are of its own time, the reports are those of a stretch of arrivals, which is as good.
   if (latest < since_) return run ? std::optional(since_) : std::nullopt;
+  // Reports from before its time, or so many that it has dropped some, show the long delays as well.
+  const bool has_first = earliest >= since_ && dropped_.first == kLongAgo && now < earliest + kLongestDelay;
+  if (has_first && delays.FirstAnswersOpen(now)) {
+    released_at_ = now + kLookAgain;
+    return since_;
+  }
   if (!run && KnownDelay(now) == Duration::zero() && !delays.FollowOutcomes(kSuspect)) return std::nullopt;
   // No delay so far says how long a stall will last.
   if (run && delays.EndWithoutTheOthers()) return delays.Watermark();

@@ -69,6 +69,7 @@ wire::Hello HelloOf(const CoordinatorConfig& config) {
   hello.set_kind(wire::Hello::COORDINATOR);
   hello.set_name(config.name);
   hello.set_region(config.region);
+  hello.mutable_peers()->Assign(config.peers.begin(), config.peers.end());
   return hello;
 }
 
@@ -479,7 +480,9 @@ bool MeshCoordinator::MayStartFleet() const {
 
 const std::string* MeshCoordinator::SilentColleague() const {
   const auto silent = std::ranges::find_if(config_.peers, [&](const std::string& address) {
-    return std::ranges::count(coordinators(), address, &Peer::address) == 0;
+    return std::ranges::none_of(coordinators(), [&](const Peer* peer) {
+      return peer->address == address && (peer->hello.name() != config_.name || quorum_.lists_itself());
+    });
   });
   return silent == config_.peers.end() ? nullptr : &*silent;
 }

@@ -51,9 +51,14 @@ void Quorum::OnVersion(Time now) {
   RaiseFirm(now);
 }
 
-std::map<std::string, std::string> Quorum::Regions() const {
+std::map<std::string, std::string> Quorum::Met() const {
   std::map<std::string, std::string> met;
   for (const auto& [address, member] : members_) met[member.name] = member.region;
+  return met;
+}
+
+std::map<std::string, std::string> Quorum::Regions() const {
+  std::map<std::string, std::string> met = Met();
   if (!mesh_.snapshot()) return met;
   const auto& noted = mesh_.snapshot()->state().coordinators();
   std::map<std::string, std::string> all(noted.begin(), noted.end());
@@ -61,9 +66,8 @@ std::map<std::string, std::string> Quorum::Regions() const {
 }
 
 void Quorum::NoteMembers(wire::State& state) const {
-  if (members_.size() != size()) return;
-  state.clear_coordinators();
-  for (const auto& [address, member] : members_) (*state.mutable_coordinators())[member.name] = member.region;
+  const std::map<std::string, std::string> met = Met();
+  if (met.size() == size()) *state.mutable_coordinators() = {met.begin(), met.end()};
 }
 
 bool Quorum::AreOneRegion(const std::set<std::string>& names) const {
@@ -134,8 +138,11 @@ void Quorum::OnLinkGone(LinkId link) {
 
 void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Message& message) {
   if (colleague.hello.name() == name_) {
-    lists_itself_ = true;
+    met_itself_ = met_itself_ || !colleague.address.empty();
   } else if (message.has_beat()) {
+    // A list of one cannot name both.
+    shares_list_ = shares_list_ || (others_ > 1 && std::ranges::is_permutation(colleague.hello.peers(),
+                                                                               mesh_.self().peers()));
     if (!colleague.address.empty())
       members_[colleague.address] = {colleague.hello.name(), colleague.hello.region()};
     Release(now);

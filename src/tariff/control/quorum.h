@@ -52,6 +52,8 @@ class Quorum {
   Assent HoldsNewest(Time now, Time since, Version newest) const;
   // How many more the fleet has.
   size_t others() const { return size() - 1; }
+  // Whether one of the addresses that it was given for the others is known to be its own.
+  bool lists_itself() const { return met_itself_ && shares_list_; }
 
   // Records who the coordinators are, if it has met them all. One that restarts cannot meet those that are
   // down.
@@ -77,12 +79,14 @@ class Quorum {
   // The latest question of each link. The coordinator itself asks as link 0.
   using Askers = std::map<LinkId, uint64_t>;
 
-  size_t size() const { return others_ + 1 - (lists_itself_ ? 1 : 0); }
+  size_t size() const { return others_ + 1 - (lists_itself() ? 1 : 0); }
   size_t Half() const { return (size() + 1) / 2; }
   size_t Majority() const { return size() - Half() + 1; }
   // By name, the latest beat of each colleague whose word still counts.
   std::map<std::string, const wire::Beat*> Words(Time now) const;
-  // By name, the regions of those that it has met, or of all if its version names them and is not outdated.
+  // By name, the regions of those that it has met. Two addresses may have led to one of them.
+  std::map<std::string, std::string> Met() const;
+  // The same, or of all if its version names them and is not outdated.
   std::map<std::string, std::string> Regions() const;
   // Whether `names` are all the coordinators of one region, by those that it knows of.
   bool AreOneRegion(const std::set<std::string>& names) const;
@@ -97,7 +101,11 @@ class Quorum {
   Network& network_;
   std::string name_;
   size_t others_;
-  bool lists_itself_ = false;
+  // Invariant: size() is never below the fleet's, whatever a name server says. A colleague's name may lead
+  // here for a while, so to have dialled itself proves nothing. But a colleague's list names this
+  // coordinator, so if the two lists are the same, then its own does too.
+  bool met_itself_ = false;
+  bool shares_list_ = false;
   // By the address that it dials, which is empty for itself.
   std::map<std::string, Member> members_;
   Time started_at_;

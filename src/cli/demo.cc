@@ -1,4 +1,5 @@
 #include "lab/real/demo.h"
+#include "lab/abilities.h"
 
 #include <CLI/CLI.hpp>
 #include <iostream>
@@ -19,7 +20,9 @@ struct DemoFlags {
 
   absl::StatusOr<lab::Scenario> Scenario() const {
     absl::StatusOr<lab::Scenario> read = scenario.empty() ? lab::DemoScenario() : lab::ReadScenario(scenario);
-    if (read.ok()) read->cell_hosts = cell_hosts.value_or(read->cell_hosts);
+    if (!read.ok()) return read;
+    if (absl::Status playable = lab::CheckPlayable(*read, {}); !playable.ok()) return playable;
+    read->cell_hosts = cell_hosts.value_or(read->cell_hosts);
     return read;
   }
 };

@@ -38,8 +38,12 @@ absl::Status Run(RunFlags& flags) {
   const absl::StatusOr<lab::Scenario> scenario = flags.scenario.Read();
   if (!scenario.ok()) return scenario.status();
   std::string& allocator = flags.options.fleet.allocator;
+  const absl::StatusOr<lab::Parts> parts = lab::MakeParts(allocator.empty() ? lab::kOwnAllocator : allocator);
+  if (!parts.ok()) return parts.status();
+  LAB_TRY(lab::CheckPlayable(*scenario, parts->abilities));
+  for (const std::string& feature : lab::UnusedFeatures(*scenario, parts->abilities))
+    std::cerr << "This allocator does without " << feature << ", which the optimum uses.\n";
   if (allocator == lab::kOwnAllocator) allocator.clear();
-  if (!allocator.empty()) LAB_TRY(lab::MakeParts(allocator).status());
   if (!flags.machines.empty()) LAB_TRY(JoinMachines(*scenario, flags));
   return lab::RunScenario(*scenario, flags.options, std::cerr);
 }

@@ -50,6 +50,8 @@ struct Flags {
 
 // The run's figures, with the checker's verdict if it was asked for.
 absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab::sim::Progress& progress) {
+  const lab::Abilities& abilities = flags.options.parts.abilities;
+  if (absl::Status playable = lab::CheckPlayable(scenario, abilities); !playable.ok()) return playable;
   std::optional<lab::RunWriter> writer;
   std::optional<lab::check::Audit> audit;
   std::vector<lab::RunSink*> sinks;
@@ -94,6 +96,8 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
     if (flags.explain) std::cerr << lab::check::Explain(scenario, summary, *verdict);
     result = Json::parse(lab::check::ToJson(*verdict));
   }
+  if (const auto unused = lab::UnusedFeatures(scenario, abilities); !unused.empty())
+    result["unused_features"] = unused;
   result["outcome"] =
       ToJson(lab::sim::Outcome(scenario, run.series().Sum(scenario.warmup, scenario.duration)));
   if (flags.seeds.empty()) {

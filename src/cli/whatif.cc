@@ -32,6 +32,13 @@ absl::StatusOr<whatif::Subject> ReadSubject(const Flags& flags) {
   if (const std::string& path = is_scenario ? flags.input : flags.fleet; !path.empty()) {
     absl::StatusOr<lab::Scenario> read = lab::ReadScenario(path);
     if (!read.ok()) return read.status();
+    const auto lacks_models = [](const lab::HardwareClass& it) {
+      return !it.held.empty() || std::ranges::min(it.speed) == 0;
+    };
+    if (read->NamesProducts() || read->handoffs || read->cache ||
+        std::ranges::any_of(read->classes, lacks_models))
+      return absl::InvalidArgumentError(path +
+                                        ": a study cannot have products, placement, handoffs or a cache");
     scenario = *std::move(read);
   }
   if (is_scenario) return whatif::FromScenario(*std::move(scenario), FromSeconds(flags.duration));

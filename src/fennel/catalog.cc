@@ -8,16 +8,18 @@
 
 namespace fennel {
 
-void FillCatalog(tariff::wire::Policy& policy) {
+void FillCatalog(tariff::wire::Policy& policy, const Product& product) {
   policy.clear_scorers();
   policy.clear_depths();
   for (int index = 0; index < kScorerCount; ++index) {
+    if (product.cost[index] == 0) continue;
     auto& scorer = *policy.add_scorers();
     scorer.set_name(std::string(kScorerNames[index]));
-    scorer.set_item_cost_us(kItemCostUs[index]);
+    scorer.set_item_cost_us(kItemCostUs[index] * product.cost[index]);
   }
   const Qualities mean = MeanQuality();
   for (int index = 0; index < kDepthCount; ++index) {
+    if (!product.Has(Depths()[index])) continue;
     auto& depth = *policy.add_depths();
     depth.set_name(Depths()[index].name);
     // People read these in policy files.

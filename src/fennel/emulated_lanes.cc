@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
-
-#include "fennel/ranker.h"
+#include <utility>
 
 namespace fennel {
 namespace {
@@ -16,18 +15,32 @@ Duration RoundUp(double us) { return Duration(static_cast<int64_t>(std::ceil(us)
 
 }  // namespace
 
+bool EmulatedLanes::MayShare(const tariff::Call& call, int items) const {
+  if (batch_items() == 0) return call.batches.size() <= 1;
+  const auto model = [](const tariff::Batch& batch) {
+    const auto& ranking = static_cast<const Ranking&>(*batch.ranking);
+    return std::pair(ranking.subject().product.salt, ranking.Identify(batch.scorer));
+  };
+  return items <= batch_items() &&
+         std::ranges::adjacent_find(call.batches, std::not_equal_to(), model) == call.batches.end();
+}
+
 void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
   LaneRun& run = runs_[lane] = {.ends = std::max(now, call.start)};
   int items = 0;
   for (const tariff::Batch& batch : call.batches) items += batch.size();
-  const bool too_full = batch_items() > 0 ? items > batch_items() : call.batches.size() > 1;
+  const bool may_share = MayShare(call, items);
+  const Time begins = run.ends;
   for (const tariff::Batch& batch : call.batches) {
     tariff::BatchResult& result = run.result.emplace_back(tariff::BatchResult{.started = run.ends});
-    const auto& ranking = static_cast<const Ranking&>(*batch.ranking);
+    auto& ranking = static_cast<Ranking&>(*batch.ranking);
     const std::optional<ScorerId> scorer = ranking.Identify(batch.scorer);
-    result.failed = !scorer || too_full;
-    if (!scorer || too_full) continue;
-    run.item_us = ranking.ItemUs(*scorer, hardware_.cost_jitter) / (hardware_.speed[*scorer] * speed_factor_);
+    const auto cold_us = scorer ? hardware_.ItemUs(ranking.subject(), *scorer, speed_factor_) : std::nullopt;
+    result.failed = !cold_us || !may_share;
+    if (!scorer || !cold_us || !may_share) continue;
+    run.item_us = *cold_us * cache_.Begin(begins, ranking.subject(), *scorer, ranking.cached(*scorer));
+    if (cache_.Caches(*scorer))
+      run.cached.push_back({run.result.size() - 1, {batch.ranking, &ranking}, *scorer});
     // After one item a real lane, too, knows how long the rest take.
     const double fitting = interruptible() ? tariff::Micros(call.limit) / run.item_us : items;
     const int scored = static_cast<int>(std::clamp<double>(fitting, 1, batch.size()));
@@ -75,6 +88,8 @@ Time EmulatedLanes::QuietUntil() const {
 std::optional<EmulatedLanes::Finished> EmulatedLanes::TakeFinished(Time now) {
   const auto first = std::ranges::min_element(runs_, {}, &LaneRun::ends);
   if (first->ends > now) return std::nullopt;
+  for (const auto& [batch, ranking, scorer] : std::exchange(first->cached, {}))
+    cache_.End(first->ends, ranking->subject(), scorer, first->result[batch].scored, ranking->cached(scorer));
   first->ends = tariff::kNever;
   return Finished{static_cast<int>(first - runs_.begin()), std::move(first->result)};
 }

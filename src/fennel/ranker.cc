@@ -25,10 +25,10 @@ tariff::Ranked Answer(const Candidates& candidates, std::span<const Key> scored)
 
 class ScoredRanking final : public Ranking {
  public:
-  ScoredRanking(const tariff::v1::RankRequest& request, const Features& features,
+  ScoredRanking(const tariff::v1::RankRequest& request, const Subject& subject, const Features& features,
                 const tariff::Catalog& catalog)
-      : Ranking(request.request_id(), features.history, catalog),
-        candidates_(request.request_id(), features),
+      : Ranking(subject, catalog),
+        candidates_(subject.product.Seed(subject.request_id), features),
         proof_(ProofOf(request.payload())),
         reports_quality_(!request.receipt()) {}
 
@@ -42,6 +42,23 @@ class ScoredRanking final : public Ranking {
     } else {
       keys_[stage] = kept_[stage] = Best(Scored(depth, stage - 1), items);
     }
+  }
+
+  std::vector<uint64_t> Kept(const tariff::Depth& depth, int stage) override {
+    const std::vector<Key> best = Best(Scored(depth, stage - 1), tariff::MostItems(catalog(), depth, stage));
+    std::vector<uint64_t> kept(best.size());
+    std::ranges::transform(best, kept.begin(), Position);
+    return kept;
+  }
+
+  absl::Status Resume(const tariff::Depth& depth, int stage, std::span<const uint64_t> kept) override {
+    if (stage < 1 || std::ranges::any_of(kept, [](uint64_t item) { return item >= kMaxCandidates; }))
+      return absl::OutOfRangeError("only a later stage can be resumed, on items of the retrieval list");
+    scorers_[stage] = Identify(depth.stages[stage].scorer);
+    kept_[stage].resize(kept.size());
+    std::ranges::transform(kept, kept_[stage].begin(), [](uint64_t item) { return ~static_cast<Key>(item); });
+    keys_[stage] = kept_[stage];
+    return absl::OkStatus();
   }
 
   absl::Status Score(int stage, int begin, int end) override {
@@ -83,9 +100,9 @@ class ScoredRanking final : public Ranking {
 
 class SkippedRanking final : public Ranking {
  public:
-  SkippedRanking(const tariff::v1::RankRequest& request, const Features& features,
+  SkippedRanking(const tariff::v1::RankRequest& request, const Subject& subject, const Features& features,
                  const tariff::Catalog& catalog)
-      : Ranking(request.request_id(), features.history, catalog),
+      : Ranking(subject, catalog),
         features_(features),
         proof_(ProofOf(request.payload())),
         reports_quality_(!request.receipt()) {}
@@ -116,18 +133,30 @@ std::string ProofOf(std::string_view payload) {
   return absl::StrFormat("%016x", std::hash<std::string_view>()(payload));
 }
 
-std::vector<std::string> Ranker::Scorers() const { return {kScorerNames.begin(), kScorerNames.end()}; }
+std::vector<std::string> ScorersOf(const Hardware& hardware) {
+  std::vector<std::string> names;
+  for (int scorer = 0; scorer < kScorerCount; ++scorer) {
+    if (hardware.speed[scorer] > 0) names.emplace_back(kScorerNames[scorer]);
+  }
+  return names;
+}
+
+std::vector<std::string> Ranker::Scorers() const { return ScorersOf(hardware_); }
 
 absl::StatusOr<std::unique_ptr<tariff::Ranking>> Ranker::Begin(const tariff::v1::RankRequest& request,
                                                                const tariff::Catalog& catalog) {
   const absl::StatusOr<Features> features = ReadFeatures(request);
   if (!features.ok()) return features.status();
-  if (mode_ == Mode::kSkipScoring) return std::make_unique<SkippedRanking>(request, *features, catalog);
-  return std::make_unique<ScoredRanking>(request, *features, catalog);
+  const absl::StatusOr<Product> product = ProductOf(hardware_.products, request);
+  if (!product.ok()) return product.status();
+  const Subject subject{request.request_id(), request.user_id(), features->history, *product};
+  if (mode_ == Mode::kSkipScoring)
+    return std::make_unique<SkippedRanking>(request, subject, *features, catalog);
+  return std::make_unique<ScoredRanking>(request, subject, *features, catalog);
 }
 
-tariff::Ranked Rank(uint64_t request_id, const Features& features, const Depth& depth) {
-  const Candidates candidates(request_id, features);
+tariff::Ranked Rank(uint64_t seed, const Features& features, const Depth& depth) {
+  const Candidates candidates(seed, features);
   std::vector<Key> keys(depth.candidates);
   candidates.ScoreRange(kLight, 0, keys);
   for (const tariff::Stage& stage : std::span(depth.stages).subspan(1)) {

@@ -5,31 +5,39 @@
 #include <string>
 #include <vector>
 
+#include "fennel/hardware.h"
 #include "fennel/scoring.h"
-#include "fennel/world.h"
 #include "tariff/host/ranker.h"
 
 namespace fennel {
 
-// A ranking that can also say how long its items take, so that hardware can be emulated around it.
+// A ranking that can also say how long its items take, so that hardware can be emulated around it, and that
+// can change host between stages.
 class Ranking : public tariff::Ranking {
  public:
-  Ranking(uint64_t request_id, double history, const tariff::Catalog& catalog)
-      : request_id_(request_id), history_(history), catalog_(catalog) {}
+  Ranking(const Subject& subject, const tariff::Catalog& catalog) : subject_(subject), catalog_(catalog) {}
+
+  // What `depth.stages[stage]` is to score, best first. The stages before it are complete.
+  virtual std::vector<uint64_t> Kept(const tariff::Depth& /*depth*/, int /*stage*/) { return {}; }
+  // In place of Open, on a fresh ranking: starts a later stage on what another host kept.
+  virtual absl::Status Resume(const tariff::Depth& /*depth*/, int /*stage*/,
+                              std::span<const uint64_t> /*kept*/) {
+    return absl::OkStatus();
+  }
 
   // Fennel's id of a scorer of the catalog, if it has that scorer.
   std::optional<ScorerId> Identify(int scorer) const { return FindScorer(catalog_.scorers()[scorer].name); }
-  double ItemUs(ScorerId scorer, double cost_jitter) const {
-    return TrueItemUs(request_id_, history_, scorer, cost_jitter);
-  }
+  const Subject& subject() const { return subject_; }
+  // For the host's UserCache.
+  UserCache::Stage& cached(ScorerId scorer) { return cached_[scorer]; }
 
  protected:
   const tariff::Catalog& catalog() const { return catalog_; }
 
  private:
-  uint64_t request_id_;
-  double history_;
+  Subject subject_;
   const tariff::Catalog& catalog_;
+  std::array<UserCache::Stage, kScorerCount> cached_;
 };
 
 // Shows that a payload reached the ranker whole: the payload itself if it is short, and else its hash.
@@ -45,7 +53,9 @@ class Ranker : public tariff::Ranker {
     kSkipScoring,
   };
 
-  explicit Ranker(Mode mode = Mode::kScore) : mode_(mode) {}
+  // It has the scorers and the products of `hardware`.
+  explicit Ranker(Mode mode = Mode::kScore, Hardware hardware = {})
+      : mode_(mode), hardware_(std::move(hardware)) {}
 
   std::vector<std::string> Scorers() const override;
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
@@ -53,9 +63,13 @@ class Ranker : public tariff::Ranker {
 
  private:
   Mode mode_;
+  Hardware hardware_;
 };
 
-// The right answer at a depth, in one call.
-tariff::Ranked Rank(uint64_t request_id, const Features& features, const Depth& depth);
+// The names of those that it can run.
+std::vector<std::string> ScorersOf(const Hardware& hardware);
+
+// The right answer at a depth, in one call. `seed` is Product::Seed.
+tariff::Ranked Rank(uint64_t seed, const Features& features, const Depth& depth);
 
 }  // namespace fennel

@@ -9,8 +9,6 @@
 namespace fennel {
 namespace {
 
-constexpr int kModelItems = 100;
-constexpr int kRerankItems = 25;
 constexpr double kLeastHistory = 0.4;
 constexpr double kMostHistory = 3;
 
@@ -31,9 +29,10 @@ std::array<Depth, kDepthCount> ListDepths() {
     for (const ScorerId scorer : {kMedium, kLarge}) {
       const std::string_view model = kScorerNames[scorer];
       const std::string name = stem + std::string(model);
-      const tariff::Stage second{scorer, kModelItems};
+      const tariff::Stage second{scorer, kStageItems[scorer]};
+      const tariff::Stage third{kRerank, kStageItems[kRerank]};
       depths[count++] = {name, candidates, model, false, {light, second}};
-      depths[count++] = {name + "_rerank", candidates, model, true, {light, second, {kRerank, kRerankItems}}};
+      depths[count++] = {name + "_rerank", candidates, model, true, {light, second, third}};
     }
   }
   return depths;
@@ -88,6 +87,15 @@ std::optional<int> FindDepth(std::string_view name) {
   const auto found = std::ranges::find(depths, name, &Depth::name);
   if (found == depths.end()) return std::nullopt;
   return static_cast<int>(found - depths.begin());
+}
+
+std::optional<int> FindDepth(int candidates, int model, bool rerank) {
+  for (int index = 0; const Depth& depth : Depths()) {
+    const int its_model = depth.stages.size() > 1 ? depth.stages[1].scorer : 0;
+    if (depth.candidates == candidates && depth.rerank == rerank && its_model == model) return index;
+    ++index;
+  }
+  return std::nullopt;
 }
 
 }  // namespace fennel

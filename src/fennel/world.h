@@ -25,6 +25,8 @@ using ByScorer = std::array<double, kScorerCount>;
 inline constexpr ByScorer kAllOnes = {1, 1, 1, 1};
 // At speed 1 and history 1.
 inline constexpr ByScorer kItemCostUs = {15, 60, 240, 1000};
+// A whole stage of each. That of `light` is the baseline's, and may grow.
+inline constexpr std::array<int, kScorerCount> kStageItems = {200, 100, 100, 25};
 inline constexpr double kDefaultCostJitter = 0.2;
 
 std::optional<ScorerId> FindScorer(std::string_view name);
@@ -61,5 +63,7 @@ inline constexpr int kDepthCount = 25;
 // 200_none, which is the baseline, then 200_medium, 200_medium_rerank, 200_large, ... 3200_large_rerank.
 std::span<const Depth, kDepthCount> Depths();
 std::optional<int> FindDepth(std::string_view name);
+// `model` is kMedium, kLarge, or 0 for none.
+std::optional<int> FindDepth(int candidates, int model, bool rerank);
 
 }  // namespace fennel

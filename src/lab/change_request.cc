@@ -1,5 +1,7 @@
 #include "lab/change_request.h"
 
+#include <algorithm>
+
 #include "tariff/economy/random.h"
 
 namespace tariff::lab {
@@ -17,7 +19,13 @@ wire::ChangeRequest ToChangeRequest(const Scenario& scenario, int event) {
     request.mutable_floor()->set_hardware(change.hardware ? scenario.classes[*change.hardware].name : "");
     request.mutable_floor()->set_price(change.value);
   } else {
-    request.mutable_disabled()->mutable_names()->Assign(change.disabled.begin(), change.disabled.end());
+    auto& disabled = *request.mutable_disabled();
+    for (const std::string& name : change.disabled) {
+      const auto has = [&](const Product& it) {
+        return it.models.cost[fennel::FindScorer(name).value()] > 0;
+      };
+      if (std::ranges::any_of(scenario.products, has)) disabled.add_names(name);
+    }
   }
   return request;
 }

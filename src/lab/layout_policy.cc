@@ -15,6 +15,14 @@ void Disable(const std::vector<std::string>& names, wire::Policy& policy) {
   }
 }
 
+// A policy has one ladder of depths, so that is the product's where there is only one, and else Fennel's own.
+void FillLadder(const Scenario& scenario, wire::Policy& policy) {
+  const bool alone = scenario.product_count() == 1;
+  policy.set_deadline_ms(static_cast<double>((alone ? scenario.Deadline(0) : scenario.deadline).count()) /
+                         1e3);
+  fennel::FillCatalog(policy, alone ? scenario.products.front().models : fennel::Product{});
+}
+
 void AddCell(const Scenario& scenario, const Layout& layout, const Cell& cell, wire::Policy::Cell& out) {
   out.set_name(cell.name);
   out.set_region(scenario.regions[cell.region].name);
@@ -56,18 +64,20 @@ void SetFloor(const wire::Policy::PriceFloor& floor, wire::Policy& policy) {
 
 wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout) {
   wire::Policy policy;
-  policy.set_deadline_ms(static_cast<double>(scenario.deadline.count()) / 1e3);
   policy.set_host_budget(scenario.host_budget);
   policy.set_fleet_budget(scenario.fleet_budget);
   policy.set_sample_share(kDefaultSampleShare);
-  fennel::FillCatalog(policy);
+  FillLadder(scenario, policy);
   Disable(scenario.disabled, policy);
   for (const HardwareClass& hardware : scenario.classes) {
     wire::Policy::HardwareClass& out = *policy.add_classes();
     out.set_name(hardware.name);
     out.set_lanes(hardware.lanes);
-    for (size_t s = 0; s < kScorerNames.size(); ++s)
-      (*out.mutable_speed())[std::string(kScorerNames[s])] = hardware.speed[s];
+    // Hosts say themselves which scorers they lack.
+    for (const wire::Policy::Scorer& scorer : policy.scorers()) {
+      const double speed = hardware.speed[fennel::FindScorer(scorer.name()).value()];
+      if (speed > 0) (*out.mutable_speed())[scorer.name()] = speed;
+    }
   }
   for (int r = 0; r < scenario.region_count(); ++r) {
     const Region& region = scenario.regions[r];

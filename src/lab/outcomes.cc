@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kGather = FromMillis(100);
 constexpr size_t kMostReceiptBytes = 256 << 10;
 
-double TrueQuality(const Request& request, const v1::Answer& answer) {
+double TrueQuality(const Scenario& scenario, const Request& request, const v1::Answer& answer) {
   // Without scoring, answers have no items.
   if (answer.items().empty()) {
     return fennel::ExpectedQuality(request.breadth,
@@ -19,7 +19,8 @@ double TrueQuality(const Request& request, const v1::Answer& answer) {
   }
   std::vector<fennel::Key> keys;
   for (const uint64_t position : answer.items()) keys.push_back(~static_cast<fennel::Key>(position));
-  return fennel::Candidates(request.id, {request.breadth, request.ambiguity, request.history}).Quality(keys);
+  const uint64_t seed = scenario.products[ProductOf(scenario, request)].models.Seed(request.id);
+  return fennel::Candidates(seed, {request.breadth, request.ambiguity, request.history}).Quality(keys);
 }
 
 }  // namespace
@@ -30,7 +31,7 @@ void OutcomeReporter::OnResponse(Time now, const Request& request, const v1::Ran
   if (random.Uniform() >= scenario_.outcomes->share) return;
   v1::Outcomes::Outcome outcome;
   outcome.set_receipt(response.answer().receipt());
-  outcome.set_quality(static_cast<float>(TrueQuality(request, response.answer()) +
+  outcome.set_quality(static_cast<float>(TrueQuality(scenario_, request, response.answer()) +
                                          scenario_.outcomes->noise * fennel::Normal(random)));
   waiting_.emplace_back(now + scenario_.outcomes->delay, std::move(outcome));
 }

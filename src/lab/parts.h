@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 
+#include "lab/abilities.h"
 #include "tariff/client/caller.h"
 #include "tariff/control/coordinator.h"
 #include "tariff/gateway/gateway.h"
@@ -20,6 +21,7 @@ struct Parts {
   std::function<std::unique_ptr<Role>(GatewayConfig, Network&, ValueModel*)> gateway = MakeGateway;
   std::function<std::unique_ptr<Host>(HostConfig, Network&, Ranker&, Lanes&, Ledger*)> host = MakeHost;
   std::function<std::unique_ptr<Caller>(CallerConfig, Network&)> caller = MakeCaller;
+  Abilities abilities{};
 };
 
 }  // namespace tariff::lab

@@ -104,7 +104,8 @@ RunWriter::RunWriter(const Scenario& scenario, const std::filesystem::path& fold
       opened_(StartFolder(scenario, folder)),
       record_(folder / "record.csv",
               "request_id,origin,surface,value,breadth,ambiguity,history,sent_us,received_us,client_stall_us,"
-              "outcome,reason,region,class,host,candidates,model,rerank,version,items"),
+              "outcome,reason,region,class,host,candidates,model,rerank,version,items,"
+              "user_id,first_class,first_host,first_stages"),
       grants_(folder / "grants.csv", "region,class,host,request_id,start_us,duration_us,optional"),
       changes_(folder / "changes.csv", "event,submitted_us,acknowledged_us,version,read_back"),
       victims_(folder / "faults.csv", "event,node"),
@@ -127,16 +128,22 @@ void RunWriter::Add(const RecordRow& row) {
   const std::string_view region =
       row.host.region < 0 ? std::string_view() : scenario_.regions[row.host.region].name;
   if (row.outcome == RecordRow::Outcome::kLost) {
-    fmt::format_to(out, ",{},lost,,,,,,,,,\n", row.client_stall.count());
+    fmt::format_to(out, ",{},lost,,,,,,,,,,", row.client_stall.count());
   } else if (row.outcome == RecordRow::Outcome::kRefused) {
-    fmt::format_to(out, "{},{},refused,{},{},,,,,,,\n", row.received.count(), row.client_stall.count(),
+    fmt::format_to(out, "{},{},refused,{},{},,,,,,,,", row.received.count(), row.client_stall.count(),
                    ReasonName(row.reason), region);
   } else {
     fmt::format_to(out, FMT_COMPILE("{},{},answered,,{},{},{},{},{},{:d},{},"), row.received.count(),
                    row.client_stall.count(), region, scenario_.classes[row.host.hardware].name,
                    row.host.number, row.candidates, kModelNames[row.model], row.rerank, row.version);
     for (const uint16_t item : row.items) fmt::format_to(out, FMT_COMPILE("{} "), item);
-    line[line.size() - 1] = '\n';
+    line[line.size() - 1] = ',';
+  }
+  if (row.outcome == RecordRow::Outcome::kAnswered && row.first_stages > 0) {
+    fmt::format_to(out, FMT_COMPILE("{},{},{},{}\n"), request.user,
+                   scenario_.classes[row.first_host.hardware].name, row.first_host.number, row.first_stages);
+  } else {
+    fmt::format_to(out, FMT_COMPILE("{},,,\n"), request.user);
   }
   record_.Write({line.data(), line.size()});
 }

@@ -49,13 +49,19 @@ struct RecordRow {
   Duration client_stall{};
   Outcome outcome = Outcome::kLost;
   v1::Refusal::Reason reason = v1::Refusal::REASON_UNSPECIFIED;
-  HostId host;  // of a refusal, at most the region
+  HostId host;  // that ran the last stage; of a refusal, at most the region
+  // After a handoff, the other host, which is of the same region, and how many stages it ran. Otherwise 0.
+  HostId first_host;
+  int first_stages = 0;
   int candidates = 0;
   int model = 0;  // an index into kModelNames
   bool rerank = false;
   uint64_t version = 0;
   std::array<uint16_t, 10> items{};  // all 0 if a simulation skips scoring
   float price = 0;                   // for series.csv only
+
+  // Its place in fennel::Depths(), if it states one of those.
+  std::optional<int> Depth() const { return fennel::FindDepth(candidates, model, rerank); }
 };
 
 // A response that is neither a well-formed answer nor a refusal counts as lost. So does an answer that does

@@ -33,6 +33,28 @@ std::optional<int> Scenario::FindRegion(std::string_view name) const { return Fi
 std::optional<int> Scenario::FindClass(std::string_view name) const { return FindByName(classes, name); }
 std::optional<int> Scenario::FindSurface(std::string_view name) const { return FindByName(surfaces, name); }
 
+Duration Scenario::ShortestDeadline() const {
+  Duration shortest = deadline;
+  for (int product = 0; product < product_count(); ++product)
+    shortest = std::min(shortest, Deadline(product));
+  return shortest;
+}
+
+bool Scenario::HasHosts(int hardware) const {
+  return std::ranges::any_of(regions, [&](const Region& region) { return region.hosts[hardware] > 0; });
+}
+
+fennel::Hardware Scenario::HardwareOf(int hardware) const {
+  const HardwareClass& it = classes[hardware];
+  fennel::Hardware machine{it.lanes, it.speed, cost_jitter, it.call_us, it.batch_items, {}, cache};
+  for (const Surface& surface : surfaces) {
+    if (it.Holds(surface.product)) machine.products[surface.name] = products[surface.product].models;
+  }
+  if (machine.products.empty()) machine.speed = {};
+  if (!NamesProducts()) machine.products.clear();
+  return machine;
+}
+
 int64_t Scenario::Lanes(std::optional<int> region) const {
   int64_t lanes = 0;
   for (int r = 0; r < region_count(); ++r) {

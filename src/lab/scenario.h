@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
-#include "fennel/world.h"
+#include "fennel/hardware.h"
 #include "lab/stalls.h"
 #include "tariff/economy/units.h"
 
@@ -17,12 +17,23 @@ namespace tariff::lab {
 
 using fennel::kScorerNames;
 
+struct Product {
+  std::string name;  // empty in a scenario that names no products
+  fennel::Product models{};
+  std::optional<Duration> deadline{};  // the scenario's, if it has none
+};
+
 struct HardwareClass {
   std::string name;
   int lanes = 1;
-  fennel::ByScorer speed = fennel::kAllOnes;
-  double call_us = 0;   // what each call of a scorer takes on top of its items
+  fennel::ByScorer speed = fennel::kAllOnes;  // 0 for a scorer that it cannot run
+  double call_us = 0;                         // what each call of a scorer takes on top of its items
   int batch_items = 0;  // the most items in a call that requests share; 0 if they cannot
+  // By product, whether it holds the models. Empty for all.
+  std::vector<bool> held{};
+
+  bool Holds(int product) const { return held.empty() || held[product]; }
+  bool RunsBaselineOf(int product) const { return speed[fennel::kLight] > 0 && Holds(product); }
 };
 
 struct Surface {
@@ -33,6 +44,7 @@ struct Surface {
   std::array<int, 2> breadth{0, 255};
   std::array<int, 2> ambiguity{0, 255};
   double history_sigma = 0.45;
+  int product = 0;
 };
 
 struct Region {
@@ -113,14 +125,21 @@ struct Outcomes {
   double noise = 0;  // a standard deviation
 };
 
-// A fleet, its traffic and what befalls it. Classes, surfaces and regions stand in the file's order.
+// That share of the requests repeats the user and the surface of one that came about `after` earlier.
+struct Returning {
+  double share = 0;
+  Duration after{};  // the mean of an exponential time
+};
+
+// A fleet, its traffic and what befalls it. Products, classes, surfaces and regions stand in the file's
+// order.
 struct Scenario {
   enum class ValueModel { kExact, kNone };
 
   uint64_t seed = 0;
   Duration duration{};
   Duration warmup = std::chrono::seconds(10);
-  Duration deadline = std::chrono::milliseconds(180);
+  Duration deadline = std::chrono::milliseconds(180);  // no product's is longer
   double host_budget = 0.9;
   double fleet_budget = 1;
   std::vector<std::string> disabled;
@@ -137,6 +156,10 @@ struct Scenario {
   ValueModel value_model = ValueModel::kExact;
   double estimate_noise = 0;  // the sigma of a log-normal error in each scorer's gain
   std::optional<Outcomes> outcomes;
+  // Whether a request may change host once, within a region, after its first or second stage.
+  bool handoffs = false;
+  std::optional<Returning> returning;
+  std::optional<fennel::CacheRule> cache;
   // Each node's clock is ahead by up to this much, and (simulated only) runs fast or slow by up to this
   // share.
   Duration clock_skew{};
@@ -144,6 +167,7 @@ struct Scenario {
   // Faults may together leave users no way to a host, or a change no way to a region. If set, the checker
   // reports what follows from that, and does not blame the fleet for it.
   bool excuse_outages = false;
+  std::vector<Product> products{Product{}};  // never empty
   std::vector<HardwareClass> classes;
   std::vector<Surface> surfaces;
   std::vector<Region> regions;
@@ -151,6 +175,15 @@ struct Scenario {
 
   int region_count() const { return static_cast<int>(regions.size()); }
   int class_count() const { return static_cast<int>(classes.size()); }
+  int product_count() const { return static_cast<int>(products.size()); }
+  bool NamesProducts() const { return !products.front().name.empty(); }
+  int ProductOf(int surface) const { return surfaces[surface].product; }
+  Duration Deadline(int product) const { return products[product].deadline.value_or(deadline); }
+  Duration ShortestDeadline() const;
+  // Whether any region has a host of the class.
+  bool HasHosts(int hardware) const;
+  // What a host of the class pretends to be.
+  fennel::Hardware HardwareOf(int hardware) const;
   std::optional<int> FindRegion(std::string_view name) const;
   std::optional<int> FindClass(std::string_view name) const;
   std::optional<int> FindSurface(std::string_view name) const;

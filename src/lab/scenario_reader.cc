@@ -1,158 +1,77 @@
-#include <toml++/toml.h>
+#include <map>
 
-#include <algorithm>
-#include <cmath>
-#include <limits>
-#include <set>
-#include <span>
-
-#include "fmt/format.h"
 #include "lab/scenario.h"
+#include "lab/scenario_table.h"
 #include "lab/scenario_words.h"
 #include "tariff/disk/files.h"
 
-namespace tariff::lab {
+namespace tariff::lab::reading {
 namespace {
 
-struct Range {
-  double low;
-  double high;
-  bool above_low = false;
-};
-constexpr Range kShare{0, 1, true};
-constexpr Range kPositive{0, 1e12, true};
-constexpr Range kAtLeastZero{0, 1e12};
-constexpr Range kSeconds{0, 1e7};
 constexpr Range kSigma{0, 20};
-constexpr int64_t kLargest = std::numeric_limits<int64_t>::max();
+constexpr Range kProperShare{0, 1, true, true};
+constexpr Range kSomeSeconds{1e-6, kSeconds.high};
 constexpr int kMaxRegions = 64;
+constexpr int kMaxProducts = 4096;
 constexpr int kMaxPayloadBytes = 256 << 10;  // the public API's limit
-constexpr size_t kMaxNameBytes = 40;
 
-Duration ToDuration(double seconds) { return Duration(std::llround(seconds * 1e6)); }
-
-// Unwinds to ParseScenario, with the line at fault.
-[[noreturn]] void Fail(const toml::node& where, const std::string& message) {
-  throw toml::parse_error(message.c_str(), where.source());
+// Any but `light`.
+std::vector<fennel::ScorerId> ReadOptionalScorers(const toml::node& node, std::string_view key,
+                                                  std::string_view each) {
+  std::vector<fennel::ScorerId> scorers;
+  for (const toml::node& name : AsArray(node, key))
+    scorers.push_back(
+        static_cast<fennel::ScorerId>(1 + AsChoice(name, each, std::span(kScorerNames).subspan(1))));
+  return scorers;
 }
-
-double AsNumber(const toml::node& node, std::string_view what, Range range) {
-  const double number = node.is_number() ? node.value_or(std::nan("")) : std::nan("");
-  if (!(number >= range.low && number <= range.high) || (range.above_low && number == range.low)) {
-    Fail(node, fmt::format("{} must be a number {} {:g} and at most {:g}", what,
-                           range.above_low ? "above" : "of at least", range.low, range.high));
-  }
-  return number;
-}
-
-int64_t AsInteger(const toml::node& node, std::string_view what, int64_t low, int64_t high) {
-  const std::optional<int64_t> number = node.is_number() ? node.value<int64_t>() : std::nullopt;
-  if (!number || *number < low || *number > high) {
-    Fail(node, fmt::format("{} must be a whole number from {} to {}", what, low, high));
-  }
-  return *number;
-}
-
-int AsChoice(const toml::node& node, std::string_view what, std::span<const std::string_view> words) {
-  const auto found = std::ranges::find(words, node.value_or(std::string_view()));
-  if (found == words.end()) Fail(node, fmt::format("{} must be one of: {}", what, fmt::join(words, ", ")));
-  return static_cast<int>(found - words.begin());
-}
-
-const toml::array& AsArray(const toml::node& node, std::string_view what) {
-  if (!node.is_array()) Fail(node, fmt::format("{} must be a list", what));
-  return *node.as_array();
-}
-
-const toml::array& AsPair(const toml::node& node, std::string_view what) {
-  if (!node.is_array() || node.as_array()->size() != 2) Fail(node, fmt::format("{} must be a pair", what));
-  return *node.as_array();
-}
-
-template <class Named>
-std::vector<std::string_view> Names(const std::vector<Named>& all) {
-  std::vector<std::string_view> names;
-  names.reserve(all.size());
-  for (const Named& one : all) names.emplace_back(one.name);
-  return names;
-}
-
-// A table whose keys must all be asked for.
-class Table {
- public:
-  Table(const toml::node& node, std::string name) : node_(node), name_(std::move(name)) {
-    if (!node.is_table()) Fail(node, fmt::format("{} must be a table", name_));
-  }
-
-  const toml::node* Find(std::string_view key) {
-    known_.insert(key);
-    return node_.as_table()->get(key);
-  }
-
-  const toml::node& Need(std::string_view key) {
-    const toml::node* found = Find(key);
-    if (found == nullptr) Fail(node_, fmt::format("{} needs `{}`", name_, key));
-    return *found;
-  }
-
-  double Number(std::string_view key, Range range) { return AsNumber(Need(key), key, range); }
-  double Number(std::string_view key, Range range, double fallback) {
-    return Find(key) != nullptr ? Number(key, range) : fallback;
-  }
-  int64_t Integer(std::string_view key, int64_t low, int64_t high, int64_t fallback) {
-    return Find(key) != nullptr ? AsInteger(Need(key), key, low, high) : fallback;
-  }
-  int Choice(std::string_view key, std::span<const std::string_view> words) {
-    return AsChoice(Need(key), key, words);
-  }
-  std::optional<int> ChoiceIfAny(std::string_view key, std::span<const std::string_view> words) {
-    return Find(key) != nullptr ? std::optional(Choice(key, words)) : std::nullopt;
-  }
-
-  // The tables in this one, in the file's order. Their names end up in paths, certificates and CSV files.
-  std::vector<std::pair<std::string, Table>> Children() const {
-    std::vector<std::pair<toml::source_position, std::string_view>> keys;
-    for (const auto& [key, child] : *node_.as_table()) keys.emplace_back(key.source().begin, key.str());
-    std::ranges::sort(keys, [](const auto& a, const auto& b) { return a.first < b.first; });
-    if (keys.empty()) Fail(node_, fmt::format("{} is empty", name_));
-    std::vector<std::pair<std::string, Table>> children;
-    for (const auto& [position, key] : keys) {
-      const toml::node& child = *node_.as_table()->get(key);
-      const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
-      if (key.empty() || key.size() > kMaxNameBytes || !std::ranges::all_of(key, plain)) {
-        Fail(child, fmt::format("a name has 1 to {} letters, digits, - or _", kMaxNameBytes));
-      }
-      children.emplace_back(key, Table(child, fmt::format("{}.{}", name_, key)));
-    }
-    return children;
-  }
-
-  void RejectTheRest() const {
-    for (const auto& [key, child] : *node_.as_table()) {
-      if (known_.contains(key.str())) continue;
-      Fail(child,
-           fmt::format("unknown key `{}` in {}; it takes: {}", key.str(), name_, fmt::join(known_, ", ")));
-    }
-  }
-
-  const toml::node& node() const { return node_; }
-
- private:
-  const toml::node& node_;
-  std::string name_;
-  std::set<std::string_view> known_;
-};
 
 std::vector<std::string> ReadDisabled(const toml::node& node) {
-  const auto optional_scorers = std::span(kScorerNames).subspan(1);
   std::vector<std::string> names;
-  for (const toml::node& name : AsArray(node, "disabled")) {
-    names.emplace_back(optional_scorers[AsChoice(name, "a disabled scorer", optional_scorers)]);
-  }
+  for (const fennel::ScorerId scorer : ReadOptionalScorers(node, "disabled", "a disabled scorer"))
+    names.emplace_back(kScorerNames[scorer]);
   return names;
 }
 
-std::vector<HardwareClass> ReadClasses(const toml::node* node, Duration deadline) {
+Product ReadProduct(const std::string& name, Table& table, Duration longest) {
+  Product product{.name = name,
+                  .models = {.salt = static_cast<uint64_t>(table.Integer("salt", 0, kLargest, 0))}};
+  if (table.Find("deadline_ms") != nullptr)
+    product.deadline = ToDuration(table.Number("deadline_ms", {1, 1e3 * Seconds(longest) + 1e-6}) / 1e3);
+  if (std::optional<Table> cost = table.Optional("cost")) {
+    for (size_t s = 0; s < kScorerNames.size(); ++s)
+      product.models.cost[s] = cost->Number(kScorerNames[s], {0, 1e6, true}, 1);
+    cost->RejectTheRest();
+  }
+  if (const toml::node* without = table.Find("without")) {
+    for (const fennel::ScorerId scorer :
+         ReadOptionalScorers(*without, "without", "a scorer that a product lacks"))
+      product.models.cost[scorer] = 0;
+  }
+  table.RejectTheRest();
+  return product;
+}
+
+std::vector<Product> ReadProducts(const Table& all, Duration longest) {
+  auto tables = all.Children();
+  if (tables.size() > kMaxProducts)
+    Fail(all.node(), fmt::format("there are more than {} products", kMaxProducts));
+  std::vector<Product> products;
+  std::map<uint64_t, std::string> by_salt;
+  for (auto& [name, table] : tables) {
+    products.push_back(ReadProduct(name, table, longest));
+    const auto [owner, is_new] = by_salt.emplace(products.back().models.salt, name);
+    if (!is_new)
+      Fail(table.node(), fmt::format("{} and {} each need a salt of their own", owner->second, name));
+  }
+  return products;
+}
+
+int AsProduct(const toml::node& node, const Scenario& scenario) {
+  if (!scenario.NamesProducts()) Fail(node, "this names a product, but the scenario has no [products]");
+  return AsChoice(node, "a product", Names(scenario.products));
+}
+
+std::vector<HardwareClass> ReadClasses(const toml::node* node, const Scenario& scenario) {
   if (node == nullptr) {
     return {{"gen1", 1, {0.7, 0.55, 0.4, 0.35}}, {"gen2", 1, {1, 1, 1, 1}}, {"gen3", 1, {0.9, 1.8, 3, 3.5}}};
   }
@@ -161,15 +80,14 @@ std::vector<HardwareClass> ReadClasses(const toml::node* node, Duration deadline
     HardwareClass hardware{.name = name, .lanes = static_cast<int>(table.Integer("lanes", 1, 1024, 1))};
     Table speed(table.Need("speed"), "speed");
     for (size_t s = 0; s < kScorerNames.size(); ++s)
-      hardware.speed[s] = speed.Number(kScorerNames[s], kPositive);
+      hardware.speed[s] = speed.Number(kScorerNames[s], kAtLeastZero);
     speed.RejectTheRest();
     hardware.call_us = table.Number("call_us", kAtLeastZero, 0);
     hardware.batch_items = static_cast<int>(table.Integer("batch_items", 0, 100'000'000, 0));
-    const double item_us = fennel::kItemCostUs[fennel::kLight] / hardware.speed[fennel::kLight];
-    const double full_ms = (hardware.call_us + hardware.batch_items * item_us) / 1e3;
-    if (full_ms > 1e3 * Seconds(deadline) / 2) {
-      Fail(table.node(), fmt::format("a full call of baselines takes {:g} ms on {}: over half the deadline",
-                                     full_ms, name));
+    if (const toml::node* held = table.Find("products")) {
+      hardware.held.resize(scenario.products.size());
+      for (const toml::node& product : AsArray(*held, "products"))
+        hardware.held[AsProduct(product, scenario)] = true;
     }
     table.RejectTheRest();
     classes.push_back(hardware);
@@ -177,13 +95,41 @@ std::vector<HardwareClass> ReadClasses(const toml::node* node, Duration deadline
   return classes;
 }
 
-Outcomes ReadOutcomes(const toml::node& node) {
-  Table table(node, "outcomes");
-  const Outcomes outcomes{.share = table.Number("share", {0, 1}),
-                          .delay = ToDuration(table.Number("delay_s", kSeconds)),
-                          .noise = table.Number("noise", kAtLeastZero)};
-  table.RejectTheRest();
-  return outcomes;
+void CheckFullCalls(const toml::node& classes, const Scenario& scenario) {
+  for (int index = 0; index < scenario.class_count(); ++index) {
+    const HardwareClass& hardware = scenario.classes[index];
+    const double speed = hardware.speed[fennel::kLight];
+    const double items_us =
+        speed > 0 ? hardware.batch_items * fennel::kItemCostUs[fennel::kLight] / speed : 0;
+    for (int p = 0; p < scenario.product_count() && scenario.HasHosts(index); ++p) {
+      const Product& product = scenario.products[p];
+      const double full_ms = (hardware.call_us + items_us * product.models.cost[fennel::kLight]) / 1e3;
+      if (!hardware.Holds(p) || full_ms <= 1e3 * Seconds(scenario.Deadline(p)) / 2) continue;
+      Fail(*classes.as_table()->get(hardware.name),
+           fmt::format("a full call of baselines takes {:g} ms on {}: over half the deadline{}{}", full_ms,
+                       hardware.name, scenario.NamesProducts() ? " of " : "", product.name));
+    }
+  }
+}
+
+void ReadUsers(Table& top, Scenario& scenario) {
+  scenario.users = top.Integer("users", 1, int64_t{1} << 50, static_cast<int64_t>(scenario.users));
+  scenario.zipf = top.Number("zipf", {0, 50}, scenario.zipf);
+  if (std::optional<Table> table = top.Optional("outcomes")) {
+    scenario.outcomes = {.share = table->Number("share", {0, 1}),
+                         .delay = ToDuration(table->Number("delay_s", kSeconds)),
+                         .noise = table->Number("noise", kAtLeastZero)};
+    table->RejectTheRest();
+  }
+  if (std::optional<Table> table = top.Optional("returning")) {
+    scenario.returning = {table->Number("share", kProperShare),
+                          ToDuration(table->Number("after_s", kSomeSeconds))};
+    table->RejectTheRest();
+  }
+  if (std::optional<Table> table = top.Optional("cache")) {
+    scenario.cache = {table->Number("warm", kProperShare), ToDuration(table->Number("keep_s", kSomeSeconds))};
+    table->RejectTheRest();
+  }
 }
 
 std::array<int, 2> ReadByteRange(Table& table, std::string_view key) {
@@ -193,7 +139,7 @@ std::array<int, 2> ReadByteRange(Table& table, std::string_view key) {
   return {static_cast<int>(low), static_cast<int>(AsInteger(pair[1], key, low, 255))};
 }
 
-std::vector<Surface> ReadSurfaces(const toml::node* node) {
+std::vector<Surface> ReadSurfaces(const toml::node* node, const Scenario& scenario) {
   if (node == nullptr) return {{"feed", 0.8, 1, 0.9}, {"ads", 0.2, 2, 1.3}};
   std::vector<Surface> surfaces;
   for (auto& [name, table] : Table(*node, "surfaces").Children()) {
@@ -204,6 +150,8 @@ std::vector<Surface> ReadSurfaces(const toml::node* node) {
                         .breadth = ReadByteRange(table, "breadth"),
                         .ambiguity = ReadByteRange(table, "ambiguity"),
                         .history_sigma = table.Number("history_sigma", kSigma, Surface().history_sigma)});
+    if (scenario.NamesProducts() || table.Find("product") != nullptr)
+      surfaces.back().product = AsProduct(table.Need("product"), scenario);
     table.RejectTheRest();
   }
   if (std::ranges::max(surfaces, {}, &Surface::share).share == 0) Fail(*node, "no surface has a share");
@@ -341,7 +289,7 @@ Event ReadEvent(const toml::node& node, const Scenario& scenario) {
   event.at = ToDuration(table.Number("at_s", kSeconds));
   if (event.at >= scenario.duration) Fail(table.Need("at_s"), "at_s must be less than duration_s");
   if (!event.IsChange() && table.Find("for_s") != nullptr) {
-    event.end = event.at + ToDuration(table.Number("for_s", {1e-6, kSeconds.high}));
+    event.end = event.at + ToDuration(table.Number("for_s", kSomeSeconds));
   }
   if (event.kind != Event::Kind::kPolicy && event.kind != Event::Kind::kEstimatorBias) {
     event.region = table.ChoiceIfAny("region", Names(scenario.regions));
@@ -374,22 +322,23 @@ Scenario ReadTop(const toml::table& root) {
   scenario.cell_hosts = static_cast<int>(table.Integer("cell_hosts", 1, 10'000, scenario.cell_hosts));
   scenario.relay_cells = static_cast<int>(table.Integer("relay_cells", 1, 100'000, scenario.relay_cells));
   scenario.cost_jitter = table.Number("cost_jitter", {0, 1}, scenario.cost_jitter);
-  scenario.users = table.Integer("users", 1, int64_t{1} << 50, static_cast<int64_t>(scenario.users));
-  scenario.zipf = table.Number("zipf", {0, 50}, scenario.zipf);
+  ReadUsers(table, scenario);
   scenario.clock_skew = ToDuration(table.Number("clock_skew_s", kSeconds, 0));
   scenario.clock_drift = table.Number("clock_drift", {0, 0.5}, 0);
-  if (const toml::node* excuse = table.Find("excuse_outages")) {
-    if (!excuse->is_boolean()) Fail(*excuse, "excuse_outages must be true or false");
-    scenario.excuse_outages = excuse->value_or(false);
-  }
+  scenario.excuse_outages = table.Flag("excuse_outages");
+  scenario.handoffs = table.Flag("handoffs");
   scenario.payload_bytes = static_cast<int>(table.Integer("payload_bytes", 0, kMaxPayloadBytes, 0));
   scenario.value_model =
       static_cast<Scenario::ValueModel>(table.ChoiceIfAny("value_model", kValueModelWords).value_or(0));
   scenario.estimate_noise = table.Number("estimate_noise", kSigma, 0);
-  if (const toml::node* outcomes = table.Find("outcomes")) scenario.outcomes = ReadOutcomes(*outcomes);
-  scenario.classes = ReadClasses(table.Find("classes"), scenario.deadline);
-  scenario.surfaces = ReadSurfaces(table.Find("surfaces"));
+  if (const std::optional<Table> products = table.Optional("products")) {
+    scenario.products = ReadProducts(*products, scenario.deadline);
+    if (table.Find("surfaces") == nullptr) Fail(products->node(), "products need [surfaces] that name them");
+  }
+  scenario.classes = ReadClasses(table.Find("classes"), scenario);
+  scenario.surfaces = ReadSurfaces(table.Find("surfaces"), scenario);
   ReadRegions(table.Need("regions"), scenario);
+  if (const toml::node* classes = table.Find("classes")) CheckFullCalls(*classes, scenario);
   if (const toml::node* events = table.Find("events")) {
     for (const toml::node& event : AsArray(*events, "events"))
       scenario.events.push_back(ReadEvent(event, scenario));
@@ -399,10 +348,13 @@ Scenario ReadTop(const toml::table& root) {
 }
 
 }  // namespace
+}  // namespace tariff::lab::reading
+
+namespace tariff::lab {
 
 absl::StatusOr<Scenario> ParseScenario(std::string_view text, std::string_view source) {
   try {
-    return ReadTop(toml::parse(text));
+    return reading::ReadTop(toml::parse(text));
   } catch (const toml::parse_error& error) {
     return absl::InvalidArgumentError(
         fmt::format("{}:{}: {}", source, error.source().begin.line, error.description()));

@@ -23,8 +23,8 @@ class Lines {
   void Time(std::string_view key, Duration time) {
     Add("{} = {}", key, static_cast<double>(time.count()) / 1e6);
   }
-  void Disabled(const std::vector<std::string>& names) {
-    Add("disabled = [{}]", names.empty() ? "" : fmt::format("\"{}\"", fmt::join(names, "\", \"")));
+  void Words(std::string_view key, const std::vector<std::string>& names) {
+    Add("{} = [{}]", key, names.empty() ? "" : fmt::format("\"{}\"", fmt::join(names, "\", \"")));
   }
 
   const std::string& text() const { return text_; }
@@ -32,6 +32,37 @@ class Lines {
  private:
   std::string text_;
 };
+
+void AddProduct(const Product& product, Lines& lines) {
+  lines.Add("\n[products.{}]\nsalt = {}", product.name, product.models.salt);
+  if (product.deadline) lines.Time("deadline_ms", *product.deadline * 1000);
+  std::vector<std::string> costs;
+  std::vector<std::string> without;
+  for (size_t s = 0; s < kScorerNames.size(); ++s) {
+    if (const double cost = product.models.cost[s]; cost > 0) {
+      costs.push_back(fmt::format("{} = {}", kScorerNames[s], cost));
+    } else {
+      without.emplace_back(kScorerNames[s]);
+    }
+  }
+  lines.Add("cost = {{ {} }}", fmt::join(costs, ", "));
+  lines.Words("without", without);
+}
+
+void AddClass(const Scenario& scenario, const HardwareClass& hardware, Lines& lines) {
+  lines.Add("\n[classes.{}]\nlanes = {}", hardware.name, hardware.lanes);
+  const auto& speed = hardware.speed;
+  lines.Add("speed = {{ light = {}, medium = {}, large = {}, rerank = {} }}", speed[0], speed[1], speed[2],
+            speed[3]);
+  if (hardware.call_us != 0) lines.Add("call_us = {}", hardware.call_us);
+  if (hardware.batch_items != 0) lines.Add("batch_items = {}", hardware.batch_items);
+  if (hardware.held.empty()) return;
+  std::vector<std::string> held;
+  for (int product = 0; product < scenario.product_count(); ++product) {
+    if (hardware.Holds(product)) held.push_back(scenario.products[product].name);
+  }
+  lines.Words("products", held);
+}
 
 void AddRegion(const Scenario& scenario, int index, Lines& lines) {
   const Region& region = scenario.regions[index];
@@ -73,7 +104,7 @@ void AddEvent(const Scenario& scenario, const Event& event, Lines& lines) {
     lines.Add("length_ms = [{}, {}]\nshare = {}", Millis(event.stalls.shortest), Millis(event.stalls.longest),
               event.stalls.share);
   }
-  if (event.kind == kPolicy) lines.Disabled(event.disabled);
+  if (event.kind == kPolicy) lines.Words("disabled", event.disabled);
   if (event.kind == kEstimatorBias) {
     lines.Word("of", kOfWords, event.of);
     lines.Word("scorer", kScorerNames, event.scorer);
@@ -93,7 +124,7 @@ std::string FormatScenario(const Scenario& scenario) {
   lines.Time("warmup_s", scenario.warmup);
   lines.Time("deadline_ms", scenario.deadline * 1000);
   lines.Add("host_budget = {}\nfleet_budget = {}", scenario.host_budget, scenario.fleet_budget);
-  lines.Disabled(scenario.disabled);
+  lines.Words("disabled", scenario.disabled);
   lines.Add("min_entry_routers = {}\ncost_jitter = {}", scenario.min_entry_routers, scenario.cost_jitter);
   lines.Add("users = {}\nzipf = {}", scenario.users, scenario.zipf);
   if (scenario.gateway_rate != Scenario{}.gateway_rate) lines.Add("gateway_rate = {}", scenario.gateway_rate);
@@ -111,20 +142,22 @@ std::string FormatScenario(const Scenario& scenario) {
     lines.Add("outcomes = {{ share = {}, delay_s = {}, noise = {} }}", outcomes->share,
               Seconds(outcomes->delay), outcomes->noise);
   }
-  for (const HardwareClass& hardware : scenario.classes) {
-    lines.Add("\n[classes.{}]\nlanes = {}", hardware.name, hardware.lanes);
-    const auto& speed = hardware.speed;
-    lines.Add("speed = {{ light = {}, medium = {}, large = {}, rerank = {} }}", speed[0], speed[1], speed[2],
-              speed[3]);
-    if (hardware.call_us != 0) lines.Add("call_us = {}", hardware.call_us);
-    if (hardware.batch_items != 0) lines.Add("batch_items = {}", hardware.batch_items);
+  if (scenario.handoffs) lines.Add("handoffs = true");
+  if (const auto& returning = scenario.returning)
+    lines.Add("returning = {{ share = {}, after_s = {} }}", returning->share, Seconds(returning->after));
+  if (const auto& cache = scenario.cache)
+    lines.Add("cache = {{ warm = {}, keep_s = {} }}", cache->warm, Seconds(cache->keep));
+  for (const Product& product : scenario.products) {
+    if (scenario.NamesProducts()) AddProduct(product, lines);
   }
+  for (const HardwareClass& hardware : scenario.classes) AddClass(scenario, hardware, lines);
   for (const Surface& surface : scenario.surfaces) {
     lines.Add("\n[surfaces.{}]\nshare = {}", surface.name, surface.share);
     lines.Add("value_median = {}\nvalue_sigma = {}", surface.value_median, surface.value_sigma);
     lines.Add("breadth = [{}]", fmt::join(surface.breadth, ", "));
     lines.Add("ambiguity = [{}]", fmt::join(surface.ambiguity, ", "));
     lines.Add("history_sigma = {}", surface.history_sigma);
+    if (scenario.NamesProducts()) lines.Word("product", scenario.products[surface.product].name);
   }
   for (int r = 0; r < scenario.region_count(); ++r) AddRegion(scenario, r, lines);
   for (const Event& event : scenario.events) AddEvent(scenario, event, lines);

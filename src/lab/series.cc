@@ -11,15 +11,6 @@ namespace {
 
 constexpr int kBinsPerDeadline = 100;
 
-size_t DepthOf(const RecordRow& row) {
-  const std::string_view model = kModelNames[row.model];
-  const auto depths = fennel::Depths();
-  const auto found = std::ranges::find_if(depths, [&](const fennel::Depth& depth) {
-    return depth.candidates == row.candidates && depth.rerank == row.rerank && depth.model == model;
-  });
-  return found == depths.end() ? 0 : found - depths.begin();
-}
-
 }  // namespace
 
 Series::Point& Series::Point::operator+=(const Point& other) {
@@ -56,7 +47,7 @@ void Series::Add(const RecordRow& row) {
   Point* origin = Find(request.due, request.origin);
   if (origin == nullptr) return;
   const Duration took = row.received - request.due;
-  const bool late = row.outcome == RecordRow::Outcome::kLost || took > scenario_.deadline;
+  const bool late = row.outcome == RecordRow::Outcome::kLost || took > DeadlineOf(scenario_, request);
   const fennel::Qualities qualities = fennel::ExpectedQuality(request.breadth, request.ambiguity);
   ++origin->offered;
   origin->late += late ? 1 : 0;
@@ -67,7 +58,7 @@ void Series::Add(const RecordRow& row) {
   Point& served = *Find(request.due, row.host.region);
   ++served.inflow;
   served.price_sum += row.price;
-  if (!late) served.worth += request.value * qualities[DepthOf(row)];
+  if (!late) served.worth += request.value * qualities[row.Depth().value_or(0)];
   ++served.latencies[std::clamp<int64_t>(took * kBinsPerDeadline / scenario_.deadline, 0,
                                          std::ssize(served.latencies) - 1)];
 }

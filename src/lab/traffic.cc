@@ -12,6 +12,8 @@ constexpr double kLeastHistory = 0.4;
 constexpr double kMostHistory = 3;
 // A request's serial number holds its region, its shard and a count.
 constexpr int kCountBits = 44;
+// In means. An exponential time that is drawn from 53 bits is at most 53 ln 2 of them.
+constexpr int kLongestDraw = 37;
 
 int Between(std::array<int, 2> range, uint64_t bits32) {
   return range[0] + static_cast<int>((bits32 * static_cast<uint64_t>(range[1] - range[0] + 1)) >> 32);
@@ -133,6 +135,18 @@ int Traffic::DrawSurface() {
   return surface;
 }
 
+Traffic::Asker Traffic::DrawAsker(Duration due) {
+  if (const auto& returning = scenario_.returning; returning && random_.Uniform() < returning->share) {
+    while (earlier_.size() > 1 && earlier_[1].due < due - kLongestDraw * returning->after)
+      earlier_.pop_front();
+    const Duration moment = due - FromSeconds(-std::log(1 - random_.Uniform()) * Seconds(returning->after));
+    const auto next = std::ranges::lower_bound(earlier_, moment, {}, &Asker::due);
+    if (next != earlier_.begin()) return {due, std::prev(next)->user, std::prev(next)->surface};
+  }
+  const uint64_t user = users_.Draw(random_);
+  return {due, user, DrawSurface()};
+}
+
 std::optional<Request> Traffic::Next() {
   if (!Advance()) return std::nullopt;
   Request request;
@@ -141,8 +155,10 @@ std::optional<Request> Traffic::Next() {
   const uint64_t world = Random::Mix(scenario_.seed + Random::kGolden);
   request.id = Random::Mix(world + serial_++);  // a bijection
   request.origin = region_;
-  request.user = users_.Draw(random_);
-  request.surface = DrawSurface();
+  const Asker asker = DrawAsker(request.due);
+  if (scenario_.returning) earlier_.push_back(asker);
+  request.user = asker.user;
+  request.surface = asker.surface;
   const uint64_t person = Random::Mix(Random::Mix(world ^ request.user) + request.surface);
   DrawFields(scenario_.surfaces[request.surface], Random(person), request);
   for (const Event* scale : scales_) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -21,6 +22,14 @@ struct Request {
   int breadth = 0;
   int ambiguity = 0;
 };
+
+inline int ProductOf(const Scenario& scenario, const Request& request) {
+  return scenario.ProductOf(request.surface);
+}
+// From when it was due.
+inline Duration DeadlineOf(const Scenario& scenario, const Request& request) {
+  return scenario.Deadline(ProductOf(scenario, request));
+}
 
 // Its random bytes, which stay valid.
 std::string_view PayloadOf(const Scenario& scenario, const Request& request);
@@ -44,7 +53,7 @@ class Zipf {
 };
 
 // One region's Poisson arrivals, or one of `shards` independent, equal parts of them. Request ids are
-// unique across regions and shards.
+// unique across regions and shards. A user returns to the part that they came from.
 class Traffic {
  public:
   static constexpr int kMaxShards = 1 << 12;
@@ -56,7 +65,14 @@ class Traffic {
   std::optional<Request> Next();
 
  private:
+  struct Asker {
+    Duration due;
+    uint64_t user;
+    int surface;
+  };
+
   bool Advance();
+  Asker DrawAsker(Duration due);
   int DrawSurface();
 
   const Scenario& scenario_;
@@ -70,6 +86,7 @@ class Traffic {
   double second_ = 0;
   double total_share_ = 0;
   std::vector<const Event*> scales_;
+  std::deque<Asker> earlier_;  // only where users return
 };
 
 }  // namespace tariff::lab

@@ -141,7 +141,7 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
   tariff::Scheduler scheduler_;
 };
 
-constexpr Hardware kAccelerator{.speed = {10, 18, 30, 35}, .call_us = 2000, .batch_items = 16384};
+const Hardware kAccelerator{.speed = {10, 18, 30, 35}, .call_us = 2000, .batch_items = 16384};
 
 TEST(Scheduler, EveryAnswerIsRightAndNoWindowPassesTheHardLimit) {
   const std::array<Hardware, 5> kinds{Hardware{},

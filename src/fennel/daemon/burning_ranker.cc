@@ -1,26 +1,40 @@
 #include "fennel/daemon/burning_ranker.h"
 
+#include <algorithm>
+
 #include "tariff/economy/random.h"
+#include "tariff/net/loop.h"
 #include "tariff/node/host/lane_stopwatch.h"
 
 namespace fennel {
 
-class BurningRanker::BurningRanking final : public tariff::Ranking {
+class BurningRanker::BurningRanking final : public Ranking {
  public:
   BurningRanking(BurningRanker& owner, std::unique_ptr<tariff::Ranking> ranking)
-      : owner_(owner), ranking_(static_cast<fennel::Ranking*>(ranking.release())) {}
+      : Ranking(static_cast<const Ranking&>(*ranking)),
+        owner_(owner),
+        ranking_(static_cast<Ranking*>(ranking.release())) {}
 
   void Open(const tariff::Depth& depth, int stage) override {
+    scorer_ = Identify(depth.stages[stage].scorer);
     ranking_->Open(depth, stage);
-    if (const std::optional<ScorerId> scorer = ranking_->Identify(depth.stages[stage].scorer)) {
-      item_us_ = ranking_->ItemUs(*scorer, owner_.hardware_.cost_jitter) / owner_.hardware_.speed[*scorer];
-    }
+  }
+  std::vector<uint64_t> Kept(const tariff::Depth& depth, int stage) override {
+    return ranking_->Kept(depth, stage);
+  }
+  absl::Status Resume(const tariff::Depth& depth, int stage, std::span<const uint64_t> kept) override {
+    scorer_ = Identify(depth.stages[stage].scorer);
+    return ranking_->Resume(depth, stage, kept);
   }
 
   absl::Status Score(int stage, int begin, int end) override {
     const auto from = tariff::ThreadCpuTime();
+    const auto item_us = scorer_ ? owner_.hardware_.ItemUs(subject(), *scorer_, 1) : std::nullopt;
+    if (!scorer_ || !item_us) return absl::UnimplementedError("this host does not have this scorer");
     if (absl::Status status = ranking_->Score(stage, begin, end); !status.ok()) return status;
-    owner_.Burn(from, item_us_ * (end - begin));
+    const double warmth = owner_.cache_.Begin(tariff::Now(), subject(), *scorer_, cached(*scorer_));
+    owner_.Burn(from, *item_us * warmth * (end - begin));
+    owner_.cache_.End(tariff::Now(), subject(), *scorer_, end - begin, cached(*scorer_));
     return absl::OkStatus();
   }
 
@@ -28,8 +42,8 @@ class BurningRanker::BurningRanking final : public tariff::Ranking {
 
  private:
   BurningRanker& owner_;
-  std::unique_ptr<fennel::Ranking> ranking_;
-  double item_us_ = 0;  // of the open stage
+  std::unique_ptr<Ranking> ranking_;
+  std::optional<ScorerId> scorer_;  // of the open stage
 };
 
 void BurningRanker::Burn(std::chrono::nanoseconds from, double us) {
@@ -44,6 +58,13 @@ void BurningRanker::Burn(std::chrono::nanoseconds from, double us) {
 
 void BurningRanker::ScoreTogether(std::span<tariff::Slice> slices) {
   Burn(tariff::ThreadCpuTime(), hardware_.call_us);
+  const auto product = [](const tariff::Slice& slice) {
+    return static_cast<const Ranking&>(*slice.ranking).subject().product.salt;
+  };
+  if (std::ranges::adjacent_find(slices, std::not_equal_to(), product) != slices.end()) {
+    for (tariff::Slice& slice : slices) slice.status = absl::FailedPreconditionError("a call mixes products");
+    return;
+  }
   for (tariff::Slice& slice : slices) {
     const auto from = tariff::ThreadCpuTime();
     slice.status = slice.ranking->Score(slice.stage, slice.begin, slice.end);

@@ -11,7 +11,8 @@ namespace fennel {
 // It runs on ordinary thread lanes, so the host knows costs only by measuring them.
 class BurningRanker final : public tariff::Ranker {
  public:
-  explicit BurningRanker(const Hardware& hardware) : hardware_(hardware) {}
+  explicit BurningRanker(const Hardware& hardware)
+      : ranker_(fennel::Ranker::Mode::kScore, hardware), hardware_(hardware), cache_(hardware.cache) {}
 
   // Multiplies every speed. For any thread.
   void SetSpeedFactor(double factor) { speed_factor_ = factor; }
@@ -33,6 +34,7 @@ class BurningRanker final : public tariff::Ranker {
 
   fennel::Ranker ranker_;
   Hardware hardware_;
+  UserCache cache_;
   std::atomic<double> speed_factor_ = 1;
   std::atomic<int64_t> burnt_ns_ = 0;
 };

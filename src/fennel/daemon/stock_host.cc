@@ -29,7 +29,7 @@ struct StockOptions {
 using ScoringTime = absl::StatusOr<std::chrono::nanoseconds>;
 
 ScoringTime RunEmulated(tariff::HostProcess& process, const StockOptions& options, const Hardware& hardware) {
-  TimedRanker ranker;
+  TimedRanker ranker(hardware);
   EmulatedHost host(hardware, [&](tariff::Lanes& lanes) {
     return options.make_emulated(process.config(), process.node().network(), ranker, lanes, process.ledger());
   });

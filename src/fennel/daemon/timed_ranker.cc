@@ -25,11 +25,21 @@ class Stopwatch {
 class TimedRanking final : public Ranking {
  public:
   TimedRanking(std::unique_ptr<tariff::Ranking> ranking, nanoseconds& total)
-      : Ranking(static_cast<const Ranking&>(*ranking)), ranking_(std::move(ranking)), total_(total) {}
+      : Ranking(static_cast<const Ranking&>(*ranking)),
+        ranking_(static_cast<Ranking*>(ranking.release())),
+        total_(total) {}
 
   void Open(const tariff::Depth& depth, int stage) override {
     const Stopwatch watch(total_);
     ranking_->Open(depth, stage);
+  }
+  std::vector<uint64_t> Kept(const tariff::Depth& depth, int stage) override {
+    const Stopwatch watch(total_);
+    return ranking_->Kept(depth, stage);
+  }
+  absl::Status Resume(const tariff::Depth& depth, int stage, std::span<const uint64_t> kept) override {
+    const Stopwatch watch(total_);
+    return ranking_->Resume(depth, stage, kept);
   }
   absl::Status Score(int stage, int begin, int end) override {
     const Stopwatch watch(total_);
@@ -41,7 +51,7 @@ class TimedRanking final : public Ranking {
   }
 
  private:
-  std::unique_ptr<tariff::Ranking> ranking_;
+  std::unique_ptr<Ranking> ranking_;
   nanoseconds& total_;
 };
 

@@ -10,6 +10,8 @@ namespace fennel {
 // host's processor time can be told apart.
 class TimedRanker final : public tariff::Ranker {
  public:
+  explicit TimedRanker(const Hardware& hardware) : ranker_(fennel::Ranker::Mode::kScore, hardware) {}
+
   std::chrono::nanoseconds spent() const { return spent_; }
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }

@@ -10,6 +10,7 @@
 
 #include "fennel/daemon/conditions.h"
 #include "fennel/ranker.h"
+#include "tariff/economy/random.h"
 #include "tariff/net/address.h"
 #include "tariff/net/signal_watch.h"
 #include "tariff/v1/ranker.grpc.pb.h"
@@ -56,15 +57,58 @@ class Proofs {
   std::array<std::pair<uint64_t, std::string>, 4096> slots_;
 };
 
+// A call does not say which stage it belongs to, so stages are told apart by request and scorer.
+class CachedStages {
+ public:
+  // One request's items in a call that is running.
+  struct Part {
+    Subject subject;
+    ScorerId scorer;
+    int items;
+    std::shared_ptr<UserCache::Stage> stage;
+  };
+
+  explicit CachedStages(const Hardware& hardware) : cache_(hardware.cache) {}
+
+  // Adds to `parts`, and returns what the items' time is multiplied by.
+  double Begin(const Subject& subject, ScorerId scorer, int items, std::vector<Part>& parts) {
+    if (!cache_.Caches(scorer)) return 1;
+    const std::lock_guard lock(mutex_);
+    Slot& slot = slots_[(tariff::Random::Mix(subject.request_id) + scorer) % slots_.size()];
+    if (!slot.stage || slot.request_id != subject.request_id || slot.stage->scored >= kStageItems[scorer])
+      slot = {subject.request_id, std::make_shared<UserCache::Stage>()};
+    parts.push_back({subject, scorer, items, slot.stage});
+    return cache_.Begin(tariff::Now(), subject, scorer, *slot.stage);
+  }
+
+  void End(const std::vector<Part>& parts) {
+    if (parts.empty()) return;
+    const std::lock_guard lock(mutex_);
+    for (const Part& part : parts)
+      cache_.End(tariff::Now(), part.subject, part.scorer, part.items, *part.stage);
+  }
+
+ private:
+  struct Slot {
+    uint64_t request_id = 0;
+    std::shared_ptr<UserCache::Stage> stage;
+  };
+
+  UserCache cache_;
+  std::mutex mutex_;
+  // A newer stage may push out any other, which then leaves nothing in the cache.
+  std::vector<Slot> slots_{1 << 16};
+};
+
 class Service final : public v1::Ranker::Service {
  public:
-  explicit Service(const ServerOptions& options) : options_(options) {}
+  explicit Service(const ServerOptions& options) : options_(options), stages_(options.hardware) {}
 
   void SetSpeedFactor(double factor) { speed_factor_ = factor; }
 
   grpc::Status Describe(grpc::ServerContext* /*context*/, const v1::DescribeRequest* /*request*/,
                         v1::DescribeResponse* description) override {
-    for (const std::string_view name : kScorerNames) description->add_scorers(std::string(name));
+    for (const std::string& name : ScorersOf(options_.hardware)) description->add_scorers(name);
     description->set_answer_items(kAnswerItems);
     for (int rank = 0; rank < kAnswerItems; ++rank)
       description->add_rank_weights(static_cast<float>(RankWeight(rank)));
@@ -76,10 +120,11 @@ class Service final : public v1::Ranker::Service {
   grpc::Status Score(grpc::ServerContext* /*context*/, const v1::ScoreRequest* request,
                      v1::ScoreResponse* response) override {
     const tariff::Time started = tariff::Now();
-    const absl::StatusOr<tariff::Duration> own = Fill(*request, *response);
+    Parts parts;
+    const absl::StatusOr<tariff::Duration> own = Fill(*request, *response, parts);
     if (!own.ok())
       return {static_cast<grpc::StatusCode>(own.status().code()), std::string(own.status().message())};
-    Hold(started, *own);
+    Hold(started, *own, parts);
     return grpc::Status::OK;
   }
 
@@ -90,25 +135,32 @@ class Service final : public v1::Ranker::Service {
       if (!MayShare(call)) return {grpc::StatusCode::FAILED_PRECONDITION, "these items cannot share a call"};
       const tariff::Time started = tariff::Now();
       tariff::Duration items{};
+      Parts parts;
       for (const v1::ScoreRequest& request : call.requests()) {
         v1::ScoreResponse& response = *all.add_responses();
-        const absl::StatusOr<tariff::Duration> own = Fill(request, response);
+        const absl::StatusOr<tariff::Duration> own = Fill(request, response, parts);
         response.set_error_code(own.status().raw_code());
         response.set_error(std::string(own.status().message()));
         response.set_took_us(own.value_or(tariff::Duration()).count());
         items += tariff::Duration(response.took_us());
       }
-      all.set_took_us(Hold(started, items).count());
+      all.set_took_us(Hold(started, items, parts).count());
       stream->Write(all);
     }
     return grpc::Status::OK;
   }
 
  private:
+  using Parts = std::vector<CachedStages::Part>;
+
   bool MayShare(const v1::ScoreCall& call) const {
+    const auto model = [&](const v1::ScoreRequest& request) {
+      const Product product = ProductOf(options_.hardware.products, request.request()).value_or(Product{});
+      return std::pair<uint64_t, std::string_view>(product.salt, request.scorer());
+    };
     int items = 0;
     for (const v1::ScoreRequest& request : call.requests()) {
-      if (request.scorer() != call.requests(0).scorer()) return false;
+      if (model(request) != model(call.requests(0))) return false;
       items += Items(request);
     }
     const int most = options_.hardware.batch_items;
@@ -116,12 +168,17 @@ class Service final : public v1::Ranker::Service {
   }
 
   // Scores a request's items, and returns what they take on the hardware.
-  absl::StatusOr<tariff::Duration> Fill(const v1::ScoreRequest& call, v1::ScoreResponse& response) {
+  absl::StatusOr<tariff::Duration> Fill(const v1::ScoreRequest& call, v1::ScoreResponse& response,
+                                        Parts& parts) {
     const v1::RankRequest& request = call.request();
     const absl::StatusOr<Features> features = ReadFeatures(request);
     if (!features.ok()) return features.status();
     const std::optional<ScorerId> scorer = FindScorer(call.scorer());
-    if (!scorer) return absl::UnimplementedError("Fennel's ranker does not have this scorer");
+    const absl::StatusOr<Product> product = ProductOf(options_.hardware.products, request);
+    if (!product.ok()) return product.status();
+    const Subject subject{request.request_id(), request.user_id(), features->history, *product};
+    const auto item_us = scorer ? options_.hardware.ItemUs(subject, *scorer, speed_factor_) : std::nullopt;
+    if (!scorer || !item_us) return absl::UnimplementedError("Fennel's ranker does not have this scorer");
     const std::optional<std::string> proof = proofs_.Of(call);
     if (!proof) return tariff::Duration::zero();
     response.set_preface(*proof);
@@ -134,27 +191,27 @@ class Service final : public v1::Ranker::Service {
       if (position >= kMaxCandidates) return absl::OutOfRangeError("the retrieval list has no such item");
       key = ~static_cast<Key>(position);
     }
-    const Candidates candidates(request.request_id(), *features);
+    const Candidates candidates(product->Seed(request.request_id()), *features);
     candidates.Rescore(*scorer, keys);
     for (const Key key : keys) {
       response.add_ids(Position(key));
       response.add_scores(ScoreOf(key));
       response.add_qualities(static_cast<float>(candidates.ItemQuality(key)));
     }
-    const Hardware& hardware = options_.hardware;
-    const double item_us = TrueItemUs(request.request_id(), features->history, *scorer, hardware.cost_jitter);
-    return RoundUp(static_cast<double>(keys.size()) * item_us / (hardware.speed[*scorer] * speed_factor_));
+    return RoundUp(Items(call) * *item_us * stages_.Begin(subject, *scorer, Items(call), parts));
   }
 
   // Waits until a call with these items is over, and returns its length.
-  tariff::Duration Hold(tariff::Time started, tariff::Duration items) const {
+  tariff::Duration Hold(tariff::Time started, tariff::Duration items, const Parts& parts) {
     const tariff::Duration length = items + RoundUp(options_.hardware.call_us / speed_factor_);
     std::this_thread::sleep_until(started + length);
+    stages_.End(parts);
     return length;
   }
 
   const ServerOptions& options_;
   Proofs proofs_;
+  CachedStages stages_;
   std::atomic<double> speed_factor_ = 1;
 };
 

@@ -31,11 +31,15 @@ std::string RankerAddress(const Launch& launch, NodeId host) {
 }
 
 void AddHardware(const Launch& launch, NodeId host, Words& words) {
-  const HardwareClass& hardware = launch.scenario.classes[launch.layout.nodes[host].hardware];
+  const fennel::Hardware hardware = launch.scenario.HardwareOf(launch.layout.nodes[host].hardware);
   words.Add("--speed", fmt::join(hardware.speed, ","));
-  words.Add("--cost-jitter", launch.scenario.cost_jitter);
+  words.Add("--cost-jitter", hardware.cost_jitter);
   words.Add("--call-us", hardware.call_us);
   words.Add("--batch-items", hardware.batch_items);
+  for (const auto& [surface, product] : hardware.products)
+    words.Add(fmt::format("--product={},{},{}", surface, product.salt, fmt::join(product.cost, ",")));
+  if (const auto& cache = hardware.cache)
+    words.Add("--cache", fmt::format("{},{}", cache->warm, Seconds(cache->keep)));
   words.Add("--world", launch.World(host));
 }
 

@@ -102,7 +102,7 @@ void Sender::OnTimer(Time now) {
 void Sender::Send(const Request& request) {
   const uint64_t serial = first_open_ + open_.size();
   open_.emplace_back(request);
-  const Time deadline = zero_ + request.due + scenario_.deadline;
+  const Time deadline = zero_ + request.due + DeadlineOf(scenario_, request);
   client_->Rank(ToRankRequest(scenario_, request), deadline,
                 [this, serial](Time, v1::RankResponse&& response) {
                   const Time now = Now();
@@ -117,7 +117,7 @@ void Sender::Finish(uint64_t serial, Time now, v1::RankResponse response) {
   if (response.has_error()) {
     WarnRarely(response.error());
     // The library calls it an error to ask after the deadline, which only a stall of this thread leads to.
-    if (now >= zero_ + request->due + scenario_.deadline)
+    if (now >= zero_ + request->due + DeadlineOf(scenario_, *request))
       response.mutable_refusal()->set_reason(v1::Refusal::NO_TIME);
   }
   outcomes_.OnResponse(now, *request, response);

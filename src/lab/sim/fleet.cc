@@ -28,8 +28,10 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
       room_(scenario, layout_, options_.machines),
       faults_(scenario, layout_),
       first_policy_(FirstPolicy(scenario, layout_)),
-      ranker_(options_.score ? fennel::Ranker::Mode::kScore : fennel::Ranker::Mode::kSkipScoring),
       engine_(scenario.seed, room_.Adjust(options_.noise), options_.threads) {
+  const auto mode = options_.score ? fennel::Ranker::Mode::kScore : fennel::Ranker::Mode::kSkipScoring;
+  for (int hardware = 0; hardware < scenario.class_count(); ++hardware)
+    rankers_.emplace_back(mode, scenario.HardwareOf(hardware));
   if (options_.edit_policy) options_.edit_policy(first_policy_);
   for (int region = 0; region < scenario.region_count(); ++region) {
     for (int other = 0; other < region; ++other) {
@@ -155,15 +157,13 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   config.number = node.number;
   config.matchers = layout_.Addresses(layout_.cells[node.cell].matchers);
   config.seed = machine.random().Next();
-  std::unique_ptr<Ranker> ranker = options_.wrap_ranker ? options_.wrap_ranker(node, ranker_) : nullptr;
+  Ranker& own = rankers_[node.hardware];
+  std::unique_ptr<Ranker> ranker = options_.wrap_ranker ? options_.wrap_ranker(node, own) : nullptr;
   auto ledger = std::make_unique<HostLedger>(
       rows_[id], HostOf(node), [this, &machine](Time time) { return machine.ToTrue(time) - start_; });
-  auto host = std::make_unique<fennel::EmulatedHost>(
-      fennel::Hardware{hardware.lanes, hardware.speed, scenario_.cost_jitter, hardware.call_us,
-                       hardware.batch_items},
-      [&](Lanes& lanes) {
-        return parts().host(config, machine.network(), ranker ? *ranker : ranker_, lanes, ledger.get());
-      });
+  auto host = std::make_unique<fennel::EmulatedHost>(scenario_.HardwareOf(node.hardware), [&](Lanes& lanes) {
+    return parts().host(config, machine.network(), ranker ? *ranker : own, lanes, ledger.get());
+  });
   host->SetSpeedFactor(faults_.Speed(id));
   return Owning(std::move(host), std::move(ranker), std::move(ledger));
 }

@@ -83,7 +83,7 @@ class Fleet {
   MachineRoom room_;
   Faults faults_;
   wire::Policy first_policy_;
-  fennel::Ranker ranker_;
+  std::deque<fennel::Ranker> rankers_;  // by class
   std::map<NodeId, fennel::ValueModel> models_;
   std::deque<RowBuffer> rows_;  // by machine
   std::vector<NodeId> places_;  // by machine; -1 for none

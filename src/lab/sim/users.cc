@@ -32,7 +32,7 @@ void Users::Send(const Request& request) {
   open_.emplace_back(request);
   static_cast<Caller*>(machine_.role())
       ->Rank(machine_.ToLocal(machine_.now()), ToRankRequest(scenario_, request),
-             machine_.ToLocal(start_ + request.due) + scenario_.deadline,
+             machine_.ToLocal(start_ + request.due) + DeadlineOf(scenario_, request),
              [this, number](Time, v1::RankResponse&& response) { Receive(number, response); });
   const Time now = machine_.ToLocal(machine_.now());
   if (std::optional<v1::RankRequest> report = outcomes_.TakeDue(now)) {

@@ -15,7 +15,8 @@ class ExpectedRanking final : public fennel::Ranking {
  public:
   ExpectedRanking(const v1::RankRequest& request, double history, const Catalog& catalog,
                   const fennel::Qualities& qualities)
-      : fennel::Ranking(request.request_id(), history, catalog), qualities_(qualities) {}
+      : fennel::Ranking({.request_id = request.request_id(), .history = history}, catalog),
+        qualities_(qualities) {}
 
   void Open(const Depth& /*depth*/, int /*stage*/) override {}
   absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }

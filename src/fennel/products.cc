@@ -1,0 +1,19 @@
+#include "fennel/products.h"
+
+#include <algorithm>
+
+namespace fennel {
+
+bool Product::Has(const Depth& depth) const {
+  return std::ranges::all_of(depth.stages,
+                             [&](const tariff::Stage& stage) { return cost[stage.scorer] > 0; });
+}
+
+absl::StatusOr<Product> ProductOf(const Products& held, const tariff::v1::RankRequest& request) {
+  if (held.empty()) return Product{};
+  const auto found = held.find(request.surface());
+  if (found != held.end()) return found->second;
+  return absl::UnimplementedError("this host holds no product for the surface " + request.surface());
+}
+
+}  // namespace fennel

@@ -122,6 +122,42 @@ TEST_F(RemoteRankingTest, PlacesALaterStagesItemsByTheirIdsWhateverTheRankerDrop
   EXPECT_THAT(answer("ids: [12, 11, 10] scores: [1, 1, 1]", deep_), ElementsAre(10, 11));
 }
 
+TEST_F(RemoteRankingTest, ARepeatedIdIsRankedOnce) {
+  ranking_.Open(deep_, 0);
+  ASSERT_TRUE(Take(0, 0, 2, "ids: [7, 7] scores: [8, 9]").ok());
+  ASSERT_TRUE(Take(0, 2, 5, "ids: [8, 7, 9] scores: [1, 7, 2]").ok());
+  EXPECT_THAT(ranking_.Conclude(two_).items, ElementsAre(7));
+  EXPECT_THAT(ranking_.Conclude(two_).scores, ElementsAre(9));
+  ranking_.Open(deep_, 1);
+  EXPECT_THAT(Ask(1, 0, 3).items().ids(), ElementsAre(7, 9, 8));
+}
+
+TEST_F(RemoteRankingTest, SendsEachCallOnlyItsOwnCandidates) {
+  RemoteRanking ranking(Parse<v1::RankRequest>(R"(answer_items: 3 candidates { ids: [10, 11, 12, 13, 14, 15]
+                          features { key: "x" value { floats: [0, 1, 2, 3, 4, 5] } } })"),
+                        catalog_, ranker_, 77);
+  const auto take = [&](int stage, int end, const std::string& response) {
+    return ranking.Take(stage, 0, end, false, Parse<v1::ScoreResponse>(response)).ok();
+  };
+  v1::ScoreRequest call;
+  ranking.Open(deep_, 0);
+  ranking.Ask(0, 2, 5, call);
+  EXPECT_THAT(call.items().ids(), ElementsAre(12, 13, 14));
+  EXPECT_FALSE(take(0, 5, "ids: 99 scores: 1"));
+  ASSERT_TRUE(take(0, 5, "ids: [10, 11, 12, 13, 14] scores: [3, 0, 0, 4, 5]"));
+
+  ranking.Open(deep_, 1);
+  call.Clear();
+  ranking.Ask(1, 0, 3, call);
+  EXPECT_THAT(call.request().candidates().ids(), ElementsAre(14, 13, 10));
+  EXPECT_THAT(call.request().candidates().features().at("x").floats(), ElementsAre(4, 3, 0));
+  ASSERT_TRUE(take(1, 3, "ids: [14, 13, 10] scores: [1, 2, 3]"));
+  const Ranked ranked = ranking.Conclude(deep_);
+  EXPECT_THAT(ranked.items, ElementsAre(10, 13, 14));
+  EXPECT_THAT(ranked.scores, ElementsAre(3, 2, 1));
+  EXPECT_EQ(ranked.warning, "there are 6 candidates, and no depth scores more than the first 5");
+}
+
 TEST(RemoteRanker, NeedsAWellFormedAddress) {
   EXPECT_TRUE(absl::IsInvalidArgument(RemoteRanker::Describe("fenel").status()));
 }

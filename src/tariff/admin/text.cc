@@ -336,6 +336,8 @@ std::string FormatAnswer(const v1::Answer& answer) {
                            {"Depth", answer.depth()},
                            {"Host", absl::StrCat(answer.host(), ", at version ", answer.version())},
                            {"Price", Figure(answer.price())}};
+  if (!answer.scores().empty())
+    rows.insert(rows.begin() + 1, {"Scores", absl::StrJoin(answer.scores(), " ")});
   if (!answer.shadow_depth().empty())
     rows.push_back({"Shadow", "Tariff would have chosen " + answer.shadow_depth()});
   if (!answer.warning().empty()) rows.push_back({"Warning", answer.warning()});

@@ -4,6 +4,7 @@
 #include "tariff/gateway/estimator.h"
 #include "tariff/gateway/reports.h"
 #include "tariff/gateway/siblings.h"
+#include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/router_role.h"
 
@@ -240,6 +241,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
     return calls_.Reject(now, call, AsCause(estimated.message()));
   }
   tally_.OnEstimate(estimator_.FellBack(work));
+  PackCandidates(work);
   work.set_id(call.id);
   work.set_entry_time_left_us((call.due - now).count());
   calls_.Start(now, call, caller);

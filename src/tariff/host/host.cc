@@ -14,6 +14,7 @@
 #include "tariff/host/number_claim.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/mesh_role.h"
 
@@ -312,6 +313,8 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
 
 void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration time_left) {
   const Job::Origin origin{work.key(), work.request().request_id(), SeatOf(matcher)};
+  if (const absl::Status unpacked = UnpackCandidates(work); !unpacked.ok())
+    return OnMalformed(now, origin, std::string(unpacked.message()), {});
   absl::StatusOr<std::unique_ptr<Ranking>> ranking;
   const absl::Status called =
       Contain([&] { ranking = ranker_.Begin(work.request(), snapshot()->catalog()); });

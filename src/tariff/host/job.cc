@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/host/contain.h"
+#include "tariff/mesh/cause.h"
 #include "tariff/mesh/requests.h"
 
 namespace tariff {
@@ -25,7 +26,19 @@ constexpr float kOtherUnit = 8;
 constexpr float kJudgeBid = 100;
 // A link's frames, and gRPC's responses, hold 16 MiB. This leaves room for all that joins the ranking.
 constexpr size_t kMaxRankedBytes = (16 << 20) - (64 << 10);
-constexpr size_t kMostItemBytes = 10;
+constexpr size_t kMostItemBytes = 14;
+
+// Cuts an answer to the items that its request wants, if it says.
+absl::Status Trim(Ranked& ranked, uint32_t wanted) {
+  if (!ranked.scores.empty() && ranked.scores.size() != ranked.items.size()) {
+    return absl::InternalError(
+        absl::StrCat("Conclude gave ", ranked.scores.size(), " scores for ", ranked.items.size(), " items"));
+  }
+  if (wanted == 0 || ranked.items.size() <= wanted) return absl::OkStatus();
+  ranked.items.resize(wanted);
+  if (!ranked.scores.empty()) ranked.scores.resize(wanted);
+  return absl::OkStatus();
+}
 
 // Why a depth was fixed. A matcher also fixes the baseline for a request that has little time left.
 v1::Explanation::Stop WhyFixed(const Snapshot& snapshot, const wire::Work& work) {
@@ -69,6 +82,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   if (!fixed_ && work.study().holdout()) steered_ = v1::Explanation::HOLDOUT;
   if (!fixed_ && work.study().has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
+  answer_items_ = work.request().answer_items();
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
 }
 
@@ -449,6 +463,10 @@ absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
       !concluded.ok()) {
     return concluded;
   }
+  if (absl::Status trimmed = ranked ? Trim(*ranked, answer_items_) : absl::OkStatus(); !trimmed.ok()) {
+    ranked.reset();
+    return trimmed;
+  }
   const size_t bytes = ranked ? ranked->payload.size() + kMostItemBytes * ranked->items.size() : 0;
   if (bytes <= kMaxRankedBytes) return absl::OkStatus();
   ranked.reset();
@@ -474,6 +492,8 @@ absl::Status Job::Conclude(bool baseline) {
 int Job::Answer(v1::Answer& answer) {
   if (const std::optional<Ranked>& ranked = deeper_ ? deeper_ : baseline_) {
     answer.mutable_items()->Add(ranked->items.begin(), ranked->items.end());
+    answer.mutable_scores()->Add(ranked->scores.begin(), ranked->scores.end());
+    if (!ranked->warning.empty()) answer.set_warning(AsCause(ranked->warning));
     if (!ranked->payload.empty()) answer.set_payload(ranked->payload);
     if (ranked->quality) answer.set_quality(*ranked->quality);
   }

@@ -278,6 +278,7 @@ class Job {
   // Its final answer, if that is deeper.
   std::optional<Ranked> deeper_;
   int concluded_ = kBaseline;
+  uint32_t answer_items_ = 0;
   std::unique_ptr<v1::Explanation> explanation_;
 };
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <string>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/economy/catalog.h"
 
 namespace tariff {
@@ -16,6 +18,15 @@ inline int MostItems(const Catalog& catalog, const Depth& depth, int stage) {
     }
   }
   return most;
+}
+
+// A warning if so many candidates reach past every depth. It is no error, or else an edit of the policy
+// could fail every request.
+inline std::string UnreadCandidates(const Catalog& catalog, int candidates) {
+  const int most = MostItems(catalog, catalog.depths()[kBaseline], 0);
+  if (candidates <= most) return "";
+  return absl::StrCat("there are ", candidates, " candidates, and no depth scores more than the first ",
+                      most);
 }
 
 }  // namespace tariff

@@ -20,6 +20,10 @@ struct Ranked {
   std::optional<float> quality;
   // The mean of the last stage's scores over `items`. It lets one scorer judge the depths of others.
   std::optional<float> score;
+  // None, or one for each item.
+  std::vector<float> scores;
+  // For the caller: what the ranker passed over in the request.
+  std::string warning;
 };
 
 // One request's ranking in progress. Its stages run in order. The host may change the depth that it aims
@@ -64,7 +68,8 @@ class Ranker {
   virtual std::vector<std::string> Scorers() const = 0;
 
   // InvalidArgument goes back to the caller as a malformed request. `catalog` outlives the ranking, and
-  // `request` does not.
+  // `request` does not. Its candidates, if it has any, are checked and have no repeated id. The host cuts an
+  // answer that is longer than its `answer_items`.
   virtual absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                          const Catalog& catalog) = 0;
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "tariff/mesh/candidates.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/net/request_parts.h"
 
@@ -73,13 +74,8 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
 
   static absl::Status Parse(std::string_view bytes, wire::Message& message) {
     if (HasTooManyParts(bytes)) return absl::InvalidArgumentError(kTooManyParts);
-    v1::RankRequest& request = *message.mutable_call();
-    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())))
+    if (!ParseAroundCandidates(bytes, *message.mutable_call()))
       return absl::InvalidArgumentError(kUnparsable);
-    // They can nest so deep that the next hop, which gets the request inside another message, cannot parse
-    // it.
-    if (!request.GetReflection()->GetUnknownFields(request).empty())
-      google::protobuf::UnknownFieldSet().Swap(request.GetReflection()->MutableUnknownFields(&request));
     return absl::OkStatus();
   }
 

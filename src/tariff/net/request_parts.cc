@@ -54,7 +54,9 @@ bool ReachesPayload(std::string_view beginning) {
   CodedInputStream input(reinterpret_cast<const uint8_t*>(beginning.data()),
                          static_cast<int>(beginning.size()));
   for (uint32_t tag = 0; (tag = input.ReadTag()) != 0;) {
-    if (WireFormatLite::GetTagFieldNumber(tag) == v1::RankRequest::kPayloadFieldNumber) return true;
+    const int field = WireFormatLite::GetTagFieldNumber(tag);
+    if (field == v1::RankRequest::kPayloadFieldNumber || field == v1::RankRequest::kCandidatesFieldNumber)
+      return true;
     if (!WireFormatLite::SkipField(&input, tag)) break;
   }
   return false;

@@ -8,7 +8,7 @@ namespace tariff {
 // report of real receipts does, and no estimate of a policy's names. It gives up early, and builds nothing.
 bool HasTooManyParts(std::string_view request);
 
-// Whether these first bytes of a RankRequest reach a payload, which no report has.
+// Whether these first bytes of a RankRequest reach a payload or candidates, which no report has.
 bool ReachesPayload(std::string_view beginning);
 
 }  // namespace tariff

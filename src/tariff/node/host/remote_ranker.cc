@@ -9,8 +9,10 @@
 #include <thread>
 #include <utility>
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "tariff/host/most_items.h"
+#include "tariff/mesh/candidates.h"
 #include "tariff/net/address.h"
 #include "tariff/net/grpc_channel.h"
 
@@ -48,11 +50,21 @@ std::string Flaw(const v1::DescribeResponse& ranker) {
 
 RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& catalog,
                              const v1::DescribeResponse& ranker, uint64_t payload_key)
-    : payload_(request.payload()), payload_key_(payload_key), catalog_(catalog), ranker_(ranker) {
+    : answer_items_(request.answer_items()),
+      payload_(request.payload()),
+      payload_key_(payload_key),
+      catalog_(catalog),
+      ranker_(ranker) {
   request_.set_request_id(request.request_id());
   request_.set_user_id(request.user_id());
   request_.set_surface(request.surface());
   *request_.mutable_features() = request.features();
+  if (answer_items_ == 0) answer_items_ = ranker.answer_items();
+  if (!request.has_candidates()) return;
+  candidates_ = request.candidates();
+  positions_.reserve(candidates_->ids_size());
+  for (int position = 0; position < candidates_->ids_size(); ++position)
+    positions_[candidates_->ids(position)] = position;
 }
 
 void RemoteRanking::Open(const Depth& depth, int stage) {
@@ -64,6 +76,8 @@ void RemoteRanking::Open(const Depth& depth, int stage) {
     for (const Item& item : Best(stages_.back(), depth.stages[stage - 1].items, most)) {
       opened.input.push_back(item.response().ids(item.index));
     }
+  } else if (candidates_) {
+    opened.input.assign(candidates_->ids().begin(), candidates_->ids().end());
   }
   stages_.push_back(std::move(opened));
 }
@@ -74,7 +88,8 @@ absl::Status RemoteRanking::Score(int /*stage*/, int /*begin*/, int /*end*/) {
 
 Ranked RemoteRanking::Conclude(const Depth& depth) {
   Ranked ranked;
-  const auto best = Best(stages_[depth.stages.size() - 1], depth.stages.back().items, ranker_.answer_items());
+  const auto best = Best(stages_[depth.stages.size() - 1], depth.stages.back().items, answer_items_);
+  if (candidates_) ranked.warning = UnreadCandidates(catalog_, candidates_->ids_size());
   if (best.empty()) return ranked;
   ranked.payload = best.front().response().preface();
   float scores = 0;
@@ -83,9 +98,12 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
   bool judged = true;
   for (const Item& item : best) {
     const v1::ScoreResponse& response = item.response();
-    const float weight =
-        ranker_.rank_weights().empty() ? 1 : ranker_.rank_weights(static_cast<int>(ranked.items.size()));
+    // A request may want more items than have a weight.
+    const auto rank = static_cast<int>(ranked.items.size());
+    float weight = ranker_.rank_weights().empty() ? 1 : 0;
+    if (rank < ranker_.rank_weights_size()) weight = ranker_.rank_weights(rank);
     ranked.items.push_back(response.ids(item.index));
+    ranked.scores.push_back(item.score);
     if (!response.payloads().empty()) ranked.payload += response.payloads(item.index);
     judged = judged && !response.qualities().empty();
     qualities += judged ? weight * response.qualities(item.index) : 0;
@@ -103,7 +121,7 @@ void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) c
   call.set_payload_omitted(payload_state_ == Payload::kKept);
   if (!call.payload_omitted()) call.mutable_request()->set_payload(payload_);
   call.set_scorer(catalog_.scorers()[stages_[stage].scorer].name);
-  if (stage == 0) {
+  if (stage == 0 && !candidates_) {
     call.mutable_positions()->set_first(begin);
     call.mutable_positions()->set_count(end - begin);
     return;
@@ -111,6 +129,10 @@ void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) c
   const std::vector<uint64_t>& input = stages_[stage].input;
   auto& ids = *call.mutable_items()->mutable_ids();
   for (size_t slot = begin; slot < std::min<size_t>(end, input.size()); ++slot) ids.Add(input[slot]);
+  if (!candidates_) return;
+  std::vector<int> positions;
+  for (const uint64_t id : ids) positions.push_back(positions_.at(id));
+  *call.mutable_request()->mutable_candidates() = Select(*candidates_, positions);
 }
 
 absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omitted,
@@ -134,6 +156,10 @@ absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omit
   if (std::ranges::any_of(response.scores(), [](float score) { return std::isnan(score); })) {
     return absl::InternalError("a score is NaN");
   }
+  for (const uint64_t id : response.ids()) {
+    if (candidates_ && !positions_.contains(id))
+      return absl::InternalError(absl::StrFormat("it scored the item %d, which is no candidate", id));
+  }
   std::vector<int> slots = SlotsOf(stages_[stage], begin, end, response);
   stages_[stage].parts.push_back({std::move(response), std::move(slots)});
   return end - begin;
@@ -143,15 +169,13 @@ std::vector<int> RemoteRanking::SlotsOf(const StageState& stage, int begin, int 
                                         const v1::ScoreResponse& response) {
   std::vector<int> slots(response.ids_size());
   std::iota(slots.begin(), slots.end(), begin);
-  // An id may have been asked for twice, and each of its answers then takes the first slot that is left.
   std::vector<std::pair<uint64_t, int>> asked;
   for (int slot = begin; slot < std::min<int64_t>(end, std::ssize(stage.input)); ++slot)
     asked.emplace_back(stage.input[slot], slot);
   std::ranges::sort(asked);
   for (int index = 0; index < response.ids_size(); ++index) {
     const auto found = std::ranges::lower_bound(asked, std::pair(response.ids(index), begin));
-    if (found != asked.end() && found->first == response.ids(index))
-      slots[index] = std::exchange(found->second, -1);
+    if (found != asked.end() && found->first == response.ids(index)) slots[index] = found->second;
   }
   return slots;
 }
@@ -170,10 +194,18 @@ std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, in
   const auto better = [](const Item& a, const Item& b) {
     return a.score > b.score || (a.score == b.score && a.slot < b.slot);
   };
+  absl::flat_hash_set<uint64_t> seen(std::min(count, best.size()));
+  const auto repeats = [&](const Item& item) { return !seen.insert(item.response().ids(item.index)).second; };
+  // Repeats are rare, so only after one does it pay to sort the rest.
   const auto cut = best.begin() + static_cast<std::ptrdiff_t>(std::min(count, best.size()));
   std::ranges::nth_element(best, cut, better);
-  best.erase(cut, best.end());
-  std::ranges::sort(best, better);
+  std::sort(best.begin(), cut, better);
+  if (std::any_of(best.begin(), cut, repeats)) {
+    std::sort(cut, best.end(), better);
+    seen.clear();
+    std::erase_if(best, repeats);
+  }
+  best.resize(std::min(count, best.size()));
   return best;
 }
 

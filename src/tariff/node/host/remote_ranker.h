@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "tariff/host/ranker.h"
 #include "tariff/node/seed.h"
 #include "tariff/v1/ranker.pb.h"
@@ -37,7 +38,7 @@ class RemoteRanking final : public Ranking {
   };
   struct StageState {
     int scorer = 0;
-    std::vector<uint64_t> input;  // best first; empty in the first stage
+    std::vector<uint64_t> input;  // best first; empty in a first stage without candidates
     std::vector<Part> parts;
   };
   struct Item {
@@ -51,10 +52,13 @@ class RemoteRanking final : public Ranking {
 
   static std::vector<int> SlotsOf(const StageState& stage, int begin, int end,
                                   const v1::ScoreResponse& response);
-  // Of those in the first `slots` slots, best first.
+  // Of those in the first `slots` slots, best first. A repeated id counts once, at its best.
   static std::vector<Item> Best(const StageState& stage, int slots, size_t count);
 
-  v1::RankRequest request_;  // without its payload
+  v1::RankRequest request_;  // without its payload and candidates
+  std::optional<v1::Candidates> candidates_;
+  absl::flat_hash_map<uint64_t, int> positions_;  // of the candidates, by id
+  size_t answer_items_;
   std::string payload_;
   uint64_t payload_key_;
   // Once it has been forgotten, it goes with every call.

@@ -1,0 +1,86 @@
+#include "tariff/mesh/candidates.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/util/message_differencer.h>
+
+#include "absl/status/statusor.h"
+#include "host_node/parse.h"
+
+namespace tariff {
+namespace {
+
+using google::protobuf::util::MessageDifferencer;
+using testing::HasSubstr;
+
+// What a host makes of a caller's bytes.
+absl::StatusOr<v1::RankRequest> Deliver(const std::string& bytes) {
+  wire::Work work;
+  if (!ParseAroundCandidates(bytes, *work.mutable_request())) return absl::DataLossError("unparsable");
+  PackCandidates(work);
+  wire::Work arrived;
+  EXPECT_TRUE(arrived.ParseFromString(work.SerializeAsString()));
+  EXPECT_FALSE(arrived.request().has_candidates());
+  if (absl::Status unpacked = UnpackCandidates(arrived); !unpacked.ok()) return unpacked;
+  return arrived.request();
+}
+
+std::string BytesOf(const std::string& text) { return Parse<v1::RankRequest>(text).SerializeAsString(); }
+
+void ExpectArrives(const std::string& bytes, const std::string& text) {
+  const v1::RankRequest arrived = Deliver(bytes).value();
+  EXPECT_TRUE(MessageDifferencer::Equals(arrived, Parse<v1::RankRequest>(text))) << arrived.DebugString();
+}
+
+TEST(Candidates, ReachTheHostAsTheyWereSent) {
+  for (const char* text : {"user_id: 3 payload: 'query'", "candidates {}",
+                           "user_id: 3 payload: 'query' answer_items: 4 candidates { ids: [7, 8] "
+                           "features { key: 'x' value { floats: [1, 2, 3, 4] } } "
+                           "context { key: 'u' value { strings: 'a' } } }"}) {
+    ExpectArrives(BytesOf(text), text);
+  }
+}
+
+TEST(Candidates, ThatComeInPartsAreMerged) {
+  ExpectArrives(BytesOf("candidates { ids: 1 } tag: 4") + BytesOf("user_id: 2 candidates { ids: 5 }"),
+                "user_id: 2 tag: 4 candidates { ids: [1, 5] }");
+}
+
+TEST(Candidates, PassAProxyUnparsed) {
+  v1::RankRequest held;
+  ASSERT_TRUE(ParseAroundCandidates(BytesOf("user_id: 2 candidates { ids: 5 }"), held));
+  EXPECT_FALSE(held.has_candidates());
+  ExpectArrives(held.SerializeAsString(), "user_id: 2 candidates { ids: 5 }");
+}
+
+TEST(Candidates, OnlyTheHostFindsThatTheyDoNotParse) {
+  const std::string broken("\x8a\x01\x02\x0a\x7f", 5);
+  EXPECT_THAT(std::string(Deliver(broken).status().message()), HasSubstr("not a Candidates message"));
+  EXPECT_TRUE(absl::IsDataLoss(Deliver(broken.substr(0, 4)).status()));
+}
+
+TEST(Candidates, OfARepeatedIdOnlyTheFirstCounts) {
+  ExpectArrives(BytesOf("candidates { ids: [7, 8, 7, 9] features { key: 'x' value { ints: [1, 2, 3, 4, 5, 6, "
+                        "7, 8] } } features { key: 's' value { strings: ['a', 'b', 'c', 'd'] } } }"),
+                "candidates { ids: [7, 8, 9] features { key: 'x' value { ints: [1, 2, 3, 4, 7, 8] } } "
+                "features { key: 's' value { strings: ['a', 'b', 'd'] } } }");
+}
+
+TEST(Candidates, AFaultIsNamed) {
+  std::string too_many = "ids: [0";
+  for (int id = 0; id < kMaxCandidates; ++id) too_many += ",1";
+  for (const auto& [text, cause] : std::vector<std::pair<std::string, std::string>>{
+           {"ids: [1, 2] features { key: 'x' value { floats: [1, 2, 3] } }", "'x' has 3 values for 2 ids"},
+           {"ids: [1, 2] features { key: 'x' value {} }", "'x' has 0 values for 2 ids"},
+           {"features { key: 'x' value { floats: 1 } }", "'x' has 1 values for 0 ids"},
+           {"ids: [1, 2] features { key: 'x' value { floats: 1 ints: 1 } }", "'x' has more than one of"},
+           {"context { key: 'u' value { doubles: 1 strings: '' } }", "'u' has more than one of"},
+           {"ids: 1 features { key: 'x' value { ints: 1 } } context { key: 'x' }", "'x' is in both"},
+           {too_many + "]", "50001 candidates, and the limit is 50000"}}) {
+    const absl::Status status = Deliver(BytesOf("candidates { " + text + " }")).status();
+    EXPECT_TRUE(absl::IsInvalidArgument(status));
+    EXPECT_THAT(std::string(status.message()), HasSubstr(cause));
+  }
+}
+
+}  // namespace
+}  // namespace tariff

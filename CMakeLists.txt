@@ -28,7 +28,7 @@ include(cmake/Sanitizers.cmake)
 foreach(folder IN ITEMS
     proto src/tariff/disk src/tariff/economy src/tariff/policy src/tariff/mesh src/tariff/learn src/tariff/admin
     src/tariff/host src/tariff/matcher src/tariff/gateway src/tariff/client src/tariff/control
-    src/tariff/net src/tariff/store src/tariff/live src/tariff/node src/fennel src/lab src/cli)
+    src/tariff/net src/tariff/store src/tariff/live src/tariff/node src/tariff/models src/fennel src/lab src/cli)
   add_subdirectory(${folder})
 endforeach()
 

@@ -15,12 +15,18 @@ ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-fai
 # These start whole fleets, so each gets eight cores.
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / 8 ))
 
-.PHONY: programs tuned everything run test test-faults test-install test-asan test-tsan fuzz lint format bench deb install \
+.PHONY: programs onnx onnx-runtime tuned everything run test test-faults test-install test-asan test-tsan fuzz lint format bench deb install \
   results packages dev-packages clean help
 .NOTPARALLEL:
 
 programs: $(BUILD)/build.ninja ## Build build/bin/tariff and build/bin/tariff-host (the default)
 	$(call compile,$(BUILD)) --target tariff tariff-host
+
+onnx: onnx-runtime programs ## Build them with ONNX Runtime, so that a host can serve model files
+
+onnx-runtime: $(BUILD)/build.ninja
+	@tools/install-onnxruntime $(BUILD)/onnxruntime
+	cmake $(BUILD)
 
 tuned: programs ## Build a faster tariff-host into build-tuned/bin, from the profile of a short run
 	cmake -S . -B $(BUILD)-tuned -G Ninja -DTARIFF_TESTS=OFF -DTARIFF_PROFILE=generate
@@ -72,7 +78,7 @@ deb: programs ## Build the Debian package into build/
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 install: programs ## Install the programs and libraries under PREFIX (default /usr/local)
-	for component in programs libraries; do \
+	for component in programs libraries onnx; do \
 	  cmake --install $(BUILD) --prefix "$(PREFIX)" --component $$component --strip || exit; done
 
 packages:

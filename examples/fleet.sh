@@ -1,9 +1,10 @@
 #!/bin/bash
-# Starts all of a one-region fleet but its hosts, for an example's policy, and stops it on Ctrl-C.
+# Starts all of a one-region fleet but its hosts, for an example's policy, and stops it on Ctrl-C. Given a host's
+# flags, such as --models FOLDER, it starts host 0 too.
 set -euo pipefail
 
 if (($# < 2)); then
-  echo "usage: $0 POLICY.toml NEW_FOLDER [LOOPBACK_IP]" >&2
+  echo "usage: $0 POLICY.toml NEW_FOLDER [LOOPBACK_IP [HOST_FLAG...]]" >&2
   exit 2
 fi
 policy=$1 folder=$2 ip=${3:-127.0.0.1}
@@ -26,8 +27,12 @@ for seat in 0 1; do
   start "matcher$seat" matcher --cell local-0 --seat "$seat" --listen "$ip:741$seat" --coordinators "$ip:7420"
 done
 start gateway gateway --region local --number 0 --listen "$ip:7400" --coordinators "$ip:7420"
+if (($# > 3)); then
+  tariff-host --region local --class standard --number 0 --matchers "$ip:7410,$ip:7411" --certs "$folder/certs" "${@:4}" &
+  pids+=($!)
+fi
 
-echo "Gateway $ip:7400, coordinator $ip:7420. Start the policy's hosts, numbered from 0, with:"
+echo "Gateway $ip:7400, coordinator $ip:7420. Start the policy's hosts, numbered from $(($# > 3)), with:"
 echo "  --region local --class standard --number N --lanes LANES --matchers $ip:7410,$ip:7411 --certs $folder/certs"
 echo "For the operator's commands:"
 echo "  export TARIFF_CERTS=$folder/certs TARIFF_COORDINATORS=$ip:7420 TARIFF_GATEWAYS=$ip:7400"

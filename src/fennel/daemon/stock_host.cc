@@ -18,6 +18,7 @@ namespace {
 struct StockOptions {
   tariff::HostOptions host;
   std::string ranker;
+  std::filesystem::path models;
   int patience_ms = 500;
   Hardware hardware;
   std::filesystem::path world;
@@ -64,14 +65,16 @@ absl::Status RunFennel(const StockOptions& options) {
 
 }  // namespace
 
-std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emulated) {
+std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emulated,
+                                           tariff::models::FileOpener open_file) {
   const auto options = std::make_shared<StockOptions>();
   options->make_emulated = std::move(make_emulated);
   tariff::AddHostFlags(command, options->host);
-  command
-      .add_option("--ranker", options->ranker,
-                  "A gRPC ranker at HOST:PORT on loopback or unix:PATH, or `fennel`")
-      ->required();
+  CLI::Option* ranker = command.add_option(
+      "--ranker", options->ranker, "A gRPC ranker at HOST:PORT on loopback or unix:PATH, or `fennel`");
+  command.add_option("--models", options->models, "In place of a ranker: a folder with a models.toml")
+      ->type_name("DIR")
+      ->excludes(ranker);
   command
       .add_option("--patience-ms", options->patience_ms,
                   "How long a gRPC ranker may overrun before a call fails")
@@ -83,7 +86,10 @@ std::function<absl::Status()> AddStockHost(CLI::App& command, HostMaker make_emu
   command.add_flag("--real-cpu", options->real_cpu, "Burn processor time on threads instead of waiting")
       ->group(group);
 
-  return [options] {
+  return [options, open_file] {
+    if (!options->models.empty())
+      return tariff::models::RunModelHost(options->host, options->models, open_file);
+    if (options->ranker.empty()) return absl::InvalidArgumentError("--ranker or --models is required");
     if (options->ranker == "fennel") return RunFennel(*options);
     return tariff::RunRemoteHost(options->host, options->ranker,
                                  std::chrono::milliseconds(options->patience_ms));

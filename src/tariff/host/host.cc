@@ -126,6 +126,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     pledges_.Repeat(now, peer.hello.seat(), beat);
     beat.set_vouches(current_);
+    if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     scheduler_.DoubtPace(now);
     if (now >= error_at_ + kErrorShown) error_.clear();
     Describe(now, *beat.mutable_host());
@@ -165,6 +166,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
                     : 0;
   }
   void Apply(Time now);
+  void FollowRanker(Time now);
   // Takes a number, or gives its own up.
   void Renumber(Time now, std::optional<uint32_t> number);
   void OnWork(Time now, Peer& peer, wire::Work& work);
@@ -197,6 +199,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   bool notice_given_ = false;
   Rhythm rhythm_ = Rhythm::For({});
   DepthSet depths_ = 0;
+  // The ranker's, when it last named its scorers. Once those have changed, every beat repeats them.
+  uint64_t revision_ = 0;
+  bool scorers_changed_ = false;
   std::vector<int> calls_filled_;
   // The first of the ranker's recent errors outside scoring, and when the last came.
   std::string error_;
@@ -287,6 +292,17 @@ void HostRole::Apply(Time now) {
   if (serving_ == was_serving) SendBeats(now);
 }
 
+void HostRole::FollowRanker(Time now) {
+  revision_ = ranker_.Revision();
+  std::vector<std::string> scorers;
+  if (const absl::Status asked = Contain([&] { scorers = ranker_.Scorers(); }); !asked.ok())
+    return OnRankerError(now, asked);
+  if (scorers.empty() || std::ranges::equal(scorers, self().scorers())) return;
+  scorers_changed_ = true;
+  RestateScorers(scorers);
+  if (current_) Apply(now);
+}
+
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
   peer.pulser.Owe(now - copy.waited);
@@ -338,8 +354,9 @@ void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration t
   const Duration delay = std::max(Duration(work.margin_us()) - FromMillis(5), Duration::zero());
   // With so little time, a baseline that may be late is better than a refusal.
   const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
+  const DepthSet allowed = depths_ & ~(*ranking)->Excluded();
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), *std::move(ranking), work,
-                                   depths_, scheduler_.pace());
+                                   allowed, scheduler_.pace());
   if (v1::Explanation* explanation = job->explanation()) {
     explanation->set_cell_price(work.price());
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
@@ -417,6 +434,7 @@ Time HostRole::NextPulse() const {
 }
 
 Time HostRole::NextTick() const {
+  if (ranker_.Revision() != revision_) return kLongAgo;
   if (scheduler_.lanes().wishes() || scheduler_.lanes().connected() != connected_) return kLongAgo;
   if (std::ranges::any_of(peers(), [&](const Peer* peer) { return scheduler_.HasOverages(SeatOf(*peer)); }))
     return kLongAgo;
@@ -426,6 +444,7 @@ Time HostRole::NextTick() const {
 }
 
 void HostRole::OnTick(Time now) {
+  if (ranker_.Revision() != revision_) FollowRanker(now);
   if (now >= claim_.expires_at()) Renumber(now, std::nullopt);
   if (allowance_.OnWake(now)) SendBeats(now);
   // An answer that is ready does for a pulse.

@@ -46,6 +46,9 @@ class Ranking {
 
   // The answer at a depth whose items have all been scored. Lanes may be scoring other items meanwhile.
   virtual Ranked Conclude(const Depth& depth) = 0;
+
+  // The depths that this request cannot have, say for lack of a feature. The baseline is never among them.
+  virtual DepthSet Excluded() const noexcept { return 0; }
 };
 
 // One request's part of a call: items [begin, end) of its ranking's open stage.
@@ -58,6 +61,8 @@ struct Slice {
   absl::Status status{};
   // Its own items' time, if the ranker can tell. The rest of the call's time is divided by items.
   std::optional<Duration> took{};
+  // How many of its items there were, if the list may have ended before them.
+  std::optional<int> found{};
 };
 
 class Ranker {
@@ -66,6 +71,8 @@ class Ranker {
 
   // The names of the scorers that it has; empty for all. Depths that need others go to other hosts.
   virtual std::vector<std::string> Scorers() const = 0;
+  // The host asks for the scorers again within a tenth of a second of a change in this number.
+  virtual uint64_t Revision() const noexcept { return 0; }
 
   // InvalidArgument goes back to the caller as a malformed request. `catalog` outlives the ranking, and
   // `request` does not. Its candidates, if it has any, are checked and have no repeated id. The host cuts an

@@ -264,6 +264,7 @@ void Orders::OnBeat(Time now, Peer& peer) {
   }
   // A cell's hosts are near, so one that seems far has a slow link.
   dispatcher_.OnHeard(now, peer, peer.beat.received(), peer.round_trip());
+  if (!peer.beat.scorers().empty()) roster_.OnScorers(peer);
   roster_.OnLoad(now, peer, peer.beat.received(), peer.beat.host());
 }
 

@@ -220,6 +220,12 @@ void Roster::Refresh(Time now, Place place) {
   host.usable = usable;
 }
 
+void Roster::OnScorers(const Peer& peer) {
+  const auto& scorers = peer.hello.scorers();
+  if (const auto place = places_.find(peer.link); place != places_.end())
+    At(place->second).depths = snapshot_->catalog().Servable({scorers.begin(), scorers.end()});
+}
+
 void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load) {
   const auto found = places_.find(peer.link);
   if (found == places_.end()) return;

@@ -30,6 +30,8 @@ class Roster {
 
   // False if the policy has no such host here, or another process already holds its name.
   bool Join(Time now, Peer& peer);
+  // Its ranker has changed them. They count from its next load.
+  void OnScorers(const Peer& peer);
   void Leave(Time now, const Peer& peer);
   void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
   void OnReply(Time now, const Peer& peer, const wire::Reply& reply);

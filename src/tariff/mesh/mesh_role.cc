@@ -164,6 +164,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (message.has_beat()) {
     peer.beat = message.beat();
     peer.serving = peer.beat.serving();
+    if (!peer.beat.scorers().empty()) *peer.hello.mutable_scorers() = peer.beat.scorers();
     peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
     peer.version = Version{peer.beat.version()};
     peer.offered = std::max(peer.offered, peer.version);

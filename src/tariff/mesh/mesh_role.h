@@ -126,6 +126,10 @@ class MeshRole : public virtual Role {
   void Adopt(Time now, SnapshotPtr snapshot);
   // Closes every link, and says this hello on the next ones.
   void Reintroduce(Time now, wire::Hello self);
+  // For the hellos of later links.
+  void RestateScorers(const std::vector<std::string>& names) {
+    self_.mutable_scorers()->Assign(names.begin(), names.end());
+  }
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);

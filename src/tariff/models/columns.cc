@@ -1,0 +1,114 @@
+#include "tariff/models/columns.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/mesh/candidates.h"
+
+namespace tariff::models {
+namespace {
+
+constexpr const char* kId = "$id";
+
+// Fills in what a built-in name of the context stands for.
+bool ReadBuiltIn(const std::string& name, const v1::RankRequest& request, v1::Values& values) {
+  if (name == "$user_id") {
+    values.add_ints(static_cast<int64_t>(request.user_id()));
+  } else if (name == "$surface") {
+    values.add_strings(request.surface());
+  } else if (name == "$features") {
+    *values.mutable_doubles() = request.features();
+  } else if (name == "$mask") {
+    // Padding is all zeros.
+    values.add_ints(1);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+template <class Visitor>
+auto VisitNumbers(const v1::Values& values, const Visitor& visit) {
+  if (!values.ints().empty()) return visit(values.ints());
+  if (!values.doubles().empty()) return visit(values.doubles());
+  return visit(values.floats());
+}
+
+template <class To, class From>
+bool Fits(From value) {
+  if constexpr (!std::is_integral_v<To>) {
+    return true;
+  } else if constexpr (std::is_integral_v<From>) {
+    // Ids use all 64 bits, whatever their sign.
+    return sizeof(To) == sizeof(From) || std::in_range<To>(value);
+  } else {
+    return std::trunc(value) == value && value >= static_cast<double>(std::numeric_limits<To>::min()) &&
+           value < std::ldexp(1.0, std::numeric_limits<To>::digits);
+  }
+}
+
+template <class From, class To>
+void CopyRows(const Column& column, From values, std::span<const int> positions, size_t stride, To out) {
+  const ptrdiff_t step = column.shared ? 0 : column.width;
+  for (size_t row = 0; row < positions.size(); ++row) {
+    const From first = values + positions[row] * step;
+    std::transform(first, first + column.width, out + static_cast<ptrdiff_t>(row * stride),
+                   [](const auto& value) { return static_cast<std::iter_value_t<To>>(value); });
+  }
+}
+
+}  // namespace
+
+bool IsUnknownBuiltIn(const std::string& name) {
+  v1::Values unused;
+  return name.starts_with('$') && name != kId && !ReadBuiltIn(name, {}, unused);
+}
+
+absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest& request,
+                                  v1::Candidates& candidates) {
+  if (name.starts_with('$')) {
+    v1::Values& values =
+        (*(name == kId ? candidates.mutable_features() : candidates.mutable_context()))[name];
+    values.Clear();
+    if (ReadBuiltIn(name, request, values)) return Column{&values, CountOf(values), true};
+    values.mutable_ints()->Add(candidates.ids().begin(), candidates.ids().end());
+  }
+  if (const auto own = candidates.features().find(name); own != candidates.features().end())
+    return Column{&own->second, CountOf(own->second) / candidates.ids_size(), false};
+  if (const auto shared = candidates.context().find(name); shared != candidates.context().end())
+    return Column{&shared->second, CountOf(shared->second), true};
+  return absl::InvalidArgumentError(absl::StrCat("the request lacks the feature '", name, "'"));
+}
+
+std::string WhyNotConvertible(const Column& column, Element type) {
+  const bool is_text = !column.values->strings().empty();
+  if (column.width > 0 && is_text == IsNumber(type))
+    return is_text ? "has strings, and the model takes numbers" : "has numbers, and the model takes strings";
+  if (is_text || IsReal(type)) return "";
+  return VisitNumber(type, [&]<class To>(To /*type*/) {
+    return VisitNumbers(*column.values, [&](const auto& list) {
+      const auto misfit = std::ranges::find_if(
+          list, [&](auto value) { return !Fits<To>(value) || (type == Element::kBool && value > 1); });
+      return misfit == list.end()
+                 ? ""
+                 : absl::StrCat("holds ", *misfit, ", which the model's whole numbers cannot");
+    });
+  });
+}
+
+void CopyColumn(const Column& column, std::span<const int> positions, size_t offset, size_t stride,
+                Tensor& tensor) {
+  if (tensor.type == Element::kString)
+    return CopyRows(column, column.values->strings().begin(), positions, stride,
+                    tensor.strings.data() + offset);
+  VisitNumber(tensor.type, [&]<class To>(To /*type*/) {
+    To* out = reinterpret_cast<To*>(tensor.numbers.data()) + offset;
+    VisitNumbers(*column.values,
+                 [&](const auto& list) { CopyRows(column, list.data(), positions, stride, out); });
+  });
+}
+
+}  // namespace tariff::models

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "absl/status/statusor.h"
+#include "tariff/models/tensor.h"
+#include "tariff/v1/ranking.pb.h"
+
+namespace tariff::models {
+
+// One feature of one request. It points into that request's candidates.
+struct Column {
+  const v1::Values* values = nullptr;
+  // Values for each item.
+  int width = 0;
+  // It is of the context, so each item gets the same values.
+  bool shared = false;
+};
+
+// Whether the name starts with `$`, but is none of those that stand for a part of the request.
+bool IsUnknownBuiltIn(const std::string& name);
+
+// Looks a feature up in `candidates`, which are the sound and non-empty ones of `request`, and adds it there
+// first if it is built in. An error is the caller's.
+absl::StatusOr<Column> FindColumn(const std::string& name, const v1::RankRequest& request,
+                                  v1::Candidates& candidates);
+
+// Why the values cannot become this type, or nothing if they can. Real numbers may round; whole ones must be
+// exact.
+std::string WhyNotConvertible(const Column& column, Element type);
+
+// Writes the column's values for the candidates at `positions` into `tensor`. Those of the first start at
+// element `offset`, and each next one's `stride` later.
+void CopyColumn(const Column& column, std::span<const int> positions, size_t offset, size_t stride,
+                Tensor& tensor);
+
+}  // namespace tariff::models

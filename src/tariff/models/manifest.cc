@@ -1,0 +1,105 @@
+#include "tariff/models/manifest.h"
+
+#include <toml++/toml.h>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/mesh/candidates.h"
+#include "tariff/net/address.h"
+
+namespace tariff::models {
+namespace {
+
+// Faults are thrown in toml++'s own form, which carries the line.
+[[noreturn]] void Reject(const toml::node& node, const std::string& cause) {
+  throw toml::parse_error(cause.c_str(), node.source());
+}
+
+std::string TextOf(const toml::node& node, const std::string& key) {
+  std::string text = node.value_exact<std::string>().value_or("");
+  if (text.empty()) Reject(node, key + " must be a text in quotes");
+  return text;
+}
+
+int NumberOf(const toml::node& node, const std::string& key, int least, int most) {
+  const int64_t number = node.value_exact<int64_t>().value_or(least - 1);
+  if (number < least || number > most)
+    Reject(node, absl::StrCat(key, " must be a whole number from ", least, " to ", most));
+  return static_cast<int>(number);
+}
+
+const toml::table& TableOf(const toml::node& node, const std::string& key) {
+  if (!node.is_table()) Reject(node, key + " must be a table");
+  return *node.as_table();
+}
+
+std::vector<std::string> FeaturesOf(const toml::node& node, const std::string& input) {
+  const std::string key = "a feature of the input " + input;
+  if (!node.is_array() || node.as_array()->empty()) return {TextOf(node, key)};
+  std::vector<std::string> features;
+  for (const toml::node& feature : *node.as_array()) features.push_back(TextOf(feature, key));
+  return features;
+}
+
+void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
+  if (key == "file") {
+    spec.file = TextOf(node, key);
+  } else if (key == "server") {
+    spec.server = TextOf(node, key);
+    if (!IsLoopback(spec.server)) Reject(node, "server must be HOST:PORT on loopback, or unix:PATH");
+  } else if (key == "model") {
+    spec.model = TextOf(node, key);
+  } else if (key == "version") {
+    spec.version = TextOf(node, key);
+  } else if (key == "inputs") {
+    for (const auto& [input, features] : TableOf(node, key))
+      spec.inputs[std::string(input.str())] = FeaturesOf(features, std::string(input.str()));
+  } else if (key == "output") {
+    spec.output = TextOf(node, key);
+  } else if (key == "column") {
+    spec.column = NumberOf(node, key, 0, INT32_MAX);
+  } else if (key == "listwise") {
+    spec.listwise = node.value_exact<bool>();
+    if (!spec.listwise) Reject(node, "listwise must be true or false");
+  } else if (key == "batch_items") {
+    spec.batch_items = NumberOf(node, key, 1, kMostBatchItems);
+  } else {
+    Reject(node, "a scorer has no key " + key +
+                     ", only file, server, model, version, inputs, output, column, listwise and batch_items");
+  }
+}
+
+ScorerSpec ReadScorer(const std::string& name, const toml::node& node) {
+  ScorerSpec spec;
+  for (const auto& [key, value] : TableOf(node, "scorers." + name))
+    ReadKey(std::string(key.str()), value, spec);
+  if (spec.file.empty() == spec.server.empty())
+    Reject(node, "the scorer " + name + " needs either a file or a server");
+  if (spec.server.empty() && !(spec.model.empty() && spec.version.empty()))
+    Reject(node, "the scorer " + name + " has a model or a version, which are for a server");
+  if (!spec.server.empty() && spec.model.empty()) spec.model = name;
+  return spec;
+}
+
+}  // namespace
+
+absl::StatusOr<Manifest> ParseManifest(const std::string& text, const std::string& path) try {
+  Manifest manifest;
+  const toml::table table = toml::parse(text);
+  for (const auto& [key, node] : table) {
+    if (key == "answer_items") {
+      manifest.answer_items = NumberOf(node, "answer_items", 1, kMaxCandidates);
+    } else if (key == "scorers") {
+      for (const auto& [name, scorer] : TableOf(node, "scorers"))
+        manifest.scorers[std::string(name.str())] = ReadScorer(std::string(name.str()), scorer);
+    } else {
+      Reject(node, "expected answer_items or [scorers.NAME], not " + std::string(key.str()));
+    }
+  }
+  if (manifest.scorers.empty()) Reject(table, "there is no [scorers.NAME]");
+  return manifest;
+} catch (const toml::parse_error& error) {
+  return absl::InvalidArgumentError(
+      absl::StrCat(path, ":", error.source().begin.line, ": ", std::string(error.description())));
+}
+
+}  // namespace tariff::models

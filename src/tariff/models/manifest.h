@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/status/statusor.h"
+
+namespace tariff::models {
+
+inline constexpr const char* kManifestName = "models.toml";
+// The most items in a call that requests share. A call's fixed cost is negligible long before that.
+inline constexpr int kMostBatchItems = 4096;
+
+// One `[scorers.NAME]` of the manifest. docs/models.md describes each key.
+struct ScorerSpec {
+  // Either a file, or a server with its name and version of the model.
+  std::string file;
+  std::string server;
+  std::string model;
+  std::string version;
+  // By input: the features that fill it, side by side. An input that is absent takes the one of its own name.
+  std::map<std::string, std::vector<std::string>> inputs;
+  std::string output;
+  std::optional<int> column;
+  // If it is not stated, the model must prove to score each item by itself.
+  std::optional<bool> listwise;
+  int batch_items = kMostBatchItems;
+
+  bool operator==(const ScorerSpec&) const = default;
+};
+
+struct Manifest {
+  int answer_items = 10;
+  // Never empty.
+  std::map<std::string, ScorerSpec> scorers;
+};
+
+// An error starts with `path` and the line.
+absl::StatusOr<Manifest> ParseManifest(const std::string& text, const std::string& path);
+
+}  // namespace tariff::models

@@ -1,0 +1,199 @@
+#include "tariff/models/mapping.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "absl/strings/str_cat.h"
+
+namespace tariff::models {
+namespace {
+
+template <class... Parts>
+absl::Status Invalid(const Parts&... parts) {
+  return absl::InvalidArgumentError(absl::StrCat(parts...));
+}
+
+std::string Describe(const Port& port) { return absl::StrCat("'", port.name, "' ", FormatShape(port.shape)); }
+
+std::string Describe(const std::vector<Port>& ports) {
+  return absl::StrJoin(ports, ", ", [](std::string* out, const Port& port) { *out += Describe(port); });
+}
+
+int64_t DimensionOf(const Port& port, size_t axis) { return axis < port.shape.size() ? port.shape[axis] : 0; }
+
+}  // namespace
+
+absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::unique_ptr<Model> model) {
+  Mapping mapping(spec, std::move(model));
+  const std::vector<Port>& inputs = mapping.model_->signature().inputs;
+  if (inputs.empty()) return Invalid("the model declares no inputs");
+  for (const auto& [name, features] : spec.inputs) {
+    if (std::ranges::count(inputs, name, &Port::name) == 0)
+      return Invalid("the model has no input '", name, "', only ", Describe(inputs));
+  }
+  if (absl::Status picked = mapping.PickOutput(); !picked.ok()) return picked;
+  mapping.FindItemAxis();
+  for (const Port& port : inputs) {
+    if (absl::Status added = mapping.AddInput(port); !added.ok()) return added;
+  }
+  if (std::ranges::none_of(mapping.inputs_, &Input::per_item))
+    return Invalid("no input has a dimension for the items: ", Describe(inputs));
+  if (mapping.listwise() && mapping.fixed_items_ == 1)
+    return Invalid("it is to be listwise, but takes one item at a time: ", Describe(inputs));
+  return mapping;
+}
+
+// A classifier gives a label beside its probabilities, so real numbers come first.
+absl::Status Mapping::PickOutput() {
+  const std::vector<Port>& outputs = model_->signature().outputs;
+  std::vector<Port> fitting;
+  std::ranges::copy_if(outputs, std::back_inserter(fitting), [&](const Port& port) {
+    return spec_.output.empty() ? IsReal(port.type) || outputs.size() == 1 : port.name == spec_.output;
+  });
+  if (fitting.size() != 1)
+    return Invalid("`output` must name one of the model's outputs: ", Describe(outputs));
+  output_ = fitting.front();
+  return IsNumber(output_.type) ? absl::OkStatus()
+                                : Invalid("the output '", output_.name, "' holds no numbers");
+}
+
+void Mapping::FindItemAxis() {
+  Shape scores = output_.shape;
+  if (scores.size() > 1 && (spec_.column || scores.back() == 1 || scores.back() == 2)) scores.pop_back();
+  axis_ = scores.size() == 2 && (listwise() || (scores[0] == 1 && scores[1] < 0)) ? 1 : 0;
+  int64_t longest = 0;
+  for (const Port& port : model_->signature().inputs) {
+    if (DimensionOf(port, axis_) < 0) return;
+    longest = std::max(longest, DimensionOf(port, axis_));
+  }
+  fixed_items_ = static_cast<int>(axis_ == 1 && scores[1] > 0 ? scores[1] : longest);
+}
+
+absl::Status Mapping::AddInput(const Port& port) {
+  if (port.type == Element::kOther)
+    return Invalid("the input '", port.name, "' is no tensor of plain numbers or strings");
+  const auto stated = spec_.inputs.find(port.name);
+  Input input{port, stated == spec_.inputs.end() ? std::vector{port.name} : stated->second};
+  if (const auto unknown = std::ranges::find_if(input.features, IsUnknownBuiltIn);
+      unknown != input.features.end())
+    return Invalid(*unknown, " is none of $id, $user_id, $surface, $features and $mask");
+  const int64_t length = DimensionOf(port, axis_);
+  input.per_item = fixed_items_ > 0 ? length == fixed_items_ : length < 0;
+  input.first_dimension = std::min(input.per_item ? axis_ + 1 : axis_, port.shape.size());
+  for (const int64_t size : std::span(port.shape).subspan(input.first_dimension)) {
+    if (size == 0 || (size < 0 && std::exchange(input.any_width, true)))
+      return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
+    input.width *= std::max<int64_t>(size, 1);
+  }
+  inputs_.push_back(std::move(input));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const {
+  Feed feed;
+  for (const Input& input : inputs_) {
+    std::vector<Column>& columns = feed.columns.emplace_back();
+    int& width = feed.widths.emplace_back();
+    for (const std::string& name : input.features) {
+      const absl::StatusOr<Column> column = FindColumn(name, request, candidates);
+      if (!column.ok()) return column.status();
+      if (const std::string why = WhyNotConvertible(*column, input.port.type); !why.empty())
+        return Invalid("the feature '", name, "' ", why);
+      if (!input.per_item && !column->shared)
+        return Invalid("the input ", Describe(input.port), " is for all items, so '", name,
+                       "' must be context");
+      columns.push_back(*column);
+      width += column->width;
+    }
+    if (input.any_width ? width == 0 || width % input.width != 0 : width != input.width) {
+      return Invalid("the input ", Describe(input.port), " takes ", input.any_width ? "a multiple of " : "",
+                     input.width, input.per_item ? " values an item" : " values", ", and gets ", width,
+                     " from ", absl::StrJoin(input.features, ", "));
+    }
+  }
+  return feed;
+}
+
+bool Mapping::Joins(const Feed& first, const Feed& second) const {
+  return !listwise() && axis_ == 0 && std::ranges::all_of(inputs_, &Input::per_item) &&
+         first.widths == second.widths;
+}
+
+absl::Status Mapping::Score(std::span<const Rows> rows) const {
+  if (listwise()) {
+    const auto items = static_cast<int>(rows.front().positions.size());
+    if (fixed_items_ == 0 || items <= fixed_items_) return Run(rows, items);
+    return absl::FailedPreconditionError(
+        absl::StrCat("a stage has ", items, " items, and the model's list holds ", fixed_items_));
+  }
+  std::vector<Rows> run;
+  int items = 0;
+  for (Rows rest : rows) {
+    while (!rest.positions.empty()) {
+      const size_t taken = std::min<size_t>(rest.positions.size(), run_items() - items);
+      run.push_back({rest.feed, rest.positions.first(taken), rest.scores});
+      rest = {rest.feed, rest.positions.subspan(taken), rest.scores + taken};
+      items += static_cast<int>(taken);
+      if (items < run_items()) continue;
+      if (absl::Status ran = Run(run, std::exchange(items, 0)); !ran.ok()) return ran;
+      run.clear();
+    }
+  }
+  return run.empty() ? absl::OkStatus() : Run(run, items);
+}
+
+Tensor Mapping::Fill(size_t index, std::span<const Rows> rows, int items) const {
+  const Input& input = inputs_[index];
+  const size_t width = rows.front().feed->widths[index];
+  Tensor tensor{input.port.type, input.port.shape};
+  for (size_t at = 0; at < tensor.shape.size(); ++at) {
+    if (tensor.shape[at] >= 0) continue;
+    if (at >= input.first_dimension) {
+      tensor.shape[at] = static_cast<int64_t>(width) / input.width;
+    } else {
+      tensor.shape[at] = at == axis_ ? items : 1;
+    }
+  }
+  size_t size = 1;
+  for (const int64_t dimension : tensor.shape) size *= dimension;
+  IsNumber(tensor.type) ? tensor.numbers.resize(size * SizeOf(tensor.type)) : tensor.strings.resize(size);
+  size_t row = 0;
+  for (const Rows& part : rows) {
+    size_t offset = row * width;
+    for (const Column& column : part.feed->columns[index]) {
+      CopyColumn(column, input.per_item ? part.positions : part.positions.first(1), offset, width, tensor);
+      offset += column.width;
+    }
+    row += part.positions.size();
+  }
+  return tensor;
+}
+
+absl::Status Mapping::Run(std::span<const Rows> rows, int items) const {
+  items = std::max(items, fixed_items_);
+  std::vector<Tensor> tensors;
+  for (size_t input = 0; input < inputs_.size(); ++input) tensors.push_back(Fill(input, rows, items));
+  const absl::StatusOr<Tensor> output = model_->Run(std::move(tensors), output_.name);
+  if (!output.ok()) return output.status();
+
+  const size_t size = IsNumber(output->type) ? output->numbers.size() / SizeOf(output->type) : 0;
+  const size_t width = size / items;
+  // Of two classes, the second is the one that is wanted.
+  const size_t column = spec_.column.value_or(width == 2 ? 1 : 0);
+  if (width * items != size || column >= width || (width > 2 && !spec_.column)) {
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the output '", output_.name, "' is ", FormatShape(output->shape), " for ", items,
+        " items, and needs ",
+        spec_.column ? absl::StrCat("a column ", column) : "one score for each, or a `column` to pick"));
+  }
+  VisitNumber(output->type, [&]<class Number>(Number /*type*/) {
+    const Number* next = reinterpret_cast<const Number*>(output->numbers.data());
+    for (const Rows& part : rows) {
+      for (size_t row = 0; row < part.positions.size(); ++row, next += width)
+        part.scores[row] = static_cast<float>(next[column]);
+    }
+  });
+  return absl::OkStatus();
+}
+
+}  // namespace tariff::models

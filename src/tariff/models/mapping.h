@@ -1,0 +1,79 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "tariff/models/columns.h"
+#include "tariff/models/manifest.h"
+#include "tariff/models/model.h"
+
+namespace tariff::models {
+
+// One request's features for each input of a model, checked against it.
+struct Feed {
+  std::vector<std::vector<Column>> columns;
+  // By input: the sum of its columns' widths.
+  std::vector<int> widths;
+};
+
+// Some of one request's candidates, and where their scores go.
+struct Rows {
+  const Feed* feed = nullptr;
+  std::span<const int> positions;
+  float* scores = nullptr;
+};
+
+// How candidates become a model's tensors, and its output their scores.
+//
+// Items lie along one axis of the tensors: the first, or the second where the first counts lists. An input
+// without that axis is filled once for each run, from the context. Where the model fixes the axis's length,
+// runs are padded with zeros.
+class Mapping {
+ public:
+  struct Input {
+    Port port;
+    std::vector<std::string> features;
+    bool per_item = true;
+    // The dimensions from this one on hold one item, or the context.
+    size_t first_dimension = 0;
+    // Their product, without the one of any size, if there is one.
+    int64_t width = 1;
+    bool any_width = false;
+  };
+
+  // Fails, with the cause, if the model does not fit the spec.
+  static absl::StatusOr<Mapping> Make(const ScorerSpec& spec, std::unique_ptr<Model> model);
+
+  const ScorerSpec& spec() const { return spec_; }
+  bool listwise() const { return spec_.listwise.value_or(false); }
+  const std::vector<Input>& inputs() const { return inputs_; }
+  // The most items in one run of the model.
+  int run_items() const { return fixed_items_ > 0 ? fixed_items_ : spec_.batch_items; }
+
+  // As FindColumn, for all inputs.
+  absl::StatusOr<Feed> FindFeed(const v1::RankRequest& request, v1::Candidates& candidates) const;
+  // Whether the two may share a run.
+  bool Joins(const Feed& first, const Feed& second) const;
+  // Scores rows whose feeds all join, in as few runs as it can. For any thread.
+  absl::Status Score(std::span<const Rows> rows) const;
+
+ private:
+  Mapping(ScorerSpec spec, std::unique_ptr<Model> model) : spec_(std::move(spec)), model_(std::move(model)) {}
+
+  absl::Status PickOutput();
+  void FindItemAxis();
+  absl::Status AddInput(const Port& port);
+  Tensor Fill(size_t input, std::span<const Rows> rows, int items) const;
+  absl::Status Run(std::span<const Rows> rows, int items) const;
+
+  ScorerSpec spec_;
+  std::unique_ptr<Model> model_;
+  std::vector<Input> inputs_;
+  Port output_;
+  size_t axis_ = 0;
+  // 0 if the model takes any number.
+  int fixed_items_ = 0;
+};
+
+}  // namespace tariff::models

@@ -1,0 +1,200 @@
+#include "tariff/models/model_ranker.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <stdexcept>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/host/most_items.h"
+
+namespace tariff::models {
+namespace {
+
+// Stands for no scorer at all, since an empty list would mean every one.
+constexpr const char* kNoScorer = "(none)";
+
+class ModelRanking final : public Ranking {
+ public:
+  ModelRanking(const v1::RankRequest& request, const Catalog& catalog, const Shelf::Stock& stock)
+      : catalog_(catalog),
+        candidates_(request.candidates()),
+        answer_items_(request.answer_items() > 0 ? request.answer_items() : stock.answer_items),
+        warning_(UnreadCandidates(catalog, candidates_.ids_size())),
+        scorers_(catalog.scorer_count()) {}
+
+  // A feature that only a deeper scorer misses costs that depth, and not the request. Otherwise a model that
+  // is rolled out before its callers would fail them all.
+  absl::Status Bind(const v1::RankRequest& request, const Shelf::Stock& stock) {
+    for (int index = 0; index < catalog_.scorer_count() && !candidates_.ids().empty(); ++index) {
+      const std::string& name = catalog_.scorers()[index].name;
+      const auto found = stock.scorers.find(name);
+      if (found == stock.scorers.end() || (catalog_.Using(index) & catalog_.enabled()) == 0) continue;
+      Bound& scorer = scorers_[index] = {found->second, found->second->FindFeed(request, candidates_)};
+      if (scorer.feed.ok()) continue;
+      warning_ = absl::StrCat("for the scorer ", name, ", ", scorer.feed.status().message());
+      if (Has(catalog_.Using(index), kBaseline)) return absl::InvalidArgumentError(warning_);
+    }
+    return absl::OkStatus();
+  }
+
+  DepthSet Excluded() const noexcept override {
+    DepthSet excluded = 0;
+    for (int index = 0; index < catalog_.scorer_count(); ++index)
+      excluded |= scorers_[index].feed.ok() ? 0 : catalog_.Using(index);
+    return excluded;
+  }
+
+  void Open(const Depth& depth, int stage) override {
+    const size_t most = MostItems(catalog_, depth, stage);
+    StageState opened{depth.stages[stage].scorer};
+    if (stage == 0) {
+      opened.positions.resize(std::min<size_t>(most, candidates_.ids_size()));
+      std::iota(opened.positions.begin(), opened.positions.end(), 0);
+    } else {
+      const StageState& before = stages_[stage - 1];
+      for (const int slot : Best(before, depth.stages[stage - 1].items, most))
+        opened.positions.push_back(before.positions[slot]);
+    }
+    opened.scores.resize(opened.positions.size());
+    stages_.resize(stage);
+    stages_.push_back(std::move(opened));
+  }
+
+  absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override {
+    return absl::FailedPreconditionError("models are scored by ScoreTogether");
+  }
+
+  Ranked Conclude(const Depth& depth) override {
+    Ranked ranked{.warning = warning_};
+    const StageState& last = stages_[depth.stages.size() - 1];
+    for (const int slot : Best(last, depth.stages.back().items, answer_items_)) {
+      ranked.items.push_back(candidates_.ids(last.positions[slot]));
+      ranked.scores.push_back(last.scores[slot]);
+    }
+    if (ranked.items.empty()) return ranked;
+    ranked.score =
+        std::reduce(ranked.scores.begin(), ranked.scores.end()) / static_cast<float>(ranked.items.size());
+    for (size_t stage = 0; stage < depth.stages.size(); ++stage) {
+      const auto scores = Front(stages_[stage], depth.stages[stage].items);
+      if (const auto lost = std::ranges::count_if(scores, [](float score) { return std::isnan(score); })) {
+        ranked.warning = absl::StrCat(NameOf(stages_[stage]), " scored ", lost, " of ", scores.size(),
+                                      " items as NaN, so they are left out");
+      }
+    }
+    return ranked;
+  }
+
+  // Null if the scorer went away before the request came.
+  const Mapping* MappingOf(int stage) const { return scorers_[stages_[stage].scorer].mapping.get(); }
+
+  // Those of the slice's items that the list has.
+  Rows RowsOf(const Slice& slice) {
+    StageState& stage = stages_[slice.stage];
+    const size_t end = std::min<size_t>(slice.end, stage.positions.size());
+    const size_t begin = std::min<size_t>(slice.begin, end);
+    return {&scorers_[stage.scorer].feed.value(), std::span(stage.positions).subspan(begin, end - begin),
+            stage.scores.data() + begin};
+  }
+
+ private:
+  struct Bound {
+    std::shared_ptr<const Mapping> mapping;
+    absl::StatusOr<Feed> feed = Feed{};
+  };
+  // Both lists go by slot, best first.
+  struct StageState {
+    int scorer = 0;
+    std::vector<int> positions;
+    std::vector<float> scores;
+  };
+
+  const std::string& NameOf(const StageState& stage) const { return catalog_.scorers()[stage.scorer].name; }
+
+  static std::span<const float> Front(const StageState& stage, size_t slots) {
+    return std::span(stage.scores).first(std::min(slots, stage.scores.size()));
+  }
+
+  // The best `count` of the first `slots` slots. Ties go to the earlier one.
+  std::vector<int> Best(const StageState& stage, int slots, size_t count) const {
+    const std::span<const float> scores = Front(stage, slots);
+    std::vector<int> best;
+    best.reserve(scores.size());
+    for (int slot = 0; slot < std::ssize(scores); ++slot) {
+      if (!std::isnan(scores[slot])) best.push_back(slot);
+    }
+    if (best.empty() && !scores.empty())
+      throw std::runtime_error(NameOf(stage) + " scored every item as NaN");
+    const auto better = [&](int a, int b) {
+      return scores[a] > scores[b] || (scores[a] == scores[b] && a < b);
+    };
+    const auto cut = best.begin() + static_cast<ptrdiff_t>(std::min(count, best.size()));
+    std::ranges::nth_element(best, cut, better);
+    best.erase(cut, best.end());
+    std::ranges::sort(best, better);
+    return best;
+  }
+
+  const Catalog& catalog_;
+  v1::Candidates candidates_;
+  size_t answer_items_;
+  std::string warning_;
+  std::vector<Bound> scorers_;  // as in the catalog
+  std::vector<StageState> stages_;
+};
+
+// Slices that run together.
+struct Group {
+  const Mapping* mapping = nullptr;
+  std::vector<Rows> rows;
+  Slice* first = nullptr;
+};
+
+}  // namespace
+
+std::vector<std::string> ModelRanker::Scorers() const {
+  std::vector<std::string> names;
+  const auto stock = shelf_->stock();
+  for (const auto& [name, mapping] : stock->scorers) names.push_back(name);
+  if (names.empty()) names.emplace_back(kNoScorer);
+  return names;
+}
+
+absl::StatusOr<std::unique_ptr<Ranking>> ModelRanker::Begin(const v1::RankRequest& request,
+                                                            const Catalog& catalog) {
+  if (!request.has_candidates())
+    return absl::InvalidArgumentError(
+        "the request has no `candidates`, and this fleet's models retrieve none");
+  const auto stock = shelf_->stock();
+  auto ranking = std::make_unique<ModelRanking>(request, catalog, *stock);
+  if (absl::Status bound = ranking->Bind(request, *stock); !bound.ok()) return bound;
+  return ranking;
+}
+
+void ModelRanker::ScoreTogether(std::span<Slice> slices) {
+  std::vector<Group> groups;
+  for (Slice& slice : slices) {
+    auto& ranking = static_cast<ModelRanking&>(*slice.ranking);
+    const Rows rows = ranking.RowsOf(slice);
+    const Mapping* mapping = ranking.MappingOf(slice.stage);
+    slice.found = rows.positions.size();
+    if (rows.positions.empty()) continue;
+    if (mapping == nullptr) {
+      slice.status = absl::UnavailableError("the scorer has no model");
+      continue;
+    }
+    auto group = std::ranges::find_if(groups, [&](const Group& other) {
+      return other.mapping == mapping && mapping->Joins(*other.rows.front().feed, *rows.feed);
+    });
+    if (group == groups.end()) group = groups.insert(group, {mapping, {}, &slice});
+    group->rows.push_back(rows);
+  }
+  for (const Group& group : groups) {
+    const absl::Status scored = group.mapping->Score(group.rows);
+    // Nobody can tell whose items failed the run. The host then tries each request alone.
+    if (!scored.ok() && group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
+    group.first->status = scored;
+  }
+}
+
+}  // namespace tariff::models

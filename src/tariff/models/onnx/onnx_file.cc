@@ -1,0 +1,105 @@
+#include "tariff/models/onnx/onnx_file.h"
+
+#include <sys/stat.h>
+
+#include <set>
+
+#include "absl/cleanup/cleanup.h"
+#include "absl/strings/str_cat.h"
+#include "references.pb.h"
+#include "tariff/disk/files.h"
+#include "tariff/models/onnx/onnx_model.h"
+
+namespace tariff::models {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A message of Protocol Buffers holds no more.
+constexpr size_t kMostModelBytes = INT32_MAX;
+
+// NOLINTNEXTLINE(misc-no-recursion): the parser bounds the depth.
+void AddLocations(const references::Graph& graph, std::set<fs::path>& locations) {
+  const auto add = [&](const references::Tensor& tensor) {
+    const auto location = tensor.external_data().find("location");
+    if (location != tensor.external_data().end())
+      locations.insert(fs::path(location->second).lexically_normal());
+  };
+  for (const references::Tensor& tensor : graph.initializers()) add(tensor);
+  for (const references::Node& node : graph.nodes()) {
+    for (const references::Attribute& attribute : node.attributes()) {
+      add(attribute.tensor());
+      if (attribute.has_graph()) AddLocations(attribute.graph(), locations);
+    }
+  }
+}
+
+class OnnxFile final : public ModelSource {
+ public:
+  explicit OnnxFile(fs::path file) : file_(std::move(file)) {}
+
+  absl::StatusOr<std::string> Stamp() override {
+    std::string stamp = StampOf(file_);
+    for (const fs::path& location : external_) stamp += StampOf(file_.parent_path() / location);
+    return stamp;
+  }
+
+  absl::StatusOr<std::unique_ptr<Model>> Load() override {
+    const absl::StatusOr<std::string> bytes = ReadFile(file_, kMostModelBytes);
+    if (!bytes.ok()) return bytes.status();
+    if (absl::Status found = FindExternalData(*bytes); !found.ok()) return found;
+    return external_.empty() ? LoadOnnxBytes(*bytes) : LoadCopy(*bytes);
+  }
+
+ private:
+  static std::string StampOf(const fs::path& path) {
+    struct stat file {};
+    stat(path.c_str(), &file);
+    return absl::StrCat(file.st_ino, " ", file.st_size, " ", file.st_ctim.tv_sec, " ", file.st_ctim.tv_nsec,
+                        ";");
+  }
+
+  absl::Status FindExternalData(const std::string& bytes) {
+    external_.clear();
+    references::Model model;
+    if (!model.ParseFromString(bytes) || !model.has_graph())
+      return absl::InvalidArgumentError("it is no ONNX file, or only a part of one");
+    AddLocations(model.graph(), external_);
+    for (const fs::path& location : external_) {
+      if (location.empty() || location.is_absolute() || *location.begin() == "..")
+        return absl::InvalidArgumentError("its external data lies outside its folder: " + location.string());
+    }
+    return absl::OkStatus();
+  }
+
+  // ONNX Runtime maps external data into memory, so the next version would be written into this one as it
+  // serves. A copy that has been deleted cannot change.
+  absl::StatusOr<std::unique_ptr<Model>> LoadCopy(const std::string& bytes) const {
+    std::error_code error;
+    std::string folder = fs::temp_directory_path(error) / "tariff-model-XXXXXX";
+    if (error || mkdtemp(folder.data()) == nullptr)
+      return absl::FailedPreconditionError(
+          "cannot make a temporary folder for its external data; set TMPDIR");
+    const absl::Cleanup remove = [&] { fs::remove_all(folder, error); };
+    for (const fs::path& location : external_) {
+      fs::create_directories((folder / location).parent_path(), error);
+      if (!fs::copy_file(file_.parent_path() / location, folder / location, error)) {
+        return absl::FailedPreconditionError(absl::StrCat("cannot copy its external data ", location.string(),
+                                                          " to ", folder, ": ", error.message()));
+      }
+    }
+    const fs::path copy = folder / file_.filename();
+    if (absl::Status written = WriteFile(copy, bytes); !written.ok()) return written;
+    return LoadOnnxFile(copy);
+  }
+
+  const fs::path file_;
+  // Of the version that was last read.
+  std::set<fs::path> external_;
+};
+
+}  // namespace
+
+std::unique_ptr<ModelSource> OpenOnnxFile(const fs::path& file) { return std::make_unique<OnnxFile>(file); }
+
+}  // namespace tariff::models

@@ -1,0 +1,73 @@
+#include "tariff/models/run_models.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "absl/strings/str_split.h"
+#include "absl/synchronization/notification.h"
+#include "tariff/disk/files.h"
+#include "tariff/models/model_ranker.h"
+#include "tariff/models/served_model.h"
+
+namespace tariff::models {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file must stay the same for this long before it is loaded.
+constexpr auto kLookPeriod = std::chrono::milliseconds(500);
+constexpr int kLooksALog = 20;
+
+// Runs `program` in this process's place, with its flags. Returns only if that fails.
+absl::Status GiveWayTo(const fs::path& program) {
+  std::vector<std::string> words = absl::StrSplit(ReadFile("/proc/self/cmdline").value_or(""), '\0');
+  words.pop_back();
+  if (words.size() > 1 && words[1] == "host") words.erase(words.begin());
+  words.at(0) = program;
+  std::vector<char*> arguments;
+  arguments.reserve(words.size() + 1);
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  execv(program.c_str(), arguments.data());
+  return absl::ErrnoToStatus(errno, "cannot run " + program.string());
+}
+
+absl::Status AwaitStart(Shelf& shelf) {
+  for (int looks = 0;; ++looks) {
+    absl::Status started = shelf.Start();
+    if (!absl::IsUnavailable(started)) return started;
+    if (looks % kLooksALog == 0) spdlog::warn("waiting for {}", std::string(started.message()));
+    std::this_thread::sleep_for(kLookPeriod);
+  }
+}
+
+}  // namespace
+
+absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpener open_file) {
+  std::error_code unknown;
+  const fs::path self = fs::read_symlink("/proc/self/exe", unknown);
+  const fs::path with_onnx = self.parent_path() / "tariff-host-onnx";
+  if (open_file == nullptr && fs::exists(with_onnx, unknown)) return GiveWayTo(with_onnx);
+
+  const auto open = [=](const ScorerSpec& spec) -> absl::StatusOr<std::unique_ptr<ModelSource>> {
+    if (spec.file.empty()) return OpenServedModel(spec);
+    if (open_file != nullptr) return open_file(spec.file);
+    return absl::FailedPreconditionError("model files need " + with_onnx.string() +
+                                         ", which `make onnx` builds");
+  };
+  const auto shelf = std::make_shared<Shelf>(folder, open);
+  if (absl::Status started = AwaitStart(*shelf); !started.ok()) return started;
+
+  absl::Notification stopping;
+  std::thread follower([&] {
+    while (!stopping.WaitForNotificationWithTimeout(absl::FromChrono(kLookPeriod))) shelf->Refresh();
+  });
+  absl::Status ran = RunHost(options, std::make_shared<ModelRanker>(shelf));
+  stopping.Notify();
+  follower.join();
+  return ran;
+}
+
+}  // namespace tariff::models

@@ -1,0 +1,156 @@
+"""`tariff-host --models` against a server written from the Open Inference Protocol's specification."""
+
+import importlib
+import struct
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import grpc
+import numpy as np
+import pytest
+
+from harness import BIN, wait_for
+from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
+
+LARGEST_BATCH = 100
+REQUEST = {"ids": [7, 8, 9], "x": [1.0, 0.0, 3.0, 1.0, 2.0, 5.0], "text": ["abcd", "", "é"]}
+SCORES = {7: 2 + 4, 8: 5 + 0, 9: -1 + 2}
+
+
+@pytest.fixture(scope="module")
+def messages(tmp_path_factory):
+    stubs = tmp_path_factory.mktemp("inference")
+    command = ["protoc", f"-I{Path(__file__).parent}", f"--python_out={stubs}", "inference.proto"]
+    subprocess.run(command, check=True)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.syspath_prepend(stubs)
+        yield importlib.import_module("inference_pb2")
+
+
+def strings_of(raw):
+    while raw:
+        length, = struct.unpack_from("<I", raw)
+        yield raw[4: 4 + length]
+        raw = raw[4 + length:]
+
+
+class Server:
+    """Each model scores x @ (2, -1), plus the bytes of a text. Only `first` answers in raw form."""
+
+    def __init__(self, messages, address):
+        self.ready = {"first": True, "second": True}
+        self._messages, self._address = messages, address
+
+    def _find(self, name, version, context):
+        if name not in self.ready or version not in ("", "3"):
+            context.abort(grpc.StatusCode.NOT_FOUND, f"no model {name} of version {version}")
+
+    def _is_ready(self, request, context):
+        self._find(request.name, request.version, context)
+        return self._messages.ModelReadyResponse(ready=self.ready[request.name])
+
+    def _metadata(self, request, _context):
+        metadata = self._messages.ModelMetadataResponse(name=request.name, versions=["3"])
+        metadata.inputs.add(name="x", datatype="FP32", shape=[-1, 2])
+        metadata.inputs.add(name="text", datatype="BYTES", shape=[-1])
+        metadata.outputs.add(name="label", datatype="INT64", shape=[-1])
+        metadata.outputs.add(name="y", datatype="FP64", shape=[-1, 1])
+        return metadata
+
+    def _infer(self, request, context):
+        self._find(request.model_name, request.model_version, context)
+        rows = request.inputs[0].shape[0]
+        stated = [(it.name, it.datatype, list(it.shape)) for it in request.inputs]
+        assert stated == [("x", "FP32", [rows, 2]), ("text", "BYTES", [rows])]
+        assert [it.name for it in request.outputs] == ["y"]
+        x = np.frombuffer(request.raw_input_contents[0], "<f4")
+        texts = [*strings_of(request.raw_input_contents[1])]
+        if rows > LARGEST_BATCH or b"forbidden" in texts:
+            context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too large a batch, or a forbidden word")
+        scores = (x.reshape(rows, 2) @ [2.0, -1.0] + [len(text) for text in texts]).astype("<f8")
+        response = self._messages.ModelInferResponse(model_name=request.model_name)
+        output = response.outputs.add(name="y", datatype="FP64", shape=[rows, 1])
+        if request.model_name == "first":
+            response.raw_output_contents.append(scores.tobytes())
+        else:
+            output.contents.fp64_contents.extend(scores)
+        return response
+
+    def start(self):
+        methods = {
+            "ModelReady": (self._is_ready, self._messages.ModelRequest),
+            "ModelMetadata": (self._metadata, self._messages.ModelRequest),
+            "ModelInfer": (self._infer, self._messages.ModelInferRequest),
+        }
+        handlers = {
+            name: grpc.unary_unary_rpc_method_handler(serve, call.FromString, lambda r: r.SerializeToString())
+            for name, (serve, call) in methods.items()
+        }
+        service = grpc.method_handlers_generic_handler("inference.GRPCInferenceService", handlers)
+        self._server = grpc.server(ThreadPoolExecutor(4), [service])
+        self._server.add_insecure_port(self._address)
+        self._server.start()
+
+    def stop(self):
+        self._server.stop(0).wait()
+
+    def scorer(self, name, keys=f"batch_items = {LARGEST_BATCH}"):
+        return f'[scorers.{name}]\nserver = "{self._address}"\n{keys}\n'
+
+
+@pytest.fixture
+def shop(tmp_path, api):  # noqa: F811
+    with closing(ModelFleet(tmp_path, api)) as fleet:
+        yield fleet
+
+
+@pytest.fixture
+def server(messages, shop):
+    started = Server(messages, f"{shop.ip}:8001")
+    started.start()
+    yield started
+    started.stop()
+
+
+def test_a_host_waits_for_its_server_and_outlives_it(shop, server):
+    server.ready["first"] = False
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_log("the model is not ready")
+    server.ready["first"] = True
+    shop.await_ready()
+    assert shop.scores(**REQUEST) == SCORES
+    assert "a forbidden word" in shop.error([1], x=[0, 0], text=["forbidden"])
+    many = shop.scores(range(250), {"text": [""]}, x=list(range(500)), answer_items=250)
+    assert many == {item: 2 * item - 1 for item in range(250)}
+
+    server.stop()
+    shop.await_log("takes no work")
+    assert shop.call(**REQUEST).HasField("refusal")
+    server.start()
+    wait_for(lambda: shop.call(**REQUEST).HasField("answer"))
+    assert [shop.scores(**REQUEST) for _ in range(10)] == [SCORES] * 10
+
+
+def test_a_model_that_is_not_ready_costs_only_its_depth(shop, server):
+    shop.describe(server.scorer("first") + server.scorer("second"))
+    shop.start_with(TWO_SCORERS)
+    shop.await_ready()
+    for ready, depth in ((True, "deep"), (False, "quick"), (True, "deep")):
+        server.ready["second"] = ready
+        answer = wait_for(lambda: (it := shop.rank(**REQUEST)).depth == depth and it)
+        assert dict(zip(answer.items, answer.scores)) == SCORES
+
+
+@pytest.mark.parametrize("keys, cause", [
+    ('model = "third"', "NOT_FOUND: no model third"),
+    ('version = "4"', "no model first of version 4"),
+    ('version = "3"', "too large a batch, or a forbidden word; if it takes fewer, state its batch_items"),
+    ('inputs.y = "x"', "has no input 'y', only 'x' [?, 2], 'text' [?]"),
+])
+def test_a_model_that_does_not_fit_fails_at_the_start(shop, server, keys, cause):
+    shop.describe(server.scorer("first", keys))
+    assert shop.spawn_host(0, BIN / "tariff-host", "--models", shop.models).wait(timeout=60) != 0
+    assert cause in shop.host_log(0)

@@ -1,0 +1,236 @@
+"""ONNX files behind `tariff-host --models`: the manual's page, models as people export them, and their changes."""
+
+import os
+import re
+import signal
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+
+import numpy as np
+import pytest
+from pytest import approx
+
+from harness import BIN, ROOT, loopback_address, wait_for
+from model_fleet import ONE_SCORER, TWO_SCORERS, ModelFleet, api  # noqa: F401
+
+if not (BIN / "tariff-host-onnx").exists() and not os.environ.get("CI"):
+    pytest.skip("needs `make onnx`", allow_module_level=True)
+if not os.environ.get("CI"):
+    pytest.importorskip("onnx")
+
+import onnx_models as models  # noqa: E402
+from onnx_models import WEIGHTS, T  # noqa: E402
+
+FIRST = '[scorers.first]\nfile = "first.onnx"\n'
+SECOND = '[scorers.second]\nfile = "second.onnx"\n'
+LOADED = "is loaded"
+IDS, X = [7, 8, 9], [1.0, 0.0, 3.0, 1.0, 2.0, 5.0]
+LINEAR = {7: 2, 8: 5, 9: -1}
+
+
+@pytest.fixture
+def shop(tmp_path, api):  # noqa: F811
+    with closing(ModelFleet(tmp_path, api)) as fleet:
+        yield fleet
+
+
+def serve(fleet, first, keys="", depths=ONE_SCORER, external=False):
+    models.save(first, fleet.models / "first.onnx", external)
+    fleet.describe(FIRST + keys)
+    fleet.start_with(depths)
+    fleet.await_ready()
+
+
+@pytest.fixture(scope="module")
+def switch(tmp_path_factory, api):  # noqa: F811
+    """Gives one long-lived fleet another model, and returns the fleet once it serves that."""
+    with closing(ModelFleet(tmp_path_factory.mktemp("switch"), api)) as fleet:
+        serve(fleet, models.linear())
+
+        def to(model, keys=""):
+            loads = fleet.host_log(0).count(LOADED)
+            models.save(model, fleet.models / f"{loads}.onnx")
+            fleet.describe(f'[scorers.first]\nfile = "{loads}.onnx"\n{keys}')
+            fleet.await_log(LOADED, loads + 1)
+            return fleet
+
+        yield to
+
+
+def test_the_manual_leads_from_a_file_to_an_answer(tmp_path):
+    page = (ROOT / "docs/models.md").read_text()
+    build, *steps = re.findall(r"```sh\n(.*?)```", page, re.S)
+    assert build.startswith("make onnx\n")
+    script = "".join(steps).replace("/tmp/shop", str(tmp_path)).replace("127.0.0.1", loopback_address())
+    environment = os.environ | {"PATH": f"{BIN}:{os.environ['PATH']}"}
+    with subprocess.Popen(["bash", "-e", "-c", script], cwd=ROOT, env=environment, text=True,
+                          stdout=subprocess.PIPE, start_new_session=True) as shell:
+        try:
+            output = shell.communicate(timeout=120)[0]
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGTERM)
+    assert shell.returncode == 0
+    # The last digit of a score depends on the processor.
+    shown, = re.findall(r"```text\n(.*?)```", page, re.S)
+    assert re.search(re.sub(r"(0\.\d{4})\d*", r"\1\\d*", shown), output), output
+    assert re.search(r"Items +103 102 101\nScores.*\nDepth +careful", output), output
+
+
+@pytest.mark.parametrize("options", [
+    {}, {"rows": 1}, {"rows": 2}, {"rows": 64}, {"width": None}, {"weights": WEIGHTS[:, 0]},
+    {"kind": T.DOUBLE}, {"kind": T.FLOAT16}, {"kind": T.INT64}, {"kind": T.INT32},
+], ids=str)
+def test_any_batch_dimension_type_and_form_of_output_gives_the_same_scores(switch, options):
+    fleet = switch(models.linear(**options))
+    assert fleet.scores(IDS, x=X) == fleet.scores(IDS, x=list(map(int, X))) == LINEAR
+
+
+@pytest.mark.parametrize("as_maps", [False, True])
+def test_a_classifier_scores_by_its_second_class(switch, as_maps):
+    expected = {item: 1 / (1 + np.exp(-score)) for item, score in LINEAR.items()}
+    assert switch(models.classifier(as_maps)).scores(IDS, x=X) == approx(expected, abs=1e-5)
+
+
+def test_a_column_picks_one_of_several_heads(switch):
+    heads = models.linear(weights=np.array([[0, 0, 2], [0, 1, -1]]))
+    assert switch(heads, "column = 2").scores(IDS, x=X) == LINEAR
+
+
+def test_an_input_for_the_whole_list_comes_from_the_context(switch):
+    fleet = switch(models.two_towers())
+    assert fleet.scores(IDS, {"user": [2.0, -1.0]}, x=X) == LINEAR
+    assert "'user' must be context" in fleet.error([1], x=[1, 2], user=[1, 2])
+
+
+def test_strings_reach_a_model(switch):
+    assert switch(models.colours()).scores(IDS, colour=["red", "", "blue"]) == {7: 1, 8: 0, 9: 2}
+
+
+def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(switch):
+    fleet = switch(models.table(100), 'inputs.item = "$id"')
+
+    def ask(turn):
+        if turn % 10 == 0:
+            assert "out of data bounds" in fleet.error([4, 100], price=[0, 0])
+        else:
+            assert fleet.scores([4, 81], {"price": [turn]}) == {4: 2 + turn, 81: 9 + turn}
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(ask, range(400)))
+
+
+def test_bad_requests_get_their_causes(switch):
+    fleet = switch(models.linear(kind=T.INT32))
+    assert "lacks the feature 'x'" in fleet.error(IDS, y=X)
+    assert "'x' has 5 values for 3 ids" in fleet.error(IDS, x=X[:5])
+    assert "takes 2 values an item, and gets 1" in fleet.error(IDS, x=X[:3])
+    assert "holds 0.5" in fleet.error([1], x=[0.5, 1])
+    assert "holds 4294967296" in fleet.error([1], x=[2**32, 1])
+    assert "has strings" in fleet.error([1], x=["a", "b"])
+    assert "the limit is 50000" in fleet.error(range(50_001))
+
+
+def test_lists_may_be_empty_repetitive_or_long(switch):
+    fleet = switch(models.linear())
+    assert fleet.scores([]) == {}
+    assert fleet.scores([7, 7, 7, 8], x=[1, 0, 9, 0, 9, 0, 0, 0]) == {7: 2, 8: 0}
+    x = np.random.default_rng(1).permutation(12_000).reshape(-1, 2) * [1.0, 1e-5]
+    answer = fleet.rank(range(6000), x=x.ravel().tolist(), answer_items=500)
+    assert list(answer.items) == list(np.argsort(-x[:5000, 0])[:500])
+    assert "no depth scores more than the first 5000" in answer.warning
+
+
+def test_an_item_whose_score_is_nan_is_left_out(switch):
+    answer = switch(models.linear()).rank(IDS, x=[float("nan"), *X[1:]])
+    assert (answer.items, answer.warning) == ([8, 9], "first scored 1 of 3 items as NaN, so they are left out")
+
+
+@pytest.mark.parametrize("model, keys, cause", [
+    (None, "", "first.onnx"),
+    (b"PK\3\4", "", "it is no ONNX file"),
+    (models.linear(), 'inputs.y = "a"', "has no input 'y', only 'x' [?, 2]"),
+    (models.linear(), 'inputs.x = "$ids"', "$ids is none of $id"),
+    (models.linear(), 'output = "score"', "must name one of the model's outputs: 'y' [?, 1]"),
+    (models.linear(), "colum = 1", "models.toml:3: a scorer has no key colum"),
+    (models.linear(), "column = 1", "needs a column 1"),
+    (models.linear(weights=np.ones((2, 3))), "", "or a `column` to pick"),
+    (models.share_of_list(), "", "State listwise = true"),
+], ids=lambda it: it if isinstance(it, str) else "")
+def test_a_model_that_does_not_fit_fails_at_the_start(shop, model, keys, cause):
+    if model is not None:
+        (shop.models / "first.onnx").write_bytes(model if isinstance(model, bytes) else model.SerializeToString())
+    shop.describe(FIRST + keys)
+    assert shop.spawn_host(0, BIN / "tariff", "host", "--models", shop.models).wait(timeout=60) != 0
+    assert cause in shop.host_log(0)
+
+
+@contextmanager
+def traffic(fleet):
+    """Gives the set of the scores that item 8 has had, and fails if a request is not answered."""
+    seen, going = set(), [True]
+
+    def ask():
+        while going:
+            seen.add(fleet.scores(IDS, x=X)[8])
+
+    with ThreadPoolExecutor(1) as pool:
+        asking = pool.submit(ask)
+        try:
+            wait_for(lambda: seen or asking.done())
+            yield seen
+        finally:
+            going.clear()
+        asking.result()
+
+
+def test_only_a_sound_file_replaces_a_model(shop):
+    serve(shop, models.linear())
+    file, doubled = shop.models / "first.onnx", models.linear(weights=2 * WEIGHTS).SerializeToString()
+    with traffic(shop) as seen:
+        for count, spoil in enumerate([
+            lambda: file.write_bytes(doubled[: len(doubled) // 2]),
+            file.unlink,
+            lambda: models.save(models.linear(weights=np.nan * WEIGHTS), file),
+            lambda: models.save(models.linear(weights=np.ones((2, 3))), file),
+        ]):
+            spoil()
+            shop.await_log("its earlier model stays", count + 1)
+        shop.describe("")
+        shop.await_log("the scorers stay as they were")
+        assert seen == {5}
+        file.write_bytes(doubled)
+        wait_for(lambda: 10 in seen)
+    assert seen == {5, 10}
+
+
+def test_external_data_can_be_overwritten_under_a_model_that_serves(shop):
+    def table(factor):
+        nodes = [models.node("Gather", ["table", "item"], ["y"])]
+        ports = [("item", T.INT64, ["n"])], [("y", T.FLOAT, ["n"])]
+        return models.model(nodes, *ports, table=np.full(1_000_000, factor, np.float32))
+
+    serve(shop, table(5), 'inputs.item = "$id"', external=True)
+    data = shop.models / "first.data"
+    with traffic(shop) as seen:
+        data.write_bytes(np.full(1000, 7, np.float32).tobytes())
+        shop.await_log("its earlier model stays")
+        data.write_bytes(np.full(1_000_000, 10, np.float32).tobytes())
+        wait_for(lambda: 10 in seen)
+    assert seen == {5, 10}
+
+
+def test_a_scorer_comes_and_goes_and_costs_only_its_depth_to_callers_that_lack_its_feature(shop):
+    serve(shop, models.linear(), depths=TWO_SCORERS)
+    colours = ["blue", "", "red"]
+    assert shop.rank(IDS, x=X, colour=colours).depth == "quick"
+    models.save(models.colours(), shop.models / "second.onnx")
+    shop.describe(FIRST + SECOND)
+    wait_for(lambda: shop.scores(IDS, x=X, colour=colours) == {7: 2, 9: 1, 8: 0})
+    answer = shop.rank(IDS, x=X)
+    assert answer.depth == "quick"
+    assert answer.warning == "for the scorer second, the request lacks the feature 'colour'"
+    shop.describe(FIRST)
+    shop.await_log("the ranker lacks second", shop.host_log(0).count("the ranker lacks second") + 1)
+    assert shop.scores(IDS, x=X, colour=colours) == LINEAR

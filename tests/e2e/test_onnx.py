@@ -1,4 +1,4 @@
-"""ONNX files behind `tariff-host --models`: the manual's page, models as people export them, and their changes."""
+"""ONNX files behind `tariff-host --models`: the manual's page, models as people export them, and reloads."""
 
 import os
 import re
@@ -121,6 +121,17 @@ def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(switch):
         list(pool.map(ask, range(400)))
 
 
+@pytest.mark.parametrize("length", [None, 4000])
+def test_a_listwise_model_sees_each_list_whole_and_alone(switch, length):
+    fleet = switch(models.share_of_list(length), "listwise = true")
+
+    def ask(items):
+        assert list(fleet.scores(range(items), x=[1] * items).values()) == approx([1 / items] * 10)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(ask, range(10, 4000, 40)))
+
+
 def test_bad_requests_get_their_causes(switch):
     fleet = switch(models.linear(kind=T.INT32))
     assert "lacks the feature 'x'" in fleet.error(IDS, y=X)
@@ -144,7 +155,8 @@ def test_lists_may_be_empty_repetitive_or_long(switch):
 
 def test_an_item_whose_score_is_nan_is_left_out(switch):
     answer = switch(models.linear()).rank(IDS, x=[float("nan"), *X[1:]])
-    assert (answer.items, answer.warning) == ([8, 9], "first scored 1 of 3 items as NaN, so they are left out")
+    assert answer.items == [8, 9]
+    assert answer.warning == "first scored 1 of 3 items as NaN, so they are left out"
 
 
 @pytest.mark.parametrize("model, keys, cause", [
@@ -160,7 +172,8 @@ def test_an_item_whose_score_is_nan_is_left_out(switch):
 ], ids=lambda it: it if isinstance(it, str) else "")
 def test_a_model_that_does_not_fit_fails_at_the_start(shop, model, keys, cause):
     if model is not None:
-        (shop.models / "first.onnx").write_bytes(model if isinstance(model, bytes) else model.SerializeToString())
+        content = model if isinstance(model, bytes) else model.SerializeToString()
+        (shop.models / "first.onnx").write_bytes(content)
     shop.describe(FIRST + keys)
     assert shop.spawn_host(0, BIN / "tariff", "host", "--models", shop.models).wait(timeout=60) != 0
     assert cause in shop.host_log(0)

@@ -31,6 +31,9 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     }
     absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
     Ranked Conclude(const Depth& depth) override { return rig->on_conclude_(depth); }
+    bool Listwise(int index) const noexcept override {
+      return catalog->scorers()[index].name == rig->listwise_;
+    }
 
     SchedulerRig* rig = nullptr;
     const Catalog* catalog = nullptr;
@@ -121,7 +124,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
       const std::string& scorer = static_cast<ScriptedRanking&>(*batch.ranking).scorer;
       const Duration item(item_us_[scorer]);
       const int scored =
-          std::clamp(interruptible_ ? static_cast<int>(call.limit / item) : batch.size(), 1, batch.size());
+          std::clamp(interruptible_ && !batch.whole ? static_cast<int>(call.limit / item) : batch.size(), 1,
+                     batch.size());
       BatchResult result{scored, run.ends, item * scored + (run.result.empty() ? call_ : Duration{})};
       if (fails) result = {.started = result.started, .took = result.took, .failed = true};
       on_batch_(batch, result);
@@ -160,6 +164,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   Duration call_{};
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
+  // A scorer.
+  std::string listwise_;
   // A surface.
   std::optional<std::string> whole_calls_fail_for_;
   std::function<void(int stage)> on_open_ = [](int) {};

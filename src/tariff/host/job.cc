@@ -68,6 +68,9 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
     estimated_item_costs_[scorer] = {work.item_cost_us(scorer) * 1e-3F};
   discounts_.fill(1);
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (ranking_->Listwise(scorer)) progress_.SetListwise(scorer);
+  }
   // It may be what shared calls were lost to, or be sent on beside that request. Only its last try runs
   // alone, since one fault gives a casualty to more requests than a host has calls for.
   for (const Stage& stage : catalog().depths()[kBaseline].stages)
@@ -300,6 +303,7 @@ void Job::Refresh() {
               .untried = !Tried(stage.scorer),
               .hoped = unit_costs_.item[stage.scorer] < item_cost,
               .alone = alone || scouts || isolated_[stage.scorer]};
+    if (progress_.listwise(stage.scorer)) ready_->AsOneItem(claim->items.size());
   }
 }
 
@@ -380,6 +384,8 @@ void Job::FailFrom(int item) {
 absl::Status Job::Open() {
   const std::optional<Progress::Claim> claim = progress_.Next(aim());
   if (!claim || !claim->opens) return absl::OkStatus();
+  const bool overwrites = has_baseline_ && claim->stage < std::ssize(catalog().depths()[kBaseline].stages);
+  if (overwrites && !baseline_) status_.Update(ConcludeAt(kBaseline, kept_baseline_));
   absl::Status opened = Contain([&] { ranking_->Open(aim(), claim->stage); });
   if (!has_baseline_) status_.Update(opened);
   if (!opened.ok()) Stop(v1::Explanation::FAILURE);
@@ -388,8 +394,9 @@ absl::Status Job::Open() {
 
 Batch Job::Take(int items) {
   Progress::Claim claim = progress_.Next(aim()).value_or(Progress::Claim{});
-  claim.items.end = claim.items.begin + items;
   const int scorer = aim().stages[claim.stage].scorer;
+  const bool whole = progress_.listwise(scorer);
+  if (!whole) claim.items.end = claim.items.begin + items;
   const Compute cost = ready_.value_or(Ready{}).item_cost * static_cast<float>(items);
   last_scorer_ = scorer;
   progress_.Take(aim(), claim);
@@ -397,7 +404,7 @@ Batch Job::Take(int items) {
   costed_ = false;
   Refresh();
   return {ranking_, claim.stage, claim.items.begin, claim.items.end, FromMillis(cost.amount) + Duration(1),
-          scorer};
+          scorer,   whole};
 }
 
 // A gateway takes what is reported for its caller's unit, and applies that to lists of any length. If few
@@ -459,6 +466,10 @@ void Job::Return(const Batch& batch, const BatchResult& result, const std::optio
 }
 
 absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
+  if (depth == kBaseline && kept_baseline_) {
+    ranked = kept_baseline_;
+    return absl::OkStatus();
+  }
   if (absl::Status concluded = Contain([&] { ranked = ranking_->Conclude(catalog().depths()[depth]); });
       !concluded.ok()) {
     return concluded;

@@ -48,6 +48,12 @@ class Job {
     // Their call is to be shared with no other request.
     bool alone = false;
 
+    // Makes a listwise stage of so many items one long item, which nothing splits or shares.
+    void AsOneItem(int count) {
+      item_cost = item_cost * static_cast<float>(count);
+      items = stage_items = 1;
+      alone = true;
+    }
     Compute cost() const { return item_cost * static_cast<float>(items); }
   };
   // What a call of its own showed. The rest of the items that it asked for may not have existed.
@@ -275,6 +281,8 @@ class Job {
 
   // Kept because deeper work may overwrite what the ranking would need to give it again.
   std::optional<Ranked> baseline_;
+  // The same, taken before it was asked for, because a longer list was about to replace its last stage.
+  std::optional<Ranked> kept_baseline_;
   // Its final answer, if that is deeper.
   std::optional<Ranked> deeper_;
   int concluded_ = kBaseline;

@@ -21,6 +21,8 @@ struct Batch {
   Duration expected{};
   // In the ranking's own catalog. Those of one call may be of different policies.
   int scorer = 0;
+  // Of a listwise scorer: a lane scores all of the items at once, or none.
+  bool whole = false;
 
   int size() const { return end - begin; }
 };

@@ -17,8 +17,16 @@ size_t Progress::Shared(const Depth& depth) const {
 }
 
 bool Progress::Continues(const Depth& depth, size_t stage) const {
-  return stage + 1 == path_.size() && stage < depth.stages.size() &&
-         depth.stages[stage].scorer == path_.back().scorer;
+  if (stage + 1 != path_.size() || stage >= depth.stages.size()) return false;
+  const Stage& open = path_.back();
+  return listwise_[open.scorer] && open.items > 0 ? depth.stages[stage] == open
+                                                  : depth.stages[stage].scorer == open.scorer;
+}
+
+bool Progress::OnTheWay(const Depth& depth) const {
+  const Stage& last = depth.stages.back();
+  return !path_.empty() && IsPrefix(depth.stages, path_) &&
+         (!listwise_[last.scorer] || path_[depth.stages.size() - 1] == last);
 }
 
 int Progress::Untaken(int items) const {
@@ -32,7 +40,8 @@ void Progress::SplitAt(int position) {
   if (next == splits_.end() || *next != position) splits_.insert(next, position);
 }
 
-Progress::Claim Progress::Clip(Claim claim) const {
+Progress::Claim Progress::Clip(const Depth& depth, Claim claim) const {
+  if (listwise_[depth.stages[claim.stage].scorer]) return claim;
   const auto* const next = std::ranges::upper_bound(splits_, claim.items.begin);
   if (claim.stage == 0 && next != splits_.end()) claim.items.end = std::min(claim.items.end, *next);
   return claim;
@@ -43,10 +52,11 @@ std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& cost
   Compute cost;
   const auto add = [&](int scorer, int items) {
     if (items > 0) cost += costs.call[scorer] + costs.item[scorer] * static_cast<float>(items);
-    cost += costs.FullCalls(scorer, items);
+    if (!listwise_[scorer]) cost += costs.FullCalls(scorer, items);
   };
   const int taken = path_.empty() ? 0 : path_.front().items;
-  for (const int split : stage == 0 ? std::span(splits_) : std::span<const int>()) {
+  const bool is_split = stage == 0 && !listwise_[depth.stages.front().scorer];
+  for (const int split : is_split ? std::span(splits_) : std::span<const int>()) {
     if (split > taken && split < depth.stages.front().items) cost += costs.call[depth.stages.front().scorer];
   }
   if (Continues(depth, stage)) {
@@ -60,15 +70,14 @@ std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& cost
 }
 
 bool Progress::Completes(const Depth& depth) const {
-  if (path_.empty() || !IsPrefix(depth.stages, path_)) return false;
+  if (!OnTheWay(depth)) return false;
   if (depth.stages.size() < path_.size()) return true;
   const auto needed = [&](const Items& items) { return items.begin < depth.stages.back().items; };
   return std::ranges::none_of(returned_, needed) && std::ranges::none_of(running_, needed);
 }
 
 bool Progress::EndsBefore(const Depth& depth, int item) const {
-  return !path_.empty() && IsPrefix(depth.stages, path_) &&
-         (depth.stages.size() < path_.size() || depth.stages.back().items <= item);
+  return OnTheWay(depth) && (depth.stages.size() < path_.size() || depth.stages.back().items <= item);
 }
 
 std::optional<Progress::Claim> Progress::Next(const Depth& depth) const {
@@ -79,11 +88,11 @@ std::optional<Progress::Claim> Progress::Next(const Depth& depth) const {
     for (const Items& hole : returned_) {
       if (hole.begin < first.begin) first = {hole.begin, std::min(hole.end, wanted)};
     }
-    if (first.size() > 0) return Clip({static_cast<int>(stage), first, false});
+    if (first.size() > 0) return Clip(depth, {static_cast<int>(stage), first, false});
     ++stage;
   }
   if (stage >= depth.stages.size() || !running_.empty()) return std::nullopt;
-  return Clip({static_cast<int>(stage), {0, depth.stages[stage].items}, true});
+  return Clip(depth, {static_cast<int>(stage), {0, depth.stages[stage].items}, true});
 }
 
 void Progress::Take(const Depth& depth, const Claim& claim) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 
 #include "absl/container/inlined_vector.h"
@@ -43,6 +44,9 @@ class Progress {
 
   // No claim of the first stage will span this position.
   void SplitAt(int position);
+  // A stage of this scorer is claimed whole, and serves only the depths that give it just as many items.
+  void SetListwise(int scorer) { listwise_.set(scorer); }
+  bool listwise(int scorer) const { return listwise_[scorer]; }
 
   // The cost of the items of `depth` that no lane has taken yet, with the calls that they need. Nothing
   // if the ranking has gone another way.
@@ -71,14 +75,17 @@ class Progress {
   size_t Shared(const Depth& depth) const;
   // Whether that stage is the open one.
   bool Continues(const Depth& depth, size_t stage) const;
+  // Whether the stages so far, once they are scored, complete the depth.
+  bool OnTheWay(const Depth& depth) const;
   int Untaken(int items) const;
-  Claim Clip(Claim claim) const;
+  Claim Clip(const Depth& depth, Claim claim) const;
 
   // The stages opened so far. The last one's `items` counts those ever handed out.
   absl::InlinedVector<Stage, 4> path_;
   absl::InlinedVector<Items, 2> returned_;
   absl::InlinedVector<Items, 2> running_;
   absl::InlinedVector<int, 4> splits_;  // in order
+  std::bitset<kMaxScorers> listwise_;
   bool committed_ = false;
 };
 

@@ -49,6 +49,9 @@ class Ranking {
 
   // The depths that this request cannot have, say for lack of a feature. The baseline is never among them.
   virtual DepthSet Excluded() const noexcept { return 0; }
+  // Whether this scorer of the catalog compares the items of a list with each other. It then gets a whole
+  // stage in one call, which no other request shares. A stage that is to grow is opened and scored anew.
+  virtual bool Listwise(int /*scorer*/) const noexcept { return false; }
 };
 
 // One request's part of a call: items [begin, end) of its ranking's open stage.
@@ -61,8 +64,6 @@ struct Slice {
   absl::Status status{};
   // Its own items' time, if the ranker can tell. The rest of the call's time is divided by items.
   std::optional<Duration> took{};
-  // How many of its items there were, if the list may have ended before them.
-  std::optional<int> found{};
 };
 
 class Ranker {

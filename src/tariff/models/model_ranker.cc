@@ -45,6 +45,10 @@ class ModelRanking final : public Ranking {
     return excluded;
   }
 
+  bool Listwise(int scorer) const noexcept override {
+    return scorers_[scorer].mapping && scorers_[scorer].mapping->listwise();
+  }
+
   void Open(const Depth& depth, int stage) override {
     const size_t most = MostItems(catalog_, depth, stage);
     StageState opened{depth.stages[stage].scorer};
@@ -177,7 +181,6 @@ void ModelRanker::ScoreTogether(std::span<Slice> slices) {
     auto& ranking = static_cast<ModelRanking&>(*slice.ranking);
     const Rows rows = ranking.RowsOf(slice);
     const Mapping* mapping = ranking.MappingOf(slice.stage);
-    slice.found = rows.positions.size();
     if (rows.positions.empty()) continue;
     if (mapping == nullptr) {
       slice.status = absl::UnavailableError("the scorer has no model");

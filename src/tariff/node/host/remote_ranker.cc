@@ -37,6 +37,9 @@ std::string Flaw(const v1::DescribeResponse& ranker) {
     return " must describe its scorers and its answer_items";
   if (ranker.batch_items() > 0 && !ranker.streams()) return " has batch_items, which need streams";
   if (ranker.batch_items() > std::numeric_limits<int>::max()) return " has too many batch_items";
+  for (const std::string& name : ranker.listwise_scorers()) {
+    if (std::ranges::count(ranker.scorers(), name) == 0) return " lacks its listwise scorer " + name;
+  }
   const auto& weights = ranker.rank_weights();
   const auto positive = [](float weight) { return std::isfinite(weight) && weight > 0; };
   if (!weights.empty() && (std::cmp_not_equal(weights.size(), ranker.answer_items()) ||
@@ -113,6 +116,10 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
   if (judged) ranked.quality = qualities / weights;
   ranked.score = scores / static_cast<float>(best.size());
   return ranked;
+}
+
+bool RemoteRanking::Listwise(int scorer) const noexcept {
+  return std::ranges::count(ranker_.listwise_scorers(), catalog_.scorers()[scorer].name) > 0;
 }
 
 void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) const {

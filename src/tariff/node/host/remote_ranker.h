@@ -22,6 +22,7 @@ class RemoteRanking final : public Ranking {
   // Fails: RemoteLanes use the two calls below instead.
   absl::Status Score(int stage, int begin, int end) override;
   Ranked Conclude(const Depth& depth) override;
+  bool Listwise(int scorer) const noexcept override;
 
   // Fills in the request for items [begin, end) of the open stage.
   void Ask(int stage, int begin, int end, v1::ScoreRequest& call) const;

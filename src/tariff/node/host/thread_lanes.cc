@@ -134,7 +134,8 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
       const double fit = Micros(call.limit - used) / item_us;
       if (fit < 1 && slice.end > slice.begin) return;
       const double wanted = std::min({Micros(chunk_) / item_us, fit / 4, trusted});
-      const int items = static_cast<int>(std::clamp<double>(wanted, 1, batch.end - slice.end));
+      const int left = batch.end - slice.end;
+      const int items = batch.whole ? left : static_cast<int>(std::clamp<double>(wanted, 1, left));
       slice.status = slice.ranking->Score(slice.stage, slice.end, slice.end + items);
       if (!slice.status.ok()) return;
       slice.end += items;

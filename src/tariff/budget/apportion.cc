@@ -1,0 +1,99 @@
+#include "tariff/budget/apportion.h"
+
+#include <vector>
+
+#include "tariff/budget/divide.h"
+
+namespace tariff::budget {
+namespace {
+
+struct RegionDemand {
+  std::vector<Giver::Bidder> bidders;
+  double need = 0;
+  // Its `least` is the floors that cannot move yet, and would only lie idle if the leases went below them.
+  Claim claim;
+};
+
+// What live matchers may have. To make up for a cut that others have missed takes nothing from their
+// baselines.
+double Pool(Time now, const Giver& giver, double need) {
+  return std::max(giver.lanes() - giver.Stranded(now), std::min(need, giver.lanes()));
+}
+
+RegionDemand DemandOf(Time now, const RegionBudget& region, std::span<const Giver::Bidder> of_fleet) {
+  RegionDemand demand;
+  if (region.giver != nullptr) demand.bidders = region.giver->Bidders(now);
+  for (const Giver::Bidder& bidder : of_fleet) {
+    if (region.giver == nullptr && bidder.region == region.name) demand.bidders.push_back(bidder);
+  }
+  demand.claim.weight = region.wish;
+  for (const Giver::Bidder& bidder : demand.bidders) {
+    demand.need += bidder.need;
+    demand.claim.least += std::min(bidder.floor, bidder.most);
+    demand.claim.most += bidder.most;
+  }
+  if (region.giver != nullptr)
+    demand.claim.most = std::min(demand.claim.most, Pool(now, *region.giver, demand.need));
+  return demand;
+}
+
+std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidders, bool above_floors) {
+  std::vector<Claim> claims;
+  claims.reserve(bidders.size());
+  for (const Giver::Bidder& bidder : bidders)
+    claims.push_back({bidder.most, above_floors ? bidder.floor : 0, bidder.most});
+  return Divide(pool, claims);
+}
+
+}  // namespace
+
+void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
+  const std::vector<Giver::Bidder> of_fleet =
+      fleet != nullptr ? fleet->Bidders(now) : std::vector<Giver::Bidder>();
+  std::vector<RegionDemand> demands;
+  std::vector<Claim> claims;
+  double need = 0;
+  double pool = 0;
+  for (const RegionBudget& region : regions) {
+    const Claim& claim = claims.emplace_back(demands.emplace_back(DemandOf(now, region, of_fleet)).claim);
+    need += demands.back().need;
+    pool += claim.most;
+  }
+  if (fleet != nullptr) pool = Pool(now, *fleet, need);
+  // A lease stays above the floor that is held, and a floor heads for its place in the division without such
+  // limits.
+  const std::vector<double> leased = Divide(pool, claims);
+  for (Claim& claim : claims) claim.least = 0;
+  const std::vector<double> settled = Divide(pool, claims);
+
+  for (size_t r = 0; r < regions.size(); ++r) {
+    const RegionDemand& demand = demands[r];
+    const std::vector<double> leases = DivideAmong(leased[r], demand.bidders, true);
+    const std::vector<double> kept =
+        DivideAmong(std::min(settled[r], kFloorMargin * demand.need), demand.bidders, false);
+    for (size_t m = 0; m < leases.size(); ++m) {
+      for (Giver* giver : {fleet, regions[r].giver}) {
+        if (giver != nullptr) giver->Aim(demand.bidders[m].matcher, leases[m], kept[m]);
+      }
+    }
+  }
+}
+
+wire::Floors OpeningFloors(std::span<const OpeningClaim> matchers) {
+  std::vector<Claim> claims;
+  claims.reserve(matchers.size());
+  for (const OpeningClaim& matcher : matchers) claims.push_back({matcher.weight, 0, 1});
+  const std::vector<double> shares = Divide(1, claims);
+  wire::Floors floors;
+  for (size_t m = 0; m < matchers.size(); ++m) {
+    wire::Floors::Entry& entry = *floors.add_entries();
+    entry.set_matcher(matchers[m].matcher);
+    entry.set_floor(shares[m]);
+    entry.set_opening(true);
+  }
+  std::sort(floors.mutable_entries()->begin(), floors.mutable_entries()->end(),
+            [](const auto& a, const auto& b) { return a.matcher() < b.matcher(); });
+  return floors;
+}
+
+}  // namespace tariff::budget

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "tariff/budget/giver.h"
+
+namespace tariff::budget {
+
+// A floor is this many times what baselines take, as far as the lease allows: enough for the users of a lost
+// region, where there are three or more.
+inline constexpr double kFloorMargin = 1.5;
+
+struct RegionBudget {
+  std::string name;
+  // Null if the region's own budget is not divided.
+  Giver* giver = nullptr;
+  // Its weight in dividing the fleet's budget: the lanes that the plan would like it to spend.
+  double wish = 1;
+};
+
+// Aims every live matcher's lease and floor. What silent matchers may be spending is left out. The rest goes
+// to regions by their wishes, and within each to matchers by what their hosts could spend. `fleet` is null if
+// the fleet's budget is not divided.
+void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions);
+
+struct OpeningClaim {
+  std::string matcher;
+  double weight = 0;
+};
+
+// The floors that a change stores when it divides a budget, so that it needs no planner. They add up to the
+// whole cap.
+wire::Floors OpeningFloors(std::span<const OpeningClaim> matchers);
+
+}  // namespace tariff::budget

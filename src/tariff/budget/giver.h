@@ -1,0 +1,124 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
+#include "tariff/budget/terms.h"
+#include "tariff/wire/budget.pb.h"
+
+namespace tariff::budget {
+
+// One planner's term of office.
+struct Office {
+  // The version that named this process the planner. No two terms share one.
+  Version epoch{};
+  // When that version was released, or later. kLongAgo if the store has never named another planner.
+  Time since;
+};
+
+// The planner's account of one cap. It counts each matcher for the most that it can be spending, and raises
+// nobody unless those counts then sum to at most 1. Aims only steer: no aim can make it give too much.
+class Giver {
+ public:
+  // A matcher that has lately taken a grant. Amounts are in lanes.
+  struct Bidder {
+    std::string matcher;
+    std::string region;
+    double need = 0;
+    double most = 0;
+    // The part of its floor that it cannot give up yet.
+    double floor = 0;
+  };
+
+  // `floors` and `lanes` are the cap's in the planner's version.
+  Giver(Time now, Office office, wire::CapId cap, double lanes, const wire::Floors& floors);
+
+  // For each later version. A matcher that it no longer lists is taken to spend nothing.
+  void OnVersion(Time now, double lanes, const wire::Floors& floors);
+  // A read that began at this time found the office still this planner's.
+  void OnRead(Time began) { read_at_ = std::max(read_at_, began); }
+  void OnHolding(Time now, const wire::Holding& holding);
+
+  const wire::CapId& cap() const { return cap_; }
+  double lanes() const { return lanes_; }
+  std::vector<Bidder> Bidders(Time now) const;
+  // In lanes: what silent matchers may be spending, by the cap as they last knew it if that is more. Of one
+  // region, or of all if that is empty.
+  double Stranded(Time now, const std::string& region = {}) const;
+  // In lanes. The lease includes the floor.
+  void Aim(const std::string& matcher, double lease, double floor);
+
+  // Answers the holdings since the last call, and moves matchers towards their aims.
+  std::vector<wire::Grant> Grants(Time now);
+  // The floors to store, if they should change. They must be stored by compare-and-swap on the last version
+  // that this has seen, or not at all. It keeps to them from now on, so call it only while the store answers.
+  std::optional<wire::Floors> Propose(Time now);
+
+ private:
+  struct Admission {
+    uint32_t lanes = 0;
+    uint64_t serial = 0;
+  };
+  struct Account {
+    // Each is at least what the matcher, its hosts or its successor can hold.
+    Outstanding lease;
+    Outstanding floor;
+    Outstanding per_lane;
+    // If `complete`, no other session can spend any of it. `lanes` is their sum.
+    absl::flat_hash_map<uint64_t, Admission> sessions;
+    double lanes = 0;
+    bool complete = true;
+    // Sessions that their hosts have ended, and that the matcher may still list.
+    absl::flat_hash_set<uint64_t> ended;
+
+    // Holdings under earlier grants than this one are stale.
+    uint64_t acknowledged = 0;
+    Time acknowledged_at = kLongAgo;
+    wire::Holding last;
+    Echo echo;
+    bool answered = true;
+
+    // Its entry in the last version, and the least floor that this or any write under way gives it.
+    std::optional<wire::Floors::Entry> entry;
+    std::optional<double> stored;
+    // It was listed when this planner took office, and has yet to show what it holds.
+    bool inherited = false;
+
+    double aimed_lease = 0;
+    double aimed_floor = 0;
+    // What it was last sent.
+    double granted = 0;
+    bool admitted = false;
+
+    bool Live(Time now) const { return now < acknowledged_at + kSilence; }
+    // The most of `share` that its sessions can spend.
+    double Bound(Time now, double share) const;
+    double Count(Time now) const { return Bound(now, std::max(lease.At(now), floor.At(now))); }
+    // The lanes of the sessions that it lists, and that are neither counted nor ended.
+    double Waiting() const;
+    void Admit(uint64_t serial, bool only_admitted);
+  };
+
+  Account& Open(const std::string& matcher);
+  void Acknowledge(Time now, Account& account) const;
+  // Whether a predecessor's leases may still be held by matchers that this planner has not heard.
+  bool Recovering(Time now) const;
+  // The terms nearest to its aim that keep the account within `room` with all its sessions admitted, if any
+  // do.
+  std::optional<wire::Terms> Fit(Time now, const Account& account, double room) const;
+  wire::Terms Renewal(Time now, const Account& account, bool recovering) const;
+  wire::Grant Give(Time now, Account& account, const wire::Terms& terms, bool admits);
+
+  Office office_;
+  wire::CapId cap_;
+  double lanes_ = 0;
+  Time read_at_ = kLongAgo;
+  uint64_t serial_ = 0;
+  std::map<std::string, Account> accounts_;
+};
+
+}  // namespace tariff::budget

@@ -1,0 +1,72 @@
+#include "tariff/budget/holder.h"
+
+#include "tariff/economy/meter.h"
+
+namespace tariff::budget {
+
+static_assert(kEscrowTerm > LongestLease(kWindow),
+              "a former floor must also cover the subleases that rest on it");
+
+Holder::Holder(Time now, Version since, std::optional<double> opening)
+    : since_(since), opened_(opening.has_value()) {
+  if (!opening) return;
+  terms_.set_floor(Within(*opening, 1));
+  terms_.set_per_lane(1);
+  floor_until_ = now + kFloorTerm;
+}
+
+Time Holder::NextFall(Time at) const {
+  return std::min(lease_until_ > at ? lease_until_ : kNever, floor_until_ > at ? floor_until_ : kNever);
+}
+
+Time Holder::NextRelease(Time now) const {
+  // Floors fall so slowly that the next regular holding will do.
+  return former_lease_.NextFall(now, Lease(now) * (1 + kWorthSending));
+}
+
+void Holder::Take(Time now, const wire::Terms& terms, bool only_lower, Time leased_until) {
+  former_lease_.Add(now, Lease(now), leased_until);
+  former_floor_.Add(now, Floor(now), now + kEscrowTerm);
+  former_per_lane_.Add(now, terms_.per_lane(), now + kEscrowTerm);
+  terms_.set_lease(Within(terms.lease(), only_lower ? Lease(now) : 1));
+  terms_.set_floor(Within(terms.floor(), only_lower ? Floor(now) : 1));
+  terms_.set_per_lane(Within(terms.per_lane(), only_lower ? terms_.per_lane() : 1));
+}
+
+bool Holder::OnGrant(Time now, const wire::Grant& grant, Time leased_until) {
+  const Order order(grant.epoch(), grant.serial());
+  if (order <= taken_) return false;
+  taken_ = order;
+  granted_at_ = now;
+  Take(now, grant.terms(), /*only_lower=*/!grant.has_admits(), leased_until);
+  lease_until_ = std::min(FromStamp(grant.lease_until_us()), now + kLeaseTerm);
+  floor_until_ = std::min(FromStamp(grant.floor_until_us()), now + kFloorTerm);
+  return true;
+}
+
+// Rule 7. It keeps to the least of the escrows, since each vouches only for the sessions of its own time.
+bool Holder::OnEscrow(Time now, const wire::Escrow& escrow, Time started, Time leased_until) {
+  if (opened_ || taken_ != Order()) return false;
+  const Time until = started + std::clamp(Duration(escrow.floor_left_us()), {}, kFloorTerm);
+  Take(now, escrow.terms(), /*only_lower=*/adopted_, leased_until);
+  floor_until_ = adopted_ ? std::min(floor_until_, until) : until;
+  adopted_ = true;
+  return true;
+}
+
+void Holder::Show(Time now, wire::Holding& holding) const {
+  holding.set_epoch(taken_.first);
+  holding.set_serial(taken_.second);
+  wire::Terms& held = *holding.mutable_held();
+  held.set_lease(std::max(Lease(now), former_lease_.At(now)));
+  held.set_floor(std::max(Floor(now), former_floor_.At(now)));
+  held.set_per_lane(std::max(terms_.per_lane(), former_per_lane_.At(now)));
+}
+
+void Holder::Deposit(const Echo& host, wire::Escrow& escrow) const {
+  escrow.mutable_terms()->set_floor(terms_.floor());
+  escrow.mutable_terms()->set_per_lane(terms_.per_lane());
+  escrow.set_floor_until_us(host.Translate(std::max(floor_until_, host.heard_at)));
+}
+
+}  // namespace tariff::budget

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "tariff/budget/terms.h"
+#include "tariff/wire/budget.pb.h"
+
+namespace tariff::budget {
+
+// What one matcher process holds of one cap, in shares. Wherever its terms may fall, `leased_until` is when
+// the last sublease so far ends.
+class Holder {
+ public:
+  // `opening` is its floor in the version that divided the budget (rule 8).
+  Holder(Time now, Version since, std::optional<double> opening);
+
+  Version since() const { return since_; }
+  uint64_t epoch() const { return taken_.first; }
+  // Its lease, or its floor once that has ended.
+  double Share(Time at) const { return std::max(Lease(at), Floor(at)); }
+  double per_lane() const { return terms_.per_lane(); }
+  // The next time after `at` at which Share falls.
+  Time NextFall(Time at) const;
+  // The next time at which its holding will show less.
+  Time NextRelease(Time now) const;
+  // Whether a planner has lately answered it.
+  bool Connected(Time now) const { return now < granted_at_ + kSilence; }
+  // No planner has heard of its sessions, so none limits it to them.
+  bool AdmitsAll() const { return opened_ && taken_ == Order(); }
+
+  // Each returns whether it was taken.
+  bool OnGrant(Time now, const wire::Grant& grant, Time leased_until);
+  // `started` is when this process did.
+  bool OnEscrow(Time now, const wire::Escrow& escrow, Time started, Time leased_until);
+
+  // Fills in the last grant, and what is held.
+  void Show(Time now, wire::Holding& holding) const;
+  void Deposit(const Echo& host, wire::Escrow& escrow) const;
+
+ private:
+  // A grant's epoch and serial.
+  using Order = std::pair<uint64_t, uint64_t>;
+
+  double Lease(Time at) const { return at < lease_until_ ? terms_.lease() : 0; }
+  double Floor(Time at) const { return at < floor_until_ ? terms_.floor() : 0; }
+  // With `only_lower`, no term rises.
+  void Take(Time now, const wire::Terms& terms, bool only_lower, Time leased_until);
+
+  Version since_;
+  bool opened_ = false;
+  bool adopted_ = false;
+  Order taken_;
+  Time granted_at_ = kLongAgo;
+  wire::Terms terms_;
+  Time lease_until_ = kLongAgo;
+  Time floor_until_ = kLongAgo;
+  // Earlier terms that subleases or escrows may still rest on.
+  Outstanding former_lease_;
+  Outstanding former_floor_;
+  Outstanding former_per_lane_;
+};
+
+}  // namespace tariff::budget

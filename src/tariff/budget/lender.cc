@@ -1,0 +1,250 @@
+#include "tariff/budget/lender.h"
+
+#include <limits>
+#include <utility>
+
+#include "tariff/budget/divide.h"
+
+namespace tariff::budget {
+
+Lender::Lender(Time now, Identity identity, Duration longest)
+    : identity_(std::move(identity)), started_(now), longest_(longest), rises_(identity_.process) {}
+
+void Lender::OnVersion(Time now, const Caps& caps) {
+  has_version_ = true;
+  Update(now);
+  for (size_t s = 0; s < kScopes; ++s) {
+    const std::optional<Cap>& cap = s == 0 ? caps.region : caps.fleet;
+    Scope& scope = scopes_[s];
+    if (!cap) {
+      scope = {};
+      continue;
+    }
+    scope.lanes = cap->lanes;
+    if (scope.holder && scope.holder->since() == cap->since) continue;
+    scope.holder.emplace(now, cap->since, cap->opening);
+    for (auto& [id, session] : sessions_) session.admitted[s] = scope.holder->AdmitsAll();
+    holdings_at_ = now;
+  }
+  update_at_ = now;
+  Update(now);
+}
+
+std::optional<size_t> Lender::Find(const wire::CapId& cap) const {
+  const size_t s = cap.fleet() ? 1 : 0;
+  return scopes_[s].holder && Number(scopes_[s].holder->since()) == cap.since() ? std::optional(s)
+                                                                                : std::nullopt;
+}
+
+wire::CapId Lender::IdOf(size_t scope) const {
+  wire::CapId cap;
+  cap.set_fleet(scope == 1);
+  cap.set_since(Number(scopes_[scope].holder->since()));
+  return cap;
+}
+
+bool Lender::TakesHosts(Time now) const {
+  return has_version_ && std::ranges::all_of(scopes_, [&](const Scope& scope) {
+           return !scope.holder || scope.holder->Connected(now);
+         });
+}
+
+// Rule 2. It looks as far ahead as a sublease can last.
+double Lender::Pool(Time now) const {
+  if (!capped() || now < opens_at()) return 0;
+  double pool = std::numeric_limits<double>::infinity();
+  for (const Scope& scope : scopes_) {
+    if (scope.holder) pool = std::min(pool, scope.holder->Share(now + longest_) * scope.lanes);
+  }
+  return pool;
+}
+
+double Lender::Limit(Time now, const Session& session) const {
+  double limit = now < session.escrow_until() ? Within(session.most, session.lanes) : 0;
+  for (size_t s = 0; s < kScopes; ++s) {
+    const Scope& scope = scopes_[s];
+    if (scope.holder)
+      limit =
+          session.admitted[s] ? std::min(limit, scope.holder->per_lane() * scope.lanes * session.lanes) : 0;
+  }
+  return limit;
+}
+
+double Lender::Part(uint64_t session) const {
+  const auto known = sessions_.find(session);
+  return known == sessions_.end() ? 0 : known->second.part;
+}
+
+void Lender::Raise(Time now, Session& session, double part) {
+  if (part <= session.part + kRounding) return;
+  session.shortfall.Add(now, session.lanes - session.part, now + NoShorter(kWindow));
+  session.part = part;
+  session.rise = ++rises_;
+}
+
+void Lender::Update(Time now) {
+  if (now < update_at_) return;
+  std::erase_if(sessions_, [&](const auto& named) {
+    return now >= std::max(named.second.escrow_until(), named.second.until);
+  });
+  const double pool = Pool(now);
+  std::vector<Claim> claims;
+  claims.reserve(sessions_.size());
+  for (const auto& [id, session] : sessions_) claims.push_back({session.weight, 0, Limit(now, session)});
+  const std::vector<double> aims = Divide(pool, claims);
+
+  update_at_ = now < opens_at() ? opens_at() : kNever;
+  for (const Scope& scope : scopes_) {
+    const Time fall = scope.holder ? scope.holder->NextFall(now + longest_) : kNever;
+    if (fall != kNever) update_at_ = std::min(update_at_, fall - longest_);
+  }
+  // Falls bind at once. Raises share what no part and no running sublease takes.
+  double room = pool;
+  double wanted = 0;
+  auto aim = aims.begin();
+  for (auto& [id, session] : sessions_) {
+    session.part = std::min(session.part, *aim);
+    const double count = std::max(session.part, session.leased.At(now));
+    room -= count;
+    wanted += std::max(0.0, *aim++ - count);
+    const Time ends = now < session.escrow_until() ? session.escrow_until() : session.until;
+    update_at_ = std::min({update_at_, ends, session.leased.NextFall(now, session.part + kRounding)});
+  }
+  if (room < -kRounding) return;
+  const double met = wanted > 0 ? std::clamp(room / wanted, 0.0, 1.0) : 0;
+  aim = aims.begin();
+  for (auto& [id, session] : sessions_) {
+    const double count = std::max(session.part, session.leased.At(now));
+    Raise(now, session, std::min(*aim, count + met * std::max(0.0, *aim - count)));
+    ++aim;
+  }
+}
+
+void Lender::Aim(Time now, uint64_t session, double weight, double most) {
+  const auto known = sessions_.find(session);
+  if (known == sessions_.end() || (known->second.weight == weight && known->second.most == most)) return;
+  // The planner should hear of a host that comes or goes, since this matcher may now have too much or too
+  // little.
+  if ((most > 0) != (known->second.most > 0)) holdings_at_ = std::min(holdings_at_, now);
+  known->second.weight = weight;
+  known->second.most = most;
+  update_at_ = std::min(update_at_, now);
+}
+
+wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
+  Update(now);
+  wire::Sublease lease;
+  const auto known = sessions_.find(session);
+  if (known == sessions_.end() || now >= known->second.escrow_until()) return lease;
+  Session& host = known->second;
+  host.until = std::max(host.until, now + std::min(length, longest_));
+  host.until_us = std::max(host.until_us, host.echo.Translate(host.until));
+  host.leased.Add(now, host.part, host.until);
+  leased_until_ = std::max(leased_until_, host.until);
+  lease.set_session(session);
+  lease.set_lanes(host.part);
+  lease.set_until_us(host.until_us);
+  lease.set_rise(host.rise);
+  lease.set_least(std::min(host.part, host.lanes - host.shortfall.At(now)));
+  return lease;
+}
+
+void Lender::OnEnded(Time now, const wire::Session& message) {
+  for (const wire::EndedSession& ended : message.ended()) {
+    if (ended.matcher() == identity_.name && sessions_.erase(ended.session()) > 0)
+      update_at_ = std::min(update_at_, now);
+  }
+}
+
+wire::Deposit Lender::OnSession(Time now, const wire::Session& message) {
+  OnEnded(now, message);
+  Update(now);
+  const auto [known, added] = sessions_.try_emplace(message.id());
+  Session& session = known->second;
+  if (added) {
+    session.lanes = message.lanes();
+    session.listed_in = holdings_ + 1;
+    session.ended.assign(message.ended().begin(), message.ended().end());
+    for (size_t s = 0; s < kScopes; ++s)
+      session.admitted[s] = scopes_[s].holder && scopes_[s].holder->AdmitsAll();
+    holdings_at_ = std::min(holdings_at_, now);
+  }
+  if (now >= session.escrow_until()) update_at_ = now;
+  session.echo = {FromStamp(message.sent_us()), now};
+  for (const wire::Escrow& escrow : message.escrows()) {
+    const std::optional<size_t> s = Find(escrow.cap());
+    if (!s || session.admitted[*s] || !scopes_[*s].holder->OnEscrow(now, escrow, started_, leased_until_))
+      continue;
+    session.admitted[*s] = true;
+    update_at_ = now;
+  }
+
+  wire::Deposit deposit;
+  deposit.set_session(message.id());
+  deposit.set_until_us(session.echo.Translate(session.escrow_until()));
+  for (size_t s = 0; s < kScopes; ++s) {
+    if (!scopes_[s].holder || !session.admitted[s]) continue;
+    wire::Escrow& escrow = *deposit.add_escrows();
+    *escrow.mutable_cap() = IdOf(s);
+    scopes_[s].holder->Deposit(session.echo, escrow);
+  }
+  return deposit;
+}
+
+void Lender::OnGrant(Time now, const wire::Grant& grant) {
+  // A lease that has lapsed must show in the parts before another hides that.
+  Update(now);
+  const std::optional<size_t> s = Find(grant.cap());
+  if (!s || grant.process() != identity_.process) return;
+  Holder& holder = *scopes_[*s].holder;
+  const bool was_connected = holder.Connected(now);
+  const uint64_t epoch = holder.epoch();
+  const double before = holder.Share(now);
+  if (!holder.OnGrant(now, grant, leased_until_)) return;
+  for (auto& [id, session] : sessions_)
+    session.admitted[*s] |= grant.has_admits() && session.listed_in <= grant.admits();
+  // The planner is waiting to learn what it holds, or for what it has given up.
+  if (!was_connected || holder.epoch() != epoch) holdings_at_ = std::min(holdings_at_, now);
+  if (holder.Share(now) < before * (1 - kWorthSending))
+    holdings_at_ = std::min(holdings_at_, std::max(now, leased_until_));
+  update_at_ = now;
+  Update(now);
+}
+
+wire::Holding Lender::Show(Time now, size_t scope) const {
+  wire::Holding holding;
+  *holding.mutable_cap() = IdOf(scope);
+  holding.set_matcher(identity_.name);
+  holding.set_region(identity_.region);
+  holding.set_process(identity_.process);
+  holding.set_number(holdings_);
+  holding.set_sent_us(Stamp(now));
+  scopes_[scope].holder->Show(now, holding);
+  holding.set_young(now < started_ + NoShorter(kEscrowTerm));
+  holding.set_cap_lanes(scopes_[scope].lanes);
+  holding.set_need(need_);
+  for (const auto& [id, session] : sessions_) {
+    holding.add_sessions(id);
+    holding.add_lanes(session.lanes);
+    holding.add_admitted(session.admitted[scope]);
+    holding.set_most(holding.most() + Within(session.most, session.lanes));
+    if (!session.admitted[scope]) holding.mutable_ended()->Add(session.ended.begin(), session.ended.end());
+  }
+  return holding;
+}
+
+std::vector<wire::Holding> Lender::Holdings(Time now) {
+  std::vector<wire::Holding> holdings;
+  if (now < std::max(holdings_at_, opens_at())) return holdings;
+  Update(now);
+  ++holdings_;
+  holdings_at_ = now + kHoldingPeriod;
+  for (size_t s = 0; s < kScopes; ++s) {
+    if (!scopes_[s].holder) continue;
+    holdings.push_back(Show(now, s));
+    holdings_at_ = std::min(holdings_at_, scopes_[s].holder->NextRelease(now));
+  }
+  return holdings;
+}
+
+}  // namespace tariff::budget

@@ -1,0 +1,131 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tariff/budget/holder.h"
+
+namespace tariff::budget {
+
+// A divided budget, as a matcher's version states it.
+struct Cap {
+  Version since{};
+  double lanes = 0;
+  // This matcher's entry in the floors, if that is an opening, and if this process had made a read that found
+  // the budget undivided.
+  std::optional<double> opening;
+};
+
+struct Caps {
+  std::optional<Cap> region;
+  std::optional<Cap> fleet;
+};
+
+// A matcher's budget. It holds a share of each cap, and sets a part of the tighter one aside for each host.
+// Those parts, or the hosts' running subleases where they are more, never sum to more than it shows the
+// planner.
+class Lender {
+ public:
+  struct Identity {
+    // Only one process at a time may have it.
+    std::string name;
+    std::string region;
+    // Random.
+    uint64_t process = 0;
+  };
+
+  // No sublease by any process of this name is longer than `longest`.
+  Lender(Time now, Identity identity, Duration longest);
+
+  void OnVersion(Time now, const Caps& caps);
+  // If not, hosts need no sublease, and nothing else need be called.
+  bool capped() const { return scopes_[0].holder || scopes_[1].holder; }
+  // Whether it can have new hosts admitted.
+  bool TakesHosts(Time now) const;
+
+  // `need` is the lanes that its baselines take, or would if all were served.
+  void SetNeed(double need) { need_ = need; }
+  // What is due to be sent to the planner.
+  std::vector<wire::Holding> Holdings(Time now);
+  void OnGrant(Time now, const wire::Grant& grant);
+
+  // Returns the answer.
+  wire::Deposit OnSession(Time now, const wire::Session& message);
+  // For the message of a host that has left.
+  void OnEnded(Time now, const wire::Session& message);
+  // The pool is divided by weight, and `most` is in lanes. Both are 0 at first, and for a host that is
+  // silent.
+  void Aim(Time now, uint64_t session, double weight, double most);
+  // For `length`, up to the longest. Takes constant time unless an update is due.
+  wire::Sublease Lease(Time now, uint64_t session, Duration length);
+  // In lanes: all that it can lend, and what is set aside for one host.
+  double Pool(Time now) const;
+  double Part(uint64_t session) const;
+
+  // Call Update and Holdings then. Any other call may move it.
+  Time NextWake() const {
+    return capped() ? std::min(update_at_, std::max(holdings_at_, opens_at())) : kNever;
+  }
+  // Moves the parts towards their aims, if that is due.
+  void Update(Time now);
+
+ private:
+  // The region's, and the fleet's.
+  static constexpr size_t kScopes = 2;
+
+  struct Scope {
+    std::optional<Holder> holder;
+    double lanes = 0;
+  };
+  struct Session {
+    uint32_t lanes = 0;
+    Echo echo;
+    // The first holding that listed it.
+    uint64_t listed_in = 0;
+    // By scope: the planner counts it, or counts this matcher without regard to sessions.
+    std::array<bool, kScopes> admitted{};
+    std::vector<wire::EndedSession> ended;
+
+    double weight = 0;
+    double most = 0;
+    double part = 0;
+    uint64_t rise = 0;
+    // How far below its lanes the part has been during the last window.
+    Outstanding shortfall;
+    Outstanding leased;
+    // The end of its last sublease, by each clock. Neither falls.
+    Time until = kLongAgo;
+    int64_t until_us = Stamp(kLongAgo);
+
+    Time escrow_until() const { return echo.heard_at + kEscrowTerm; }
+  };
+
+  // Until then, a predecessor's subleases may run.
+  Time opens_at() const { return started_ + NoShorter(longest_); }
+  // The scope that it names, if that is current.
+  std::optional<size_t> Find(const wire::CapId& cap) const;
+  wire::CapId IdOf(size_t scope) const;
+  // In lanes: the most that it may be leased.
+  double Limit(Time now, const Session& session) const;
+  void Raise(Time now, Session& session, double part);
+  wire::Holding Show(Time now, size_t scope) const;
+
+  Identity identity_;
+  Time started_;
+  Duration longest_;
+  bool has_version_ = false;
+  std::array<Scope, kScopes> scopes_;
+  std::map<uint64_t, Session> sessions_;
+  double need_ = 0;
+  uint64_t holdings_ = 0;
+  uint64_t rises_;
+  Time leased_until_ = kLongAgo;
+  // The parts fit the pool until then.
+  Time update_at_ = kNever;
+  Time holdings_at_ = kLongAgo;
+};
+
+}  // namespace tariff::budget

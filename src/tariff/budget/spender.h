@@ -1,0 +1,58 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tariff/budget/terms.h"
+#include "tariff/economy/random.h"
+#include "tariff/wire/budget.pb.h"
+
+namespace tariff::budget {
+
+// A host's end of its subleases. It has a session with one matcher at a time, and all of its work is metered
+// against that matcher's sublease, whoever sent the work.
+class Spender {
+ public:
+  // What a sublease does to the meters, in lanes. Set them to `gap` and then to `lanes`, each time with
+  // `lapse` (see WindowMeter::SetAllowance). Then run nothing that would not be paid for by until().
+  struct Step {
+    // The end of the sublease before.
+    Time lapse;
+    // No more than this has accrued since then. Others may have spent the rest.
+    double gap = 0;
+    double lanes = 0;
+  };
+
+  // `seed` must differ between processes.
+  Spender(uint32_t lanes, uint64_t seed) : host_lanes_(lanes), random_(seed) {}
+
+  // Takes no more subleases from its present matcher, unless that has the same name. The new session begins
+  // when the last of them ends. An empty name only ends the session.
+  void MoveTo(const std::string& matcher) { wanted_ = matcher; }
+  const std::string& matcher() const { return wanted_; }
+  // The message for matcher(). There is none before until(), if the host has moved. The matcher that it left
+  // should get the first one too.
+  std::optional<wire::Session> Show(Time now);
+
+  void OnDeposit(const wire::Deposit& deposit);
+  std::optional<Step> OnSublease(Time now, const wire::Sublease& lease);
+  Time until() const { return until_; }
+
+ private:
+  uint32_t host_lanes_;
+  Random random_;
+  std::string wanted_;
+  // The session, and whom it is with. 0 is none. An id is never used again.
+  uint64_t session_ = 0;
+  std::string matcher_;
+  std::vector<wire::EndedSession> ended_;
+  wire::Deposit deposit_;
+
+  double lanes_ = 0;
+  Time until_ = kLongAgo;
+  // Of the session's last sublease.
+  std::optional<uint64_t> rise_;
+};
+
+}  // namespace tariff::budget

@@ -1,0 +1,74 @@
+#include "tariff/membership/placement.h"
+
+#include <algorithm>
+#include <functional>
+#include <numeric>
+#include <utility>
+
+#include "tariff/economy/random.h"
+#include "tariff/policy/digest.h"
+
+namespace tariff::membership {
+namespace {
+
+uint64_t Hash(std::initializer_list<std::string_view> parts) {
+  uint64_t hash = 0;
+  for (const char byte : Digest(parts).substr(0, sizeof hash)) hash = hash << 8 | static_cast<uint8_t>(byte);
+  return hash;
+}
+
+uint64_t Score(uint64_t key, uint64_t candidate) { return Random::Mix(key ^ candidate); }
+
+}  // namespace
+
+Placement::Placement(std::span<const std::string> matchers, std::span<const Group> groups) {
+  for (const std::string& matcher : matchers) matchers_.push_back(Hash({"matcher", matcher}));
+  // Each shard's hosts and key.
+  std::vector<std::pair<double, uint64_t>> shards;
+  double hosts = 0;
+  for (const Group& group : groups) {
+    const uint32_t count =
+        std::max(1U, std::min(group.scarcest / kScarcestInAShard, group.hosts / kHostsInAShard));
+    for (uint32_t shard = 0; shard < count; ++shard) {
+      const uint64_t key = Hash({"shard", group.name, std::to_string(shard)});
+      shards_[group.name].push_back(key);
+      shards.emplace_back(static_cast<double>(group.hosts) / count, key);
+    }
+    hosts += group.hosts;
+  }
+  if (matchers_.empty()) return;
+  // The largest go first, while there is room for them.
+  std::ranges::sort(shards, std::greater());
+  const double bound = kLoadBound * hosts / static_cast<double>(matchers_.size());
+  std::vector<double> loads(matchers_.size());
+  for (const auto& [size, key] : shards) {
+    const std::vector<size_t> order = Order(key);
+    // Of those that it would overfill, the emptiest will do.
+    const auto load_with = [&loads, bound, added = size](size_t matcher) {
+      return std::max(bound, loads[matcher] + added);
+    };
+    const size_t home = std::ranges::min(order, {}, load_with);
+    loads[home] += size;
+    homes_[key] = home;
+  }
+}
+
+uint64_t Placement::Key(std::string_view host, std::string_view group) const {
+  const uint64_t own = Hash({"host", host});
+  const auto shards = shards_.find(group);
+  if (shards == shards_.end()) return own;
+  return std::ranges::max(shards->second, {}, [&](uint64_t shard) { return Score(own, shard); });
+}
+
+std::vector<size_t> Placement::Order(uint64_t key) const {
+  std::vector<size_t> order(matchers_.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, std::greater(), [&](size_t matcher) { return Score(key, matchers_[matcher]); });
+  if (const auto home = homes_.find(key); home != homes_.end()) {
+    const auto place = std::ranges::find(order, home->second);
+    std::rotate(order.begin(), place, place + 1);
+  }
+  return order;
+}
+
+}  // namespace tariff::membership

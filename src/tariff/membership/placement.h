@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace tariff::membership {
+
+// Hosts that must meet at a matcher, such as a pool of accelerators and the hosts that hand off to it. It is
+// split into shards, each of which goes to one matcher whole.
+struct Group {
+  std::string name;
+  // As the policy expects them in the region: all of its hosts, and those of its scarcest class.
+  uint32_t hosts = 0;
+  uint32_t scarcest = 0;
+};
+
+// A shard has this many of the scarcest class on average, or more. The chance that it has none is e^-8.
+inline constexpr uint32_t kScarcestInAShard = 8;
+// And this many hosts in all, since a matcher with few hosts must often queue.
+inline constexpr uint32_t kHostsInAShard = 16;
+// A shard passes over a matcher that it would take beyond this multiple of the mean load.
+inline constexpr double kLoadBound = 1.2;
+
+// Which matchers a host prefers: rendezvous hashing (Thaler and Ravishankar). Shards are too few to balance
+// by chance, so they are placed with bounded loads (Mirrokni, Thorup and Zadimoghaddam). Nodes with the same
+// lists get the same answers.
+class Placement {
+ public:
+  Placement(std::span<const std::string> matchers, std::span<const Group> groups);
+
+  // What stands for the host: its shard, or itself if `group` is none of the groups.
+  uint64_t Key(std::string_view host, std::string_view group) const;
+  // All the matchers, by index, best first.
+  std::vector<size_t> Order(uint64_t key) const;
+
+ private:
+  std::vector<uint64_t> matchers_;
+  // By group.
+  std::map<std::string, std::vector<uint64_t>, std::less<>> shards_;
+  // By shard: its first matcher.
+  std::map<uint64_t, size_t> homes_;
+};
+
+}  // namespace tariff::membership

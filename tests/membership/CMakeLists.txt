@@ -1,0 +1,1 @@
+tariff_test(membership_test tariff_membership)

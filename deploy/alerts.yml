@@ -5,10 +5,60 @@
 groups:
   - name: tariff
     rules:
+      # Where a target has a label of the same name as a series, such as `region`, Prometheus renames the series'
+      # own to `exported_region`. These rules put it back, so alerts read labels only through them.
+      - record: region:tariff_region_refusals_per_second:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_refusals_per_second, "region", "$1", "exported_region", "(.+)"))
+      - record: region:tariff_region_spend_lanes:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_spend_lanes, "region", "$1", "exported_region", "(.+)"))
+      - record: region:tariff_region_budget_lanes:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_budget_lanes, "region", "$1", "exported_region", "(.+)"))
+      - record: region:tariff_region_gateways_lost:min
+        expr: >-
+          min by (region) (label_replace(tariff_region_gateways_lost, "region", "$1", "exported_region", "(.+)"))
+      - record: region_class:tariff_class_live_hosts:max
+        expr: >-
+          max by (region, class) (label_replace(
+            label_replace(tariff_class_live_hosts, "region", "$1", "exported_region", "(.+)"),
+            "class", "$1", "exported_class", "(.+)"))
+      - record: region_class:tariff_class_hosts:max
+        expr: >-
+          max by (region, class) (label_replace(
+            label_replace(tariff_class_hosts, "region", "$1", "exported_region", "(.+)"),
+            "class", "$1", "exported_class", "(.+)"))
+      - record: region:tariff_region_version:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_version, "region", "$1", "exported_region", "(.+)"))
+      - record: member:tariff_store_member_up:max
+        expr: >-
+          max by (member) (label_replace(tariff_store_member_up, "member", "$1", "exported_member", "(.+)"))
+      - record: region:tariff_region_fallbacks_per_second:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_fallbacks_per_second, "region", "$1", "exported_region", "(.+)"))
+      - record: scorer_of:tariff_fleet_estimate_ratio:avg
+        expr: >-
+          avg by (scorer, of) (label_replace(
+            label_replace(tariff_fleet_estimate_ratio, "scorer", "$1", "exported_scorer", "(.+)"),
+            "of", "$1", "exported_of", "(.+)"))
+      - record: region:tariff_region_stranded_lanes:max
+        expr: >-
+          max by (region) (label_replace(tariff_region_stranded_lanes, "region", "$1", "exported_region", "(.+)"))
+      - record: of:tariff_certificate_expiry_timestamp_seconds:min
+        expr: >-
+          min by (of) (label_replace(tariff_certificate_expiry_timestamp_seconds, "of", "$1", "exported_of", "(.+)"))
+      - record: region:tariff:requests_per_second
+        expr: >-
+          max by (region) (label_replace(
+            tariff_region_answers_per_second + tariff_region_refusals_per_second,
+            "region", "$1", "exported_region", "(.+)"))
+
       - alert: TariffRefusing
         expr: >-
-          max by (region) (tariff_region_refusals_per_second)
-          > 0.01 * max by (region) (tariff_region_answers_per_second + tariff_region_refusals_per_second)
+          region:tariff_region_refusals_per_second:max
+          > 0.01 * region:tariff:requests_per_second
         for: 2m
         labels: {severity: page}
         annotations:
@@ -16,8 +66,8 @@ groups:
           runbook: docs/runbook.md#tariffrefusing
       - alert: TariffRegionOverBudget
         expr: >-
-          max by (region) (tariff_region_spend_lanes)
-          > 1.05 * max by (region) (tariff_region_budget_lanes)
+          region:tariff_region_spend_lanes:max
+          > 1.05 * region:tariff_region_budget_lanes:max
         for: 1m
         labels: {severity: page}
         annotations:
@@ -31,7 +81,7 @@ groups:
           summary: "The fleet spends over 105% of its budget."
           runbook: docs/runbook.md#tarifffleetoverbudget
       - alert: TariffGatewaysMissing
-        expr: min by (region) (tariff_region_gateways_lost) == 1
+        expr: region:tariff_region_gateways_lost:min == 1
         for: 2m
         labels: {severity: page}
         annotations:
@@ -39,8 +89,8 @@ groups:
           runbook: docs/runbook.md#tariffgatewaysmissing
       - alert: TariffHostsMissing
         expr: >-
-          sum by (region) (max by (region, class) (tariff_class_live_hosts))
-          < 0.8 * sum by (region) (max by (region, class) (tariff_class_hosts))
+          sum by (region) (region_class:tariff_class_live_hosts:max)
+          < 0.8 * sum by (region) (region_class:tariff_class_hosts:max)
         for: 2m
         labels: {severity: page}
         annotations:
@@ -48,7 +98,7 @@ groups:
           runbook: docs/runbook.md#tariffhostsmissing
       - alert: TariffChangeNotInForce
         expr: >-
-          max by (region) (tariff_region_version)
+          region:tariff_region_version:max
           < on () group_left max(tariff_fleet_change_version)
         for: 1m
         labels: {severity: page}
@@ -70,7 +120,7 @@ groups:
           summary: "No coordinator plans."
           runbook: docs/runbook.md#tariffnoplanner
       - alert: TariffStoreMemberDown
-        expr: max by (member) (tariff_store_member_up) == 0
+        expr: member:tariff_store_member_up:max == 0
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -101,15 +151,15 @@ groups:
           runbook: docs/runbook.md#tariffretrying
       - alert: TariffValueModelFailing
         expr: >-
-          max by (region) (tariff_region_fallbacks_per_second)
-          > 0.05 * max by (region) (tariff_region_answers_per_second + tariff_region_refusals_per_second)
+          region:tariff_region_fallbacks_per_second:max
+          > 0.05 * region:tariff:requests_per_second
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The value model fails on over 5% of the requests in {{ $labels.region }}."
           runbook: docs/runbook.md#tariffvaluemodelfailing
       - alert: TariffEstimatesOff
-        expr: abs(log2(avg by (scorer, of) (tariff_fleet_estimate_ratio))) > 1
+        expr: abs(log2(scorer_of:tariff_fleet_estimate_ratio:avg)) > 1
         for: 30m
         labels: {severity: ticket}
         annotations:
@@ -117,8 +167,8 @@ groups:
           runbook: docs/runbook.md#tariffestimatesoff
       - alert: TariffBudgetStranded
         expr: >-
-          max by (region) (tariff_region_stranded_lanes)
-          > 0.05 * max by (region) (tariff_region_budget_lanes)
+          region:tariff_region_stranded_lanes:max
+          > 0.05 * region:tariff_region_budget_lanes:max
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -132,7 +182,7 @@ groups:
           summary: "The fleet has been pinned to one depth for an hour."
           runbook: docs/runbook.md#tariffpinned
       - alert: TariffCertificateExpiring
-        expr: min by (of) (tariff_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        expr: of:tariff_certificate_expiry_timestamp_seconds:min - time() < 14 * 86400
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -103,6 +103,27 @@ tests:
         exp_samples:
           - {labels: '{alertname="TariffRefusing", region="east"}', value: 1}
 
+  - name: each class, member and scorer counts by itself
+    interval: 1m
+    input_series:
+      - {series: tariff_planner_elected, values: 1x40}
+      - {series: 'tariff_class_hosts{region="east", class="gen1"}', values: 10x40}
+      - {series: 'tariff_class_hosts{region="east", class="gen2"}', values: 10x40}
+      - {series: 'tariff_class_live_hosts{region="east", class="gen1"}', values: 10x40}
+      - {series: 'tariff_class_live_hosts{region="east", class="gen2"}', values: 0x40}
+      - {series: 'tariff_store_member_up{member="up"}', values: 1x40}
+      - {series: 'tariff_store_member_up{member="down"}', values: 0x40}
+      - {series: 'tariff_fleet_estimate_ratio{scorer="large", of="gain"}', values: 0.4x40}
+      - {series: 'tariff_fleet_estimate_ratio{scorer="large", of="cost"}', values: 1x40}
+      - {series: 'tariff_fleet_estimate_ratio{scorer="light", of="gain"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, region, member, scorer, of) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TariffHostsMissing", region="east"}', value: 1}
+          - {labels: '{alertname="TariffStoreMemberDown", member="down"}', value: 1}
+          - {labels: '{alertname="TariffEstimatesOff", scorer="large", of="gain"}', value: 1}
+
   - name: two hosts of one name are noticed though no host is scraped
     interval: 1m
     input_series:

@@ -5,9 +5,13 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
+#include <set>
 #include <sstream>
 
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_replace.h"
+#include "tariff/disk/files.h"
 #include "tariff/policy/utf8.h"
 
 namespace tariff {
@@ -16,13 +20,19 @@ namespace {
 // Keys that may stand before the first table, for every role that has the flag.
 constexpr std::array<std::string_view, 5> kSharedKeys = {"certs", "region", "coordinators", "bind",
                                                          "log-level"};
+constexpr std::array<std::string_view, 6> kRoles = {"coordinator", "relay", "matcher",
+                                                    "gateway",     "host",  "proxy"};
 
 [[noreturn]] void Reject(const std::string& file, const toml::source_region& place, const std::string& why) {
   const std::string line = place.begin.line > 0 ? absl::StrCat(":", place.begin.line) : "";
   throw CLI::ValidationError(absl::StrCat(file, line, ": ", why));
 }
 
+std::string FlagOf(std::string_view key) { return absl::StrReplaceAll(std::string(key), {{"_", "-"}}); }
+
 std::string Text(const toml::node& value) {
+  if (!value.is_value())
+    throw CLI::ValidationError("a setting is text, a number, true, false or a list of those");
   if (value.is_string()) return value.as_string()->get();
   std::ostringstream text;
   value.visit([&](const auto& scalar) { text << scalar; });
@@ -30,14 +40,16 @@ std::string Text(const toml::node& value) {
 }
 
 // Does nothing to a flag that is already set.
-void Apply(const std::string& file, const toml::node& value, CLI::Option& option) {
+void Apply(const std::string& file, std::string_view key, const toml::node& value, CLI::Option& option) {
   if (!option.empty()) return;
-  if (const toml::array* list = value.as_array()) {
-    for (const toml::node& item : *list) option.add_result(Text(item));
-  } else {
-    option.add_result(Text(value));
-  }
   try {
+    if (const toml::array* list = value.as_array()) {
+      for (const toml::node& item : *list) option.add_result(Text(item));
+    } else {
+      // A switch may have a second name that means the opposite.
+      const bool is_switch = option.get_items_expected_max() == 0;
+      option.add_result(is_switch ? option.get_flag_value(FlagOf(key), Text(value)) : Text(value));
+    }
     if (!option.empty()) option.run_callback();
   } catch (const CLI::Error& error) {
     Reject(file, value.source(), error.what());
@@ -46,32 +58,41 @@ void Apply(const std::string& file, const toml::node& value, CLI::Option& option
 
 // CLI11 reads files only for the top command, and its reader is not TOML's.
 void ReadConfig(CLI::App& command, const std::string& role, const std::string& file) {
+  const absl::StatusOr<std::string> text = ReadFile(file);
+  if (!text.ok()) throw CLI::ValidationError(std::string(text.status().message()));
   toml::table root;
   try {
-    root = toml::parse_file(file);
+    root = toml::parse(*text);
   } catch (const toml::parse_error& error) {
     Reject(file, error.source(), std::string(error.description()));
   }
   const auto find = [&](std::string_view key) {
-    std::string flag = "--" + std::string(key);
-    std::ranges::replace(flag, '_', '-');
+    const std::string flag = "--" + FlagOf(key);
     return flag == "--config" || flag == "--help" ? nullptr : command.get_option_no_throw(flag);
   };
   if (const toml::table* own = root[role].as_table()) {
+    std::set<const CLI::Option*> given;
     for (const auto& [key, value] : *own) {
       CLI::Option* option = find(key.str());
       if (option == nullptr)
         Reject(file, key.source(), absl::StrCat("a ", role, " has no setting ", key.data()));
-      Apply(file, value, *option);
+      if (!given.insert(option).second)
+        Reject(file, key.source(), absl::StrCat(key.data(), " is also set under another spelling"));
+      Apply(file, key.str(), value, *option);
     }
   }
   for (const auto& [key, value] : root) {
-    if (value.is_table()) continue;
+    if (value.is_table() && (key == role || std::ranges::count(kRoles, key.str()) > 0)) continue;
+    if (value.is_table() || value.is_array_of_tables()) {
+      Reject(file, key.source(),
+             absl::StrCat(key.data(), " is no role's table; the tables are [",
+                          absl::StrJoin(kRoles, "], [", absl::StreamFormatter()), "]"));
+    }
     if (std::ranges::count(kSharedKeys, key.str()) == 0) {
       Reject(file, key.source(),
              absl::StrCat(key.data(), " is not shared by all roles; put it under [", role, "]"));
     }
-    if (CLI::Option* option = find(key.str())) Apply(file, value, *option);
+    if (CLI::Option* option = find(key.str())) Apply(file, key.str(), value, *option);
   }
 }
 

@@ -360,7 +360,7 @@ TEST_F(StatusTest, CountsSpendOnceAndTakesPricesFromTheMatcherAtWork) {
   EXPECT_EQ(status.regions(kEast).classes(0).cell_price(), 2);
   EXPECT_EQ(status.depths(0).answers(), 100);
   EXPECT_EQ(status.scorers(0).cost_ratio(), 3);
-  EXPECT_EQ(status.scorers(0).gain_ratio(), 1);
+  EXPECT_FALSE(status.scorers(0).has_gain_ratio());
 }
 
 TEST_F(StatusTest, SaysWhichLimitBinds) {
@@ -452,6 +452,71 @@ TEST_F(StatusTest, SumsGatewaysIntoFlowsAndLatency) {
   EXPECT_EQ(status.regions(kEast).flows().at("west"), 30);
   EXPECT_DOUBLE_EQ(status.traffic().p50_ms(), 12);
   EXPECT_NEAR(status.traffic().p99_ms(), 23.88, 1e-9);
+}
+
+// East has a gateway, which has seen no request.
+class HealthTest : public StatusTest {
+ protected:
+  HealthTest() {
+    gateway().set_region("east");
+    gateway().set_version(kChange);
+    gateway().set_period_us(1'000'000);
+  }
+  wire::GatewayReport& gateway() { return gateways_.empty() ? gateways_.emplace_back() : gateways_[0]; }
+};
+
+TEST_F(HealthTest, FollowsWhatCallersGet) {
+  EXPECT_EQ(Make().health(), Status::IDLE);
+  gateway().set_errors(5);
+  EXPECT_EQ(Make().health(), Status::IMPAIRED);
+  gateway().set_answers(1000);
+  EXPECT_EQ(Make().health(), Status::SERVING);
+  gateway().set_refusals(5);
+  EXPECT_EQ(Make().health(), Status::IMPAIRED);
+  gateway().set_refusals(250);
+  EXPECT_THAT(FormatStatus(Make()), HasSubstr("REFUSING: requests are refused: 20% in east"));
+  gateway().set_answers(0);
+  EXPECT_EQ(Make().health(), Status::DOWN);
+  gateway_age_ = 10s;
+  EXPECT_EQ(Make().health(), Status::UNHEARD);
+}
+
+TEST_F(HealthTest, NeedsNoTrafficToTellThatNoHostServes) {
+  LoseHost(0, 0);
+  LoseHost(1, 0);
+  gateway().add_lost_regions("east");
+  EXPECT_EQ(Make().health(), Status::IMPAIRED);
+  gateway().add_lost_regions("west");
+  EXPECT_EQ(Make().health(), Status::DOWN);
+}
+
+TEST_F(HealthTest, WhatWasNotMeasuredIsAbsent) {
+  cells_.clear();
+  gateway().set_refusals(100);
+  const Status status = Make();
+  for (const char* figure : {"p50_ms", "p99_ms", "\"spend\"", "cell_price", "cost_ratio"})
+    EXPECT_THAT(ToJson(status), testing::Not(HasSubstr(figure)));
+  EXPECT_FALSE(status.depths(0).has_answers());
+  EXPECT_FALSE(status.regions(kWest).has_pressure());
+  EXPECT_THAT(FormatStatus(status), HasSubstr("100 refusals/s, p50 ? ms and p99 ? ms"));
+  EXPECT_THAT(FormatStatus(status), HasSubstr("spends ? of"));
+  for (const char* metric : {"tariff_region_latency_p99_seconds", "tariff_class_resting_hosts"})
+    EXPECT_THAT(MetricNames(status, "east").names, testing::Not(testing::Contains(metric)));
+}
+
+TEST_F(HealthTest, EverySumThatLeavesSilentNodesOutSaysSo) {
+  gateway().set_answers(100);
+  state_.mutable_policy()->mutable_regions(kEast)->set_gateways(2);
+  wire::GatewayCount& count = *state_.add_gateway_counts();
+  count.set_region("east");
+  count.set_gateways(2);
+  const std::string silent = state_.policy().cells(0).name();
+  std::erase_if(cells_, [&](const auto& seat) { return seat.first.first == silent; });
+  East(0).add_answers(50);
+  const std::string text = FormatStatus(Make());
+  for (const char* words : {"(silent gateways are left out)", ", at the gateways that report", " 100+? ",
+                            " 0.00+? ", "(0%+?)", "100%, at the matchers that report"})
+    EXPECT_THAT(text, HasSubstr(words));
 }
 
 TEST_F(StatusTest, CountsMoreLaggardsThanItNames) {

@@ -1,5 +1,6 @@
 """The fleet that examples/fleet.sh starts, on a loopback address of its own, with hosts that a test adds."""
 
+import json
 import os
 import subprocess
 
@@ -50,8 +51,14 @@ class ExampleFleet:
     def apply(self, policy):
         local = self._logs / "next.toml"
         local.write_text(policy.read_text().replace("127.0.0.1", self.ip))
+        self._operate("policy", "apply", local, "--wait")
+
+    def status(self):
+        return json.loads(self._operate("status", "--json"))
+
+    def _operate(self, *arguments):
         access = ["--coordinators", f"{self.ip}:7420", "--certs", self.folder / "certs"]
-        subprocess.run([BIN / "tariff", "policy", "apply", local, "--wait", *access], check=True, timeout=60)
+        return subprocess.check_output([BIN / "tariff", *arguments, *access], timeout=60)
 
     def close(self):
         for process in reversed(self._processes):

@@ -262,3 +262,16 @@ def test_with_every_ranker_bad_requests_are_refused_in_time(pair, fault):
     for ranker in pair.rankers:
         ranker.mend()
     wait_for(lambda: all(response.HasField("answer") for response in pair.ask()))
+
+
+@pytest.mark.parametrize("fault", ["hang", "error"])
+def test_with_every_ranker_bad_status_says_that_the_fleet_is_down(pair, example_fleet, fault):
+    def health():
+        pair.ask()
+        return example_fleet.status()["health"]
+
+    pair.start()
+    wait_for(lambda: health() == "SERVING", "answers to show")
+    for ranker in pair.rankers:
+        ranker.spoil("letters", fault)
+    wait_for(lambda: health() == "DOWN", "the outage to show")

@@ -4,9 +4,11 @@ import itertools
 import json
 import re
 import signal
+import struct
 import subprocess
 import time
 
+import grpc
 import pytest
 
 from harness import ROOT, TARIFF, popen, wait_for
@@ -27,6 +29,18 @@ def test_the_alert_rules_fire_as_their_tests_say():
     need("promtool")
     subprocess.run(["promtool", "check", "rules", "--lint-fatal", RULES], check=True)
     subprocess.run(["promtool", "test", "rules", RULES.with_name("alerts_test.yml")], check=True)
+
+
+def test_the_alert_rules_hold_where_targets_have_labels_of_the_same_names(tmp_path):
+    need("promtool")
+
+    def as_scraped(series):
+        return re.sub(r'\b(region|class|member|scorer|of)="', r'\1="of-the-target", exported_\1="', series[0])
+
+    tests = re.sub(r"series: '.*'", as_scraped, RULES.with_name("alerts_test.yml").read_text())
+    (tmp_path / "tests.yml").write_text(tests)
+    (tmp_path / "alerts.yml").write_text(RULES.read_text())
+    subprocess.run(["promtool", "test", "rules", tmp_path / "tests.yml"], check=True)
 
 
 def test_each_alert_has_a_test_and_a_section_in_the_runbook():
@@ -198,6 +212,72 @@ def test_the_live_page_shows_what_is_not_heard_as_unknown(fleet, browser):
     assert "? / ?" in text_of(browser, "regions") and "when last heard" in text_of(browser, "versions")
     assert "0" not in text_of(browser, "flows")
     assert "? answers/s" in fleet.tariff("status").stdout
+    assert browser.get_log("browser") == []
+
+
+def await_health(fleet, browser, health, tone):
+    """Returns the status once it and the page both give this verdict."""
+    status = await_status(fleet, lambda seen: seen["health"] == health, health)
+    wait_for(lambda: text_of(browser, "health").startswith(health.title()), f"the page to say {health}")
+    assert tone_of(browser, "health").split() == ["pill", *tone.split()]
+    assert (tone == "good") <= ("good" in tone_of(browser, "version")) <= (tone in ("good", ""))
+    return status
+
+
+@pytest.mark.parametrize("kind", ["host", "matcher"])
+def test_an_outage_shows_with_the_refusals_that_the_library_makes(fleet, browser, kind):
+    coordinator = fleet.find("coordinator")[0]
+    browser.get(f"http://{coordinator.http}/")
+    assert "p99_ms" not in await_health(fleet, browser, "IDLE", "")["traffic"]
+    assert "no requests" in text_of(browser, "refusals")
+    with fleet.load():
+        await_health(fleet, browser, "SERVING", "good")
+        for node in fleet.find(kind):
+            node.stop()
+        await_health(fleet, browser, "DOWN", "bad")
+        # Each region's callers send 150 a second.
+        wait_for(lambda: "p99 ? of" in text_of(browser, "answers"), "the latency to be unknown")
+        await_status(
+            fleet,
+            lambda seen: all(100 < region["traffic"]["refusals"] < 200 for region in seen["regions"]),
+            "each region's refusals",
+        )
+        wait_for(lambda: "100.00% of requests" in text_of(browser, "refusals"), "the refusals")
+        wait_for(lambda: "p99 ? ms" in fleet.tariff("status").stdout, "status to agree")
+        series = samples(coordinator)
+        assert series['tariff_fleet_health{health="down"}'] == 1
+        assert not [each for each in series if "latency" in each]
+    await_health(fleet, browser, "DOWN", "bad")
+    assert browser.get_log("browser") == []
+
+
+def test_an_outage_shows_with_the_refusals_of_plain_calls(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    for node in fleet.find("host"):
+        node.stop()
+    with grpc.insecure_channel(fleet.find("gateway")[0].address, [("grpc.enable_http_proxy", 0)]) as channel:
+        rank = channel.unary_unary("/tariff.v1.Ranking/Rank")
+        await_health(fleet, browser, "DOWN", "bad")
+        features = b"\x2a\x18" + struct.pack("<3d", 99, 99, 1)
+        wait_for(lambda: rank(features) and "100.00% of" in text_of(browser, "refusals"), "the refusals")
+    assert "p99 ? of" in text_of(browser, "answers")
+
+
+def test_a_lost_region_shows_in_each_caption_that_leaves_it_out(fleet, browser):
+    browser.get(f"http://{fleet.find('coordinator')[0].http}/")
+    captions = [f"{picture}-gaps" for picture in ("spend", "price", "latency", "flow", "depth")]
+    with fleet.load():
+        await_health(fleet, browser, "SERVING", "good")
+        for node in [node for node in fleet.nodes.values() if node.region == "west"]:
+            node.stop()
+        wait_for(lambda: all(text_of(browser, it).startswith("without") for it in captions), "the captions")
+        await_health(fleet, browser, "IMPAIRED", "warn")
+        assert "at the gateways that report" in text_of(browser, "answers")
+        assert "at the gateways that report" in text_of(browser, "refusals")
+        assert text_of(browser, "spend").count("≥") == 2
+        for node in fleet.find("gateway", "east") + fleet.find("gateway", "central"):
+            node.stop()
+        await_health(fleet, browser, "UNHEARD", "bad")
     assert browser.get_log("browser") == []
 
 

@@ -82,7 +82,7 @@ TEST_F(KnownBugOfNumbers, AHostThatRestartsInAFullCellWaitsForItsOwnNumber) {
   EXPECT_EQ(Distinct(Serving()), kNumbers);
 }
 
-TEST_F(AnyNumber, StatusMissesAHostOnlyUntilItsNumberIsVacant) {
+TEST_F(AnyNumber, StatusMissesAKilledHostUntilItIsReplaced) {
   Begin(40s);
   trial_->run().RunUntil(13s);
   const NodeId survivor = Serving().begin()->second;
@@ -92,6 +92,32 @@ TEST_F(AnyNumber, StatusMissesAHostOnlyUntilItsNumberIsVacant) {
   trial_->run().RunUntil(16s);
   EXPECT_EQ(trial_->Status().laggard_count(), kNumbers - 1);
   trial_->run().RunUntil(25s);
+  const wire::FleetStatus status = trial_->Status();
+  EXPECT_EQ(status.laggard_count(), kNumbers - 1);
+  EXPECT_EQ(status.regions(0).classes(0).hosts(), kNumbers);
+  EXPECT_EQ(status.regions(0).classes(0).live_hosts(), 1);
+  const std::vector<NodeId>& hosts = trial_->run().fleet().layout().cells[0].hosts;
+  trial_->engine().Start(hosts[hosts[0] == survivor ? 1 : 0]);
+  trial_->run().RunUntil(30s);
+  EXPECT_EQ(trial_->Status().laggard_count(), kNumbers - 2);
+}
+
+TEST_F(AnyNumber, StatusMissesAHostThatLeftInGoodOrderOnlyUntilItsNumberIsVacant) {
+  Begin(40s);
+  trial_->run().RunUntil(13s);
+  const std::multimap<std::string, NodeId> serving = Serving();
+  for (const NodeId host : trial_->run().fleet().layout().cells[0].hosts) {
+    const bool serves = std::ranges::any_of(serving, [&](const auto& named) { return named.second == host; });
+    if (!serves) trial_->engine().Kill(host);
+    if (serves && host != serving.begin()->second) {
+      trial_->engine().Call(host, [this, host](Time now) { trial_->run().fleet().role(host)->Drain(now); });
+    }
+  }
+  trial_->run().RunUntil(14s);
+  for (const auto& [name, host] : serving) {
+    if (host != serving.begin()->second) trial_->engine().Kill(host);
+  }
+  trial_->run().RunUntil(26s);
   const wire::FleetStatus status = trial_->Status();
   EXPECT_EQ(status.laggard_count(), 0);
   EXPECT_EQ(status.regions(0).classes(0).hosts(), 1);

@@ -22,6 +22,12 @@ TEST(ARefusedRequest, CountsOnceThoughItIsHedgedInOverload) {
   EXPECT_NEAR(ShareCounted("regions.east = { hosts = { gen2 = 6 }, rate = 3000 }"), 1, 0.03);
 }
 
+TEST(ARefusedRequest, CountsThoughTheLibraryFindsNoGatewayThatServes) {
+  for (const char* events : {R"({ at_s = 1, do = "kill", role = "host", for_s = 4 })",
+                             R"({ at_s = 1, do = "kill", role = "router", for_s = 4 })"})
+    EXPECT_NEAR(ShareCounted(kOneRegion, events), 1, 0.03) << events;
+}
+
 TEST(KnownBugOfCounts, ARequestThatACutOffGatewayHandsBackCountsAsRefusedThoughTheNextAnswers) {
   const double counted = ShareCounted(
       R"(regions.east = { hosts = { gen2 = 2 }, rate = 1500, rtt_ms = { west = 40 } }

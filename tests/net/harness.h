@@ -49,6 +49,7 @@ struct Recorder : Role {
   void Drain(Time /*now*/) override {}
   bool Drained() const override { return true; }
   Duration LongestRequest() const override { return longest_request; }
+  void CountRefusals(v1::Refusal::Reason /*reason*/, uint32_t count) override { unseen_refusals += count; }
   void Collect(MetricSink& /*sink*/) const override {}
 
   void Saw(Time now) { EXPECT_GE(now, std::exchange(latest, now)); }
@@ -61,6 +62,7 @@ struct Recorder : Role {
   std::vector<size_t> messages_at_wake;
   Time wake_at = kNever;
   Time latest = kLongAgo;
+  uint32_t unseen_refusals = 0;
   bool serving = true;
   Duration longest_request{};
 };

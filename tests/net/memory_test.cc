@@ -107,6 +107,7 @@ TEST_F(MemoryTest, RequestsInFlightLeaveRoomForAnotherCaller) {
   unary->Write(Request(1));
   ASSERT_TRUE(RunUntil([&] { return unary->status.has_value(); }));
   EXPECT_EQ(unary->last.refusal().reason(), v1::Refusal::TOO_MANY_REQUESTS);
+  EXPECT_GT(gateway_.unseen_refusals, 20);
   EXPECT_TRUE(IsAnswered(200'000));
   floods.clear();
   EXPECT_TRUE(RunUntil([&] { return front_->in_flight() == 0; }));

@@ -18,6 +18,7 @@ class ClientTest : public NetTest {
  protected:
   ClientTest() {
     gateway_.on_message = [this](LinkId link, const wire::Message& call) {
+      for (const uint32_t count : call.call().own_refusals().counts()) told_refusals_ += count;
       wire::Message message;
       v1::RankResponse& response = *message.mutable_response();
       response.set_tag(call.call().tag());
@@ -47,6 +48,7 @@ class ClientTest : public NetTest {
   std::unique_ptr<GrpcFront> front_ = GrpcFront::Open(gateway_.board, "127.0.0.1:0", As("router")).value();
   ClientOptions options_{{{front_->address()}}, folder_, "", 1};
   uint64_t received_ = 0;
+  std::atomic<uint64_t> told_refusals_ = 0;
   std::atomic<Duration> first_time_left_{};
   std::atomic<Duration> most_time_left_{};
   std::jthread thread_;
@@ -156,6 +158,28 @@ TEST_F(ClientTest, ABurstThatCouldNotBeEndedInTimeIsRefusedUnsent) {
   posted.set_value();
   client.reset();
   EXPECT_GT(overloaded, 20'000);
+}
+
+TEST_F(ClientTest, AGatewayIsToldOfWhatABurstHadRefused) {
+  const std::unique_ptr<Client> client = Client::Make(options_).value();
+  ASSERT_TRUE(client->AwaitServing(kPatience));
+  std::promise<void> posted;
+  const std::shared_future<void> all = posted.get_future().share();
+  const uint64_t burst = Client::kMaxInFlight + 1000;
+  std::atomic<uint64_t> refused = 0;
+  std::atomic<uint64_t> ended = 0;
+  for (uint64_t id = 0; id < burst; ++id) {
+    client->Rank({}, Duration(1), [&, id](v1::RankResponse&& response) {
+      if (id == 0) all.wait();
+      refused += response.has_refusal() ? 1 : 0;
+      ++ended;
+    });
+  }
+  posted.set_value();
+  for (const Time end = Now() + kPatience; (ended < burst || told_refusals_ < refused) && Now() < end;)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(refused, burst);
+  EXPECT_EQ(told_refusals_, burst);
 }
 
 // What its gateway is told shows when a request is due, whatever the machine does meanwhile.

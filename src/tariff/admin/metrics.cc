@@ -11,13 +11,14 @@ void CollectClass(const std::string& region, const Status::HardwareClass& hardwa
   const MetricSink::Labels labels = {{"region", region}, {"class", hardware.name()}};
   sink.Gauge("tariff_class_hosts", "Hosts in the policy.", hardware.hosts(), labels);
   sink.Gauge("tariff_class_live_hosts", "Hosts that a matcher hears.", hardware.live_hosts(), labels);
-  sink.Gauge("tariff_class_resting_hosts", "Live hosts without an allowance.", hardware.resting_hosts(),
-             labels);
   sink.Gauge("tariff_class_plan_price", "The plan's price.", hardware.plan_price(), labels);
   sink.Gauge("tariff_class_floor_price", "The operator's floor.", hardware.floor(), labels);
   if (!hardware.has_spend()) return;
+  sink.Gauge("tariff_class_resting_hosts", "Live hosts without an allowance.", hardware.resting_hosts(),
+             labels);
   sink.Gauge("tariff_class_allowance_lanes", "The live hosts' allowances.", hardware.allowance(), labels);
   sink.Gauge("tariff_class_spend_lanes", "Lanes kept busy.", hardware.spend(), labels);
+  if (!hardware.has_cell_price()) return;
   sink.Gauge("tariff_class_cell_price", "The cells' mean price.", hardware.cell_price(), labels);
   sink.Gauge("tariff_class_backlog_seconds", "Mean work planned on a working host.",
              hardware.backlog_ms() / 1e3, labels);
@@ -28,13 +29,16 @@ void CollectTraffic(const Status::Region& region, MetricSink& sink) {
   const Status::Traffic& traffic = region.traffic();
   sink.Gauge("tariff_region_answers_per_second", "Answers at the region's gateways.", traffic.answers(),
              labels);
-  sink.Gauge("tariff_region_refusals_per_second", "Refusals at its gateways.", traffic.refusals(), labels);
+  sink.Gauge("tariff_region_refusals_per_second", "Refusals by its gateways and their callers.",
+             traffic.refusals(), labels);
   sink.Gauge("tariff_region_errors_per_second", "Malformed requests at its gateways.", traffic.errors(),
              labels);
   sink.Gauge("tariff_region_fallbacks_per_second", "Requests for which the value model failed.",
              traffic.fallbacks(), labels);
-  sink.Gauge("tariff_region_latency_p99_seconds", "Time that its gateways take.", traffic.p99_ms() / 1e3,
-             labels);
+  if (traffic.has_p99_ms()) {
+    sink.Gauge("tariff_region_latency_p99_seconds", "Time that its gateways take to answer.",
+               traffic.p99_ms() / 1e3, labels);
+  }
   for (const auto& [to, rate] : region.flows()) {
     sink.Gauge("tariff_region_routed_per_second", "Requests by the region first tried.", rate,
                {{"region", region.name()}, {"to", to}});
@@ -48,10 +52,14 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
              region.unknown_hosts(), labels);
   sink.Gauge("tariff_region_gateways_lost", "1 if it has had gateways, and all are silent.",
              region.silent_gateways() > 0 && !region.has_traffic(), labels);
+  sink.Gauge("tariff_region_silent_gateways", "Gateways that do not report, and that traffic leaves out.",
+             region.silent_gateways(), labels);
   sink.Gauge("tariff_region_budget_lanes", "The region's budget.", region.budget(), labels);
   sink.Gauge("tariff_region_stranded_lanes", "Budget that silent hosts hold.", region.stranded(), labels);
-  sink.Gauge("tariff_region_pressure", "Shortage of Tariff's own processor time; above 1, it refuses.",
-             region.pressure(), labels);
+  if (region.has_pressure()) {
+    sink.Gauge("tariff_region_pressure", "Shortage of Tariff's own processor time; above 1, it refuses.",
+               region.pressure(), labels);
+  }
   sink.Gauge("tariff_region_price", "The plan's price.", region.price(), labels);
   sink.Gauge("tariff_region_version", "The version in force.", region.version_in_force(), labels);
   sink.Gauge("tariff_region_change_in_force", "1 if the last operator's change is in force.",
@@ -84,7 +92,9 @@ void CollectFleet(const Status& status, MetricSink& sink) {
              status.change().version());
   sink.Gauge("tariff_fleet_reaches_store", "1 if this coordinator reaches the store.",
              status.reaches_store());
-  sink.Gauge("tariff_fleet_spend_lanes", "Lanes kept busy.", status.spend());
+  sink.Gauge("tariff_fleet_health", "1 for what callers get.", 1,
+             {{"health", absl::AsciiStrToLower(Status::Health_Name(status.health()))}});
+  if (status.has_spend()) sink.Gauge("tariff_fleet_spend_lanes", "Lanes kept busy.", status.spend());
   sink.Gauge("tariff_fleet_budget_lanes", "The fleet's budget.", status.budget());
   sink.Gauge("tariff_fleet_price", "The plan's price.", status.price());
   sink.Gauge("tariff_fleet_deadline_seconds", "The policy's deadline.", status.deadline_ms() / 1e3);
@@ -94,15 +104,17 @@ void CollectFleet(const Status& status, MetricSink& sink) {
   sink.Gauge("tariff_fleet_drains", "Regions, cells and hosts that are drained by name.",
              status.drained_size());
   for (const auto& depth : status.depths()) {
+    if (!depth.has_answers()) continue;
     sink.Gauge("tariff_fleet_answers_per_second", "Answers by depth.", depth.answers(),
                {{"depth", depth.name()}});
   }
   for (const auto& scorer : status.scorers()) {
-    for (const auto& [of, ratio] :
-         {std::pair("gain", scorer.gain_ratio()), std::pair("cost", scorer.cost_ratio())}) {
+    const auto add = [&](std::string_view of, double ratio) {
       sink.Gauge("tariff_fleet_estimate_ratio", "Observed over predicted.", ratio,
                  {{"scorer", scorer.name()}, {"of", of}});
-    }
+    };
+    if (scorer.has_gain_ratio()) add("gain", scorer.gain_ratio());
+    if (scorer.has_cost_ratio()) add("cost", scorer.cost_ratio());
   }
   if (status.has_learning()) CollectLearning(status.learning(), sink);
   for (const auto& region : status.regions()) CollectRegion(region, sink);

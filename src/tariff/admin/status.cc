@@ -5,6 +5,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/admin/health.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
@@ -49,6 +50,7 @@ Status::Traffic SumTraffic(std::span<const RegionSurvey> regions, double deadlin
     for (size_t step = 0; step < region.traffic.latency.size(); ++step)
       latency[step] += region.traffic.latency[step];
   }
+  if (std::ranges::none_of(latency, [](double rate) { return rate > 0; })) return traffic;
   traffic.set_p50_ms(Quantile(latency, 0.5, deadline_ms));
   traffic.set_p99_ms(Quantile(latency, 0.99, deadline_ms));
   return traffic;
@@ -74,14 +76,15 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
     if (pool.unknown_hosts == pool.hosts) continue;
     out.set_allowance(pool.allowance);
     out.set_spend(pool.spend);
-    const uint32_t working = pool.live_hosts - pool.resting_hosts;
-    out.set_cell_price(pool.price_sum / std::max(working, 1U));
-    out.set_backlog_ms(pool.backlog_ms_sum / std::max(working, 1U));
     region.set_spend(region.spend() + pool.spend);
+    const uint32_t working = pool.live_hosts - pool.resting_hosts;
+    if (working == 0) continue;
+    out.set_cell_price(pool.price_sum / working);
+    out.set_backlog_ms(pool.backlog_ms_sum / working);
     price_sum += pool.price_sum;
     all_working += working;
   }
-  if (region.has_spend()) region.set_cell_price(price_sum / std::max(all_working, 1U));
+  if (all_working > 0) region.set_cell_price(price_sum / all_working);
 }
 
 // What most refusals name.
@@ -138,7 +141,7 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   const int index = *snapshot.FindRegion(region.name());
   const Drains drains = DrainsIn(snapshot, index);
   if (drains.all) return Status::DRAINED;
-  if (region.live_hosts() == 0) return Status::NO_HOSTS;
+  if (region.live_hosts() == 0) return region.unknown_hosts() > 0 ? Status::UNKNOWN : Status::NO_HOSTS;
   if (seen.pressure >= 1) return Status::PROCESSOR_TIME;
   double allowed = 0;
   double live_lanes = 0;
@@ -180,7 +183,8 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
                       std::max<uint64_t>(snapshot.state().change().version(), 1));
   region.set_stranded(snapshot.plan().regions(index).stranded());
   region.set_price(snapshot.plan().regions(index).price());
-  region.set_pressure(seen.pressure);
+  if (seen.live_gateways > 0 || seen.pressure > 0) region.set_pressure(seen.pressure);
+  region.set_silent_matchers(seen.silent_matchers);
   region.set_silent_gateways(seen.silent_gateways);
   AddClasses(snapshot, index, seen, region);
   if (seen.live_gateways > 0 || (seen.heard && seen.silent_gateways == 0))
@@ -197,7 +201,7 @@ void AddAnswers(const wire::Policy& policy, const std::vector<RegionSurvey>& sur
     Status::Depth& depth = *status.add_depths();
     depth.set_name(policy.depths(index).name());
     for (const RegionSurvey& region : surveys) {
-      depth.set_answers(depth.answers() + region.answers_by_depth[index]);
+      if (region.heard) depth.set_answers(depth.answers() + region.answers_by_depth[index]);
     }
     all += depth.answers();
   }
@@ -208,8 +212,7 @@ void AddAnswers(const wire::Policy& policy, const std::vector<RegionSurvey>& sur
     }
     Status::Scorer& scorer = *status.add_scorers();
     scorer.set_name(policy.scorers(index).name());
-    scorer.set_gain_ratio(1);
-    scorer.set_cost_ratio(all > 0 ? 1 + sum.cost / all : 1);
+    if (all > 0) scorer.set_cost_ratio(1 + sum.cost / all);
   }
 }
 
@@ -252,7 +255,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.add_regions() = MakeRegion(snapshot, index, surveys[index]);
     region.set_budget(budgets.regions[index]);
-    status.set_spend(status.spend() + region.spend());
+    if (region.has_spend()) status.set_spend(status.spend() + region.spend());
     status.set_laggard_count(status.laggard_count() + surveys[index].laggard_count);
     status.mutable_laggards()->Add(surveys[index].laggards.begin(), surveys[index].laggards.end());
   }
@@ -271,6 +274,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));
   AddAnswers(policy, surveys, status);
   AddOverrides(policy, status);
+  JudgeHealth(surveys, status);
   return status;
 }
 

@@ -50,6 +50,8 @@ struct PoolState {
   // Hosts that no matcher is known to hear, and those that either finds behind.
   Numbers silent;
   Numbers behind;
+  // Vacant numbers whose host is missed, by the matcher that knows of more: the other may have restarted.
+  Numbers lost;
   // Those that hold a version which the store has lost.
   std::map<uint32_t, uint64_t> ahead;
   uint64_t oldest_live = UINT64_MAX;
@@ -78,6 +80,7 @@ PoolState Combine(const Seats& seats, const wire::Policy::Pool& hosts) {
       if (!unheard) unheard = silent;
       std::erase_if(*unheard, [&](uint32_t host) { return !std::ranges::binary_search(silent, host); });
     }
+    if (pool->lost_size() > std::ssize(state.lost)) state.lost = Sorted(pool->lost());
     Numbers behind;
     std::ranges::set_union(state.behind, Sorted(pool->behind()), std::back_inserter(behind));
     state.behind = std::move(behind);
@@ -220,6 +223,7 @@ class Surveyor {
       // gateways, each of which first hands it its own version.
       const bool fresh = IsFresh(seats[seat]);
       region.in_force = std::min(region.in_force, fresh ? version : std::max(version, oldest_gateway_));
+      region.silent_matchers += fresh ? 0 : 1;
       if (!fresh) continue;
       region.heard = true;
       AddAnswers(*seats[seat]->report, region);
@@ -272,6 +276,7 @@ class Surveyor {
           *index, [&] { return report.name(); }, false, report.version());
     ++(IsFresh(&heard) ? region.live_gateways : region.silent_gateways);
     if (!IsFresh(&heard)) return;
+    region.gateways_without_hosts += report.lost_regions_size() >= policy_.regions_size() ? 1 : 0;
     const double rate = PerSecond(report);
     region.traffic.answers += report.answers() * rate;
     region.traffic.refusals += report.refusals() * rate;
@@ -319,7 +324,8 @@ class Surveyor {
     double allowed = 0;
     for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
       const bool silent = state.fullest == nullptr || std::ranges::binary_search(state.silent, number);
-      if (silent && std::ranges::binary_search(vacant, number)) {
+      if (silent && std::ranges::binary_search(vacant, number) &&
+          !std::ranges::binary_search(state.lost, number)) {
         --sum.hosts;
         continue;
       }

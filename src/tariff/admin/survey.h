@@ -43,6 +43,7 @@ struct RegionSurvey {
 
   // Some matcher has reported lately.
   bool heard = false;
+  int silent_matchers = 0;
   std::vector<Class> classes;
   std::vector<double> answers_by_depth;
   std::vector<Errors> errors_by_scorer;
@@ -50,6 +51,8 @@ struct RegionSurvey {
   // Gateways that have reported lately, and the others that the region is known to have.
   int live_gateways = 0;
   int silent_gateways = 0;
+  // Of the live ones, those that reach no serving matcher in any region.
+  int gateways_without_hosts = 0;
   Traffic traffic;
   std::vector<double> routed;
   // The highest that any region's gateways report for this one.

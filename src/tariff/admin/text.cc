@@ -38,6 +38,10 @@ std::string Percent(double part, double whole) {
 }
 // A silent region may only be cut off, and still at work.
 std::string IfKnown(bool known, std::string figure) { return known ? std::move(figure) : "?"; }
+// For a sum that leaves out what nobody reports, if it is `partial`.
+std::string AndMore(bool partial, const std::string& figure) {
+  return partial && figure != "?" ? figure + "+?" : figure;
+}
 std::string Words(const std::string& constant) {
   return absl::StrReplaceAll(absl::AsciiStrToLower(constant), {{"_", " "}});
 }
@@ -94,10 +98,28 @@ std::string Obstacle(const Status& status) {
 std::string DescribeTraffic(const Status& status) {
   if (!status.has_traffic()) return "? answers/s, ? refusals/s: no gateway reports";
   const Status::Traffic& traffic = status.traffic();
+  const bool partial = std::ranges::any_of(status.regions(), &Status::Region::silent_gateways);
+  return absl::StrFormat("%s%.0f answers/s, %.0f refusals/s, p50 %s ms and p99 %s ms of %.0f%s",
+                         partial ? "at least " : "", traffic.answers(), traffic.refusals(),
+                         IfKnown(traffic.has_p50_ms(), Fixed(traffic.p50_ms(), 0)),
+                         IfKnown(traffic.has_p99_ms(), Fixed(traffic.p99_ms(), 0)), status.deadline_ms(),
+                         partial ? ", at the gateways that report" : "");
+}
+
+std::string DescribeSpend(const Status& status) {
+  const bool partial =
+      status.has_spend() && std::ranges::any_of(status.regions(), &Status::Region::unknown_hosts);
   return absl::StrFormat(
-      "%s%.0f answers/s, %.0f refusals/s, p50 %.0f ms and p99 %.0f ms of %.0f",
-      std::ranges::any_of(status.regions(), &Status::Region::silent_gateways) ? "at least " : "",
-      traffic.answers(), traffic.refusals(), traffic.p50_ms(), traffic.p99_ms(), status.deadline_ms());
+      "spends %s%s of %s lanes (%s), price %s", partial ? "at least " : "",
+      IfKnown(status.has_spend(), Lanes(status.spend())), Lanes(status.budget()),
+      AndMore(partial, IfKnown(status.has_spend(), Used(status, status.spend(), status.budget()))),
+      Figure(status.price()));
+}
+
+std::string DescribeHealth(const Status& status) {
+  // A coordinator of an older release does not judge.
+  if (status.health_detail().empty()) return "?";
+  return absl::StrCat(Status::Health_Name(status.health()), ": ", status.health_detail());
 }
 
 template <class Hosts>
@@ -111,17 +133,15 @@ std::string LiveHosts(const Hosts& of) {
 std::string Heading(const Status& status) {
   const wire::Change& change = status.change();
   const std::string lacking = DescribeLacking(status, Version{change.version()});
-  const bool partly_known = std::ranges::any_of(status.regions(), &Status::Region::unknown_hosts);
   std::vector<Row> rows = {
+      {"Health", DescribeHealth(status)},
       {"Stored", absl::StrCat("version ", status.version(), ", planned by ",
                               status.planner().empty() ? "nobody yet" : status.planner(), ", as ",
                               status.coordinator(), " sees it", Obstacle(status))},
       {"Last change",
        absl::StrCat("version ", change.version(), " by ", change.author(), ": ", change.summary())},
       {"", lacking.empty() ? "in force in every region" : "stored, but NOT YET IN FORCE in " + lacking},
-      {"Fleet", absl::StrFormat("spends %s%s of %s lanes (%s), price %s", partly_known ? "at least " : "",
-                                Lanes(status.spend()), Lanes(status.budget()),
-                                Used(status, status.spend(), status.budget()), Figure(status.price()))},
+      {"Fleet", DescribeSpend(status)},
       {"Traffic", DescribeTraffic(status)}};
   const auto& reasons = status.traffic().refusals_by_reason();
   for (const auto& [reason, rate] : std::map<std::string, double>(reasons.begin(), reasons.end()))
@@ -130,8 +150,9 @@ std::string Heading(const Status& status) {
     if (region.pressure() > 0) rows.push_back({"Pressure", DescribePressure(region)});
     if (region.unknown_hosts() > 0)
       rows.push_back(
-          {"Unknown", absl::StrCat("what ", region.unknown_hosts(), " of ", region.hosts(), " hosts in ",
-                                   region.name(), " spend: no matcher reports them")});
+          {"Unknown",
+           absl::StrCat("what ", region.unknown_hosts(), " of ", region.hosts(), " hosts in ", region.name(),
+                        " spend: no matcher reports them, so means and shares leave them out")});
     if (region.silent_gateways() > 0)
       rows.push_back(
           {"Unknown", absl::StrCat("the traffic at ", region.silent_gateways(), " of the gateways in ",
@@ -161,13 +182,18 @@ std::string Regions(const Status& status) {
       all += rate;
       abroad += to == region.name() ? 0 : rate;
     }
-    rows.push_back(
-        {region.name(), absl::StrCat(region.version_in_force()), LiveHosts(region),
-         IfKnown(region.has_spend(), Lanes(region.spend())), Lanes(region.budget()),
-         IfKnown(region.has_spend(), Used(status, region.spend(), region.budget())), Figure(region.price()),
-         IfKnown(region.has_traffic(), Fixed(region.traffic().answers(), 0)),
-         IfKnown(region.has_traffic(), Fixed(region.traffic().refusals(), 0)),
-         IfKnown(region.has_traffic(), Percent(abroad, all)), Words(Status::Limit_Name(region.limit()))});
+    const auto of_hosts = [&](std::string figure) {
+      return AndMore(region.unknown_hosts() > 0, IfKnown(region.has_spend(), std::move(figure)));
+    };
+    const auto of_gateways = [&](double rate) {
+      return AndMore(region.silent_gateways() > 0, IfKnown(region.has_traffic(), Fixed(rate, 0)));
+    };
+    rows.push_back({region.name(), absl::StrCat(region.version_in_force()), LiveHosts(region),
+                    of_hosts(Lanes(region.spend())), Lanes(region.budget()),
+                    of_hosts(Used(status, region.spend(), region.budget())), Figure(region.price()),
+                    of_gateways(region.traffic().answers()), of_gateways(region.traffic().refusals()),
+                    IfKnown(region.has_traffic() && region.silent_gateways() == 0, Percent(abroad, all)),
+                    Words(Status::Limit_Name(region.limit()))});
   }
   return Table("lrrrrrrrrrl", rows);
 }
@@ -177,14 +203,16 @@ std::string Classes(const Status& status) {
                             "CELL PRICE", "FLOOR", "BACKLOG"}};
   for (const auto& region : status.regions()) {
     for (const auto& pool : region.classes()) {
+      const auto sum = [&](std::string figure) {
+        return AndMore(pool.unknown_hosts() > 0, IfKnown(pool.has_spend(), std::move(figure)));
+      };
       rows.push_back({region.name() + "/" + pool.name(), LiveHosts(pool),
-                      IfKnown(pool.has_spend(), absl::StrCat(pool.resting_hosts())),
-                      IfKnown(pool.has_spend(), Lanes(pool.spend())),
-                      IfKnown(pool.has_allowance(), Lanes(pool.allowance())),
+                      sum(absl::StrCat(pool.resting_hosts())), sum(Lanes(pool.spend())),
+                      sum(Lanes(pool.allowance())),
                       IfKnown(pool.has_spend(), Used(status, pool.spend(), pool.allowance())),
-                      Figure(pool.plan_price()), IfKnown(pool.has_spend(), Figure(pool.cell_price())),
+                      Figure(pool.plan_price()), IfKnown(pool.has_cell_price(), Figure(pool.cell_price())),
                       pool.floor() > 0 ? Figure(pool.floor()) : "-",
-                      IfKnown(pool.has_spend(), Fixed(pool.backlog_ms(), 0) + " ms")});
+                      IfKnown(pool.has_backlog_ms(), Fixed(pool.backlog_ms(), 0) + " ms")});
     }
   }
   return Table("lrrrrrrrrr", rows);
@@ -200,11 +228,12 @@ std::string Footer(const Status& status) {
     if (depth.answers() > 0 && shares.size() < kDepthsShown)
       shares.push_back(depth.name() + " " + Percent(depth.answers(), all));
   }
+  const bool partial = std::ranges::any_of(status.regions(), [](const Status::Region& region) {
+    return region.silent_matchers() > 0 || region.unknown_hosts() > 0;
+  });
+  if (partial && !shares.empty()) shares.emplace_back("at the matchers that report");
   std::vector<Row> rows = {
-      {"Top depths",
-       shares.empty()
-           ? IfKnown(std::ranges::none_of(status.regions(), &Status::Region::unknown_hosts), "none")
-           : absl::StrJoin(shares, ", ")},
+      {"Top depths", shares.empty() ? IfKnown(!partial, "none") : absl::StrJoin(shares, ", ")},
       {"Laggards", status.laggard_count() == 0 ? "none" : absl::StrCat(status.laggard_count())}};
   for (const auto& region : status.regions()) {
     if (std::string names = Laggards(status, region.name()); !names.empty())

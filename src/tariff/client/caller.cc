@@ -5,6 +5,7 @@
 #include "tariff/client/directory.h"
 #include "tariff/client/gateways.h"
 #include "tariff/client/hand_over.h"
+#include "tariff/client/own_refusals.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/value_ranks.h"
@@ -34,8 +35,11 @@ struct Request : OpenRequest {
   v1::RankResponse held;
   // Of its value, from 0 to 1, once a gateway that sheds has been considered.
   std::optional<float> rank;
-  // A gateway has refused it, or is struggling with it, and so counts it.
+  // A gateway has refused it, or is struggling with it, so later copies are not counted.
   bool refused = false;
+  // How many copies were sent before that, and whether a gateway has refused one of them.
+  size_t countable_copies = 0;
+  bool counted = false;
 };
 
 class CallerRole final : public Caller, private Dispatcher::Hop {
@@ -64,6 +68,10 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
                static_cast<double>(dispatcher_.requests().size()));
     sink.Counter("tariff_client_retries_total", "Requests sent to another gateway.",
                  static_cast<double>(dispatcher_.resends()));
+    own_refusals_.Collect(sink);
+  }
+  void CountRefusals(v1::Refusal::Reason reason, uint32_t count) override {
+    own_refusals_.Add(reason, count);
   }
   uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) override;
   void Cancel(uint64_t request) override {
@@ -76,7 +84,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   Upstream* Choose(Time now, OpenRequest& open) override;
   bool Send(Time now, OpenRequest& open, Upstream& gateway) override;
   void Cancel(const OpenRequest& request, const Upstream& at) override;
-  void Probe(Time now, Upstream& gateway) override { Ping(now, gateway.link, std::nullopt); }
+  void Probe(Time now, Upstream& gateway) override { Ping(now, gateway.link); }
   void OnHealth(Time /*now*/, Upstream& /*gateway*/) override { gateways_.Invalidate(); }
   void Warn(Time /*now*/, OpenRequest& /*request*/) override {}
   void Finish(Time now, OpenRequest& open) override;
@@ -87,7 +95,8 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
   // Why a request that nobody refused has no answer.
   v1::Refusal::Reason Lacking(Time now, const Request& request) const;
-  void Ping(Time now, LinkId link, std::optional<double> place);
+  // `message` may bring a place or refusals along.
+  void Ping(Time now, LinkId link, wire::Message message = {});
   void PingAll(Time now);
   double PlaceIn(const Directory& directory) const;
   void Relink(Time now);
@@ -102,6 +111,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   Random keys_{0};
   ValueRanks ranks_;
   HandOver hand_over_;
+  OwnRefusals own_refusals_;
   std::optional<Duration> policy_deadline_;
   // Of recent requests. Pings state it, since a gateway sees only what the way there has left.
   Duration shortest_timeout_ = Duration::max();
@@ -141,9 +151,7 @@ void CallerRole::OnClose(Time now, LinkId link) {
   gateways_.Remove(link);
 }
 
-void CallerRole::Ping(Time now, LinkId link, std::optional<double> place) {
-  wire::Message message;
-  if (place) message.mutable_call()->set_place(*place);
+void CallerRole::Ping(Time now, LinkId link, wire::Message message) {
   message.mutable_call()->set_ping(true);
   message.mutable_call()->set_time_left_us(shortest_timeout_.count());
   message.mutable_call()->set_sent_us(Stamp(now));
@@ -252,7 +260,9 @@ bool CallerRole::Send(Time now, OpenRequest& open, Upstream& gateway) {
   call.set_margin_us(std::max(gateway.lateness.get(), HandOver::WithBaseline(time_left)).count());
   call.set_may_bounce(may_bounce);
   call.set_duplicate(!first);
-  call.set_refused_before(static_cast<Request&>(open).refused);
+  auto& request = static_cast<Request&>(open);
+  call.set_refused_before(request.refused);
+  request.countable_copies += request.refused ? 0 : 1;
   call.set_casualties(open.casualties());
   network_.SendCopy(gateway.link, open.message);
   return may_bounce;
@@ -312,7 +322,10 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
 void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& response) {
   auto* request = static_cast<Request*>(dispatcher_.requests().Find(response.tag()));
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
+  if (request == nullptr && response.has_refusal()) own_refusals_.OnLateRefusal(response.tag());
   if (attempt == nullptr) return;
+  if (response.has_refusal() && attempt < request->attempts.data() + request->countable_copies)
+    request->counted = true;
   if (!attempt->open()) {
     // A final answer that has crossed its cancel is at least as deep as the baseline.
     if (request->answered() && response.has_answer() && !response.provisional()) request->Hold(response);
@@ -366,6 +379,12 @@ void CallerRole::Finish(Time now, OpenRequest& open) {
   if (request.held.outcome_case() == v1::RankResponse::OUTCOME_NOT_SET || request.held.has_refusal()) {
     const bool unexplained = !request.held.has_refusal() && request.reason == v1::Refusal::NO_TIME;
     request.held.mutable_refusal()->set_reason(unexplained ? Lacking(now, request) : request.reason);
+    const v1::Refusal::Reason reason = request.held.refusal().reason();
+    if (request.countable_copies == 0) {
+      own_refusals_.Add(reason, 1);
+    } else if (!request.counted) {
+      own_refusals_.AddPending(request.id, reason);
+    }
   }
   request.done(now, std::move(request.held));
 }
@@ -382,11 +401,18 @@ void CallerRole::OnWake(Time now) {
 
 void CallerRole::PingAll(Time now) {
   ping_at_ = now + kBeatPeriod;
+  wire::Message news;
+  const Gateway* told = gateways_.NearestHeard(now - kDeadAfter);
+  told != nullptr ? own_refusals_.Tell(*news.mutable_call()) : own_refusals_.OnNobodyToTell();
   std::vector<LinkId> dead;
   Duration shortest = Duration::max();
   for (const auto& gateway : gateways_.all()) {
     if (gateway->usable()) shortest = std::min(shortest, gateway->way());
-    now - gateway->heard_at > kDeadAfter ? dead.push_back(gateway->link) : Probe(now, *gateway);
+    if (now - gateway->heard_at > kDeadAfter) {
+      dead.push_back(gateway->link);
+    } else {
+      Ping(now, gateway->link, gateway.get() == told ? news : wire::Message());
+    }
   }
   if (shortest != Duration::max()) hand_over_.OnShortestWay(shortest);
   for (const LinkId link : dead) {
@@ -416,7 +442,10 @@ void CallerRole::Relink(Time now) {
     changed |= directory.Update(now, deadline, works);
     for (const auto& [address, member] : directory.subset().members()) addresses.push_back(address);
     const std::optional<std::string> asked = directory.Ask(now, works);
-    if (asked) Ping(now, gateways_.Find(*asked)->link, PlaceIn(directory));
+    if (!asked) continue;
+    wire::Message ping;
+    ping.mutable_call()->set_place(PlaceIn(directory));
+    Ping(now, gateways_.Find(*asked)->link, std::move(ping));
   }
   if (!changed) return;
   for (const LinkId unwanted : dialer_.Want(now, addresses)) {

@@ -55,6 +55,20 @@ void Gateways::Survey(Time now, const Rhythm& rhythm) {
   if (2 * std::ranges::count_if(nearest_, unsteady) < std::ssize(nearest_)) std::erase_if(nearest_, unsteady);
 }
 
+const Gateways::Gateway* Gateways::NearestHeard(Time since) const {
+  const auto heard = [since](const Gateway& gateway) { return gateway.heard() && gateway.heard_at >= since; };
+  Duration least = Duration::max();
+  for (const auto& gateway : all_) {
+    if (heard(*gateway)) least = std::min(least, gateway->round_trip());
+  }
+  const Gateway* first = nullptr;
+  for (const auto& gateway : all_) {
+    if (!heard(*gateway) || gateway->round_trip() >= least + kAsNear) continue;
+    if (first == nullptr || gateway->region < first->region) first = gateway.get();
+  }
+  return first;
+}
+
 bool Gateways::Spills(Time now, const Gateway& gateway, Duration time_left) {
   if (gateway.room == Duration::zero() || gateway.round_trip() + gateway.room <= time_left) return false;
   const double elapsed = Seconds(now - std::exchange(spill_at_, now));

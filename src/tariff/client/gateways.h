@@ -61,6 +61,8 @@ class Gateways {
   // The one with the best score, among those whose way is shorter than `time_left`. One that is still opening
   // comes last. May be null.
   Gateway* Best(Time now, Duration time_left, const Rhythm& rhythm, Filter eligible);
+  // One of the nearest region that has been heard since then, whether or not it serves. May be null.
+  const Gateway* NearestHeard(Time since) const;
   // Whether the nearest region has more than one.
   bool several() const { return nearest_.size() > 1; }
 

@@ -58,6 +58,9 @@ class Gateway final : public RouterRole {
     return drain_at_ != kNever && kept_up_at_ >= drain_at_ + kDrainNotice && calls_.size() == 0 &&
            reports_.empty();
   }
+  void CountRefusals(v1::Refusal::Reason reason, uint32_t count) override {
+    tally_.OnRefusals(reason, count);
+  }
   void Collect(MetricSink& sink) const override;
 
  private:
@@ -160,6 +163,7 @@ void Gateway::Relink(Time now) {
 }
 
 void Gateway::OnPing(Time now, LinkId link, const wire::Message& ping) {
+  tally_.OnCallersRefusals(ping.call().own_refusals());
   v1::Pulse pulse;
   pulse.set_address(config_.advertise);
   if (ping.call().has_place()) *pulse.mutable_gateways() = siblings_.For(ping.call().place());
@@ -229,6 +233,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   request->clear_copy_key();
   request->clear_duplicate();
   request->clear_refused_before();
+  request->clear_own_refusals();
   request->clear_casualties();
   request->clear_may_bounce();
   request->clear_margin_us();

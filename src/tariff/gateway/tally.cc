@@ -6,15 +6,25 @@
 
 namespace tariff {
 
+void Tally::Totals::AddRefusals(int reason, uint64_t count) {
+  refusals += count;
+  by_reason[v1::Refusal::Reason_IsValid(reason) ? reason : v1::Refusal::REASON_UNSPECIFIED] += count;
+}
+
+void Tally::OnCallersRefusals(const v1::OwnRefusals& refusals) {
+  for (int reason = 0; reason < refusals.counts_size(); ++reason) {
+    totals_.AddRefusals(reason, refusals.counts(reason));
+    if (refusals.overdue()) reported_.AddRefusals(reason, refusals.counts(reason));
+  }
+}
+
 void Tally::OnResponse(const v1::RankResponse& response, Duration took, Duration deadline) {
   if (response.has_error()) {
     ++totals_.errors;
     return;
   }
-  ++(response.has_answer() ? totals_.answers : totals_.refusals);
-  if (response.has_refusal() && v1::Refusal::Reason_IsValid(response.refusal().reason())) {
-    ++totals_.by_reason[response.refusal().reason()];
-  }
+  if (!response.has_answer()) return OnRefusals(response.refusal().reason(), 1);
+  ++totals_.answers;
   const auto buckets = static_cast<int64_t>(latency_.size());
   ++latency_[std::clamp<int64_t>(took * buckets / deadline, 0, buckets - 1)];
 }

@@ -104,7 +104,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   bool Serving() const override { return serving_; }
   void Drain(Time now) override {
     drained_at_ = std::min(drained_at_, now + kDrainNotice);
-    Announce(now);
+    serving_ ? Announce(now) : SendBeats(now);
   }
   bool Drained() const override { return notice_given_ && scheduler_.size() == 0; }
   std::string Trouble() const override;
@@ -127,6 +127,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     pledges_.Repeat(now, peer.hello.seat(), beat);
     beat.set_vouches(current_);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
+    beat.set_leaving(drained_at_ != kNever);
     scheduler_.DoubtPace(now);
     if (now >= error_at_ + kErrorShown) error_.clear();
     Describe(now, *beat.mutable_host());

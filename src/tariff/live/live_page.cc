@@ -27,7 +27,7 @@ const char* ContentType(std::string_view name) {
 
 std::string ChartedPart(const wire::FleetStatus& status) {
   wire::FleetStatus part;
-  part.set_spend(status.spend());
+  if (status.has_spend()) part.set_spend(status.spend());
   part.set_budget(status.budget());
   part.set_deadline_ms(status.deadline_ms());
   part.mutable_change()->set_version(status.change().version());
@@ -37,9 +37,10 @@ std::string ChartedPart(const wire::FleetStatus& status) {
     wire::FleetStatus::Region& line = *part.add_regions();
     line.set_name(region.name());
     line.set_budget(region.budget());
-    if (!region.has_spend()) continue;
-    line.set_spend(region.spend());
-    line.set_cell_price(region.cell_price());
+    line.set_unknown_hosts(region.unknown_hosts());
+    line.set_silent_gateways(region.silent_gateways());
+    if (region.has_spend()) line.set_spend(region.spend());
+    if (region.has_cell_price()) line.set_cell_price(region.cell_price());
   }
   return ToJson(part);
 }

@@ -372,7 +372,7 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
     Meet(now, other == peers().end() ? nullptr : *other);
   }
   if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return;
-  vacancies_.OnLeave(now, peer.hello);
+  vacancies_.OnLeave(now, peer.hello, peer.beat.leaving());
   roster_.Leave(now, peer);
   if (now >= roster_.lending().NextUpdate()) Lend(now);
   Announce(now);

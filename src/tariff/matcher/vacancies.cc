@@ -1,7 +1,9 @@
 #include "tariff/matcher/vacancies.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
+#include <utility>
 
 #include "tariff/matcher/leases.h"
 #include "tariff/mesh/mesh_role.h"
@@ -24,11 +26,22 @@ uint64_t PlannedOrigin(const Snapshot& snapshot, const std::string& name) {
 
 void Vacancies::Start(Time now) { opens_at_ = now + WithDrift(kNumberKept); }
 
+void Vacancies::Losses::OnJoin(uint32_t number, bool returns) {
+  if (numbers.empty()) return;
+  if (returns && std::ranges::count(std::span(numbers).first(missed), number) > 0) --missed;
+  if (std::erase(numbers, number) == 0) numbers.pop_back();
+  missed = std::min(missed, numbers.size());
+  if (missed == 0) numbers.clear();
+}
+
 void Vacancies::OnJoin(const wire::Hello& host) {
+  const bool returns = host.origin() != 0 && numbers_[host.name()].origin == host.origin();
   for (auto& [name, number] : numbers_) {
     if (number.origin == host.origin() && number.vacant_at != kNever) number.origin = 0;
   }
   Number& taken = numbers_[host.name()];
+  Losses& losses = losses_[host.hardware()];
+  if (taken.vacant_at != kNever) losses.OnJoin(host.number(), returns);
   taken.vacant_at = kNever;
   taken.origin = host.origin();
   if (host.claims()) {
@@ -49,15 +62,27 @@ void Vacancies::Describe(Time now, const Snapshot& snapshot, int cell, wire::Cel
   }
   for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
     if (!claiming_.contains(pool.hardware())) continue;
+    const Losses& losses = losses_.at(pool.hardware());
+    const auto lost = std::span(losses.numbers).first(losses.missed);
     for (const uint32_t number : pool.silent()) {
-      const auto known = numbers_.find(HostName(region, pool.hardware(), number));
-      if (known == numbers_.end() || now >= known->second.vacant_at) pool.add_vacant(number);
+      const std::string name = HostName(region, pool.hardware(), number);
+      if (const auto known = numbers_.find(name); known != numbers_.end() && now < known->second.vacant_at)
+        continue;
+      pool.add_vacant(number);
+      if (std::ranges::count(lost, number) > 0 && !snapshot.IsDrained(name)) pool.add_lost(number);
     }
   }
 }
 
-void Vacancies::OnLeave(Time now, const wire::Hello& host) {
-  numbers_[host.name()].vacant_at = now + WithDrift(kNumberKept);
+void Vacancies::OnLeave(Time now, const wire::Hello& host, bool with_notice) {
+  if (std::exchange(numbers_[host.name()].vacant_at, now + WithDrift(kNumberKept)) != kNever) return;
+  Losses& losses = losses_[host.hardware()];
+  if (!with_notice) {
+    losses.numbers.insert(losses.numbers.begin(), host.number());
+    ++losses.missed;
+  } else if (losses.missed > 0) {
+    losses.numbers.push_back(host.number());
+  }
 }
 
 std::optional<uint32_t> Vacancies::DrainedAs(const Snapshot& snapshot, const wire::Policy::Pool& pool,

@@ -75,6 +75,9 @@ class Role {
   virtual void OnMessage(Time now, LinkId link, wire::Message&& message) = 0;
   virtual void OnState(Time now, LinkId link, SnapshotPtr snapshot) = 0;
 
+  // Requests were refused on this role's behalf, before they reached it.
+  virtual void CountRefusals(v1::Refusal::Reason /*reason*/, uint32_t /*count*/) {}
+
   // Any other call may move it. Input that is already waiting is delivered before OnWake, so that a node
   // does not take its own stall for its peers' silence. Waking a role early is harmless.
   virtual Time NextWake() const = 0;

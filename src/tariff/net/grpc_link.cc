@@ -85,6 +85,15 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
     return bytes.size() > kWorthCounting ? std::max(bytes.size(), request.SpaceUsedLong()) : bytes.size();
   }
 
+  // For a refusal that the role does not see.
+  void Count(v1::Refusal::Reason reason) {
+    if (board_.attached()) board_.role().CountRefusals(reason, 1);
+  }
+  v1::RankResponse RefuseAsTooMany(const v1::RankRequest& request) {
+    if (!request.refused_before()) Count(v1::Refusal::TOO_MANY_REQUESTS);
+    return TooMany(request);
+  }
+
   bool open() const { return open_; }
   Duration LongestRequest() const { return board_.attached() ? board_.role().LongestRequest() : Duration{}; }
   RequestMemory::Account& account() { return account_; }
@@ -142,6 +151,7 @@ class UnaryCall final : public ServedCall {
   void RefuseUnread(v1::Refusal::Reason reason) {
     v1::RankResponse response;
     response.mutable_refusal()->set_reason(reason);
+    Count(reason);
     Write(response);
     Finish();
   }
@@ -157,7 +167,7 @@ class UnaryCall final : public ServedCall {
     if (const absl::Status parsed = Parse(bytes, message); !parsed.ok()) return Finish(parsed);
     v1::RankRequest& request = *message.mutable_call();
     if (!account().Take(Footprint(bytes, request))) {
-      Write(TooMany(request));
+      Write(RefuseAsTooMany(request));
       return Finish();
     }
     request.clear_provisional();
@@ -204,7 +214,7 @@ class StreamCall final : public ServedCall {
       return Answer(ErrorFor(bytes, parsed));
     if (const v1::RankRequest& request = message.call(); !request.ping()) {
       const size_t footprint = Footprint(bytes, request);
-      if (!account().Take(footprint)) return Answer(TooMany(request));
+      if (!account().Take(footprint)) return Answer(RefuseAsTooMany(request));
       Owed& owed = unanswered_[{request.tag(), request.request_id()}];
       ++owed.requests;
       owed.bytes += footprint;

@@ -100,6 +100,8 @@ bool Client::AwaitServing(Duration timeout) {
 void Client::Rank(v1::RankRequest request, Duration timeout, std::function<void(v1::RankResponse&&)> done) {
   if (++in_flight_ > kMaxInFlight) {
     --in_flight_;
+    if (too_many_++ == 0)
+      loop_.Post([this] { client_->CountRefusals(v1::Refusal::TOO_MANY_REQUESTS, too_many_.exchange(0)); });
     v1::RankResponse refusal = ResponseTo(request);
     refusal.mutable_refusal()->set_reason(v1::Refusal::TOO_MANY_REQUESTS);
     return done(std::move(refusal));
@@ -129,6 +131,7 @@ void Client::Begin(v1::RankRequest request, Time called, Duration timeout, Calle
   if (owed > kBurst && now - called + owed + spare > timeout * 3 / 4) {
     v1::RankResponse refusal = ResponseTo(request);
     refusal.mutable_refusal()->set_reason(v1::Refusal::OVERLOADED);
+    client_->CountRefusals(v1::Refusal::OVERLOADED, 1);
     return done(now, std::move(refusal));
   }
   client_->Rank(std::move(request), called + timeout - ending_ - spare, std::move(done));

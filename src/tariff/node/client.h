@@ -42,6 +42,8 @@ class LoopClient {
   // The same, and returns a name for Cancel, after which `done` is not called.
   uint64_t Begin(v1::RankRequest request, Time deadline, Caller::Done done);
   void Cancel(uint64_t request) { caller_->Cancel(request); }
+  // For requests that you refuse instead of sending them, so that the fleet's figures have them.
+  void CountRefusals(v1::Refusal::Reason reason, uint32_t count) { caller_->CountRefusals(reason, count); }
   // Whether some gateway takes requests.
   bool Serving() const { return caller_->Serving(); }
   const Caller& caller() const { return *caller_; }
@@ -82,6 +84,8 @@ class Client {
   std::atomic<size_t> in_flight_ = 0;
   // Of those, the ones that the client's thread has yet to begin.
   std::atomic<size_t> waiting_ = 0;
+  // Refusals past kMaxInFlight that the client's thread has yet to count.
+  std::atomic<uint32_t> too_many_ = 0;
   // How long it would take to end the requests that fall due together with the last one.
   Duration ending_{};
   Time last_called_ = kLongAgo;

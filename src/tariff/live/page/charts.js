@@ -1,6 +1,6 @@
 // The page's three kinds of picture. Each is drawn for a width in pixels.
 
-import { atLeast, colour, figure, html, percent, sum, svg, whole } from "./dom.js";
+import { atLeast, colour, figure, html, ifKnown, percent, sum, svg, whole } from "./dom.js";
 
 /** Seconds that a line chart spans. */
 export const SPAN = 120;
@@ -121,19 +121,19 @@ export function flowChart(width, regions) {
 /** @param {number} width @param {import("./status").Status["depths"]} depths */
 export function depthChart(width, depths) {
   const [left, head, height] = [24, 16, 132];
-  const all = sum(depths.map((depth) => depth.answers));
-  const most = Math.max(...depths.map((depth) => depth.answers)) || 1;
+  const all = sum(depths.map(({ answers = 0 }) => answers));
+  const most = Math.max(...depths.map(({ answers = 0 }) => answers)) || 1;
   const pitch = Math.min(90, (width - left) / depths.length);
   const picture = svg("svg", { height: height + 84, role: "img" });
   picture.append(svg("line", { x1: left, x2: width, y1: height, y2: height, class: "grid" }));
   depths.forEach((depth, index) => {
     const middle = left + pitch * (index + 0.5);
-    const tall = ((height - head) * depth.answers) / most;
-    const share = percent(depth.answers, all);
+    const tall = ((height - head) * (depth.answers ?? 0)) / most;
+    const share = percent(depth.answers ?? 0, all);
     const name = label(0, 0, "end", depth.name, share >= 5 ? "name" : "");
     name.setAttribute("transform", `translate(${middle + 3},${height + 12}) rotate(-40)`);
     const shape = { x: middle - pitch * 0.36, y: height - tall, width: pitch * 0.72, height: tall, rx: 2 };
-    const title = svg("title", {}, `${depth.name}: ${whole(depth.answers)} a second`);
+    const title = svg("title", {}, `${depth.name}: ${ifKnown(depth.answers, whole)} a second`);
     picture.append(svg("rect", { ...shape, class: "solid c0" }, title));
     if (pitch >= 16 || share >= 5) picture.append(name);
     if (share >= 0.5) picture.append(label(middle, height - tall - 4, "middle", share.toFixed(0)));

@@ -41,6 +41,8 @@ export const figure = (number) => String(Number(number.toPrecision(3)));
 export const lanes = (number) => number.toFixed(number < 10 ? 2 : 1);
 /** @param {number} part @param {number} all */
 export const percent = (part, all) => (all > 0 ? (100 * part) / all : 0);
+/** @param {number | undefined} number @param {(number: number) => string} format */
+export const ifKnown = (number, format) => (number === undefined ? "?" : format(number));
 /**
  * A count that leaves out what nobody reports, if it is `partial`.
  * @param {number} count @param {boolean} partial

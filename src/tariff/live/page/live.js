@@ -1,15 +1,31 @@
 // Polls the coordinator once a second, and draws what it says.
 
 import { GAP, SPAN, depthChart, flowChart, lineChart } from "./charts.js";
-import { atLeast, byId, colour, figure, fill, html, lanes, percent, sum, whole } from "./dom.js";
+import { atLeast, byId, colour, figure, fill, html, ifKnown, lanes, percent, sum, whole } from "./dom.js";
 
 /** @typedef {import("./status").Status} Status */
 /** @typedef {import("./status").Region} Region */
 
 const NAMES_SHOWN = 20;
+const HEALTH_TONES = { SERVING: "good", IDLE: "", IMPAIRED: "warn", REFUSING: "bad", DOWN: "bad", UNHEARD: "bad" };
 
-/** @param {number | undefined} number @param {(number: number) => string} format */
-const ifKnown = (number, format) => (number === undefined ? "?" : format(number));
+/** @param {Status} status */
+const hidesTraffic = (status) => status.regions.some((region) => region.silent_gateways > 0);
+/** @param {Status} status */
+const hidesHosts = (status) => status.regions.some((region) => region.unknown_hosts > 0);
+/** @param {number | undefined} count @param {boolean} partial */
+const lanesAtLeast = (count, partial) => ifKnown(count, (known) => `${partial ? "≥ " : ""}${lanes(known)}`);
+
+/** @param {string} id @param {string} text @param {string} tone */
+function drawPill(id, text, tone) {
+  fill(id, text);
+  byId(id).className = `pill ${tone}`;
+}
+
+/** @param {Status} status */
+function drawHealth({ health, health_detail }) {
+  drawPill("health", `${health[0]}${health.slice(1).toLowerCase()}: ${health_detail}`, HEALTH_TONES[health]);
+}
 
 /** @param {string} id @param {string} headline @param {string} detail */
 function drawTile(id, headline, detail, tone = "") {
@@ -17,13 +33,17 @@ function drawTile(id, headline, detail, tone = "") {
 }
 
 /** @param {Status} status */
-function drawTraffic({ traffic, regions, deadline_ms }) {
+function drawTraffic(status) {
+  const { traffic, deadline_ms } = status;
   if (!traffic) return ["answers", "refusals"].forEach((id) => drawTile(id, "?", "no gateway reports", "warn"));
   const { answers, refusals, p99_ms } = traffic;
-  const partial = regions.some((region) => region.silent_gateways > 0);
-  const refused = `${percent(refusals, answers + refusals).toFixed(2)}% of requests`;
-  drawTile("answers", atLeast(answers, partial), `p99 ${whole(p99_ms)} of ${deadline_ms} ms`);
-  drawTile("refusals", atLeast(refusals, partial), refused, refusals > 0 ? "bad" : "");
+  const partial = hidesTraffic(status);
+  const where = partial ? " at the gateways that report" : "";
+  const all = answers + refusals;
+  const refused = all > 0 ? `${percent(refusals, all).toFixed(2)}% of requests` : "no requests";
+  const latency = `p99 ${ifKnown(p99_ms, whole)} of ${deadline_ms} ms`;
+  drawTile("answers", atLeast(answers, partial), latency + where, status.health === "DOWN" ? "bad" : "");
+  drawTile("refusals", atLeast(refusals, partial), refused + where, refusals > 0 ? "bad" : "");
 }
 
 /** @param {Status} status */
@@ -31,15 +51,16 @@ function drawTiles(status) {
   const live = sum(status.regions.map((region) => region.live_hosts));
   const hosts = sum(status.regions.map((region) => region.hosts));
   const resting = sum(status.regions.flatMap((region) => region.classes.map((pool) => pool.resting_hosts)));
-  const rest = resting > 0 ? `, ${whole(resting)} resting` : "";
-  const partial = status.regions.some((region) => region.unknown_hosts > 0);
+  const partial = hidesHosts(status);
+  const rest = resting > 0 ? `, ${atLeast(resting, partial)} resting` : "";
   // What was spent before a cut is no overspend.
-  const outdated = status.spend_predates_change && status.spend > status.budget;
-  const unknown = outdated || status.regions.every((region) => region.spend === undefined);
-  const used = unknown ? "?" : `${partial ? "≥ " : ""}${whole(percent(status.spend, status.budget))}%`;
-  const spent = `${unknown ? "?" : lanes(status.spend)} of ${lanes(status.budget)} lanes`;
+  const outdated = status.spend_predates_change && (status.spend ?? 0) > status.budget;
+  const spend = outdated ? undefined : status.spend;
+  const used = ifKnown(spend, (known) => `${partial ? "≥ " : ""}${whole(percent(known, status.budget))}%`);
+  const spent = `${lanesAtLeast(spend, partial)} of ${lanes(status.budget)} lanes`;
   drawTile("spend", used, `${spent}, price ${figure(status.price)}`);
-  drawTile("hosts", atLeast(live, partial), `of ${whole(hosts)}${rest}`, live < hosts ? "warn" : "");
+  const tone = live === 0 ? "bad" : live < hosts ? "warn" : "";
+  drawTile("hosts", atLeast(live, partial), `of ${whole(hosts)}${rest}`, tone);
 }
 
 /** @param {string} title @param {string[]} names */
@@ -80,8 +101,22 @@ function budgetUsed(recent) {
   return (100 * spend) / Math.max(...recent.map((region) => region.budget));
 }
 
+/**
+ * Says in each picture's caption what it leaves out, now or at any time that it spans.
+ * @param {Status} status @param {Status[]} history
+ */
+function drawGaps(status, history) {
+  /** @param {(sample: Status) => boolean} hides @param {string} what */
+  const ever = (hides, what) => (hides(status) ? `without ${what}` : history.some(hides) ? `at times without ${what}` : "");
+  for (const id of ["spend-gaps", "price-gaps"]) fill(id, ever(hidesHosts, "silent cells"));
+  fill("latency-gaps", ever(hidesTraffic, "silent gateways"));
+  fill("flow-gaps", hidesTraffic(status) ? "without silent gateways" : "");
+  fill("depth-gaps", status.regions.some((region) => region.silent_matchers > 0) ? "without silent matchers" : "");
+}
+
 /** @param {Status} status @param {Status[]} history */
 function drawCharts(status, history) {
+  drawGaps(status, history);
   const moments = history.map((sample, at) => ({
     age: status.sampled_s - sample.sampled_s,
     changed: at > 0 && sample.change.version !== history[at - 1].change.version,
@@ -112,13 +147,14 @@ function drawCharts(status, history) {
  * @param {number} planPrice @param {string} tint
  */
 function poolCells(pool, limit, planPrice, tint) {
-  const live = atLeast(pool.live_hosts, pool.unknown_hosts > 0);
+  const partial = pool.unknown_hosts > 0;
+  const live = atLeast(pool.live_hosts, partial);
   const bar = html("div", "");
   bar.style.width = `${Math.min(100, percent(pool.spend || 0, limit || 0))}%`;
   return [
     html("span", pool.live_hosts < pool.hosts ? "warn" : "", `${live} / ${whole(pool.hosts)}`),
     html("div", `meter ${tint}`, bar),
-    `${ifKnown(pool.spend, lanes)} / ${ifKnown(limit, lanes)}`,
+    `${lanesAtLeast(pool.spend, partial)} / ${lanesAtLeast(limit, partial && "allowance" in pool)}`,
     figure(planPrice),
     ifKnown(pool.cell_price, figure),
   ];
@@ -135,7 +171,7 @@ function drawRegions(status) {
     const limit = region.limit.toLowerCase().replace(/_/g, " ");
     const classes = region.classes.map((pool) => {
       const cells = poolCells(pool, pool.allowance, pool.plan_price, tint);
-      const rest = pool.resting_hosts > 0 ? `${whole(pool.resting_hosts)} resting` : "";
+      const rest = pool.resting_hosts > 0 ? `${atLeast(pool.resting_hosts, pool.unknown_hosts > 0)} resting` : "";
       return row("class", pool.name, ...cells, ifKnown(pool.backlog_ms, (ms) => `${whole(ms)} ms`), rest);
     });
     return [row("region", name, ...poolCells(region, region.budget, region.price, tint), "", limit), ...classes];
@@ -152,7 +188,7 @@ const isHeard = (region) => region.unknown_hosts === 0 && region.silent_gateways
 /** @param {Region} region */
 function versionTerm(region) {
   const text = `${region.version_in_force} ${region.unknown_hosts > 0 ? "when last heard" : "in force"}`;
-  return term(region.name, text, region.in_force && isHeard(region) ? "good" : "warn");
+  return term(region.name, text, region.in_force && isHeard(region) ? "" : "warn");
 }
 
 /** @param {Status} status */
@@ -162,8 +198,10 @@ function drawVersions(status) {
   const state = status.in_force ? "in force everywhere" : `stored, not yet in force in ${lacking.join(", ")}`;
   fill("source", `as ${status.coordinator} sees it`);
   const heard = regions.every(isHeard);
-  fill("version", `Change ${change.version} is ${state}${heard ? "" : "; part of the fleet is not heard"}`);
-  byId("version").className = `pill ${status.in_force && heard ? "good" : "warn"}`;
+  // A version that is in force must not make a fleet look well.
+  const settled = ["SERVING", "IDLE"].includes(status.health) ? "good" : "";
+  const text = `Change ${change.version} is ${state}${heard ? "" : "; part of the fleet is not heard"}`;
+  drawPill("version", text, status.in_force && heard ? settled : "warn");
   fill(
     "versions",
     ...term("Stored", `${status.version}, planned by ${status.planner || "nobody yet"}`),
@@ -246,8 +284,8 @@ function drawStale(error, last, age) {
   byId("notices").prepend(
     html("li", "bad", `No news from this coordinator (${error}).${figures} Any other serves the same page.`),
   );
-  fill("version", last ? `No news for ${whole(age)} s` : "");
-  byId("version").className = "pill bad";
+  drawPill("health", "Unknown", "bad");
+  drawPill("version", last ? `No news for ${whole(age)} s` : "", "bad");
   document.body.className = "stale";
 }
 
@@ -268,7 +306,7 @@ async function poll(history, heard) {
       throw new Error("it has stopped sampling");
     }
     const parts = [drawNotices, drawTraffic, drawTiles, drawRegions, drawVersions, drawLearning, drawLaggards];
-    for (const draw of parts) draw(status);
+    for (const draw of [drawHealth, ...parts]) draw(status);
     drawCharts(status, history);
     document.body.className = "";
   } catch (error) {

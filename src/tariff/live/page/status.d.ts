@@ -4,8 +4,8 @@
 export interface Traffic {
   answers: number;
   refusals: number;
-  p50_ms: number;
-  p99_ms: number;
+  p50_ms?: number;
+  p99_ms?: number;
 }
 
 export interface Pool {
@@ -32,6 +32,7 @@ export interface Region extends Pool {
   limit: string;
   stranded: number;
   silent_gateways: number;
+  silent_matchers: number;
   classes: HardwareClass[];
   traffic?: Traffic;
   flows: Record<string, number>;
@@ -68,6 +69,8 @@ export interface Laggard {
 }
 
 export interface Status {
+  health: "UNHEARD" | "SERVING" | "IDLE" | "IMPAIRED" | "REFUSING" | "DOWN";
+  health_detail: string;
   coordinator: string;
   reaches_store: boolean;
   store_behind: boolean;
@@ -79,12 +82,12 @@ export interface Status {
   change: { version: string; author: string; summary: string; reason: string };
   in_force: boolean;
   deadline_ms: number;
-  spend: number;
+  spend?: number;
   budget: number;
   price: number;
   traffic?: Traffic;
   regions: Region[];
-  depths: { name: string; answers: number }[];
+  depths: { name: string; answers?: number }[];
   laggards: Laggard[];
   laggard_count: number;
   pinned_depth: string;

@@ -46,6 +46,9 @@ class Proxy final : public Role {
   void Drain(Time now) override { drain_at_ = now; }
   bool Drained() const override { return Now() - kLinger > drain_at_ && client_.caller().Drained(); }
   Duration LongestRequest() const override { return Deadline(); }
+  void CountRefusals(v1::Refusal::Reason reason, uint32_t count) override {
+    client_.CountRefusals(reason, count);
+  }
   void Collect(MetricSink& sink) const override {
     sink.Gauge("tariff_serving", "1 while this node takes work.", Serving() ? 1 : 0);
     client_.caller().Collect(sink);
@@ -88,18 +91,20 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   ++call.received;
   const bool pulses = request.provisional();
   if (pulses && ++call.awaiting == 1) pulsed_.insert(link);
-  if (now - kLinger > drain_at_) return Respond(now, link, pulses, Refusal(request, v1::Refusal::DRAINING));
+  const auto refuse = [&](v1::Refusal::Reason reason) {
+    CountRefusals(reason, 1);
+    Respond(now, link, pulses, Refusal(request, reason));
+  };
+  if (now - kLinger > drain_at_) return refuse(v1::Refusal::DRAINING);
   // No gateway serves, and no wait for one is known to be short enough.
-  if (!client_.caller().PolicyDeadline())
-    return Respond(now, link, pulses, Refusal(request, v1::Refusal::UNREACHABLE));
+  if (!client_.caller().PolicyDeadline()) return refuse(v1::Refusal::UNREACHABLE);
   const Duration given = request.has_time_left_us()
                              ? std::clamp(Duration(request.time_left_us()), Duration::zero(), Deadline())
                              : Deadline();
   // What a gateway leaves a plain caller for the way back.
   const Duration margin = std::min(Rhythm::For(Deadline()).pulse, given / 8);
   const Time due = now + given - margin - Duration(message.waited_us());
-  if (given > Duration::zero() && due <= now)
-    return Respond(now, link, pulses, Refusal(request, v1::Refusal::NO_TIME));
+  if (given > Duration::zero() && due <= now) return refuse(v1::Refusal::NO_TIME);
   const uint64_t place = call.received;
   call.open[place] = 0;
   const uint64_t name = client_.Begin(std::move(request), due,

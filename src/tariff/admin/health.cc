@@ -1,0 +1,59 @@
+#include "tariff/admin/health.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
+#include "absl/strings/str_join.h"
+
+namespace tariff {
+namespace {
+
+using Status = wire::FleetStatus;
+
+// The share at which TariffRefusing pages.
+constexpr double kRefusing = 0.01;
+
+// Each region that refuses over this share of its requests, with its own share.
+std::string RefusingOver(double least, const Status& status) {
+  std::vector<std::string> regions;
+  for (const Status::Region& region : status.regions()) {
+    const double refusals = region.traffic().refusals();
+    const double all = region.traffic().answers() + refusals;
+    if (refusals > least * all)
+      regions.push_back(absl::StrFormat("%.3g%% in %s", 100 * refusals / all, region.name()));
+  }
+  return regions.empty() ? "" : "requests are refused: " + absl::StrJoin(regions, ", ");
+}
+
+std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surveys, const Status& status) {
+  if (std::ranges::none_of(surveys, &RegionSurvey::live_gateways))
+    return {Status::UNHEARD, "no gateway reports, so callers may be getting nothing"};
+  const Status::Traffic& traffic = status.traffic();
+  const auto has_a_way = [](const RegionSurvey& it) { return it.live_gateways > it.gateways_without_hosts; };
+  if (traffic.answers() == 0 && std::ranges::none_of(surveys, has_a_way))
+    return {Status::DOWN, "no gateway reaches a host that serves"};
+  if (traffic.answers() == 0 && traffic.refusals() > 0) return {Status::DOWN, "every request is refused"};
+  if (std::string many = RefusingOver(kRefusing, status); !many.empty()) return {Status::REFUSING, many};
+  if (std::string few = RefusingOver(0, status); !few.empty()) return {Status::IMPAIRED, few};
+  if (traffic.answers() == 0 && traffic.errors() > 0) return {Status::IMPAIRED, "every request is malformed"};
+  const std::string callers = traffic.answers() > 0 ? "requests are answered" : "no requests come";
+  if (const uint32_t laggards = status.laggard_count(); laggards > 0) {
+    return {Status::IMPAIRED, absl::StrCat(callers, ", and ", laggards,
+                                           laggards == 1 ? " node is" : " nodes are", " silent or behind")};
+  }
+  return {traffic.answers() > 0 ? Status::SERVING : Status::IDLE, callers};
+}
+
+}  // namespace
+
+void JudgeHealth(std::span<const RegionSurvey> surveys, Status& status) {
+  auto [health, detail] = Judge(surveys, status);
+  if (health != Status::UNHEARD && std::ranges::any_of(surveys, &RegionSurvey::silent_gateways))
+    detail += " (silent gateways are left out)";
+  status.set_health(health);
+  status.set_health_detail(std::move(detail));
+}
+
+}  // namespace tariff

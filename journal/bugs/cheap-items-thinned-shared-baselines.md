@@ -7,5 +7,5 @@
 - **Two more causes,** in unit tests at a hundredth of the figure. Each request's first optional item ran alone and ahead of baselines, which now go first if they cannot wait.
   And the highest pace began near the policy's figure, which [spells](a-stutter-thinned-shared-calls.md) mend.
 - **Tried.** Bounding the highest pace by each call's time, or leaving out the first 16 calls. Where a scorer drops nine items in ten, both still refused about 200 of 400.
-- **What is left.** Many baselines that turn full at once, over ten times as long as the host has had lately, can pass its budget. Until their call ends they look like those that stay short.
-- **Tests.** `SharedCalls.KeepUpWithBaselines*`. `KnownBugOfSharedCalls.ManyFullBaselines*` is expected to fail.
+- **What it left.** Many baselines that turned full at once [passed the budget](shared-baselines-that-turned-full-overspent.md).
+- **Tests.** `SharedCalls.KeepUpWithBaselines*`.

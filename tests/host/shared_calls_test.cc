@@ -166,10 +166,8 @@ TEST_F(SharedCalls, HoldNoBaselineThatMayHaveHungOrKilledTwoRankers) {
   for (const Call& call : calls_) EXPECT_EQ(call.batches.size(), 1);
 }
 
-class KnownBugOfSharedCalls : public SharedCalls {};
-
 // Until the call ends, the host cannot tell these baselines from those that are as cheap as the last.
-TEST_F(KnownBugOfSharedCalls, ManyFullBaselinesAfterOnlyShortOnesPassTheBudget) {
+TEST_F(SharedCalls, ManyFullBaselinesAfterOnlyShortOnesKeepToTheBudget) {
   batch_items_ = 8192;
   call_ = FromMillis(1);
   const auto spend_after = [this](int item_us) {
@@ -188,7 +186,33 @@ TEST_F(KnownBugOfSharedCalls, ManyFullBaselinesAfterOnlyShortOnesPassTheBudget) 
     return Seconds(spent) / 0.4;
   };
   EXPECT_LE(spend_after(400), 1.05);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(spend_after(1), 1.05), "spend_after");
+  EXPECT_LE(spend_after(1), 1.05);
+}
+
+TEST_F(SharedCalls, KeepToTheBudgetAtAnyCostUpToTheDeclaredBound) {
+  call_ = FromMillis(1);
+  for (const int batch_items : {0, 8192}) {
+    for (const double allowance : {0.1, 0.3, 0.9}) {
+      SCOPED_TRACE(testing::Message() << batch_items << " " << allowance);
+      batch_items_ = batch_items;
+      Start(1, R"(scorers.light = { item_cost_us = 2, max_item_cost_us = 600 }
+          depths.base = { stages = [{ light = 200 }], quality = 1 }
+          depths.wide = { stages = [{ light = 2000 }], quality = 2 })");
+      scheduler_->lanes().SetAllowance(now_, allowance);
+      WindowMeter spent;
+      Duration peak{};
+      on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) {
+        spent.Record(result.started, result.took);
+        peak = std::max(peak, spent.Spent(result.started + result.took));
+      };
+      for (const int item_us : {2, 600}) {
+        item_us_["light"] = item_us;
+        for (int request = 0; request < 1000; ++request, RunFor(FromMillis(4))) Admit();
+      }
+      EXPECT_LE(Seconds(peak) / allowance, 1.05);
+      EXPECT_GT(Seconds(peak) / allowance, 0.5);
+    }
+  }
 }
 
 }  // namespace

@@ -37,7 +37,8 @@ bool IsPrefix(std::span<const Stage> part, std::span<const Stage> whole) {
 
 Catalog::Catalog(const wire::Policy& policy) {
   for (const auto& scorer : policy.scorers()) {
-    scorers_.push_back({scorer.name(), static_cast<float>(scorer.item_cost_us())});
+    scorers_.push_back({scorer.name(), static_cast<float>(scorer.item_cost_us()),
+                        static_cast<float>(scorer.max_item_cost_us())});
     Absorb(layout_, scorer.name());
   }
   for (int index = 0; index < policy.depths_size(); ++index) {

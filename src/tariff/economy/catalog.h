@@ -24,6 +24,8 @@ constexpr bool Has(DepthSet set, int depth) { return ((set >> depth) & 1) != 0; 
 struct Scorer {
   std::string name;
   float item_cost_us = 0;
+  // 0 if the policy declares no upper bound.
+  float max_item_cost_us = 0;
 };
 
 // Scores the `items` best of the stage before it, or the first `items` candidates.

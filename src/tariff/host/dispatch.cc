@@ -66,7 +66,8 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
   int items = ItemsToTake(now, work, *job, ready);
   const MeteredLanes::Wish wish{FromMillis(work.pace.Fixed(ready.scorer).amount),
                                 FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1),
-                                FromMillis(ready.item_cost.amount) + Duration(1), optional};
+                                FromMillis(ready.item_cost.amount) + Duration(1), optional,
+                                ready.item_bound / ready.item_cost};
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
   if (!work.Open(*job)) return now;
@@ -76,12 +77,19 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
     permit.items = std::min(permit.items, patience);
     permit.limit = std::min(permit.limit, patience);
   }
-  if (!work.lanes.interruptible() && permit.items < wish.items) {
-    items = std::max(1, static_cast<int>(Compute{Millis(permit.items)} / ready.item_cost));
+  if (!work.lanes.interruptible()) {
+    if (permit.items < wish.items) items = static_cast<int>(Compute{Millis(permit.items)} / ready.item_cost);
+    const float within_bound = Compute{Millis(permit.bound)} / ready.item_bound;
+    if (within_bound < static_cast<float>(items)) {
+      items = static_cast<int>(within_bound);
+      permit.items = wish.item * std::max(items, 1);
+    }
+    items = std::max(items, 1);
   }
   const Duration expected = wish.fixed + permit.items;
   MeteredLanes::Running running{
       {{job, job->Take(items), optional}}, ready.scorer, permit.start, expected, permit.limit, wish.item};
+  running.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
   const Time ends = permit.start + expected;
   work.lanes.Run(now, permit.lane, std::move(running));
   work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, work, *job) - ends);

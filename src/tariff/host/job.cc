@@ -153,6 +153,13 @@ void Job::Reprice(const Pace& pace) {
     if (Tried(scorer)) continue;
     paces_[scorer] = pace.Of(key);
     full_list_items_[scorer] = pace.ItemOfFullList(key, Estimate(scorer, 1));
+    item_bounds_[scorer] = pace.ItemBound(key, Estimate(scorer, 1));
+    // A figure by which no baseline could be on time is a mistake, and would leave calls too thin to keep up.
+    for (const Stage& stage : catalog().depths()[kBaseline].stages) {
+      const Compute on_time{Millis(snapshot_->deadline()) / static_cast<float>(stage.items)};
+      if (stage.scorer == scorer && catalog().scorers()[scorer].max_item_cost_us == 0)
+        item_bounds_[scorer] = std::min(item_bounds_[scorer], on_time);
+    }
     unit_costs_.item[scorer] = estimated_item_costs_[scorer] * pace.HopedOf(key) * discounts_[scorer];
   }
   costed_ = false;
@@ -295,9 +302,12 @@ void Job::Refresh() {
       items = std::clamp(short_calls_[stage.scorer] / item_cost, 1.F, items);
     // A full list's items may cost more than they are metered by, so one goes ahead.
     const bool scouts = !Tried(stage.scorer) && ItemOfFullList(stage.scorer) > item_cost;
+    const bool bounded = !timed_[stage.scorer] || unit_costs_.batch_items > 0 ||
+                         catalog().scorers()[stage.scorer].max_item_cost_us > 0;
     ready_ = {.scorer = keys_[stage.scorer],
               .items = scouts ? 1 : static_cast<int>(items),
               .item_cost = item_cost,
+              .item_bound = bounded ? std::max(item_cost, item_bounds_[stage.scorer]) : item_cost,
               .stage_items = stage.items,
               .later_stages = static_cast<int>(aim().stages.size()) - claim->stage - 1,
               .untried = !Tried(stage.scorer),

@@ -38,6 +38,8 @@ class Job {
     int items = 0;
     // As measured or feared, whatever was hoped for.
     Compute item_cost;
+    // The most that one may take, which is no less.
+    Compute item_bound;
     // Of the whole stage, and how many stages follow.
     int stage_items = 0;
     int later_stages = 0;
@@ -51,6 +53,7 @@ class Job {
     // Makes a listwise stage of so many items one long item, which nothing splits or shares.
     void AsOneItem(int count) {
       item_cost = item_cost * static_cast<float>(count);
+      item_bound = item_bound * static_cast<float>(count);
       items = stage_items = 1;
       alone = true;
     }
@@ -258,6 +261,7 @@ class Job {
   std::array<float, kMaxScorers> paces_{};
   // The least that its items are sized by, until a call of its own has been timed.
   std::array<Pace::FullListItem, kMaxScorers> full_list_items_{};
+  std::array<Compute, kMaxScorers> item_bounds_{};
   std::array<Compute, kMaxScorers> measured_{};
   // The scorers whose cost its own calls have shown, and the one that it last called.
   std::bitset<kMaxScorers> timed_;

@@ -157,6 +157,19 @@ Time MeteredLanes::SettledAt(Time now) const {
   return settled_at;
 }
 
+Duration MeteredLanes::RoomForBound(Time now, const State& state, const Wish& wish, Duration run) {
+  const Duration most = BoundRoom::Most(allowance_);
+  Duration room = wish.optional ? bound_room_.Reserve(now) : Duration::zero();
+  if (wish.bound_times <= kOverrun)
+    return room > Duration::zero() ? std::min(room + wish.fixed + run, most) : room;
+  const Duration item = Times(wish.item, wish.bound_times);
+  if (wish.optional) return std::min(std::max(room + run, item) + wish.fixed, most);
+  // A fair call spends as much on its items as on itself.
+  const Duration fair = std::min(Times(std::min(wish.items, wish.fixed), wish.bound_times), most);
+  bound_room_.OnBaselines(now, std::max(fair, item));
+  return std::min(std::max(Times(fair, state.whole_pacer.Overdrawn(now)), item) + wish.fixed, most);
+}
+
 MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
   State& state = states_[lane];
   const Duration length = wish.fixed + wish.items;
@@ -174,6 +187,8 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
     const Duration room = headroom_.Room(now, wish.fixed + shortest, wish.optional);
     fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
   }
+  if (const Duration room = RoomForBound(now, state, wish, run); room > least)
+    fits = std::max(fits, state.window.WhenFits(now, kWindowLimit, room));
   const Time start = wish.optional ? std::max(state.pacer.WhenReady(now, length), RepaidAt(state)) : now;
   if (fits > now || start > now + (interruptible() ? kLongestRest : Duration::zero())) {
     return {.start = std::max(fits, start)};
@@ -198,7 +213,13 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
     items = std::min(items, std::max(fewest, Times(room, 1 / slowdown) - wish.fixed));
   }
   if (batch_items() > 0) items = std::min(items, headroom_.LongestShared(now));
-  return {lane, start, std::min(wish.items, items), limit};
+  items = std::min(wish.items, items);
+  // An interruptible lane stops at its limit, whatever its items take.
+  const bool bounded = wish.bound_times > kOverrun && !interruptible();
+  const Duration whole = wish.fixed + Times(wish.items, std::max(wish.bound_times, kOverrun)) + kLeastRun;
+  const Duration bound =
+      bounded ? state.window.Longest(now, kWindowLimit, whole) - wish.fixed : Duration::max();
+  return {lane, start, items, limit, bound};
 }
 
 std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
@@ -254,6 +275,8 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
 
 void MeteredLanes::Run(Time now, int lane, Running running) {
   Call call{running.scorer, {}, running.start, running.limit};
+  // A lane may put any time past the limit down to a pause of the process, and not charge it.
+  if (!interruptible()) call.limit = std::max(call.limit, running.bound);
   for (const Part& part : running.parts) call.batches.push_back(part.batch);
   if (running.parts.front().job == Holder()) call.feared = held_.length;
   if (running.parts.back().optional) headroom_.OnOptionalCall(now);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "tariff/economy/meter.h"
+#include "tariff/host/bound_room.h"
 #include "tariff/host/headroom.h"
 #include "tariff/host/job.h"
 #include "tariff/host/lanes.h"
@@ -24,6 +25,8 @@ class MeteredLanes {
     Duration items{};
     Duration item{};
     bool optional = false;
+    // The upper bounds of the items and of the one, over their means.
+    double bound_times = 1;
   };
   // Leave for a call from `start`, with items that are expected to take `items`. Without a lane, `start` is
   // when to ask again: kNever if that depends on a call ending.
@@ -32,6 +35,8 @@ class MeteredLanes {
     Time start = kNever;
     Duration items{};
     Duration limit{};
+    // The upper bounds of its items may add up to this. It has one item in any case.
+    Duration bound{};
 
     explicit operator bool() const { return lane >= 0; }
   };
@@ -48,6 +53,8 @@ class MeteredLanes {
     // The most lane time that it will take, but for one `item`'s overrun.
     Duration limit{};
     Duration item{};
+    // What it takes if each item takes its upper bound.
+    Duration bound{};
     bool interrupted = false;
 
     bool optional() const { return parts.front().optional; }
@@ -165,6 +172,9 @@ class MeteredLanes {
   void NoteOwed(State& state, Time start, Duration took) const;
   void Repace(Time now);
   Permit Ask(Time now, int lane, const Wish& wish);
+  // What the lane's window must have room for, if the upper bound of a call of `run` asks for more than its
+  // mean.
+  Duration RoomForBound(Time now, const State& state, const Wish& wish, Duration run);
   // The room that the lanes' windows together have for a call, if one has overrun and this one may too.
   std::optional<Duration> RoomAfterOverrun(Time now) const;
   // The same, only while a lane hangs. Until then it comes back in a moment, and is worth waiting for.
@@ -193,6 +203,7 @@ class MeteredLanes {
   Duration longest_lease_ = kLease;
   Duration fixed_{};
   Headroom headroom_;
+  BoundRoom bound_room_;
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;

@@ -135,8 +135,13 @@ void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds
   const ScorerKey baseline = keys_[catalog.depths()[kBaseline].stages.front().scorer];
   if (std::exchange(next_baseline_, baseline) != baseline) next_baselines_calls_ = 0;
   if (host_.fresh() && At(baseline).tracker.fresh()) baseline_ = baseline;
-  for (int index = 0; index < catalog.scorer_count(); ++index)
-    Restate(keys_[index], catalog.scorers()[index].item_cost_us, 1 / speeds[index]);
+  for (int index = 0; index < catalog.scorer_count(); ++index) {
+    const Scorer& scorer = catalog.scorers()[index];
+    Restate(keys_[index], scorer.item_cost_us, 1 / speeds[index]);
+    Known& known = At(keys_[index]);
+    known.bound_declared = scorer.max_item_cost_us > 0;
+    known.item_bound = {(known.bound_declared ? scorer.max_item_cost_us : scorer.item_cost_us) * 1e-3F};
+  }
 }
 
 // No scorer's figure changes.
@@ -200,12 +205,20 @@ float Pace::Of(ScorerKey key) const {
 // high, it costs a request one more call, or thins shared calls of optional work.
 Pace::FullListItem Pace::ItemOfFullList(ScorerKey key, Compute estimated) const {
   const Known& known = At(key);
-  if (lists_ != ShortLists::kUnseen && known.full_calls_wanted == 0) return {};
+  if (known.bound_declared || (lists_ != ShortLists::kUnseen && known.full_calls_wanted == 0)) return {};
   const Compute by_policy = std::max(estimated, Compute{known.item_cost_us * 1e-3F}) * known.stated;
   const bool suspect = estimated * Of(key) < by_policy * kSuspiciouslyCheap;
   const Compute seen = estimated * known.dearest.pace / kFullListTimes;
   // While a scorer's usual drops are being learned, its pace is too high.
   return {lists_ == ShortLists::kUnseen ? seen : Compute{}, std::max(seen, suspect ? by_policy : Compute{})};
+}
+
+Compute Pace::ItemBound(ScorerKey key, Compute estimated) const {
+  const Known& known = At(key);
+  const Compute by_policy = known.item_bound * known.stated;
+  if (known.bound_declared) return by_policy;
+  if (lists_ == ShortLists::kHarmless) return {};
+  return std::max(by_policy, estimated * known.dearest.pace / kFullListTimes);
 }
 
 Compute Pace::Fixed(ScorerKey key) const {

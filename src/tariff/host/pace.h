@@ -68,6 +68,9 @@ class Pace {
   float Of(ScorerKey key) const;
   // The least to size an item by, until a request's own calls have shown what its list costs.
   FullListItem ItemOfFullList(ScorerKey key, Compute estimated) const;
+  // The most that an item takes: what the policy declares, or else its figure for the mean, or what this
+  // host's dearest lists suggest if that is more. No measurement lowers it.
+  Compute ItemBound(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
@@ -140,6 +143,9 @@ class Pace {
     // After few have come back, so many calls must return theirs before the pace holds for full lists.
     int full_calls_wanted = 0;
     Dearest dearest{};
+    // At speed 1.
+    Compute item_bound{};
+    bool bound_declared = false;
   };
 
   Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }

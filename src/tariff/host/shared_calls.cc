@@ -30,6 +30,8 @@ struct Queue {
   int items = 0;
   Time end_by = kNever;
   bool alone = false;
+  // The most that any item's upper bound is over its mean.
+  float bound_times = 1;
 
   Duration length() const { return FromMillis((fixed + cost).amount * kCallOverrun); }
   // A call of all of it that starts later makes some of it late.
@@ -77,7 +79,8 @@ Queues Survey(const Workload& work, bool alone) {
                queue.cost + ready->cost(),
                queue.items + ready->items,
                std::min(queue.end_by, by),
-               alone};
+               alone,
+               std::max(queue.bound_times, ready->item_bound / ready->item_cost)};
     };
     const size_t place = queues.PlaceOf(ready->scorer);
     // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
@@ -116,6 +119,8 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
                            const MeteredLanes::Permit& permit, bool with_optional) {
   MeteredLanes::Running call{{}, queue.scorer, now, FromMillis(queue.fixed.amount), permit.limit};
   Duration room = permit.items;
+  call.bound = call.expected;
+  const Compute most_bound{Millis(permit.bound) + queue.fixed.amount};
   int places = work.lanes.batch_items();
   const Job* pressed = Pressed(work);
   for (const auto& [optional, first] : {std::pair{false, false}, {true, true}, {true, false}}) {
@@ -126,8 +131,9 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
           ready->alone != queue.alone)
         continue;
       if (optional && !with_optional) break;
-      const float fitting =
-          std::min(Compute{Millis(room)} / ready->item_cost + 0.5F, static_cast<float>(places));
+      const float fitting = std::min({Compute{Millis(room)} / ready->item_cost + 0.5F,
+                                      (most_bound - Compute{Millis(call.bound)}) / ready->item_bound,
+                                      static_cast<float>(places)});
       int items = static_cast<int>(std::clamp(fitting, 1.F, static_cast<float>(ready->items)));
       // Half a stage gains its request nothing, unless no call could hold all of it.
       if (fitting < static_cast<float>(ready->items) && !call.parts.empty()) continue;
@@ -142,6 +148,7 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
       call.expected += expected;
       call.item = std::max(call.item, expected / items);
       places -= items;
+      call.bound += FromMillis(ready->item_bound.amount * static_cast<float>(items));
       room = std::min(room - expected, FromMillis(Millis(to_end) / kCallOverrun) - call.expected);
       // Others' items delay all of its lanes, since its next stage waits for this call.
       if (const std::optional<Knapsack::Standing>& standing = job->standing(); first && standing)
@@ -154,8 +161,8 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
 // Returns `now` if it has started a call or ended some job's work, and otherwise when to try again.
 Time TryRun(Time now, const Workload& work, const Queue& queue, bool with_optional) {
   const Duration items = FromMillis(queue.cost.amount) + Duration(queue.items);
-  const MeteredLanes::Permit permit =
-      work.lanes.Ask(now, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional});
+  const MeteredLanes::Permit permit = work.lanes.Ask(
+      now, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional, queue.bound_times});
   if (!permit) return permit.start;
   MeteredLanes::Running call = Fill(now, work, queue, permit, with_optional);
   if (!call.parts.empty()) work.lanes.Run(now, permit.lane, std::move(call));

@@ -74,8 +74,11 @@ void ListLearning(const Policy::Learning& learning, std::vector<Setting>& out) {
 
 void ListCatalog(const Policy& policy, std::vector<Setting>& out) {
   for (const auto& scorer : policy.scorers()) {
+    const std::string bound = scorer.has_max_item_cost_us()
+                                  ? ", max_item_cost_us = " + FormatNumber(scorer.max_item_cost_us())
+                                  : "";
     out.push_back({"scorers", FormatKey(scorer.name()),
-                   absl::StrCat("{ item_cost_us = ", FormatNumber(scorer.item_cost_us()), " }")});
+                   absl::StrCat("{ item_cost_us = ", FormatNumber(scorer.item_cost_us()), bound, " }")});
   }
   const auto stage = [](const Policy::Stage& s) {
     return absl::StrCat("{ ", FormatKey(s.scorer()), " = ", s.items(), " }");

@@ -191,6 +191,9 @@ class Checker {
   void Scorers() {
     for (const auto& scorer : policy_.scorers()) {
       Within({"scorers", scorer.name(), "item_cost_us"}, scorer.item_cost_us(), kMinFactor, kMaxMillis * 1e3);
+      if (!scorer.has_max_item_cost_us()) continue;
+      Within({"scorers", scorer.name(), "max_item_cost_us"}, scorer.max_item_cost_us(), kMinFactor,
+             kMaxMillis * 1e3);
     }
   }
 

@@ -107,10 +107,11 @@ void ReadNumbers(const Value& table, google::protobuf::Map<std::string, double>&
 
 void ReadScorers(const Value& file, Policy& policy) {
   for (const Value& entry : file["scorers"].Members()) {
-    entry.AllowOnly({"item_cost_us"});
+    entry.AllowOnly({"item_cost_us", "max_item_cost_us"});
     Policy::Scorer& scorer = *policy.add_scorers();
     scorer.set_name(entry.key());
     scorer.set_item_cost_us(entry["item_cost_us"].Number());
+    if (const Value bound = entry["max_item_cost_us"]) scorer.set_max_item_cost_us(bound.Number());
   }
   for (const Value& name : file["disabled"].Items()) {
     Policy::Scorer* scorer = Named(*policy.mutable_scorers(), name.Text());

@@ -11,4 +11,4 @@
 **Cost.** A class that has recovered gets the budget back up to half a minute later. A trial of one that has not still refuses some: simulated, 0.23% of requests where
 it was 1.25%. Since the changes for [drains](draining-the-funded-class-refuses.md), 12 seeds refuse one request in all. At a deadline of 80 ms, one seed of four refuses 30.
 
-**Test.** `SlowClass.*`. Expected to fail: `KnownBug.TryingAClass*`.
+**Test.** `SlowClass.*`. A [probe](a-short-slow-spell-rested-the-fast-class.md) has since replaced the trials, and their costs.

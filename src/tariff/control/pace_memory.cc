@@ -5,36 +5,83 @@
 namespace tariff {
 namespace {
 
-// A class that was ten times slower is tried again after about three of these.
+// A probe has room for this many baselines a second in each cell, which is two or more between reports.
+constexpr double kProbeBaselines = 5;
+// But it takes at most this share of its region's part of the budgets.
+constexpr double kMostProbed = 0.05;
+// A quicker pace of baselines is believed once it has held for three reports.
+constexpr Duration kProof = std::chrono::milliseconds(1500);
+// A probe seldom runs the other scorers. One that was ten times slower is tried after about three of these.
 constexpr double kHalfLifeSeconds = 10;
 // With less than this part of an even allowance, most of a class's hosts rest.
 constexpr double kLittle = 0.5;
 // Smaller differences may be chance, and the price of being wrong about them is small.
 constexpr float kSlower = 1.1F;
 
+int BaselineScorer(const Snapshot& snapshot) {
+  return snapshot.catalog().depths()[kBaseline].stages.front().scorer;
+}
+
+// The allowance that the budgets would give each lane of the region alike.
+double EvenAllowance(const Snapshot& snapshot, int region) {
+  return std::min(snapshot.budget_shares().regions[region], snapshot.budget_shares().fleet);
+}
+
 }  // namespace
 
 void PaceMemory::Temper(Time now, const Snapshot& snapshot, Supply& supply) {
   const wire::Policy& policy = snapshot.policy();
-  if (std::exchange(layout_, snapshot.catalog().layout()) != snapshot.catalog().layout()) paces_.clear();
+  if (std::exchange(layout_, snapshot.catalog().layout()) != snapshot.catalog().layout()) beliefs_.clear();
   const auto kept =
       static_cast<float>(std::exp2(-Seconds(now - std::exchange(tempered_at_, now)) / kHalfLifeSeconds));
   std::vector<double> granted(supply.sellers.size());
   for (const Lot& lot : supply.lots) granted[lot.seller] += lot.live_lanes * lot.allowance;
-  const auto old = std::exchange(paces_, {});
-  const LaneTotals& shares = snapshot.budget_shares();
+  const auto old = std::exchange(beliefs_, {});
+  const int base = BaselineScorer(snapshot);
   for (size_t index = 0; index < supply.sellers.size(); ++index) {
     Seller& seller = supply.sellers[index];
-    if (seller.live_lanes == 0 || !IsDivided(policy, shares, seller.region)) continue;
+    if (seller.live_lanes == 0 || !IsDivided(policy, snapshot.budget_shares(), seller.region)) continue;
     const std::pair key(policy.regions(seller.region).name(), policy.classes(seller.hardware).name());
-    const double even = seller.live_lanes * std::min(shares.regions[seller.region], shares.fleet);
-    if (const auto known = old.find(key); known != old.end() && granted[index] < kLittle * even) {
-      for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
-        const float slower = known->second[scorer] / seller.pace[scorer];
-        if (slower > kSlower) seller.pace[scorer] *= std::pow(slower, kept);
-      }
+    Belief& belief = beliefs_[key] = {seller.pace, now};
+    const auto known = old.find(key);
+    if (known == old.end() ||
+        granted[index] >= kLittle * seller.live_lanes * EvenAllowance(snapshot, seller.region))
+      continue;
+    const Belief& before = known->second;
+    if (before.pace[base] > kSlower * seller.pace[base] && now < before.confirmed_at + kProof) {
+      belief.pace[base] = before.pace[base];
+      belief.confirmed_at = before.confirmed_at;
     }
-    paces_[key] = seller.pace;
+    // Baselines measure a host as a whole, and the other scorers count against them.
+    for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
+      const float ratio = seller.pace[scorer] / seller.pace[base];
+      const float slower = before.pace[scorer] / before.pace[base] / ratio;
+      belief.pace[scorer] = belief.pace[base] * ratio * (slower > kSlower ? std::pow(slower, kept) : 1);
+    }
+    seller.pace = belief.pace;
+  }
+}
+
+void KeepProbes(const Snapshot& snapshot, Census& census) {
+  Supply& supply = census.supply;
+  std::vector<int> pools(supply.lots.size());
+  for (const std::vector<Census::Pool>& cell : census.pools) {
+    for (const Census::Pool& pool : cell) {
+      if (pool.lot) ++pools[*pool.lot];
+    }
+  }
+  std::vector<double> budgets(supply.budgets.regions.size());
+  for (const Seller& seller : supply.sellers)
+    budgets[seller.region] += seller.live_lanes * EvenAllowance(snapshot, seller.region);
+  const int base = BaselineScorer(snapshot);
+  for (size_t index = 0; index < supply.lots.size(); ++index) {
+    Lot& lot = supply.lots[index];
+    const Seller& seller = supply.sellers[lot.seller];
+    if (!lot.closable || seller.pace[base] * snapshot.Speed(seller.hardware, base) <= kSlower) continue;
+    const double lanes = std::min(pools[index] * lot.for_baselines * kProbeBaselines / kUsefulBaselines,
+                                  kMostProbed * budgets[seller.region]);
+    lot.closable = false;
+    lot.least = std::min(lot.least, lanes / lot.charged_lanes);
   }
 }
 

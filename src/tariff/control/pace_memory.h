@@ -4,23 +4,33 @@
 #include <string>
 #include <utility>
 
-#include "tariff/control/supply_and_demand.h"
+#include "tariff/control/census.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
 
-// Hosts without work soon report the pace that they hope for. So a class that has lost its allowance for
-// being slow would win all of it back at once, again and again.
+// A class that has lost a divided budget for being slow gets no work, and so cannot show that it has
+// recovered. Nor can its reports be trusted, since idle hosts soon report the policy's pace. So it keeps a
+// probe: an allowance for a few baselines a second, whose pace is believed once it has lasted.
 class PaceMemory {
  public:
-  // Lets the pace of sellers that have little allowance improve only gradually.
+  // Holds back the unproved gains in pace of sellers that have little allowance.
   void Temper(Time now, const Snapshot& snapshot, Supply& supply);
 
  private:
+  struct Belief {
+    std::array<float, kMaxScorers> pace{};
+    // When a report last bore out the pace of baselines.
+    Time confirmed_at = kLongAgo;
+  };
+
   // By the names of region and class.
-  std::map<std::pair<std::string, std::string>, std::array<float, kMaxScorers>> paces_;
+  std::map<std::pair<std::string, std::string>, Belief> beliefs_;
   uint64_t layout_ = 0;
   Time tempered_at_ = kLongAgo;
 };
+
+// Keeps the lots of sellers that are slower than the policy states from closing. Call after SetMinimums.
+void KeepProbes(const Snapshot& snapshot, Census& census);
 
 }  // namespace tariff

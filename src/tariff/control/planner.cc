@@ -209,6 +209,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
+  KeepProbes(snapshot, census);
   bool changed = noted || handed_over > 0 || (released > 0 && !census.awaiting);
   const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
   std::vector<double> allowances;

@@ -73,5 +73,24 @@ TEST(PricedMarket, FindsTheHostThatHasADepthThoughEveryHostLacksSome) {
   }
 }
 
+TEST(PricedMarket, SaysWhenTheChosenHostLacksTheDepthThatIsWorthMost) {
+  const SnapshotPtr snapshot = SampleSnapshot();
+  const std::vector<PoolView> pools = {{.hardware = "any",
+                                        .hosts = {{.rate = 1, .depths = 0b011, .usable = true}},
+                                        .pace = {1, 1},
+                                        .published = {1},
+                                        .floor = {}}};
+  const std::unique_ptr<Market> market = MakePricedMarket();
+  market->Adopt({}, snapshot, pools);
+  for (const int best : {1, 2}) {
+    wire::Work work;
+    MakeBlind(snapshot->catalog(), work);
+    work.mutable_request()->set_explain(true);
+    work.set_value(1);
+    work.set_gain(best, 10);
+    EXPECT_EQ(market->Choose({}, pools, work, FromMillis(100)).value_or(Match{}).lacks_the_best, best == 2);
+  }
+}
+
 }  // namespace
 }  // namespace tariff

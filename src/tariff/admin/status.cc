@@ -146,10 +146,12 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   double allowed = 0;
   double live_lanes = 0;
   bool floored = false;
+  bool full_class = false;
   for (const auto& hardware : region.classes()) {
     allowed += hardware.allowance();
     live_lanes +=
         hardware.live_hosts() * snapshot.policy().classes(*snapshot.FindClass(hardware.name())).lanes();
+    full_class = full_class || (hardware.spend() > 0 && hardware.spend() >= kSpent * hardware.allowance());
     floored = floored || (hardware.floor() > 0 && hardware.floor() >= kGranted * hardware.cell_price());
   }
   // Those that are not drained are not running.
@@ -169,6 +171,7 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   if (region.spend() >= kNearlySpent * allowed) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
   if (cap == Status::FLEET_BUDGET && fleet_spent) return cap;
+  if (full_class) return Status::FULL_CLASS;
   const bool forbids = std::ranges::any_of(snapshot.policy().scorers(), &wire::Policy::Scorer::disabled);
   return forbids ? Status::DISABLED_SCORERS : Status::DEMAND;
 }
@@ -268,7 +271,8 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   for (int index = 0; index < policy.regions_size(); ++index) {
     Status::Region& region = *status.mutable_regions(index);
     const Status::Limit limit = BindingLimit(snapshot, surveys[index], region, fleet_granted, fleet_spent);
-    const bool spare = limit == Status::DEMAND || limit == Status::DISABLED_SCORERS;
+    const bool spare =
+        limit == Status::DEMAND || limit == Status::DISABLED_SCORERS || limit == Status::FULL_CLASS;
     region.set_limit(spare && view.change_age < kSettling ? Status::SETTLING : limit);
   }
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));

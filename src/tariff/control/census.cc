@@ -296,6 +296,8 @@ int Enumerator::SellerOf(int region, int hardware) {
 void Enumerator::AddToSeller(const Sighting& sighting, const Lot& lot) {
   if (lot.live_lanes == 0) return;
   Seller& seller = census_.supply.sellers[lot.seller];
+  const DepthSet lacking = sighting.fullest != nullptr ? sighting.fullest->lacking_depths() : 0;
+  seller.lacking = seller.live_lanes > 0 ? seller.lacking & lacking : lacking;
   seller.live_lanes += lot.live_lanes;
   const double part = lot.live_lanes / seller.live_lanes;
   for (int scorer = 0; scorer < snapshot_.catalog().scorer_count(); ++scorer) {

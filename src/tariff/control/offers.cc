@@ -1,6 +1,7 @@
 #include "tariff/control/offers.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "tariff/policy/callers_deadline.h"
 #include "tariff/policy/reach.h"
@@ -43,21 +44,21 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
       }
       catalog.Costs(item_costs, seller.call, costs);
       Offer offer{index, round_trip_ms / deadline_ms, costs[kBaseline].amount};
-      AddSteps(catalog, bid, costs, kUsable * left_ms * snapshot.policy().classes(seller.hardware).lanes(),
-               offer);
+      AddSteps(catalog.enabled() & ~seller.lacking, bid, costs,
+               kUsable * left_ms * snapshot.policy().classes(seller.hardware).lanes(), offer);
       offers_.push_back(offer);
     }
   }
   first_offers_.push_back(offers_.size());
 }
 
-void Offers::AddSteps(const Catalog& catalog, const Bid& bid, std::span<const Compute> costs,
-                      double longest_ms, Offer& offer) {
+void Offers::AddSteps(DepthSet depths, const Bid& bid, std::span<const Compute> costs, double longest_ms,
+                      Offer& offer) {
   offer.first_step = static_cast<int>(steps_.size());
   std::array<int, kMaxDepths> open{};
   int count = 0;
-  for (int depth = 1; depth < catalog.depth_count(); ++depth) {
-    if (Has(catalog.enabled(), depth) && costs[depth].amount <= longest_ms) open[count++] = depth;
+  for (int depth = 1; depth < static_cast<int>(std::bit_width(depths)); ++depth) {
+    if (Has(depths, depth) && costs[depth].amount <= longest_ms) open[count++] = depth;
   }
   for (int at = kBaseline;; ++offer.steps) {
     int next = at;

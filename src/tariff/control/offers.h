@@ -9,7 +9,7 @@
 namespace tariff {
 
 // What each bid could buy from each live seller within its reach: the baseline, and then the steps of the
-// concave hull of the depths that fit the time left there.
+// concave hull of the depths that the seller has, and that fit the time left there.
 class Offers {
  public:
   struct Offer {
@@ -43,7 +43,7 @@ class Offers {
     double cost_ms = 0;
   };
 
-  void AddSteps(const Catalog& catalog, const Bid& bid, std::span<const Compute> costs, double longest_ms,
+  void AddSteps(DepthSet depths, const Bid& bid, std::span<const Compute> costs, double longest_ms,
                 Offer& offer);
 
   std::vector<Offer> offers_;

@@ -29,6 +29,8 @@ struct Seller {
   std::array<float, kMaxScorers> pace{};
   // By scorer: what a request pays for a call, beyond its items.
   std::array<Compute, kMaxScorers> call{};
+  // The depths that none of its live hosts has the scorers for.
+  DepthSet lacking = 0;
 };
 
 // Hosts of one seller that get the same allowance, on average over those that work and those that rest.

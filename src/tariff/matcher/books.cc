@@ -103,6 +103,8 @@ void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   }
   if (answer.has_explanation() && work.has_fixed_depth() && work.fixed_depth() == kBaseline)
     answer.mutable_explanation()->set_stop(WhyOnlyTheBaseline(order));
+  if (order.trade.match.lacks_the_best && answer.explanation().stop() == v1::Explanation::DEEPEST)
+    answer.mutable_explanation()->set_stop(v1::Explanation::PLACEMENT);
   if (answer.has_explanation() && cell_) {
     const std::string& name = answer.host();
     const std::string_view hardware =

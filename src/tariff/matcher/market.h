@@ -74,6 +74,8 @@ struct Match {
   // Whether the prices count it as demand, and as which sample, if any.
   bool counted = false;
   uint32_t sample = 0;
+  // A depth that the host lacks is worth more than any that it has.
+  bool lacks_the_best = false;
 };
 
 // Decides where in a cell each request goes.

@@ -66,6 +66,7 @@ class PricedMarket final : public Market {
   void Ask(Time now, const PoolView& pool, int index, int offset, Duration time_left, Compute saving,
            Offer& best);
 
+  Worth MostWorth(DepthSet depths) const;
   uint32_t Sample(const PoolView& pool, const Match& match, const wire::Work& work, Duration time_left);
 
   SnapshotPtr snapshot_;
@@ -166,6 +167,12 @@ void PricedMarket::Ask(Time now, const PoolView& pool, int index, int offset, Du
                 .horizon = prices_.horizon()};
 }
 
+Worth PricedMarket::MostWorth(DepthSet depths) const {
+  Worth most;
+  for (; depths != 0; depths &= depths - 1) most = std::max(most, worth_[std::countr_zero(depths)]);
+  return most;
+}
+
 uint32_t PricedMarket::Sample(const PoolView& pool, const Match& match, const wire::Work& work,
                               Duration time_left) {
   const Catalog& catalog = snapshot_->catalog();
@@ -204,6 +211,10 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
     }
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
+  if (work.request().explain()) {
+    const HostView& host = pools[best.match.pool].hosts[best.match.host];
+    best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(host.depths);
+  }
   writes_.Add(now, best.match);
   prices_.OnMatch(now, best.match.pool);
   best.match.counted = !again;

@@ -443,6 +443,7 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
   float backlog_ms = 0;
   float working = 0;
   float allowance = 0;
+  DepthSet held = 0;
   const Speeds speeds = SpeedsOf(view);
   for (size_t offset = 0; offset < pool.hosts.size(); ++offset) {
     Member& member = pool.hosts[offset];
@@ -455,11 +456,13 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, InForce({index, offset}, member.version));
     if (!member.drained) allowance += view.hosts[offset].rate;
+    if (!member.drained) held |= member.depths;
     if (view.hosts[offset].rate == 0) continue;
     backlog_ms += view.hosts[offset].BacklogMs(now);
     ++working;
   }
   report.set_allowance(allowance);
+  if (held != 0) report.set_lacking_depths(snapshot_->catalog().enabled() & ~held);
   report.set_resting_hosts(report.live_hosts() - static_cast<uint32_t>(working));
   report.set_backlog_ms(working > 0 ? backlog_ms / working : 0);
   for (int scorer = 0; scorer < snapshot_->catalog().scorer_count(); ++scorer) {

@@ -20,7 +20,7 @@ class PriceLoop {
   // Call once for every request, with all of the cell's hosts.
   void Advance(Time now, std::span<const PoolView> pools, Duration deadline);
   void OnMatch(Time now, int pool) { pools_[pool].matched_at = now; }
-  // What a request would buy on the pool that it went to. Returns the sample's number, or 0.
+  // What a request would buy, in lane time of the pool that it went to. Returns the sample's number, or 0.
   uint32_t OnSample(int pool, Compute baseline, const Hull& steps);
   void TakeBack(uint32_t sample) { clearing_.TakeBack(sample); }
 

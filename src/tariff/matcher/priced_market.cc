@@ -16,6 +16,8 @@ namespace {
 constexpr float kHealthySpeed = 0.8F;
 constexpr float kUsableTime = 0.95F;
 constexpr int kSamplesADeadline = 100;
+// Backlogs share work among classes whose priced costs differ by less than this, so any stands for the rest.
+constexpr float kFarCheaper = 2;
 constexpr float kNoSurplus = -std::numeric_limits<float>::infinity();
 
 // The dearest depth that the host could finish in time. Its backlog gives way to work that is worth more.
@@ -67,7 +69,9 @@ class PricedMarket final : public Market {
            Offer& best);
 
   Worth MostWorth(DepthSet depths) const;
-  uint32_t Sample(const PoolView& pool, const Match& match, const wire::Work& work, Duration time_left);
+  // Tells the prices what the request would buy, on any class, as they all move together.
+  uint32_t Sample(Time now, std::span<const PoolView> pools, const Match& match, const wire::Work& work,
+                  Duration time_left);
 
   SnapshotPtr snapshot_;
   Time sample_at_ = kLongAgo;
@@ -173,19 +177,48 @@ Worth PricedMarket::MostWorth(DepthSet depths) const {
   return most;
 }
 
-uint32_t PricedMarket::Sample(const PoolView& pool, const Match& match, const wire::Work& work,
-                              Duration time_left) {
+// The winning host alone would hide the steps that only another class has, or is good at. The prices would
+// then see only the demand that already pays them, and rise for ever.
+uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const Match& match,
+                              const wire::Work& work, Duration time_left) {
+  if (!prices_.seeded()) return 0;
   const Catalog& catalog = snapshot_->catalog();
-  const HostView& host = pool.hosts[match.host];
-  pool.Costs(catalog, work, costs_);
-  const Compute baseline = costs_[kBaseline];
-  const Compute most = MostCost(host, time_left, kBacklogTarget * Millis(snapshot_->deadline()));
-  DepthSet fitting = 0;
-  for (int depth = 0; depth < catalog.depth_count(); ++depth) {
-    if (costs_[depth] <= most) fitting |= DepthSet{1} << depth;
-    costs_[depth] -= baseline;
+  const auto fitting = [&](const HostView& host) {
+    const Compute most = MostCost(host, time_left, kBacklogTarget * Millis(snapshot_->deadline()));
+    DepthSet depths = 0;
+    for (int depth = 0; depth < catalog.depth_count(); ++depth) {
+      if (costs_[depth] <= most) depths |= DepthSet{1} << depth;
+    }
+    return depths & host.depths;
+  };
+  const HostView& winner = pools[match.pool].hosts[match.host];
+  pools[match.pool].Costs(catalog, work, costs_);
+  // In lane time of the winner's class. Other classes' counts by its price.
+  std::array<Compute, kMaxDepths> costs = costs_;
+  const DepthSet own = fitting(winner) | DepthSet{1} << kBaseline;
+  DepthSet elsewhere = 0;
+  for (int pool = 0; pool < std::ssize(pools); ++pool) {
+    if (pool == match.pool && winner.depths == catalog.enabled()) continue;
+    pools[pool].Costs(catalog, work, costs_);
+    DepthSet depths = 0;
+    for (const int host : Candidates(now, pools[pool], time_left)) depths |= fitting(pools[pool].hosts[host]);
+    for (; depths != 0; depths &= depths - 1) {
+      const int depth = std::countr_zero(depths);
+      const Compute cost = costs_[depth] * (prices_.price(pool) / prices_.price(match.pool));
+      const float margin = Has(elsewhere, depth) ? 1 : kFarCheaper;
+      if (Has(own | elsewhere, depth) && cost * margin >= costs[depth]) continue;
+      costs[depth] = cost;
+      elsewhere |= DepthSet{1} << depth;
+    }
   }
-  return prices_.OnSample(match.pool, baseline, ConcaveHull(worth_, costs_, fitting & host.depths, Worth{}));
+  // One class may offer more than the baseline for less than another asks for that alone.
+  int cheapest = kBaseline;
+  for (int depth = 0; depth < catalog.depth_count(); ++depth) {
+    if (Has(elsewhere, depth) && costs[depth] < costs[cheapest]) cheapest = depth;
+  }
+  const Compute least = costs[cheapest];
+  for (Compute& cost : costs) cost -= least;
+  return prices_.OnSample(match.pool, least, ConcaveHull(worth_, costs, own | elsewhere, worth_[cheapest]));
 }
 
 std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
@@ -221,7 +254,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (now >= sample_at_ && !again) {
     sample_at_ =
         std::max(sample_at_, now - snapshot_->deadline()) + snapshot_->deadline() / kSamplesADeadline;
-    best.match.sample = Sample(pools[best.match.pool], best.match, work, time_left);
+    best.match.sample = Sample(now, pools, best.match, work, time_left);
   }
   return best.match;
 }

@@ -3,6 +3,7 @@
 
 #include "cli/commands.h"
 #include "tariff/node/exit_code.h"
+#include "tariff/node/shortage.h"
 
 namespace tariff::cli {
 
@@ -26,7 +27,7 @@ void ReadVariablesOnlyIfCalled(CLI::App& command) {
 
 void OnRun(CLI::App& command, std::function<absl::Status()> action) {
   command.callback([action = std::move(action)] {
-    const absl::Status status = action();
+    const absl::Status status = CatchThreadShortage(action);
     if (status.ok()) return;
     std::cerr << "tariff: " << status.message() << '\n';
     throw CLI::RuntimeError(ExitCode(status));

@@ -132,7 +132,12 @@ void Learner::StartRound(Time now, const wire::Model& incumbent) {
   round_pipeline_ = pipeline_->id();
   round_incumbent_ = incumbent.number();
   round_at_ = now;
-  round_ = std::async(launch_, &Round::Run, std::move(round));
+  try {
+    round_ = std::async(launch_, &Round::Run, std::move(round));
+  } catch (const std::system_error&) {
+    // No thread is to be had, and a round is too long for the caller's.
+    rest_until_ = now + kLeastRest;
+  }
 }
 
 wire::Guidance Learner::Guide(Time now) const {

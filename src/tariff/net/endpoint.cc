@@ -4,7 +4,8 @@
 #include <asio/io_context.hpp>
 #include <map>
 #include <mutex>
-#include <thread>
+
+#include "tariff/net/errands.h"
 
 namespace tariff {
 namespace {
@@ -18,11 +19,12 @@ class Lookups {
   };
 
   void Join(const std::string& address, Waiter waiter) {
-    const std::lock_guard lock(mutex_);
+    std::unique_lock lock(mutex_);
     const auto [entry, is_new] = waiting_.try_emplace(address);
     std::erase_if(entry->second, [](const Waiter& other) { return other.wanted.expired(); });
     entry->second.push_back(std::move(waiter));
-    if (is_new) std::thread([this, address] { Tell(address, Resolve(address)); }).detach();
+    lock.unlock();
+    if (is_new) RunErrand([this, address] { Tell(address, Resolve(address)); });
   }
 
  private:
@@ -37,6 +39,11 @@ class Lookups {
 };
 
 }  // namespace
+
+bool NeedsLookUp(std::string_view address) {
+  const absl::StatusOr<HostPort> parsed = ParseAddress(address);
+  return parsed.ok() && !IsIpAddress(parsed->host) && !IsLoopback(address);
+}
 
 Endpoints Resolve(std::string_view address) {
   const absl::StatusOr<HostPort> parsed = ParseAddress(address);
@@ -67,9 +74,7 @@ void ResolveLater(Loop& loop, const std::string& address, const std::weak_ptr<vo
       if (!wanted.expired()) done(found);
     });
   };
-  if (const auto parsed = ParseAddress(address); !parsed.ok() || IsIpAddress(parsed->host)) {
-    return tell(Resolve(address));
-  }
+  if (!NeedsLookUp(address)) return tell(Resolve(address));
   // Never destroyed, so that a silent name server cannot hold up the exit.
   static auto* const lookups = new Lookups;
   lookups->Join(address, {wanted, tell});

@@ -6,19 +6,17 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <csignal>
 #include <deque>
 #include <mutex>
-#include <system_error>
-#include <thread>
 #include <utility>
+
+#include "tariff/net/errands.h"
 
 namespace tariff {
 namespace {
 
 constexpr size_t kMaxWaitingBytes = 1 << 20;
 constexpr Duration kLongestFlush = std::chrono::seconds(1);
-constexpr Duration kLinger = std::chrono::seconds(1);
 
 // Leaves the file alone if another process has written to it since.
 void TakeBack(int descriptor, off_t bytes) {
@@ -51,13 +49,8 @@ bool WriteLine(int descriptor, std::string_view line) {
 
 struct LineWriter::Queue {
   void Drain() {
-    // A library must not change its program's handlers, and by default these two would end it.
-    sigset_t signals;
-    sigemptyset(&signals);
-    for (const int signal : {SIGPIPE, SIGXFSZ}) sigaddset(&signals, signal);
-    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     std::unique_lock lock(mutex);
-    while (changed.wait_for(lock, kLinger, [this] { return !lines.empty(); })) {
+    while (!lines.empty()) {
       const std::string line = std::move(lines.front());
       lock.unlock();
       if (!sink(line)) ++lost;
@@ -81,20 +74,16 @@ struct LineWriter::Queue {
 LineWriter::LineWriter(Sink sink) : queue_(std::make_shared<Queue>()) { queue_->sink = std::move(sink); }
 
 void LineWriter::Write(std::string line) {
-  const std::lock_guard lock(queue_->mutex);
+  std::unique_lock lock(queue_->mutex);
   if (queue_->bytes >= kMaxWaitingBytes) {
     ++queue_->lost;
     return;
   }
   queue_->bytes += line.size();
   queue_->lines.push_back(std::move(line));
-  queue_->changed.notify_all();
   if (std::exchange(queue_->draining, true)) return;
-  try {
-    std::thread([queue = queue_] { queue->Drain(); }).detach();
-  } catch (const std::system_error&) {
-    queue_->draining = false;  // the next line tries again
-  }
+  lock.unlock();
+  RunErrand([queue = queue_] { queue->Drain(); });
 }
 
 void LineWriter::Flush() {

@@ -13,8 +13,8 @@ namespace tariff {
 // returns false with errno, so that a file holds only whole lines.
 bool WriteLine(int descriptor, std::string_view line);
 
-// Hands lines to a thread of their own, so that a stalled reader or disk costs lines and never time. Any
-// thread may call it. The writing thread exists only while there are lines, and is never waited for.
+// Writes lines as an errand, so that a stalled reader or disk costs lines and never time. Any thread may call
+// it.
 class LineWriter {
  public:
   // Runs on the writing thread, perhaps after the writer is gone. False if the line is lost.

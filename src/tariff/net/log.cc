@@ -7,10 +7,10 @@
 
 #include <algorithm>
 #include <mutex>
-#include <thread>
 
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
+#include "tariff/net/errands.h"
 #include "tariff/net/line_writer.h"
 #include "tariff/net/loop.h"
 
@@ -65,10 +65,10 @@ void WarnRarely(const std::string& text) {
 void Inform(const std::string& text) { Logger()->info(text); }
 
 void Print(std::string line) {
-  std::thread([line = std::move(line)] {
+  RunErrand([line = std::move(line)] {
     FlushLog();
     WriteLine(STDOUT_FILENO, line + "\n");
-  }).detach();
+  });
 }
 
 void FlushLog() { StandardError().Flush(); }

@@ -300,7 +300,13 @@ std::function<void(Loop::Task)> Loop::Poster() const {
 }
 
 void Loop::RunAside(Task work, Task then) {
-  if (!side_thread_) side_thread_ = std::make_unique<SideThread>();
+  try {
+    if (!side_thread_) side_thread_ = std::make_unique<SideThread>();
+  } catch (const std::system_error&) {
+    // A late turn is better than no link.
+    work();
+    return Post(std::move(then));
+  }
   Watch& slow = *queues_.back().epoll;
   if (++aside_ >= kMostAside) slow.Await(0);
   asio::post(*side_thread_, [this, &slow, work = std::move(work), then = std::move(then)]() mutable {

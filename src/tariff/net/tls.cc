@@ -7,11 +7,11 @@
 #include <array>
 #include <shared_mutex>
 #include <system_error>
-#include <thread>
 
 #include "absl/strings/str_cat.h"
 #include "absl/time/clock.h"
 #include "tariff/net/chain.h"
+#include "tariff/net/errands.h"
 #include "tariff/net/log.h"
 #include "tariff/net/loop.h"
 #include "tariff/net/revocation.h"
@@ -162,16 +162,13 @@ void Tls::Refresh(Time now) {
   if (TakeTurn(now)) Look(now);
 }
 
-void Tls::RefreshAside(Time now) try {
+void Tls::RefreshAside(Time now) {
   if (!TakeTurn(now)) return;
-  std::thread([self = shared_from_this(), now, &exit = UntilExit()]() mutable {
+  RunErrand([self = shared_from_this(), now, &exit = UntilExit()]() mutable {
     const std::shared_lock lock(exit);
     std::exchange(self, nullptr)->Look(now);
     OPENSSL_thread_stop();
-  }).detach();
-} catch (const std::system_error&) {
-  const std::lock_guard lock(mutex_);
-  looking_ = false;
+  });
 }
 
 void Tls::Look(Time now) {

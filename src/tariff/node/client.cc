@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/net/errands.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/net/grpc_link.h"
 #include "tariff/node/seed.h"
@@ -54,6 +55,7 @@ LoopClient::~LoopClient() { network_.Detach(); }
 
 absl::StatusOr<std::unique_ptr<LoopClient>> LoopClient::Make(Loop& loop, const ClientOptions& options) {
   if (absl::Status status = Check(options); !status.ok()) return status;
+  ReserveErrandThreads();
   absl::StatusOr<TlsPtr> tls = options.certs.empty() ? TlsPtr() : Tls::Load(options.certs, "client");
   if (!tls.ok()) return tls.status();
   return std::unique_ptr<LoopClient>(new LoopClient(loop, options, *std::move(tls)));

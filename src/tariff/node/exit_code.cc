@@ -5,6 +5,8 @@
 #include <filesystem>
 #include <iostream>
 
+#include "tariff/node/shortage.h"
+
 namespace tariff {
 namespace {
 
@@ -77,7 +79,7 @@ std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
 int ParseAndRun(CLI::App& app, int argc, char** argv, const std::function<absl::Status()>& run) {
   if (const std::optional<int> code = ParseOrExitCode(app, argc, argv))
     return ExitCodeAfterOutput(app, *code);
-  const absl::Status status = run();
+  const absl::Status status = CatchThreadShortage(run);
   if (status.ok()) return 0;
   std::cerr << ProgramName(app) << ": " << status.message() << '\n';
   return ExitCode(status);

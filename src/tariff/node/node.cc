@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "tariff/net/errands.h"
 #include "tariff/net/frame_link.h"
 #include "tariff/net/log.h"
 #include "tariff/net/metrics.h"
@@ -66,6 +67,7 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
 absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kind kind) {
   SetUpLog(options.log_level);
   RaiseFileLimit();
+  ReserveErrandThreads();
   // A closed pipe, a rotated log or a file at its size limit must not end the node.
   for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   if (absl::Status status = CheckSource(options.bind); !status.ok()) return status;

@@ -2,10 +2,10 @@
 
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "absl/strings/str_join.h"
 #include "tariff/net/endpoint.h"
+#include "tariff/net/errands.h"
 
 namespace tariff::store {
 namespace {
@@ -36,16 +36,18 @@ absl::StatusOr<std::string> LookUp(const std::string& host) {
 std::optional<absl::StatusOr<std::string>> LastAddresses(const std::string& host) {
   // It outlives main(), as a look-up may.
   static auto* const names = new Names;
-  const std::lock_guard lock(names->mutex);
+  std::unique_lock lock(names->mutex);
   Name& name = names->by_host[host];
   if (Now() < name.look_up_at) return name.addresses;
   name.look_up_at = kNever;
-  std::thread([&name, host] {
+  lock.unlock();
+  RunErrand([&name, host] {
     absl::StatusOr<std::string> found = LookUp(host);
     const std::lock_guard relock(names->mutex);
     if (found.ok() || !name.addresses || !name.addresses->ok()) name.addresses = std::move(found);
     name.look_up_at = Now() + kFresh;
-  }).detach();
+  });
+  lock.lock();
   return name.addresses;
 }
 

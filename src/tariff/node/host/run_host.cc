@@ -8,6 +8,7 @@
 #include "tariff/node/host/remote_lanes.h"
 #include "tariff/node/host/remote_ranker.h"
 #include "tariff/node/host/thread_lanes.h"
+#include "tariff/node/shortage.h"
 
 namespace tariff {
 namespace {
@@ -36,8 +37,10 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
   if (!described.ok())
     return absl::FailedPreconditionError(
         absl::StrCat("the ranker failed to describe itself: ", described.message()));
-  ThreadLanes lanes(options.lanes, options.chunk, ranker);
-  return process->Run(*ranker, lanes, /*foreign=*/true);
+  return CatchThreadShortage([&] {
+    ThreadLanes lanes(options.lanes, options.chunk, ranker);
+    return process->Run(*ranker, lanes, /*foreign=*/true);
+  });
 }
 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {

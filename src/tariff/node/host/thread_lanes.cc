@@ -169,13 +169,21 @@ ThreadLanes::ThreadLanes(int count, Duration chunk, const std::shared_ptr<Ranker
       batch_items_(std::max(ranker->BatchItems(), 0)),
       costly_(batch_items_ > 0 || ranker->CallsAreCostly()) {
   const auto pauses = std::make_shared<PauseClock>();
-  for (int lane = 0; lane < count; ++lane) {
-    workers_.push_back(std::make_shared<Worker>(*this, lane, chunk, ranker, pauses));
-    workers_.back()->Launch();
+  try {
+    for (int lane = 0; lane < count; ++lane) {
+      const auto worker = std::make_shared<Worker>(*this, lane, chunk, ranker, pauses);
+      worker->Launch();
+      workers_.push_back(worker);
+    }
+  } catch (const std::system_error&) {
+    Close();
+    throw;
   }
 }
 
-ThreadLanes::~ThreadLanes() {
+ThreadLanes::~ThreadLanes() { Close(); }
+
+void ThreadLanes::Close() {
   for (const auto& worker : workers_) worker->Interrupt();
   const auto deadline = std::chrono::steady_clock::now() + kExitWait;
   for (const auto& worker : workers_) worker->Close(deadline);

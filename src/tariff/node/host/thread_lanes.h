@@ -26,6 +26,8 @@ class ThreadLanes final : public RealLanes {
  private:
   class Worker;
 
+  void Close();
+
   const int batch_items_;
   const bool costly_;
   std::vector<std::shared_ptr<Worker>> workers_;

@@ -13,14 +13,15 @@ constexpr int kPausePerWork = 100;
 
 std::optional<Holdings> Auditor::Poll(const std::filesystem::path& database, bool waiting) {
   if (check_.valid()) {
-    if (check_.wait_for(Duration(0)) != std::future_status::ready) return std::nullopt;
+    if (check_.wait_for(Duration(0)) == std::future_status::timeout) return std::nullopt;
     Finding finding = check_.get();
     due_ = Now() + std::clamp(finding.holdings ? kPausePerWork * finding.took : finding.took, kLeastPause,
                               kLongestPause);
     return finding.database == database ? std::move(finding.holdings) : std::nullopt;
   }
   if (!waiting && Now() < due_) return std::nullopt;
-  check_ = std::async(std::launch::async, [database, began = Now()] {
+  // Without a thread, the next call does the work.
+  check_ = std::async(std::launch::async | std::launch::deferred, [database, began = Now()] {
     std::optional<Holdings> holdings = TakeStockOfFile(database);
     return Finding{database, std::move(holdings), Now() - began};
   });

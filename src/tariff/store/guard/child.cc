@@ -88,9 +88,13 @@ absl::StatusOr<std::unique_ptr<Child>> Child::Start(std::vector<std::string> com
   if (pid > 0) {
     std::packaged_task relay(Relay);
     auto child = std::make_unique<Child>(pid, command[0], relay.get_future());
-    std::thread(std::move(relay), std::move(reading),
-                noise == kQuiet ? spdlog::level::debug : spdlog::level::warn)
-        .detach();
+    try {
+      std::thread(std::move(relay), std::move(reading),
+                  noise == kQuiet ? spdlog::level::debug : spdlog::level::warn)
+          .detach();
+    } catch (const std::system_error& refused) {
+      return absl::ErrnoToStatus(refused.code().value(), "cannot start a thread for " + command[0]);
+    }
     return child;
   }
 

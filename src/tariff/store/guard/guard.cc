@@ -4,6 +4,7 @@
 
 #include "absl/random/random.h"
 #include "absl/time/clock.h"
+#include "tariff/net/errands.h"
 #include "tariff/net/loop.h"
 #include "tariff/store/guard/auditor.h"
 #include "tariff/store/guard/checked_credential.h"
@@ -420,6 +421,7 @@ class Guard {
 
 absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& stopping,
                       const std::function<void()>& on_ready) {
+  ReserveErrandThreads();
   absl::StatusOr<GuardOptions> options = Complete(given);
   if (!options.ok()) return options.status();
   const auto credential = CheckedCredential::Make(options->credential, options->listen);

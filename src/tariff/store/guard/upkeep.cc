@@ -18,12 +18,14 @@ constexpr int64_t kPeriodsToCompact = 3;
 Upkeep::Upkeep(const GuardOptions& options)
     : options_(options), rpc_(options.access), url_(UrlOf(options.listen, Port::kClient)) {}
 
-void Upkeep::Begin(const std::filesystem::path& database) {
+void Upkeep::Begin(const std::filesystem::path& database) try {
   if (round_.valid() && round_.wait_for(Duration(0)) != std::future_status::ready) return;
   database_ = database;
   round_ = std::async(std::launch::async, [this] {
     if (const absl::Status kept = Run(); !kept.ok()) spdlog::info("upkeep: {}", kept.ToString());
   });
+} catch (const std::system_error& refused) {
+  spdlog::warn("upkeep waits for a thread: {}", refused.what());
 }
 
 absl::Status Upkeep::Run() {

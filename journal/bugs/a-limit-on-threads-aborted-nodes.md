@@ -1,0 +1,19 @@
+# A limit on threads aborted running nodes
+
+**Found by** an independent, model-run check, with a neighbour that used up its user's threads, as a model server can in a pod.
+
+**How it showed.** When a standby matcher restarted, the gateway and both hosts looked its name up, and aborted.
+
+**Cause.** Five places started a thread for each job. Three let the exception go. The other two dropped the job, so that while the limit lasted a node
+wrote no log and took up no revocation.
+
+**Options.** Catching the exception keeps the node alive, but it can then never dial a name again. Looking up on the loop stops the node for as long as a name
+server is silent. One standing thread lets one silent name hold up all others.
+
+**Fix.** Such jobs are *errands* (`net/errands.h`). Two threads stay for good, more are started while all are busy, and without more the errands take turns.
+Of the rest, a handshake runs on the loop if its side thread cannot start, and so does a guard's audit. A round of learning, and the store's upkeep, wait for
+their next turn. A node that cannot start its lasting threads exits with code 8 and the cause.
+
+**Limit.** etcd is a Go program, and ends if its runtime is refused a thread. Its guard lives on, and starts it again.
+
+**Tests.** `ThreadLimit.*`, `test_thread_limit.py`.

@@ -15,6 +15,8 @@ using std::chrono_literals::operator""ms;
 constexpr Duration kHostBeatPeriod = 500ms;
 // A peer without a place is parked before it begins to back off, and remembered for longer than it ever does.
 constexpr Duration kParkedAfter = 2000ms;
+// Its address may have been meant for another node, so it dials again as often as one that backs off.
+constexpr Duration kLongestParked = 5000ms;
 constexpr Duration kPlacelessMemory = 10'000ms;
 // Another coordinator's signature comes with its own copy of the version, or with its next beat.
 constexpr Duration kLongestDoubt = 500ms;
@@ -203,6 +205,7 @@ void MeshRole::Admit(Time now, Link& link) {
     return Refuse(now, peer.link, "its certificate is for " + peer.credential.name);
   if (!MayActAs(peer.credential.kind, peer.hello.kind())) return Drop(now, peer.link);
   link.parked = HasNoPlaceFor(peer.hello) && KeepsComing(now, peer.hello.name());
+  link.parked_at = now;
   if (link.parked) return;
   if (!OnPeerUp(now, peer)) return Drop(now, peer.link);
   link.up = true;
@@ -430,7 +433,8 @@ void MeshRole::Sweep(Time now) {
   std::vector<LinkId> dead;
   for (const LinkId link : greeting_) {
     const Link& waiting = *links_[link];
-    if (now - waiting.peer.heard_at > kDeadAfter) {
+    if (now - waiting.peer.heard_at > kDeadAfter ||
+        (waiting.parked && now - waiting.parked_at > kLongestParked)) {
       dead.push_back(link);
     } else if (waiting.parked || (!waiting.greeted && now - waiting.peer.heard_at > kDeadAfter / 2)) {
       Send(waiting.peer, {});

@@ -89,7 +89,7 @@ class MeshRole : public virtual Role {
   // it were refused, it would be back for another TLS handshake four times a second.
   virtual bool NeedsVersion(const Credential& /*peer*/) const { return false; }
   // Whether the version has no place for such a peer. One that keeps coming back is left with its link open
-  // and unread, which is closed when it has a place. So it needs no handshakes to wait, and does not back
+  // and unread, which is closed when it has a place. So it needs few handshakes to wait, and does not back
   // off.
   virtual bool HasNoPlaceFor(const wire::Hello& /*peer*/) const { return false; }
   // A peer's reference holds from OnPeerUp until OnPeerDown returns. Its kind matches its credential.
@@ -144,6 +144,7 @@ class MeshRole : public virtual Role {
     bool up = false;
     // It is kept waiting for a place.
     bool parked = false;
+    Time parked_at;
   };
 
   // An offer whose signer is not trusted here. What follows on its link counts on it, and so waits too, as it

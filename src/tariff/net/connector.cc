@@ -4,6 +4,7 @@
 #include <sys/un.h>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/net/names.h"
 
 namespace tariff {
 namespace {
@@ -26,9 +27,9 @@ Connector::Connector(Loop& loop, const std::string& address, Options options, Do
     next_.Set(kLongAgo);
     return;
   }
-  ResolveLater(loop_, address, alive_, [this](const Endpoints& found) {
+  ResolveLater(loop_, address, alive_, [this, address](const Endpoints& found) {
     failure_ = found.status();
-    if (found.ok()) targets_ = *found;
+    if (found.ok()) targets_ = InTurn(address, *found);
     TryNext();
   });
 }

@@ -3,6 +3,7 @@
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/net/endpoint.h"
 #include "tariff/net/frame_link.h"
 #include "tariff/net/frames.h"
 
@@ -76,13 +77,13 @@ class Race {
   };
 
   void DialNext() {
-    if (attempts_.size() == call_.coordinators.size()) {
+    if (attempts_.size() == targets_.size()) {
       if (std::ranges::none_of(attempts_, [](const auto& one) { return one->stream != nullptr; }))
         loop_.Stop();
       return;
     }
-    Attempt& attempt =
-        *attempts_.emplace_back(std::make_unique<Attempt>(*this, call_.coordinators[attempts_.size()]));
+    Attempt& attempt = *attempts_.emplace_back(std::make_unique<Attempt>(*this, targets_[attempts_.size()]));
+    if (attempts_.size() <= call_.coordinators.size()) AddTurnsOf(attempt.address);
     attempt.stream =
         Stream::Dial(loop_, attempt.address,
                      {.tls = call_.tls, .peers = {Credential::Kind::kCoordinator}, .bind = call_.bind});
@@ -90,14 +91,25 @@ class Race {
     next_.Set(Now() + kHeadStart);
   }
 
+  // Each dial of a name starts with another of its addresses.
+  void AddTurnsOf(const std::string& address) {
+    ResolveLater(loop_, address, alive_, [this, address](const Endpoints& found) {
+      if (!found.ok() || !NeedsLookUp(address) || winner_ != nullptr) return;
+      targets_.insert(targets_.end(), found->size() - 1, address);
+      if (found->size() > 1) next_.Set(Now() + kHeadStart);
+    });
+  }
+
   const OperatorCall& call_;
   const wire::Message& request_;
+  std::vector<std::string> targets_ = call_.coordinators;
   Loop loop_;
   Timer timeout_{loop_, [this](Time) { loop_.Stop(); }};
   Timer next_{loop_, [this](Time) { DialNext(); }};
   std::vector<std::unique_ptr<Attempt>> attempts_;
   Attempt* winner_ = nullptr;
   std::optional<wire::Message> reply_;
+  const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };
 
 }  // namespace

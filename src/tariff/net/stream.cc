@@ -11,6 +11,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/net/connector.h"
 #include "tariff/net/loss_recovery.h"
+#include "tariff/net/names.h"
 #include "tariff/net/tls_session.h"
 
 namespace tariff {
@@ -214,6 +215,7 @@ class TcpStream final : public Stream {
     if (dialled_) recovery.knock = HowToDial();
     if (options_.replaceable) recovery.give_up = [this] { End("stuck since a cut, which has healed"); };
     recovery_.emplace(loop_, number, std::move(recovery));
+    if (dialled_ && NeedsLookUp(address_)) WatchName();
     // Callers' connections have no beats, and one whose machine died must not be kept for ever.
     SetSocketOption(number, SOL_SOCKET, SO_KEEPALIVE, 1);
     SetSocketOption(number, IPPROTO_TCP, TCP_KEEPIDLE, 30);
@@ -225,6 +227,14 @@ class TcpStream final : public Stream {
     Await();
     if (!secure()) return Greet(loop_.Tick(), {});
     if (dialled_) BeginStep({});
+  }
+
+  void WatchName() {
+    Endpoint reached;
+    auto size = static_cast<socklen_t>(reached.capacity());
+    if (getpeername(socket_->number(), reached.data(), &size) != 0) return;
+    name_.emplace(loop_, address_, reached,
+                  [this, reached] { End("the name no longer stands for " + reached.address().to_string()); });
   }
 
   void OnInput(std::string_view bytes, const std::weak_ptr<bool>& alive) {
@@ -364,6 +374,7 @@ class TcpStream final : public Stream {
     connector_.reset();
     unverified_.reset();
     recovery_.reset();
+    name_.reset();
     socket_.reset();
     handler_->OnEnd(loop_.Tick(), why);
   }
@@ -379,6 +390,7 @@ class TcpStream final : public Stream {
   std::optional<Connector> connector_;
   std::optional<Watch> socket_;
   std::optional<LossRecovery> recovery_;
+  std::optional<NameWatch> name_;
   // Of its current turn to read.
   Time read_until_;
   size_t slice_ = 0;

@@ -125,7 +125,8 @@ void MemberPool::Watch(Member& member) {
                 if (member.watched) Doubt(member, kCallLimit);
                 member.watched = false;
                 member.watch_at = Now() + 2 * kRetryAfter;
-              }});
+              },
+              /*endless=*/true});
 }
 
 absl::Status MemberPool::OnWatchMessage(Member& member, const std::string& bytes) {

@@ -3,8 +3,6 @@
 #include <map>
 #include <mutex>
 
-#include "absl/strings/str_join.h"
-#include "tariff/net/endpoint.h"
 #include "tariff/net/errands.h"
 
 namespace tariff::store {
@@ -13,7 +11,7 @@ namespace {
 constexpr Duration kFresh = std::chrono::seconds(2);
 
 struct Name {
-  std::optional<absl::StatusOr<std::string>> addresses;
+  std::optional<Endpoints> addresses;
   Time look_up_at = kLongAgo;
 };
 
@@ -22,18 +20,9 @@ struct Names {
   std::map<std::string, Name> by_host;
 };
 
-absl::StatusOr<std::string> LookUp(const std::string& host) {
-  const Endpoints found = Resolve(FormatAddress({host, 1}));
-  if (!found.ok()) return found.status();
-  return absl::StrJoin(*found, ",", [](std::string* out, const Endpoint& endpoint) {
-    const std::string ip = endpoint.address().to_string();
-    *out += endpoint.address().is_v6() ? "[" + ip + "]" : ip;
-  });
-}
-
 }  // namespace
 
-std::optional<absl::StatusOr<std::string>> LastAddresses(const std::string& host) {
+std::optional<Endpoints> LastAddresses(const std::string& host) {
   // It outlives main(), as a look-up may.
   static auto* const names = new Names;
   std::unique_lock lock(names->mutex);
@@ -42,7 +31,7 @@ std::optional<absl::StatusOr<std::string>> LastAddresses(const std::string& host
   name.look_up_at = kNever;
   lock.unlock();
   RunErrand([&name, host] {
-    absl::StatusOr<std::string> found = LookUp(host);
+    Endpoints found = Resolve(FormatAddress({host, 1}));
     const std::lock_guard relock(names->mutex);
     if (found.ok() || !name.addresses || !name.addresses->ok()) name.addresses = std::move(found);
     name.look_up_at = Now() + kFresh;

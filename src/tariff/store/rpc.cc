@@ -13,6 +13,7 @@
 #include "absl/strings/strip.h"
 #include "tariff/net/address.h"
 #include "tariff/net/loop.h"
+#include "tariff/net/names.h"
 #include "tariff/store/names.h"
 
 namespace tariff::store {
@@ -54,7 +55,7 @@ std::string Unescaped(const std::string& text) {
 
 // Nothing unless the host is a name.
 std::optional<HostPort> Named(absl::string_view url) {
-  absl::ConsumePrefix(&url, "https://");
+  if (!absl::ConsumePrefix(&url, "https://")) return std::nullopt;
   const absl::StatusOr<HostPort> address = ParseAddress(std::string(url));
   return address.ok() && !IsIpAddress(address->host) ? std::optional(*address) : std::nullopt;
 }
@@ -75,7 +76,11 @@ struct Rpc::Transfer {
   Call call;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> easy{curl_easy_init(), &curl_easy_cleanup};
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers{nullptr, &curl_slist_free_all};
-  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> addresses{nullptr, &curl_slist_free_all};
+  std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> connect_to{nullptr, &curl_slist_free_all};
+  // Only if its host is a name: that name, where the call goes, and how many addresses it has tried.
+  std::string name;
+  std::optional<Endpoint> address;
+  size_t tries = 0;
   bool begun = false;
   std::array<char, CURL_ERROR_SIZE> error{};
   std::string input;
@@ -115,6 +120,17 @@ struct Rpc::Transfer {
         absl::StrCat(call.url, ": ", error[0] != 0 ? error.data() : curl_easy_strerror(result)));
   }
 
+  bool WasSent() const {
+    long bytes = 0;
+    curl_easy_getinfo(easy.get(), CURLINFO_REQUEST_SIZE, &bytes);
+    return bytes > 0;
+  }
+
+  void EndIfMoved() {
+    if (call.endless && address && !end && HasMoved(*LastAddresses(name), *address))
+      end = absl::UnavailableError(name + " no longer stands for " + address->address().to_string());
+  }
+
   bool IsSilent(Time now) {
     curl_off_t up = 0;
     curl_off_t down = 0;
@@ -128,7 +144,7 @@ struct Rpc::Transfer {
 Rpc::Rpc(StoreAccess access) : access_(std::move(access)), multi_(MakeMulti()) {
   // Side by side, though the members may be called in turn.
   for (const std::string& member : access_.members) {
-    if (const std::optional<HostPort> named = Named(member)) LastAddresses(named->host);
+    if (const std::optional<HostPort> named = Named(UrlOf(member, Port::kClient))) LastAddresses(named->host);
   }
 }
 
@@ -141,7 +157,6 @@ Rpc::~Rpc() {
 void Rpc::Start(Call call) {
   Transfer& transfer = transfers_.emplace_back();
   transfer.call = std::move(call);
-  transfer.heard = &heard_.try_emplace(transfer.call.url, kLongAgo).first->second;
   transfer.call.request = Framed(transfer.call.request);
   transfer.AddHeader("content-type: application/grpc");
   transfer.AddHeader("te: trailers");
@@ -151,22 +166,27 @@ void Rpc::Start(Call call) {
 
 // libcurl would wait for its own look-up as it ends a call, and with it every other call.
 void Rpc::Resolve(Transfer& transfer) {
-  const std::optional<HostPort> named =
-      transfer.call.url.starts_with("unix:") ? std::nullopt : Named(transfer.call.url);
+  const std::optional<HostPort> named = Named(transfer.call.url);
   if (!named) return Begin(transfer);
-  const std::optional<absl::StatusOr<std::string>> addresses = LastAddresses(named->host);
+  const std::optional<Endpoints> addresses = LastAddresses(named->host);
   if (!addresses) return;
   if (!addresses->ok()) {
     transfer.end = addresses->status();
     return;
   }
-  transfer.addresses.reset(
-      curl_slist_append(nullptr, absl::StrCat(FormatAddress(*named), ":", **addresses).c_str()));
+  Endpoint& address = in_use_[transfer.call.url];
+  if (HasMoved(*addresses, address)) address = (*addresses)->front();
+  transfer.name = named->host;
+  transfer.address = address;
+  // Unlike CURLOPT_RESOLVE, this keeps a call off the connections to the name's other addresses.
+  const std::string target = FormatAddress({address.address().to_string(), named->port});
+  transfer.connect_to.reset(curl_slist_append(nullptr, ("::" + target).c_str()));
   Begin(transfer);
 }
 
 void Rpc::Begin(Transfer& transfer) {
   transfer.begun = true;
+  transfer.heard = &heard_.try_emplace({transfer.call.url, transfer.address}, kLongAgo).first->second;
   transfer.active = Now();
   const Call& call = transfer.call;
   const auto set = [&](CURLoption option, auto value) {
@@ -185,7 +205,7 @@ void Rpc::Begin(Transfer& transfer) {
     set(CURLOPT_CAINFO, (access_.certs / "store-ca.crt").c_str());
     // It may be replaced.
     set(CURLOPT_CA_CACHE_TIMEOUT, 0L);
-    set(CURLOPT_RESOLVE, transfer.addresses.get());
+    set(CURLOPT_CONNECT_TO, transfer.connect_to.get());
     set(CURLOPT_CAPATH, static_cast<const char*>(nullptr));
     set(CURLOPT_SSLCERT, (access_.certs / "store-client.crt").c_str());
     set(CURLOPT_SSLKEY, (access_.certs / "store-client.key").c_str());
@@ -209,6 +229,7 @@ void Rpc::Poll(Duration limit) {
   const Time now = Now();
   for (Transfer& transfer : transfers_) {
     if (!transfer.begun && !transfer.end) Resolve(transfer);
+    transfer.EndIfMoved();
     if (transfer.end) limit = {};
     if (transfer.begun) limit = std::min(limit, transfer.active + transfer.call.silence - now);
     limit = std::min(limit, std::clamp(kLookBackoff * (now - transfer.active), kSoonestLook, kLatestLook));
@@ -239,6 +260,20 @@ void Rpc::EndSilent() {
   }
 }
 
+bool Rpc::PassOver(Transfer& transfer) {
+  if (!transfer.address || (!absl::IsUnavailable(*transfer.end) && !absl::IsDeadlineExceeded(*transfer.end)))
+    return false;
+  // A name that has had addresses keeps some.
+  std::vector<Endpoint> addresses = **LastAddresses(transfer.name);
+  StartAfter(*transfer.address, addresses);
+  if (Endpoint& in_use = in_use_[transfer.call.url]; in_use == *transfer.address) in_use = addresses.front();
+  if (transfer.WasSent() || ++transfer.tries >= addresses.size()) return false;
+  transfer.end.reset();
+  curl_easy_reset(transfer.easy.get());
+  Resolve(transfer);
+  return true;
+}
+
 void Rpc::Deliver() {
   for (auto it = transfers_.begin(); it != transfers_.end();) {
     Transfer& transfer = *it;
@@ -255,6 +290,7 @@ void Rpc::Deliver() {
     // libcurl would otherwise keep an HTTP/2 connection whose call was abandoned.
     curl_easy_setopt(transfer.easy.get(), CURLOPT_FORBID_REUSE, 1L);
     curl_multi_remove_handle(multi_, transfer.easy.get());
+    if (PassOver(transfer)) continue;
     transfer.call.on_end(*transfer.end);
     it = transfers_.erase(it);
   }

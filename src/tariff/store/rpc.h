@@ -11,6 +11,7 @@
 
 #include "absl/status/statusor.h"
 #include "tariff/economy/units.h"
+#include "tariff/net/endpoint.h"
 #include "tariff/store/access.h"
 
 namespace tariff::store {
@@ -23,7 +24,8 @@ struct Method {
 
 // gRPC calls to etcd and to guards, on libcurl, which unlike grpc++ can bind its source address. The calls to
 // a server share one connection, so that repeating a slow one costs no handshake. It is dropped if it is
-// silent for as long as a call allows. All but Wake() is for one thread, and callbacks run inside Poll().
+// silent for as long as a call allows. Of a name's addresses one is used, until a call fails there. All but
+// Wake() is for one thread, and callbacks run inside Poll().
 class Rpc {
  public:
   struct Call {
@@ -38,6 +40,8 @@ class Rpc {
     // An error ends the call.
     std::function<absl::Status(const std::string&)> on_message;
     std::function<void(absl::Status)> on_end;
+    // It would never end by itself, so it ends once its host's name has moved.
+    bool endless = false;
   };
   template <class Response>
   using Done = std::function<void(absl::StatusOr<Response>)>;
@@ -84,13 +88,17 @@ class Rpc {
   void Resolve(Transfer& transfer);
   void Begin(Transfer& transfer);
   void EndSilent();
+  // After a failure. Returns whether the call has begun again, at another address.
+  bool PassOver(Transfer& transfer);
   void Deliver();
 
   StoreAccess access_;
   void* multi_;
   std::list<Transfer> transfers_;
-  // By URL.
-  std::map<std::string, Time> heard_;
+  // By URL and address.
+  std::map<std::pair<std::string, std::optional<Endpoint>>, Time> heard_;
+  // By URL, where its host is a name.
+  std::map<std::string, Endpoint> in_use_;
 };
 
 }  // namespace tariff::store

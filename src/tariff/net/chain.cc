@@ -4,7 +4,21 @@
 #include <ctime>
 #include <memory>
 
+#include "tariff/policy/utf8.h"
+
 namespace tariff {
+
+std::string SubjectField(const X509* certificate, int field) {
+  // X.509 allows 64 letters.
+  constexpr int kMostBytes = 256;
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, field, -1));
+  unsigned char* bytes = nullptr;
+  const int size = entry == nullptr ? 0 : ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(entry));
+  const std::string text(bytes, bytes + std::clamp(size, 0, kMostBytes));
+  OPENSSL_free(bytes);
+  return WholeLetters(text);
+}
 
 int64_t UnixSeconds(const ASN1_TIME* time) {
   tm fields{};

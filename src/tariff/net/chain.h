@@ -3,10 +3,14 @@
 #include <openssl/ssl.h>
 
 #include <cstdint>
+#include <string>
 
 #include "absl/status/statusor.h"
 
 namespace tariff {
+
+// In UTF-8, whichever of X.509's encodings the certificate uses.
+std::string SubjectField(const X509* certificate, int field);
 
 int64_t UnixSeconds(const ASN1_TIME* time);
 

@@ -16,7 +16,6 @@
 #include "tariff/net/loop.h"
 #include "tariff/net/revocation.h"
 #include "tariff/net/tls_session.h"
-#include "tariff/policy/utf8.h"
 
 namespace tariff {
 namespace {
@@ -31,19 +30,6 @@ constexpr int kSessionSeconds = 24 * 3600;
 // In the order of Credential::Kind.
 constexpr std::array<std::string_view, 5> kKindNames = {"client", "host", "router", "coordinator",
                                                         "operator"};
-
-// In UTF-8, whichever of X.509's encodings the certificate uses.
-std::string SubjectField(const X509* certificate, int field) {
-  // X.509 allows 64 letters.
-  constexpr int kMostBytes = 256;
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const X509_NAME_ENTRY* entry = X509_NAME_get_entry(subject, X509_NAME_get_index_by_NID(subject, field, -1));
-  unsigned char* bytes = nullptr;
-  const int size = entry == nullptr ? 0 : ASN1_STRING_to_UTF8(&bytes, X509_NAME_ENTRY_get_data(entry));
-  const std::string text(bytes, bytes + std::clamp(size, 0, kMostBytes));
-  OPENSSL_free(bytes);
-  return WholeLetters(text);
-}
 
 // Checks the context's own chain as a peer with the same authority would, and returns when it ends.
 absl::StatusOr<int64_t> CheckOwnChain(SSL_CTX* context) {

@@ -12,6 +12,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "tariff/net/address.h"
+#include "tariff/net/chain.h"
 #include "tariff/store/guard/child.h"
 
 namespace tariff::store {
@@ -58,16 +59,34 @@ std::string AuthoritiesOf(SSL_CTX* context) {
   return absl::StrJoin(texts, "");
 }
 
+// etcd's members would refuse each other, and say so only at a level that is not shown.
+absl::Status CheckFitsPeers(X509* certificate) {
+  if (const std::string name = SubjectField(certificate, NID_commonName); name != kMemberName) {
+    return absl::InvalidArgumentError(absl::StrCat(
+        "store.crt has the CN \"", name, "\", which must be \"", kMemberName,
+        "\": members tell each other from clients by it. Put host names among its alternative names"));
+  }
+  if (X509_check_purpose(certificate, X509_PURPOSE_SSL_CLIENT, 0) != 1)
+    return absl::InvalidArgumentError("store.crt must allow clientAuth, since members dial each other");
+  return absl::OkStatus();
+}
+
 }  // namespace
 
-CheckedCredential::CheckedCredential(TlsPtr source, std::string host)
-    : source_(std::move(source)), host_(std::move(host)), identity_(MakeFile()), authority_(MakeFile()) {}
+CheckedCredential::CheckedCredential(TlsPtr source, std::string host, bool has_peers)
+    : source_(std::move(source)),
+      host_(std::move(host)),
+      has_peers_(has_peers),
+      identity_(MakeFile()),
+      authority_(MakeFile()) {}
 
 absl::StatusOr<std::unique_ptr<CheckedCredential>> CheckedCredential::Make(TlsPtr source,
-                                                                           const std::string& member) {
+                                                                           const std::string& member,
+                                                                           bool has_peers) {
   const absl::StatusOr<HostPort> address = ParseAddress(member);
   if (!address.ok()) return address.status();
-  std::unique_ptr<CheckedCredential> credential(new CheckedCredential(std::move(source), address->host));
+  std::unique_ptr<CheckedCredential> credential(
+      new CheckedCredential(std::move(source), address->host, has_peers));
   if (absl::Status taken = credential->TakeUp(); !taken.ok()) return taken;
   return credential;
 }
@@ -87,6 +106,10 @@ absl::Status CheckedCredential::TakeUp() {
     return absl::InvalidArgumentError("store.crt does not name " + host_ +
                                       "; make it again with `tariff certs --hosts`");
   }
+  if (X509_check_purpose(certificate, X509_PURPOSE_SSL_SERVER, 0) != 1)
+    return absl::InvalidArgumentError("store.crt must allow serverAuth");
+  if (absl::Status fits = has_peers_ ? CheckFitsPeers(certificate) : absl::OkStatus(); !fits.ok())
+    return fits;
   authorities_ = AuthoritiesOf(seen_.get());
   expires_at_ = source_->expires_at();
   if (Rewrite(identity_, IdentityOf(seen_.get())) && Rewrite(authority_, authorities_))

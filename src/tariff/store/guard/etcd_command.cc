@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/store/guard/checked_credential.h"
 #include "tariff/store/guard/programs.h"
 
 namespace tariff::store {
@@ -68,7 +69,8 @@ Command PrivateIdentity() {
 
 Command Security(const GuardOptions& options) {
   // A member may be behind address translation, so its certificate alone says what it is.
-  Command flags = {"--peer-cert-allowed-cn=store", Experimental(options, "peer-skip-client-san-verification"),
+  Command flags = {StrCat("--peer-cert-allowed-cn=", kMemberName),
+                   Experimental(options, "peer-skip-client-san-verification"),
                    OnlyTls13(*options.credential)};
   for (const std::string side : {"--", "--peer-"}) {
     flags = Joined(flags,

@@ -424,7 +424,8 @@ absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& st
   ReserveErrandThreads();
   absl::StatusOr<GuardOptions> options = Complete(given);
   if (!options.ok()) return options.status();
-  const auto credential = CheckedCredential::Make(options->credential, options->listen);
+  const auto credential =
+      CheckedCredential::Make(options->credential, options->listen, options->access.members.size() > 1);
   if (!credential.ok()) return credential.status();
   options->authority_file = (*credential)->authority_file();
   options->certificate_file = options->key_file = (*credential)->identity_file();

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "net/harness.h"
+#include "tariff/disk/files.h"
 #include "tariff/net/frame_link.h"
 #include "tariff/net/key_pair.h"
 #include "tariff/net/revocation.h"
@@ -84,6 +85,31 @@ TEST_F(TrustTest, ADiallerEndsItsLinkToARevokedKey) {
   ASSERT_TRUE(Revoke(folder_, folder_ / "router.crt").ok());
   ASSERT_TRUE(Ends(*host));
   EXPECT_THAT(host->ended, testing::Optional(HasSubstr("revoked")));
+}
+
+TEST_F(TrustTest, ARevocationLeavesNoPemBlockButCertificates) {
+  ASSERT_TRUE(Revoke(folder_, folder_ / "host.crt").ok());
+  EXPECT_THAT(ReadFile(folder_ / "ca.crt").value(), testing::Not(HasSubstr("CRL-----")));
+  EXPECT_THAT(Tls::Load(folder_, "host").status().ToString(), HasSubstr("certificate revoked"));
+}
+
+TEST_F(TrustTest, AListInPemHoldsBeforeAndAfterItIsRewritten) {
+  const std::string authority = ReadFile(folder_ / "ca.crt").value();
+  ASSERT_TRUE(Revoke(folder_, folder_ / "host.crt").ok());
+  const std::string revoked = ReadFile(folder_ / "ca.crt").value();
+  std::ofstream(folder_ / "ca.crt") << authority << "-----BEGIN X509 CRL-----\n"
+                                    << revoked.substr(revoked.rfind(' ') + 1) << "-----END X509 CRL-----\n";
+  EXPECT_THAT(Tls::Load(folder_, "host").status().ToString(), HasSubstr("certificate revoked"));
+  ASSERT_TRUE(Revoke(folder_, folder_ / "client.crt").ok());
+  EXPECT_THAT(ReadFile(folder_ / "ca.crt").value(), testing::StartsWith(revoked));
+  EXPECT_THAT(Tls::Load(folder_, "host").status().ToString(), HasSubstr("certificate revoked"));
+  EXPECT_TRUE(Tls::Load(folder_, "router").ok());
+}
+
+TEST_F(TrustTest, ARevocationThatIsCutShortIsNotSkipped) {
+  ASSERT_TRUE(Revoke(folder_, folder_ / "host.crt").ok());
+  fs::resize_file(folder_ / "ca.crt", fs::file_size(folder_ / "ca.crt") - 21);
+  EXPECT_THAT(Tls::Load(folder_, "host").status().ToString(), HasSubstr("a revocation is damaged"));
 }
 
 TEST_F(TrustTest, OnlyACredentialOfTheFleetsAuthorityIsRevoked) {

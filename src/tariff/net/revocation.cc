@@ -4,7 +4,10 @@
 
 #include <memory>
 
+#include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_split.h"
+#include "absl/strings/strip.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/key_pair.h"
 #include "tariff/net/tls.h"
@@ -12,12 +15,49 @@
 namespace tariff {
 namespace {
 
-// As PEM; empty if it cannot be made.
+using List = std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)>;
+
+// The list follows, as DER in base64.
+constexpr const char* kLinePrefix = "# tariff-revoked: ";
+
+// Empty if it cannot be made.
+std::string LineOf(const X509_CRL* list) {
+  unsigned char* bytes = nullptr;
+  const int size = i2d_X509_CRL(list, &bytes);
+  if (size <= 0) return "";
+  const std::string encoded(bytes, bytes + size);
+  OPENSSL_free(bytes);
+  return absl::StrCat(kLinePrefix, absl::Base64Escape(encoded), "\n");
+}
+
+List ParseList(absl::string_view base64) {
+  std::string encoded;
+  if (!absl::Base64Unescape(base64, &encoded)) encoded.clear();
+  const auto* bytes = reinterpret_cast<const unsigned char*>(encoded.data());
+  return {d2i_X509_CRL(nullptr, &bytes, std::ssize(encoded)), X509_CRL_free};
+}
+
+// Lists of other authorities stay as they are, since other software may need them.
+std::string WithListsAsLines(const std::string& file, EVP_PKEY* key) {
+  std::string kept;
+  size_t block = 0;
+  for (const absl::string_view line : absl::StrSplit(absl::StripSuffix(file, "\n"), '\n')) {
+    if (absl::StartsWith(line, "-----BEGIN ")) block = kept.size();
+    absl::StrAppend(&kept, line, "\n");
+    if (!absl::StartsWith(line, "-----END " PEM_STRING_X509_CRL)) continue;
+    const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new_mem_buf(&kept[block], -1), BIO_free);
+    const List list(PEM_read_bio_X509_CRL(text.get(), nullptr, nullptr, nullptr), X509_CRL_free);
+    const std::string same = list && X509_CRL_verify(list.get(), key) == 1 ? LineOf(list.get()) : "";
+    if (!same.empty()) kept.replace(block, std::string::npos, same);
+  }
+  return kept;
+}
+
+// As a line; empty if it cannot be made.
 std::string ListOf(X509* certificate, EVP_PKEY* key) {
-  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(X509_CRL_new(), X509_CRL_free);
+  const List list(X509_CRL_new(), X509_CRL_free);
   const std::unique_ptr<ASN1_TIME, decltype(&ASN1_TIME_free)> now(X509_gmtime_adj(nullptr, 0),
                                                                   ASN1_TIME_free);
-  const std::unique_ptr<BIO, decltype(&BIO_free)> text(BIO_new(BIO_s_mem()), BIO_free);
   X509_REVOKED* entry = X509_REVOKED_new();
   X509_REVOKED_set_serialNumber(entry, X509_get_serialNumber(certificate));
   X509_REVOKED_set_revocationDate(entry, now.get());
@@ -26,12 +66,7 @@ std::string ListOf(X509* certificate, EVP_PKEY* key) {
   X509_CRL_set_issuer_name(list.get(), X509_get_issuer_name(certificate));
   X509_CRL_set1_lastUpdate(list.get(), now.get());
   X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(certificate));
-  if (X509_CRL_sign(list.get(), key, EVP_sha256()) <= 0 ||
-      PEM_write_bio_X509_CRL(text.get(), list.get()) != 1)
-    return "";
-  char* bytes = nullptr;
-  const size_t size = BIO_get_mem_data(text.get(), &bytes);
-  return {bytes, size};
+  return X509_CRL_sign(list.get(), key, EVP_sha256()) > 0 ? LineOf(list.get()) : "";
 }
 
 // OpenSSL calls it for each certificate of a chain. Its own check wants a current list from every authority,
@@ -68,9 +103,21 @@ absl::Status Revoke(const std::filesystem::path& folder, const std::filesystem::
   if (list.empty()) return absl::InternalError("cannot make a revocation list: " + TakeTlsError());
   const absl::StatusOr<std::string> before = ReadFile(authority + ".crt");
   if (!before.ok()) return before.status();
-  return WriteDurably(authority + ".crt", absl::StrCat(*before, before->ends_with('\n') ? "" : "\n", list));
+  return WriteDurably(authority + ".crt", WithListsAsLines(*before, key.get()) + list);
 }
 
-void HeedRevocations(X509_STORE* trusted) { X509_STORE_set_verify_cb(trusted, RefuseRevoked); }
+absl::Status HeedRevocations(const std::filesystem::path& file, X509_STORE* trusted) {
+  const absl::StatusOr<std::string> text = ReadFile(file);
+  if (!text.ok()) return text.status();
+  for (absl::string_view line : absl::StrSplit(*text, '\n')) {
+    if (!absl::ConsumePrefix(&line, kLinePrefix)) continue;
+    const List list = ParseList(line);
+    if (!list || X509_STORE_add_crl(trusted, list.get()) != 1)
+      return absl::InvalidArgumentError(
+          absl::StrCat(file.string(), ": a revocation is damaged: ", TakeTlsError()));
+  }
+  X509_STORE_set_verify_cb(trusted, RefuseRevoked);
+  return absl::OkStatus();
+}
 
 }  // namespace tariff

@@ -107,7 +107,9 @@ absl::Status Tls::Read() {
   }
   // The authority may itself be an intermediate one.
   X509_STORE_set_flags(SSL_CTX_get_cert_store(context.get()), X509_V_FLAG_PARTIAL_CHAIN);
-  HeedRevocations(SSL_CTX_get_cert_store(context.get()));
+  if (absl::Status heeded = HeedRevocations(authority_file_, SSL_CTX_get_cert_store(context.get()));
+      !heeded.ok())
+    return heeded;
   if (SSL_CTX_use_certificate_chain_file(context.get(), certificate_file_.c_str()) != 1) {
     return unusable(certificate_file_, TakeTlsError());
   }

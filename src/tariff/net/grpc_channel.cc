@@ -15,7 +15,10 @@ class GrpcChannel::Unary final : public GrpcCall {
   }
 
  private:
-  void OnMessage(Time /*now*/, std::string_view message) override { response_ = std::string(message); }
+  void OnMessage(Time /*now*/, std::string_view message) override {
+    response_ = ++responses_ == 1 ? absl::StatusOr<std::string>(std::string(message))
+                                  : absl::UnimplementedError("the call had more than one response");
+  }
 
   void OnGoAway() override { sent_away_ = true; }
 
@@ -33,8 +36,9 @@ class GrpcChannel::Unary final : public GrpcCall {
   std::weak_ptr<bool> channel_alive_;
   Done done_;
   bool sent_away_ = false;
+  size_t responses_ = 0;
   Timer timeout_;
-  absl::StatusOr<std::string> response_ = absl::InternalError("the call ended without a response");
+  absl::StatusOr<std::string> response_ = absl::UnimplementedError("the call ended without a response");
 };
 
 GrpcChannel::GrpcChannel(Loop& loop, std::string address, StreamOptions options)

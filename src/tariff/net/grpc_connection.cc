@@ -98,6 +98,7 @@ struct GrpcConnection::Callbacks {
       self.Fail(*call, absl::InternalError("the last message is cut short"));
     }
     if (!self.serves_) {
+      if (!call->status_) call->status_ = StatusOfHttp("200");
       call->Finish();
     } else if (!call->finished_) {
       call->OnHalfClose(self.now_);
@@ -345,7 +346,7 @@ void GrpcConnection::Accept(int32_t id) {
   if (timeout) call.deadline_ = call.arrived_ + *timeout;
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
   if (!timeout && !headers_.timeout.empty())
-    return call.Finish(absl::InvalidArgumentError("malformed grpc-timeout"));
+    return call.Finish(absl::InternalError("malformed grpc-timeout"));
   call.OnStart(now_);
 }
 
@@ -353,8 +354,9 @@ void GrpcConnection::OnResponseHeaders(GrpcCall& call) const {
   if (!headers_.encoding.empty()) call.encoding_ = ParseGrpcEncoding(headers_.encoding);
   if (!headers_.grpc_status.empty()) {
     call.status_ = ParseGrpcStatus(headers_.grpc_status, headers_.grpc_message);
-  } else if (!headers_.http_status.empty() && (headers_.http_status != "200" || !headers_.is_grpc)) {
-    call.status_ = absl::UnavailableError("not a gRPC response: HTTP status " + headers_.http_status);
+  } else if (!headers_.http_status.empty() && !headers_.http_status.starts_with('1') &&
+             (headers_.http_status != "200" || !headers_.is_grpc)) {
+    call.status_ = StatusOfHttp(headers_.http_status);
     call.Cancel();
   }
 }
@@ -371,7 +373,10 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
     } else {
       const absl::StatusOr<std::string> plain =
           Decompress(call.encoding_, message, serves_ ? kMaxGrpcRequestBytes : kMaxGrpcResponseBytes);
-      plain.ok() ? call.OnMessage(now_, *plain) : Fail(call, plain.status());
+      // At a client, UNIMPLEMENTED would blame the method.
+      const bool misleads = !serves_ && absl::IsUnimplemented(plain.status());
+      plain.ok() ? call.OnMessage(now_, *plain)
+                 : Fail(call, misleads ? absl::InternalError(plain.status().message()) : plain.status());
     }
     call.arrived_ = arrived;
     return listening();
@@ -388,6 +393,7 @@ void GrpcConnection::OnCallClosed(int32_t id, uint32_t error) {
   call.connection_ = nullptr;
   held_ -= call.held_;
   if (!call.status_ && error == NGHTTP2_REFUSED_STREAM) call.status_ = RefusedCall();
+  // gRPC has other codes for some resets. But a host must take each for a call that its ranker lost.
   if (!call.status_)
     call.status_ = absl::UnavailableError(absl::StrCat("call reset: ", nghttp2_http2_strerror(error)));
   call.OnEnd(now_, *call.status_);

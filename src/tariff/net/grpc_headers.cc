@@ -75,6 +75,27 @@ absl::Status ParseGrpcStatus(std::string_view code, std::string_view message) {
   return {known ? static_cast<absl::StatusCode>(number) : absl::StatusCode::kUnknown, text};
 }
 
+absl::Status StatusOfHttp(const std::string& http_status) {
+  const std::string text = "not a gRPC response: HTTP status " + http_status + ", without grpc-status";
+  switch (ParseDigits(http_status).value_or(0)) {
+    case 400:
+      return absl::InternalError(text);
+    case 401:
+      return absl::UnauthenticatedError(text);
+    case 403:
+      return absl::PermissionDeniedError(text);
+    case 404:
+      return absl::UnimplementedError(text);
+    case 429:
+    case 502:
+    case 503:
+    case 504:
+      return absl::UnavailableError(text);
+    default:
+      return absl::UnknownError(text);
+  }
+}
+
 std::string FormatGrpcMessage(const absl::Status& status) {
   std::string text;
   for (const char byte : status.message().substr(0, kMaxMessageBytes)) {

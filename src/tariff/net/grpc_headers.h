@@ -31,6 +31,8 @@ std::string FormatGrpcTimeout(Duration timeout);
 // From grpc-status and grpc-message.
 absl::Status ParseGrpcStatus(std::string_view code, std::string_view message);
 std::string FormatGrpcMessage(const absl::Status& status);
+// Of a response without grpc-status, by gRPC's doc/http-grpc-status-mapping.md.
+absl::Status StatusOfHttp(const std::string& http_status);
 
 // How a call ends that its server never began, as when it crosses a GOAWAY. It is safe to make again.
 inline absl::Status RefusedCall() { return absl::UnavailableError("call reset: REFUSED_STREAM"); }

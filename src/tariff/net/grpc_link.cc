@@ -162,7 +162,7 @@ class UnaryCall final : public ServedCall {
 
   void OnMessage(Time now, std::string_view bytes) override {
     overdue_.Cancel();
-    if (open()) return Finish(absl::InvalidArgumentError("Rank takes one request"));
+    if (open()) return Finish(absl::UnimplementedError("Rank takes one request"));
     wire::Message message;
     if (const absl::Status parsed = Parse(bytes, message); !parsed.ok()) return Finish(parsed);
     v1::RankRequest& request = *message.mutable_call();
@@ -178,7 +178,7 @@ class UnaryCall final : public ServedCall {
   }
 
   void OnHalfClose(Time /*now*/) override {
-    if (!open()) Finish(absl::InvalidArgumentError("Rank takes one request"));
+    if (!open()) Finish(absl::UnimplementedError("Rank takes one request"));
   }
 
   Time started_;

@@ -19,6 +19,7 @@ using grpc::health::v1::HealthCheckResponse;
 using grpc::reflection::v1::ServerReflectionRequest;
 using grpc::reflection::v1::ServerReflectionResponse;
 
+constexpr const char* kOneRequest = "the call takes one HealthCheckRequest";
 constexpr Duration kWatchPeriod = std::chrono::milliseconds(50);
 
 }  // namespace
@@ -38,9 +39,9 @@ class StandardServices::Health final : public GrpcCall {
  private:
   void OnMessage(Time now, std::string_view bytes) override {
     HealthCheckRequest request;
-    if (std::exchange(asked_, true) || !request.ParseFromString(std::string(bytes))) {
-      return Finish(absl::InvalidArgumentError("the call takes one HealthCheckRequest"));
-    }
+    if (std::exchange(asked_, true)) return Finish(absl::UnimplementedError(kOneRequest));
+    if (!request.ParseFromString(std::string(bytes)))
+      return Finish(absl::InternalError("the message is not a HealthCheckRequest"));
     if (request.service().empty() || request.service() == "tariff.v1.Ranking") return Report(now);
     if (!watch_) return Finish(absl::NotFoundError("no service " + request.service()));
     response_.set_status(HealthCheckResponse::SERVICE_UNKNOWN);
@@ -48,7 +49,7 @@ class StandardServices::Health final : public GrpcCall {
   }
 
   void OnHalfClose(Time /*now*/) override {
-    if (!asked_) Finish(absl::InvalidArgumentError("the call takes one HealthCheckRequest"));
+    if (!asked_) Finish(absl::UnimplementedError(kOneRequest));
   }
 
   void Report(Time now) {
@@ -80,7 +81,7 @@ class Reflection final : public GrpcCall {
     ServerReflectionResponse response;
     ServerReflectionRequest& request = *response.mutable_original_request();
     if (!request.ParseFromString(std::string(bytes))) {
-      return Finish(absl::InvalidArgumentError("the message is not a ServerReflectionRequest"));
+      return Finish(absl::InternalError("the message is not a ServerReflectionRequest"));
     }
     response.set_valid_host(request.host());
     const DescriptorPool& pool = *DescriptorPool::generated_pool();

@@ -14,6 +14,10 @@ server is silent. One standing thread lets one silent name hold up all others.
 Of the rest, a handshake runs on the loop if its side thread cannot start, and so does a guard's audit. A round of learning, and the store's upkeep, wait for
 their next turn. A node that cannot start its lasting threads exits with code 8 and the cause.
 
-**Limit.** etcd is a Go program, and ends if its runtime is refused a thread. Its guard lives on, and starts it again.
+The guard's gRPC server started and ended threads as calls came, and failed a call for which it got none. It now keeps a fixed number. gRPC also aborts if it is
+refused one as it starts, so the guard first checks that there is room.
+
+**Limit.** etcd is a Go program, and ends if its runtime is refused a thread. Its guard lives on, and starts it again once it can. With all three members under
+one exhausted limit, the store lost its quorum, and had it back within 3 s of the limit's end.
 
 **Tests.** `ThreadLimit.*`, `test_thread_limit.py`.

@@ -13,9 +13,9 @@ def start_control(fleet):
     fleet.start_coordinator("--policy", ROOT / "tests/net/policy.toml")
 
 
-def start_relay(fleet, ip):
+def start_relay(fleet, ip, coordinators=None):
     place = ["--name", ip, "--region", "east", "--listen", f"{ip}:7420"]
-    fleet.start(ip, "relay", *place, "--coordinators", fleet.coordinator)
+    fleet.start(ip, "relay", *place, "--coordinators", coordinators or fleet.coordinator)
     fleet.await_log(ip, "ready\n")
 
 
@@ -24,9 +24,9 @@ def start_matcher(fleet):
     fleet.start("matcher", "matcher", *place, "--coordinators", "up.test:7420")
 
 
-def links_to(ip):
+def links_to(ip, port=7420):
     """The ports that they come from."""
-    listed = subprocess.check_output(["ss", "-Htn", "state", "established", "dst", f"{ip}:7420"], text=True)
+    listed = subprocess.check_output(["ss", "-Htn", "state", "established", "dst", f"{ip}:{port}"], text=True)
     return {line.split()[2] for line in listed.splitlines()}
 
 
@@ -37,7 +37,7 @@ def test_a_link_follows_its_name_though_the_peer_would_keep_it(fleet, names):
         start_relay(fleet, ip)
     names.addresses["up"] = ["127.0.7.1"]
     start_matcher(fleet)
-    fleet.await_log("matcher", "ready\n")
+    wait_for(lambda: links_to("127.0.7.1"), "a link")
     names.addresses["up"] = ["127.0.7.2"]
     wait_for(lambda: links_to("127.0.7.2") and not links_to("127.0.7.1"), "the move")
 
@@ -48,8 +48,7 @@ def test_a_link_outlives_its_name_and_look_ups_back_off(fleet, names):
     start_relay(fleet, "127.0.7.1")
     names.addresses["up"] = ["127.0.7.1"]
     start_matcher(fleet)
-    fleet.await_log("matcher", "ready\n")
-    link, asked = links_to("127.0.7.1"), []
+    link, asked = wait_for(lambda: links_to("127.0.7.1"), "a link"), []
     names.gone.add("up")
     names.ignored = lambda server, name: asked.append(time.monotonic())
     wait_for(lambda: asked and asked[-1] - asked[0] > 7, "more look-ups")
@@ -63,5 +62,21 @@ def test_nodes_and_commands_pass_over_an_address_that_accepts_and_hangs(fleet, n
     with socket.create_server(("127.0.0.2", 7420)):
         names.addresses["up"] = ["127.0.0.2", fleet.ip]
         fleet.tariff("status", "--coordinators", "up.test:7420")
-        start_matcher(fleet)
-        fleet.await_log("matcher", "ready\n")
+        start_relay(fleet, "127.0.7.1", "up.test:7420")
+
+
+@isolated
+def test_a_host_that_waits_for_a_place_dials_again(fleet, names):
+    start_control(fleet)
+    names.addresses["up"] = [fleet.ip]
+    start_matcher(fleet)
+    place = ["--region", "east", "--class", "plain", "--number", 7]
+    fleet.start("host", "host", *place, "--ranker", "fennel", "--matchers", "127.0.0.1:7500")
+
+    def lasting_link():
+        link = links_to("127.0.0.1", 7500)
+        time.sleep(1.5)
+        return link & links_to("127.0.0.1", 7500)
+
+    parked = wait_for(lasting_link, "a link that is kept waiting")
+    wait_for(lambda: lasting_link() - parked, "another")

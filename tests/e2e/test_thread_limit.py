@@ -9,7 +9,7 @@ from harness import TARIFF
 
 
 @pytest.mark.parametrize("words", [
-    "host --region east --class plain --number 0 --ranker fennel --matchers {ip}:7500",
+    "host --region east --class plain --number 0 --ranker fennel --real-cpu --matchers {ip}:7500",
     "coordinator --name c --region east --listen {ip}:7420 --store {ip}:7430",
     "store run --new --listen {ip}:7430 --members {ip}:7430 --data {folder}/data",
 ], ids=["host", "coordinator", "store"])

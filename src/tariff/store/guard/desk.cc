@@ -1,8 +1,11 @@
 #include "tariff/store/guard/desk.h"
 
 #include <grpcpp/grpcpp.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <mutex>
+#include <thread>
 
 #include "tariff/net/loop.h"
 #include "tariff/wire/guard.grpc.pb.h"
@@ -10,8 +13,20 @@
 namespace tariff::store {
 namespace {
 
-constexpr int kMaxThreads = 32;
+// For reports, beside one for each member that may be fetching a seed.
+constexpr int kSpareThreads = 3;
 constexpr int kCertificateCheckSeconds = 1;
+
+// gRPC aborts if it is refused a thread as it starts, so this throws first. Release 1.51 takes one for each
+// core, up to 32, and six for timers, executors and certificates.
+void CheckRoomForThreads(int servers) {
+  std::vector<std::jthread> threads(servers + std::clamp<int64_t>(sysconf(_SC_NPROCESSORS_CONF), 2, 32) + 6);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    });
+  }
+}
 
 // They follow their files, as etcd's do.
 std::shared_ptr<grpc::ServerCredentials> Credentials(const GuardOptions& member) {
@@ -35,13 +50,18 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
 
   absl::Status Listen(const GuardOptions& options) {
     client_ = Tls::Load(options.access.certs, "store-client", "store-ca").value_or(nullptr);
+    // By default gRPC starts and ends threads as calls come, and refuses a call for which it gets none.
+    const int threads = static_cast<int>(options.access.members.size()) + kSpareThreads;
+    CheckRoomForThreads(threads);
     const auto credentials = Credentials(options);
     const std::string address = AddressOf(BoundAddress(options), Port::kGuard);
     server_ = grpc::ServerBuilder()
                   .AddListeningPort(address, credentials)
                   .AddChannelArgument(GRPC_ARG_ALLOW_REUSEPORT, 0)
                   .SetMaxReceiveMessageSize(kMaxDatabaseBytes)
-                  .SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(kMaxThreads))
+                  .SetResourceQuota(grpc::ResourceQuota().SetMaxThreads(threads))
+                  .SetSyncServerOption(grpc::ServerBuilder::MIN_POLLERS, threads)
+                  .SetSyncServerOption(grpc::ServerBuilder::MAX_POLLERS, threads)
                   .RegisterService(this)
                   .BuildAndStart();
     return server_ ? absl::OkStatus() : absl::UnavailableError("cannot listen on " + address);

@@ -1,4 +1,5 @@
 #include "tariff/store/guard/upkeep.h"
+#include "tariff/net/errands.h"
 
 #include <spdlog/spdlog.h>
 
@@ -18,14 +19,18 @@ constexpr int64_t kPeriodsToCompact = 3;
 Upkeep::Upkeep(const GuardOptions& options)
     : options_(options), rpc_(options.access), url_(UrlOf(options.listen, Port::kClient)) {}
 
-void Upkeep::Begin(const std::filesystem::path& database) try {
+void Upkeep::Begin(const std::filesystem::path& database) {
   if (round_.valid() && round_.wait_for(Duration(0)) != std::future_status::ready) return;
   database_ = database;
-  round_ = std::async(std::launch::async, [this] {
+  const auto round = std::make_shared<std::packaged_task<void()>>([this] {
     if (const absl::Status kept = Run(); !kept.ok()) spdlog::info("upkeep: {}", kept.ToString());
   });
-} catch (const std::system_error& refused) {
-  spdlog::warn("upkeep waits for a thread: {}", refused.what());
+  round_ = round->get_future();
+  RunErrand([round] { (*round)(); });
+}
+
+Upkeep::~Upkeep() {
+  if (round_.valid()) round_.wait();
 }
 
 absl::Status Upkeep::Run() {

@@ -16,6 +16,7 @@ class Upkeep {
   static constexpr Duration kPeriod = std::chrono::seconds(2);
 
   explicit Upkeep(const GuardOptions& options);
+  ~Upkeep();
 
   // Starts a round, unless one is under way. It has a thread of its own, since its calls hang when the quorum
   // goes, and the guard must then say so at once.

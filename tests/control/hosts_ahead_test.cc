@@ -1,11 +1,84 @@
-// The store, the coordinators and the routers return from older disks, while the hosts run on.
+// The store returns from older disks and the coordinators restart, while hosts or routers run on.
 #include "control/small_fleet.h"
+#include "tariff/policy/allowances.h"
 
 namespace tariff {
 namespace {
 
+class NodesAheadOfTheStore : public SmallFleet {
+ protected:
+  // As an operator would, with a backup of what the store has.
+  void RestoreWhatItHas() {
+    store().Restore(Snapshot::Make(RestoredState(store().newest()->state(), Version{1 << 30})).value());
+    RunFor(4s);
+  }
+  void RestartInTurn(Kind kind) {
+    for (const NodeId node : All(kind)) {
+      Restart({node});
+      RunFor(2s);
+    }
+  }
+  // Returns the hosts' versions, summed.
+  double LoseACutAndCountPastIt(const std::vector<Kind>& restarted) {
+    const size_t old_disk = store().versions().size();
+    for (int step = 0; step < 5; ++step) SetBudget(0.4 - step * 0.001);
+    RunFor(2s);
+    std::vector<NodeId> nodes;
+    for (const Kind kind : restarted) std::ranges::copy(All(kind), back_inserter(nodes));
+    for (const NodeId node : nodes) engine().Kill(node);
+    RunFor(1s);
+    const Version lost = store().newest()->version();
+    const double held = Metric(Kind::kHost, "tariff_version");
+    store().Rewind(old_disk);
+    Restart(nodes);
+    RunFor(4s);
+    for (int step = 0; step < 100 && store().newest()->version() <= lost; ++step) SetBudget(0.95);
+    EXPECT_GT(store().newest()->version(), lost);
+    return held;
+  }
+  void ExpectNamedUntilARestore(double held, const std::string& name) {
+    const Version change{SetBudget(0.96)};
+    RunFor(3s);
+    EXPECT_EQ(Metric(Kind::kHost, "tariff_version"), held);
+    for (const NodeId node : coordinators_) {
+      EXPECT_THAT(DescribeLacking(StatusAt(node), change),
+                  testing::ContainsRegex(name + " is at version [0-9]+ that the store has lost"));
+    }
+    RestoreWhatItHas();
+    const Version next{SetBudget(0.97)};
+    RunFor(3s);
+    EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), next), "");
+    EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
+  }
+};
+
+TEST_F(NodesAheadOfTheStore, RoutersKeepALostCutAndStayNamedThoughTheCoordinatorsRestartAgain) {
+  const double held = LoseACutAndCountPastIt({Kind::kCoordinator});
+  RestartInTurn(Kind::kCoordinator);
+  ExpectNamedUntilARestore(held, "matcher/0");
+}
+
+TEST_F(NodesAheadOfTheStore, HostsKeepALostCutAndStayNamedThoughEverythingElseRestartsAgain) {
+  const double held = LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway}) RestartInTurn(kind);
+  ExpectNamedUntilARestore(held, "east/gen2/0");
+}
+
+TEST_F(NodesAheadOfTheStore, NoneIsNamedAfterARestoreOfAnEarlierBackup) {
+  const wire::State backup = store().newest()->state();
+  SetBudget(0.4);
+  RunFor(2s);
+  store().Restore(Snapshot::Make(RestoredState(backup, Version{1000})).value());
+  RunFor(3s);
+  RestartInTurn(Kind::kMatcher);
+  const Version change{SetBudget(0.96)};
+  RunFor(2s);
+  EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), change), "");
+  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
+}
+
 enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };
-class HostsAheadOfTheStore : public SmallFleet, public testing::WithParamInterface<StayDown> {};
+class HostsAheadOfTheStore : public NodesAheadOfTheStore, public testing::WithParamInterface<StayDown> {};
 INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore,
                          testing::Values(kNone, kHalfOfTheCoordinators, kThoseAndAMatcher));
 
@@ -36,6 +109,7 @@ TEST_P(HostsAheadOfTheStore, AreNamedAndNoChangeIsInForceUntilTheyHaveIt) {
   }
   EXPECT_GT(changes, 5);
 
+  RestoreWhatItHas();
   const uint64_t version = SetBudget(0.96);
   RunFor(2s);
   EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), Version{version}), "");

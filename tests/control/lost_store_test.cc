@@ -213,7 +213,7 @@ TEST_F(OvertakingStore, IsRefilledThoughTheHolderCannotReachIt) {
   ExpectAllInStep();
 }
 
-TEST_F(OvertakingStore, TakesALostChangeFromNoRouterByWayOfAnother) {
+TEST_F(OvertakingStore, TakesALostChangeFromNoRouterUntilARefillTellsOfTheLoss) {
   paused_ = {All(Kind::kGateway).back()};
   Fork(30);
   CountPast();
@@ -223,6 +223,9 @@ TEST_F(OvertakingStore, TakesALostChangeFromNoRouterByWayOfAnother) {
   EXPECT_EQ(BudgetAt(paused_[0]), 0.8);
   Change(0.3);
   RunFor(1s);
+  EXPECT_EQ(BudgetAt(paused_[0]), 0.8);
+  EXPECT_EQ(BudgetAfterItsReturn(), 0.3);
+  EXPECT_THAT(Summary(), HasSubstr("are lost"));
   EXPECT_EQ(BudgetAt(paused_[0]), 0.3);
 }
 
@@ -421,10 +424,12 @@ class TwinVersion : public ForkedStore {
   }
 };
 
-TEST_F(TwinVersion, OfARouterIsReplaced) {
+TEST_F(TwinVersion, OfARouterIsNamed) {
   const NodeId gateway = All(Kind::kGateway).front();
   CountUpWithout({gateway});
-  EXPECT_LT(BudgetAt(gateway), 0.4);
+  EXPECT_GT(BudgetAt(gateway), 0.8);
+  EXPECT_THAT(DescribeLacking(StatusAt(coordinators_[0]), lost_),
+              testing::ContainsRegex("gateway/0 is at version [0-9]+ that the store has lost"));
 }
 
 TEST_F(TwinVersion, OfACoordinatorIsReplacedAndNothingIsBuiltOnIt) {

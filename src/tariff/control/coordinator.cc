@@ -133,8 +133,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnVersion(Time now) override;
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
-    return ahead_.IsAhead(RouterName(peer.hello), Version{peer.hello.version()}) ? nullptr
-                                                                                 : quorum_.released();
+    return ahead_.IsAhead(RouterName(peer.hello), peer.version) ? nullptr : quorum_.released();
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
@@ -145,6 +144,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time NextTick() const override { return tick_at_; }
   void OnTick(Time now) override;
 
+  bool IsAhead(Time now, const Peer& router);
   void OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message);
   void OnCellReport(Time now, wire::CellReport& report);
   void OnGatewayReport(Time now, wire::GatewayReport& report);
@@ -251,9 +251,9 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
-  if (ahead_.Check(now, RouterName(peer.hello), peer.hello.region(), Version{peer.hello.version()})) {
+  if (IsAhead(now, peer)) {
     return Refuse(now, peer.link,
-                  absl::StrCat("it has version ", peer.hello.version(), ", which the store lacks"));
+                  absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
   }
   if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request().id());
   if (message.has_cell_report()) return OnCellReport(now, *message.mutable_cell_report());
@@ -261,6 +261,14 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (!peer.Is(wire::Hello::RELAY)) return;
   if (message.has_control()) OnRelayed(now, *message.mutable_control());
   if (message.has_gateway_list()) gateway_lists_.OnRelayList(peer, message.gateway_list());
+}
+
+// A version that it took after its hello is judged by its reports, since one that is only a moment ahead
+// must not cost it the link.
+bool MeshCoordinator::IsAhead(Time now, const Peer& router) {
+  const std::string name = RouterName(router.hello);
+  if (router.version != Version{router.hello.version()}) return ahead_.IsAhead(name, router.version);
+  return ahead_.Check(now, name, router.hello.region(), router.version, router.hello.tip());
 }
 
 void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
@@ -299,7 +307,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire:
 }
 
 bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
-  if (ahead_.Check(now, report.name(), report.region(), Version{report.version()}) ||
+  if (ahead_.Check(now, report.name(), report.region(), Version{report.version()}, report.tip()) ||
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
   reports_.Add(now, report);
@@ -307,7 +315,8 @@ bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
 }
 
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
-  if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()}) ||
+  if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()},
+                   report.tip()) ||
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
   const auto standby_counts = [&] {

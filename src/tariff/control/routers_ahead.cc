@@ -5,11 +5,16 @@ namespace {
 
 constexpr size_t kMostRouters = 1 << 16;
 
+bool Lacks(const Snapshot& stored, Version version, const wire::LineageTip& tip) {
+  return stored.version() < version || DivergesFrom(stored, tip);
+}
+
 }  // namespace
 
 bool RoutersAhead::Stands(const Router& router) const {
   return router.stored &&
-         (known() <= router.version || Number(known()) < Number(*router.stored) + kLostVersions);
+         (known() <= router.version || Number(known()) < Number(*router.stored) + kLostVersions ||
+          DivergesFrom(*store_.known(), router.tip));
 }
 
 bool RoutersAhead::IsAhead(const std::string& name, Version version) const {
@@ -17,20 +22,22 @@ bool RoutersAhead::IsAhead(const std::string& name, Version version) const {
   return found != routers_.end() && found->second.version == version && Stands(found->second);
 }
 
-bool RoutersAhead::Check(Time now, const std::string& name, const std::string& region, Version version) {
+bool RoutersAhead::Check(Time now, const std::string& name, const std::string& region, Version version,
+                         const wire::LineageTip& tip) {
   if (const auto found = routers_.find(name); found != routers_.end()) {
     const Router& router = found->second;
     if (router.version == version && (!router.stored || Stands(router))) return true;
     // A report from before its last version may come late, by way of a colleague.
     if (version == Version{} || version >= router.version || !Stands(router)) routers_.erase(found);
   }
-  if (version <= known() || !store_.Reachable(now)) return false;
+  const bool lacked = store_.known() ? Lacks(*store_.known(), version, tip) : version > Version{};
+  if (!lacked || !store_.Reachable(now)) return false;
   if (!store_.known() || store_.Behind() || routers_.size() >= kMostRouters) return true;
-  if (!routers_.emplace(name, Router{region, version, std::nullopt}).second) return true;
+  if (!routers_.emplace(name, Router{region, version, tip, std::nullopt}).second) return true;
   store_.Read(now, [this, name, version](Time /*at*/, const absl::StatusOr<SnapshotPtr>& read) {
     const auto found = routers_.find(name);
     if (found == routers_.end() || found->second.version != version || found->second.stored) return;
-    if (read.ok() && *read && !store_.Behind() && (*read)->version() < version) {
+    if (read.ok() && *read && !store_.Behind() && Lacks(**read, version, found->second.tip)) {
       found->second.stored = (*read)->version();
     } else {
       routers_.erase(found);

@@ -10,14 +10,16 @@ namespace tariff {
 
 // The routers that hold a version which the store has lost. The store will give that number to another
 // policy, so such a router is not heard again until it has another version, or a restore or a refill has
-// passed over its number. What a router says never moves the store.
+// passed over its number and accounts for its last change. Routers state that change, so a coordinator that
+// has restarted finds them again. What a router says never moves the store.
 class RoutersAhead {
  public:
   explicit RoutersAhead(StoreLink& store) : store_(store) {}
 
   // Notes a router's version, and returns whether the router must not be heard. One that is only a moment
   // ahead of the coordinator is cleared by a read.
-  bool Check(Time now, const std::string& name, const std::string& region, Version version);
+  bool Check(Time now, const std::string& name, const std::string& region, Version version,
+             const wire::LineageTip& tip);
   // Whether a read has shown that its version is lost.
   bool IsAhead(const std::string& name, Version version) const;
   void Fill(FleetView& view) const;
@@ -26,6 +28,8 @@ class RoutersAhead {
   struct Router {
     std::string region;
     Version version{};
+    // Empty if it runs 0.3.0 or earlier.
+    wire::LineageTip tip;
     // What the store had instead. Absent until it has said.
     std::optional<Version> stored;
   };

@@ -5,16 +5,17 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 
-// The hosts that hold a version which the store has lost. They take no version up to their own, so no change
-// is in force on them, whatever its number.
+// The hosts that hold a version which the store has lost. They take no version up to their own, and are
+// offered none that lacks their last change. So no change is in force on them, whatever its number.
 class HostsAhead {
  public:
   // With each report. Returns whether the matcher must start a read, to tell such a host from one that the
   // other matcher has given a version that is still on its way.
-  bool Describe(Time now, std::span<Peer* const> peers, Version own, wire::CellReport& report) {
+  bool Describe(Time now, std::span<Peer* const> peers, const Snapshot& own, wire::CellReport& report) {
     absl::flat_hash_map<LinkId, Lead> leads;
     bool asks = false;
     for (const Peer* peer : peers) {
@@ -22,7 +23,11 @@ class HostsAhead {
       const auto known = leads_.find(peer->link);
       Lead lead = known != leads_.end() && known->second.version == peer->version ? known->second
                                                                                   : Lead{peer->version, now};
-      if (!lead.lost && peer->version <= own) continue;
+      if (DivergesFrom(own, peer->tip())) {
+        Name(*peer, report);
+        continue;
+      }
+      if (!lead.lost && peer->version <= own.version()) continue;
       if (now >= lead.since + kUsualDelivery && !std::exchange(lead.asked, true)) asks = true;
       leads[peer->link] = lead;
       if (lead.lost) Name(*peer, report);

@@ -13,6 +13,7 @@
 #include "tariff/policy/confirmation.h"
 #include "tariff/policy/departed.h"
 #include "tariff/policy/handovers.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
@@ -128,7 +129,8 @@ class Matcher final : public RouterRole {
   void OnResume(Time now) override;
   void OnPartialRead(Time now) override { Trust(now); }
   SnapshotPtr StateFor(const Peer& peer) const override {
-    return peer.Is(wire::Hello::HOST) ? slice_ : snapshot();
+    if (!peer.Is(wire::Hello::HOST)) return snapshot();
+    return slice_ && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
   }
   bool CanWait(const Peer& host) const override { return host.offered >= matters_; }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
@@ -495,7 +497,7 @@ wire::Message Matcher::CountHeads(Time now) {
   report.set_serving(serving_ || (trusted_ && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
   roster_.CountHeads(now, report);
-  if (hosts_ahead_.Describe(now, peers(), version(), report)) Read(now);
+  if (snapshot() && hosts_ahead_.Describe(now, peers(), *snapshot(), report)) Read(now);
   before_restore_.Describe(now, roster_, report);
   return message;
 }

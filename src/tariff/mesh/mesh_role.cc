@@ -43,12 +43,6 @@ bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
   return upwards ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
 }
 
-// After the store has lost versions, a router may pass on a high number with an older policy. Only
-// coordinators can give a change up.
-bool Undoes(const Snapshot& offered, const Snapshot& own) {
-  return !own.state().slice() && !AccountsFor(offered, own) && HasLaterChange(own, offered, /*stored=*/false);
-}
-
 }  // namespace
 
 std::string FleetName(uint64_t fleet) { return absl::StrCat("fleet ", absl::Hex(fleet, absl::kZeroPad16)); }
@@ -117,6 +111,7 @@ bool MeshRole::RefuseStranger(Time now, LinkId link, uint64_t fleet) {
 void MeshRole::Reintroduce(Time now, wire::Hello self) {
   self.set_protocol(kProtocol);
   self.set_fleet(self_.fleet());
+  *self.mutable_tip() = self_.tip();
   self_ = std::move(self);
   while (!peers_.empty()) Drop(now, peers_.front()->link);
   while (!greeting_.empty()) Drop(now, greeting_.front());
@@ -165,6 +160,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
     peer.beat = message.beat();
+    NoteTip(peer.beat);
     peer.serving = peer.beat.serving();
     if (!peer.beat.scorers().empty()) *peer.hello.mutable_scorers() = peer.beat.scorers();
     peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
@@ -267,6 +263,20 @@ void MeshRole::SettleDoubts(Time now) {
   }
 }
 
+void MeshRole::NoteTip(const wire::Beat& beat) {
+  const uint64_t described = beat.tip().version();
+  if (self_.kind() == wire::Hello::HOST && described > tip().version() && Version{described} <= version())
+    *self_.mutable_tip() = beat.tip();
+}
+
+void MeshRole::FillTip(const Peer& peer, wire::Beat& beat) const {
+  const auto is_news = [&] {
+    return tip().change() != peer.tip().change() && !DivergesFrom(*snapshot_, peer.tip());
+  };
+  if (snapshot_ && (self_.kind() == wire::Hello::HOST || (peer.Is(wire::Hello::HOST) && is_news())))
+    *beat.mutable_tip() = tip();
+}
+
 void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
   peer.offered = std::max(peer.offered, snapshot->version());
   peer.hello.set_fleet(snapshot->state().fleet());
@@ -274,7 +284,10 @@ void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
   if (snapshot->version() == version() && signatures_.Keep(snapshot->signature())) {
     for (Peer* other : peers_) SendSignatures(now, *other);
   }
-  const bool declined = snapshot_ && !peer.IsControl() && Undoes(*snapshot, *snapshot_);
+  // A store that has lost versions counts on without their changes. Coordinators weigh that themselves, and
+  // matchers do so for their hosts.
+  const bool declined = self_.kind() != wire::Hello::COORDINATOR && self_.kind() != wire::Hello::HOST &&
+                        DivergesFrom(*snapshot, tip());
   // That peer's work follows it, though another has brought a newer one.
   if ((declined || snapshot->version() < version()) &&
       snapshot->catalog().layout() != snapshot_->catalog().layout())
@@ -294,6 +307,7 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
   if (snapshot_ && snapshot_->catalog().layout() != snapshot->catalog().layout())
     layouts_.Remember(snapshot_->catalog());
   snapshot_ = std::move(snapshot);
+  if (!snapshot_->state().slice()) *self_.mutable_tip() = TipOf(snapshot_->state());
   signatures_.Adopt(snapshot_);
   OnVersion(now);
   OfferVersion();
@@ -370,6 +384,7 @@ void MeshRole::SendBeat(Time now, Peer& peer, bool urgent, std::optional<wire::S
     signatures_.FillBeat(peer.beat, peer.version == version() ? snapshot_ : StateFor(peer), beat);
   if (signature) *beat.mutable_signature() = *std::move(signature);
   if (doubts_.contains(peer.link)) beat.set_signer_issued(0);
+  FillTip(peer, beat);
   FillBeat(now, peer, beat);
   peer.beat_at = now;
   peer.pulser.Spoke(now);

@@ -38,12 +38,15 @@ struct Peer : Upstream {
   Signatures::Crossed signatures;
 
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }
+  // Of a host: the latest that it has stated.
+  const wire::LineageTip& tip() const { return beat.has_tip() ? beat.tip() : hello.tip(); }
   bool IsControl() const { return Is(wire::Hello::COORDINATOR) || Is(wire::Hello::RELAY); }
 };
 
 // What every node does with its links: hello, beats, closing silent links, dialling again, and passing
-// versions from the newer end to the older before anything else. The node's own version only rises. Its first
-// version makes it part of a fleet for good, and it keeps no link to a node of another.
+// versions from the newer end to the older before anything else. The node's own version only rises, and each
+// descends from the one before unless a restore or a refill has told of the loss. Its first version makes it
+// part of a fleet for good, and it keeps no link to a node of another.
 class MeshRole : public virtual Role {
  public:
   void OnOpen(Time now, LinkId link, const Credential& peer) final;
@@ -58,6 +61,8 @@ class MeshRole : public virtual Role {
   // Null until the first version arrives.
   const SnapshotPtr& snapshot() const { return snapshot_; }
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
+  // Of that version. A host's is of the latest that a matcher has described.
+  const wire::LineageTip& tip() const { return self_.tip(); }
   // Makes work that has waited here follow snapshot(), as work that arrives already does.
   void CarryOver(wire::Work& work) const { layouts_.CarryOver(*snapshot_->pipeline(), work); }
 
@@ -156,6 +161,9 @@ class MeshRole : public virtual Role {
     size_t bytes = 0;
   };
 
+  // A slice has no lineage, so a host and its matchers keep that in their beats.
+  void NoteTip(const wire::Beat& beat);
+  void FillTip(const Peer& peer, wire::Beat& beat) const;
   void TakeState(Time now, Peer& peer, SnapshotPtr snapshot);
   void WaitBehind(Time now, LinkId link, wire::Message&& message);
   // Goes on with each link whose offer now passes the check.

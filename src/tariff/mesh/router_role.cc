@@ -58,9 +58,12 @@ void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
 }
 
 void RouterRole::Report(Time now, wire::Message& report) {
-  const uint64_t mark = snapshot() ? snapshot()->state().mark() : 0;
-  report.has_cell_report() ? report.mutable_cell_report()->set_mark(mark)
-                           : report.mutable_gateway_report()->set_mark(mark);
+  const auto identify = [&](auto& body) {
+    body.set_mark(snapshot() ? snapshot()->state().mark() : 0);
+    *body.mutable_tip() = tip();
+  };
+  report.has_cell_report() ? identify(*report.mutable_cell_report())
+                           : identify(*report.mutable_gateway_report());
   SendToCoordinators(now, report);
   if (ReachesControl(now) && !IsApart(now)) return;
   if (const Peer* neighbour = ReachesControl(now) ? PickAbroad(now) : PickUplink(now))

@@ -51,10 +51,10 @@ uint64_t RestoredVersion(const wire::State& state) {
 }
 
 // Whether an operator has restored the store between the two.
-bool IsRestoredAbove(const wire::State& next, const wire::State& held) {
+bool IsRestoredAbove(const wire::State& next, uint64_t held) {
   // A restore by release 0.2.0 leaves no lasting mark, but only a clock leaps this far.
   constexpr uint64_t kLeapToTheClock = uint64_t{1} << 40;
-  return RestoredVersion(next) > held.version() || next.version() >= held.version() + kLeapToTheClock;
+  return RestoredVersion(next) > held || next.version() >= held + kLeapToTheClock;
 }
 
 int64_t ChangedAtMs(const wire::State& state) {
@@ -63,9 +63,7 @@ int64_t ChangedAtMs(const wire::State& state) {
 
 enum class Descent { kYes, kNo, kForgotten };
 
-Descent DescentOf(const wire::State& next, const wire::State& held) {
-  if (IsRestoredAbove(held, next)) return Descent::kNo;
-  const Link last = LastChange(held);
+Descent DescentOf(const wire::State& next, const Link& last) {
   const wire::Lineage& lineage = next.lineage();
   const wire::Change& change = next.change();
   if (last.version == 0 || Lists(lineage.runs(), lineage.run_versions(), last) ||
@@ -73,6 +71,17 @@ Descent DescentOf(const wire::State& next, const wire::State& held) {
     return Descent::kYes;
   const uint64_t forgotten = last.is_receipt ? change.forgotten_version() : lineage.forgotten_version();
   return last.version <= forgotten ? Descent::kForgotten : Descent::kNo;
+}
+
+Descent DescentOf(const wire::State& next, const wire::State& held) {
+  return IsRestoredAbove(held, next.version()) ? Descent::kNo : DescentOf(next, LastChange(held));
+}
+
+bool AccountsFor(const wire::State& next, const wire::LineageTip& held) {
+  if (IsRestoredAbove(next, held.version())) return true;
+  const Descent descent = DescentOf(next, Link{held.run(), held.change(), held.is_receipt()});
+  // Receipts are soon forgotten, which is no sign of a fork.
+  return descent == Descent::kYes || (descent == Descent::kForgotten && held.is_receipt());
 }
 
 // Makes that run the latest.
@@ -99,17 +108,29 @@ void Enter(Link link, wire::Lineage& lineage) {
 }  // namespace
 
 bool AccountsFor(const Snapshot& next, const Snapshot& held) {
-  if (IsRestoredAbove(next.state(), held.state())) return true;
-  const Descent descent = DescentOf(next.state(), held.state());
-  // Receipts are soon forgotten, which is no sign of a fork.
-  return descent == Descent::kYes || (descent == Descent::kForgotten && LastChange(held.state()).is_receipt);
+  return !IsRestoredAbove(held.state(), next.state().version()) &&
+         AccountsFor(next.state(), TipOf(held.state()));
+}
+
+wire::LineageTip TipOf(const wire::State& state) {
+  const Link last = LastChange(state);
+  wire::LineageTip tip;
+  tip.set_version(state.version());
+  tip.set_run(last.run);
+  tip.set_change(last.version);
+  tip.set_is_receipt(last.is_receipt);
+  return tip;
+}
+
+bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held) {
+  return next.state().version() >= held.version() && !AccountsFor(next.state(), held);
 }
 
 bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored) {
   const Descent descent = DescentOf(other.state(), one.state());
   if (descent == Descent::kYes) return false;
   // A restore may have given that change up on purpose.
-  if (descent == Descent::kNo && !IsRestoredAbove(other.state(), one.state())) {
+  if (descent == Descent::kNo && !IsRestoredAbove(other.state(), one.state().version())) {
     // What the store has taken since its last break, it took after it had lost the other.
     const bool taken = stored && LastChange(one.state()).version > one.plan().restored_version();
     if (taken || AccountsFor(one, other)) return true;

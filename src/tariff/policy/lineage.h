@@ -15,6 +15,12 @@ inline constexpr int kRememberedRuns = 64;
 // versions below it. False if its lineage no longer reaches back that far.
 bool AccountsFor(const Snapshot& next, const Snapshot& held);
 
+// What another node needs to know of `state` for the check below.
+wire::LineageTip TipOf(const wire::State& state);
+// Whether `next` has reached the number of the version that `held` describes, and yet does not account for
+// it. To follow it would give up an acknowledged change that no operator has given up.
+bool DivergesFrom(const Snapshot& next, const wire::LineageTip& held);
+
 // Whether `one` has a change that `other` lacks, and was changed after any that only `other` has. `stored`
 // says that the store holds `one`. Operators' clocks decide only where nothing else can.
 bool HasLaterChange(const Snapshot& one, const Snapshot& other, bool stored);

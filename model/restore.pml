@@ -11,6 +11,7 @@
 #define A_CELL_IS_COUNTED_ONCE 5
 #define A_MATCHER_THAT_RESTARTED_RETURNS_NOTHING 6
 #define EVERY_CELL_CONFIRMS_BEFORE_THE_REST_IS_FREE 7
+#define ONLY_THE_LAST_LOST_VERSION_IS_RECALLED 8
 
 #define max(x, y) (x > y -> x : y)
 #define BUDGET 3
@@ -22,6 +23,8 @@ byte plan[3], held[3], spends[3], recalls[3];
 bool behind[3], told[3], confirmed[3], counted[3];
 bool restored;
 byte returned;
+// What a coordinator recalls of the first cell's plan. It stands in for matchers that have restarted.
+byte noted;
 
 #define is_open (restored && !(keeps(EVERY_CELL_CONFIRMS_BEFORE_THE_REST_IS_FREE) \
                  -> confirmed[0] && confirmed[1] && confirmed[2] : confirmed[0] && confirmed[1]))
@@ -57,7 +60,13 @@ init {
   steps(0)
   steps(1)
   steps(2)
+  :: d_step { !restored && !keeps(ONLY_THE_LAST_LOST_VERSION_IS_RECALLED) -> noted = plan[0] }
   :: d_step { !restored -> restored = true; restore(0); restore(1); restore(2) }
+  :: d_step {
+       !restored -> restored = true;
+       recalls[0] = (keeps(ONLY_THE_LAST_LOST_VERSION_IS_RECALLED) -> plan[0] : noted); behind[0] = false;
+       restore(0); restore(1); restore(2)
+     }
   :: assert(sum(spends) <= BUDGET)
   od
 }

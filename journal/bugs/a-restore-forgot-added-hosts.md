@@ -28,4 +28,4 @@ Hosts or gateways that happen to outlive the restore could tell some such histor
 it, what was not granted before stays idle.
 
 **Tests.** `Reshaping.ACellThatGrewAfterTheBackup*`, `SilentCell.NotEvenBaselines*`, `SilentCell.ACutAfterARestore*`, `SilentCell.ARestoreThatUndoes*` and
-`Allowances.FitTheBudgetsWhileCellsMiss*`. Expected to fail: `KnownBug.BaselinesPassTheBudgetAfterARestoreIfNoMatcherOrCoordinator*`.
+`Allowances.FitTheBudgetsWhileCellsMiss*`. The even part was later [given up](a-guess-after-a-restore-overspent.md).

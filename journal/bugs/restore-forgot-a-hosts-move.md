@@ -1,4 +1,4 @@
-# A restore forgot a host's move, and the host then served an older version (partly open)
+# A restore forgot a host's move, and the host then served an older version
 
 **Found by** a model-run reading of the code. A simulated run then showed it.
 
@@ -27,4 +27,4 @@ the host has only restarted, or has served under a restore meanwhile. Each moved
 and the coordinators restart. Now neither side has ever seen the host elsewhere. The restored cell hears what it would beside a dead cell with hosts that never moved, and the cut-off cell what it would after any host's restart. Hosts keep nothing on disk.
 So one of those two must always wait: every region beside a dead cell after a restore, or every restarted host behind a partition. Both are promised to serve. Moves made by release 0.2.0 have left no former home either.
 
-**Tests.** `Handover.AHostThatARestoreMovesBack*`, `Handover.OneCoordinatorThatOutlives*`, `Handover.NorDoes*`, `Handover.OnlyAMovedHost*`. Expected to fail: `KnownBugOfHandovers.*`.
+**Tests.** `Handover.AHostThatARestoreMovesBack*`, `Handover.OneCoordinatorThatOutlives*`, `Handover.NorDoes*`, `Handover.OnlyAMovedHost*`. The last case was later [closed by waiting](two-histories-lowered-a-hosts-version.md).

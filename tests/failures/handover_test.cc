@@ -1,8 +1,10 @@
 // Hosts change cell. A name belongs to one cell at a time, so its version, its spend and its number stay
 // whole.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "failures/reshaping.h"
+#include "tariff/admin/text.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/handovers.h"
 
@@ -75,6 +77,11 @@ class Handover : public ::testing::Test {
     });
   }
 
+  void Restore(const wire::State& backup, Version version) {
+    for (const NodeId node : down_) trial_->engine().Kill(node);
+    trial_->run().fleet().store().Restore(Snapshot::Make(RestoredState(backup, version)).value());
+    for (const NodeId node : down_) trial_->engine().Start(node);
+  }
   // The backup lists the host in the first cell, and the second is cut off with it.
   void MoveAndRestoreBehindACut(const std::vector<NodeId>& restarted = {}) {
     ListIn(0);
@@ -89,9 +96,7 @@ class Handover : public ::testing::Test {
   void RestoreBehindACut(const wire::State& backup, const std::vector<NodeId>& restarted = {}) {
     CutOffSecondCellsRouters();
     Wait(2s);
-    for (const NodeId node : down_) trial_->engine().Kill(node);
-    trial_->run().fleet().store().Restore(Snapshot::Make(RestoredState(backup, Version{1000})).value());
-    for (const NodeId node : down_) trial_->engine().Start(node);
+    Restore(backup, Version{1000});
     Wait(1s);
     Restart(restarted);
     for (const int cell : {0, 1}) {
@@ -186,7 +191,7 @@ TEST_F(Handover, AHostThatARestoreMovesBackServesNoOlderVersionThoughAllWhoKnewH
   ForgetAllAtTheRestore();
   MoveAndRestoreBehindACut();
   EXPECT_EQ(Reversions(), 0);
-  EXPECT_GT(trial_->Answers(trial_->Find(Kind::kHost, 0), 16s, 18s), 0) << "the cell's own hosts serve";
+  EXPECT_GT(trial_->Answers(trial_->Find(Kind::kHost, 0), 27s, 30s), 0);
   EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
 }
 
@@ -201,7 +206,7 @@ TEST_F(Handover, NorDoesOneWhoseFirstMoveCameAfterTheBackup) {
   ForgetAllAtTheRestore();
   RestoreBehindACut(backup);
   EXPECT_EQ(Reversions(), 0);
-  EXPECT_GT(trial_->Answers(host(), 14s, 16s), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
 }
 
 TEST_F(Handover, NorDoesOneThatIsAddedAgainAfterSuchARestore) {
@@ -241,16 +246,67 @@ TEST_F(Handover, OnlyAMovedHostNeedsAReadToRestart) {
   EXPECT_TRUE(trial_->Serving(host()));
 }
 
-using KnownBugOfHandovers = Handover;
-
 // An earlier restore gave up the history of this backup, and each history then added the host to another
 // cell.
-TEST_F(KnownBugOfHandovers, AHostThatTwoHistoriesAddedToTwoCellsCanServeAnOlderVersion) {
+TEST_F(Handover, AHostThatTwoHistoriesAddedToTwoCellsServesNoOlderVersion) {
   Begin(30s, 400);
   ForgetAllAtTheRestore();
   RestoreBehindACut(BackupWithoutAMove(3));
-  const double reversions = Reversions();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reversions, 0), "reversions");
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+// The matchers outlive the second, but have never known which hosts the cell had.
+TEST_F(Handover, NorDoesItIfThatBackupIsRestoredTwice) {
+  Begin(30s, 400);
+  const wire::State backup = BackupWithoutAMove(3);
+  ForgetAllAtTheRestore();
+  CutOffSecondCellsRouters();
+  Restore(backup, Version{500});
+  Wait(3s);
+  down_.clear();
+  RestoreBehindACut(backup);
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_GT(trial_->Answers(host(), 27s, 30s), 0);
+}
+
+TEST_F(Handover, HostsWaitForADeadCellAfterARestoreThatNobodyRecallsUntilItIsRetired) {
+  Begin(20s);
+  trial_->KillCell(1);
+  ForgetAllAtTheRestore();
+  Restore(wire::State(trial_->newest()), Version{1000});
+  Wait(6s);
+  EXPECT_THAT(FormatStatus(trial_->Status()), testing::HasSubstr("NOT YET CONFIRMED by east-1;"));
+  trial_->Edit([](wire::Policy& policy) {
+    policy.add_retired(policy.cells(1).name());
+    policy.mutable_cells()->RemoveLast();
+  });
+  Wait(3s);
+  EXPECT_EQ(trial_->Status().restore_awaits_size(), 0);
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_EQ(trial_->Answers(trial_->Find(Kind::kHost, 0), 4s, 9s), 0);
+  EXPECT_EQ(trial_->Unanswered(12s), 0);
+}
+
+TEST_F(Handover, AFleetThatRestartsWholeAtARestoreServesOnceEveryCellIsBack) {
+  Begin(12s);
+  for (const Kind kind : {Kind::kCoordinator, Kind::kMatcher, Kind::kGateway, Kind::kHost})
+    std::ranges::copy(trial_->run().fleet().layout().Find(kind), std::back_inserter(down_));
+  Restore(wire::State(trial_->newest()), Version{1000});
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_EQ(trial_->Unanswered(7s), 0);
+}
+
+TEST_F(Handover, HostsThatServedSinceARestoreThatNobodyRecallsGoOnWhenTheirMatchersRestart) {
+  Begin(16s);
+  trial_->KillCell(1);
+  down_ = trial_->run().fleet().layout().Find(Kind::kCoordinator);
+  Restore(wire::State(trial_->newest()), Version{1000});
+  Wait(5s);
+  ASSERT_TRUE(trial_->newest().plan().restore().unrecalled());
+  Restart(FirstMatchers());
+  EXPECT_EQ(Reversions(), 0);
+  EXPECT_EQ(trial_->Unanswered(11s), 0);
 }
 
 TEST_F(Handover, AMovedHostServesWhileHalfOfTheCoordinatorsAreDown) {
@@ -408,6 +464,8 @@ TEST_F(Handover, ACellsConfirmationOutlastsThatCellAndEveryCoordinator) {
       [](const std::string&) { return true; }, plan);
   EXPECT_EQ(plan.handovers_size(), 0);
 }
+
+using KnownBugOfHandovers = Handover;
 
 TEST_F(KnownBugOfHandovers, ARemovedCellThatRunsTakesTenSecondsToConfirmThat) {
   Begin(18s);

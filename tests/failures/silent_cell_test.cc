@@ -1,4 +1,5 @@
 // Cuts and restores that a cell, or a part of one, cannot confirm.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "failures/reshaping.h"
@@ -330,16 +331,14 @@ void RestoreAndForgetAll(Reshaping& trial, const wire::State& backup) {
 }
 
 TEST(SilentCell, LeavesBaselinesToCellsThatHaveForgottenWhatTheyHad) {
-  for (const auto restore : {RestoreAndForget, RestoreAndForgetAll}) {
-    Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(3));
-    const wire::State backup = GrowAndCutOffTheSecondCell(trial);
-    trial.KillCell(1);
-    trial.Partition({});
-    restore(trial, backup);
-    trial.run().Finish();
-    EXPECT_EQ(trial.Unanswered(17s), 0);
-    EXPECT_LT(trial.Lanes(17s, 20s), 1.2);
-  }
+  Reshaping trial(Script(20s, kTwoCells), WithASmallSecondCell(3));
+  const wire::State backup = GrowAndCutOffTheSecondCell(trial);
+  trial.KillCell(1);
+  trial.Partition({});
+  RestoreAndForget(trial, backup);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(17s), 0);
+  EXPECT_LT(trial.Lanes(17s, 20s), 1.2);
 }
 
 TEST(SilentCell, NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveForgottenWhatTheyHad) {
@@ -359,12 +358,75 @@ TEST(SilentCell, NotEvenBaselinesPassTheBudgetAfterARestoreThoughTheOthersHaveFo
 
 // No process that the planner hears has run before, so it sees the same whether the second cell is dead or
 // not.
-TEST(KnownBug, BaselinesPassTheBudgetAfterARestoreIfNoMatcherOrCoordinatorRecallsWhatACellHad) {
+TEST(SilentCell, NotEvenBaselinesPassTheBudgetAfterARestoreThatNobodyRecalls) {
   Reshaping trial(Script(20s, kTwoBusyCells), WithASmallSecondCell(3));
   const wire::State backup = GrowAndCutOffTheSecondCell(trial);
   RestoreAndForgetAll(trial, backup);
   trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.MostLanes(17s, 20s), 1.05 * 3), "MostLanes");
+  EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
+}
+
+// No host can have changed region, so only the budget makes the east wait.
+constexpr std::string_view kTwoBusyRegions = R"(
+  regions.east = { hosts = { gen2 = 4 }, rate = 800, rtt_ms = { west = 40 } }
+  regions.west = { hosts = { gen2 = 4 }, rate = 1200 }
+)";
+
+void MoveTheBudgetWest(wire::Policy& policy) {
+  FirstPool(policy, 1).set_count(4);
+  policy.mutable_regions(0)->set_budget_lanes(1);
+}
+
+TEST(SilentCell, NorDoTheyIfItIsInAnotherRegion) {
+  Reshaping trial(Script(20s, kTwoBusyRegions), WithASmallSecondCell(3));
+  const wire::State backup = trial.newest();
+  trial.Edit(MoveTheBudgetWest);
+  trial.Until(8s);
+  trial.CutOffCell(1);
+  RestoreAndForgetAll(trial, backup);
+  trial.run().Finish();
+  EXPECT_LE(trial.MostLanes(2s, 20s), 1.05 * 3);
+}
+
+TEST(SilentCell, NorDoTheyIfTheOnlyCoordinatorThatOutlivedTheRestoreHadMissedTheCellsGrowth) {
+  Reshaping trial(Script(22s, kTwoBusyRegions), WithASmallSecondCell(3));
+  trial.Until(3s);
+  const wire::State backup = trial.newest();
+  std::vector<NodeId> restarted = trial.run().fleet().layout().Find(Kind::kCoordinator);
+  trial.Partition({restarted.back()});
+  restarted.pop_back();
+  trial.Edit(MoveTheBudgetWest);
+  trial.Until(10s);
+  for (const NodeId node : restarted) trial.engine().Kill(node);
+  trial.CutOffCell(1);
+  RestoreAndForget(trial, backup);
+  for (const NodeId node : restarted) trial.engine().Start(node);
+  trial.run().Finish();
+  EXPECT_GT(trial.newest().plan().restore().recalled_version(), backup.version() - 1);
+  EXPECT_LE(trial.MostLanes(2s, 22s), 1.05 * 3);
+}
+
+void RetireTheWest(wire::Policy& policy) {
+  policy.add_retired(policy.cells(1).name());
+  policy.mutable_cells()->RemoveLast();
+  policy.mutable_regions()->RemoveLast();
+  policy.mutable_regions(0)->clear_rtt_ms();
+}
+
+TEST(SilentCell, IsNamedAfterARestoreThatNobodyRecallsAndFreesTheBudgetOnceItIsRetired) {
+  Reshaping trial(Script(26s, R"(
+    regions.east = { hosts = { gen2 = 4 }, rate = 200, rtt_ms = { west = 40 } }
+    regions.west = { hosts = { gen2 = 4 }, rate = 0 })"),
+                  WithFirstPolicy([](wire::Policy& policy) { policy.set_fleet_budget_lanes(3); }));
+  trial.Until(8s);
+  trial.KillCell(1);
+  RestoreAndForgetAll(trial, wire::State(trial.newest()));
+  trial.Until(19s);
+  EXPECT_EQ(trial.Lanes(16s, 19s), 0);
+  EXPECT_THAT(trial.Status().restore_awaits(), testing::ElementsAre("west-0"));
+  trial.Edit(RetireTheWest);
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(21s), 0);
 }
 
 TEST(SilentCell, AllThatARestoreHoldsBackForItIsCalledStranded) {
@@ -487,6 +549,9 @@ TEST(SilentCell, ADeadHostAndARegionsCoordinatorsDoNotStopTheRestAfterARestore) 
     trial.engine().Kill(trial.cell(0).hosts[0]);
     const wire::State backup = trial.newest();
     forget ? RestoreAndForget(trial, backup) : Restore(trial, backup, Version{1000}, 10s);
+    trial.Until(16s);
+    // Nobody can say that the east still had what its backup shows.
+    if (forget) trial.Edit(RetireTheWest);
     trial.run().Finish();
     EXPECT_EQ(trial.Unanswered(19s), 0) << forget;
   }

@@ -10,6 +10,7 @@
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/confirmation.h"
+#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -279,6 +280,7 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   AddAnswers(policy, surveys, status);
   AddOverrides(policy, status);
   JudgeHealth(surveys, status);
+  for (const std::string& cell : AwaitedByTheRestore(snapshot.state())) status.add_restore_awaits(cell);
   return status;
 }
 

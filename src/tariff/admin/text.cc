@@ -161,6 +161,11 @@ std::string Heading(const Status& status) {
       rows.push_back({"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " +
                                       region.name() + " may be spending"});
   }
+  if (const auto& cells = status.restore_awaits(); !cells.empty()) {
+    rows.push_back({"Restore", "NOT YET CONFIRMED by " + FirstFew({cells.begin(), cells.end()}) +
+                                   "; the budget and hosts that they may have are given to no other cell"});
+    rows.push_back({"", "start or reach both matchers of each, or remove it and list it under `retired`"});
+  }
   if (status.has_learning()) std::ranges::move(LearningRows(status.learning()), std::back_inserter(rows));
   if (!status.pinned_depth().empty())
     rows.push_back({status.shadow() ? "Shadow mode" : "PINNED", "serves " + status.pinned_depth()});

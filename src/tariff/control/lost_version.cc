@@ -87,10 +87,13 @@ void LostVersion::Adopt(SnapshotPtr snapshot, bool was_current) {
 }
 
 void LostVersion::EnterIn(wire::State& state) const {
-  if (lost_ && Settles(state)) state.mutable_plan()->mutable_restore()->clear_unrecalled();
+  // A cell may have given up since what any earlier version gave it.
+  if (was_last_ && IsNews(state)) {
+    state.mutable_plan()->mutable_restore()->clear_unrecalled();
+    RecallAllowances(*lost_, state);
+  }
   if (!lost_ || !IsNewsTo(state)) return;
   state.mutable_plan()->mutable_restore()->set_recalled_version(lost_->version());
-  RecallAllowances(*lost_, state);
   LimitReturns(*lost_, state);
   ReleaseUnstartedCells(*lost_, newest_->state(), state);
   RecallHolds(*lost_, state);

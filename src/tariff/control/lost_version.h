@@ -15,11 +15,12 @@ class LostVersion {
 
   bool known() const { return lost_.has_value(); }
   // Whether no coordinator has entered it yet, nor a later one.
-  bool IsNews() const { return lost_ && (IsNewsTo(newest_->state()) || Settles(newest_->state())); }
+  bool IsNews() const { return newest_ && IsNews(newest_->state()); }
   // `state` follows the same restore as the newest.
   void EnterIn(wire::State& state) const;
 
  private:
+  bool IsNews(const wire::State& state) const { return lost_ && (IsNewsTo(state) || Settles(state)); }
   bool IsNewsTo(const wire::State& state) const {
     return lost_->version() > state.plan().restore().recalled_version();
   }

@@ -41,19 +41,16 @@ std::optional<Before> Recall(Time now, const wire::Plan& plan, const ReportBook&
 }
 
 struct Part {
-  // In lanes: what the cell would have of an even division, and what it has been granted since the restore.
-  double even = 0;
+  // In lanes: what the cell has been granted since the restore.
   double granted = 0;
   bool works = false;
 };
 
 std::vector<Part> Parts(Time now, const Snapshot& snapshot, const ReportBook& reports) {
   const wire::Policy& policy = snapshot.policy();
-  const wire::Plan even = FirstState(policy).plan();
   std::vector<Part> parts(policy.cells_size());
   for (const allowances::Place& place : allowances::Places(policy)) {
     Part& part = parts[place.cell];
-    part.even += place.GrantedLanes(even);
     part.granted += place.GrantedLanes(snapshot.plan());
     part.works = part.works || (!snapshot.IsCellDrained(place.cell) &&
                                 Sight(now, place.home->name(), *place.hosts, reports, 0).live_hosts > 0);
@@ -90,8 +87,7 @@ bool CountReturns(Time now, const Snapshot& snapshot, const ReportBook& reports,
     const double returned =
         before ? Gain(own->returned(), std::min(before->returned(), MostReturned(*own))) : 0;
     double usable = Gain(own->usable(), own->returned() + returned);
-    if (!before && NeedsGuess(*own, parts[index]))
-      usable = own->has_recalled() ? own->recalled() : parts[index].even;
+    if (!before && NeedsGuess(*own, parts[index])) usable = own->recalled();
     const auto enter = [&](Account* account, double (Before::*seen)() const) {
       if (account == nullptr) return;
       if (before) account->set_seen(std::max(account->seen(), (*before.*seen)()));

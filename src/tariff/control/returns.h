@@ -5,8 +5,8 @@
 namespace tariff {
 
 // Enters in the accounts of the plan's restore what cells have returned. If `guess`, a cell whose matchers
-// cannot say what it had gets what a coordinator recalls. Failing that it gets an even part, or one silent
-// cell would stop a fleet that has restarted whole. Returns whether a figure rose.
+// cannot say what it had gets what the last lost version gave it, if a coordinator recalls that. Otherwise it
+// gets nothing, since a silent cell may be spending the whole budget. Returns whether a figure rose.
 bool CountReturns(Time now, const Snapshot& snapshot, const ReportBook& reports, bool guess,
                   wire::Plan& plan);
 

@@ -107,7 +107,7 @@ class Matcher final : public RouterRole {
     const wire::Hello& host = peer.hello;
     pledges_.OnHost(peer);
     hosts_claim_ = hosts_claim_.value_or(false) || host.claims();
-    if (const std::string* cell = strays_.AwaitedFor(host)) {
+    if (const std::string* cell = strays_.AwaitedFor(host, peer.version)) {
       network().Refuse(peer.link, WhyItWaitsFor(*cell, "the restore, since it may have had this host"));
       return false;
     }
@@ -223,13 +223,13 @@ void Matcher::OnVersion(Time now) {
     if (peer->Is(wire::Hello::HOST)) before_restore_.OnHost(peer->version);
   }
   pledges_.Adopt(state, cell_);
-  strays_.Adopt(snapshot());
+  strays_.Adopt(snapshot(), trusted_);
   orders_.Adopt(state, cell_);
   books_.Adopt(snapshot(), cell_);
   std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
   for (const Peer* peer : peers()) {
     if (peer->Is(wire::Hello::HOST) && !peer->hello.unnumbered() &&
-        strays_.AwaitedFor(peer->hello) != nullptr)
+        strays_.AwaitedFor(peer->hello, peer->version) != nullptr)
       gone.push_back(peer->link);
   }
   // A host that had the version first would fall back on the plan's share.

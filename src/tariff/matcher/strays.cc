@@ -4,16 +4,21 @@
 
 namespace tariff {
 
-void Strays::Adopt(const SnapshotPtr& snapshot) {
+void Strays::Adopt(const SnapshotPtr& snapshot, bool caught_up) {
   if (newest_ && newest_->version() < Version{snapshot->plan().restored_version()}) {
     NoteGains(*newest_, *snapshot);
-    after_ = snapshot;
+    after_ = caught_up && !IsInDoubt() ? snapshot : nullptr;
   }
   if (snapshot->state().unaware_cells().empty()) {
     after_ = nullptr;
     gained_.clear();
   }
   newest_ = snapshot;
+}
+
+bool Strays::IsInDoubt() const {
+  const wire::Plan& plan = newest_->plan();
+  return !after_ && (plan.restore().unrecalled() || newest_->version() == Version{plan.restored_version()});
 }
 
 bool Strays::Had(const Snapshot& snapshot, const std::string& region, const std::string& hardware,
@@ -41,13 +46,15 @@ void Strays::NoteGains(const Snapshot& before, const Snapshot& after) {
   }
 }
 
-const std::string* Strays::AwaitedFor(const wire::Hello& host) const {
+const std::string* Strays::AwaitedFor(const wire::Hello& host, Version held) const {
   for (const wire::Plan::Handover& stray : newest_->state().strays()) {
     if (stray.from() != cell_ && Includes(stray, host.region(), host.hardware(), host.number()))
       return &stray.from();
   }
-  const bool untold = !after_ && newest_->version() == Version{newest_->plan().restored_version()};
-  const bool awaits_all = untold || gained_.contains(HostName(host.region(), host.hardware(), host.number()));
+  // A host gets versions only from its cell, once admitted or while it claims a number.
+  const bool was_admitted = !host.claims() && held >= Version{newest_->plan().restored_version()};
+  const bool awaits_all = (IsInDoubt() && !was_admitted) ||
+                          gained_.contains(HostName(host.region(), host.hardware(), host.number()));
   // Nobody can say that the lost versions did not have it there.
   const bool doubtful = newest_->plan().restore().unrecalled() &&
                         !(after_ && Had(*after_, host.region(), host.hardware(), host.number()));

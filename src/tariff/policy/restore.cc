@@ -38,6 +38,14 @@ bool IsRestoreOpen(const wire::Plan& plan) {
   return std::ranges::any_of(plan.holds(), [&](const auto& hold) { return IsOfTheRestore(hold, plan); });
 }
 
+std::set<std::string> AwaitedByTheRestore(const wire::State& state) {
+  std::set<std::string> cells(state.unaware_cells().begin(), state.unaware_cells().end());
+  for (const wire::Plan::Hold& hold : state.plan().holds()) {
+    if (IsOfTheRestore(hold, state.plan())) cells.insert(hold.cell());
+  }
+  return cells;
+}
+
 bool IsGuessed(const wire::Plan& plan) {
   return IsRestoreOpen(plan) && std::ranges::any_of(plan.restore().accounts(), [](const Account& account) {
            return account.usable() > account.returned() * allowances::kRounding;

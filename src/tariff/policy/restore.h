@@ -1,5 +1,8 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "tariff/policy/allowances.h"
 
 // What cells may be spending under versions that the store has lost. model/restore.pml has the argument.
@@ -10,6 +13,8 @@ inline bool IsOfTheRestore(const wire::Plan::Hold& hold, const wire::Plan& plan)
 }
 // Whether some cell has yet to confirm the last restore.
 bool IsRestoreOpen(const wire::Plan& plan);
+// Those cells, and the ones that may still have hosts which it gave to others.
+std::set<std::string> AwaitedByTheRestore(const wire::State& state);
 // Whether the plan's allowances rest on a guess at what some cell had before it.
 bool IsGuessed(const wire::Plan& plan);
 

@@ -12,6 +12,8 @@ it has recovered, and the planner [forgot its slow pace](a-slow-class-kept-winni
 its region's budget. The planner believes a quicker pace once it has lasted 1.5 s, which one report of an idle host's hopes does not. Other scorers,
 which a probe seldom runs, count against the baseline's pace, and only that ratio still fades slowly.
 
+In one run on real processes, 451 requests were refused after the spell, the last 2.5 s after its end. Before, 2,737 were, until 22.5 s. The budget still moves away for those seconds.
+
 **Not built.** A half-life that grows with the age of the spell would mend short spells alone: after one of 12 s it would refuse for about as long again. Each of its
 trials also risks the whole budget, where a probe risks a twentieth.
 

@@ -37,7 +37,6 @@ class Upkeep {
   int64_t seen_revision_ = 0;
   int64_t quiet_periods_ = 0;
   std::optional<Seat> removable_;
-  // Last, so that it is awaited first.
   std::future<void> round_;
 };
 

@@ -261,8 +261,8 @@ void Fleet::Adopt(size_t id, const StatePtr& state) {
       Cap found{budget->second.since, Leasable(*state, scope)};
       const bool saw_it_undivided = node.matcher->read_version && *node.matcher->read_version < found.since;
       for (const wire::Floors::Entry& entry : budget->second.floors.entries()) {
-        if (entry.matcher() == node.name && entry.opening() && saw_it_undivided)
-          found.opening = entry.floor();
+        if (entry.matcher() == node.name && saw_it_undivided)
+          found.opening = {entry.floor(), node.matcher->read_at};
       }
       return found;
     };
@@ -347,11 +347,13 @@ void Fleet::StepMatcher(size_t id) {
   Node& node = nodes_[id];
   Matcher& self = *node.matcher;
   const Time now = Clock(id);
-  if (!self.read_version && std::ranges::any_of(All(Kind::kCoordinator), [&](size_t coordinator) {
+  if (now > self.read_at + kFloorTerm / 15 &&
+      std::ranges::any_of(All(Kind::kCoordinator), [&](size_t coordinator) {
         return Hears(id, coordinator) && Passes(id, coordinator) && CanRead(coordinator);
       })) {
     Adopt(id, store_);
     self.read_version = store_->version;
+    self.read_at = now;
   }
   if (!node.state) return;
   if (Every(kBeat, id)) {

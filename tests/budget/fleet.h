@@ -114,8 +114,9 @@ class Fleet {
   };
   struct Matcher {
     Lender lender;
-    // The version of its first read.
+    // Of its last read.
     std::optional<Version> read_version;
+    Time read_at = kLongAgo;
     struct Link {
       uint64_t session = 0;
       Time heard_at;

@@ -89,7 +89,6 @@ wire::Floors OpeningFloors(std::span<const OpeningClaim> matchers) {
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matchers[m].matcher);
     entry.set_floor(shares[m]);
-    entry.set_opening(true);
   }
   std::sort(floors.mutable_entries()->begin(), floors.mutable_entries()->end(),
             [](const auto& a, const auto& b) { return a.matcher() < b.matcher(); });

@@ -15,12 +15,11 @@ double Giver::Account::Bound(Time now, double share) const {
   return complete ? std::min(share, per_lane.At(now) * lanes) : share;
 }
 
-double Giver::Account::Waiting() const {
-  double waiting = 0;
+void Giver::Account::CountWaiting() {
+  waiting = 0;
   for (int i = 0; i < last.sessions_size(); ++i) {
     if (!sessions.contains(last.sessions(i)) && !ended.contains(last.sessions(i))) waiting += last.lanes(i);
   }
-  return waiting;
 }
 
 void Giver::Account::Admit(uint64_t serial, bool only_admitted) {
@@ -40,7 +39,7 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
     account.inherited = true;
     account.complete = false;
     account.lease.Add(now, 1, office_.since + NoShorter(kLeaseTerm));
-    account.floor.Add(now, entry.floor(), entry.opening() ? kNever : now + NoShorter(kFloorTerm));
+    account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
   }
   OnVersion(now, lanes, floors);
 }
@@ -56,8 +55,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   absl::flat_hash_set<std::string> listed;
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
-    account.entry = entry;
-    account.stored = entry.floor();
+    account.entry = account.stored = entry.floor();
     listed.insert(entry.matcher());
   }
   std::erase_if(accounts_, [&](const auto& named) {
@@ -77,6 +75,7 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     former->second.ended.insert(ended.session());
     if (const auto session = former->second.sessions.extract(ended.session()))
       former->second.lanes -= session.mapped().lanes;
+    former->second.CountWaiting();
   }
   Account& account = Open(holding.matcher());
   account.last = holding;
@@ -85,6 +84,7 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
   if (holding.epoch() == Number(office_.epoch) && holding.serial() >= account.acknowledged &&
       holding.serial() <= serial_)
     Acknowledge(now, account);
+  account.CountWaiting();
 }
 
 // Rule 3. The process that took a grant was running after that was sent, so any other of its name has ended.
@@ -121,7 +121,7 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   std::vector<Bidder> bidders;
   for (const auto& [matcher, account] : accounts_) {
     if (!account.Live(now)) continue;
-    const double most = Within(account.last.most(), account.lanes + account.Waiting());
+    const double most = Within(account.last.most(), account.lanes + account.waiting);
     bidders.push_back({matcher, account.last.region(), Within(account.last.need(), most), most,
                        account.floor.At(now) * lanes_});
   }
@@ -151,7 +151,7 @@ std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double r
   terms.set_floor(std::min({account.aimed_floor, terms.lease(), *account.stored}));
   terms.set_per_lane(Within(1 / lanes_, 1));
   const double bound = account.complete ? std::max(account.per_lane.At(now), terms.per_lane()) *
-                                              (account.lanes + account.Waiting())
+                                              (account.lanes + account.waiting)
                                         : 1;
   // What it already holds must fit too, since new sessions can spend that.
   const double floor = std::min(account.floor.At(now), bound);
@@ -203,7 +203,10 @@ wire::Grant Giver::Give(Time now, Account& account, const wire::Terms& terms, bo
   account.lease.Add(now, terms.lease(), lease_until, serial);
   account.floor.Add(now, terms.floor(), floor_until, serial);
   account.per_lane.Add(now, terms.per_lane(), floor_until, serial);
-  if (admits) account.Admit(serial, /*only_admitted=*/false);
+  if (admits) {
+    account.Admit(serial, /*only_admitted=*/false);
+    account.waiting = 0;
+  }
   account.answered = true;
   account.granted = terms.lease();
   account.admitted = admits;
@@ -233,13 +236,12 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     }
     const double held = account.floor.At(now);
     const double needed = live ? std::max(held, account.aimed_floor) : account.Bound(now, held);
-    const double before = account.entry ? account.entry->floor() : 0;
+    const double before = account.entry.value_or(0);
     const bool serves = needed <= before && before <= needed * kStoredMargin * kStoredMargin;
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matcher);
     entry.set_floor(serves ? before : std::min(1.0, needed * (live ? kStoredMargin : 1)));
-    entry.set_opening(account.entry && account.entry->opening() && !account.complete);
-    changed |= !account.entry || !serves || entry.opening() != account.entry->opening();
+    changed |= !account.entry || !serves;
     if (account.stored) account.stored = std::min(*account.stored, entry.floor());
   }
   return changed ? std::optional(std::move(floors)) : std::nullopt;

@@ -74,6 +74,8 @@ class Giver {
     bool complete = true;
     // Sessions that their hosts have ended, and that the matcher may still list.
     absl::flat_hash_set<uint64_t> ended;
+    // The lanes of the sessions that it lists, and that are neither counted nor ended.
+    double waiting = 0;
 
     // Holdings under earlier grants than this one are stale.
     uint64_t acknowledged = 0;
@@ -82,8 +84,9 @@ class Giver {
     Echo echo;
     bool answered = true;
 
-    // Its entry in the last version, and the least floor that this or any write under way gives it.
-    std::optional<wire::Floors::Entry> entry;
+    // Its floor in the last version, and the least in that or any write under way. Absent if it is not
+    // listed.
+    std::optional<double> entry;
     std::optional<double> stored;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
@@ -98,8 +101,7 @@ class Giver {
     // The most of `share` that its sessions can spend.
     double Bound(Time now, double share) const;
     double Count(Time now) const { return Bound(now, std::max(lease.At(now), floor.At(now))); }
-    // The lanes of the sessions that it lists, and that are neither counted nor ended.
-    double Waiting() const;
+    void CountWaiting();
     void Admit(uint64_t serial, bool only_admitted);
   };
 

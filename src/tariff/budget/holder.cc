@@ -7,12 +7,11 @@ namespace tariff::budget {
 static_assert(kEscrowTerm > LongestLease(kWindow),
               "a former floor must also cover the subleases that rest on it");
 
-Holder::Holder(Time now, Version since, std::optional<double> opening)
-    : since_(since), opened_(opening.has_value()) {
+Holder::Holder(Version since, std::optional<Opening> opening) : since_(since), opened_(opening.has_value()) {
   if (!opening) return;
-  terms_.set_floor(Within(*opening, 1));
+  terms_.set_floor(Within(opening->floor, 1));
   terms_.set_per_lane(1);
-  floor_until_ = now + kFloorTerm;
+  floor_until_ = opening->read_at + kFloorTerm;
 }
 
 Time Holder::NextFall(Time at) const {

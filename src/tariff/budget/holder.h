@@ -9,12 +9,18 @@
 
 namespace tariff::budget {
 
+// Rule 8: a matcher's floor in a version that divides a budget, which its last read found undivided.
+struct Opening {
+  double floor = 0;
+  // When that read began.
+  Time read_at;
+};
+
 // What one matcher process holds of one cap, in shares. Wherever its terms may fall, `leased_until` is when
 // the last sublease so far ends.
 class Holder {
  public:
-  // `opening` is its floor in the version that divided the budget (rule 8).
-  Holder(Time now, Version since, std::optional<double> opening);
+  Holder(Version since, std::optional<Opening> opening);
 
   Version since() const { return since_; }
   uint64_t epoch() const { return taken_.first; }

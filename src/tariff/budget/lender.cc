@@ -22,7 +22,7 @@ void Lender::OnVersion(Time now, const Caps& caps) {
     }
     scope.lanes = cap->lanes;
     if (scope.holder && scope.holder->since() == cap->since) continue;
-    scope.holder.emplace(now, cap->since, cap->opening);
+    scope.holder.emplace(cap->since, cap->opening);
     for (auto& [id, session] : sessions_) session.admitted[s] = scope.holder->AdmitsAll();
     holdings_at_ = now;
   }

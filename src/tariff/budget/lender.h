@@ -14,9 +14,8 @@ namespace tariff::budget {
 struct Cap {
   Version since{};
   double lanes = 0;
-  // This matcher's entry in the floors, if that is an opening, and if this process had made a read that found
-  // the budget undivided.
-  std::optional<double> opening;
+  // Present if it is listed, and this process has made a read of a version before `since`.
+  std::optional<Opening> opening;
 };
 
 struct Caps {

@@ -1,0 +1,339 @@
+// Each rule of src/tariff/budget/README.md in a short script, where random faults seldom reach it.
+
+#include <gtest/gtest.h>
+
+#include <limits>
+
+#include "tariff/budget/giver.h"
+#include "tariff/budget/lender.h"
+#include "tariff/budget/spender.h"
+
+namespace tariff::budget {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kCap = 10;
+constexpr Duration kLongest = 500ms;
+constexpr Duration kSublease = 100ms;
+
+wire::Floors Listing(std::initializer_list<std::pair<const char*, double>> floors) {
+  wire::Floors listed;
+  for (const auto& [matcher, floor] : floors) {
+    listed.add_entries()->set_matcher(matcher);
+    listed.mutable_entries()->rbegin()->set_floor(floor);
+  }
+  return listed;
+}
+
+// One cap, with matchers `a` and `b`. At first `a` has it all, half as a floor, and subleases it to its one
+// host.
+class LeaseRules : public testing::Test {
+ protected:
+  LeaseRules() {
+    giver_.OnVersion(now_, kCap, Listing({{"a", 0.5}, {"b", 0.5}}));
+    host_.MoveTo("a");
+    Settle(kEscrowTerm + 1s, kCap, kCap / 2);
+  }
+
+  static wire::CapId CapId() {
+    wire::CapId cap;
+    cap.set_since(1);
+    return cap;
+  }
+  Lender Matcher(const std::string& name, std::optional<Opening> opening = {}) {
+    Lender lender(now_, {name, "east", ++processes_}, kLongest);
+    lender.OnVersion(now_, {Cap{Version{1}, kCap, opening}});
+    return lender;
+  }
+  // Returns the host's session.
+  uint64_t Beat(Spender& host, Lender& matcher) {
+    const wire::Session session = host.Show(now_).value();
+    host.OnDeposit(matcher.OnSession(now_, session));
+    matcher.Aim(now_, session.id(), 1, kCap);
+    return session.id();
+  }
+  void Report(Lender& matcher, Giver& giver) {
+    for (const wire::Holding& holding : matcher.Holdings(now_)) giver.OnHolding(now_, holding);
+  }
+  std::vector<wire::Grant> Grants(Giver& giver) {
+    giver.OnRead(now_);
+    return giver.Grants(now_);
+  }
+  void Deliver(const std::vector<wire::Grant>& grants) {
+    for (const wire::Grant& grant : grants) (grant.matcher() == "a" ? a_ : b_).OnGrant(now_, grant);
+  }
+  // Both matchers report and are answered. The rest of the cap is aimed at `b`.
+  void Settle(Duration length, double lease, double floor) {
+    for (const Time end = now_ + length; now_ < end;) {
+      now_ += 50ms;
+      session_ = Beat(host_, a_);
+      Report(a_, giver_);
+      Report(b_, giver_);
+      giver_.Aim("a", lease, floor);
+      giver_.Aim("b", kCap - lease, 0);
+      Deliver(Grants(giver_));
+    }
+  }
+  // What `b` can get while `a` is silent. It has a host of its own.
+  double PoolOfB(Giver& giver, Duration after) {
+    other_host_.MoveTo("b");
+    for (const Time end = now_ + after; now_ < end;) {
+      now_ += 50ms;
+      Beat(other_host_, b_);
+      Report(b_, giver);
+      giver.Aim("b", kCap, 0);
+      for (const wire::Grant& grant : Grants(giver)) b_.OnGrant(now_, grant);
+    }
+    return b_.Pool(now_);
+  }
+
+  Time now_{1h};
+  uint64_t processes_ = 0;
+  Giver giver_{now_, {Version{1}, kLongAgo}, CapId(), kCap, {}};
+  Lender a_ = Matcher("a");
+  Lender b_ = Matcher("b");
+  Spender host_{16, 1};
+  Spender other_host_{16, 2};
+  uint64_t session_ = 0;
+};
+
+TEST(Echo, ALeaseEndsAtTheSlowestHolderBeforeItDoesAtTheFastestGiver) {
+  for (const Duration length : {Duration(kSublease), kLeaseTerm, kFloorTerm}) {
+    const Echo echo{Time(5s), Time(70s)};
+    const double at_holder =
+        Seconds(FromStamp(echo.Translate(echo.heard_at + length)) - echo.stamp) / (1 - kDrift);
+    EXPECT_LE(at_holder, Seconds(length) / (1 + kDrift));
+    EXPECT_GT(at_holder, 0.998 * Seconds(length));
+    EXPECT_GE(Seconds(NoShorter(length)) / (1 + kDrift), Seconds(length) / (1 - kDrift));
+  }
+}
+
+TEST_F(LeaseRules, NoSubleaseOutlastsTheLease) {
+  now_ += kLeaseTerm - kHoldingPeriod - kLongest - 100ms;
+  EXPECT_EQ(a_.Lease(now_, Beat(host_, a_), 1h).lanes(), kCap);
+  now_ += kHoldingPeriod + 100ms;
+  const wire::Sublease lease = a_.Lease(now_, Beat(host_, a_), 1h);
+  EXPECT_EQ(lease.lanes(), kCap / 2);
+  EXPECT_LE(FromStamp(lease.until_us()), now_ + kLongest);
+}
+
+TEST_F(LeaseRules, ALowerLeaseFreesNothingUntilTheSubleasesHaveEnded) {
+  a_.Lease(now_, session_, kLongest);
+  Settle(kLongest - 50ms, kCap / 2, kCap / 2);
+  EXPECT_EQ(b_.Pool(now_), 0);
+  Settle(100ms, kCap / 2, kCap / 2);
+  EXPECT_EQ(b_.Pool(now_), kCap / 2);
+}
+
+TEST_F(LeaseRules, AHoldingThatWasOvertakenFreesNothing) {
+  Settle(1s, kCap / 2, kCap / 2);
+  now_ += kHoldingPeriod;
+  const wire::Holding late = a_.Holdings(now_).at(0);
+  Settle(1s, kCap, kCap / 2);
+  giver_.OnHolding(now_, late);
+  EXPECT_EQ(PoolOfB(giver_, 2s), 0);
+}
+
+TEST_F(LeaseRules, AHostLeavesOnlyOnceItsSubleaseHasEndedAndThenFreesItsMatchersShare) {
+  ASSERT_TRUE(host_.OnSublease(now_, a_.Lease(now_, session_, kSublease)));
+  host_.MoveTo("b");
+  EXPECT_FALSE(host_.Show(now_));
+  now_ += kSublease;
+  EXPECT_FALSE(host_.OnSublease(now_, a_.Lease(now_, session_, kSublease)));
+  const uint64_t session = Beat(host_, b_);
+  EXPECT_FALSE(host_.OnSublease(now_, a_.Lease(now_, session_, kSublease)));
+  EXPECT_EQ(b_.Lease(now_, session, kSublease).lanes(), 0);
+  EXPECT_EQ(PoolOfB(giver_, 50ms), kCap);
+}
+
+TEST_F(LeaseRules, AMatcherWhoseShareWasGivenAwayCanLendToNoNewHost) {
+  host_.MoveTo("b");
+  Beat(host_, b_);
+  ASSERT_EQ(PoolOfB(giver_, 50ms), kCap);
+  Spender third(16, 3);
+  third.MoveTo("a");
+  const uint64_t session = Beat(third, a_);
+  Report(a_, giver_);
+  Deliver(Grants(giver_));
+  EXPECT_EQ(a_.Pool(now_), kCap);
+  EXPECT_EQ(a_.Lease(now_, session, kSublease).lanes(), 0);
+}
+
+TEST_F(LeaseRules, APlannerGrantsOnlyWithinItsTenure) {
+  now_ += kTenure;
+  Report(a_, giver_);
+  EXPECT_TRUE(giver_.Grants(now_).empty());
+  Giver successor(now_, {Version{2}, now_}, CapId(), kCap, Listing({{"a", 0.5}}));
+  now_ += kTenure;
+  Report(a_, successor);
+  EXPECT_TRUE(Grants(successor).empty());
+  now_ += 10ms;
+  EXPECT_EQ(Grants(successor).size(), 1);
+}
+
+TEST_F(LeaseRules, ASuccessorWaitsOutTheLeaseAndThenTheFloorOfAMatcherThatItCannotHear) {
+  Giver successor(now_, {Version{2}, now_}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0}}));
+  EXPECT_EQ(PoolOfB(successor, kLeaseTerm), 0);
+  EXPECT_EQ(PoolOfB(successor, kFloorTerm - kLeaseTerm), kCap / 2);
+  EXPECT_EQ(PoolOfB(successor, 5s), kCap);
+}
+
+TEST_F(LeaseRules, ARenewalAddsNothingAndFencesThePredecessorOff) {
+  Giver successor(now_, {Version{2}, now_ - 2 * kTenure}, CapId(), kCap, Listing({{"a", 0.5}, {"b", 0}}));
+  now_ += kHoldingPeriod;
+  Report(a_, successor);
+  const std::vector<wire::Grant> renewal = Grants(successor);
+  Settle(100ms, kCap / 2, kCap / 2);
+  Deliver(renewal);
+  EXPECT_EQ(a_.Pool(now_), kCap / 2);
+  Settle(100ms, kCap, kCap / 2);
+  EXPECT_EQ(a_.Pool(now_), kCap / 2);
+}
+
+TEST_F(LeaseRules, NothingIsGrantedBeforeItIsStoredOrAfterItsRemovalIsProposed) {
+  Settle(1s, kCap, kCap);
+  now_ += kLeaseTerm;
+  EXPECT_EQ(a_.Pool(now_), kCap / 2);
+  now_ += kFloorTerm + 5s;
+  ASSERT_EQ(giver_.Propose(now_).value().entries_size(), 0);
+  EXPECT_EQ(PoolOfB(giver_, 2s), 0);
+  giver_.OnVersion(now_, kCap, giver_.Propose(now_).value());
+  EXPECT_EQ(PoolOfB(giver_, 100ms), kCap);
+}
+
+TEST_F(LeaseRules, ASuccessorTakesTheFloorFromEscrowOnceTheSubleasesHaveEnded) {
+  a_ = Matcher("a");
+  Beat(host_, a_);
+  EXPECT_EQ(a_.Lease(now_, session_, kSublease).lanes(), 0);
+  now_ += NoShorter(kLongest);
+  EXPECT_EQ(a_.Lease(now_, session_, kSublease).lanes(), kCap / 2);
+}
+
+TEST_F(LeaseRules, AnEscrowThatHasEndedGivesNothing) {
+  now_ += kEscrowTerm;
+  a_ = Matcher("a");
+  Beat(host_, a_);
+  EXPECT_EQ(a_.Pool(now_ + 1s), 0);
+}
+
+TEST_F(LeaseRules, AFloorIsNotFreeWhileAnEscrowMayHaveIt) {
+  Settle(kEscrowTerm - 100ms, 0, 0);
+  EXPECT_EQ(b_.Pool(now_), kCap / 2);
+  Settle(1s, 0, 0);
+  EXPECT_EQ(b_.Pool(now_), kCap);
+}
+
+TEST_F(LeaseRules, NorOnTheWordOfASuccessorThatHasNotSeenTheEscrow) {
+  a_ = Matcher("a");
+  for (int i = 0; i < 40; ++i) {
+    Report(a_, giver_);
+    giver_.Aim("a", 0, 0);
+    Deliver(Grants(giver_));
+    PoolOfB(giver_, 100ms);
+  }
+  EXPECT_EQ(b_.Pool(now_), kCap / 2);
+  // Nor does that successor take it up now.
+  Beat(host_, a_);
+  EXPECT_EQ(a_.Pool(now_), 0);
+}
+
+TEST_F(LeaseRules, ASuccessorKeepsToTheLeastOfTheEscrows) {
+  other_host_.MoveTo("a");
+  Beat(other_host_, a_);
+  Settle(100ms, kCap, kCap / 2);
+  Beat(other_host_, a_);
+  Settle(1s, kCap, 1);
+  a_ = Matcher("a");
+  Beat(host_, a_);
+  Beat(other_host_, a_);
+  EXPECT_DOUBLE_EQ(a_.Pool(now_ + 1s), 1);
+}
+
+TEST_F(LeaseRules, AGrantIsForOneProcess) {
+  now_ += kHoldingPeriod;
+  Report(a_, giver_);
+  a_ = Matcher("a");
+  Deliver(Grants(giver_));
+  EXPECT_EQ(a_.Pool(now_ + 1s), 0);
+}
+
+TEST_F(LeaseRules, NoPartRisesWhileSubleasesOverfillThePool) {
+  other_host_.MoveTo("a");
+  const uint64_t other = Beat(other_host_, a_);
+  Settle(100ms, kCap, kCap / 2);
+  for (const uint64_t session : {session_, other})
+    ASSERT_EQ(a_.Lease(now_, session, kLongest).lanes(), kCap / 2);
+  a_.Aim(now_, other, 0, 0);
+  Settle(100ms, kCap / 2, kCap / 2);
+  a_.Aim(now_, session_, 0, 0);
+  a_.Aim(now_, other, 1, kCap);
+  EXPECT_EQ(a_.Lease(now_, other, kLongest).lanes(), 0);
+}
+
+TEST_F(LeaseRules, AFloorIsLowerFromWhenThatIsProposed) {
+  Settle(kEscrowTerm + 1s, kCap, 1);
+  const double proposed = giver_.Propose(now_).value().entries(0).floor();
+  ASSERT_LT(proposed, 0.2);
+  Settle(1s, kCap, kCap / 2);
+  EXPECT_DOUBLE_EQ(a_.Pool(now_ + kLeaseTerm), proposed * kCap);
+}
+
+TEST_F(LeaseRules, NoHostIsAdmittedToAFloorThatIsNotStored) {
+  giver_.OnVersion(now_, kCap, Listing({{"a", 0.1}, {"b", 0}}));
+  other_host_.MoveTo("a");
+  const uint64_t other = Beat(other_host_, a_);
+  Settle(1s, kCap, kCap / 2);
+  EXPECT_EQ(a_.Part(other), 0);
+}
+
+TEST_F(LeaseRules, ASuccessorKeepsAMatcherListedAndTrustsNoHoldingOfAnotherEpoch) {
+  Giver successor(now_, {Version{2}, now_ - 2 * kTenure}, CapId(), kCap, Listing({{"a", 0}, {"b", 0}}));
+  EXPECT_FALSE(successor.Propose(now_));
+  PoolOfB(successor, 1s);
+  wire::Holding late = a_.Holdings(now_).at(0);
+  late.set_serial(1);
+  late.clear_held();
+  successor.OnHolding(now_, late);
+  EXPECT_EQ(PoolOfB(successor, 1s), 0);
+}
+
+TEST_F(LeaseRules, AnOpeningIsTimedFromTheRead) {
+  const Lender opened = Matcher("c", Opening{0.3, now_ - 10min});
+  EXPECT_DOUBLE_EQ(opened.Pool(now_ + 4min), 3);
+  EXPECT_EQ(opened.Pool(now_ + 5min), 0);
+}
+
+TEST_F(LeaseRules, AnIdleHostKeepsWhatAccruedUnlessItsPartWasLentMeanwhile) {
+  Settle(2s, kCap, kCap / 2);
+  host_.OnSublease(now_, a_.Lease(now_, session_, kSublease));
+  now_ += 300ms;
+  EXPECT_EQ(host_.OnSublease(now_, a_.Lease(now_, session_, kSublease))->gap, kCap);
+  const Time lapse = host_.until();
+  for (const double most : {2., kCap}) {
+    now_ += 200ms;
+    a_.Aim(now_, session_, 1, most);
+    a_.Update(now_);
+  }
+  const Spender::Step step = host_.OnSublease(now_, a_.Lease(now_, session_, kSublease)).value();
+  EXPECT_EQ(step.lapse, lapse);
+  EXPECT_EQ(step.gap, 2);
+  EXPECT_EQ(step.lanes, kCap);
+}
+
+TEST_F(LeaseRules, MalformedMessagesGiveNothingAway) {
+  now_ += kHoldingPeriod;
+  wire::Holding holding = b_.Holdings(now_).at(0);
+  holding.add_sessions(7);
+  giver_.OnHolding(now_, holding);
+  EXPECT_TRUE(Grants(giver_).empty());
+
+  wire::Sublease lease = a_.Lease(now_, session_, kSublease);
+  lease.set_lanes(std::numeric_limits<double>::quiet_NaN());
+  lease.set_until_us(std::numeric_limits<int64_t>::max());
+  EXPECT_EQ(host_.OnSublease(now_, lease)->lanes, 0);
+  EXPECT_LT(host_.until(), now_ + 2s);
+}
+
+}  // namespace
+}  // namespace tariff::budget

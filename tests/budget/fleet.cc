@@ -102,8 +102,7 @@ void Fleet::Start(const Nodes& nodes) {
     if (node.kind == Kind::kHost)
       node.host = Host{Spender(1, random_.Next()), WindowMeter(now), membership::Attachment(id)};
     if (node.kind == Kind::kMatcher) {
-      node.matcher = Matcher{
-          Lender(now, {node.name, std::to_string(node.region), random_.Next()}, LongestLease(kDeadline))};
+      node.matcher = Matcher{Lender(now, {node.name, std::to_string(node.region), random_.Next()})};
     }
   }
 }
@@ -232,23 +231,6 @@ bool Fleet::CanRead(size_t coordinator) const {
   return ReachesStore(coordinator) || 2 * static_cast<size_t>(heard) > all.size();
 }
 
-double Fleet::HostFloor(const State& state, int region) const {
-  if (options_.owner != FloorOwner::kEachHost) return 0;
-  double floor = kFloorMargin * options_.need;
-  for (const auto& [scope, budget] : state.caps) {
-    if (Covers(scope, region))
-      floor = std::min(floor, budget.lanes / (scope == kFleet ? options_.regions : 1));
-  }
-  return std::min(kHostBudget, floor / options_.hosts);
-}
-
-double Fleet::Leasable(const State& state, int scope) const {
-  double lanes = state.caps.at(scope).lanes;
-  for (int region = 0; region < options_.regions; ++region)
-    lanes -= Covers(scope, region) ? HostFloor(state, region) * options_.hosts : 0;
-  return std::max(lanes, 1e-6);
-}
-
 void Fleet::Adopt(size_t id, const StatePtr& state) {
   Node& node = nodes_[id];
   if (!state || (node.state && node.state->version >= state->version)) return;
@@ -258,7 +240,7 @@ void Fleet::Adopt(size_t id, const StatePtr& state) {
     const auto cap = [&](int scope) -> std::optional<Cap> {
       const auto budget = state->caps.find(scope);
       if (budget == state->caps.end()) return std::nullopt;
-      Cap found{budget->second.since, Leasable(*state, scope)};
+      Cap found{budget->second.since, budget->second.lanes};
       const bool saw_it_undivided = node.matcher->read_version && *node.matcher->read_version < found.since;
       for (const wire::Floors::Entry& entry : budget->second.floors.entries()) {
         if (entry.matcher() == node.name && saw_it_undivided)
@@ -266,7 +248,7 @@ void Fleet::Adopt(size_t id, const StatePtr& state) {
       }
       return found;
     };
-    node.matcher->lender.OnVersion(now, {cap(node.region), cap(kFleet)});
+    node.matcher->lender.OnVersion(now, {cap(node.region), cap(kFleet)}, LongestLease(kDeadline));
   }
   if (!node.coordinator) return;
   Coordinator& self = *node.coordinator;
@@ -281,9 +263,8 @@ void Fleet::Adopt(size_t id, const StatePtr& state) {
     wire::CapId cap;
     cap.set_fleet(scope == kFleet);
     cap.set_since(Number(budget.since));
-    const double lanes = Leasable(*state, scope);
-    self.givers.try_emplace(scope, now, *self.office, cap, lanes, budget.floors)
-        .first->second.OnVersion(now, lanes, budget.floors);
+    self.givers.try_emplace(scope, now, *self.office, cap, budget.lanes, budget.floors)
+        .first->second.OnVersion(now, budget.lanes, budget.floors);
   }
 }
 
@@ -354,6 +335,7 @@ void Fleet::StepMatcher(size_t id) {
     Adopt(id, store_);
     self.read_version = store_->version;
     self.read_at = now;
+    self.lender.OnRead(now, LongestLease(kDeadline));
   }
   if (!node.state) return;
   if (Every(kBeat, id)) {
@@ -364,8 +346,7 @@ void Fleet::StepMatcher(size_t id) {
     const bool answers = Hears(id, host) && Passes(id, host) && nodes_[host].host->matcher == id;
     if (answers) link.heard_at = now;
     const bool live = now < link.heard_at + kPatience;
-    const double most = kHostBudget - HostFloor(*node.state, node.region);
-    self.lender.Aim(now, link.session, live ? 1 : 0, live ? most : 0);
+    self.lender.Aim(now, link.session, live ? 1 : 0, live ? kHostBudget : 0);
     linked += live ? 1 : 0;
   }
   std::erase_if(self.hosts, [&](const auto& link) { return now > link.second.heard_at + kEscrowTerm; });
@@ -382,11 +363,10 @@ void Fleet::StepMatcher(size_t id) {
   };
   const double part =
       static_cast<double>(linked) / static_cast<double>(std::max<int64_t>(1, count(Kind::kHost)));
-  self.lender.SetNeed(options_.owner == FloorOwner::kEachHost ? 0 : options_.need * part);
+  self.lender.SetNeed(options_.need * part);
   self.lender.Update(now);
-  for (wire::Holding& holding : self.lender.Holdings(now)) {
+  for (const wire::Holding& holding : self.lender.Holdings(now)) {
     ++lease_messages_;
-    if (options_.owner == FloorOwner::kMatcherAlone) holding.clear_ended();
     for (const size_t to : All(Kind::kCoordinator)) {
       if (!nodes_[to].up || !nodes_[to].coordinator->office) continue;
       Send(id, to, [this, to, holding, scope = holding.cap().fleet() ? kFleet : node.region] {
@@ -405,9 +385,8 @@ void Fleet::Feed(size_t id, size_t to, uint64_t session, Duration length) {
     const Time now = Clock(to);
     host.work_until = std::max(host.work_until, now + (deadline - now_));
     if (const std::optional<Spender::Step> step = host.spender.OnSublease(now, lease)) {
-      const double floor = to < store_node_ ? HostFloor(*nodes_[to].state, nodes_[to].region) : 0;
-      host.meter.SetAllowance(now, floor + step->gap, now, step->lapse);
-      host.meter.SetAllowance(now, floor + step->lanes, now, step->lapse);
+      host.meter.SetAllowance(now, step->gap, now, step->lapse);
+      host.meter.SetAllowance(now, step->lanes, now, step->lapse);
       host.lanes = step->lanes;
     }
   });
@@ -422,9 +401,7 @@ void Fleet::ChooseMatcher(size_t id) {
   if ((!silent && now > self.matcher_heard_at) || !Every(FromMillis(50), id)) return;
   std::vector<membership::Attachment::Candidate> candidates;
   for (const size_t matcher : nodes_[id].matchers) {
-    const bool own_floor = options_.owner == FloorOwner::kEachHost && silent;
-    const bool takes =
-        answers(matcher) && (own_floor || nodes_[matcher].matcher->lender.TakesHosts(Clock(matcher)));
+    const bool takes = answers(matcher) && nodes_[matcher].matcher->lender.TakesHosts(Clock(matcher));
     candidates.push_back({nodes_[matcher].name, answers(matcher), takes});
   }
   if (!self.attachment.Update(now, candidates)) return;
@@ -457,17 +434,14 @@ void Fleet::StepHost(size_t id) {
   }
   if (!node.state) return;
   const bool capped = node.state->caps.contains(node.region) || node.state->caps.contains(kFleet);
-  // At best, hosts that start later somehow know that they are beyond the stated lanes.
-  const double floor = capped && id < store_node_ ? HostFloor(*node.state, node.region) : 0;
   const bool leased = now < self.spender.until();
   if (!capped) self.meter.SetAllowance(now, kHostBudget);
-  if (capped && !std::exchange(self.capped, capped)) self.meter.SetAllowance(now, floor, now, now);
-  if (floor > 0 && !leased) self.meter.SetAllowance(now, floor, now, self.spender.until());
+  if (capped && !self.capped) self.meter.SetAllowance(now, 0, now, now);
   self.capped = capped;
   if (now >= self.work_until) return;
-  leased_[node.region] += capped ? floor + (leased ? self.lanes : 0) : kHostBudget;
+  leased_[node.region] += !capped ? kHostBudget : leased ? self.lanes : 0;
   const Duration tick = NoLonger(kTick);
-  const Time paid_by = capped && (leased || floor == 0) ? self.spender.until() : now + kLease;
+  const Time paid_by = capped ? self.spender.until() : now + kLease;
   const Duration run = std::min(self.meter.Longest(now, kWindowLimit, tick), self.meter.PaidBy(now, paid_by));
   if (run <= Duration()) return;
   self.meter.Record(now, run);

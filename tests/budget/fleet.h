@@ -25,9 +25,7 @@ class Fleet {
   static constexpr Duration kTick = FromMillis(10);
   static constexpr double kHostBudget = 0.9;
 
-  enum class FloorOwner { kMatcherWithSessions, kMatcherAlone, kEachHost };
   struct Options {
-    FloorOwner owner = FloorOwner::kMatcherWithSessions;
     uint64_t seed = 1;
     int regions = 1;
     // In each region.
@@ -176,20 +174,17 @@ class Fleet {
   bool Every(Duration period, size_t node) const;
   // The sender's version goes first.
   void Send(size_t from, size_t to, std::function<void()> deliver);
-  void Adopt(size_t node, const StatePtr& state);
+  void Adopt(size_t id, const StatePtr& state);
   void Write(const std::function<void(State&)>& change);
   bool ReachesStore(size_t coordinator) const;
   // Makes each host's order of matchers anew.
   void Place();
   bool CanRead(size_t coordinator) const;
-  // With floors that belong to hosts: each host's, and what that leaves of a cap.
-  double HostFloor(const State& state, int region) const;
-  double Leasable(const State& state, int scope) const;
 
   void StepCoordinator(size_t id);
   void Plan(size_t id);
   void StepMatcher(size_t id);
-  void Feed(size_t id, size_t host, uint64_t session, Duration length);
+  void Feed(size_t id, size_t to, uint64_t session, Duration length);
   void ChooseMatcher(size_t id);
   void StepHost(size_t id);
   void Audit();

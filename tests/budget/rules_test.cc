@@ -42,8 +42,8 @@ class LeaseRules : public testing::Test {
     return cap;
   }
   Lender Matcher(const std::string& name, std::optional<Opening> opening = {}) {
-    Lender lender(now_, {name, "east", ++processes_}, kLongest);
-    lender.OnVersion(now_, {Cap{Version{1}, kCap, opening}});
+    Lender lender(now_, {name, "east", ++processes_});
+    lender.OnVersion(now_, {Cap{Version{1}, kCap, opening}}, kLongest);
     return lender;
   }
   // Returns the host's session.
@@ -206,15 +206,27 @@ TEST_F(LeaseRules, ASuccessorTakesTheFloorFromEscrowOnceTheSubleasesHaveEnded) {
   a_ = Matcher("a");
   Beat(host_, a_);
   EXPECT_EQ(a_.Lease(now_, session_, kSublease).lanes(), 0);
-  now_ += NoShorter(kLongest);
+  now_ += NoShorter(kUsualSublease);
   EXPECT_EQ(a_.Lease(now_, session_, kSublease).lanes(), kCap / 2);
+}
+
+TEST_F(LeaseRules, ASuccessorOnAnOlderVersionWaitsOutTheSubleasesOfALongerDeadline) {
+  a_.OnVersion(now_, {Cap{Version{1}, kCap}}, kLongestSublease);
+  EXPECT_LE(FromStamp(a_.Lease(now_, session_, 1h).until_us()), now_ + kUsualSublease);
+  Settle(kEscrowTerm + 100ms, kCap, kCap / 2);
+  const Time until = FromStamp(a_.Lease(now_, session_, 1h).until_us());
+  EXPECT_GT(until, now_ + 1s);
+  a_ = Matcher("a");
+  Beat(host_, a_);
+  EXPECT_EQ(a_.Pool(until), 0);
+  EXPECT_EQ(a_.Pool(until + 10ms), kCap / 2);
 }
 
 TEST_F(LeaseRules, AnEscrowThatHasEndedGivesNothing) {
   now_ += kEscrowTerm;
   a_ = Matcher("a");
   Beat(host_, a_);
-  EXPECT_EQ(a_.Pool(now_ + 1s), 0);
+  EXPECT_EQ(a_.Pool(now_ + 2s), 0);
 }
 
 TEST_F(LeaseRules, AFloorIsNotFreeWhileAnEscrowMayHaveIt) {
@@ -247,7 +259,7 @@ TEST_F(LeaseRules, ASuccessorKeepsToTheLeastOfTheEscrows) {
   a_ = Matcher("a");
   Beat(host_, a_);
   Beat(other_host_, a_);
-  EXPECT_DOUBLE_EQ(a_.Pool(now_ + 1s), 1);
+  EXPECT_DOUBLE_EQ(a_.Pool(now_ + 2s), 1);
 }
 
 TEST_F(LeaseRules, AGrantIsForOneProcess) {
@@ -255,7 +267,7 @@ TEST_F(LeaseRules, AGrantIsForOneProcess) {
   Report(a_, giver_);
   a_ = Matcher("a");
   Deliver(Grants(giver_));
-  EXPECT_EQ(a_.Pool(now_ + 1s), 0);
+  EXPECT_EQ(a_.Pool(now_ + 2s), 0);
 }
 
 TEST_F(LeaseRules, NoPartRisesWhileSubleasesOverfillThePool) {

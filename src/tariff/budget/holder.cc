@@ -1,11 +1,6 @@
 #include "tariff/budget/holder.h"
 
-#include "tariff/economy/meter.h"
-
 namespace tariff::budget {
-
-static_assert(kEscrowTerm > LongestLease(kWindow),
-              "a former floor must also cover the subleases that rest on it");
 
 Holder::Holder(Version since, std::optional<Opening> opening) : since_(since), opened_(opening.has_value()) {
   if (!opening) return;

@@ -7,12 +7,19 @@
 
 namespace tariff::budget {
 
-Lender::Lender(Time now, Identity identity, Duration longest)
-    : identity_(std::move(identity)), started_(now), longest_(longest), rises_(identity_.process) {}
+Lender::Lender(Time now, Identity identity)
+    : identity_(std::move(identity)), started_(now), rises_(identity_.process) {}
 
-void Lender::OnVersion(Time now, const Caps& caps) {
-  has_version_ = true;
+void Lender::OnRead(Time now, Duration longest_lately) {
+  predecessors_longest_ = std::min(predecessors_longest_, longest_lately);
+  update_at_ = std::min(update_at_, now);
+}
+
+void Lender::OnVersion(Time now, const Caps& caps, Duration longest) {
   Update(now);
+  has_version_ = true;
+  if ((longest > kUsualSublease) != (longest_ > kUsualSublease)) unusual_changed_at_ = now;
+  longest_ = std::min(longest, kLongestSublease);
   for (size_t s = 0; s < kScopes; ++s) {
     const std::optional<Cap>& cap = s == 0 ? caps.region : caps.fleet;
     Scope& scope = scopes_[s];
@@ -137,6 +144,7 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   const auto known = sessions_.find(session);
   if (known == sessions_.end() || now >= known->second.escrow_until()) return lease;
   Session& host = known->second;
+  if (now < unusual_changed_at_ + NoShorter(kEscrowTerm)) length = std::min(length, kUsualSublease);
   host.until = std::max(host.until, now + std::min(length, longest_));
   host.until_us = std::max(host.until_us, host.echo.Translate(host.until));
   host.leased.Add(now, host.part, host.until);
@@ -176,6 +184,7 @@ wire::Deposit Lender::OnSession(Time now, const wire::Session& message) {
     if (!s || session.admitted[*s] || !scopes_[*s].holder->OnEscrow(now, escrow, started_, leased_until_))
       continue;
     session.admitted[*s] = true;
+    if (escrow.usual_subleases()) predecessors_longest_ = std::min(predecessors_longest_, kUsualSublease);
     update_at_ = now;
   }
 
@@ -187,6 +196,8 @@ wire::Deposit Lender::OnSession(Time now, const wire::Session& message) {
     wire::Escrow& escrow = *deposit.add_escrows();
     *escrow.mutable_cap() = IdOf(s);
     scopes_[s].holder->Deposit(session.echo, escrow);
+    escrow.set_usual_subleases(longest_ <= kUsualSublease &&
+                               now >= std::max(opens_at(), unusual_changed_at_ + kLongestSublease));
   }
   return deposit;
 }

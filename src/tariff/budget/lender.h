@@ -36,10 +36,13 @@ class Lender {
     uint64_t process = 0;
   };
 
-  // No sublease by any process of this name is longer than `longest`.
-  Lender(Time now, Identity identity, Duration longest);
+  Lender(Time now, Identity identity);
 
-  void OnVersion(Time now, const Caps& caps);
+  // `longest` is the longest sublease that the version's deadlines call for.
+  void OnVersion(Time now, const Caps& caps, Duration longest);
+  // A read has shown that no version which its predecessor can have had called for more. Without that or an
+  // escrow's word, it waits out kLongestSublease.
+  void OnRead(Time now, Duration longest_lately);
   // If not, hosts need no sublease, and nothing else need be called.
   bool capped() const { return scopes_[0].holder || scopes_[1].holder; }
   // Whether it can have new hosts admitted.
@@ -55,8 +58,8 @@ class Lender {
   wire::Deposit OnSession(Time now, const wire::Session& message);
   // For the message of a host that has left.
   void OnEnded(Time now, const wire::Session& message);
-  // The pool is divided by weight, and `most` is in lanes. Both are 0 at first, and for a host that is
-  // silent.
+  // The pool is divided by weight, and `most` is in lanes. A resting host has no weight. A silent one has
+  // neither, nor has a new one.
   void Aim(Time now, uint64_t session, double weight, double most);
   // For `length`, up to the longest. Takes constant time unless an update is due.
   wire::Sublease Lease(Time now, uint64_t session, Duration length);
@@ -103,7 +106,7 @@ class Lender {
   };
 
   // Until then, a predecessor's subleases may run.
-  Time opens_at() const { return started_ + NoShorter(longest_); }
+  Time opens_at() const { return started_ + NoShorter(predecessors_longest_); }
   // The scope that it names, if that is current.
   std::optional<size_t> Find(const wire::CapId& cap) const;
   wire::CapId IdOf(size_t scope) const;
@@ -114,7 +117,10 @@ class Lender {
 
   Identity identity_;
   Time started_;
-  Duration longest_;
+  Duration predecessors_longest_ = kLongestSublease;
+  Duration longest_{};
+  // When that last passed kUsualSublease, either way. Longer ones wait for the escrows that deny them.
+  Time unusual_changed_at_ = kLongAgo;
   bool has_version_ = false;
   std::array<Scope, kScopes> scopes_;
   std::map<uint64_t, Session> sessions_;

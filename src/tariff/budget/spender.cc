@@ -1,7 +1,5 @@
 #include "tariff/budget/spender.h"
 
-#include "tariff/economy/meter.h"
-
 namespace tariff::budget {
 namespace {
 
@@ -44,7 +42,7 @@ void Spender::OnDeposit(const wire::Deposit& deposit) {
 }
 
 std::optional<Spender::Step> Spender::OnSublease(Time now, const wire::Sublease& lease) {
-  const Time until = std::min(FromStamp(lease.until_us()), now + LongestLease(kWindow));
+  const Time until = std::min(FromStamp(lease.until_us()), now + kLongestSublease);
   if (session_ == 0 || lease.session() != session_ || wanted_ != matcher_ || until <= now || until < until_)
     return std::nullopt;
   Step step{until_, lanes_, Within(lease.lanes(), host_lanes_)};

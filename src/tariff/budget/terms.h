@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "absl/container/inlined_vector.h"
+#include "tariff/economy/meter.h"
 #include "tariff/economy/units.h"
 
 // Leased budgets. README.md in this folder states the invariant, and numbers the rules that keep it.
@@ -25,6 +26,11 @@ inline constexpr Duration kFloorTerm = std::chrono::minutes(15);
 // A matcher that restarts within this time keeps its floor. A floor takes as long to move to another matcher.
 inline constexpr Duration kEscrowTerm = std::chrono::seconds(5);
 
+// For a deadline of up to 200 ms, and for any. A restarted matcher waits out one or the other.
+inline constexpr Duration kUsualSublease = LongestLease(FromMillis(200));
+inline constexpr Duration kLongestSublease = LongestLease(kWindow);
+
+static_assert(kEscrowTerm > kLongestSublease, "a former floor must also cover the subleases that rest on it");
 static_assert(kLeaseTerm > kElection + 2 * kTenure + 2 * kHoldingPeriod, "a lease must outlast a takeover");
 static_assert(kElection + kLeaseTerm + kHoldingPeriod < std::chrono::seconds(10),
               "a silent region's lease must be in use within 10 s, also if the planner was there");

@@ -46,7 +46,7 @@ proctype account(byte p; byte m) {
   :: d_step {
        grant[slot(p, m)] && (p >= epoch[m] || !keeps(AN_EARLIER_EPOCH_IS_IGNORED)) ->
        held[m] = grant[slot(p, m)] & (grant[slot(p, m)] & RENEWS && keeps(A_RENEWAL_ADDS_NOTHING) -> held[m] : LEASE | FLOOR);
-       epoch[m] = p; grant[slot(p, m)] = 0; took_last[slot(p, m)] = true;
+       epoch[m] = p; grant[slot(p, m)] = 0; took_last[slot(p, m)] = true; took_last[slot(1 - p, m)] = false;
        assert(!(held[0] && held[1]))
      }
   :: d_step { grant[slot(p, m)] = 0 }
@@ -65,9 +65,9 @@ proctype account(byte p; byte m) {
 proctype matcher(byte m) {
   do
   :: d_step { held[m] = held[m] & FLOOR }
-  :: d_step { proposed[m] == stored[m] -> proposed[m] = LEASE | FLOOR }
+  :: d_step { !deposed && proposed[m] == stored[m] -> proposed[m] = LEASE | FLOOR }
   :: d_step {
-       proposed[m] == stored[m] ->
+       !deposed && proposed[m] == stored[m] ->
        proposed[m] = (counted[slot(0, m)] -> counted[slot(0, m)] | LEASE : 0);
        allowed[m] = allowed[m] & (keeps(A_PROPOSAL_BINDS_AT_ONCE) -> proposed[m] : LEASE | FLOOR)
      }
@@ -76,6 +76,8 @@ proctype matcher(byte m) {
 }
 
 #define inherited ((keeps(A_SUCCESSOR_INHERITS_LEASES) -> LEASE : 0) | (keeps(A_SUCCESSOR_INHERITS_FLOORS) -> FLOOR : 0))
+// The first planner's writes now fail, so the store is of no further interest.
+#define inherit(m) counted[slot(1, m)] = stored[m] & inherited; stored[m] = 0; proposed[m] = 0
 
 init {
   atomic {
@@ -85,6 +87,6 @@ init {
   do
   :: d_step { tenure = false }
   :: d_step { !deposed || !keeps(A_READ_FINDS_THE_SUCCESSOR) -> tenure = true }
-  :: d_step { !deposed -> deposed = true; counted[slot(1, 0)] = stored[0] & inherited; counted[slot(1, 1)] = stored[1] & inherited }
+  :: d_step { !deposed -> deposed = true; inherit(0); inherit(1) }
   od
 }

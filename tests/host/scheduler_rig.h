@@ -39,6 +39,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     const Catalog* catalog = nullptr;
     std::string scorer;
     std::string surface;
+    uint64_t user = 0;
   };
 
   void Start(int lanes, const std::string& catalog = kCatalog) {
@@ -72,6 +73,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     auto ranking = std::make_unique<ScriptedRanking>();
     ranking->rig = this;
     ranking->surface = work.request().surface();
+    ranking->user = work.request().user_id();
     ranking->catalog = &snapshot_->catalog();
     ++admitted_;
     scheduler_->Admit(
@@ -88,7 +90,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
         if (lanes_[lane].ends > now_) continue;
         scheduler_->OnCallDone(now_, lane, std::exchange(lanes_[lane], {}).result);
       }
-      scheduler_->DoubtPace(now_);
+      scheduler_->AgePace(now_);
       if (now_ >= scheduler_->NextWake()) scheduler_->Advance(now_);
     }
   }

@@ -88,11 +88,11 @@ class RemoteLanesTest : public testing::Test {
     });
   }
 
-  Duration feared_{};
+  Duration limit_ = milliseconds(1);
 
   // Makes one call, for an item of each of these requests.
   CallResult Score(const std::vector<uint64_t>& request_ids, size_t payload_bytes = 0) {
-    Call call{.limit = milliseconds(1), .feared = feared_};
+    Call call{.limit = limit_};
     for (const uint64_t id : request_ids) {
       v1::RankRequest request;
       request.set_request_id(id);
@@ -199,7 +199,7 @@ TEST_F(RemoteLanesTest, AnIdleRankerIsNotCalled) {
   EXPECT_TRUE(Score({1})[0].lost);
 }
 
-TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {
+TEST_F(RemoteLanesTest, ACallIsAwaitedForAsLongAsItsUpperBound) {
   Connect(
       [](GrpcCall& call, std::string_view /*message*/) {
         std::this_thread::sleep_for(milliseconds(400));
@@ -207,7 +207,7 @@ TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {
         call.Finish(absl::OkStatus());
       },
       milliseconds(100));
-  feared_ = std::chrono::seconds(30);
+  limit_ = std::chrono::seconds(30);
   EXPECT_FALSE(Score({1})[0].failed);
 }
 

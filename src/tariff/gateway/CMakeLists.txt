@@ -1,1 +1,1 @@
-tariff_library(tariff_gateway tariff_mesh tariff_learn)
+tariff_library(tariff_gateway tariff_cost tariff_mesh tariff_learn)

@@ -230,7 +230,6 @@ void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
     parts_.estimator.Complete(call.message.work(), *response.mutable_answer());
   } else {
     if (response.has_answer()) parts_.estimator.OnAnswer(call.message.work(), *response.mutable_answer());
-    if (response.has_refusal()) parts_.estimator.OnRefusal(call.message.work(), call.casualties() > 0);
     if (!response.has_refusal() || !call.refused_before)
       parts_.tally.OnResponse(response, now - call.arrived, deadline());
   }

@@ -15,7 +15,7 @@ namespace {
 
 // A model whose cost is further than this from the policy's is talking nonsense.
 constexpr float kCostTolerance = 1000;
-// A baseline that is thought never to fit would be refused everywhere, but for trials.
+// A baseline that is thought never to fit would be refused everywhere, but for probes.
 // Hosts learn to multiply a cost that is far too low, and so would think the same once the model was mended.
 constexpr float kBaselineCostTolerance = 8;
 // A caller's costs are in its own unit. Within these, their ratios to the policy's fit a float.
@@ -85,7 +85,6 @@ void Estimator::Adopt(const SnapshotPtr& snapshot) {
                                         model_->Adopt(snapshot->catalog());
                                         return absl::OkStatus();
                                       }).ok();
-  scales_.Adopt(snapshot->catalog());
   observer_.Adopt(snapshot);
   experiments_.Adopt(snapshot);
   LayOutModel();
@@ -181,7 +180,7 @@ absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   }
   if (absl::IsInvalidArgument(estimated)) return estimated;
   if (stated_.any())
-    scales_.Correct(caller, request.surface(), stated_, item_cost_us_, *work.mutable_study());
+    means_.Forecast(catalog(), {caller, request.surface()}, stated_, item_cost_us_, *work.mutable_study());
 
   const float value = WeightedValue(*snapshot_, request);
   valued_ = std::min(valued_ + 1, kValueMemory);
@@ -243,7 +242,7 @@ void Estimator::Repeats::Add(const google::protobuf::RepeatedField<float>& estim
 }
 
 void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
-  scales_.OnAnswer(work, answer.measured());
+  means_.OnAnswer(catalog(), work, answer.measured());
   experiments_.OnAnswer(work, answer);
   observer_.OnAnswer(work, answer);
   Complete(work, answer);
@@ -264,7 +263,7 @@ void Estimator::LayOutModel() {
 }
 
 void Estimator::Tick(Time now, MeshRole& mesh) {
-  scales_.Tick(now);
+  means_.Tick(now);
   if (snapshot_) observer_.Tick(now, mesh);
 }
 

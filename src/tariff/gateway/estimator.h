@@ -1,8 +1,8 @@
 #pragma once
 
 #include "absl/status/status.h"
+#include "tariff/cost/source_means.h"
 #include "tariff/economy/value_model.h"
-#include "tariff/gateway/cost_scales.h"
 #include "tariff/gateway/experiments.h"
 #include "tariff/gateway/observer.h"
 #include "tariff/learn/model.h"
@@ -25,9 +25,6 @@ class Estimator {
   bool FellBack(const wire::Work& work) const { return model_ != nullptr && work.blind() && !left_alone_; }
   // Learns from the final answer to `work`, and completes it.
   void OnAnswer(const wire::Work& work, v1::Answer& answer);
-  void OnRefusal(const wire::Work& work, bool overran) {
-    overran ? scales_.OnOverrun(work) : scales_.OnTurnedAway(work);
-  }
   // For every answer that goes to the caller, since it may have to make do with a provisional one.
   void Complete(const wire::Work& work, v1::Answer& answer);
   // The origin of the learned model that it holds.
@@ -67,13 +64,13 @@ class Estimator {
   std::vector<float> item_cost_us_;
   // The depths that the request in hand may be served at.
   DepthSet offered_ = 0;
-  CostScales::Scorers stated_;
+  SourceMeans::Scorers stated_;
   bool left_alone_ = false;
   float mean_value_ = 0;
   float valued_ = 0;
   std::vector<float> guess_;
 
-  CostScales scales_;
+  SourceMeans means_;
   Observer observer_;
   Experiments experiments_;
   LearnedModel learned_;

@@ -14,18 +14,6 @@ constexpr float kBaselineMemorySeconds = 0.3F;
 constexpr float kQueueOverrun = 0.4F;
 constexpr Compute kMostQueueOverrun{4};
 constexpr size_t kMaxJobs = 4096;
-// Work on trial is planned at these shares of the time that its request has left.
-constexpr float kTrialBaseline = 0.25F;
-constexpr float kTrialDepth = 0.8F;
-// In deadlines: baselines wait for an item on trial, so none is longer, but after this many items' quiet.
-constexpr float kLongestTrialItem = 0.25F;
-constexpr float kQuietItems = 10;
-constexpr float kItemOverrun = 1.5F;
-constexpr Duration kShortestTrialGap = FromMillis(20);
-constexpr Duration kLongestTrialGap = std::chrono::seconds(5);
-// A gateway insists again within this time. More is saved than the item needs, since depth comes in bursts.
-constexpr Duration kSavesFor = std::chrono::seconds(3);
-constexpr double kSavedTimes = 1.25;
 
 }  // namespace
 
@@ -92,74 +80,19 @@ void Scheduler::WithdrawFailing(Time now, Job& job) {
     job.Withdraw(failing);
 }
 
-Job::Test Scheduler::Insist(Time now, const JobPtr& job, int scorer, Duration run) {
-  // Under a divided budget the host's allowance may be lent out while an item runs past its lease.
-  const bool whole_host = !job->snapshot().DividesBudgets();
-  Job::Test test = lanes_.HasRoom(now, run) ? Job::Test::kOnALane : Job::Test::kNone;
-  // No window holds more of an item than this, however long it is.
-  const Duration counted = std::min(run, kWindow);
-  if (test == Job::Test::kNone && whole_host && lanes_.Hold(now, job, scorer, run))
-    test = Job::Test::kInHeldRoom;
-  const double share = Seconds(counted) / (lanes_.allowance() * (whole_host ? lanes_.count() : 1));
-  if (test != Job::Test::kNone) {
-    saves_until_ = kLongAgo;
-  } else if (share < (whole_host ? kWindowLimit : std::min(1.0, Seconds(LongestLease(deadline_))))) {
-    lanes_.Save(now, share * kSavedTimes);
-    saves_until_ = now + kSavesFor;
-  }
-  return test;
-}
-
-void Scheduler::WeighFears(Time now, const JobPtr& job) {
-  const auto test = [&](int scorer, Compute item, bool optional) {
-    if (item <= FearedCosts::ShortCall({})) return Job::Test::kOnALane;
-    const Duration run = FromMillis((item * kItemOverrun).amount);
-    if (job->insistent()) return Insist(now, job, scorer, run);
-    const float longest_ms = optional ? kLongestTrialItem * Millis(deadline_) : Millis(job->due() - now);
-    return item.amount <= longest_ms && lanes_.HasRoom(now, run) ? Job::Test::kOnALane : Job::Test::kNone;
-  };
-  job->WeighFears(test, pace_);
-}
-
-void Scheduler::PlanTrials(Time now, Job& job, bool of_baseline) {
-  const Duration time_left = job.due() - now;
-  const Compute longest{kLongestTrialItem * Millis(deadline_)};
-  // An item that waited for the meter would hold up the work behind it.
-  const auto metered = [&](Compute item) {
-    const Compute needed = std::min(item * kItemOverrun, Compute{Millis(kWindow)});
-    return lanes_.ForBaselines(now, FromMillis(needed.amount) + Duration(1), needed) >= item * kItemOverrun;
-  };
-  const auto bearable = [&](Compute item, bool optional) {
-    return item <= FearedCosts::ShortCall({}) ||
-           (item <= (optional ? longest : Compute{Millis(time_left)}) && metered(item));
-  };
-  if (of_baseline) job.TryBaseline(Compute{Millis(time_left)} * kTrialBaseline, bearable, pace_);
-  if (!jobs_.empty() || lanes_.Committed(now) > Compute{} || now < tried_at_ + trial_gap_) return;
-  // A longer item needs another lane for the baselines, or a time when they hardly come.
-  const auto harmless = [&](Compute item, bool /*optional*/) {
-    const bool spared = lanes_.Width(now) > 1 || Millis(now - baseline_at_) > kQuietItems * item.amount;
-    return (item <= longest || spared) && metered(item);
-  };
-  if (!job.TryNeglected(now, OutlookAt(now).Room(time_left) * kTrialDepth, harmless, pace_)) return;
-  // A trial may never start, and then measures nothing, so they come ever more seldom.
-  const bool again = now < tried_at_ + 2 * kLongestTrialGap;
-  trial_gap_ = again ? std::min(2 * trial_gap_, kLongestTrialGap) : kShortestTrialGap;
-  tried_at_ = now;
-}
-
 void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial) {
-  if (hung_ || jobs_.size() >= kMaxJobs) {
+  const bool full = !hung_ && jobs_.size() >= kMaxJobs;
+  if (hung_ || full || !ProbePriors(now, *job)) {
     // A ranker that hangs may only have stalled, so the request is worth sending again.
-    const auto reason = hung_ ? v1::Refusal::NO_TIME : v1::Refusal::TOO_MANY_REQUESTS;
+    const auto reason = full ? v1::Refusal::TOO_MANY_REQUESTS : v1::Refusal::NO_TIME;
     Record(now, *job, {.reason = reason});
     return listener_.OnRefusal(now, *job, reason);
   }
   WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
   if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), pace_);
-  if (!wasted_.Afford(now, job->insistent(), job->seniority())) job->BelieveCaller(pace_);
-  WeighFears(now, job);
-  PlanTrials(now, *job, trial);
+  if (trial) ProbeBaseline(now, *job);
+  ProbeStaleScorers(now, *job);
   job->Arrive(now);
   jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {

@@ -39,8 +39,8 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
   if (ready.untried && items < static_cast<float>(ready.items) && work.lanes.count() > 1)
     items = (work.lanes.interruptible() ? kFirstShare : least) / ready.item_cost;
   if (!work.lanes.interruptible()) {
-    // A few items show whether the hope was right.
-    if (ready.hoped && ready.cost().amount > Millis(work.deadline) * kLongestCall)
+    // A few items show whether the plan was right.
+    if (ready.optimistic && ready.cost().amount > Millis(work.deadline) * kLongestCall)
       items = least / ready.item_cost;
     // Baselines wait for the call.
     const Compute longest = std::min(std::max(Compute{Millis(work.deadline) * kLongestCall}, least),
@@ -73,9 +73,10 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
   if (!work.Open(*job)) return now;
   if (!optional && work.lanes.interruptible()) {
     // A slow baseline shows what it costs while there is still time to serve it elsewhere.
-    const Duration patience = Rhythm::For(work.deadline).patience;
-    permit.items = std::min(permit.items, patience);
-    permit.limit = std::min(permit.limit, patience);
+    const Duration longest = ready.optimistic && ready.untried ? FromMillis(RequestCosts::ShortCall().amount)
+                                                               : Rhythm::For(work.deadline).patience;
+    permit.items = std::min(permit.items, longest);
+    permit.limit = std::min(permit.limit, longest);
   }
   if (!work.lanes.interruptible()) {
     if (permit.items < wish.items) items = static_cast<int>(Compute{Millis(permit.items)} / ready.item_cost);

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "tariff/host/pace.h"
+#include "tariff/cost/pace.h"
 #include "tariff/wire/link.pb.h"
 
 namespace tariff {

@@ -128,7 +128,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     beat.set_vouches(current_);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
-    scheduler_.DoubtPace(now);
+    scheduler_.AgePace(now);
     if (now >= error_at_ + kErrorShown) error_.clear();
     Describe(now, *beat.mutable_host());
   }
@@ -413,10 +413,10 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
   load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
   for (size_t index = 0; index < pace.keys().size(); ++index) {
     const ScorerKey scorer = pace.keys()[index];
-    load.add_pace(pace.HopedOf(scorer));
+    load.add_pace(pace.PlannedOf(scorer));
     if (scheduler_.lanes().interruptible()) continue;
-    const Compute full_calls = HopedFullCall(pace, scorer) * static_cast<float>(calls_filled_[index]);
-    load.add_call_ms((pace.HopedShareOfFixed(scorer) + full_calls).amount);
+    const Compute full_calls = pace.PlannedFullCall(scorer) * static_cast<float>(calls_filled_[index]);
+    load.add_call_ms((pace.PlannedShareOfFixed(scorer) + full_calls).amount);
   }
 }
 

@@ -1,29 +1,23 @@
 #pragma once
 
-#include <array>
 #include <bitset>
 #include <memory>
 #include <optional>
 
 #include "absl/functional/function_ref.h"
-#include "tariff/economy/hull.h"
+#include "tariff/cost/request_costs.h"
 #include "tariff/host/failing_scorers.h"
-#include "tariff/host/feared_costs.h"
+#include "tariff/host/job_spend.h"
 #include "tariff/host/knapsack.h"
 #include "tariff/host/lanes.h"
-#include "tariff/host/pace.h"
 #include "tariff/host/progress.h"
+#include "tariff/host/steps.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
 
-// The fixed part of a call that nobody shares, to choose work by.
-inline Compute HopedFullCall(const Pace& pace, ScorerKey scorer) {
-  const Compute share = pace.ShareOfFixed(scorer);
-  return share > Compute{} ? pace.Fixed(scorer) * (pace.HopedShareOfFixed(scorer) / share) : Compute{};
-}
-
-// One request on a host: what its depths are worth, what they still cost, and its ranking.
+// One request on a host: the depth that it aims for, and its ranking. It joins its `RequestCosts` to its
+// `Progress`, which gives its `Steps` and the items that are ready.
 class Job {
  public:
   struct Origin {
@@ -36,7 +30,7 @@ class Job {
   struct Ready {
     ScorerKey scorer{};
     int items = 0;
-    // As measured or feared, whatever was hoped for.
+    // The mean to size calls by, whatever was planned.
     Compute item_cost;
     // The most that one may take, which is no less.
     Compute item_bound;
@@ -46,7 +40,7 @@ class Job {
     // None of the request's items has come back from this scorer.
     bool untried = false;
     // They were planned at a lower cost than that.
-    bool hoped = false;
+    bool optimistic = false;
     // Their call is to be shared with no other request.
     bool alone = false;
 
@@ -59,18 +53,6 @@ class Job {
     }
     Compute cost() const { return item_cost * static_cast<float>(items); }
   };
-  // What a call of its own showed. The rest of the items that it asked for may not have existed.
-  struct Timing {
-    // Without the call's fixed part.
-    Compute items_took;
-    float fewest_items = 0;
-  };
-  // Whether the host can risk one item of this length, for a baseline or for optional work.
-  using Bearable = absl::FunctionRef<bool(Compute item, bool optional)>;
-  // How an item that is feared to be this long may run: not at all, behind its lane's meter, or as a short
-  // one beside room that the whole host holds for it.
-  enum class Test { kNone, kOnALane, kInHeldRoom };
-  using Tester = absl::FunctionRef<Test(int scorer, Compute item, bool optional)>;
 
   // `work` and `pace` follow the snapshot's catalog. `allowed` are the depths that this host may serve.
   Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking, const wire::Work& work,
@@ -82,8 +64,7 @@ class Job {
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
   bool fixed() const { return fixed_; }
-  // Its costs come from its caller, and its gateway corrects them by what the answer reports.
-  bool callers_costs() const { return cost_source_ != 0; }
+  const RequestCosts& costs() const { return costs_; }
   // The version that it is ranked under, whatever comes meanwhile.
   const Snapshot& snapshot() const { return *snapshot_; }
   const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
@@ -101,21 +82,13 @@ class Job {
   void LimitCalls(int batch_items, const Pace& pace);
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
-  // Plans by what is feared of a scorer, if not even one item could be tried. Comes before any trial, and
-  // after each call, since the baseline's first scorer may show the unit of its others.
-  void WeighFears(Tester test, const Pace& pace);
-  // Plans the baseline by what its caller said, whatever the gateway hoped.
-  void BelieveCaller(const Pace& pace);
-  // Only a test can get it served, so one may outlast the deadline.
-  bool insistent() const { return feared_.insistent(); }
-  // How many requests its source of costs has sent.
-  uint32_t seniority() const { return static_cast<uint32_t>(cost_source_ >> 32); }
+  // These four are for probes, and number scorers as the job's own catalog does.
+  void Trust(int scorer);
+  void Forgo(DepthSet depths);
   // Plans as if the baseline cost at most `room`, until its own items show what they cost.
-  void TryBaseline(Compute room, Bearable bearable, const Pace& pace);
-  bool on_trial() const { return discounts_[FirstScorer()] < 1; }
-  // The same for each neglected scorer, if none of its depths would fit in `room`.
-  // Returns whether there is one.
-  bool TryNeglected(Time now, Compute room, Bearable bearable, const Pace& pace);
+  void PlanBaselineAt(Compute room, const Pace& pace);
+  // The same for a scorer's cheapest depth.
+  void PlanScorerAt(int scorer, Compute room, const Pace& pace);
 
   bool has_baseline() const { return has_baseline_; }
   bool on_a_lane() const { return progress_.OnALane(); }
@@ -155,27 +128,21 @@ class Job {
   // Hands a lane the first `items` that are ready.
   Batch Take(int items);
   // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
-  void Return(const Batch& batch, const BatchResult& result, const std::optional<Timing>& timing);
-  // These four number scorers as the job's own catalog does.
-  bool Tried(int scorer) const { return measured_[scorer] != Compute{}; }
-  bool Doubted(int scorer) const { return feared_.Doubted(scorer); }
-  // Its forecast may have come of short lists.
-  bool Suspect(int scorer) const {
-    return full_list_items_[scorer].feared > Estimate(scorer, 1) * paces_[scorer];
-  }
-  // Of this many items, before the host's pace counts.
-  Compute Estimate(int scorer, int items) const {
-    return estimated_item_costs_[scorer] * static_cast<float>(items);
-  }
+  // Returns whether that has borne out its gateway's prior.
+  bool Return(const Batch& batch, const BatchResult& result,
+              const std::optional<RequestCosts::Timing>& timing);
+  // Its call has run this long, and it must leave without it.
+  void OnOverdue(Duration ran) { costs_.OnOverdue(ran); }
 
-  Duration spent() const { return spent_.all; }
+  Duration spent() const { return spend_.all(); }
   // It has left the host.
   void Close() { closed_ = true; }
   // Once it has left: the lane time that its matcher has yet to hear of, if it has a tenant.
-  std::optional<wire::Overage> TakeOverage();
-  // Once it has left without a baseline whose cost was in doubt: what that has taken since the last call.
-  Duration TakeWaste();
+  std::optional<wire::Overage> TakeOverage() { return closed_ ? spend_.TakeOverage() : std::nullopt; }
+  // Once it has left: what its probes have wasted since this was last asked.
+  void TakeWaste(absl::FunctionRef<void(Probes::Figure, Duration)> charge);
 
+  // job_answer.cc
   // Has the ranking conclude at the baseline, or else at the best depth so far. An error is the first that
   // came of it. The job then has a shallower answer, unless its status says that it has none.
   absl::Status Conclude(bool baseline);
@@ -193,19 +160,9 @@ class Job {
   int best() const { return Judged() ? catalog().depths().back().parent : best_; }
   Compute CostOf(int depth) const;
   absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
-  Compute ItemOfFullList(int scorer) const;
-  // Of one item, as it is to be metered.
-  Compute ItemCost(int scorer) const;
-  bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
-  int FirstScorer() const { return catalog().depths()[kBaseline].stages.front().scorer; }
-  // Whether what is feared of this scorer depends on what the first one shows.
-  bool InFirstScorersUnit(int scorer) const;
-  // The time that a call's items are taken to have needed, or nothing if the call does not show it.
-  std::optional<Compute> Interpret(const Batch& batch, const BatchResult& result, const Timing& timing);
-  void Recost();
+  Worth worth(int depth) const { return steps_.worth(depth); }
   // After any change of progress or aim.
   void Refresh();
-  void MeasureCosts(v1::Measured& measured) const;
   void MeasureQuality(v1::Measured& measured) const;
   void Explain(int reached_depth, v1::Explanation& explanation) const;
 
@@ -241,47 +198,16 @@ class Job {
 
   absl::Status status_;
   bool lost_a_call_ = false;
-  struct Spend {
-    Duration all{};
-    Duration baseline{};
-  };
-  Spend spent_;
-  // What its matcher knows of.
-  Spend charged_;
-  Duration wasted_{};
-  std::string tenant_;
   bool closed_ = false;
-
-  std::array<ScorerKey, kMaxScorers> keys_{};
-  std::array<Compute, kMaxScorers> estimated_item_costs_{};
-  // What it plans by. For a scorer that it has not tried, those are the pace's hoped costs, less a discount.
-  Progress::Costs unit_costs_;
-  std::array<float, kMaxScorers> discounts_{};
-  // By scorer: the measured pace, until it tried that scorer.
-  std::array<float, kMaxScorers> paces_{};
-  // The least that its items are sized by, until a call of its own has been timed.
-  std::array<Pace::FullListItem, kMaxScorers> full_list_items_{};
-  std::array<Compute, kMaxScorers> item_bounds_{};
-  std::array<Compute, kMaxScorers> measured_{};
-  // The scorers whose cost its own calls have shown, and the one that it last called.
-  std::bitset<kMaxScorers> timed_;
-  int last_scorer_ = 0;
-  FearedCosts feared_;
-  std::bitset<kMaxScorers> weighed_;
-  std::bitset<kMaxScorers> isolated_;
-  // By scorer: the longest call at a feared cost.
-  std::array<Compute, kMaxScorers> short_calls_{};
   bool sampled_ = false;
-  uint64_t cost_source_ = 0;
-  absl::InlinedVector<Worth, 32> worth_;
+  // The scorers whose calls it shares with no other request, since one that it shared has failed.
+  std::bitset<kMaxScorers> isolated_;
+  // Every depth that it has aimed for.
+  DepthSet targets_ = 0;
 
-  // What each reachable depth still costs, and their hull. Both hold until the next batch.
-  absl::InlinedVector<Compute, 32> costs_;
-  DepthSet reachable_ = 0;
-  bool costed_ = false;
-  std::optional<Hull> hull_;
-  // The hull stays right while the room is at least the first and below the second.
-  std::pair<Compute, Compute> hull_rooms_;
+  JobSpend spend_;
+  RequestCosts costs_;
+  Steps steps_;
 
   // Kept because deeper work may overwrite what the ranking would need to give it again.
   std::optional<Ranked> baseline_;

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "absl/container/inlined_vector.h"
-#include "tariff/host/pace.h"
+#include "tariff/cost/unit_costs.h"
 #include "tariff/host/ranker.h"
 
 namespace tariff {
@@ -35,10 +35,8 @@ struct Call {
   // An interruptible lane rests until then. For other lanes it is never in the future.
   Time start;
   // After its first item, an interruptible lane starts none that it expects to end past this much lane time.
-  // Other lanes get calls that should fit it.
+  // Other lanes get calls that fit it, even at their upper bound.
   Duration limit{};
-  // If it tests a caller's unit of cost: how long that caller said it takes. It does not hang before then.
-  Duration feared{};
 };
 
 struct BatchResult {

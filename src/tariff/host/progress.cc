@@ -5,10 +5,6 @@
 
 namespace tariff {
 
-Compute Progress::Costs::FullCalls(int scorer, int items) const {
-  return full_call[scorer] * static_cast<float>(CallsFilled(items, batch_items));
-}
-
 size_t Progress::Shared(const Depth& depth) const {
   size_t stage = 0;
   while (stage + 1 < path_.size() && stage < depth.stages.size() && path_[stage] == depth.stages[stage])

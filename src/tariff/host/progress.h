@@ -1,18 +1,12 @@
 #pragma once
 
-#include <array>
 #include <bitset>
 #include <optional>
 
 #include "absl/container/inlined_vector.h"
-#include "tariff/economy/catalog.h"
+#include "tariff/cost/unit_costs.h"
 
 namespace tariff {
-
-// How many calls so many items fill before their last, if a call holds `batch_items`, or any number for 0.
-constexpr int CallsFilled(int items, int batch_items) {
-  return batch_items > 0 && items > 0 ? (items - 1) / batch_items : 0;
-}
 
 // Which items of one ranking are scored, or on a lane. It knows what each depth still needs.
 class Progress {
@@ -29,18 +23,7 @@ class Progress {
     // The ranking must open the stage first.
     bool opens = false;
   };
-  // By scorer.
-  struct Costs {
-    // Of the calls that so many items fill before their last.
-    Compute FullCalls(int scorer, int items) const;
-
-    std::array<Compute, kMaxScorers> item{};
-    // A request's part of a call, and a call that it has to itself.
-    std::array<Compute, kMaxScorers> call{};
-    std::array<Compute, kMaxScorers> full_call{};
-    // The most that a call holds; 0 for any number.
-    int batch_items = 0;
-  };
+  using Costs = UnitCosts;
 
   // No claim of the first stage will span this position.
   void SplitAt(int position);

@@ -54,10 +54,9 @@ void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
 }
 
 // The meter wants room for half as much again, beside what has run.
-void Scheduler::DoubtPace(Time now) {
-  if (now >= saves_until_) lanes_.Save(now, 0);
+void Scheduler::AgePace(Time now) {
   const double allowance = lanes_.allowance() > 0 ? lanes_.allowance() : 1;
-  pace_.Doubt(now, FromSeconds(Seconds(kWindow) * allowance / 2));
+  pace_.Age(now, FromSeconds(Seconds(kWindow) * allowance / 2));
 }
 
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
@@ -71,17 +70,18 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     if (ledger_ != nullptr && part.took > Duration::zero()) {
       ledger_->OnGrant({job->origin().request_id, part.started, part.took, optional});
     }
+    const RequestCosts& costs = job->costs();
     // A request's later calls only repeat its luck, but they do show what a call costs.
-    telling = telling && !part.failed && (!job->Tried(batch.scorer) || !lanes_.interruptible());
+    telling = telling && !part.failed && (!costs.Tried(batch.scorer) || !lanes_.interruptible());
     // A caller's overstatement is for its gateway to mend, and must not make everyone's work seem cheap.
     const Duration expected = batch.expected * part.scored / batch.size();
-    if (job->callers_costs() && part.took * kOverstated < expected) telling = false;
-    // Nor must a guess, unless nothing is known yet of what a call costs by itself.
-    if (job->Doubted(batch.scorer) && !first) telling = false;
-    seen.asked += job->Estimate(batch.scorer, part.scored);
-    seen.returned += job->Estimate(batch.scorer, part.returned.value_or(part.scored));
+    if (costs.callers_costs() && part.took * kOverstated < expected) telling = false;
+    // Nor must a prior, unless nothing is known yet of what a call costs by itself.
+    if (costs.Unproved(batch.scorer) && !first) telling = false;
+    seen.asked += costs.Estimate(batch.scorer, part.scored);
+    seen.returned += costs.Estimate(batch.scorer, part.returned.value_or(part.scored));
     seen.took += part.took;
-    seen.suspect = seen.suspect && job->Suspect(batch.scorer);
+    seen.suspect = seen.suspect && costs.Suspect(batch.scorer);
   }
   const bool overran = Millis(now - call.start) > kOverrun * Millis(call.expected) + kSlackMs;
   // Nobody can tell which request failed such a call, so each is tried again alone.
@@ -90,21 +90,21 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
                        });
   const Compute fixed_before = pace_.Fixed(call.scorer);
   const bool news = telling && pace_.Observe(now, call.scorer, seen);
-  const bool guessed = first && call.parts.front().job->Doubted(call.parts.front().batch.scorer);
+  const bool guessed = first && call.parts.front().job->costs().Unproved(call.parts.front().batch.scorer);
   const Compute fixed = news || guessed ? pace_.Fixed(call.scorer) : fixed_before;
   for (size_t index = 0; (news || guessed) && index < jobs_.size(); ++index) jobs_[index]->Reprice(pace_);
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
     // A call that found no items says nothing of their cost.
-    const Job::Timing own{
+    const RequestCosts::Timing own{
         .items_took = std::max(Compute{Millis(part.took)} - fixed, Compute{}),
         .fewest_items = pace_.FewestScored(call.scorer, static_cast<float>(part.scored),
                                            static_cast<float>(part.returned.value_or(part.scored)))};
-    job->Return(batch, part,
-                call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
+    const bool borne_out = job->Return(
+        batch, part, call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     Settle(now, *job);
-    WeighFears(now, job);
+    if (borne_out) OnPriorBorneOut(now, job->costs().PriorOf(batch.scorer));
     if (unclear) {
       job->Isolate(batch.scorer);
       continue;
@@ -121,16 +121,15 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace_.Fixed(call.scorer).amount));
   ++totals_.calls;
   const MeteredLanes::Part& front = call.parts.front();
-  const bool slow = result.front().scored < front.batch.size() || overran || front.job->on_trial() ||
-                    front.job->Doubted(front.batch.scorer);
+  const bool slow = result.front().scored < front.batch.size() || overran || front.job->costs().probes() ||
+                    front.job->costs().Unproved(front.batch.scorer);
   // A job that has failed must not be refused for another reason.
   if (std::ranges::any_of(result, &BatchResult::failed)) Retire(now);
   if (news || (!front.optional && !front.job->has_baseline() && slow)) HandBackLateBaselines(now);
 }
 
 void Scheduler::Settle(Time now, Job& job) {
-  if (const Duration waste = job.TakeWaste(); waste > Duration::zero())
-    wasted_.Note(now, waste, lanes_.allowance() * lanes_.count(), job.insistent(), job.seniority());
+  ChargeProbes(now, job);
   std::optional<wire::Overage> more = job.TakeOverage();
   if (!more) return;
   std::vector<wire::Overage>& sums = overages_[job.origin().seat];
@@ -185,6 +184,7 @@ void Scheduler::Expire(Time now) {
     if (job->due() > now && job->on_a_lane()) {
       ++index;
     } else if (job->has_baseline()) {
+      if (job->on_a_lane()) job->OnOverdue(lanes_.RanFor(now, *job));
       if (!job->done()) job->Stop(hung_ ? v1::Explanation::FAILURE : v1::Explanation::DEADLINE);
       Leave(now, {job});
     } else if (hung_) {

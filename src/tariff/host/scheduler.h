@@ -4,11 +4,11 @@
 #include <memory>
 #include <vector>
 
+#include "tariff/cost/probes.h"
 #include "tariff/host/dispatch.h"
 #include "tariff/host/failing_scorers.h"
 #include "tariff/host/knapsack.h"
 #include "tariff/host/ledger.h"
-#include "tariff/host/wasted_tests.h"
 
 namespace tariff {
 
@@ -45,13 +45,13 @@ class Scheduler {
 
   void SetTerms(Time now, Duration deadline, Price floor);
   // A few times a second.
-  void DoubtPace(Time now);
+  void AgePace(Time now);
   void SetCellPrice(Price price, float horizon) {
     cell_price_ = price;
     horizon_ = horizon;
   }
   // With `may_bounce`, a baseline that the hard limit would hold up is handed back for another host.
-  // A `trial` is begun though its own forecast says that it would be late.
+  // A `trial` is a probe of the baseline, which is begun though its own forecast says that it would be late.
   void Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool trial);
   // Starts the next calls. It leaves the listener alone: what there is to send brings NextWake forward.
   void OnCallDone(Time now, int lane, const CallResult& result);
@@ -102,11 +102,6 @@ class Scheduler {
 
   // admission.cc
   void WithdrawFailing(Time now, Job& job);
-  void WeighFears(Time now, const JobPtr& job);
-  // Of a job that is insisted on, and whose item may take `run`. Without room now, it saves up for the next.
-  Job::Test Insist(Time now, const JobPtr& job, int scorer, Duration run);
-  // Decides which of the job's forecasts are put to the test.
-  void PlanTrials(Time now, Job& job, bool of_baseline);
   // Why the baselines due by `by`, which cost `needed` with the `job`'s, cannot be done by then.
   // The meters are slow to ask, so a pass over the queue carries the `room` that they last gave. Lanes
   // are taken to get `duty` of the clock.
@@ -117,6 +112,15 @@ class Scheduler {
   void Refuse(Time now, JobPtr job, Ledger::Refusal why);
   void Record(Time now, const Job& job, Ledger::Refusal why);
   void NoteBaseline(Time now, Compute cost);
+
+  // probing.cc
+  bool HasRoomFor(Time now, Compute item);
+  // Of those that the job's gateway sent. Returns whether its baseline may run.
+  bool ProbePriors(Time now, Job& job);
+  void ProbeBaseline(Time now, Job& job);
+  void ProbeStaleScorers(Time now, Job& job);
+  void OnPriorBorneOut(Time now, Probes::Figure prior);
+  void ChargeProbes(Time now, Job& job);
 
   void Account(Time now, const MeteredLanes::Running& call, const CallResult& result);
   // Notes what a job that has left has spent, and how much of that in vain.
@@ -139,11 +143,7 @@ class Scheduler {
   Pace pace_;
   bool knows_places_;
   FailingScorers failing_;
-  // Of the scorers that have been neglected.
-  Time tried_at_ = kLongAgo;
-  Duration trial_gap_{};
-  WastedTests wasted_;
-  Time saves_until_ = kLongAgo;
+  Probes probes_;
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
   std::vector<Leaving> leaving_;

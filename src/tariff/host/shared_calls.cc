@@ -70,7 +70,7 @@ Queues Survey(const Workload& work, bool alone) {
   for (const auto& job : work.jobs) {
     const std::optional<Job::Ready>& ready = job->ready();
     if (!ready || !MayRun(*job) || ready->alone != alone) continue;
-    // An item that is feared to be longer must be metered whole.
+    // A probe's item that is longer must be metered whole.
     if (alone) longest = std::max(longest, ready->item_cost);
     const Time end_by = EndBy(work, *job, *ready);
     const auto add_to = [&](Queue& queue, Time by) {

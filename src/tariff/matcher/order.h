@@ -31,8 +31,9 @@ struct Order : OpenRequest {
     Compute baseline;
   };
   std::optional<Deposit> deposit;
-  // Its first attempt is a trial, and one of a kind that has not lately been answered.
-  bool on_trial = false;
+  // Its first attempt is a probe; and no host has time for it by its forecast, nor has answered a probe
+  // lately.
+  bool probe = false;
   bool long_shot = false;
   Time matched_at;
   // From when it is sent until its first answer.

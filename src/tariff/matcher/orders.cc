@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "tariff/matcher/probe_match.h"
 #include "tariff/matcher/soonest.h"
 
 namespace tariff {
@@ -21,6 +22,12 @@ constexpr float kStep = 1.F / 256;
 constexpr float kQueueOverrun = 1.5F;
 // Hosts state the lane time only of work with a tenant. No share can have this name.
 constexpr const char* kOthers = "-";
+// What a probe that its host refuses is taken to have wasted. Hosts keep their own, exact account.
+constexpr Duration kRefusedProbe = FromMillis(10);
+
+Probes::Figure BaselineOf(const Order& order) {
+  return {Probes::SourceOf(order.message.work()), Probes::kWholeBaseline};
+}
 
 }  // namespace
 
@@ -32,16 +39,16 @@ void Orders::Adopt(const Snapshot& snapshot, std::optional<int> cell) {
 
 void Orders::Survey(Time now) {
   usual_hosts_ = std::max(roster_.usable(), std::exchange(surveyed_hosts_, roster_.usable()));
-  float lanes = 0;
+  lanes_ = 0;
   for (const PoolView& pool : roster_.views()) {
-    for (const HostView& host : pool.hosts) lanes += host.usable ? host.rate : 0;
+    for (const HostView& host : pool.hosts) lanes_ += host.usable ? host.rate : 0;
   }
   const wire::TenantLoad* partners = &wire::TenantLoad::default_instance();
   for (const Peer* peer : mesh_.peers()) {
     if (peer->Is(wire::Hello::MATCHER) && now - peer->heard_at < 3 * kBeatPeriod)
       partners = &peer->beat.tenants();
   }
-  shares_.Survey(now, *mesh_.snapshot(), lanes, crowded_, *partners);
+  shares_.Survey(now, *mesh_.snapshot(), lanes_, crowded_, *partners);
   absl::erase_if(metering_, [&](LinkId link) { return mesh_.FindPeer(link) == nullptr; });
 }
 
@@ -129,20 +136,20 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
   return trade ? trade : soonest();
 }
 
-void Orders::MayPutOnTrial(Time now, Order& order, std::optional<Trader::Trade>& trade) {
+void Orders::MayProbe(Time now, Order& order, std::optional<Trader::Trade>& trade) {
   const wire::Work& work = order.message.work();
   const Duration time_left = order.due - now - HopMargin(order.due - now);
-  if (trade && !Trials::Tight(roster_.views(), trade->match, time_left)) return;
-  if (work.retry() || time_left < rhythm().patience || !trials_.MayBegin(now, work)) return;
+  if (trade && !IsTight(roster_.views(), trade->match, time_left)) return;
+  if (work.retry() || time_left < rhythm().patience || !probes_.MayRun(now, BaselineOf(order))) return;
   const bool ruled_out = !trade;
   if (ruled_out) {
     const std::optional<Match> match =
-        Trials::Place(now, mesh_.snapshot()->catalog(), roster_.views(), work, time_left);
+        MatchProbe(now, mesh_.snapshot()->catalog(), roster_.views(), work, time_left);
     if (!match) return;
     trade = Trader::Trade{*match};
   }
-  order.on_trial = true;
-  order.long_shot = !trials_.Begin(now, work) && ruled_out;
+  order.probe = true;
+  order.long_shot = ruled_out && now > probe_answered_at_ + kWindow;
 }
 
 void Orders::OnOverflow(Time now) {
@@ -162,10 +169,8 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) {
-    if (order.message.work().study().insist())
-      trade = Trade(now, order, Trials::OnlyRoomiest(roster_.views()));
-    if (!trade) trade = Trade(now, order, roster_.views());
-    MayPutOnTrial(now, order, trade);
+    trade = Trade(now, order, roster_.views());
+    MayProbe(now, order, trade);
   }
   // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
   // idle.
@@ -216,12 +221,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_horizon(match.horizon);
   work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
   work.set_casualties(order.casualties());
-  work.set_trial(order.on_trial && order.attempts.empty());
-  // Its item may hold a lane for long, so a second host takes that risk only if the first's ranker just
-  // erred.
-  const auto erred = [](const Attempt& attempt) { return attempt.failed && !attempt.lost; };
-  if (work.study().insist() && (!std::ranges::all_of(order.attempts, erred) || order.earlier_casualties > 0))
-    work.mutable_study()->clear_insist();
+  work.set_trial(order.probe && order.attempts.empty());
   work.clear_fixed_depth();
   if (match.fixed) work.set_fixed_depth(match.depth);
   work.clear_hold_after_us();
@@ -289,9 +289,9 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
-    if (OpenRequest* request = dispatcher_.requests().Find(reply.id());
-        request != nullptr && reason == v1::Refusal::RANKER_FAILED) {
-      books_.OnRankerFailure(static_cast<Order&>(*request), reply);
+    if (auto* order = static_cast<Order*>(dispatcher_.requests().Find(reply.id()))) {
+      if (reason == v1::Refusal::RANKER_FAILED) books_.OnRankerFailure(*order, reply);
+      if (std::exchange(order->probe, false)) probes_.Charge(now, BaselineOf(*order), kRefusedProbe, lanes_);
     }
     return dispatcher_.OnRefusal(now, host, reply.id(), reason,
                                  reason == v1::Refusal::OVER_HARD_LIMIT ? kBounced : kFinally,
@@ -303,7 +303,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   order->place.reset();
   if (reply.has_answer()) {
     answered_at_ = now;
-    if (std::exchange(order->on_trial, false)) trials_.OnAnswer(order->message.work());
+    if (std::exchange(order->probe, false)) probe_answered_at_ = now;
     if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
     books_.OnAnswer(now, *order, reply);
   }

@@ -4,13 +4,13 @@
 #include <string>
 
 #include "absl/container/flat_hash_set.h"
+#include "tariff/cost/probes.h"
 #include "tariff/matcher/answer_holding.h"
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
 #include "tariff/matcher/tenant_shares.h"
-#include "tariff/matcher/trials.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/value_ranks.h"
 
@@ -69,7 +69,7 @@ class Orders final : private Dispatcher::Hop {
 
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools);
   // For a first attempt, whose `trade` may be none.
-  void MayPutOnTrial(Time now, Order& order, std::optional<Trader::Trade>& trade);
+  void MayProbe(Time now, Order& order, std::optional<Trader::Trade>& trade);
   // Whether the host that it was last sent to has stopped serving, as one does whose ranker seems to hang.
   bool Stranded(const Order& order) const;
   // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
@@ -97,7 +97,10 @@ class Orders final : private Dispatcher::Hop {
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
   ValueRanks ranks_;
   Packer packer_;
-  Trials trials_;
+  Probes probes_;
+  Time probe_answered_at_ = kLongAgo;
+  // The usable hosts' allowance, at the last survey.
+  float lanes_ = 0;
   TenantShares shares_;
   // The hosts that have stated lane time. Those of 0.2.0 do not, so there a tenant pays the forecast.
   absl::flat_hash_set<LinkId> metering_;

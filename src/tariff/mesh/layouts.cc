@@ -42,9 +42,12 @@ void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
   study.clear_measure();
   study.clear_judge();
   if (study.has_explored_depth()) study.set_explored_depth(kBaseline);
-  study.clear_cost_shift();
-  const bool feared = from != nullptr && study.feared_cost_us_size() == from->scorer_count();
-  *study.mutable_feared_cost_us() = feared ? Costs(*from, to, study.feared_cost_us()) : Figures();
+  study.clear_stated_cost();
+  study.clear_timed_scorers();
+  // A prior may now be any scorer's.
+  if (study.probed_scorers() != 0) study.set_probed_scorers(~uint32_t{0});
+  const bool usual = from != nullptr && study.usual_cost_us_size() == from->scorer_count();
+  *study.mutable_usual_cost_us() = usual ? Costs(*from, to, study.usual_cost_us()) : Figures();
   const bool fit = from != nullptr && Fit(*from, study.supplied_gain(), study.supplied_cost_us());
   *study.mutable_supplied_gain() = fit ? Gains(*from, to, study.supplied_gain()) : Figures();
   *study.mutable_supplied_cost_us() = fit ? Costs(*from, to, study.supplied_cost_us()) : Figures();

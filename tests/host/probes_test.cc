@@ -1,19 +1,21 @@
-// A cost that a gateway only guessed is tested by a short call, whichever way the truth lies.
+// A cost that is only a prior is probed by a short call, whichever way the truth lies.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "absl/strings/str_cat.h"
 #include "host/scheduler_rig.h"
+#include "tariff/cost/source_means.h"
 
 namespace tariff {
 namespace {
 
 enum class Calls { kInterruptible, kWhole, kShared };
 
-class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
+class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls> {
  protected:
   static constexpr int kLight = 0;
   static constexpr int kHeavy = 1;
+  static constexpr uint64_t kDear = 7;
 
   void Begin(bool warm = true, int lanes = 1, double allowance = 0.3) {
     interruptible_ = GetParam() == Calls::kInterruptible;
@@ -25,9 +27,10 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
         depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
     scheduler_->lanes().SetAllowance(now_, allowance);
     for (int request = 0; warm && request < 20; ++request) Serve();
+    means_ = {};
     runs_.clear();
     on_batch_ = [this](const Batch& batch, BatchResult& result) {
-      if (static_cast<ScriptedRanking&>(*batch.ranking).surface == "dear")
+      if (static_cast<ScriptedRanking&>(*batch.ranking).user == kDear)
         result.took = dear_item_ * result.scored;
       spent_ += result.took;
       runs_.emplace_back(result.started, result.started + result.took);
@@ -48,13 +51,30 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
   void Load(double lanes, Duration length) {
     for (const Time until = now_ + length; now_ < until; RunFor(FromMillis(25 / lanes))) Admit();
   }
-  static std::function<void(wire::Work&)> Feared(int scorer, float item_us, bool insist = false) {
+  // As its gateway sends a request that states these costs.
+  std::function<void(wire::Work&)> Stated(float light, float heavy, SourceMeans::Source source = {}) {
+    return [=, this](wire::Work& work) {
+      std::array costs{light, heavy};
+      means_.Tick(now_);
+      means_.Forecast(snapshot_->catalog(), source, 0b11, costs, *work.mutable_study());
+      std::ranges::copy(costs, work.mutable_item_cost_us()->begin());
+      work.set_trial(true);
+      sent_ = work;
+    };
+  }
+  // Its gateway learns from the answer.
+  std::string ServeStated(float light, float heavy) {
+    measured_.Clear();
+    std::string outcome = Serve(Stated(light, heavy));
+    means_.OnAnswer(snapshot_->catalog(), sent_, measured_);
+    return outcome;
+  }
+  // A request whose costs are the policy's, and are a caller's.
+  static std::function<void(wire::Work&)> Flagged(bool probed, bool timed = false) {
     return [=](wire::Work& work) {
-      wire::Study& study = *work.mutable_study();
-      study.set_cost_source(1);
-      study.mutable_feared_cost_us()->Resize(2, 0);
-      study.set_feared_cost_us(scorer, item_us);
-      study.set_insist(insist);
+      work.mutable_study()->set_cost_source(1);
+      work.mutable_study()->set_probed_scorers(probed ? 1U << kLight : 0);
+      work.mutable_study()->set_timed_scorers(timed ? 1U << kLight : 0);
     };
   }
   void EndListsAt(int length) {
@@ -66,83 +86,106 @@ class Fears : public SchedulerRig, public testing::WithParamInterface<Calls> {
   }
 
   // A request that states this much for an item of its baseline, and truly takes it.
-  uint64_t AdmitDear(Duration item, bool insist) {
+  uint64_t AdmitDear(Duration item, SourceMeans::Source source = {}) {
     dear_item_ = item;
     return Admit([&](wire::Work& work) {
-      Feared(kLight, static_cast<float>(item.count()), insist)(work);
-      work.mutable_request()->set_surface("dear");
+      Stated(static_cast<float>(item.count()), 500, source)(work);
+      work.mutable_request()->set_user_id(kDear);
     });
   }
 
+  SourceMeans means_;
+  wire::Work sent_;
   Duration spent_{};
   std::vector<std::pair<Time, Time>> runs_;
   Duration dear_item_{};
 };
-INSTANTIATE_TEST_SUITE_P(, Fears, testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
+INSTANTIATE_TEST_SUITE_P(, HostProbes, testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
 
-class KnownBugOfFears : public Fears {};
+class KnownBugOfProbes : public HostProbes {};
 
-// The host cannot tell it from an item that is truly so long, which would overspend.
-TEST_P(KnownBugOfFears, ASoundCallerInALargeUnitIsRefusedOnASmallAllowance) {
+// A statement is only relative, so nothing tells a source's first from one in a large unit.
+TEST_P(KnownBugOfProbes, ANewSourcesFirstItemPassesTheBudgetIfItIsFarBeyondItsBound) {
   Begin();
-  const std::string depth = Serve(Feared(kLight, 5e5F, true));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(depth, "deep"), "NO_TIME");
+  AdmitDear(FromMillis(600));
+  RunFor(kWindow);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Peak() / 0.3, 1.05), "Peak");
 }
 
-INSTANTIATE_TEST_SUITE_P(, KnownBugOfFears,
+INSTANTIATE_TEST_SUITE_P(, KnownBugOfProbes,
                          testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
 
-TEST_P(Fears, ATrueOneOfTheBaselineCostsOneItemAndLeavesThePaceAlone) {
+TEST_P(HostProbes, ASoundCallerInAnyUnitIsServedAtOnceEvenOnANewHostWithASmallAllowance) {
+  for (const bool warm : {true, false}) {
+    for (const float unit : {1e-6F, 1.F, 1e3F, 1e4F, 1e9F}) {
+      Begin(warm);
+      EXPECT_EQ(ServeStated(50 * unit, 500 * unit), "deep") << unit;
+      EXPECT_NEAR(measured_.item_cost_us(kLight), 50, 15) << unit;
+    }
+  }
+}
+
+TEST_P(HostProbes, ABusyHostServesALargeUnit) {
+  for (const auto& [lanes, allowance] : {std::pair{1, 0.3}, {2, 0.9}, {8, 0.3}}) {
+    Begin(true, lanes, allowance);
+    Load(1.2 * lanes * allowance, FromMillis(1500));
+    EXPECT_THAT(ServeStated(1e8F, 1e9F), testing::AnyOf("base", "deep")) << lanes;
+  }
+}
+
+TEST_P(HostProbes, ATrulyDearBaselineCostsOneItemAndLeavesThePaceAlone) {
   Begin();
   item_us_["light"] = 10'000;
-  for (int request = 0; request < 10; ++request) EXPECT_EQ(Serve(Feared(kLight, 10'000)), "NO_TIME");
+  for (int request = 0; request < 10; ++request) EXPECT_EQ(ServeStated(10'000, 500), "NO_TIME");
   EXPECT_LE(spent_, FromMillis(10 * 11));
   EXPECT_NEAR(scheduler_->pace().Of(kLight), 1, 0.1);
 }
 
-TEST_P(Fears, ATrueOneOfADepthCostsOneItemAndIsReported) {
+TEST_P(HostProbes, ATrulyDearDepthCostsOneItemAndIsReported) {
   Begin();
   item_us_["heavy"] = 15'000;
-  EXPECT_EQ(Serve(Feared(kHeavy, 15'000)), "base");
+  const auto heavy_is_a_prior = [](wire::Work& work) {
+    Flagged(false)(work);
+    work.mutable_study()->set_probed_scorers(1U << kHeavy);
+  };
+  EXPECT_EQ(Serve(heavy_is_a_prior), "base");
   EXPECT_LE(spent_, FromMillis(22));
   EXPECT_NEAR(measured_.item_cost_us(kHeavy), 15'000, 1500);
 }
 
-TEST_P(Fears, AFalseOneCostsNoDepthEvenOnANewHost) {
-  for (const bool warm : {true, false}) {
-    Begin(warm);
-    EXPECT_EQ(Serve(Feared(kLight, 50'000)), "deep");
-    EXPECT_NEAR(measured_.item_cost_us(kLight), 50, 15);
-  }
-}
-
-TEST_P(Fears, AnItemThatThereIsNoTimeForRunsOnlyIfItIsInsistedOn) {
+TEST_P(HostProbes, AnItemThatThereIsNoTimeForRunsOnlyOnceSuchStatementsLast) {
   for (const double allowance : {0.3, 0.9}) {
     Begin(true, 1, allowance);
+    ASSERT_EQ(ServeStated(50, 500), "deep");
     spent_ = {};
-    EXPECT_EQ(Serve(Feared(kLight, 5e5F)), "NO_TIME");
+    EXPECT_EQ(ServeStated(5e5F, 500), "NO_TIME");
     EXPECT_EQ(spent_, Duration{});
-    EXPECT_EQ(Serve(Feared(kHeavy, 5e5F)), "base");
+    EXPECT_EQ(ServeStated(50, 5e5F), "base");
+    for (int request = 0; request < 2; ++request) ServeStated(5e5F, 5e5F);
+    EXPECT_EQ(ServeStated(5e5F, 5e5F), "deep");
   }
-  EXPECT_EQ(Serve(Feared(kLight, 5e5F, true)), "deep");
-  EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "deep");
 }
 
-TEST_P(Fears, ACallThatOutlastsItsRequestIsReportedAsFeared) {
+TEST_P(HostProbes, ACallThatOutlastsItsRequestIsReportedAsTooDearToRunAgain) {
   Begin(true, 1, 0.9);
   item_us_["heavy"] = 500'000;
-  EXPECT_EQ(Serve(Feared(kHeavy, 5e5F, true)), "base");
-  EXPECT_FLOAT_EQ(measured_.item_cost_us(kHeavy), 5e5F);
+  EXPECT_EQ(ServeStated(50, 5e5F), "base");
+  EXPECT_GT(measured_.item_cost_us(kHeavy), 1e5F);
+  RunFor(kWindow);
+  spent_ = {};
+  for (int request = 0; request < 100; ++request) EXPECT_EQ(ServeStated(50, 5e5F), "base");
+  EXPECT_LT(spent_, FromMillis(100 * 6.5));
 }
 
-TEST_P(Fears, AnItemThatTestsAUnitKeepsToTheBudgetIfItIsTrulyThatLong) {
+TEST_P(HostProbes, AnItemThatIsTrulyAsLongAsAKnownSourceSaysKeepsToTheBudget) {
   for (const auto& [lanes, allowance] : {std::pair{1, 0.3}, {1, 0.9}, {2, 0.9}, {4, 0.1}, {4, 0.3}}) {
     for (const double busy : {0.2, 1.5}) {
       for (const int item_ms : {20, 60, 150, 600, 2000}) {
         Begin(true, lanes, allowance);
         for (int turn = 0; turn < 4; ++turn) {
+          ServeStated(50, 500);
           Load(busy * lanes * allowance, FromMillis(1500));
-          AdmitDear(FromMillis(item_ms), true);
+          AdmitDear(FromMillis(item_ms));
         }
         Load(busy * lanes * allowance, FromMillis(2500));
         EXPECT_LE(Peak() / (lanes * allowance), 1.05)
@@ -152,90 +195,62 @@ TEST_P(Fears, AnItemThatTestsAUnitKeepsToTheBudgetIfItIsTrulyThatLong) {
   }
 }
 
-TEST_P(Fears, ABusyHostSavesUpToTestALargeUnit) {
-  for (const auto& [lanes, allowance, stated_us] :
-       {std::tuple{1, 0.3, 1e5F}, {2, 0.9, 1e8F}, {8, 0.3, 1e8F}}) {
-    Begin(true, lanes, allowance);
-    uint64_t second = 0;
-    for (int turn = 0; turn < 2; ++turn) {
-      Load(1.2 * lanes * allowance, FromMillis(1500));
-      second = Admit(Feared(kLight, stated_us, true));
-    }
-    RunFor(FromMillis(200));
-    EXPECT_THAT(outcomes_[second], testing::AnyOf("base", "deep")) << lanes;
-    RunFor(FromMillis(3000));
-    EXPECT_GT(scheduler_->lanes().paced(), 0.75 * allowance) << "it saves no longer";
-  }
-}
-
-TEST_P(Fears, ALargeUnitIsTestedWithinTheBudgetWhereBaselinesTakeMostOfIt) {
-  for (const auto& [lanes, allowance] : {std::pair{2, 0.9}, {2, 0.5}, {4, 0.3}}) {
-    for (const double of_baselines : {0.1, 0.7, 0.85}) {
-      SCOPED_TRACE(testing::Message() << lanes << " lanes at " << allowance << ", " << of_baselines);
+TEST_P(HostProbes, ANewSourcesItemKeepsToTheBudgetUpToTheDeclaredBound) {
+  for (const auto& [lanes, allowance, item_ms] : {std::tuple{1, 0.3, 60}, {1, 0.9, 600}, {4, 0.1, 20}}) {
+    for (const double busy : {0.2, 1.5}) {
       Begin(true, lanes, allowance);
-      for (int turn = 0; turn < 4; ++turn) {
-        Load(5 * of_baselines * lanes * allowance, FromMillis(1500));
-        AdmitDear(FromMillis(5000), true);
+      Adopt(absl::StrCat("scorers.light = { item_cost_us = 50, max_item_cost_us = ", item_ms * 1000, R"( }
+          scorers.heavy.item_cost_us = 500
+          depths.base = { stages = [{ light = 100 }], quality = 1 }
+          depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })"));
+      for (const char* caller : {"a", "b", "c", "d"}) {
+        Load(busy * lanes * allowance, FromMillis(1500));
+        AdmitDear(FromMillis(item_ms), {.caller = caller, .surface = ""});
       }
-      RunFor(FromMillis(6000));
-      EXPECT_TRUE(
-          std::ranges::any_of(runs_, [](const auto& run) { return run.second - run.first > kWindow; }));
-      EXPECT_LE(Peak() / (lanes * allowance), 1.05);
+      Load(busy * lanes * allowance, FromMillis(2500));
+      EXPECT_LE(Peak() / (lanes * allowance), 1.05) << lanes << " lanes at " << allowance << ", " << busy;
     }
   }
 }
 
-TEST_P(Fears, TheFirstStageShowsTheUnitOfTheRestOfTheBaseline) {
-  Begin();
-  Adopt(R"(scorers.light.item_cost_us = 50
-      scorers.heavy.item_cost_us = 500
-      depths.base = { stages = [{ light = 100 }, { heavy = 10 }], quality = 1 })");
-  const auto stated = [](float light_us, float heavy_us) {
-    return [=](wire::Work& work) {
-      Feared(kLight, light_us, true)(work);
-      Feared(kHeavy, heavy_us, true)(work);
-    };
-  };
-  EXPECT_EQ(Serve(stated(5e4F, 5e5F)), "base") << "in nanoseconds";
-  spent_ = {};
-  item_us_ = {{"light", 500}, {"heavy", 500'000}};
-  EXPECT_EQ(Serve(stated(500, 5e5F)), "NO_TIME") << "as dear as it says";
-  EXPECT_LT(spent_, FromMillis(60));
-}
-
-// Its gateway takes each for a new caller's first.
-TEST_P(Fears, ThatComeTrueAgainAndAgainTakeLittleAndLockNobodyOut) {
+// Its gateway takes each for a new source's first.
+TEST_P(HostProbes, ThatAreInVainAgainAndAgainTakeLittleAndLockNobodyOut) {
   Begin();
   for (int request = 0; request < 200; ++request) {
-    AdmitDear(FromMillis(10), false);
+    AdmitDear(FromMillis(10), {.caller = "dear", .surface = std::to_string(request)});
     RunFor(FromMillis(50));
   }
   EXPECT_LT(Seconds(spent_), 0.03 * 0.3 * 10);
-  EXPECT_EQ(Serve(Feared(kLight, 5e4F, true)), "deep") << "in a large unit";
-  const auto in_a_small_unit = [](wire::Work& work) {
-    Feared(kLight, 2000)(work);
-    work.mutable_study()->mutable_cost_shift()->Resize(2, -7);
-  };
-  EXPECT_EQ(Serve(in_a_small_unit), "deep");
+  EXPECT_EQ(Serve(Stated(5e4F, 5e5F, {.caller = "in a large unit", .surface = ""})), "deep");
+  EXPECT_EQ(Serve(Stated(0.05F, 0.5F, {.caller = "in a small unit", .surface = ""})), "deep");
 }
 
-TEST_P(Fears, SourcesThatInsistOnceAndGoTakeFewTurnsAndLeaveOneToASourceThatStays) {
+TEST_P(HostProbes, SourcesThatComeAndGoTakeFewTurnsAndLeaveOneToAnotherCaller) {
   Begin(true, 1, 0.9);
-  const auto after = [](uint64_t requests, float item_us, const char* surface) {
-    return [=](wire::Work& work) {
-      Feared(kLight, item_us, true)(work);
-      work.mutable_study()->set_cost_source((requests << 32) | 1);
-      work.mutable_request()->set_surface(surface);
-    };
-  };
-  dear_item_ = FromMillis(150);
-  for (int source = 0; source < 100; ++source) Serve(after(3, 15e4F, "dear"));
+  for (int source = 0; source < 100; ++source) {
+    AdmitDear(FromMillis(150), {.caller = "dear", .surface = std::to_string(source)});
+    RunFor(FromMillis(200));
+  }
   EXPECT_LT(Seconds(spent_), 0.07 * 0.9 * 20);
-  EXPECT_EQ(Serve(after(10, 15e4F, "sound")), "deep");
+  EXPECT_EQ(ServeStated(15e4F, 15e5F), "deep");
+}
+
+TEST_P(HostProbes, OneThatIsBorneOutSparesTheRestOfItsBurst) {
+  Begin(true, 1, 0.9);
+  calls_.clear();
+  for (int request = 0; request < 20; ++request) {
+    Admit([&](wire::Work& work) {
+      Stated(50, 500)(work);
+      work.set_value(0);
+    });
+  }
+  RunFor(kWindow);
+  EXPECT_THAT(outcomes_, testing::Each(testing::Pair(testing::_, testing::AnyOf("base", "deep"))));
+  EXPECT_LE(calls_.size(), 25);
 }
 
 // A ranker in the host's process reports no count of items.
-TEST_P(Fears, ASpellOfShortListsMakesNoCallOfAFullOneFarLongerThanItsForecast) {
+TEST_P(HostProbes, ASpellOfShortListsMakesNoCallOfAFullOneFarLongerThanItsForecast) {
   Begin(GetParam() == Calls::kShared);
   for (int round = 0; round < 2 && !interruptible_; ++round) {
     item_us_ = {{"light", 1}, {"heavy", 5}};
@@ -251,7 +266,7 @@ TEST_P(Fears, ASpellOfShortListsMakesNoCallOfAFullOneFarLongerThanItsForecast) {
   }
 }
 
-TEST_P(Fears, AFullListKeepsToTheBudgetOfAHostThatHasSeenOnlyShortOnes) {
+TEST_P(HostProbes, AFullListKeepsToTheBudgetOfAHostThatHasSeenOnlyShortOnes) {
   for (const bool counted : {false, true}) {
     for (const int understated : {1, 3, 8}) {
       for (const float estimated : {1.F, 0.01F}) {
@@ -289,58 +304,58 @@ TEST_P(Fears, AFullListKeepsToTheBudgetOfAHostThatHasSeenOnlyShortOnes) {
   }
 }
 
-// The gateway would take a low report for the caller's unit, and plan a full list at a fraction of its cost.
-TEST_P(Fears, AShortListIsNotReportedAsIfItsItemsWereCheap) {
+// The gateway would take a low report for its source's mean, and plan a full list at a fraction of its cost.
+TEST_P(HostProbes, AShortListIsNotReportedAsIfItsItemsWereCheap) {
   Begin();
   EndListsAt(10);
-  ASSERT_EQ(Serve(Feared(kLight, 0)), "deep");
+  ASSERT_EQ(Serve(Flagged(false)), "deep");
   const float reported_us = measured_.item_cost_us(kLight);
   EXPECT_TRUE(reported_us == 0 || reported_us > 40) << reported_us;
 }
 
-TEST_P(Fears, AShortListStillRefutesAnOverstatement) {
+TEST_P(HostProbes, AShortListStillRefutesAnOverstatement) {
   Begin();
   EndListsAt(10);
   item_us_["light"] = 1;
   call_ = std::min(call_, Duration(100));
-  ASSERT_EQ(Serve(Feared(kLight, 0)), "deep");
+  ASSERT_EQ(Serve(Flagged(false)), "deep");
   EXPECT_GE(measured_.item_cost_us(kLight), 0.9);
   EXPECT_LT(measured_.item_cost_us(kLight), 40) << "so short a call goes only part of the way from 50";
 }
 
-TEST_P(Fears, AShortListShowsALargeUnit) {
+TEST_P(HostProbes, AShortListBearsOutAPrior) {
   Begin();
   EndListsAt(4);
-  ASSERT_EQ(Serve(Feared(kLight, 50'000)), "deep");
+  ASSERT_EQ(Serve(Flagged(true)), "deep");
   EXPECT_NEAR(measured_.item_cost_us(kLight), 50, 15);
 }
 
-TEST_P(Fears, AShortListDoesNotDispelATrueOne) {
+TEST_P(HostProbes, AShortListDoesNotHideADearItem) {
   Begin();
   EndListsAt(2);
   item_us_["light"] = 400;
-  Serve(Feared(kLight, 400));
+  Serve(Flagged(true));
   const float reported_us = measured_.item_cost_us(kLight);
   EXPECT_TRUE(reported_us == 0 || reported_us > 300) << reported_us;
 }
 
-TEST_P(Fears, AScorerThatDropsMostItemsIsNotReportedAsDear) {
+TEST_P(HostProbes, AScorerThatDropsMostItemsIsNotReportedAsDear) {
   Begin();
   on_batch_ = [](const Batch&, BatchResult& result) { result.returned = (result.scored + 9) / 10; };
-  for (const float feared_us : {50'000.F, 0.F}) {
-    ASSERT_EQ(Serve(Feared(kLight, feared_us)), "deep");
+  for (const bool probed : {true, false}) {
+    ASSERT_EQ(Serve(Flagged(probed)), "deep");
     EXPECT_LT(measured_.item_cost_us(kLight), 100) << "by the items that came back, it is 500";
-    EXPECT_GE(measured_.item_cost_us(kLight), feared_us > 0 ? 35 : 0);
+    EXPECT_GE(measured_.item_cost_us(kLight), probed ? 35 : 0);
   }
 }
 
-TEST_P(Fears, ARequestThatIsToRunAloneSharesNoCall) {
+TEST_P(HostProbes, ARequestThatIsToRunAloneSharesNoCall) {
   Begin();
   for (const bool alone : {true, false}) {
     Admit([](wire::Work& work) { work.set_value(0); });
     Admit([](wire::Work& work) { work.set_value(0); });
     Admit([&](wire::Work& work) {
-      Feared(kLight, alone ? 50 : 0)(work);
+      Flagged(false, alone)(work);
       work.set_value(0);
     });
     Admit([](wire::Work& work) { work.set_value(0); });

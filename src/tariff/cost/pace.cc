@@ -1,4 +1,4 @@
-#include "tariff/host/pace.h"
+#include "tariff/cost/pace.h"
 
 #include <algorithm>
 #include <cmath>
@@ -16,16 +16,16 @@ constexpr float kUnknown = 0.05F;
 constexpr float kJump = 1.4F;
 // A call this short is half measurement error.
 constexpr float kShortCallMs = 0.3F;
-// A figure is in doubt once nothing has confirmed it for this long. A host that seems far slower than its
-// class gets no work at all, so that is doubted sooner.
+// A figure is stale once nothing has confirmed it for this long. A host that seems far slower than its
+// class gets no work at all, so that turns stale sooner.
 constexpr Duration kLapse = std::chrono::seconds(5);
 constexpr Duration kSlowHostLapse = FromMillis(400);
 constexpr float kSlowHost = 2;
 constexpr float kDearCallMs = 5;
-constexpr Duration kNeglect = std::chrono::seconds(15);
-// A factor up to this is within the error of measurement, and stands though it is in doubt.
+constexpr Duration kProbeAfter = std::chrono::seconds(15);
+// A factor up to this is within the error of measurement, and stands though it is stale.
 constexpr float kSlow = 1.25F;
-// A call that takes under this share of its forecast overturns a figure in doubt.
+// A call that takes under this share of its forecast overturns a stale figure.
 constexpr float kQuick = 0.75F;
 // A new baseline's scorer is measured against the old one for this many calls, before it stands for the host.
 constexpr int kCallsToRebase = 16;
@@ -69,11 +69,11 @@ void Pace::Tracker::Jump(float by, float expected, float noise) {
   covariance_ = surprise_ = 0;
 }
 
-float Pace::Tracker::Observe(Time now, float work, float took, float noise, float hoped, bool suspect) {
-  const float believed = std::max(took, hoped);
-  if (const float forecast = factor_ * work + fixed_; doubted_ && believed < kQuick * forecast)
+float Pace::Tracker::Observe(Time now, float work, float took, float noise, float planned, bool suspect) {
+  const float believed = std::max(took, planned);
+  if (const float forecast = factor_ * work + fixed_; stale_ && believed < kQuick * forecast)
     Jump(believed / forecast, believed, noise);
-  fresh_ = doubted_ = false;
+  fresh_ = stale_ = false;
 
   const float drift =
       std::min(kDriftPerSecond * static_cast<float>(Seconds(now - at_)), kUnknown - factor_variance_);
@@ -138,9 +138,7 @@ void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds
   for (int index = 0; index < catalog.scorer_count(); ++index) {
     const Scorer& scorer = catalog.scorers()[index];
     Restate(keys_[index], scorer.item_cost_us, 1 / speeds[index]);
-    Known& known = At(keys_[index]);
-    known.bound_declared = scorer.max_item_cost_us > 0;
-    known.item_bound = {(known.bound_declared ? scorer.max_item_cost_us : scorer.item_cost_us) * 1e-3F};
+    At(keys_[index]).max_item_cost_us = scorer.max_item_cost_us;
   }
 }
 
@@ -176,23 +174,23 @@ void Pace::Restate(ScorerKey key, float item_cost_us, float stated) {
   }
 }
 
-void Pace::Doubt(Time now, Duration longest) {
-  const auto doubt = [&](Tracker& tracker, ScorerKey key, Duration lapse) {
+void Pace::Age(Time now, Duration longest) {
+  const auto age = [&](Tracker& tracker, ScorerKey key, Duration lapse) {
     if (now - tracker.at() <= lapse) return;
     const float shortest_ms = Fixed(key).amount + Of(key) * At(key).item_cost_us * 1e-3F;
     if (shortest_ms > Millis(longest)) tracker = Tracker(tracker.at());
-    tracker.Doubt();
+    tracker.MarkStale();
   };
   if (keys_.empty()) return;
   const bool slow = host_.factor() > kSlowHost || host_.fixed() > kDearCallMs;
-  doubt(host_, baseline_, slow ? kSlowHostLapse : kLapse);
+  age(host_, baseline_, slow ? kSlowHostLapse : kLapse);
   for (const ScorerKey key : keys_) {
-    if (key != baseline_) doubt(At(key).tracker, key, kLapse);
+    if (key != baseline_) age(At(key).tracker, key, kLapse);
   }
 }
 
-bool Pace::Neglected(Time now, ScorerKey key) const {
-  return key != baseline_ && now - At(key).tracker.at() > kNeglect;
+bool Pace::DueForProbe(Time now, ScorerKey key) const {
+  return key != baseline_ && now - At(key).tracker.at() > kProbeAfter;
 }
 
 // A host that seems far faster than its class may only have a baseline that the policy overstates.
@@ -203,22 +201,22 @@ float Pace::Of(ScorerKey key) const {
 
 // Short lists lower gateways' estimates too, so only the policy's figure is free of them. If that is too
 // high, it costs a request one more call, or thins shared calls of optional work.
-Pace::FullListItem Pace::ItemOfFullList(ScorerKey key, Compute estimated) const {
+Pace::Bounds Pace::BoundsOf(ScorerKey key, Compute estimated) const {
   const Known& known = At(key);
-  if (known.bound_declared || (lists_ != ShortLists::kUnseen && known.full_calls_wanted == 0)) return {};
-  const Compute by_policy = std::max(estimated, Compute{known.item_cost_us * 1e-3F}) * known.stated;
-  const bool suspect = estimated * Of(key) < by_policy * kSuspiciouslyCheap;
+  Bounds bounds;
+  bounds.item = {known.max_item_cost_us * 1e-3F * known.stated};
+  bounds.declared = known.max_item_cost_us > 0;
+  if (bounds.declared || lists_ == ShortLists::kHarmless) return bounds;
+  const Compute by_policy{known.item_cost_us * 1e-3F * known.stated};
   const Compute seen = estimated * known.dearest.pace / kFullListTimes;
+  bounds.item = std::max(by_policy, seen);
+  if (lists_ == ShortLists::kLikeDrops && known.full_calls_wanted == 0) return bounds;
+  const Compute full = std::max(estimated * known.stated, by_policy);
+  const bool suspect = estimated * Of(key) < full * kSuspiciouslyCheap;
   // While a scorer's usual drops are being learned, its pace is too high.
-  return {lists_ == ShortLists::kUnseen ? seen : Compute{}, std::max(seen, suspect ? by_policy : Compute{})};
-}
-
-Compute Pace::ItemBound(ScorerKey key, Compute estimated) const {
-  const Known& known = At(key);
-  const Compute by_policy = known.item_bound * known.stated;
-  if (known.bound_declared) return by_policy;
-  if (lists_ == ShortLists::kHarmless) return {};
-  return std::max(by_policy, estimated * known.dearest.pace / kFullListTimes);
+  if (lists_ == ShortLists::kUnseen) bounds.of_dearest_list = seen;
+  bounds.of_full_list = std::max(seen, suspect ? full : Compute{});
+  return bounds;
 }
 
 Compute Pace::Fixed(ScorerKey key) const {
@@ -226,17 +224,17 @@ Compute Pace::Fixed(ScorerKey key) const {
   return {tracker.fresh() ? host_.fixed() : tracker.fixed() * host_.factor()};
 }
 
-float Pace::HopedFactor(ScorerKey key) const {
+float Pace::PlannedFactor(ScorerKey key) const {
   const Tracker& tracker = At(key).tracker;
-  const auto hope = [](const Tracker& of, float factor) {
-    return of.doubted() && factor > kSlow ? 1 : factor;
+  const auto or_prior = [](const Tracker& of, float factor) {
+    return of.stale() && factor > kSlow ? 1 : factor;
   };
-  return hope(tracker, hope(host_, host_.factor()) * tracker.factor());
+  return or_prior(tracker, or_prior(host_, host_.factor()) * tracker.factor());
 }
 
-Compute Pace::HopedFixed(ScorerKey key) const {
-  const Compute most{host_.doubted() ? kDearCallMs : host_.fixed()};
-  return host_.doubted() || At(key).tracker.doubted() ? std::min(Fixed(key), most) : Fixed(key);
+Compute Pace::PlannedFixed(ScorerKey key) const {
+  const Compute most{host_.stale() ? kDearCallMs : host_.fixed()};
+  return host_.stale() || At(key).tracker.stale() ? std::min(Fixed(key), most) : Fixed(key);
 }
 
 // Items that do not come back were scored and dropped, or lay beyond the end of a short list. So the work is
@@ -260,20 +258,22 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   Known& known = At(key);
   known.companions += (static_cast<float>(call.requests - 1) - known.companions) * kCompanionsMemory;
   Tracker& tracker = key == baseline_ ? host_ : known.tracker;
-  const bool hoping = HopedFactor(key) < Factor(key) || HopedFixed(key) < Fixed(key);
+  const bool by_prior = PlannedFactor(key) < Factor(key) || PlannedFixed(key) < Fixed(key);
   const float scale = key == baseline_ ? 1 : host_.factor();
   const float work = scored->amount * known.stated;
   const float took = Millis(call.took);
-  // A trial's call may overturn even the policy's figure.
-  const float hoped = (Neglected(now, key) ? 0 : work * HopedFactor(key)) + HopedFixed(key).amount;
+  // A probe's call may overturn even the policy's figure.
+  const float planned = (DueForProbe(now, key) ? 0 : work * PlannedFactor(key)) + PlannedFixed(key).amount;
   if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
   const float fuller = tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took),
-                                       hoped / scale, call.suspect);
+                                       planned / scale, call.suspect);
   // Lists that turn full make no call dearer by itself. If that were thought, calls would grow to match.
-  for (Known& other : known_) other.tracker.ScaleFixed(key == baseline_ ? 1 / fuller : 1);
+  if (key == baseline_ && fuller != 1) {
+    for (Known& other : known_) other.tracker.ScaleFixed(1 / fuller);
+  }
   known.dearest.Observe(now, Of(key));
   if (key == next_baseline_ && key != baseline_ && ++next_baselines_calls_ >= kCallsToRebase) Rebase();
-  return hoping;
+  return by_prior;
 }
 
 }  // namespace tariff

@@ -6,12 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "tariff/economy/catalog.h"
+#include "tariff/cost/unit_costs.h"
 
 namespace tariff {
-
-// A host's own number for a scorer's name. Unlike a place in a catalog, it holds through every policy.
-using ScorerKey = int;
 
 // Learns what a host's calls cost: a fixed part, and lane time for each unit of their items' estimated cost.
 // Baselines, which every request has, measure the host as a whole; each scorer's calls measure that scorer
@@ -19,7 +16,7 @@ using ScorerKey = int;
 // counts, never waiting, so load cannot make it drift.
 //
 // Work that is thought slow is not run, and so could never prove otherwise. A figure that nothing has
-// confirmed for a while is therefore in doubt. Work is then chosen by the policy's figure, if that is lower,
+// confirmed for a while is therefore stale. Work is then chosen by the policy's figure, if that is lower,
 // but calls are still sized and metered by the measured one.
 class Pace {
  public:
@@ -39,11 +36,16 @@ class Pace {
   // process does not say how many items a call found. Another returns them, but may have dropped the rest.
   enum class ShortLists { kHarmless, kUnseen, kLikeDrops };
 
-  struct FullListItem {
-    // By the dearest lists that the host has had lately.
-    Compute seen;
-    // By the policy's figure too, which no measurement lowers.
-    Compute feared;
+  // What one item may take, whatever its mean.
+  struct Bounds {
+    // The upper bound: what the policy declares, or else its figure for the mean, or what this host's
+    // dearest lists suggest if that is more. No measurement lowers it.
+    Compute item;
+    bool declared = false;
+    // Without a declaration, the least mean to size a call by until the request's own calls have shown what
+    // its list costs: by the dearest lists that the host has had lately, and by the policy's figure too.
+    Compute of_dearest_list;
+    Compute of_full_list;
   };
 
   // Unless `calls_cost`, the fixed part is known to be 0.
@@ -57,20 +59,16 @@ class Pace {
 
   // Returns whether work was being chosen by a lower figure until then.
   bool Observe(Time now, ScorerKey key, const Observation& call);
-  // A figure in doubt is dropped if it makes even a call of one item longer than `longest`.
-  void Doubt(Time now, Duration longest);
+  // A stale figure is dropped if it makes even a call of one item longer than `longest`.
+  void Age(Time now, Duration longest);
   // Whether the scorer has not run for so long that even the policy's figure may be what keeps it out.
-  bool Neglected(Time now, ScorerKey key) const;
+  bool DueForProbe(Time now, ScorerKey key) const;
 
   bool Unmeasured(ScorerKey key) const { return (key == baseline_ ? host_ : At(key).tracker).fresh(); }
 
   // As measured.
   float Of(ScorerKey key) const;
-  // The least to size an item by, until a request's own calls have shown what its list costs.
-  FullListItem ItemOfFullList(ScorerKey key, Compute estimated) const;
-  // The most that an item takes: what the policy declares, or else its figure for the mean, or what this
-  // host's dearest lists suggest if that is more. No measurement lowers it.
-  Compute ItemBound(ScorerKey key, Compute estimated) const;
+  Bounds BoundsOf(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
   // What one request pays of it, by how many have lately shared a call.
   Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
@@ -79,8 +77,10 @@ class Pace {
     return std::min(returned / At(key).most_returned, asked);
   }
   // To choose work by.
-  float HopedOf(ScorerKey key) const { return At(key).stated * HopedFactor(key); }
-  Compute HopedShareOfFixed(ScorerKey key) const { return HopedFixed(key) / (1 + At(key).companions); }
+  float PlannedOf(ScorerKey key) const { return At(key).stated * PlannedFactor(key); }
+  Compute PlannedShareOfFixed(ScorerKey key) const { return PlannedFixed(key) / (1 + At(key).companions); }
+  // The fixed part of a call that nobody shares.
+  Compute PlannedFullCall(ScorerKey key) const { return PlannedFixed(key); }
 
  private:
   // A Kalman filter on `took = factor * work + fixed`, in which both are steady but for rare jumps. Its state
@@ -91,17 +91,17 @@ class Pace {
 
     // Before the first Observe, if there is a fixed part: a guess, which the first call may overturn.
     void GuessFixed(float fixed, float work, float took);
-    // In doubt, a quick call is believed at once, as far down as the time that was `hoped` for.
+    // If it is stale, a quick call is believed at once, as far down as the time that was `planned`.
     // If the factor is `suspect`, a jump upwards is its alone. Returns by how much it then rose, or else 1.
-    float Observe(Time now, float work, float took, float noise, float hoped, bool suspect);
+    float Observe(Time now, float work, float took, float noise, float planned, bool suspect);
     // For a change of the units in which `work`, or both it and `took`, are counted.
     void ScaleFactor(float by) { factor_ *= by; }
     void ScaleFixed(float by);
     void Scale(float by);
-    void Doubt() { doubted_ = true; }
+    void MarkStale() { stale_ = true; }
 
     bool fresh() const { return fresh_; }
-    bool doubted() const { return doubted_; }
+    bool stale() const { return stale_; }
     Time at() const { return at_; }
     float factor() const { return factor_; }
     float fixed() const { return fixed_; }
@@ -117,7 +117,7 @@ class Pace {
     float covariance_ = 0;
     float surprise_ = 0;
     bool fresh_ = true;
-    bool doubted_ = false;
+    bool stale_ = false;
     Time at_;
   };
   // The highest pace that has held for a whole spell, so neither a first guess nor a stall. It fades slowly.
@@ -143,9 +143,8 @@ class Pace {
     // After few have come back, so many calls must return theirs before the pace holds for full lists.
     int full_calls_wanted = 0;
     Dearest dearest{};
-    // At speed 1.
-    Compute item_bound{};
-    bool bound_declared = false;
+    // 0 if the policy declares none.
+    float max_item_cost_us = 0;
   };
 
   Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }
@@ -155,8 +154,8 @@ class Pace {
   // The cost of the items that the call scored, unless it says nothing new.
   std::optional<Compute> Scored(ScorerKey key, const Observation& call);
   float Factor(ScorerKey key) const { return host_.factor() * At(key).tracker.factor(); }
-  float HopedFactor(ScorerKey key) const;
-  Compute HopedFixed(ScorerKey key) const;
+  float PlannedFactor(ScorerKey key) const;
+  Compute PlannedFixed(ScorerKey key) const;
 
   bool calls_cost_;
   ShortLists lists_;

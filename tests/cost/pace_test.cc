@@ -1,4 +1,4 @@
-#include "tariff/host/pace.h"
+#include "tariff/cost/pace.h"
 
 #include <gtest/gtest.h>
 
@@ -78,7 +78,7 @@ TEST_F(PaceTest, EveryScorerKeepsItsFigureWhenAnotherBecomesTheBaselines) {
 TEST_F(PaceTest, AnOverstatedBaselineDoesNotSizeAnotherScorersFirstCall) {
   Observe(100, 0, 0.05);
   EXPECT_NEAR(pace_.Of(1), 2, 0.1);
-  EXPECT_LT(pace_.HopedOf(1), 0.2);
+  EXPECT_LT(pace_.PlannedOf(1), 0.2);
 }
 
 TEST_F(PaceTest, OneWildBatchMovesLittle) {

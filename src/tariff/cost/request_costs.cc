@@ -1,0 +1,179 @@
+#include "tariff/cost/request_costs.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "tariff/economy/estimate.h"
+
+namespace tariff {
+namespace {
+
+constexpr Compute kShortCall{3};
+constexpr float kFixedParts = 8;
+// How much lane time the estimate of a request's cost counts for against its measured calls.
+constexpr Compute kEstimateWeight{0.2F};
+constexpr Compute kLeastMeasured{1e-4F};
+// A call that surely scored this share of its items is taken to have scored them all.
+constexpr float kNearlyAll = 0.75F;
+// A call's fixed part is known only to about this.
+constexpr Compute kTimingError{0.2F};
+// A probe bears out its plan if an item takes at most this many times as long.
+constexpr float kTolerated = 2;
+
+}  // namespace
+
+Compute RequestCosts::ShortCall(Compute fixed) { return kShortCall + fixed * kFixedParts; }
+
+RequestCosts::RequestCosts(const Pipeline& pipeline, const wire::Work& work, const Pace& pace)
+    : pipeline_(&pipeline), callers_costs_(work.study().cost_source() != 0) {
+  const wire::Study& study = work.study();
+  if (callers_costs_ || work.trial()) source_ = Probes::SourceOf(work);
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    Line& line = lines_[scorer];
+    line.key = pace.keys()[scorer];
+    line.estimate = {work.item_cost_us(scorer) * 1e-3F};
+    if (scorer < study.usual_cost_us_size() && study.usual_cost_us(scorer) > 0)
+      line.usual = {std::min(study.usual_cost_us(scorer), kMaxItemCostUs) * 1e-3F};
+    line.prior = Has(study.probed_scorers(), scorer);
+    if (Has(study.timed_scorers(), scorer)) line.next = Next::kTimed;
+    if (line.prior) line.next = Next::kProbe;
+    probes_ = probes_ || line.prior;
+  }
+  Reprice(pace);
+}
+
+void RequestCosts::Reprice(const Pace& pace) {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    Line& line = lines_[scorer];
+    plan_.call[scorer] = pace.PlannedShareOfFixed(line.key) * line.discount;
+    plan_.full_call[scorer] = pace.PlannedFullCall(line.key) * line.discount;
+    if (line.next == Next::kProbe) line.short_call = ShortCall(pace.Fixed(line.key));
+    if (Tried(scorer)) continue;
+    line.pace = pace.Of(line.key);
+    line.bounds = pace.BoundsOf(line.key, line.estimate);
+    plan_.item[scorer] = line.estimate * pace.PlannedOf(line.key) * line.discount;
+  }
+  // A figure by which no baseline could be on time is a mistake, and would leave calls too thin to keep up.
+  for (const Stage& stage : catalog().depths()[kBaseline].stages) {
+    Pace::Bounds& bounds = lines_[stage.scorer].bounds;
+    const Compute on_time{Millis(pipeline_->deadline()) / static_cast<float>(stage.items)};
+    if (!bounds.declared) bounds.item = std::min(bounds.item, on_time);
+  }
+}
+
+UnitCosts RequestCosts::Forecast() const {
+  UnitCosts forecast = plan_;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (Tried(scorer)) continue;
+    for (auto* costs : {&forecast.item, &forecast.call, &forecast.full_call})
+      (*costs)[scorer] = (*costs)[scorer] / lines_[scorer].discount;
+  }
+  return forecast;
+}
+
+// A baseline in a shared call is never timed. If the policy overstates it, calls that were packed by that
+// figure would hold too few to keep up, for good.
+Compute RequestCosts::ItemOfFullList(int scorer, bool optional) const {
+  const Pace::Bounds& bounds = lines_[scorer].bounds;
+  return optional || plan_.batch_items == 0 ? bounds.of_full_list : bounds.of_dearest_list;
+}
+
+Compute RequestCosts::ItemCost(int scorer, bool optional) const {
+  const Line& line = lines_[scorer];
+  const Compute forecast = Tried(scorer) ? plan_.item[scorer] : line.estimate * line.pace;
+  if (line.timed) return forecast;
+  // That makes for a short call, and must not make an item too long for the meter.
+  return std::max({forecast, line.most, std::min(ItemOfFullList(scorer, optional), kShortCall)});
+}
+
+RequestCosts::Sizing RequestCosts::SizingOf(int scorer, bool optional) const {
+  const Line& line = lines_[scorer];
+  const Compute item = ItemCost(scorer, optional);
+  Sizing sizing{item, item, std::numeric_limits<float>::infinity(), Awaited(scorer)};
+  if (!line.timed || plan_.batch_items > 0 || line.bounds.declared)
+    sizing.bound = std::max(item, line.bounds.item);
+  if (!line.timed) sizing.bound = std::max(sizing.bound, line.usual * line.pace);
+  if (line.next == Next::kProbe)
+    sizing.most_items = Tried(scorer) ? std::max(line.short_call / item, 1.F) : 1;
+  // A full list's items may cost more than they are metered by, so one goes ahead.
+  if (!Tried(scorer) && ItemOfFullList(scorer, optional) > item) {
+    sizing.most_items = 1;
+    sizing.alone = true;
+  }
+  return sizing;
+}
+
+// A gateway applies what is reported to lists of any length. If few items came back, an item's cost is known
+// only to lie between two bounds, and a forecast moves no further than to the nearer one.
+std::optional<Compute> RequestCosts::Interpret(const Scored& call, const Timing& timing) {
+  Line& line = lines_[call.scorer];
+  const auto scored = static_cast<float>(call.items);
+  const bool few = callers_costs_ && timing.fewest_items < scored * kNearlyAll;
+  const Compute planned = plan_.item[call.scorer];
+  const Compute at_least = timing.items_took / scored;
+  const Compute at_most = Compute{Millis(call.took)} / (few ? timing.fewest_items : scored);
+  const Compute each = few ? std::max(at_least, std::min(planned, at_most)) : at_least;
+  if (line.next == Next::kProbe) {
+    line.most = at_most;
+    // A call that is brief, or mostly its fixed part, shows little. But no longer one can follow the end of a
+    // list, so there it is enough that this one favours the plan.
+    const bool shown = few ? timing.items_took < planned * timing.fewest_items * kTolerated + kTimingError
+                           : at_least * 2 >= at_most && timing.items_took * 2 >= kShortCall;
+    if (!shown && at_most > planned * kTolerated && !call.last) return std::nullopt;
+  }
+  line.next = Next::kAnyCall;
+  // Bounds that only fail to refute a forecast are no news, unless it was a prior.
+  if (few && each == planned && !line.prior) return std::nullopt;
+  return few ? each * scored : timing.items_took;
+}
+
+bool RequestCosts::OnCall(const Scored& call) {
+  Line& line = lines_[call.scorer];
+  line.spent += call.took;
+  if (call.items == 0) return false;
+  const std::optional<Compute> items_took = call.timing ? Interpret(call, *call.timing) : std::nullopt;
+  const Compute took = items_took.value_or(Compute{});
+  const Compute each = took / static_cast<float>(call.items);
+  Compute& planned = plan_.item[call.scorer];
+  const bool first = items_took && !std::exchange(line.timed, true);
+  if (first) line.borne_out = each <= planned * kTolerated;
+  // A request's first items tell what the rest of them cost better than any estimate does.
+  line.measured += std::max(took, kLeastMeasured);
+  planned += (each - planned) * (took / (line.measured + kEstimateWeight));
+  return first && line.prior && line.borne_out;
+}
+
+void RequestCosts::OnOverdue(Duration ran) {
+  Line& line = lines_[last_taken_.scorer];
+  if (line.next != Next::kProbe || Compute{Millis(ran)} < line.short_call * kTolerated) return;
+  plan_.item[last_taken_.scorer] = Compute{Millis(ran)} / static_cast<float>(last_taken_.items);
+  line.measured += Compute{Millis(ran)};
+  line.timed = true;
+}
+
+void RequestCosts::Report(v1::Measured& measured) const {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    const bool known = callers_costs_ ? lines_[scorer].timed : Tried(scorer);
+    measured.add_item_cost_us(known ? plan_.item[scorer].amount / lines_[scorer].pace * 1e3F : 0);
+  }
+}
+
+void RequestCosts::Trust(int scorer) {
+  lines_[scorer].prior = false;
+  lines_[scorer].next = Next::kAnyCall;
+}
+
+void RequestCosts::Discount(int scorer, float share) {
+  Line& line = lines_[scorer];
+  line.discount = share;
+  probes_ = true;
+  // Only its gateway can mend a caller's figure, and only a call of its own shows that.
+  if (callers_costs_ && InBaseline(scorer)) line.next = Next::kProbe;
+}
+
+Probes::Figure RequestCosts::DebtorOf(int scorer) const {
+  if (InBaseline(scorer)) return {source_, Probes::kWholeBaseline};
+  return {lines_[scorer].prior ? source_ : Probes::kOwn, key(scorer)};
+}
+
+}  // namespace tariff

@@ -1,0 +1,150 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "tariff/cost/pace.h"
+#include "tariff/cost/probes.h"
+#include "tariff/cost/unit_costs.h"
+#include "tariff/economy/pipeline.h"
+
+namespace tariff {
+
+// What one request's items cost on one host. Each figure starts as the work's estimate times the host's pace,
+// and then follows the request's own calls. Scorers are numbered as in its pipeline.
+class RequestCosts {
+ public:
+  // How a scorer's next call is to be made. `item` is at most `bound`.
+  struct Sizing {
+    Compute item;
+    Compute bound;
+    float most_items = 0;
+    // It is to be shared with no other request.
+    bool alone = false;
+  };
+  // What a call of its own showed. The rest of the items that it asked for may not have existed.
+  struct Timing {
+    // Without the call's fixed part.
+    Compute items_took;
+    float fewest_items = 0;
+  };
+  struct Scored {
+    int scorer = 0;
+    int items = 0;
+    Duration took{};
+    std::optional<Timing> timing;
+    // No more items of the stage are wanted.
+    bool last = false;
+  };
+
+  // A call that any host can risk, and that is worth its `fixed` part.
+  static Compute ShortCall(Compute fixed = {});
+
+  // `pipeline` outlives it. `work` and `pace` follow its catalog.
+  RequestCosts(const Pipeline& pipeline, const wire::Work& work, const Pace& pace);
+
+  // For lanes whose calls hold this many items at most. Reprice must follow.
+  void LimitCalls(int batch_items) { plan_.batch_items = batch_items; }
+  // Takes up a new pace, for the scorers that it has not tried itself.
+  void Reprice(const Pace& pace);
+  // The means to plan by, which are lower than the measured ones where those are stale or being probed.
+  const UnitCosts& plan() const { return plan_; }
+  // The same without any probe's discount.
+  UnitCosts Forecast() const;
+  // Of one item, by the measured pace.
+  Compute ItemCost(int scorer, bool optional) const;
+  Sizing SizingOf(int scorer, bool optional) const;
+  // Whether no other call of the request may run beside this scorer's next.
+  bool Awaited(int scorer) const { return lines_[scorer].next != Next::kAnyCall; }
+
+  ScorerKey key(int scorer) const { return lines_[scorer].key; }
+  // Its costs come from its caller, and its gateway corrects them by what the answer reports.
+  bool callers_costs() const { return callers_costs_; }
+  // Some of its items have come back from this scorer.
+  bool Tried(int scorer) const { return lines_[scorer].measured != Compute{}; }
+  // Of this many items, before the host's pace counts.
+  Compute Estimate(int scorer, int items) const {
+    return lines_[scorer].estimate * static_cast<float>(items);
+  }
+  // The estimate is a prior or an unusual statement, so its error says nothing of the host.
+  bool Unproved(int scorer) const { return lines_[scorer].prior || lines_[scorer].usual > Compute{}; }
+  // Its forecast may have come of short lists.
+  bool Suspect(int scorer) const {
+    return lines_[scorer].bounds.of_full_list > Estimate(scorer, 1) * lines_[scorer].pace;
+  }
+
+  void OnTake(int scorer, int items) { last_taken_ = {scorer, items}; }
+  // Returns whether the call ends a probe that has borne out its prior.
+  bool OnCall(const Scored& call);
+  // The call that it last took has run this long, and will outlast it.
+  void OnOverdue(Duration ran);
+  void Report(v1::Measured& measured) const;
+
+  // Whether any scorer is being probed.
+  bool probes() const { return probes_; }
+  // The gateway has only a prior for this scorer, and none of its items has been taken.
+  bool AwaitsProbe(int scorer) const { return lines_[scorer].prior && !Tried(scorer); }
+  // Another request's probe has borne that prior out.
+  void Trust(int scorer);
+  // Probes the scorer by planning at this share of its cost, or at 1 does not. Reprice must follow.
+  void Discount(int scorer, float share);
+  bool Discounted(int scorer) const { return lines_[scorer].discount < 1; }
+  // What a prior of this scorer stands for, and what a probe of it is charged to.
+  Probes::Figure PriorOf(int scorer) const { return {source_, key(scorer)}; }
+  Probes::Figure DebtorOf(int scorer) const;
+  // Whether it was probed, and turned out dearer than the plan, or never showed that it was not.
+  bool Refuted(int scorer) const {
+    return (lines_[scorer].prior || Discounted(scorer)) && !lines_[scorer].borne_out;
+  }
+  // The scorer's lane time since this was last asked.
+  Duration TakeSpent(int scorer) { return std::exchange(lines_[scorer].spent, {}); }
+
+ private:
+  enum class Next : uint8_t {
+    kAnyCall,
+    // One call of its own, which times it.
+    kTimed,
+    // Calls of its own, each as short as `most` allows, until one shows what an item costs.
+    kProbe,
+  };
+  // Of one scorer.
+  struct Line {
+    ScorerKey key{};
+    // The work's, before the pace counts: the mean, and the source's usual cost if that is far more.
+    Compute estimate;
+    Compute usual;
+    // These three follow the host's pace until it is tried.
+    float pace = 1;
+    Pace::Bounds bounds;
+    Compute short_call;
+    float discount = 1;
+    // During a probe: the most that an item can have taken in its last call.
+    Compute most;
+    // The time that has gone into its planned cost. It is positive once it is tried.
+    Compute measured;
+    Duration spent{};
+    Next next = Next::kAnyCall;
+    // The gateway asked for a probe.
+    bool prior = false;
+    // A call of its own has shown its cost; and that was within the first plan.
+    bool timed = false;
+    bool borne_out = false;
+  };
+
+  const Catalog& catalog() const { return pipeline_->catalog(); }
+  bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
+  Compute ItemOfFullList(int scorer, bool optional) const;
+  // The time that a call's items are taken to have needed, or nothing if the call does not show it.
+  std::optional<Compute> Interpret(const Scored& call, const Timing& timing);
+
+  const Pipeline* pipeline_;
+  UnitCosts plan_;
+  std::array<Line, kMaxScorers> lines_{};
+  uint64_t source_ = 0;
+  bool callers_costs_;
+  bool probes_ = false;
+  Stage last_taken_;
+};
+
+}  // namespace tariff

@@ -1,0 +1,148 @@
+// A job's answer: its ranking, what was measured, and its explanation.
+#include <algorithm>
+#include <array>
+
+#include "absl/strings/str_cat.h"
+#include "tariff/host/contain.h"
+#include "tariff/host/job.h"
+#include "tariff/mesh/cause.h"
+
+namespace tariff {
+namespace {
+
+// A link's frames, and gRPC's responses, hold 16 MiB. This leaves room for all that joins the ranking.
+constexpr size_t kMaxRankedBytes = (16 << 20) - (64 << 10);
+constexpr size_t kMostItemBytes = 14;
+
+// Cuts an answer to the items that its request wants, if it says.
+absl::Status Trim(Ranked& ranked, uint32_t wanted) {
+  if (!ranked.scores.empty() && ranked.scores.size() != ranked.items.size()) {
+    return absl::InternalError(
+        absl::StrCat("Conclude gave ", ranked.scores.size(), " scores for ", ranked.items.size(), " items"));
+  }
+  if (wanted == 0 || ranked.items.size() <= wanted) return absl::OkStatus();
+  ranked.items.resize(wanted);
+  if (!ranked.scores.empty()) ranked.scores.resize(wanted);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
+  if (depth == kBaseline && kept_baseline_) {
+    ranked = kept_baseline_;
+    return absl::OkStatus();
+  }
+  if (absl::Status concluded = Contain([&] { ranked = ranking_->Conclude(catalog().depths()[depth]); });
+      !concluded.ok()) {
+    return concluded;
+  }
+  if (absl::Status trimmed = ranked ? Trim(*ranked, answer_items_) : absl::OkStatus(); !trimmed.ok()) {
+    ranked.reset();
+    return trimmed;
+  }
+  const size_t bytes = ranked ? ranked->payload.size() + kMostItemBytes * ranked->items.size() : 0;
+  if (bytes <= kMaxRankedBytes) return absl::OkStatus();
+  ranked.reset();
+  return absl::InvalidArgumentError(
+      absl::StrCat("the answer would be ", bytes, " bytes, and the limit is ", kMaxRankedBytes));
+}
+
+absl::Status Job::Conclude(bool baseline) {
+  absl::Status first;
+  for (concluded_ = baseline ? kBaseline : best(); concluded_ != kBaseline;) {
+    const int parent = catalog().depths()[concluded_].parent;
+    if (first.ok() || (Has(servable_, concluded_) && worth(concluded_) > worth(parent)))
+      first.Update(ConcludeAt(concluded_, deeper_));
+    if (deeper_) return first;
+    stop_ = v1::Explanation::FAILURE;
+    concluded_ = parent;
+  }
+  if (!baseline_) status_.Update(ConcludeAt(kBaseline, baseline_));
+  first.Update(status_);
+  return first;
+}
+
+int Job::Answer(v1::Answer& answer) {
+  if (const std::optional<Ranked>& ranked = deeper_ ? deeper_ : baseline_) {
+    answer.mutable_items()->Add(ranked->items.begin(), ranked->items.end());
+    answer.mutable_scores()->Add(ranked->scores.begin(), ranked->scores.end());
+    if (!ranked->warning.empty()) answer.set_warning(AsCause(ranked->warning));
+    if (!ranked->payload.empty()) answer.set_payload(ranked->payload);
+    if (ranked->quality) answer.set_quality(*ranked->quality);
+  }
+  answer.set_depth(catalog().depths()[concluded_].name);
+  if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured());
+  if (sampled_) MeasureQuality(*answer.mutable_measured());
+  if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
+  return concluded_;
+}
+
+// A figure that the ranking fails to give is only missing from a sample.
+void Job::MeasureQuality(v1::Measured& measured) const {
+  std::optional<Ranked> again;
+  if (!baseline_) ConcludeAt(kBaseline, again).IgnoreError();
+  if (const std::optional<Ranked>& baseline = baseline_ ? baseline_ : again; baseline && baseline->quality)
+    measured.set_baseline_quality(*baseline->quality);
+  if (!Judged() || concluded_ != best()) return;
+  std::optional<Ranked> judged;
+  ConcludeAt(best_, judged).IgnoreError();
+  if (judged && judged->score) measured.set_verdict(*judged->score);
+}
+
+// The steps up to the depth that was reached, and those that would have come next.
+void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
+  std::array<Compute, kMaxDepths> costs{};
+  const UnitCosts forecast = costs_.Forecast();
+  DepthSet untried = 0;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (costs_.Discounted(scorer) && !costs_.Tried(scorer)) untried |= catalog().Using(scorer);
+  }
+  catalog().Costs(forecast.item, forecast.call, costs);
+  for (int depth = 0; depth < catalog().depth_count(); ++depth) {
+    for (const Stage& stage : catalog().depths()[depth].stages)
+      costs[depth] += forecast.FullCalls(stage.scorer, stage.items);
+  }
+  Compute from = costs[kBaseline];
+  const Compute reached = costs[reached_depth];
+  DepthSet before = 0;
+  DepthSet after = 0;
+  for (int depth = 1; depth < catalog().depth_count(); ++depth) {
+    const bool earlier = costs[depth] <= reached && worth(depth) <= worth(reached_depth);
+    (earlier ? before : after) |= (DepthSet{1} << depth) & (fixed_ ? allowed_ : servable_);
+  }
+  for (const bool bought : {true, false}) {
+    std::array<Compute, kMaxDepths> extra{};
+    for (int depth = 0; depth < catalog().depth_count(); ++depth) extra[depth] = costs[depth] - from;
+    for (const Step& step : ConcaveHull(steps_.worths(), extra, bought ? before : after,
+                                        bought ? Worth{} : worth(reached_depth))) {
+      v1::Explanation::Step& shown = *explanation.add_steps();
+      shown.set_depth(catalog().depths()[step.depth].name);
+      shown.set_worth(fixed_ || steered_ ? 0 : step.worth.amount);
+      shown.set_cost_ms(step.cost.amount);
+      shown.set_bought(bought);
+    }
+    from = reached;
+  }
+  // Depths that never fitted were not offered to the knapsack.
+  const bool more = !explanation.steps().empty() && !explanation.steps().rbegin()->bought();
+  const bool below_pin = stop_ == v1::Explanation::PINNED && reached_depth != fixed_depth_;
+  const v1::Explanation::Stop stop = below_pin ? v1::Explanation::DEEPEST : stop_;
+  explanation.set_stop(stop == v1::Explanation::DEEPEST ? steered_.value_or(stop) : stop);
+  if (!more) return;
+  const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
+  const bool too_long = stop == v1::Explanation::DEADLINE || stop == v1::Explanation::DEEPEST ||
+                        (stop == v1::Explanation::PRICE && !fixed_ &&
+                         Has(untried, catalog().FindDepth(next->depth()).value_or(0)));
+  if (!too_long) return;
+  const bool failing =
+      stop == v1::Explanation::DEEPEST &&
+      Has(withdrawn_, catalog().FindDepth(explanation.steps().rbegin()->depth()).value_or(0));
+  const Compute lacking = Compute{next->cost_ms()} - spare_;
+  const bool withheld = lacking > Compute{} && lacking <= withheld_;
+  explanation.set_stop(failing    ? v1::Explanation::FAILURE
+                       : withheld ? v1::Explanation::BUDGET
+                                  : v1::Explanation::DEADLINE);
+}
+
+}  // namespace tariff

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "tariff/economy/units.h"
+#include "tariff/wire/link.pb.h"
+
+namespace tariff {
+
+// The lane time that one request has taken, and how much of it its tenant has been charged.
+class JobSpend {
+ public:
+  explicit JobSpend(std::string tenant) : tenant_(std::move(tenant)) {}
+
+  void Add(Duration took, bool optional) {
+    spent_.all += took;
+    if (!optional) spent_.baseline += took;
+  }
+  Duration all() const { return spent_.all; }
+
+  // What its matcher has yet to hear of, if it has a tenant.
+  std::optional<wire::Overage> TakeOverage() {
+    if (tenant_.empty() || spent_.all <= charged_.all) return std::nullopt;
+    const Sums before = std::exchange(charged_, spent_);
+    const Duration more = spent_.all - before.all;
+    wire::Overage overage;
+    overage.set_tenant(tenant_);
+    overage.set_lane_us(more.count());
+    overage.set_baseline_us(std::clamp(spent_.baseline - before.baseline, Duration::zero(), more).count());
+    return overage;
+  }
+
+ private:
+  struct Sums {
+    Duration all{};
+    Duration baseline{};
+  };
+
+  std::string tenant_;
+  Sums spent_;
+  Sums charged_;
+};
+
+}  // namespace tariff

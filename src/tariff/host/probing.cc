@@ -1,0 +1,89 @@
+// Which of a host's requests run as probes, and what those waste. cost/probes.h has the rule.
+#include <algorithm>
+
+#include "tariff/host/scheduler.h"
+
+namespace tariff {
+namespace {
+
+// A probe is planned at these shares of the time that its request has left.
+constexpr float kBaselineShare = 0.25F;
+constexpr float kDepthShare = 0.8F;
+// In deadlines: baselines wait for a probe's item, so none is longer, but after this many items' quiet.
+constexpr float kLongestItem = 0.25F;
+constexpr float kQuietItems = 10;
+constexpr float kItemOverrun = 1.5F;
+// In deadlines: a gateway has a request's answer by then.
+constexpr int kConfirmedFor = 2;
+
+}  // namespace
+
+// An item that waited for the meter would hold up the work behind it.
+bool Scheduler::HasRoomFor(Time now, Compute item) {
+  const Compute needed = std::min(item * kItemOverrun, Compute{Millis(kWindow)});
+  return lanes_.ForBaselines(now, FromMillis(needed.amount) + Duration(1), needed) >= item * kItemOverrun;
+}
+
+bool Scheduler::ProbePriors(Time now, Job& job) {
+  const RequestCosts& costs = job.costs();
+  for (int scorer = 0; costs.probes() && scorer < job.catalog().scorer_count(); ++scorer) {
+    if (!costs.AwaitsProbe(scorer)) continue;
+    const DepthSet depths = job.catalog().Using(scorer);
+    if (probes_.Confirmed(now, costs.PriorOf(scorer))) {
+      job.Trust(scorer);
+    } else if (!probes_.MayRun(now, costs.DebtorOf(scorer))) {
+      if (Has(depths, kBaseline)) return false;
+      job.Forgo(depths);
+    }
+  }
+  return true;
+}
+
+void Scheduler::ProbeBaseline(Time now, Job& job) {
+  const RequestCosts& costs = job.costs();
+  const std::vector<Stage>& stages = job.catalog().depths()[kBaseline].stages;
+  const auto too_long = [&](const Stage& stage) {
+    const Compute item = costs.ItemCost(stage.scorer, false);
+    return item > RequestCosts::ShortCall() &&
+           (item.amount > kLongestItem * Millis(deadline_) || !HasRoomFor(now, item));
+  };
+  // Such a statement may be true. If it is only a new unit, its gateway soon sends the prior instead.
+  if (costs.callers_costs() && std::ranges::any_of(stages, too_long)) return;
+  if (probes_.MayRun(now, costs.DebtorOf(stages.front().scorer)))
+    job.PlanBaselineAt(Compute{Millis(job.due() - now)} * kBaselineShare, pace_);
+}
+
+void Scheduler::ProbeStaleScorers(Time now, Job& job) {
+  if (!jobs_.empty() || lanes_.Committed(now) > Compute{}) return;
+  const RequestCosts& costs = job.costs();
+  for (int scorer = 0; scorer < job.catalog().scorer_count(); ++scorer) {
+    if (!pace_.DueForProbe(now, costs.key(scorer)) || Has(job.catalog().Using(scorer), kBaseline) ||
+        !probes_.MayRun(now, costs.DebtorOf(scorer))) {
+      continue;
+    }
+    // A longer item needs another lane for the baselines, or a time when they hardly come.
+    const Compute item = costs.ItemCost(scorer, true);
+    const bool spared = lanes_.Width(now) > 1 || Millis(now - baseline_at_) > kQuietItems * item.amount;
+    if ((item.amount <= kLongestItem * Millis(deadline_) || spared) && HasRoomFor(now, item))
+      job.PlanScorerAt(scorer, OutlookAt(now).Room(job.due() - now) * kDepthShare, pace_);
+  }
+}
+
+void Scheduler::OnPriorBorneOut(Time now, Probes::Figure prior) {
+  probes_.Confirm(prior, now + kConfirmedFor * deadline_);
+  for (const JobPtr& job : jobs_) {
+    const RequestCosts& costs = job->costs();
+    for (int scorer = 0; costs.probes() && scorer < job->catalog().scorer_count(); ++scorer) {
+      if (costs.AwaitsProbe(scorer) && costs.PriorOf(scorer) == prior && !job->on_a_lane())
+        job->Trust(scorer);
+    }
+  }
+}
+
+void Scheduler::ChargeProbes(Time now, Job& job) {
+  job.TakeWaste([&](Probes::Figure figure, Duration waste) {
+    probes_.Charge(now, figure, waste, lanes_.allowance() * lanes_.count());
+  });
+}
+
+}  // namespace tariff

@@ -1,0 +1,44 @@
+#include "tariff/matcher/probe_match.h"
+
+#include <array>
+#include <utility>
+
+namespace tariff {
+namespace {
+
+// Shares of the time left: a run that is tight, the longest wait for a probe, and what one is reckoned at.
+constexpr float kTight = 0.7F;
+constexpr float kLongestWait = 0.33F;
+constexpr float kReckoned = 0.25F;
+
+}  // namespace
+
+bool IsTight(std::span<const PoolView> pools, const Match& match, Duration time_left) {
+  return match.baseline_cost.amount > kTight * Millis(time_left) * pools[match.pool].hosts[match.host].lanes;
+}
+
+std::optional<Match> MatchProbe(Time now, const Catalog& catalog, std::span<const PoolView> pools,
+                                const wire::Work& work, Duration time_left) {
+  std::optional<Match> best;
+  std::pair<float, Compute> best_by;
+  std::array<Compute, kMaxDepths> costs{};
+  for (int pool = 0; pool < std::ssize(pools); ++pool) {
+    pools[pool].Costs(catalog, work, costs);
+    for (int index = 0; index < std::ssize(pools[pool].hosts); ++index) {
+      const HostView& host = pools[pool].hosts[index];
+      const Compute cost = costs[kBaseline] / host.speed;
+      const Match match{pool, index, kBaseline, cost, cost, Price{}, true};
+      const std::pair by(host.BaselineWaitMs(now), cost / host.lanes);
+      if (!host.usable || by.first > kLongestWait * Millis(time_left) || !IsTight(pools, match, time_left) ||
+          (best && by >= best_by)) {
+        continue;
+      }
+      best = match;
+      best->cost = best->baseline_cost = {kReckoned * Millis(time_left)};
+      best_by = by;
+    }
+  }
+  return best;
+}
+
+}  // namespace tariff

@@ -1,0 +1,1 @@
+tariff_test(cost_tests tariff_cost tariff_policy_file fennel)

@@ -18,4 +18,4 @@ callers that send the same bytes, one in a large unit and one truthful. Until an
 stopped. So a host that serves the first starts the second's item too, which alone passes its budget. Keeping baselines off the host, as was
 proposed, cannot help there, since the host may be idle. It would only widen the limit of a small, busy host to that of an idle one, and was not built.
 
-**Tests.** `Fears.ALargeUnitIsTestedWithinTheBudget*`. `KnownBugOfFears.ASoundCallerInALargeUnit*` is expected to fail.
+**Tests.** `HostProbes.ALargeUnitIsTestedWithinTheBudget*`. `KnownBugOfProbes.ASoundCallerInALargeUnit*` is expected to fail.

@@ -7,4 +7,4 @@
 - **Fix.** Until its first answer, a source begins with a call that is short even at 2 ms an item, if it states under a third of the policy's figure
   or has waited 0.4 s. The same run now spends 0.99 of the budget at worst, and the other surface has no refusal. Its first calls still took 120 ms.
   A new source in a small unit makes a few more calls until it is answered. One whose figures look ordinary can still overrun in its first 0.4 s.
-- **Test.** `CallersCosts.InASmallUnit*`, `CallersCosts.ThatLookOrdinary*`
+- **Test.** `Statements.AreProbedAtThePolicysFigure*`

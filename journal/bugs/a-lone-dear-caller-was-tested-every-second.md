@@ -5,4 +5,4 @@
 - **Cause.** The wait between tests of a unit did not grow while the gateway answered nobody, which was taken for an outage.
 - **Fix.** It also grows if a host that still speaks sat on the request. The same run has 4 items and 2 refusals. After a pause of all hosts
   for 8 s, a caller in a large unit is served again in 0.2 s. Each of those items [still overspent](a-test-of-a-unit-overspent.md).
-- **Test.** `CallersCosts.AnItemThatOverran*`.
+- **Test.** `Probes.HopelessFigures*`.

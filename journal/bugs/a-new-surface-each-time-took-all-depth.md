@@ -6,4 +6,4 @@
 - **Fix.** A host bounds its own wasted tests (`host/wasted_tests.h`), and beyond that plans by what the caller said. A source that stays outranks those that come and go, so they cannot lock it out.
   A matcher counts a request once. The same load then spent 2.4% on tests, hosts peaked at 1.01, and the other caller kept 10.3 ms. With the host's bound alone it kept 5.6.
 - **Cost.** While tests are being wasted, a new caller in a large unit loses its requests until its gateway insists.
-- **Tests.** `Fears.ThatComeTrueAgainAndAgain*`, `Fears.SourcesThatInsistOnce*`, `PricedMarket.TakesARequestThatHostsHandBack*`
+- **Tests.** `HostProbes.ThatAreInVainAgainAndAgain*`, `HostProbes.SourcesThatComeAndGo*`, `PricedMarket.TakesARequestThatHostsHandBack*`

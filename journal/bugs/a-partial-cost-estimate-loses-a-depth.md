@@ -6,4 +6,4 @@
   is never measured.
 - **Fix.** The scales are told which costs were stated, and each scorer has a unit of its own. One that seems too dear is
   [probed](a-truly-dear-depth-is-run-again.md), however far it is overstated.
-- **Tests.** `CallersCosts.AScorerThatIsLeftOutIsNotInTheCallersUnit`, `CallersCosts.AScorerThatIsOverstatedBeyondAnyRoomIsInsistedOnAndThenKnown`
+- **Tests.** `Statements.AScorerThatIsLeftOutIsNotInTheCallersUnit`, `Statements.AreProbedAtThePolicysFigure*`

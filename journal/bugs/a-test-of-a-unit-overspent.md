@@ -9,4 +9,4 @@
   On two real, busy hosts, true items of 0.15, 0.6 and 1.5 s then peaked at 1.02, and units of 8,000 (one lane at 0.3) and a million (two lanes at 0.9) were served after about a second.
 - **Cost.** A first scorer that is stated above what any host can risk ([the table](../../docs/integration.md#estimates)) is refused. No design serves it and keeps the budget: until the item
   has run, the request is the same as a truthful one, and an item cannot be stopped. A busy host at a low allowance needs a second turn. A cell's roomiest host loses depth while it saves.
-- **Tests.** `Fears.AnItemThatTestsAUnitKeeps*`, `Fears.ABusyHostSavesUp*`, `Fears.TheFirstStageShows*`, `CallersCosts.ATurnThatFoundNoRoom*`
+- **Tests.** `HostProbes.AnItemThatTestsAUnitKeeps*`, `HostProbes.ABusyHostSavesUp*`, `HostProbes.TheFirstStageShows*`

@@ -6,4 +6,4 @@
   corrects that.
 - **Fix.** A statement stands. Single probes are planned at the policy's figure and begin with a short call, and each wait between them is eight times
   the last. A call that outlasts its request is reported as being as dear as feared. The same load now has none of 600 refused.
-- **Tests.** `CallersCosts.AScorerThatIsTrulyTooDearIsSeldomProbedAndNeverInsistedOn`, `CallersCosts.AScorerThatIsTrulyTooDearStaysDear*`, `Fears.*`
+- **Tests.** `Statements.AScorerThatIsTrulyTooDearIsSeldomProbed`, `Statements.AScorerThatIsTrulyTooDearStaysDear*`, `HostProbes.*`

@@ -12,4 +12,4 @@
   host can tell without running one. It does so after three requests in a row without an answer, and then ever more seldom, [within its budget](a-test-of-a-unit-overspent.md).
 - **Cost.** A new source in a large unit makes a few more calls until its first answer. If its items seem longer than the deadline, its first two
   requests are refused, and those sent before the third is answered.
-- **Tests.** `CallersCosts.ARequestThatIsTrulyFarDearerIsMeteredAtItsCost`, `Fears.*`, `Demand.OneCallersWildCostCountsForLittle`
+- **Tests.** `Statements.ARequestThatIsTrulyFarDearerIsMeteredAtItsCost`, `HostProbes.*`, `Demand.OneCallersWildCostCountsForLittle`

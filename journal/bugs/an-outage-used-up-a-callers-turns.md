@@ -5,4 +5,4 @@
 - **Cause.** Hosts insisted on its 3rd, 12th, 48th... unanswered request, and requests that reached no host counted.
 - **Fix.** Turns go by the clock. The wait is 1 s, and grows fourfold only while the gateway has answers for others.
 - **Cost.** At first it made [a lone dear caller overspend](a-lone-dear-caller-was-tested-every-second.md) every second.
-- **Test.** `CallersCosts.ABaselineThatIsNeverAnsweredIsInsistedOnEverMoreSeldomButForAnOutage`
+- **Test.** `Statements.AreProbedAtThePolicysFigure*`

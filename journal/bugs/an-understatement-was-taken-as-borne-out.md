@@ -5,4 +5,4 @@
 - **Cause.** A request that was a third cheaper than usual bore out whatever it had stated. No statement was then far below the least, so none began with a short call.
 - **Fix.** A statement that was far too low counts only as the cost that was measured. With that alone one of two real runs still reached 1.41, by a way that was not traced.
   So every request now begins with a call that is short at an eighth of the usual cost, where the floor had been an eighth of the policy's figure.
-- **Test.** `UnderstatedCosts.*`
+- **Test.** `Statements.ThatAreUnderstated*`

@@ -8,4 +8,4 @@
 
 **Fix.** A gateway brings each source's costs into the policy's unit, and what still seems too dear goes on trial.
 
-**Tests.** `CallersCosts.ComeToTheTruthInAnyUnitAndKeepTheirProportions`, `AnyLanes.CallersCostsOnAnyScaleCostNobodyAnswersOrDepth`.
+**Tests.** `Statements.ComeToTheTruthInAnyUnitAndKeepTheirProportions`, `AnyLanes.CallersCostsOnAnyScaleCostNobodyAnswersOrDepth`.

@@ -12,4 +12,4 @@ dear. Two programs that share a name and a surface but not a unit are one source
 A host does not learn its pace from a caller's call that takes under half its forecast. Without that, a few overstated calls just after a change
 of unit made it take all of a call's time for its fixed part, which then hid the error from the gateway.
 
-**Tests.** `AnyLanes.CallersCostsOnAnyScaleCostNobodyAnswersOrDepth`, `CallersCosts.*`.
+**Tests.** `AnyLanes.CallersCostsOnAnyScaleCostNobodyAnswersOrDepth`, `Statements.*`.

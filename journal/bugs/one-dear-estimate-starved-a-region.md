@@ -8,4 +8,4 @@
 
 **Fix.** No caller's cost counts as demand above 32 times the policy's figure, and a run of such statements is taken for a change of unit.
 
-**Tests.** `Demand.OneCallersWildCostCountsForLittle`, `CallersCosts.AreBelievedAtFirstOnlyIfSomewhatDearer`.
+**Tests.** `Demand.OneCallersWildCostCountsForLittle`, `Statements.AreProbedAtThePolicysFigure*`.

@@ -15,4 +15,4 @@
   With a right policy, `costly_calls` stayed at 0.981 of the optimum and `accelerators` at 0.931 (simulated, one seed). An overstated one was not measured.
 - **Undone in part.** That [refused baselines for good](cheap-items-thinned-shared-baselines.md), so those of shared calls are packed by what was measured again.
 - **Not built.** A request's second call could prove that its list is long and its items truly cheap, which would end that cost. One stall would be a false proof.
-- **Tests.** `Fears.ASpellOfShortLists*`, `Fears.AFullListKeepsToTheBudget*`
+- **Tests.** `HostProbes.ASpellOfShortLists*`, `HostProbes.AFullListKeepsToTheBudget*`

@@ -9,4 +9,4 @@
 - **Tried.** Without the exception for guesses, short lists in a unit of 1,000 got their depth 44 times in 80 (79 with it).
 - **Cost.** A short list is planned as a full one, and an overstatement within the bounds stays. Short lists stated 5 times too high got their depth
   48 times in 80, against 77 before.
-- **Tests.** `Fears.AShortList*`, `Fears.AScorerThatDropsMostItems*`
+- **Tests.** `HostProbes.AShortList*`, `HostProbes.AScorerThatDropsMostItems*`

@@ -5,4 +5,4 @@
 - **Cause.** A run was insisted on at once, on every host that it was hedged to. It also made the gateway forget the unit, and fear the raw figure.
 - **Fix.** A source that has had answers must go without for 0.4 s before it is insisted on, the wait between turns outlasts a run, and only a first attempt insists. Until it is measured
   again, its statements are feared in its former unit.
-- **Test.** `CallersCosts.AFewDearRequestsInARowAreNotInsistedOnNorFearedInAnotherUnit`
+- **Test.** `Statements.AFewDearRequestsInARowAreNotTakenForAnotherUnit`

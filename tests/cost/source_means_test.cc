@@ -116,6 +116,7 @@ TEST_F(Statements, InANewUnitThatNoHostRunsAreProbedAtTheUsualCost) {
   const wire::Work probe = Send({1e7F, 200});
   EXPECT_TRUE(Probed(probe, 0));
   EXPECT_NEAR(probe.item_cost_us(0), 20, 1);
+  EXPECT_GT(Metered(probe, 0), 1e7F);
   Answer(probe, {20, 0});
   EXPECT_NEAR(Send({2e7F, 200}).item_cost_us(0), 40, 1);
 }
@@ -182,7 +183,7 @@ TEST_F(Statements, AScorerThatIsTrulyTooDearIsSeldomProbed) {
     Tick(FromMillis(100) * request);
     const wire::Work work = Send({600, 12'000});
     probes += Probed(work, 1) ? 1 : 0;
-    EXPECT_TRUE(Probed(work, 1) || Metered(work, 1) > 10'000);
+    EXPECT_GT(Metered(work, 1), 10'000);
     Answer(work, {600, Probed(work, 1) ? 12'000.F : 0});
   }
   EXPECT_THAT(probes, testing::AllOf(testing::Ge(1), testing::Le(3)));

@@ -104,20 +104,19 @@ INSTANTIATE_TEST_SUITE_P(, HostProbes, testing::Values(Calls::kInterruptible, Ca
 
 class KnownBugOfProbes : public HostProbes {};
 
-// A statement is only relative, so nothing tells a source's first from one in a large unit.
-TEST_P(KnownBugOfProbes, ANewSourcesFirstItemPassesTheBudgetIfItIsFarBeyondItsBound) {
+// The host cannot tell it from an item that is truly so long, which would overspend.
+TEST_P(KnownBugOfProbes, ASoundCallerInALargeUnitIsRefusedOnASmallAllowance) {
   Begin();
-  AdmitDear(FromMillis(600));
-  RunFor(kWindow);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Peak() / 0.3, 1.05), "Peak");
+  const std::string depth = ServeStated(5e5F, 5e6F);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(depth, "deep"), "NO_TIME");
 }
 
 INSTANTIATE_TEST_SUITE_P(, KnownBugOfProbes,
                          testing::Values(Calls::kInterruptible, Calls::kWhole, Calls::kShared));
 
-TEST_P(HostProbes, ASoundCallerInAnyUnitIsServedAtOnceEvenOnANewHostWithASmallAllowance) {
+TEST_P(HostProbes, AFalseStatementCostsNoDepthEvenOnANewHost) {
   for (const bool warm : {true, false}) {
-    for (const float unit : {1e-6F, 1.F, 1e3F, 1e4F, 1e9F}) {
+    for (const float unit : {1e-6F, 1.F, 1e3F}) {
       Begin(warm);
       EXPECT_EQ(ServeStated(50 * unit, 500 * unit), "deep") << unit;
       EXPECT_NEAR(measured_.item_cost_us(kLight), 50, 15) << unit;
@@ -125,12 +124,66 @@ TEST_P(HostProbes, ASoundCallerInAnyUnitIsServedAtOnceEvenOnANewHostWithASmallAl
   }
 }
 
-TEST_P(HostProbes, ABusyHostServesALargeUnit) {
-  for (const auto& [lanes, allowance] : {std::pair{1, 0.3}, {2, 0.9}, {8, 0.3}}) {
-    Begin(true, lanes, allowance);
-    Load(1.2 * lanes * allowance, FromMillis(1500));
-    EXPECT_THAT(ServeStated(1e8F, 1e9F), testing::AnyOf("base", "deep")) << lanes;
+TEST_P(HostProbes, AnItemThatTestsAUnitKeepsToTheBudgetIfItIsTrulyThatLong) {
+  for (const auto& [lanes, allowance] : {std::pair{1, 0.3}, {1, 0.9}, {2, 0.9}, {4, 0.1}, {4, 0.3}}) {
+    for (const double busy : {0.2, 1.5}) {
+      for (const int item_ms : {20, 60, 150, 600, 2000}) {
+        Begin(true, lanes, allowance);
+        for (int turn = 0; turn < 4; ++turn) {
+          Load(busy * lanes * allowance, FromMillis(1500));
+          AdmitDear(FromMillis(item_ms), {.caller = std::to_string(turn), .surface = ""});
+        }
+        Load(busy * lanes * allowance, FromMillis(2500));
+        EXPECT_LE(Peak() / (lanes * allowance), 1.05)
+            << lanes << " lanes at " << allowance << ", " << busy << " busy, " << item_ms << " ms";
+      }
+    }
   }
+}
+
+TEST_P(HostProbes, ABusyHostSavesUpToTestALargeUnit) {
+  for (const auto& [lanes, allowance, stated_us] :
+       {std::tuple{1, 0.3, 1e5F}, {2, 0.9, 1e8F}, {8, 0.3, 1e8F}}) {
+    Begin(true, lanes, allowance);
+    uint64_t second = 0;
+    for (int turn = 0; turn < 2; ++turn) {
+      Load(1.2 * lanes * allowance, FromMillis(1500));
+      second = Admit(Stated(stated_us, 10 * stated_us));
+    }
+    RunFor(FromMillis(200));
+    EXPECT_THAT(outcomes_[second], testing::AnyOf("base", "deep")) << lanes;
+    RunFor(FromMillis(3000));
+    EXPECT_GT(scheduler_->lanes().paced(), 0.75 * allowance) << "it saves no longer";
+  }
+}
+
+TEST_P(HostProbes, ALargeUnitIsTestedWithinTheBudgetWhereBaselinesTakeMostOfIt) {
+  for (const auto& [lanes, allowance] : {std::pair{2, 0.9}, {2, 0.5}, {4, 0.3}}) {
+    for (const double of_baselines : {0.1, 0.7, 0.85}) {
+      SCOPED_TRACE(testing::Message() << lanes << " lanes at " << allowance << ", " << of_baselines);
+      Begin(true, lanes, allowance);
+      for (int turn = 0; turn < 4; ++turn) {
+        Load(5 * of_baselines * lanes * allowance, FromMillis(1500));
+        AdmitDear(FromMillis(5000));
+      }
+      RunFor(FromMillis(6000));
+      EXPECT_TRUE(
+          std::ranges::any_of(runs_, [](const auto& run) { return run.second - run.first > kWindow; }));
+      EXPECT_LE(Peak() / (lanes * allowance), 1.05);
+    }
+  }
+}
+
+TEST_P(HostProbes, TheFirstStageShowsTheUnitOfTheRestOfTheBaseline) {
+  Begin();
+  Adopt(R"(scorers.light.item_cost_us = 50
+      scorers.heavy.item_cost_us = 500
+      depths.base = { stages = [{ light = 100 }, { heavy = 10 }], quality = 1 })");
+  EXPECT_EQ(Serve(Stated(5e4F, 5e5F)), "base") << "in nanoseconds";
+  spent_ = {};
+  item_us_ = {{"light", 500}, {"heavy", 500'000}};
+  EXPECT_EQ(Serve(Stated(500, 5e5F, {.caller = "dear", .surface = ""})), "NO_TIME") << "as dear as it says";
+  EXPECT_LT(spent_, FromMillis(60));
 }
 
 TEST_P(HostProbes, ATrulyDearBaselineCostsOneItemAndLeavesThePaceAlone) {
@@ -161,9 +214,9 @@ TEST_P(HostProbes, AnItemThatThereIsNoTimeForRunsOnlyOnceSuchStatementsLast) {
     EXPECT_EQ(ServeStated(5e5F, 500), "NO_TIME");
     EXPECT_EQ(spent_, Duration{});
     EXPECT_EQ(ServeStated(50, 5e5F), "base");
-    for (int request = 0; request < 2; ++request) ServeStated(5e5F, 5e5F);
-    EXPECT_EQ(ServeStated(5e5F, 5e5F), "deep");
   }
+  for (int request = 0; request < 2; ++request) ServeStated(5e5F, 5e5F);
+  EXPECT_EQ(ServeStated(5e5F, 5e5F), "deep");
 }
 
 TEST_P(HostProbes, ACallThatOutlastsItsRequestIsReportedAsTooDearToRunAgain) {
@@ -205,7 +258,11 @@ TEST_P(HostProbes, ANewSourcesItemKeepsToTheBudgetUpToTheDeclaredBound) {
           depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })"));
       for (const char* caller : {"a", "b", "c", "d"}) {
         Load(busy * lanes * allowance, FromMillis(1500));
-        AdmitDear(FromMillis(item_ms), {.caller = caller, .surface = ""});
+        dear_item_ = FromMillis(item_ms);
+        Admit([&](wire::Work& work) {
+          Stated(0.05F, 0.5F, {.caller = caller, .surface = ""})(work);
+          work.mutable_request()->set_user_id(kDear);
+        });
       }
       Load(busy * lanes * allowance, FromMillis(2500));
       EXPECT_LE(Peak() / (lanes * allowance), 1.05) << lanes << " lanes at " << allowance << ", " << busy;

@@ -88,11 +88,11 @@ class RemoteLanesTest : public testing::Test {
     });
   }
 
-  Duration limit_ = milliseconds(1);
+  Duration stated_{};
 
   // Makes one call, for an item of each of these requests.
   CallResult Score(const std::vector<uint64_t>& request_ids, size_t payload_bytes = 0) {
-    Call call{.limit = limit_};
+    Call call{.limit = milliseconds(1), .stated = stated_};
     for (const uint64_t id : request_ids) {
       v1::RankRequest request;
       request.set_request_id(id);
@@ -199,7 +199,7 @@ TEST_F(RemoteLanesTest, AnIdleRankerIsNotCalled) {
   EXPECT_TRUE(Score({1})[0].lost);
 }
 
-TEST_F(RemoteLanesTest, ACallIsAwaitedForAsLongAsItsUpperBound) {
+TEST_F(RemoteLanesTest, ACallThatTestsAUnitIsAwaitedForAsLongAsItsCallerSaid) {
   Connect(
       [](GrpcCall& call, std::string_view /*message*/) {
         std::this_thread::sleep_for(milliseconds(400));
@@ -207,7 +207,7 @@ TEST_F(RemoteLanesTest, ACallIsAwaitedForAsLongAsItsUpperBound) {
         call.Finish(absl::OkStatus());
       },
       milliseconds(100));
-  limit_ = std::chrono::seconds(30);
+  stated_ = std::chrono::seconds(30);
   EXPECT_FALSE(Score({1})[0].failed);
 }
 

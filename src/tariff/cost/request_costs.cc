@@ -34,6 +34,8 @@ RequestCosts::RequestCosts(const Pipeline& pipeline, const wire::Work& work, con
     line.estimate = {work.item_cost_us(scorer) * 1e-3F};
     if (scorer < study.usual_cost_us_size() && study.usual_cost_us(scorer) > 0)
       line.usual = {std::min(study.usual_cost_us(scorer), kMaxItemCostUs) * 1e-3F};
+    if (scorer < study.stated_cost_size() && study.stated_cost(scorer) > 0)
+      line.statement = study.stated_cost(scorer);
     line.prior = Has(study.probed_scorers(), scorer);
     if (Has(study.timed_scorers(), scorer)) line.next = Next::kTimed;
     if (line.prior) line.next = Next::kProbe;
@@ -158,7 +160,36 @@ void RequestCosts::Report(v1::Measured& measured) const {
   }
 }
 
+bool RequestCosts::MeterStatements(DepthSet allowed, bool past_first, FindRoom find_room) {
+  const int first = catalog().depths()[kBaseline].stages.front().scorer;
+  const Line& shown = lines_[first];
+  const bool known = !shown.prior || shown.timed;
+  // Milliseconds at speed 1 for each of the caller's units, which should be microseconds.
+  const float unit = known && shown.statement > 0
+                         ? plan_.item[first].amount / shown.discount / shown.pace / shown.statement
+                         : 1e-3F;
+  bool changed = false;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    Line& line = lines_[scorer];
+    if (!AwaitsProbe(scorer) || line.metered || (scorer != first && !known && !past_first)) continue;
+    line.metered = true;
+    const Compute stated = line.usual > Compute{}
+                               ? line.usual
+                               : Compute{std::min(line.statement * unit, kMaxItemCostUs * 1e-3F)};
+    const Compute item = stated * line.pace;
+    line.usual = {};
+    if (item <= std::max(line.estimate * line.pace, kShortCall)) continue;
+    if (!InBaseline(scorer) && (catalog().Using(scorer) & allowed) == 0) continue;
+    const Room room = find_room(scorer, item);
+    if (room != Room::kHeld) line.most = item;
+    if (room == Room::kNone) line.estimate = stated;
+    changed = true;
+  }
+  return changed;
+}
+
 void RequestCosts::Trust(int scorer) {
+  lines_[scorer].most = lines_[scorer].usual = {};
   lines_[scorer].prior = false;
   lines_[scorer].next = Next::kAnyCall;
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "absl/functional/function_ref.h"
 #include "tariff/cost/pace.h"
 #include "tariff/cost/probes.h"
 #include "tariff/cost/unit_costs.h"
@@ -37,6 +38,9 @@ class RequestCosts {
     // No more items of the stage are wanted.
     bool last = false;
   };
+  // Where the meter has room for one long item: nowhere, in a lane's window, or in all of them together.
+  enum class Room { kNone, kOnALane, kHeld };
+  using FindRoom = absl::FunctionRef<Room(int scorer, Compute item)>;
 
   // A call that any host can risk, and that is worth its `fixed` part.
   static Compute ShortCall(Compute fixed = {});
@@ -85,6 +89,10 @@ class RequestCosts {
   bool probes() const { return probes_; }
   // The gateway has only a prior for this scorer, and none of its items has been taken.
   bool AwaitsProbe(int scorer) const { return lines_[scorer].prior && !Tried(scorer); }
+  // A prior is planned by, but its caller's statement may be true, and so bounds its first item. That is read
+  // in the unit that the baseline's first scorer shows, which the others await unless it is `past_first`.
+  // Only scorers of the baseline or the `allowed` depths count. Returns whether Reprice must follow.
+  bool MeterStatements(DepthSet allowed, bool past_first, FindRoom find_room);
   // Another request's probe has borne that prior out.
   void Trust(int scorer);
   // Probes the scorer by planning at this share of its cost, or at 1 does not. Reprice must follow.
@@ -111,15 +119,17 @@ class RequestCosts {
   // Of one scorer.
   struct Line {
     ScorerKey key{};
-    // The work's, before the pace counts: the mean, and the source's usual cost if that is far more.
+    // The work's, before the pace counts: the mean, and what its gateway says that it may be instead.
     Compute estimate;
     Compute usual;
+    // In its caller's unit, or 0.
+    float statement = 0;
     // These three follow the host's pace until it is tried.
     float pace = 1;
     Pace::Bounds bounds;
     Compute short_call;
     float discount = 1;
-    // During a probe: the most that an item can have taken in its last call.
+    // During a probe: the most that an item can take, by its statement or its last call.
     Compute most;
     // The time that has gone into its planned cost. It is positive once it is tried.
     Compute measured;
@@ -127,6 +137,8 @@ class RequestCosts {
     Next next = Next::kAnyCall;
     // The gateway asked for a probe.
     bool prior = false;
+    // Its statement has been put to the meter.
+    bool metered = false;
     // A call of its own has shown its cost; and that was within the first plan.
     bool timed = false;
     bool borne_out = false;

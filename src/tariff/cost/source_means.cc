@@ -62,18 +62,21 @@ SourceMeans::Plan SourceMeans::Mean::Forecast(Time now, float statement, float p
   if (count_ == 0) statement_ = statement;
   if (!measured_) cost_us_ = prior_us;
   const float relative = Ratio(statement, statement_);
-  if (Strays(now, relative)) return {.cost_us = cost_us_, .probe = true};
+  if (Strays(now, relative))
+    return {
+        .cost_us = cost_us_, .bound_us = measured_ ? cost_us_ * std::max(relative, 1.F) : 0, .probe = true};
   const float believed = std::max(relative, 1 / kOutlier);
   Plan plan{.cost_us = cost_us_ * believed, .bound_us = relative < 1 / kFar ? cost_us_ : 0};
   if (!measured_) {
     count_ = std::min(count_ + 1, kMemory);
     if (strays_ == 0) statement_ *= std::pow(relative, 1 / static_cast<float>(count_));
     plan.probe = true;
+    plan.bound_us = 0;
   } else if (Due(now)) {
     // A baseline that is thought too dear is probed by its matcher.
     plan.probe = optional && cost_us_ > prior_us * kDearer;
     plan.timed = !plan.probe;
-    if (plan.probe) plan.cost_us = prior_us * believed;
+    if (plan.probe) plan.bound_us = std::exchange(plan.cost_us, prior_us * believed);
   }
   return plan;
 }

@@ -37,7 +37,7 @@ class SourceMeans {
  private:
   struct Plan {
     float cost_us = 0;
-    // The usual cost, if that is far more.
+    // What an item may cost instead, or 0.
     float bound_us = 0;
     bool probe = false;
     bool timed = false;

@@ -91,6 +91,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
   if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), pace_);
+  MeterStatements(now, job);
   if (trial) ProbeBaseline(now, *job);
   ProbeStaleScorers(now, *job);
   job->Arrive(now);

@@ -31,6 +31,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       servable_(allowed),
       allowed_(allowed),
       kind_(KindOf(work)),
+      casualties_(work.casualties()),
       sampled_(work.study().measure()),
       spend_(work.tenant()),
       costs_(*snapshot_->pipeline(), work, pace),
@@ -124,6 +125,11 @@ void Job::Forgo(DepthSet depths) {
   // The judge's depth is none of the servable ones.
   allowed_ &= servable_ & ~depths;
   steps_.Invalidate();
+}
+
+void Job::MeterStatements(const Pace& pace, RequestCosts::FindRoom find_room) {
+  const bool past_first = has_baseline_ || (ready_ && ready_->later_stages + 1 < std::ssize(aim().stages));
+  if (!closed_ && costs_.MeterStatements(allowed_, past_first, find_room)) Reprice(pace);
 }
 
 void Job::PlanBaselineAt(Compute room, const Pace& pace) {

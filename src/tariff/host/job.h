@@ -63,6 +63,8 @@ class Job {
   void Arrive(Time now) { arrived_ = now; }
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
+  // The hosts that its other copies may have crashed or hung.
+  uint32_t casualties() const { return casualties_; }
   bool fixed() const { return fixed_; }
   const RequestCosts& costs() const { return costs_; }
   // The version that it is ranked under, whatever comes meanwhile.
@@ -82,9 +84,11 @@ class Job {
   void LimitCalls(int batch_items, const Pace& pace);
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
-  // These four are for probes, and number scorers as the job's own catalog does.
+  // These five are for probes, and number scorers as the job's own catalog does.
   void Trust(int scorer);
   void Forgo(DepthSet depths);
+  // Comes after each call too, since the first scorer shows the unit of the others.
+  void MeterStatements(const Pace& pace, RequestCosts::FindRoom find_room);
   // Plans as if the baseline cost at most `room`, until its own items show what they cost.
   void PlanBaselineAt(Compute room, const Pace& pace);
   // The same for a scorer's cheapest depth.
@@ -179,6 +183,7 @@ class Job {
   DepthSet allowed_;
   DepthSet withdrawn_ = 0;
   RequestKind kind_;
+  uint32_t casualties_;
   bool fixed_ = false;
   int fixed_depth_ = kBaseline;
   bool has_baseline_ = false;

@@ -37,6 +37,8 @@ struct Call {
   // After its first item, an interruptible lane starts none that it expects to end past this much lane time.
   // Other lanes get calls that fit it, even at their upper bound.
   Duration limit{};
+  // If it probes a caller's statement: how long that caller said it takes. It does not hang before then.
+  Duration stated{};
 };
 
 struct BatchResult {

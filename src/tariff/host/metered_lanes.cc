@@ -29,6 +29,7 @@ constexpr Duration kLeastOverrun = FromMillis(2);
 constexpr Duration kOverrunRepeats = FromMillis(100);
 constexpr Duration kOverrunRetry = FromMillis(2);
 constexpr Duration kLongestRepayment = std::chrono::seconds(10);
+constexpr Duration kRoomStep = FromMillis(4);
 constexpr Duration kLeaseRetry = FromMillis(50);
 // The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
 constexpr float kDutyMemoryMs = 300;
@@ -80,7 +81,62 @@ void MeteredLanes::Withhold(Time now, double share) {
   if (std::exchange(released_, released) != released) Repace(now);
 }
 
+void MeteredLanes::Save(Time now, double share) {
+  const double unsaved = std::max(1 - share, kLeastReleased);
+  if (std::exchange(unsaved_, unsaved) != unsaved) Repace(now);
+}
+
+bool MeteredLanes::HasRoom(Time now, Duration length) {
+  return std::ranges::any_of(states_, [&](State& state) {
+    const Time from = state.Metered(now);
+    const Duration all = length + (state.running ? state.running->expected : Duration::zero());
+    return state.window.Longest(from, kWindowLimit, all) == all &&
+           state.window.PaidAt(from, all) < now + longest_lease_;
+  });
+}
+
+std::shared_ptr<const Job> MeteredLanes::Holder() const {
+  std::shared_ptr<const Job> job = held_.job.lock();
+  return job != nullptr && !job->costs().Tried(held_.scorer) ? job : nullptr;
+}
+
+// While a run goes on, older spend leaves the window, so even a busy host may have room for a long one.
+bool MeteredLanes::RoomBeside(Time now, const Job& holder, Duration held, Duration length) const {
+  // From and until when, counted from now.
+  absl::InlinedVector<std::pair<Duration, Duration>, 8> runs{{{}, held}, {{}, length}};
+  for (const State& state : states_) {
+    if (!state.running) continue;
+    const Duration from = state.running->start - now;
+    const bool holds = state.running->parts.front().job.get() == &holder;
+    if (holds) runs.front() = {from, from + held};
+    if (!holds) runs.emplace_back(from, from + state.running->limit);
+  }
+  const Duration limit = Times(kWindow, kWindowLimit * allowance_ * count());
+  for (Duration ahead{}; ahead <= kWindow; ahead += kRoomStep) {
+    // At most this is in the windows that end within the step, and in all from then on.
+    Duration soon{};
+    for (const State& state : states_) soon += state.window.Spent(now + ahead);
+    Duration ever = soon;
+    for (const auto& [from, until] : runs) {
+      const Duration left =
+          std::clamp(std::max(until, kRoomStep) - std::max(from, ahead - kWindow), {}, kWindow);
+      soon += std::clamp(ahead + kRoomStep - from, {}, left);
+      ever += left;
+    }
+    if (ever <= limit) return true;
+    if (soon > limit) return false;
+  }
+  return true;
+}
+
+bool MeteredLanes::Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length) {
+  if (Holder() != nullptr || !RoomBeside(now, *job, length, {})) return false;
+  held_ = {job, scorer, length};
+  return true;
+}
+
 void MeteredLanes::SetDeadline(Duration deadline) {
+  longest_lease_ = LongestLease(deadline);
   for (State& state : states_) {
     state.pacer.SetDeadline(deadline);
     state.whole_pacer.SetDeadline(deadline);
@@ -207,7 +263,9 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
     const Permit permit = Ask(now, lane, wish);
     if (permit) {
       const Duration length = wish.fixed + permit.items;
-      const bool room = length <= RoomAfterOverrun(now).value_or(length);
+      const std::shared_ptr<const Job> holder = Holder();
+      const bool room = length <= RoomAfterOverrun(now).value_or(length) &&
+                        (holder == nullptr || RoomBeside(now, *holder, held_.length, length));
       return room ? permit : Permit{.start = now + kOverrunRetry};
     }
     retry_at = std::min(retry_at, permit.start);
@@ -220,6 +278,7 @@ void MeteredLanes::Run(Time now, int lane, Running running) {
   // A lane may put any time past the limit down to a pause of the process, and not charge it.
   if (!interruptible()) call.limit = std::max(call.limit, running.bound);
   for (const Part& part : running.parts) call.batches.push_back(part.batch);
+  if (running.parts.front().job == Holder()) call.stated = held_.length;
   if (running.parts.back().optional) headroom_.OnOptionalCall(now);
   states_[lane].running = std::move(running);
   ++running_;

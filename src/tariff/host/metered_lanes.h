@@ -81,12 +81,19 @@ class MeteredLanes {
   }
   // Optional work is to leave this share of the allowance unspent. Baselines may still have it all.
   void Withhold(Time now, double share);
+  // And this share of the rest, so that the windows come to have room for a long item.
+  void Save(Time now, double share);
+  // Whether some lane's meter could grant a run of this length now, and a lease cover it.
+  bool HasRoom(Time now, Duration length);
+  // Keeps room in the whole host's windows for a run of `length`, until the job has tried the scorer or
+  // ended, if there is that much and no other job has any.
+  bool Hold(Time now, const std::shared_ptr<Job>& job, int scorer, Duration length);
   // What a call costs beyond its items.
   void SetFixed(Time now, Duration fixed);
   double allowance() const { return allowance_; }
   const Headroom& headroom() const { return headroom_; }
   // The part of the allowance that optional work may use.
-  double paced() const { return allowance_ * headroom_.paced() * released_; }
+  double paced() const { return allowance_ * headroom_.paced() * released_ * unsaved_; }
   // When the first allowance leaves room.
   Time usable_from() const { return usable_from_; }
   // From then on, no lane accrues more than the allowance.
@@ -176,6 +183,10 @@ class MeteredLanes {
   std::optional<Duration> RoomBesideHung(Time now) const {
     return Working(now) < count() ? RoomAfterOverrun(now) : std::nullopt;
   }
+  // The job that room is held for, if any.
+  std::shared_ptr<const Job> Holder() const;
+  // Whether every window to come has room for the `holder`'s run, the calls under way and one of `length`.
+  bool RoomBeside(Time now, const Job& holder, Duration held, Duration length) const;
   void Interrupt(Time now, int lane);
   Time OverdueAt(const Running& running) const;
   // Notes that a call held its lane for `held`, and got on for `took` of it.
@@ -185,6 +196,13 @@ class MeteredLanes {
   std::vector<State> states_;
   double allowance_ = 0;
   double released_ = 1;
+  double unsaved_ = 1;
+  struct {
+    std::weak_ptr<const Job> job;
+    int scorer = 0;
+    Duration length{};
+  } held_;
+  Duration longest_lease_ = kLease;
   Duration fixed_{};
   Headroom headroom_;
   BoundRoom bound_room_;

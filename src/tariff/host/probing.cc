@@ -15,6 +15,10 @@ constexpr float kQuietItems = 10;
 constexpr float kItemOverrun = 1.5F;
 // In deadlines: a gateway has a request's answer by then.
 constexpr int kConfirmedFor = 2;
+// The source's next request should come within this time. More is saved than its item needs, since depth
+// comes in bursts.
+constexpr Duration kSavesFor = std::chrono::seconds(3);
+constexpr double kSavedTimes = 1.25;
 
 }  // namespace
 
@@ -37,6 +41,34 @@ bool Scheduler::ProbePriors(Time now, Job& job) {
     }
   }
   return true;
+}
+
+RequestCosts::Room Scheduler::FindRoom(Time now, const JobPtr& job, int scorer, Duration run) {
+  using enum RequestCosts::Room;
+  // Under a divided budget the host's allowance may be lent out while an item runs past its lease.
+  const bool whole_host = !job->snapshot().DividesBudgets();
+  const RequestCosts::Room room = lanes_.HasRoom(now, run)                           ? kOnALane
+                                  : whole_host && lanes_.Hold(now, job, scorer, run) ? kHeld
+                                                                                     : kNone;
+  // No window holds more of an item than a window, however long it is.
+  const double share =
+      Seconds(std::min(run, kWindow)) / (lanes_.allowance() * (whole_host ? lanes_.count() : 1));
+  if (room != kNone) {
+    saves_until_ = kLongAgo;
+  } else if (share < (whole_host ? kWindowLimit : std::min(1.0, Seconds(LongestLease(deadline_))))) {
+    lanes_.Save(now, share * kSavedTimes);
+    saves_until_ = now + kSavesFor;
+  }
+  return room;
+}
+
+void Scheduler::MeterStatements(Time now, const JobPtr& job) {
+  if (!job->costs().probes()) return;
+  job->MeterStatements(pace_, [&](int scorer, Compute item) {
+    // It may have held up another host already.
+    if (job->casualties() > 0 && item.amount > Millis(job->due() - now)) return RequestCosts::Room::kNone;
+    return FindRoom(now, job, scorer, FromMillis((item * kItemOverrun).amount));
+  });
 }
 
 void Scheduler::ProbeBaseline(Time now, Job& job) {
@@ -77,6 +109,7 @@ void Scheduler::OnPriorBorneOut(Time now, Probes::Figure prior) {
       if (costs.AwaitsProbe(scorer) && costs.PriorOf(scorer) == prior && !job->on_a_lane())
         job->Trust(scorer);
     }
+    MeterStatements(now, job);
   }
 }
 

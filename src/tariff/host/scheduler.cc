@@ -55,6 +55,7 @@ void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
 
 // The meter wants room for half as much again, beside what has run.
 void Scheduler::AgePace(Time now) {
+  if (now >= saves_until_) lanes_.Save(now, 0);
   const double allowance = lanes_.allowance() > 0 ? lanes_.allowance() : 1;
   pace_.Age(now, FromSeconds(Seconds(kWindow) * allowance / 2));
 }
@@ -105,6 +106,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
         batch, part, call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     Settle(now, *job);
     if (borne_out) OnPriorBorneOut(now, job->costs().PriorOf(batch.scorer));
+    MeterStatements(now, job);
     if (unclear) {
       job->Isolate(batch.scorer);
       continue;

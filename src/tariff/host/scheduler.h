@@ -117,6 +117,10 @@ class Scheduler {
   bool HasRoomFor(Time now, Compute item);
   // Of those that the job's gateway sent. Returns whether its baseline may run.
   bool ProbePriors(Time now, Job& job);
+  // Finds room for the first item of each such probe, at what its caller said. Without any, that is believed.
+  void MeterStatements(Time now, const JobPtr& job);
+  // For an item that may take `run`. Without room now, it saves up for the next request.
+  RequestCosts::Room FindRoom(Time now, const JobPtr& job, int scorer, Duration run);
   void ProbeBaseline(Time now, Job& job);
   void ProbeStaleScorers(Time now, Job& job);
   void OnPriorBorneOut(Time now, Probes::Figure prior);
@@ -144,6 +148,7 @@ class Scheduler {
   bool knows_places_;
   FailingScorers failing_;
   Probes probes_;
+  Time saves_until_ = kLongAgo;
   Knapsack knapsack_;
   std::vector<JobPtr> jobs_;  // by deadline
   std::vector<Leaving> leaving_;

@@ -42,7 +42,8 @@ void CarryStudy(const Catalog* from, const Catalog& to, wire::Study& study) {
   study.clear_measure();
   study.clear_judge();
   if (study.has_explored_depth()) study.set_explored_depth(kBaseline);
-  study.clear_stated_cost();
+  const bool stated = from != nullptr && study.stated_cost_size() == from->scorer_count();
+  *study.mutable_stated_cost() = stated ? Costs(*from, to, study.stated_cost()) : Figures();
   study.clear_timed_scorers();
   // A prior may now be any scorer's.
   if (study.probed_scorers() != 0) study.set_probed_scorers(~uint32_t{0});

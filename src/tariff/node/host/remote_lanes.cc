@@ -8,6 +8,7 @@ namespace tariff {
 namespace {
 
 constexpr Duration kStall = std::chrono::milliseconds(5);
+constexpr Duration kLongestProbe = std::chrono::seconds(60);
 constexpr Duration kProbePeriod = std::chrono::milliseconds(50);
 
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
@@ -44,7 +45,8 @@ class RemoteLanes::Lane {
   void Run(Time now, Call call) {
     outcome_.emplace(call_ = std::move(call)).started = now;
     // A cancelled item runs on in the ranker, unmetered.
-    deadline_ = now + std::min(call_.limit, kWindow) + owner_.patience_;
+    deadline_ = now + std::max(std::min(call_.limit, kWindow), std::min(call_.stated, kLongestProbe)) +
+                owner_.patience_;
     excused_ = resent_ = false;
     was_available_ = owner_.available_;
     Send();

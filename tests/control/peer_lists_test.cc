@@ -51,6 +51,15 @@ TEST_F(PeerLists, AListThatAllShareCountsEachCoordinatorOnce) {
   EXPECT_FALSE(ReleasesWithout({1}));
 }
 
+TEST_F(PeerLists, OneThatRestartsAloneWithASharedListIsStillHalfOfTwo) {
+  for (const size_t index : {2, 3}) engine().Kill(coordinators_[index]);
+  for (size_t index = 0; index < 2; ++index) Reach(index, {0, 1});
+  RunFor(10s);
+  EXPECT_TRUE(ReleasesWithout({1}));
+  Restart({coordinators_[0]});
+  EXPECT_TRUE(ReleasesWithout({}));
+}
+
 TEST_F(PeerLists, AShortListIsNotSharedForBeingAlike) {
   engine().Kill(coordinators_[2]);
   engine().Kill(coordinators_[3]);

@@ -57,6 +57,15 @@ std::map<std::string, std::string> Quorum::Met() const {
   return met;
 }
 
+bool Quorum::lists_itself() const {
+  if (!met_itself_ || shares_list_) return met_itself_;
+  if (!mesh_.snapshot()) return false;
+  const auto& noted = mesh_.snapshot()->state().coordinators();
+  return noted.size() == others_ && std::ranges::all_of(members_, [&](const auto& member) {
+           return noted.contains(member.second.name);
+         });
+}
+
 std::map<std::string, std::string> Quorum::Regions() const {
   std::map<std::string, std::string> met = Met();
   if (!mesh_.snapshot()) return met;

@@ -53,7 +53,7 @@ class Quorum {
   // How many more the fleet has.
   size_t others() const { return size() - 1; }
   // Whether one of the addresses that it was given for the others is known to be its own.
-  bool lists_itself() const { return met_itself_ && shares_list_; }
+  bool lists_itself() const;
 
   // Records who the coordinators are, if it has met them all. One that restarts cannot meet those that are
   // down.
@@ -103,7 +103,8 @@ class Quorum {
   size_t others_;
   // Invariant: size() is never below the fleet's, whatever a name server says. A colleague's name may lead
   // here for a while, so to have dialled itself proves nothing. But a colleague's list names this
-  // coordinator, so if the two lists are the same, then its own does too.
+  // coordinator, so if the two lists are the same, then its own does too. So it does if the list is as long
+  // as the whole fleet that the version names, unless that is growing, and then its former size holds.
   bool met_itself_ = false;
   bool shares_list_ = false;
   // By the address that it dials, which is empty for itself.

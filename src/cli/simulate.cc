@@ -48,20 +48,15 @@ struct Flags {
   lab::sim::Options options;
 };
 
-// The run's figures, with the checker's verdict if it was asked for.
-absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab::sim::Progress& progress) {
-  const lab::Abilities& abilities = flags.options.parts.abilities;
-  if (absl::Status playable = lab::CheckPlayable(scenario, abilities); !playable.ok()) return playable;
-  std::optional<lab::RunWriter> writer;
-  std::optional<lab::check::Audit> audit;
-  std::vector<lab::RunSink*> sinks;
-  if (!flags.out.empty()) sinks.push_back(&writer.emplace(scenario, flags.out));
-  if (flags.check)
-    sinks.push_back(
-        &audit.emplace(scenario, lab::check::AuditOptions{.recompute_rankings = !flags.no_scoring}));
+struct Played {
+  lab::Series series;
+  Json figures = Json::object();
+};
+
+Played PlayRoles(const Scenario& scenario, const Flags& flags, std::vector<lab::RunSink*> sinks,
+                 lab::check::Audit* audit, lab::sim::Progress& progress) {
   std::optional<lab::sim::ControlLoad> control;
   if (flags.options.meter_control) sinks.push_back(&control.emplace());
-
   lab::sim::Simulation run(scenario, flags.options, sinks);
   if (control) control->Begin(run.fleet());
   const auto began = std::chrono::steady_clock::now();
@@ -72,7 +67,7 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
     const Duration step = std::min(kWindow, scenario.duration - run.now());
     run.RunUntil(run.now() + step);
     squeeze.Sample(run.now(), processor_time.OfRequestPath());
-    if (audit) audit->Settle(run.now() - 2 * kWindow);
+    if (audit != nullptr) audit->Settle(run.now() - 2 * kWindow);
     progress.Add(step);
   }
   const std::chrono::duration<double> took = std::chrono::steady_clock::now() - began;
@@ -80,10 +75,45 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
   const Json costs = processor_time.ToJson(run.series().Sum({}, scenario.duration).offered, flags.metrics);
   if (control) control->End(scenario, run.fleet());
   run.Finish();
+
+  Json figures = Json::object();
+  if (flags.seeds.empty()) {
+    if (!costs.empty()) figures["cpu_us"] = costs;
+    if (const auto line = squeeze.Describe(run.series())) figures["squeeze"] = *line;
+    figures["wall_seconds_per_second"] = took.count() / Seconds(scenario.duration);
+    figures["cpu_seconds_per_second"] = cpu / Seconds(scenario.duration);
+  }
+  if (control) figures["control"] = control->ToJson();
+  if (flags.metrics) figures["metrics"] = run.fleet().Scrape().all();
+  return {run.series().For(scenario), figures};
+}
+
+// The run's figures, with the checker's verdict if it was asked for.
+absl::StatusOr<Json> Simulate(const Scenario& scenario, Flags flags, lab::sim::Progress& progress) {
+  const absl::StatusOr<lab::Parts> parts = lab::MakeParts(flags.allocator, &scenario);
+  if (!parts.ok()) return parts.status();
+  if (absl::Status playable = lab::CheckPlayable(scenario, parts->abilities); !playable.ok()) return playable;
+  flags.options.parts = *parts;
+  std::optional<lab::RunWriter> writer;
+  std::optional<lab::check::Audit> audit;
+  std::vector<lab::RunSink*> sinks;
+  if (!flags.out.empty()) sinks.push_back(&writer.emplace(scenario, flags.out));
+  if (flags.check)
+    sinks.push_back(
+        &audit.emplace(scenario, lab::check::AuditOptions{.recompute_rankings = !flags.no_scoring}));
+
+  std::optional<Played> played;
+  if (parts->play) {
+    absl::StatusOr<lab::Series> series = parts->play(scenario, flags.options.score, sinks);
+    if (!series.ok()) return series.status();
+    played.emplace(Played{*std::move(series)});
+  } else {
+    played.emplace(PlayRoles(scenario, flags, sinks, audit ? &*audit : nullptr, progress));
+  }
   absl::Status written = writer ? writer->Close() : absl::OkStatus();
   if (!flags.series.empty()) {
     lab::CsvWriter file(flags.series, lab::Series::kCsvHeader);
-    file.Write(run.series().CsvLines());
+    file.Write(played->series.CsvLines());
     written.Update(file.Close());
   }
   if (!written.ok()) return written;
@@ -96,18 +126,11 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, const Flags& flags, lab:
     if (flags.explain) std::cerr << lab::check::Explain(scenario, summary, *verdict);
     result = Json::parse(lab::check::ToJson(*verdict));
   }
-  if (const auto unused = lab::UnusedFeatures(scenario, abilities); !unused.empty())
+  if (const auto unused = lab::UnusedFeatures(scenario, parts->abilities); !unused.empty())
     result["unused_features"] = unused;
   result["outcome"] =
-      ToJson(lab::sim::Outcome(scenario, run.series().Sum(scenario.warmup, scenario.duration)));
-  if (flags.seeds.empty()) {
-    if (!costs.empty()) result["cpu_us"] = costs;
-    if (const auto line = squeeze.Describe(run.series())) result["squeeze"] = *line;
-    result["wall_seconds_per_second"] = took.count() / Seconds(scenario.duration);
-    result["cpu_seconds_per_second"] = cpu / Seconds(scenario.duration);
-  }
-  if (control) result["control"] = control->ToJson();
-  if (flags.metrics) result["metrics"] = run.fleet().Scrape().all();
+      ToJson(lab::sim::Outcome(scenario, played->series.Sum(scenario.warmup, scenario.duration)));
+  result.update(played->figures);
   return result;
 }
 
@@ -171,9 +194,7 @@ absl::Status Run(Flags flags) {
   if (!scenario.ok()) return scenario.status();
   if (flags.options.machines == lab::sim::Machines::kFree && lab::FirstSqueeze(*scenario) != nullptr)
     return absl::InvalidArgumentError("a squeeze takes cores away, and `--machines free` has none");
-  absl::StatusOr<lab::Parts> parts = lab::MakeParts(flags.allocator);
-  if (!parts.ok()) return parts.status();
-  flags.options.parts = *std::move(parts);
+  if (const auto parts = lab::MakeParts(flags.allocator, &*scenario); !parts.ok()) return parts.status();
   flags.options.score = !flags.no_scoring;
   return flags.seeds.empty() ? RunOnce(*scenario, flags) : RunSeeds(*scenario, flags);
 }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "lab/abilities.h"
+#include "lab/series.h"
 #include "tariff/client/caller.h"
 #include "tariff/control/coordinator.h"
 #include "tariff/gateway/gateway.h"
@@ -11,6 +12,8 @@
 #include "tariff/matcher/matcher.h"
 
 namespace tariff::lab {
+
+class RunSink;
 
 // Makes a fleet's roles: Tariff's own, unless a rival or a test replaces some. Threads may call these at
 // once.
@@ -22,6 +25,11 @@ struct Parts {
   std::function<std::unique_ptr<Host>(HostConfig, Network&, Ranker&, Lanes&, Ledger*)> host = MakeHost;
   std::function<std::unique_ptr<Caller>(CallerConfig, Network&)> caller = MakeCaller;
   Abilities abilities{};
+
+  // The rest is for the simulator alone. This stands between a gateway and Fennel's value model.
+  std::function<std::unique_ptr<ValueModel>(ValueModel& fennel)> wrap_value_model{};
+  // An allocator without roles plays the whole scenario by itself.
+  std::function<absl::StatusOr<Series>(const Scenario&, bool score, const std::vector<RunSink*>&)> play{};
 };
 
 }  // namespace tariff::lab

@@ -41,6 +41,12 @@ class Series {
 
   // `scenario` outlives it.
   explicit Series(const Scenario& scenario);
+  // A copy that refers to an equal scenario.
+  Series For(const Scenario& scenario) const {
+    Series copy(scenario);
+    copy.points_ = points_;
+    return copy;
+  }
 
   void Add(const RecordRow& row);
   void Add(const GrantRow& row);

@@ -8,11 +8,17 @@
 #include "fmt/format.h"
 #include "lab/rivals/markets.h"
 #include "lab/rivals/naive.h"
+#include "lab/rivals/reference.h"
 
 namespace tariff::lab {
 namespace {
 
-using Settings = std::vector<double>;
+struct Settings {
+  std::vector<double> numbers;
+  const Scenario* simulated = nullptr;
+
+  double operator[](size_t index) const { return numbers[index]; }
+};
 using MarketMaker = std::function<std::unique_ptr<Market>(uint64_t seed)>;
 
 // Serves at home, or in the nearest region that is left.
@@ -76,7 +82,26 @@ Parts Dcaf(const Settings& s) {
   return WithMarket([s](uint64_t seed) { return rivals::MakeDcaf(seed, s[0], s[1], kCosts); }, AtHome());
 }
 Parts Simple(const Settings& s) {
-  return WithMarket([s](uint64_t /*seed*/) { return rivals::MakeSimple({s[0], s[1], s[2]}); }, AtHome());
+  rivals::SimpleSettings settings{s[0], s[1], s[2], s.numbers.size() > 3 ? s[3] : 0};
+  Parts parts = AtHome();
+  parts.abilities.affinity = settings.spill > 0;
+  if (s.simulated != nullptr && s.simulated->product_count() > 1) {
+    settings.ladder = std::make_shared<rivals::SharedLadder>(*s.simulated);
+    parts.wrap_value_model = [ladder = settings.ladder](ValueModel& plain) { return ladder->Wrap(plain); };
+    parts.abilities.products = true;
+  }
+  return WithMarket([settings](uint64_t /*seed*/) { return rivals::MakeSimple(settings); }, parts);
+}
+template <bool kHandoffs, bool kAffinity>
+Parts Reference(const Settings& s) {
+  Parts parts;
+  parts.abilities = {
+      .products = true, .products_in_shared_calls = true, .handoffs = kHandoffs, .affinity = kAffinity};
+  parts.play = [abilities = parts.abilities, backlog = s[0]](const Scenario& scenario, bool score,
+                                                             const std::vector<RunSink*>& sinks) {
+    return rivals::PlayReference(scenario, abilities, backlog, score, sinks);
+  };
+  return parts;
 }
 template <auto kMakeRouter>
 Parts Stale(const Settings& /*s*/) {
@@ -96,7 +121,7 @@ Parts Naive(const Settings& s) {
 struct Allocator {
   std::string_view name;
   std::string_view usage;
-  Settings defaults;
+  std::vector<double> defaults;
   Parts (*make)(const Settings&);
 };
 
@@ -105,6 +130,7 @@ std::vector<Allocator> Allocators() {
   return {
       {kOwnAllocator, "", {}, [](const Settings&) { return Parts{}; }},
       {"simple", "[:BACKLOG[:GAIN[:SLOPE]]]", {0.3, 8, 1}, Simple},
+      {"simple-hashed", "[:BACKLOG[:GAIN[:SLOPE[:SPILL]]]]", {0.3, 8, 1, 0.5}, Simple},
       {"fixed", "[:UTILISATION]", {1.2}, Fixed},
       {"brownout", "[:LATENCY]", {0.85}, Brownout},
       {"dcaf", "[:UTILISATION[:LATENCY]]", {1.0, 0.9}, Dcaf<rivals::DcafCosts::kOwn>},
@@ -116,12 +142,15 @@ std::vector<Allocator> Allocators() {
       {"no-learning", "", {}, Unlearning},
       {"stale-prices", "", {}, Stale<rivals::MakeStaleRouter>},
       {"stale-everything", "", {}, Stale<rivals::MakeWhollyStaleRouter>},
+      {"reference", "[:BACKLOG]", {0.25}, Reference<true, true>},
+      {"reference-no-handoffs", "[:BACKLOG]", {0.25}, Reference<false, true>},
+      {"reference-no-affinity", "[:BACKLOG]", {0.25}, Reference<true, false>},
   };
 }
 
 }  // namespace
 
-absl::StatusOr<Parts> MakeParts(std::string_view spec) {
+absl::StatusOr<Parts> MakeParts(std::string_view spec, const Scenario* simulated) {
   constexpr double kHighestSetting = 20;
   const std::vector<std::string> words = absl::StrSplit(std::string(spec), ':');
   for (Allocator& allocator : Allocators()) {
@@ -133,7 +162,10 @@ absl::StatusOr<Parts> MakeParts(std::string_view spec) {
           fmt::format("allocator {}: '{}' is not a number above 0 and at most {}", allocator.name, words[i],
                       kHighestSetting));
     }
-    return allocator.make(allocator.defaults);
+    Parts parts = allocator.make({allocator.defaults, simulated});
+    if (!parts.play || simulated != nullptr) return parts;
+    return absl::InvalidArgumentError(
+        fmt::format("allocator {} has no processes; only `lab simulate` runs it", allocator.name));
   }
   return absl::InvalidArgumentError(
       fmt::format("no allocator '{}'; there are {}", spec, DescribeAllocators()));

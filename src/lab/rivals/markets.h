@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <memory>
 
+#include "lab/rivals/shared_ladder.h"
 #include "tariff/matcher/market.h"
 #include "tariff/policy/routing.h"
 
@@ -29,6 +30,11 @@ struct SimpleSettings {
   double backlog = 0;  // the target
   double gain = 0;     // how fast a class's price follows its mean backlog, each second
   double slope = 0;    // how steeply a host's price rises with its own
+  // If above 0, users are hashed to hosts, and go to the least busy one where theirs has this much more
+  // backlog.
+  double spill = 0;
+  // Set where there are several products.
+  std::shared_ptr<const SharedLadder> ladder{};
 };
 
 // One price for each class, moved by exp(gain x time x (mean backlog - target)). Each class offers its least

@@ -27,18 +27,22 @@ class Simple final : public Market {
     Worth most;
     for (int pool = 0; pool < std::ssize(pools); ++pool) {
       const int least_busy = MovePrice(now, elapsed, pool, pools[pool], work, time_left);
-      if (least_busy < 0) continue;
-      const HostView& host = pools[pool].hosts[least_busy];
+      const DepthSet held =
+          settings_.ladder ? settings_.ladder->DepthsOn(pools[pool].hardware, work.request()) : ~DepthSet{0};
+      if (least_busy < 0 || held == 0) continue;
+      const int chosen =
+          settings_.spill > 0 ? Hashed(now, pools[pool], work, time_left, least_busy) : least_busy;
+      const HostView& host = pools[pool].hosts[chosen];
       const DepthCosts costs = CostsOf(snapshot_->catalog(), work, pools[pool], host.speed);
       if (scale_ == Price{}) Seed(work, costs);
       const Price price =
           PriceOf(pool) * std::exp(static_cast<float>(settings_.slope) * Excess(host.BacklogMs(now)));
       const Compute room{(Millis(time_left) - host.BacklogMs(now)) * host.rate};
-      const int depth = BestDepth(GainsOf(work), work.value(), costs, host.depths, price, room);
+      const int depth = BestDepth(GainsOf(work), work.value(), costs, host.depths & held, price, room);
       const Worth surplus = Worth{work.value() * work.gain(depth)} - price * costs[depth];
       if (best && surplus <= most) continue;
       most = surplus;
-      best = Match{pool, least_busy, depth, costs[depth], costs[kBaseline], PriceOf(pool), true};
+      best = Match{pool, chosen, depth, costs[depth], costs[kBaseline], PriceOf(pool), true};
     }
     return best;
   }
@@ -55,6 +59,22 @@ class Simple final : public Market {
       scale_ = std::max(scale_, Worth{work.value() * work.gain(depth)} / costs[depth]);
   }
 
+  // Rendezvous hashing, so a host that comes or goes moves only its own users.
+  int Hashed(Time now, const PoolView& pool, const wire::Work& work, Duration time_left,
+             int least_busy) const {
+    const auto weight = [&](int h) {
+      return pool.hosts[h].usable ? Random::Mix(Random::Mix(work.request().user_id()) + h) : 0;
+    };
+    int own = 0;
+    for (int h = 1; h < std::ssize(pool.hosts); ++h) own = weight(h) > weight(own) ? h : own;
+    const HostView& host = pool.hosts[own];
+    const bool crowded =
+        Excess(host.BacklogMs(now)) - Excess(pool.hosts[least_busy].BacklogMs(now)) > settings_.spill;
+    return crowded || !host.FitsBaseline(now, CostsOf(snapshot_->catalog(), work, pool)[kBaseline], time_left)
+               ? least_busy
+               : own;
+  }
+
   // Returns the least busy host that has time for the baseline, or -1.
   int MovePrice(Time now, float elapsed, int index, const PoolView& pool, const wire::Work& work,
                 Duration time_left) {
@@ -64,7 +84,7 @@ class Simple final : public Market {
     float usable = 0;
     for (int h = 0; h < std::ssize(pool.hosts); ++h) {
       const HostView& host = pool.hosts[h];
-      if (!host.usable) continue;
+      if (!host.usable || !Has(host.depths, kBaseline)) continue;
       backlogs += host.BacklogMs(now);
       ++usable;
       if (least_busy >= 0 && host.free_at >= pool.hosts[least_busy].free_at) continue;

@@ -1,1 +1,1 @@
-tariff_test(check_test tariff_check tariff_sim)
+tariff_test(check_test tariff_check tariff_sim tariff_rivals)

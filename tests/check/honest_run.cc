@@ -110,7 +110,10 @@ void HonestRun::Serve() {
     row.model = depth > 0 ? 1 : 0;
     row.version = VersionAt(start + work);
     const fennel::Features features{request.breadth, request.ambiguity, request.history};
-    std::ranges::copy(fennel::Rank(request.id, features, fennel::Depths()[depth]).items, row.items.begin());
+    std::ranges::copy(fennel::Rank(scenario.products[ProductOf(scenario, request)].models.Seed(request.id),
+                                   features, fennel::Depths()[depth])
+                          .items,
+                      row.items.begin());
   }
 }
 

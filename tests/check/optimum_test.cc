@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "tariff/economy/random.h"
@@ -72,6 +73,32 @@ TEST(Optimum, ItsAllocationFitsAndReachesItsBound) {
       for (const int pool : limit.pools) used += spend[pool];
       EXPECT_LT(used, 1.01 * limit.capacity) << seed;
     }
+  }
+}
+
+TEST(Optimum, OffersThatAreAddedAsNeededGiveTheSameBoundAsAllAtOnce) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    Market listed = RandomMarket(seed);
+    for (Market::Limit& limit : listed.limits) limit.capacity /= 10;
+    Market all{.pools = listed.pools, .limits = listed.limits, .buyers = {}, .offers = {}};
+    // Any offer may move a part of its cost to the first pool, where that part is cheaper.
+    for (const Market::Buyer& buyer : listed.buyers) {
+      std::vector<Market::Offer> offers;
+      for (const Market::Offer& offer : listed.OffersOf(buyer)) {
+        offers.push_back(offer);
+        offers.push_back({offer.worth, 0.6F * offer.cost, offer.pool, 0, 0.1F * offer.cost, 0});
+      }
+      AddBuyer(all, buyer.weight, offers);
+    }
+    const MoreOffers best = [&](int buyer, std::span<const double> prices, double bar,
+                                std::vector<Market::Offer>& offers) {
+      const auto surplus = [&](const Market::Offer& offer) { return offer.Surplus(prices); };
+      const Market::Offer offer = std::ranges::max(all.OffersOf(all.buyers[buyer]), {}, surplus);
+      if (surplus(offer) > bar) offers.push_back(offer);
+    };
+    const double bound = Solve(all, 1, 1e-4).bound;
+    EXPECT_GT(bound, 1.001 * Solve(listed, 1, 1e-4).bound) << seed;
+    EXPECT_NEAR(Solve(listed, best, 1, 1e-4).bound / bound, 1, 1e-4) << seed;
   }
 }
 

@@ -16,14 +16,14 @@ struct Trial {
   Trial(Scenario given, std::string_view allocator)
       : scenario(std::move(given)),
         audit(scenario, {.recompute_rankings = false}),
-        run(scenario, OptionsFor(allocator), {&audit}) {
+        run(scenario, OptionsFor(allocator, scenario), {&audit}) {
     run.Finish();
     verdict = check::Judge(scenario, audit.Finish()).value();
   }
 
-  static sim::Options OptionsFor(std::string_view allocator) {
+  static sim::Options OptionsFor(std::string_view allocator, const Scenario& scenario) {
     sim::Options options;
-    options.parts = MakeParts(allocator).value();
+    options.parts = MakeParts(allocator, &scenario).value();
     options.score = false;
     return options;
   }
@@ -63,9 +63,27 @@ TEST(Rivals, KnowingValueBeatsIgnoringItAndEachTierAdds) {
   for (const char* blind : {"fixed", "brownout"}) EXPECT_NEAR(share[blind], 0.55, 0.1) << blind;
 }
 
+TEST(Rivals, HashingUsersToHostsKeepsThemWarm) {
+  Scenario scenario = ReadScenario(TARIFF_SOURCE_DIR "/scenarios/platform/warm.toml").value();
+  SetDuration(scenario, 10s);
+  const Trial plain(scenario, "simple");
+  const Trial hashed(scenario, "simple-hashed");
+  EXPECT_THAT(plain.verdict.broken, ::testing::IsEmpty());
+  EXPECT_THAT(hashed.verdict.broken, ::testing::IsEmpty());
+  EXPECT_GT(hashed.Figure("warm_models"), plain.Figure("warm_models") + 0.1);
+  EXPECT_GT(hashed.Figure("share_of_optimum"), plain.Figure("share_of_optimum") + 0.01);
+}
+
+TEST(Rivals, SimpleKeepsEachProductToItsHostsAndDepths) {
+  const Trial trial(Public("platform/products", 8s), "simple");
+  EXPECT_EQ(trial.Figure("stages_on_hosts_without_the_model"), 0);
+  EXPECT_EQ(trial.Figure("answers_at_disabled_depth"), 0);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.8);
+}
+
 TEST(Rivals, AWrongNameOrSettingIsExplained) {
   EXPECT_THAT(std::string(MakeParts("best").status().message()), ::testing::HasSubstr("brownout"));
-  for (const char* spec : {"", "fixed:nan", "fixed:0", "fixed:1:1", "tariff:1"})
+  for (const char* spec : {"", "fixed:nan", "fixed:0", "fixed:1:1", "tariff:1", "reference"})
     EXPECT_FALSE(MakeParts(spec).ok()) << spec;
 }
 

@@ -17,6 +17,8 @@ constexpr int kSampledEachMachine = 9000;
 constexpr double kTiedAlone = 2'000'000;
 constexpr double kTiedEachMachine = 1000;
 constexpr double kRerankedEachMachine = 4000;
+// The middle of a second lies this far from its ends.
+constexpr Duration kEdge = 2 * kTenth;
 // Settling costs about the same whatever it covers.
 constexpr Duration kSettleEvery = 3 * kSecond;
 
@@ -25,9 +27,11 @@ RequestAudit::Samples SamplesFor(const Fleet& fleet, const AuditOptions& options
   const double expected = fleet.ExpectedRequests();
   const int each_second = (machines == 1 ? kSampledAlone : kSampledEachMachine) / fleet.Periods(kSecond);
   const double reranked = machines == 1 ? kTiedAlone : kRerankedEachMachine * machines;
+  // Whether a stage can have been warm depends on the user's other requests.
+  const double tied_alone = fleet.scenario().cache ? 2 * std::max(expected, 1.0) : kTiedAlone;
   return {
       .per_second = std::max(kLeastSampledEachSecond, std::min(kSampledEachSecond / machines, each_second)),
-      .tied = HashSample(machines == 1 ? kTiedAlone : kTiedEachMachine * machines, expected),
+      .tied = HashSample(machines == 1 ? tied_alone : kTiedEachMachine * machines, expected),
       .reranked = HashSample(options.recompute_rankings ? reranked : 0, expected)};
 }
 
@@ -79,6 +83,7 @@ void Audit::Add(const GrantRow& row) {
   Spread(row, kSecond, summary_.seconds_size(), [&](int i) -> auto& {
     return (*summary_.mutable_seconds(i)->mutable_granted())[fleet_.Pool(row.host)];
   });
+  AddMidway(row);
   if (!samples_.tied.Has(row.request_id)) return;
   summary::Grants& grants = *summary_.mutable_tied_grants();
   grants.add_request_id(row.request_id);
@@ -86,6 +91,19 @@ void Audit::Add(const GrantRow& row) {
   grants.add_start(row.start.count());
   grants.add_duration(row.duration.count());
   grants.add_is_optional(row.optional);
+}
+
+void Audit::AddMidway(const GrantRow& row) {
+  const Duration end = row.start + row.duration;
+  for (int64_t index = std::max<int64_t>(0, row.start / kSecond);
+       index < summary_.seconds_size() && index * kSecond < end; ++index) {
+    const Duration inside =
+        std::min(end, (index + 1) * kSecond - kEdge) - std::max(row.start, index * kSecond + kEdge);
+    if (inside <= Duration{}) continue;
+    summary::Second& second = *summary_.mutable_seconds(static_cast<int>(index));
+    second.mutable_granted_midway()->at(fleet_.Pool(row.host)) += Micros(inside);
+    if (row.optional) second.mutable_optional_midway()->at(fleet_.Pool(row.host)) += Micros(inside);
+  }
 }
 
 void Audit::Add(const VersionRow& row) {

@@ -10,7 +10,7 @@ namespace tariff::lab::check {
 
 struct AuditOptions {
   // How many machines share the run. Each audits its own requests and its own hosts; with more than one,
-  // samples shrink so that each summary stays small.
+  // samples shrink so that each summary stays small. A scenario with a cache needs one.
   int machines = 1;
   // False where hosts only pretend to rank.
   bool recompute_rankings = true;
@@ -43,6 +43,7 @@ class Audit final : public RunSink {
  private:
   // Null, and counted as malformed, if the scenario has no such host.
   HostAccount* Find(const HostId& host);
+  void AddMidway(const GrantRow& row);
 
   Fleet fleet_;
   Outages outages_;

@@ -88,7 +88,7 @@ class Causes {
     const bool by_fleet = ByFleet(static_cast<int>(refusals.reason()));
     const Cause otherwise = refusals.client_stalled() ? kClientStall : kNoCause;
     if (!by_fleet && !ByClient(static_cast<int>(refusals.reason()))) return otherwise;
-    if (Near(refusals, [&](const ScoredSecond& second) { return second.stranded[refusals.origin()]; }))
+    if (Near(refusals, [&](const ScoredSecond& second) { return second.stranded[refusals.crowd()]; }))
       return kNoWay;
     if (by_fleet && Near(refusals, [](const ScoredSecond& second) { return second.overloaded; }))
       return kOverload;
@@ -132,15 +132,16 @@ Tally Count(const Evidence& evidence, Causes causes, Findings& findings) {
   for (const Refusals& refusals : evidence.summary.refusals()) {
     const Cause cause = causes.Of(refusals);
     const auto count = static_cast<double>(refusals.count());
+    const int origin = evidence.fleet.OriginOfCrowd(static_cast<int>(refusals.crowd()));
     tally.refused[cause] += count;
     tally.by_reason[refusals.reason()] += count;
-    tally.by_origin_tenth[{refusals.origin(), refusals.tenth()}][cause] += count;
+    tally.by_origin_tenth[{origin, refusals.tenth()}][cause] += count;
     if (cause >= kFault && cause <= kPressure) tally.by_fault[refusals.fault()] += count;
     const auto describe = [&] {
-      return At(absl::StrFormat("%d of %s's users got %s", refusals.count(),
-                                evidence.scenario.regions[refusals.origin()].name,
-                                std::string(kReasonNames[refusals.reason()])),
-                refusals.tenth() * kTenth);
+      return At(
+          absl::StrFormat("%d of %s's users got %s", refusals.count(), evidence.scenario.regions[origin].name,
+                          std::string(kReasonNames[refusals.reason()])),
+          refusals.tenth() * kTenth);
     };
     findings.Offend(std::string("refused_") + kCauseNames[cause], describe, refusals.count());
   }

@@ -1,11 +1,14 @@
 // Every request was sent, and got an answer or an excusable refusal in time.
 #include <algorithm>
+#include <bitset>
 #include <cmath>
 #include <limits>
+#include <map>
 #include <numeric>
 
 #include "absl/strings/str_format.h"
 #include "lab/check/findings.h"
+#include "lab/check/request_audit.h"
 
 namespace tariff::lab::check {
 namespace {
@@ -53,7 +56,7 @@ double CheckSchedule(const Evidence& evidence, int origin, Findings& findings) {
   }
   double sent = 0;
   for (const summary::Second& second : evidence.summary.seconds())
-    sent += static_cast<double>(second.requests(origin));
+    sent += evidence.fleet.OfOrigin(second.requests(), origin);
   if (std::abs(sent - expected) > kMostDeviations * std::sqrt(expected)) {
     findings.Offend("requests",
                     [&] { return absl::StrFormat("%.0f from %s, not %.0f", sent, name, expected); });
@@ -82,7 +85,7 @@ double PartOf(const Evidence& evidence, int region, int second) {
     own += evidence.fleet.RegionOf(pool) == region ? lanes : 0;
     all += lanes;
   }
-  return std::max(all > 0 ? own / all : 0, static_cast<double>(requests[region]) /
+  return std::max(all > 0 ? own / all : 0, evidence.fleet.OfOrigin(requests, region) /
                                                std::accumulate(requests.begin(), requests.end(), 0.0));
 }
 
@@ -96,9 +99,9 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
     const ScoredSecond& second = seconds[index];
     // A second's capacity is an average, but a request cannot wait out a part in which there is none.
     bool counts = second.overloaded;
-    for (int origin = 0; origin < evidence.fleet.regions() && counts && evidence.scenario.excuse_outages;
-         ++origin) {
-      counts = second.stranded[origin] || !evidence.outages.CutOffNear(origin, (index + 1) * kSecond);
+    for (int crowd = 0; crowd < evidence.fleet.crowds() && counts && evidence.scenario.excuse_outages;
+         ++crowd) {
+      counts = second.stranded[crowd] || !evidence.outages.CutOffNear(crowd, (index + 1) * kSecond);
     }
     if (!counts) continue;
     const double owed = ServedUnderPressure(evidence.scenario, index, second.baselines_that_fit,
@@ -117,27 +120,34 @@ void CheckGoodput(const Evidence& evidence, Scores seconds, Findings& findings) 
   findings.Target("goodput", goodput, goodput >= kTargetGoodput);
 }
 
-// While a region refuses in every tenth of a second, the middle of that second should hold only baselines.
+// By pool and second: the tenths in which its region refused baselines that it could run.
+std::map<std::pair<int, int>, std::bitset<kTenths>> RefusingTenths(const Evidence& evidence) {
+  std::map<std::pair<int, int>, std::bitset<kTenths>> tenths;
+  for (const summary::Refusals& refusals : evidence.summary.refusals()) {
+    if (!ByFleet(static_cast<int>(refusals.reason()))) continue;
+    const int product = evidence.fleet.ProductOfCrowd(static_cast<int>(refusals.crowd()));
+    for (int hardware = 0; hardware < evidence.scenario.class_count(); ++hardware) {
+      if (!evidence.scenario.classes[hardware].RunsBaselineOf(product)) continue;
+      const int pool = evidence.fleet.Pool(static_cast<int>(refusals.region()), hardware);
+      tenths[{pool, refusals.tenth() / kTenths}].set(refusals.tenth() % kTenths);
+    }
+  }
+  return tenths;
+}
+
+// Where that is so in every tenth of a second, the middle of that second should hold only baselines.
 void CheckOptionalWork(const Evidence& evidence, Findings& findings) {
-  constexpr int kEdge = 2;
-  constexpr int kSteps = kTenth / kStep;
-  const auto sum = [](const auto& series, int from, int to) {
-    return std::accumulate(series.begin() + from, series.begin() + to, 0.0);
-  };
   struct Spend {
     double optional = 0;
     double total = 0;
     double share() const { return optional / std::max(total, 1.0); }
   } calm, starved;
-  for (int index = 0; index < evidence.summary.regions_size(); ++index) {
-    const summary::Region& region = evidence.summary.regions(index);
-    for (int first = 0; first < region.refusals_size(); first += kTenths) {
-      const auto tenths = region.refusals().begin() + first;
-      if (std::count(tenths, tenths + kTenths, 0) > 0) continue;
-      Spend& spend = Starved(evidence.scenario, index, first / kTenths) ? starved : calm;
-      spend.optional += sum(region.optional_spend(), first + kEdge, first + kTenths - kEdge);
-      spend.total += sum(region.spend(), (first + kEdge) * kSteps, (first + kTenths - kEdge) * kSteps);
-    }
+  for (const auto& [key, tenths] : RefusingTenths(evidence)) {
+    const auto [pool, second] = key;
+    if (!tenths.all()) continue;
+    Spend& spend = Starved(evidence.scenario, evidence.fleet.RegionOf(pool), second) ? starved : calm;
+    spend.optional += evidence.summary.seconds(second).optional_midway(pool);
+    spend.total += evidence.summary.seconds(second).granted_midway(pool);
   }
   findings.Promise("optional_share_while_refusing", calm.share(),
                    calm.share() <= kMostOptionalWhileRefusing || calm.optional <= kLeftoverUs);
@@ -155,6 +165,8 @@ void CheckService(const Evidence& evidence, Scores seconds, Findings& findings) 
     requests += CheckSchedule(evidence, origin, findings);
   }
   findings.Promise("requests", requests, findings.Audited("requests") == 0);
+  if (evidence.scenario.cache) findings.AtMost("users_whose_fields_change");
+  if (evidence.scenario.cache && evidence.scenario.returning) findings.AtMost("returns_not_as_stated");
   findings.AtMost("lost");
   findings.AtMost("late");
   findings.AtMost("late_by_client_stall", kMostByClientStall * requests);

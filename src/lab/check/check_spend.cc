@@ -163,6 +163,34 @@ bool NearLimit(const Evidence& evidence, const SpendSeries& spend, Scope scope, 
   return reaches(from, to);
 }
 
+// The same for the classes that can run the refused baselines, where those are not all, in their second or
+// the one before.
+bool AbleHostsNearLimit(const Evidence& evidence, const summary::Refusals& refusals) {
+  const Scenario& scenario = evidence.scenario;
+  const int product = evidence.fleet.ProductOfCrowd(static_cast<int>(refusals.crowd()));
+  const auto able = [&](const HardwareClass& hardware) { return hardware.RunsBaselineOf(product); };
+  if (std::ranges::all_of(scenario.classes, able)) return false;
+  const auto region = static_cast<int>(refusals.region());
+  const auto own = static_cast<int>(refusals.tenth() / kTenths);
+  for (const int second : {std::max(own - 1, 0), own}) {
+    const auto share = [&](Scope scope) {
+      return evidence.settings.BudgetsAt(scope, second * kSecond).lowest /
+             Micros(std::max<int64_t>(1, scenario.Lanes(scope)) * kWindow);
+    };
+    const double near =
+        kNearLimit * std::min({scenario.host_budget, share(region), share(std::nullopt)}) * Micros(kSecond);
+    double room = 0;
+    for (int hardware = 0; hardware < scenario.class_count(); ++hardware) {
+      const int pool = evidence.fleet.Pool(region, hardware);
+      if (!able(scenario.classes[hardware])) continue;
+      room += near * evidence.outages.LiveHosts(pool, second) * evidence.fleet.LanesOf(pool) -
+              evidence.summary.seconds(second).granted(pool);
+    }
+    if (room < 0) return true;
+  }
+  return false;
+}
+
 // A host that has just started or woken must assume that it is at its limit, so those seconds are left out.
 void CheckHardLimitRefusals(const Evidence& evidence, Findings& findings) {
   const SpendSeries of_fleet(evidence.summary, std::nullopt);
@@ -172,7 +200,8 @@ void CheckHardLimitRefusals(const Evidence& evidence, Findings& findings) {
       const auto tenth = static_cast<int>(refusals.tenth());
       if (refusals.reason() != v1::Refusal::OVER_HARD_LIMIT || int64_t{refusals.region()} != region ||
           Disturbed(evidence.scenario, region, tenth / kTenths, false) ||
-          NearLimit(evidence, spend, region, tenth) || NearLimit(evidence, of_fleet, std::nullopt, tenth)) {
+          NearLimit(evidence, spend, region, tenth) || NearLimit(evidence, of_fleet, std::nullopt, tenth) ||
+          AbleHostsNearLimit(evidence, refusals)) {
         continue;
       }
       findings.Offend(

@@ -17,9 +17,9 @@ constexpr std::array<LossName, kLossCount> kLossNames = {{
     {"unserved", "refused, late or lost"},
     {"shallow", "stopped short of the best depth for their host's class"},
     {"deep", "went past it, or paid for a depth that a cheaper one beats"},
-    {"class", "would have gained on another class of their region"},
+    {"class", "would have gained on another class of their region, or by another handoff"},
     {"region", "would have gained more in another region"},
-    {"wasted", "lane time that bought no stated depth: cut or repeated work, slow hosts"},
+    {"wasted", "lane time that bought no stated depth: cut or repeated work, slow hosts, cold caches"},
     {"idle", "budget left unspent; negative where more was spent"},
 }};
 

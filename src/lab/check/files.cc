@@ -19,6 +19,11 @@ absl::Status MergeBytes(const Fleet& fleet, const std::string& bytes, std::optio
 
 absl::StatusOr<Summary> AuditFolder(const Scenario& scenario, const std::filesystem::path& folder,
                                     const AuditOptions& options) {
+  if (scenario.cache && options.machines > 1) {
+    return absl::InvalidArgumentError(
+        "a run with a cache is judged on all of each user's requests: join the machines' files, and check "
+        "them as one");
+  }
   Audit audit(scenario, options);
   if (absl::Status read = ReadRun(scenario, folder, audit); !read.ok()) return read;
   return audit.Finish();

@@ -54,6 +54,7 @@ void CheckQuality(const Evidence& evidence, Scores seconds, Findings& findings);
 void CheckService(const Evidence& evidence, Scores seconds, Findings& findings);
 void CheckRefusals(const Evidence& evidence, Scores seconds, double requests, Findings& findings);
 void CheckAnswers(const Evidence& evidence, Findings& findings);
+void CheckGrants(const Evidence& evidence, Findings& findings);
 void CheckHistory(const Evidence& evidence, Findings& findings);
 void CheckSpend(const Evidence& evidence, Scores seconds, Findings& findings);
 

@@ -1,10 +1,23 @@
 #include "lab/check/fleet.h"
 
 #include <algorithm>
+#include <limits>
 
 #include "absl/strings/str_cat.h"
 
 namespace tariff::lab::check {
+namespace {
+
+void AddStage(const HardwareClass& hardware, const Stage& stage, Work& work) {
+  const double speed = hardware.speed[stage.scorer];
+  ++work.stages;
+  work.possible &= speed > 0;
+  if (speed > 0) work.items_us[stage.scorer] = stage.items * fennel::kItemCostUs[stage.scorer] / speed;
+  work.calls_us +=
+      hardware.call_us * (hardware.batch_items > 0 ? 1.0 * stage.items / hardware.batch_items : 1);
+}
+
+}  // namespace
 
 Depths DepthsWithout(const std::vector<std::string>& disabled) {
   Depths depths;
@@ -21,15 +34,20 @@ Fleet::Fleet(const Scenario& scenario) : scenario_(scenario), first_host_{0} {
     for (const int hosts : region.hosts) first_host_.push_back(first_host_.back() + hosts);
   }
   for (const HardwareClass& hardware : scenario.classes) {
-    auto& lines = costs_.emplace_back();
+    auto& by_depth = work_.emplace_back();
     for (int depth = 0; depth < fennel::kDepthCount; ++depth) {
-      for (const Stage& stage : fennel::Depths()[depth].stages) {
-        const double cost = stage.items * fennel::kItemCostUs[stage.scorer] / hardware.speed[stage.scorer];
-        (stage.scorer == fennel::kLight ? lines[depth].fixed : lines[depth].per_history) += cost;
-        const double calls = hardware.batch_items > 0 ? 1.0 * stage.items / hardware.batch_items : 1;
-        lines[depth].calls += calls * hardware.call_us;
+      for (int index = 0; const Stage& stage : fennel::Depths()[depth].stages) {
+        AddStage(hardware, stage, by_depth[depth][kWhole]);
+        for (int first = 1; first <= kMostFirstStages; ++first)
+          AddStage(hardware, stage, by_depth[depth][index < first ? FirstOf(first) : LastOf(first)]);
+        ++index;
       }
     }
+  }
+  for (const Product& product : scenario.products) {
+    Depths& depths = depths_.emplace_back();
+    for (int depth = 0; depth < fennel::kDepthCount; ++depth)
+      depths[depth] = product.models.Has(fennel::Depths()[depth]);
   }
 }
 
@@ -52,20 +70,26 @@ std::string Fleet::HostName(int index) const {
   return absl::StrCat(PoolName(pool), "/", index - first_host_[pool]);
 }
 
-double Fleet::Elapsed(int hardware, int depth, double history) const {
-  const HardwareClass& it = scenario_.classes[hardware];
-  return (Cost(hardware, depth, history) - CallCost(hardware, depth)) / it.lanes +
-         it.call_us * static_cast<double>(fennel::Depths()[depth].stages.size());
+fennel::ByScorer Fleet::Factors(int product, double history, double cached) const {
+  fennel::ByScorer factors = scenario_.products[product].models.cost;
+  for (int scorer = fennel::kMedium; scorer < fennel::kScorerCount; ++scorer)
+    factors[scorer] *= history * cached;
+  return factors;
 }
 
-double Fleet::TrueCost(int hardware, int depth, const Request& request) const {
-  double cost = 0;
-  for (const Stage& stage : fennel::Depths()[depth].stages) {
-    const auto scorer = static_cast<fennel::ScorerId>(stage.scorer);
-    cost += stage.items * fennel::TrueItemUs(request.id, request.history, scorer, scenario_.cost_jitter) /
-            scenario_.classes[hardware].speed[scorer];
+fennel::ByScorer Fleet::TrueFactors(int product, uint64_t request_id, double history) const {
+  fennel::ByScorer factors = scenario_.products[product].models.cost;
+  for (int scorer = 0; scorer < fennel::kScorerCount; ++scorer) {
+    factors[scorer] *= fennel::TrueItemUs(request_id, history, static_cast<fennel::ScorerId>(scorer),
+                                          scenario_.cost_jitter) /
+                       fennel::kItemCostUs[scorer];
   }
-  return cost;
+  return factors;
+}
+
+double Fleet::BaselineElapsed(int hardware, int product) const {
+  if (!scenario_.classes[hardware].RunsBaselineOf(product)) return std::numeric_limits<double>::infinity();
+  return Elapsed(hardware, WorkOf(hardware, 0), Factors(product, 1));
 }
 
 double Fleet::Expected(int origin, Duration from, Duration to) const {

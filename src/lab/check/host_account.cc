@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 
 // Over so short a window, more lane time than lanes means that grants overlap.
 constexpr Duration kCrowdingWindow = 10ms;
-// Rounding may leave this much between the rows of one call.
-constexpr Duration kGapInACall = 20us;
 // When an allowance falls to nothing, the item that is on a lane still ends.
 constexpr double kLeastAllowance = 0.01;
 // A host may keep this far from its hard limit, and this much a lane from a deadline, in case an item

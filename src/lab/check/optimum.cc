@@ -19,6 +19,10 @@ constexpr int kMostHalvings = 30;
 constexpr double kReach = 14;
 // The barrier's weight, against the temperature times the number of requests.
 constexpr double kBarrier = 0.02;
+// At each temperature, offers are added until they lift the bound by less than this many of it for each
+// request.
+constexpr double kSettledGap = 0.2;
+constexpr int kMostRounds = 30;
 
 // The dual has a kink wherever a buyer is indifferent, and like pools leave nearly all of them so. With
 // each buyer's best offer softened to a log-sum-exp, and a logarithmic barrier that keeps the prices
@@ -47,6 +51,7 @@ class SmoothDual {
   VectorXd FirstPrices(double worth_scale) const {
     return VectorXd::Constant(capacity_.size(), 0.03 * worth_scale * requests_ / capacity_.maxCoeff());
   }
+  double requests() const { return requests_; }
   VectorXd PoolPrices(const VectorXd& prices) const { return uses_.transpose() * prices; }
 
   VectorXd Minimize(const VectorXd& start, double temperature) {
@@ -94,7 +99,7 @@ class SmoothDual {
     double best = -std::numeric_limits<double>::infinity();
     contenders_.clear();
     for (const Market::Offer& offer : market_.OffersOf(buyer)) {
-      const double surplus = offer.worth - pool_prices[offer.pool] * offer.cost;
+      const double surplus = offer.Surplus(pool_prices);
       if (surplus < best - reach) continue;
       best = std::max(best, surplus);
       contenders_.push_back({&offer, surplus, 1});
@@ -107,6 +112,7 @@ class SmoothDual {
   double Share(const Market::Buyer& buyer, double best) {
     if (contenders_.size() == 1) {
       spend_[contenders_[0].offer->pool] += buyer.weight * contenders_[0].offer->cost;
+      spend_[contenders_[0].offer->first_pool] += buyer.weight * contenders_[0].offer->first_cost;
       return 0;
     }
     double total = 0;
@@ -119,6 +125,13 @@ class SmoothDual {
       covariance_(pool, pool) += buyer.weight * c.share * cost * cost;
       if (means_.empty() || means_.back().first != pool) means_.emplace_back(pool, 0);
       means_.back().second += c.share * cost;
+      const int first = c.offer->first_pool;
+      const double first_cost = c.offer->first_cost;
+      if (first_cost == 0) continue;
+      covariance_(first, first) += buyer.weight * c.share * first_cost * first_cost;
+      covariance_(first, pool) += buyer.weight * c.share * first_cost * cost;
+      covariance_(pool, first) += buyer.weight * c.share * first_cost * cost;
+      means_.emplace_back(first, c.share * first_cost);
     }
     for (const auto& [pool, mean] : means_) {
       spend_[pool] += buyer.weight * mean;
@@ -160,13 +173,41 @@ class SmoothDual {
   std::vector<std::pair<int, double>> means_;  // of one buyer's cost, by pool
 };
 
-}  // namespace
+// Adds the offers that beat their buyer's best, and returns by how much that lifts the bound at these prices.
+double Widen(Market& market, const MoreOffers& more, const VectorXd& pool_prices) {
+  const auto best_of = [&](std::span<const Market::Offer> offers) {
+    double best = -std::numeric_limits<double>::infinity();
+    for (const Market::Offer& offer : offers) best = std::max(best, offer.Surplus(pool_prices));
+    return best;
+  };
+  std::vector<Market::Offer> offers;
+  offers.reserve(market.offers.size() + market.offers.size() / 8);
+  double gap = 0;
+  for (int index = 0; Market::Buyer & buyer : market.buyers) {
+    const auto begin = static_cast<uint32_t>(offers.size());
+    const std::span<const Market::Offer> listed = market.OffersOf(buyer);
+    const double bar = best_of(listed);
+    offers.insert(offers.end(), listed.begin(), listed.end());
+    more(index++, {pool_prices.data(), static_cast<size_t>(pool_prices.size())}, bar, offers);
+    gap += buyer.weight * std::max(0.0, best_of(std::span(offers).subspan(begin + listed.size())) - bar);
+    buyer = {buyer.weight, begin, static_cast<uint32_t>(offers.size())};
+  }
+  market.offers = std::move(offers);
+  return gap;
+}
 
-Optimum Solve(const Market& market, double worth_scale, double precision) {
+// `widen` is the last thing to see the final prices, so the bound holds over all offers.
+Optimum Cool(const Market& market, const std::function<double(const VectorXd&)>& widen, double worth_scale,
+             double precision) {
   SmoothDual dual(market);
   VectorXd prices = dual.FirstPrices(worth_scale);
+  widen(dual.PoolPrices(prices));
   for (double temperature = kFirstTemperature;; temperature *= kCooling) {
-    prices = dual.Minimize(prices, worth_scale * std::max(temperature, precision));
+    const double scaled = worth_scale * std::max(temperature, precision);
+    for (int round = 0; round < kMostRounds; ++round) {
+      prices = dual.Minimize(prices, scaled);
+      if (widen(dual.PoolPrices(prices)) <= kSettledGap * scaled * dual.requests()) break;
+    }
     if (temperature <= precision) break;
   }
   Optimum optimum;
@@ -176,6 +217,18 @@ Optimum Solve(const Market& market, double worth_scale, double precision) {
   const VectorXd pool_prices = dual.PoolPrices(prices);
   optimum.pool_prices.assign(pool_prices.begin(), pool_prices.end());
   return optimum;
+}
+
+}  // namespace
+
+Optimum Solve(const Market& market, double worth_scale, double precision) {
+  return Cool(
+      market, [](const VectorXd& /*prices*/) { return 0.0; }, worth_scale, precision);
+}
+
+Optimum Solve(Market& market, const MoreOffers& more, double worth_scale, double precision) {
+  return Cool(
+      market, [&](const VectorXd& prices) { return Widen(market, more, prices); }, worth_scale, precision);
 }
 
 }  // namespace tariff::lab::check

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -14,6 +15,13 @@ struct Market {
     float cost = 0;
     uint16_t pool = 0;
     uint16_t depth = 0;
+    // After a handoff, `pool` runs the last stages, and another the first.
+    float first_cost = 0;
+    uint16_t first_pool = 0;
+
+    double Surplus(const auto& pool_prices) const {
+      return worth - pool_prices[pool] * cost - pool_prices[first_pool] * first_cost;
+    }
   };
   struct Buyer {
     double weight = 1;  // how many requests it stands for
@@ -46,8 +54,15 @@ struct Optimum {
   std::vector<float> taken;
 };
 
+// For offers that are too many to list: appends some of a buyer's whose surplus at these prices is above
+// `bar`, and among them the best.
+using MoreOffers = std::function<void(int buyer, std::span<const double> pool_prices, double bar,
+                                      std::vector<Market::Offer>& offers)>;
+
 // `worth_scale` is a typical request's worth, above 0. The bound exceeds the true optimum by about
 // `precision` times that for each request, or less.
 Optimum Solve(const Market& market, double worth_scale, double precision);
+// The same over the offers of `more` too. Those that matter are added to `market` (column generation).
+Optimum Solve(Market& market, const MoreOffers& more, double worth_scale, double precision);
 
 }  // namespace tariff::lab::check

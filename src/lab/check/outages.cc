@@ -45,15 +45,16 @@ std::vector<FaultList> FaultsByNode(const Scenario& scenario, const Layout& layo
 }
 
 bool StarvesIn(const Scenario& scenario, const Event& event, int second) {
-  return Starves(scenario, event) && event.at < (second + 1) * kSecond && (second - 1) * kSecond < event.end;
+  return Starves(event, scenario.ShortestDeadline()) && event.at < (second + 1) * kSecond &&
+         (second - 1) * kSecond < event.end;
 }
 
 }  // namespace
 
-bool Starves(const Scenario& scenario, const Event& event) {
+bool Starves(const Event& event, Duration deadline) {
   if (event.role == Event::Role::kControl || event.role == Event::Role::kStore) return false;
   return event.kind == Event::Kind::kSqueeze ||
-         (event.kind == Event::Kind::kStall && event.stalls.longest > scenario.deadline / 6);
+         (event.kind == Event::Kind::kStall && event.stalls.longest > deadline / 6);
 }
 
 bool Starved(const Scenario& scenario, int region, int second) {
@@ -117,16 +118,16 @@ double Outages::Capacity(int pool, int second) const {
   return capacity / kTenths;
 }
 
-bool Outages::CutOffNear(int origin, Duration time) const {
-  return reach_.Stranded(origin, time - kSecond, time + fleet_.scenario().deadline);
+bool Outages::CutOffNear(int crowd, Duration time) const {
+  return reach_.Stranded(crowd, time - kSecond, time + fleet_.DeadlineOfCrowd(crowd));
 }
 
-Duration Outages::TimeLeft(int origin, int pool, int second) const {
+Duration Outages::RoundTrip(int origin, int pool, int second) const {
   Duration trip = fleet_.scenario().deadline;
   for (int tenth = second * kTenths; tenth < (second + 1) * kTenths; ++tenth) {
     trip = std::min(trip, reach_.At(Middle(tenth)).pools[pool].round_trip[origin]);
   }
-  return fleet_.scenario().deadline - trip;
+  return trip;
 }
 
 bool Outages::Silent(int region, int second) const {

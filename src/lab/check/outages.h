@@ -12,8 +12,9 @@ namespace tariff::lab::check {
 // left. That is under half of what it takes at full depth.
 constexpr double kLeastAnswersACore = 1000;
 
-// Whether the event leaves processes so little time that it can cost answers. Brief stalls must cost none.
-bool Starves(const Scenario& scenario, const Event& event);
+// Whether the event leaves processes so little time that it can cost answers with this deadline. Brief stalls
+// must cost none.
+bool Starves(const Event& event, Duration deadline);
 // Whether one such touches the region in the second, or ended in the second before.
 bool Starved(const Scenario& scenario, int region, int second);
 // How many of a second's `requests` must still be answered under those events. One in a region excuses only
@@ -45,10 +46,10 @@ class Outages {
   double Capacity(int pool, int second) const;
   // The same, but counted, and at the second's start.
   int LiveHosts(int pool, int second) const { return reach_.At(second * kSecond).pools[pool].hosts; }
-  // The time that a request has on the pool's hosts; 0 if it cannot get there.
-  Duration TimeLeft(int origin, int pool, int second) const;
+  // The shortest to the pool's hosts; the longest deadline if a request cannot get there.
+  Duration RoundTrip(int origin, int pool, int second) const;
   // Whether no host was in reach at some moment in a request's life, or the second before it.
-  bool CutOffNear(int origin, Duration time) const;
+  bool CutOffNear(int crowd, Duration time) const;
   // Whether the rest of the fleet hears nothing from the region, all through the second.
   bool Silent(int region, int second) const;
 

@@ -45,18 +45,30 @@ class Surveyor {
   Reach::Stretch Survey(Duration from) {
     CatchUp();
     const std::vector<Duration> none(fleet_.regions(), kNoWay);
-    Reach::Stretch stretch{from, std::vector<Reach::Pool>(fleet_.pools(), {.round_trip = none}),
-                           std::vector<bool>(fleet_.regions(), true)};
+    Reach::Stretch stretch{from, std::vector<Reach::Pool>(fleet_.pools(), {.round_trip = none}), {}};
+    ways_.assign(fleet_.regions(), {});
     for (const Cell& cell : layout_.cells) {
       std::vector<std::vector<Duration>> trips;
       trips.reserve(cell.matchers.size());
       for (const NodeId matcher : cell.matchers) trips.push_back(TripsTo(matcher));
       for (const NodeId host : cell.hosts) AddHost(cell, trips, host, stretch);
     }
+    for (int crowd = 0; crowd < fleet_.crowds(); ++crowd) stretch.stranded.push_back(!InReach(crowd));
     return stretch;
   }
 
  private:
+  // A class, its host's speed against the normal one, and the round trip to that host.
+  using Way = std::tuple<int, double, Duration>;
+
+  bool InReach(int crowd) const {
+    return std::ranges::any_of(ways_[fleet_.OriginOfCrowd(crowd)], [&](const Way& way) {
+      const auto [hardware, speed, trip] = way;
+      return fleet_.BaselineElapsed(hardware, fleet_.ProductOfCrowd(crowd)) / speed <=
+             Micros(fleet_.DeadlineOfCrowd(crowd) - trip);
+    });
+  }
+
   bool Runs(NodeId node) const { return !faults_.IsDown(node) && !faults_.IsPaused(node); }
   // A link that only loses some packets still serves.
   bool Linked(NodeId a, NodeId b) const {
@@ -141,12 +153,11 @@ class Surveyor {
   }
 
   void AddHost(const Cell& cell, const std::vector<std::vector<Duration>>& trips, NodeId host,
-               Reach::Stretch& stretch) const {
+               Reach::Stretch& stretch) {
     if (amnesic_.contains(host)) return;
     const int index = fleet_.Pool(HostOf(layout_.nodes[host]));
     Reach::Pool& pool = stretch.pools[index];
     const double speed = faults_.Speed(host);
-    const double baseline_us = fleet_.Elapsed(fleet_.ClassOf(index), 0, 1) / speed;
     bool reached = false;
     for (size_t seat = 0; seat < trips.size(); ++seat) {
       if (!Linked(cell.matchers[seat], host)) continue;
@@ -155,9 +166,7 @@ class Surveyor {
         if (trip == kNoWay) continue;
         reached = true;
         pool.round_trip[origin] = std::min(pool.round_trip[origin], trip);
-        if (baseline_us <= static_cast<double>((fleet_.scenario().deadline - trip).count())) {
-          stretch.stranded[origin] = false;
-        }
+        ways_[origin].insert({fleet_.ClassOf(index), speed, trip});
       }
     }
     if (!reached) return;
@@ -170,6 +179,7 @@ class Surveyor {
   const Layout& layout_;
   const Faults& faults_;
   std::vector<NodeId> gateways_;
+  std::vector<std::set<Way>> ways_;  // by origin
   // Coordinators, matchers and hosts that have been killed, and cannot have caught up since.
   std::set<NodeId> amnesic_;
 };
@@ -197,9 +207,9 @@ std::vector<Reach::Stretch>::const_iterator Reach::Find(Duration time) const {
   return std::prev(std::ranges::upper_bound(stretches_, std::max(time, Duration{}), {}, &Stretch::from));
 }
 
-bool Reach::Stranded(int origin, Duration from, Duration to) const {
+bool Reach::Stranded(int crowd, Duration from, Duration to) const {
   return std::any_of(Find(from), std::next(Find(to)),
-                     [&](const Stretch& stretch) { return stretch.stranded[origin]; });
+                     [&](const Stretch& stretch) { return stretch.stranded[crowd]; });
 }
 
 }  // namespace tariff::lab::check

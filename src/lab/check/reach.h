@@ -23,15 +23,15 @@ class Reach {
   struct Stretch {
     Duration from{};
     std::vector<Pool> pools;
-    // By origin: whether no host can give its users a baseline in time.
+    // By crowd: whether no host can give its users a baseline in time.
     std::vector<bool> stranded;
   };
 
   explicit Reach(const Fleet& fleet);
 
   const Stretch& At(Duration time) const { return *Find(time); }
-  // Whether the origin's users were stranded at any moment between the two.
-  bool Stranded(int origin, Duration from, Duration to) const;
+  // Whether the crowd's users were stranded at any moment between the two.
+  bool Stranded(int crowd, Duration from, Duration to) const;
 
  private:
   std::vector<Stretch>::const_iterator Find(Duration time) const;

@@ -6,27 +6,12 @@
 #include "absl/strings/str_cat.h"
 #include "fennel/quality_table.h"
 #include "fennel/ranker.h"
+#include "lab/check/user_audit.h"
 
 namespace tariff::lab::check {
 namespace {
 
 using Outcome = RecordRow::Outcome;
-
-// A baseline may be charged this many times its items' time, and a call more than it needs.
-constexpr double kMostBaselineCover = 1.5;
-
-// -1 if the row states none of Fennel's depths.
-int DepthOf(const RecordRow& row) {
-  const auto depths = fennel::Depths();
-  for (int depth = 0; depth < fennel::kDepthCount; ++depth) {
-    const fennel::Depth& it = depths[depth];
-    if (it.candidates == row.candidates && it.rerank == row.rerank &&
-        (it.stages.size() > 1 ? it.stages[1].scorer : 0) == row.model) {
-      return depth;
-    }
-  }
-  return -1;
-}
 
 int SecondOf(const RecordRow& row) { return static_cast<int>(row.request.due / kSecond); }
 
@@ -56,7 +41,8 @@ RequestAudit::RequestAudit(const Fleet& fleet, const Outages& outages, const Sam
 bool RequestAudit::WellFormed(const RecordRow& row) const {
   const Request& request = row.request;
   const auto is_level = [](int level) { return level >= 0 && level <= 255; };
-  return request.origin >= 0 && request.origin < fleet_.regions() && request.due >= Duration{} &&
+  return request.origin >= 0 && request.origin < fleet_.regions() && request.surface >= 0 &&
+         request.surface < std::ssize(scenario_.surfaces) && request.due >= Duration{} &&
          request.due < scenario_.duration && is_level(request.breadth) && is_level(request.ambiguity) &&
          request.value >= 0 && request.value < 1e30 && request.history > 0 && request.history <= 3 &&
          row.host.region < fleet_.regions() && static_cast<size_t>(row.reason) < kReasonNames.size() &&
@@ -64,10 +50,18 @@ bool RequestAudit::WellFormed(const RecordRow& row) const {
          (row.outcome != Outcome::kAnswered || fleet_.Has(row.host));
 }
 
+// Two hosts of one region, each with a stage to run.
+bool RequestAudit::HandoffWellFormed(const RecordRow& row, int depth) const {
+  return row.first_stages > 0 && row.first_stages <= kMostFirstStages &&
+         row.first_stages < std::ssize(fennel::Depths()[depth].stages) && fleet_.Has(row.first_host) &&
+         row.first_host.region == row.host.region && row.first_host != row.host;
+}
+
 void RequestAudit::Add(const RecordRow& row) {
   const bool answered = row.outcome == Outcome::kAnswered;
-  const int depth = answered ? DepthOf(row) : 0;
-  if (depth < 0 || !WellFormed(row)) return Blame("malformed_rows", row);
+  const int depth = answered ? row.Depth().value_or(-1) : 0;
+  if (depth < 0 || !WellFormed(row) || (answered && row.first_stages != 0 && !HandoffWellFormed(row, depth)))
+    return Blame("malformed_rows", row);
 
   const Request& request = row.request;
   const int64_t step = request.due / kStep;
@@ -80,20 +74,38 @@ void RequestAudit::Add(const RecordRow& row) {
   if (answered) {
     AddAnswer(row, depth);
   } else if (samples_.tied.Has(request.id)) {
-    Tie(row, -1, {});
+    Tie(row, -1, 0);
   }
 
-  summary::Second& second = *summary_.mutable_seconds(SecondOf(row));
-  const fennel::Qualities quality = fennel::ExpectedQuality(request.breadth, request.ambiguity);
-  ++second.mutable_requests()->at(request.origin);
-  second.mutable_baseline_worth()->at(request.origin) += request.value * quality[0];
-  const int pool = answered && on_time ? fleet_.Pool(row.host) : -1;
-  if (pool >= 0) {
-    ++second.mutable_on_time()->at(request.origin);
-    second.mutable_delivered_worth()->at(request.origin) += request.value * quality[depth];
-    second.mutable_nominal_cost()->at(pool) += fleet_.Cost(row.host.hardware, depth, request.history);
+  Served served{.request = request, .crowd = fleet_.Crowd(request), .depth = depth};
+  if (answered && on_time) {
+    served.pool = fleet_.Pool(row.host);
+    served.first_stages = row.first_stages;
+    served.first_pool = row.first_stages > 0 ? fleet_.Pool(row.first_host) : 0;
   }
-  by_second_[SecondOf(row)].Add(request, least_importance_ + request.value, pool, depth);
+  if (scenario_.cache) return all_.push_back(served);
+  AddToSecond(served);
+}
+
+void RequestAudit::AddToSecond(const Served& served) {
+  const Request& request = served.request;
+  const auto index = static_cast<int>(request.due / kSecond);
+  summary::Second& second = *summary_.mutable_seconds(index);
+  const fennel::Qualities quality = fennel::ExpectedQuality(request.breadth, request.ambiguity);
+  ++second.mutable_requests()->at(served.crowd);
+  second.mutable_baseline_worth()->at(served.crowd) += request.value * quality[0];
+  by_second_[index].Add(served, least_importance_ + request.value);
+  if (served.pool < 0) return;
+  ++second.mutable_on_time()->at(served.crowd);
+  second.mutable_delivered_worth()->at(served.crowd) += request.value * quality[served.depth];
+  const fennel::ByScorer factors =
+      fleet_.Factors(ProductOf(scenario_, request), request.history, served.cached);
+  const auto charge = [&](int pool, Portion portion) {
+    second.mutable_nominal_cost()->at(pool) +=
+        fleet_.WorkOf(fleet_.ClassOf(pool), served.depth, portion).Cost(factors);
+  };
+  charge(served.pool, LastOf(served.first_stages));
+  if (served.first_stages > 0) charge(served.first_pool, FirstOf(served.first_stages));
 }
 
 // Returns whether the reply came on time.
@@ -105,23 +117,24 @@ bool RequestAudit::AddReply(const RecordRow& row) {
   const Duration latency = row.received - row.request.due;
   auto& latencies = *summary_.mutable_latencies();
   ++latencies[static_cast<int>(std::min<int64_t>(latency / kLatencyStep, latencies.size() - 1))];
-  const bool late = latency - row.client_stall > scenario_.deadline;
-  if (latency > scenario_.deadline) Blame(late ? "late" : "late_by_client_stall", row);
+  const Duration deadline = DeadlineOf(scenario_, row.request);
+  const bool late = latency - row.client_stall > deadline;
+  if (latency > deadline) Blame(late ? "late" : "late_by_client_stall", row);
   return !late;
 }
 
 void RequestAudit::AddRefusal(const RecordRow& row) {
   const Request& request = row.request;
+  const Duration deadline = DeadlineOf(scenario_, request);
   const RefusalKind kind{.tenth = static_cast<int>(request.due / kTenth),
-                         .origin = request.origin,
+                         .crowd = fleet_.Crowd(request),
                          .reason = row.reason,
                          .region = row.host.region >= 0 ? row.host.region : request.origin,
                          .fault = FaultBehind(row),
-                         .cut_off = outages_.CutOffNear(request.origin, request.due),
-                         .client_stalled = row.client_stall > scenario_.deadline / 4,
-                         .spans_seconds = request.due % kSecond + scenario_.deadline >= kSecond};
+                         .cut_off = outages_.CutOffNear(fleet_.Crowd(request), request.due),
+                         .client_stalled = row.client_stall > deadline / 4,
+                         .spans_seconds = request.due % kSecond + deadline >= kSecond};
   ++refusals_[kind];
-  if (ByFleet(row.reason)) ++summary_.mutable_regions(kind.region)->mutable_refusals()->at(kind.tenth);
 }
 
 // A fault of nodes that carry requests explains refusals for a second. Packet loss and a shortage of
@@ -132,15 +145,16 @@ int RequestAudit::FaultBehind(const RecordRow& row) const {
     const bool here = event.region.value_or(row.request.origin) == row.request.origin;
     return std::tuple(event.IsPressure() ? (here ? 1 : -1) : 0, event.loss < 1, event.at);
   };
+  const Duration deadline = DeadlineOf(scenario_, row.request);
   int found = -1;
   for (int index = 0; index < std::ssize(scenario_.events); ++index) {
     const Event& fault = scenario_.events[index];
-    if (!fault.IsFault() && !Starves(scenario_, fault)) continue;
+    if (!fault.IsFault() && !Starves(fault, deadline)) continue;
     if (fault.kind == Event::Kind::kIsolate && fault.from == Event::From::kControl) continue;
     if (fault.role == Event::Role::kControl || fault.role == Event::Role::kStore) continue;
     if (fault.role == Event::Role::kHost && ByClient(row.reason)) continue;
     const Duration last = fault.IsPressure() || fault.loss < 1 ? fault.end : fault.at;
-    if (row.request.due < fault.at - scenario_.deadline || row.request.due - kSecond >= last) continue;
+    if (row.request.due < fault.at - deadline || row.request.due - kSecond >= last) continue;
     if (found < 0 || rank(fault) > rank(scenario_.events[found])) found = index;
   }
   return found;
@@ -148,35 +162,37 @@ int RequestAudit::FaultBehind(const RecordRow& row) const {
 
 void RequestAudit::AddAnswer(const RecordRow& row, int depth) {
   const Request& request = row.request;
-  const int host = fleet_.Index(row.host);
-  const Outages::Speeds speeds = outages_.Around(host, request.due);
-  if (speeds.highest == 0) Blame("answers_from_dead_hosts", row);
+  const int product = ProductOf(scenario_, request);
+  AddPart(row, row.host, depth, LastOf(row.first_stages));
+  if (row.first_stages > 0) {
+    AddPart(row, row.first_host, depth, FirstOf(row.first_stages));
+    ++handed_off_;
+    if (!scenario_.handoffs) Blame("forbidden_handoffs", row);
+  }
+  if (!fleet_.DepthsOf(product)[depth]) Blame("answers_at_disabled_depth", row);
   if (row.received - request.due < scenario_.RoundTrip(request.origin, row.host.region)) {
     Blame("answers_faster_than_round_trip", row);
   }
   if (samples_.reranked.Has(request.id)) {
     ++reranked_;
-    const Ranked right = fennel::Rank(request.id, {request.breadth, request.ambiguity, request.history},
-                                      fennel::Depths()[depth]);
+    const Ranked right =
+        fennel::Rank(scenario_.products[product].models.Seed(request.id),
+                     {request.breadth, request.ambiguity, request.history}, fennel::Depths()[depth]);
     if (!std::ranges::equal(right.items, row.items)) Blame("wrong_rankings_in_sample", row);
   }
-  const Work work = WorkOf(row, depth, speeds);
-  needed_ += work.least + work.least_calls;
-  if (samples_.tied.Has(request.id)) Tie(row, host, work);
+  if (samples_.tied.Has(request.id)) Tie(row, fleet_.Index(row.host), depth);
   CountAnswer(row, depth);
 }
 
-RequestAudit::Work RequestAudit::WorkOf(const RecordRow& row, int depth, Outages::Speeds speeds) const {
-  const int hardware = row.host.hardware;
-  const double fastest = speeds.highest > 0 ? speeds.highest : 1;
-  const double items = fleet_.TrueCost(hardware, depth, row.request);
-  const double baseline = fleet_.TrueCost(hardware, 0, row.request);
-  const double call_us = scenario_.classes[hardware].call_us;
-  const double calls = call_us > 0 ? 1 + std::ceil(fleet_.CallCost(hardware, 0) / call_us) : 0;
-  return {.least = items / fastest,
-          .least_optional = (items - baseline) / fastest,
-          .least_calls = fleet_.CallCost(hardware, depth) / fastest,
-          .most_baseline = (kMostBaselineCover * baseline + calls * call_us) / speeds.lowest};
+void RequestAudit::AddPart(const RecordRow& row, const HostId& host, int depth, Portion portion) {
+  const int product = ProductOf(scenario_, row.request);
+  const Work& work = fleet_.WorkOf(host.hardware, depth, portion);
+  if (!work.possible || !scenario_.classes[host.hardware].Holds(product))
+    Blame("stages_on_hosts_without_the_model", row);
+  const double fastest = outages_.Around(fleet_.Index(host), row.request.due).highest;
+  if (fastest == 0) Blame("answers_from_dead_hosts", row);
+  needed_ += work.Cost(fleet_.TrueFactors(product, row.request.id, row.request.history)) /
+             (fastest > 0 ? fastest : 1);
 }
 
 // When changes came into force is known only where the operators ran. The latest answer of each kind is
@@ -195,7 +211,7 @@ void RequestAudit::CountAnswer(const RecordRow& row, int depth) {
     count(depths_, depth, *std::prev(std::ranges::upper_bound(policy_times_, row.received)));
 }
 
-void RequestAudit::Tie(const RecordRow& row, int host, const Work& work) {
+void RequestAudit::Tie(const RecordRow& row, int host, int depth) {
   summary::Replies& replies = *summary_.mutable_tied_replies();
   replies.add_request_id(row.request.id);
   replies.add_host(host);
@@ -203,10 +219,13 @@ void RequestAudit::Tie(const RecordRow& row, int host, const Work& work) {
   replies.add_latency(host < 0 ? 0 : (row.received - row.request.due).count());
   replies.add_version(row.version);
   replies.add_origin(row.request.origin);
-  replies.add_least_work(static_cast<uint32_t>(std::ceil(work.least)));
-  replies.add_least_optional_work(static_cast<uint32_t>(std::ceil(work.least_optional)));
-  replies.add_least_calls(static_cast<uint32_t>(std::ceil(work.least_calls)));
-  replies.add_most_baseline_work(static_cast<uint32_t>(work.most_baseline));
+  replies.add_product(ProductOf(scenario_, row.request));
+  replies.add_history(static_cast<float>(row.request.history));
+  replies.add_user(scenario_.cache ? row.request.user : 0);
+  replies.add_depth(depth);
+  const bool handed_off = host >= 0 && row.first_stages > 0;
+  replies.add_first_stages(handed_off ? row.first_stages : 0);
+  replies.add_first_host(handed_off ? fleet_.Index(row.first_host) : 0);
 }
 
 void RequestAudit::Blame(const std::string& name, const RecordRow& row) {
@@ -217,6 +236,11 @@ void RequestAudit::Blame(const std::string& name, const RecordRow& row) {
 }
 
 void RequestAudit::Finish() {
+  if (scenario_.cache) {
+    AuditUsers(scenario_, all_, summary_);
+    ShareColdStarts(scenario_, all_);
+    for (const Served& served : std::exchange(all_, {})) AddToSecond(served);
+  }
   for (int second = 0; second < summary_.seconds_size(); ++second) {
     by_second_[second].Write(*summary_.mutable_seconds(second)->mutable_sample());
   }
@@ -236,7 +260,7 @@ void RequestAudit::Finish() {
   for (const auto& [kind, count] : refusals_) {
     summary::Refusals& refusals = *summary_.add_refusals();
     refusals.set_tenth(kind.tenth);
-    refusals.set_origin(kind.origin);
+    refusals.set_crowd(kind.crowd);
     refusals.set_reason(kind.reason);
     refusals.set_region(kind.region);
     refusals.set_fault(kind.fault);
@@ -248,6 +272,7 @@ void RequestAudit::Finish() {
   auto& counts = *summary_.mutable_counts();
   counts["answers"] = answers_;
   counts["answers_abroad"] = abroad_;
+  counts["answers_handed_off"] = handed_off_;
   counts["rankings_recomputed"] = reranked_;
   counts["needed_us"] = static_cast<uint64_t>(needed_);
 }

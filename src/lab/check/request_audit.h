@@ -45,7 +45,7 @@ class RequestAudit {
   // As in summary::Refusals.
   struct RefusalKind {
     int tenth;
-    int origin;
+    int crowd;
     v1::Refusal::Reason reason;
     int region;
     int fault;
@@ -55,22 +55,17 @@ class RequestAudit {
 
     auto operator<=>(const RefusalKind&) const = default;
   };
-  // As in summary::Replies.
-  struct Work {
-    double least = 0;
-    double least_optional = 0;
-    double least_calls = 0;
-    double most_baseline = 0;
-  };
 
   bool WellFormed(const RecordRow& row) const;
+  bool HandoffWellFormed(const RecordRow& row, int depth) const;
   bool AddReply(const RecordRow& row);
   void AddRefusal(const RecordRow& row);
   int FaultBehind(const RecordRow& row) const;
   void AddAnswer(const RecordRow& row, int depth);
-  Work WorkOf(const RecordRow& row, int depth, Outages::Speeds speeds) const;
+  void AddPart(const RecordRow& row, const HostId& host, int depth, Portion portion);
+  void AddToSecond(const Served& served);
   void CountAnswer(const RecordRow& row, int depth);
-  void Tie(const RecordRow& row, int host, const Work& work);
+  void Tie(const RecordRow& row, int host, int depth);
   void Blame(const std::string& name, const RecordRow& row);
 
   const Fleet& fleet_;
@@ -83,11 +78,13 @@ class RequestAudit {
   Depths never_forbidden_;
   std::vector<Duration> policy_times_;  // sorted, from 0
   std::vector<PrioritySample> by_second_;
+  std::vector<Served> all_;  // only with a cache
   AnswerCounts versions_;
   AnswerCounts depths_;
   std::map<RefusalKind, uint64_t> refusals_;
   uint64_t answers_ = 0;
   uint64_t abroad_ = 0;
+  uint64_t handed_off_ = 0;
   uint64_t reranked_ = 0;
   double needed_ = 0;
 };

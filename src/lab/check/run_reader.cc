@@ -40,6 +40,11 @@ Duration ParseTime(std::string_view cell) {
   return Duration(us);
 }
 
+uint64_t ParseUser(std::string_view cell) {
+  if (cell.empty()) Reject(cell, "a user_id, which every row needs where there is a cache");
+  return Parse<uint64_t>(cell);
+}
+
 bool ParseFlag(std::string_view cell) {
   if (cell != "0" && cell != "1") Reject(cell, "0 or 1");
   return cell == "1";
@@ -74,16 +79,23 @@ struct BlankRow {
   static bool is_comment(const char* line) { return line[std::strspn(line, ", \t")] == '\0'; }
 };
 
-// Calls `take` with the cells of the named columns, row by row.
-template <class Take, class... Names>
+// Calls `take` with the cells of the named columns, row by row. The last `kOptional` of them may be absent,
+// and their cells are then empty.
+template <size_t kOptional = 0, class Take, class... Names>
 absl::Status ReadFile(const std::filesystem::path& path, const Take& take, Names... names) {
   using Reader = io::CSVReader<sizeof...(names), io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
                                io::throw_on_overflow, BlankRow>;
   std::optional<Reader> reader;
   try {
     reader.emplace(path.string());
-    reader->read_header(io::ignore_extra_column, names...);
-    std::array<char*, sizeof...(names)> cells{};
+    reader->read_header(io::ignore_extra_column | io::ignore_missing_column, names...);
+    const std::array<const char*, sizeof...(names)> columns{names...};
+    for (const char* column : std::span(columns).first(columns.size() - kOptional)) {
+      if (!reader->has_column(column))
+        throw std::invalid_argument(absl::StrFormat("the header lacks the column \"%s\"", column));
+    }
+    std::array<const char*, sizeof...(names)> cells{};
+    cells.fill("");
     while (std::apply([&](auto&... cell) { return reader->read_row(cell...); }, cells))
       std::apply(take, cells);
   } catch (const io::error::base& error) {
@@ -106,9 +118,11 @@ class RunReader {
     const auto take = [&](Cell id, Cell origin, Cell surface, Cell value, Cell breadth, Cell ambiguity,
                           Cell history, Cell sent, Cell received, Cell stall, Cell outcome, Cell reason,
                           Cell region, Cell hardware, Cell host, Cell candidates, Cell model, Cell rerank,
-                          Cell version, Cell items) {
+                          Cell version, Cell items, Cell user, Cell first_class, Cell first_host,
+                          Cell first_stages) {
       RecordRow row;
       row.request = {.id = Parse<uint64_t>(id),
+                     .user = user.empty() && !scenario_.cache ? 0 : ParseUser(user),
                      .due = ParseTime(sent),
                      .value = Parse<double>(value),
                      .history = Parse<double>(history),
@@ -130,6 +144,8 @@ class RunReader {
         const std::vector<Cell> positions = Split(items, ' ');
         if (positions.size() != row.items.size()) Reject(items, "ten positions");
         std::ranges::transform(positions, row.items.begin(), Parse<uint16_t>);
+        if (!first_stages.empty()) row.first_stages = Parse<int>(first_stages);
+        if (row.first_stages != 0) row.first_host = Host(region, first_class, first_host);
       } else if (outcome == "refused") {
         row.outcome = RecordRow::Outcome::kRefused;
         row.reason = ParseReason(reason);
@@ -139,9 +155,10 @@ class RunReader {
       }
       sink_.Add(row);
     };
-    return ReadFile(folder_ / "record.csv", take, "request_id", "origin", "surface", "value", "breadth",
-                    "ambiguity", "history", "sent_us", "received_us", "client_stall_us", "outcome", "reason",
-                    "region", "class", "host", "candidates", "model", "rerank", "version", "items");
+    return ReadFile<4>(folder_ / "record.csv", take, "request_id", "origin", "surface", "value", "breadth",
+                       "ambiguity", "history", "sent_us", "received_us", "client_stall_us", "outcome",
+                       "reason", "region", "class", "host", "candidates", "model", "rerank", "version",
+                       "items", "user_id", "first_class", "first_host", "first_stages");
   }
 
   absl::Status Grants() {

@@ -16,18 +16,22 @@ double Chance(uint64_t request_id, uint64_t salt) {
 
 bool HashSample::Has(uint64_t request_id) const { return Chance(request_id, 0x7133D) < share_; }
 
-void PrioritySample::Add(const Request& request, double importance, int pool, int depth) {
+void PrioritySample::Add(const Served& served, double importance) {
+  const Request& request = served.request;
   const auto priority = static_cast<float>(importance / (1 - Chance(request.id, 0x5A3B1E)));
   if (priority <= threshold_) return;
   entries_.push_back({.priority = priority,
                       .importance = static_cast<float>(importance),
                       .value = static_cast<float>(request.value),
                       .history = static_cast<float>(request.history),
-                      .origin = static_cast<int16_t>(request.origin),
-                      .pool = static_cast<int16_t>(pool),
+                      .cached = static_cast<float>(served.cached),
+                      .crowd = served.crowd,
+                      .pool = static_cast<int16_t>(served.pool),
+                      .first_pool = static_cast<int16_t>(served.first_pool),
+                      .first_stages = static_cast<uint8_t>(served.first_stages),
                       .breadth = static_cast<uint8_t>(request.breadth),
                       .ambiguity = static_cast<uint8_t>(request.ambiguity),
-                      .depth = static_cast<uint8_t>(depth)});
+                      .depth = static_cast<uint8_t>(served.depth)});
   if (entries_.size() >= 2 * size_) Trim();
 }
 
@@ -47,7 +51,10 @@ void PrioritySample::Write(summary::Sample& sample) {
     sample.add_history(entry.history);
     sample.add_breadth(entry.breadth);
     sample.add_ambiguity(entry.ambiguity);
-    sample.add_origin(entry.origin);
+    sample.add_crowd(entry.crowd);
+    sample.add_first_stages(entry.first_stages);
+    sample.add_first_pool(entry.first_pool);
+    sample.add_cached(entry.cached);
     sample.add_pool(entry.pool);
     sample.add_depth(entry.depth);
   }

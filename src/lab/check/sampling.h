@@ -8,6 +8,18 @@
 
 namespace tariff::lab::check {
 
+// A request, and what it got.
+struct Served {
+  Request request;
+  int crowd = 0;
+  // These four are as in summary::Sample, and so is `cached`.
+  int pool = -1;
+  int depth = 0;
+  int first_stages = 0;
+  int first_pool = 0;
+  double cached = 1;
+};
+
 // Picks requests by their id alone, so that all machines pick the same ones.
 class HashSample {
  public:
@@ -25,8 +37,8 @@ class PrioritySample {
  public:
   explicit PrioritySample(int size) : size_(size) {}
 
-  // `importance` is above 0. `pool` is -1 without an answer on time.
-  void Add(const Request& request, double importance, int pool, int depth);
+  // `importance` is above 0.
+  void Add(const Served& served, double importance);
   void Write(summary::Sample& sample);
 
  private:
@@ -35,8 +47,11 @@ class PrioritySample {
     float importance;
     float value;
     float history;
-    int16_t origin;
+    float cached;
+    int crowd;
     int16_t pool;
+    int16_t first_pool;
+    uint8_t first_stages;
     uint8_t breadth;
     uint8_t ambiguity;
     uint8_t depth;

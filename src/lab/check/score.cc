@@ -28,13 +28,13 @@ class Scorer {
   ScoredSecond Score() && {
     double requests = 0;
     double baseline_worth = 0;
-    for (int origin = 0; origin < fleet_.regions(); ++origin) {
-      score_.stranded.push_back(markets_.Stranded(origin));
+    for (int crowd = 0; crowd < fleet_.crowds(); ++crowd) {
+      score_.stranded.push_back(markets_.Stranded(crowd));
       if (score_.stranded.back()) continue;
-      requests += static_cast<double>(second_.requests(origin));
-      baseline_worth += second_.baseline_worth(origin);
-      score_.on_time += static_cast<double>(second_.on_time(origin));
-      score_.lift += second_.delivered_worth(origin) - second_.baseline_worth(origin);
+      requests += static_cast<double>(second_.requests(crowd));
+      baseline_worth += second_.baseline_worth(crowd);
+      score_.on_time += static_cast<double>(second_.on_time(crowd));
+      score_.lift += second_.delivered_worth(crowd) - second_.baseline_worth(crowd);
     }
     score_.changing = evidence_.settings.Changing(index_ * kSecond);
     if (requests == 0) return std::move(score_);
@@ -52,7 +52,7 @@ class Scorer {
  private:
   void Compare(double baseline_worth, double typical) {
     SecondMarket::Sampled sampled = markets_.Requests(kUnservedWorth * typical);
-    const Optimum optimum = Solve(sampled.market, typical, kPrecision);
+    const Optimum optimum = markets_.Solve(sampled, typical, kPrecision);
     score_.best_lift = score_.best_lift_unstranded = optimum.bound + sampled.worth_error - baseline_worth;
     if (score_.changing) score_.lift = std::min(score_.lift, score_.best_lift);
     Describe(sampled.market, optimum, typical);
@@ -62,7 +62,7 @@ class Scorer {
     if (score_.stranded_budget <= 0) return;
     double& fleet_budget = sampled.market.limits.back().capacity;
     fleet_budget = std::max(1.0, fleet_budget - score_.stranded_budget);
-    score_.best_lift_unstranded += Solve(sampled.market, typical, kPrecision).bound - optimum.bound;
+    score_.best_lift_unstranded += markets_.Solve(sampled, typical, kPrecision).bound - optimum.bound;
   }
 
   // A silent region may still be spending, so what it spent in its last healthy second cannot go to the
@@ -99,6 +99,7 @@ class Scorer {
       const Market::Offer& offer = market.offers[index];
       if (offer.pool == fleet_.pools()) continue;
       score_.pools[offer.pool].best_spend += double{optimum.taken[index]} * offer.cost;
+      score_.pools[offer.first_pool].best_spend += double{optimum.taken[index]} * offer.first_cost;
       score_.best_depths[offer.depth] += optimum.taken[index];
     }
   }
@@ -121,9 +122,7 @@ class Scorer {
   void AddRegret(const Market& market, const Market::Buyer& buyer, int row,
                  const std::vector<double>& prices) {
     const summary::Sample& sample = second_.sample();
-    const auto surplus = [&](const Market::Offer& offer) {
-      return offer.worth - prices[offer.pool] * offer.cost;
-    };
+    const auto surplus = [&](const Market::Offer& offer) { return offer.Surplus(prices); };
     const bool answered = sample.pool(row) >= 0;
     const Market::Offer given = answered ? markets_.Given(sample, row) : Market::Offer{};
     Market::Offer in_pool = given;
@@ -133,14 +132,17 @@ class Scorer {
       anywhere = std::max(anywhere, surplus(offer));
       if (fleet_.RegionOf(offer.pool) == fleet_.RegionOf(given.pool))
         in_region = std::max(in_region, surplus(offer));
-      if (offer.pool == given.pool && surplus(offer) > surplus(in_pool)) in_pool = offer;
+      const bool same_pools = offer.pool == given.pool && offer.first_pool == given.first_pool &&
+                              (offer.first_cost > 0) == (given.first_cost > 0);
+      if (same_pools && surplus(offer) > surplus(in_pool)) in_pool = offer;
     }
     if (!answered) {
       score_.losses[kUnanswered] += buyer.weight * anywhere;
       return;
     }
     score_.depths[given.depth] += buyer.weight;
-    score_.losses[given.cost < in_pool.cost ? kTooShallow : kTooDeep] +=
+    score_
+        .losses[given.cost + given.first_cost < in_pool.cost + in_pool.first_cost ? kTooShallow : kTooDeep] +=
         buyer.weight * (surplus(in_pool) - surplus(given));
     score_.losses[kWrongClass] += buyer.weight * (in_region - surplus(in_pool));
     score_.losses[kWrongRegion] += buyer.weight * (anywhere - in_region);

@@ -36,7 +36,7 @@ struct ScoredSecond {
     bool scarce = false;
   };
 
-  // By origin: whether its users can reach no live host in time. They are left out of the rest.
+  // By crowd: whether its users can reach no live host in time. They are left out of the rest.
   std::vector<bool> stranded;
   double on_time = 0;
   // Whether a budget is changing. The looser may then be spent, but earns nothing.

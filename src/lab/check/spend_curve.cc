@@ -18,6 +18,14 @@ SpendCurve::SpendCurve(std::span<const Run> runs) {
   }
 }
 
+std::optional<Duration> SpendCurve::Reaches(Duration amount) const {
+  const auto next = std::ranges::lower_bound(edges_, amount, {}, &Edge::total);
+  if (next == edges_.end()) return std::nullopt;
+  if (next == edges_.begin()) return next->at;
+  const Edge& edge = *std::prev(next);
+  return edge.at + (amount - edge.total) / edge.busy;
+}
+
 Duration SpendCurve::Before(Duration time) const {
   const auto next = std::ranges::upper_bound(edges_, time, {}, &Edge::at);
   if (next == edges_.begin()) return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -19,6 +20,8 @@ class SpendCurve {
   explicit SpendCurve(std::span<const Run> runs);
 
   Duration Between(Duration from, Duration to) const { return Before(to) - Before(from); }
+  // The first time by which `amount` was spent, if it ever is.
+  std::optional<Duration> Reaches(Duration amount) const;
 
  private:
   struct Edge {

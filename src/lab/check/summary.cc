@@ -11,7 +11,7 @@
 namespace tariff::lab::check {
 namespace {
 
-constexpr uint32_t kFormat = 3;
+constexpr uint32_t kFormat = 4;
 constexpr uint32_t kMostBytes = 1U << 30;
 constexpr int kMostLatencySteps = 100'000;
 // Spend is stored in multiples of this share of the busiest step.
@@ -36,6 +36,8 @@ void EachSeries(Summary& a, const Summary& b, const Visit& visit) {
     visit(*mine.mutable_delivered_worth(), its.delivered_worth(), std::plus());
     visit(*mine.mutable_nominal_cost(), its.nominal_cost(), std::plus());
     visit(*mine.mutable_granted(), its.granted(), std::plus());
+    visit(*mine.mutable_granted_midway(), its.granted_midway(), std::plus());
+    visit(*mine.mutable_optional_midway(), its.optional_midway(), std::plus());
     visit(*mine.mutable_unspent(), its.unspent(), std::ranges::max);
   }
   for (int i = 0; i < a.regions_size(); ++i) {
@@ -44,7 +46,6 @@ void EachSeries(Summary& a, const Summary& b, const Visit& visit) {
     visit(*mine.mutable_arrivals(), its.arrivals(), std::bit_or<char>());
     visit(*mine.mutable_spend(), its.spend(), std::plus());
     visit(*mine.mutable_optional_spend(), its.optional_spend(), std::plus());
-    visit(*mine.mutable_refusals(), its.refusals(), std::plus());
     visit(*mine.mutable_requests(), its.requests(), std::plus());
   }
 }
@@ -59,7 +60,9 @@ bool WellFormed(const Fleet& fleet, const summary::Sample& sample) {
   const int rows = sample.weight_size();
   return sample.value_size() == rows && sample.history_size() == rows &&
          Within(sample.breadth(), rows, 0, 256) && Within(sample.ambiguity(), rows, 0, 256) &&
-         Within(sample.origin(), rows, 0, fleet.regions()) &&
+         Within(sample.crowd(), rows, 0, fleet.crowds()) && sample.cached_size() == rows &&
+         Within(sample.first_stages(), rows, 0, kMostFirstStages + 1) &&
+         Within(sample.first_pool(), rows, 0, fleet.pools()) &&
          Within(sample.pool(), rows, -1, fleet.pools()) &&
          Within(sample.depth(), rows, 0, fennel::kDepthCount);
 }
@@ -67,12 +70,16 @@ bool WellFormed(const Fleet& fleet, const summary::Sample& sample) {
 bool TiesWellFormed(const Fleet& fleet, const summary::Replies& replies, const summary::Grants& grants) {
   const int rows = replies.request_id_size();
   const int runs = grants.request_id_size();
-  return Within(replies.host(), rows, -1, fleet.hosts()) && replies.sent_size() == rows &&
-         replies.latency_size() == rows && replies.version_size() == rows &&
-         Within(replies.origin(), rows, 0, fleet.regions()) && replies.least_optional_work_size() == rows &&
-         replies.least_calls_size() == rows && replies.least_work_size() == rows &&
-         replies.most_baseline_work_size() == rows && Within(grants.host(), runs, 0, fleet.hosts()) &&
-         grants.start_size() == runs && grants.duration_size() == runs && grants.is_optional_size() == runs;
+  return Within(replies.host(), rows, -1, fleet.hosts()) && replies.latency_size() == rows &&
+         replies.version_size() == rows && Within(replies.origin(), rows, 0, fleet.regions()) &&
+         Within(replies.sent(), rows, 0, fleet.scenario().duration.count()) &&
+         Within(replies.product(), rows, 0, fleet.scenario().product_count()) &&
+         replies.history_size() == rows && replies.user_size() == rows &&
+         Within(replies.depth(), rows, 0, fennel::kDepthCount) &&
+         Within(replies.first_stages(), rows, 0, kMostFirstStages + 1) &&
+         Within(replies.first_host(), rows, 0, fleet.hosts()) &&
+         Within(grants.host(), runs, 0, fleet.hosts()) && grants.start_size() == runs &&
+         grants.duration_size() == runs && grants.is_optional_size() == runs;
 }
 
 // Whether every index in it can be used unchecked.
@@ -94,7 +101,7 @@ bool WellFormed(const Fleet& fleet, const Summary& summary) {
          all_of(summary.changes(), [&](const auto& change) { return change.event() < events; }) &&
          all_of(summary.refusals(), [&](const summary::Refusals& r) {
            return r.tenth() * kTenth / kSecond < model.seconds_size() &&
-                  int64_t{std::max(r.origin(), r.region())} < fleet.regions() &&
+                  int64_t{r.crowd()} < fleet.crowds() && int64_t{r.region()} < fleet.regions() &&
                   r.reason() < kReasonNames.size() && r.fault() < events;
          });
 }
@@ -109,12 +116,14 @@ Summary EmptySummary(const Fleet& fleet, int machines) {
   summary.mutable_latencies()->Resize(static_cast<int>(std::min<int64_t>(steps, kMostLatencySteps)), 0);
   for (int i = 0; i < fleet.Periods(kSecond); ++i) {
     summary::Second& second = *summary.add_seconds();
-    second.mutable_requests()->Resize(fleet.regions(), 0);
-    second.mutable_on_time()->Resize(fleet.regions(), 0);
-    second.mutable_baseline_worth()->Resize(fleet.regions(), 0);
-    second.mutable_delivered_worth()->Resize(fleet.regions(), 0);
+    second.mutable_requests()->Resize(fleet.crowds(), 0);
+    second.mutable_on_time()->Resize(fleet.crowds(), 0);
+    second.mutable_baseline_worth()->Resize(fleet.crowds(), 0);
+    second.mutable_delivered_worth()->Resize(fleet.crowds(), 0);
     second.mutable_nominal_cost()->Resize(fleet.pools(), 0);
     second.mutable_granted()->Resize(fleet.pools(), 0);
+    second.mutable_granted_midway()->Resize(fleet.pools(), 0);
+    second.mutable_optional_midway()->Resize(fleet.pools(), 0);
     second.mutable_unspent()->Resize(fleet.pools(), 0);
   }
   const int seconds = summary.seconds_size();
@@ -123,7 +132,6 @@ Summary EmptySummary(const Fleet& fleet, int machines) {
     region.mutable_arrivals()->resize(fleet.Periods(kStep) / 8 + 1);
     region.mutable_spend()->Resize(static_cast<int>(seconds * kSecond / kStep), 0);
     region.mutable_optional_spend()->Resize(static_cast<int>(seconds * kSecond / kTenth), 0);
-    region.mutable_refusals()->Resize(region.optional_spend_size(), 0);
     region.mutable_requests()->Resize(region.optional_spend_size(), 0);
     region.set_spend_unit(1);
   }

@@ -19,13 +19,13 @@ An offer now has two pools. A request's offers on one host lie on a concave hull
 | option | offers a request, at 12 regions and 6 classes | |
 | --- | --- | --- |
 | list every handoff | up to 12 x 30 pairs x 30 splits = 10,800 | not built: up to 1.8 GB for one second's sample |
-| add each region's best handoff at the current prices, and solve again (column generation) | a few dozen | chosen |
+| add each region's best handoff at the current prices, and solve again (column generation) | at most 12 more each round | chosen |
 
 Offers are added at each temperature of the solver, and once more at the final prices. The bound therefore holds over all handoffs, however the search went.
 With 150 products, 12 regions, 6 classes, handoffs and a cache, checking 6 s of 12,000 requests a second took 7.9 processor-seconds and 186 MB.
 
 A second implementation in Python, which shares no code and lists every handoff, judged one run of `reference` on each of five scenarios of these kinds.
-The checker's share was higher by 0.0000, 0.0001, 0.0002, 0.0004 and 0.0005. A higher share is a tighter bound. The largest gaps were those with handoffs.
+The checker's share was higher by 0.0000, 0.0001, 0.0002, 0.0004 and 0.0005, and by 0.0000 and 0.0002 on two real runs of Tariff. A higher share is a tighter bound. The largest gaps were those with handoffs.
 
 **Visits need every request of a user.** A summary holds a sample of one machine's requests. Counting visits by machine would split busy users, lower the bound and flatter the run, so
 a run with a cache is refused in summaries.
@@ -35,7 +35,7 @@ a run with a cache is refused in summaries.
 Grants say how long a host worked on a request, but not on which stage. The easy rule lets a stage be warm if another job of that user on that host had time for a *warm* one.
 By that rule two overlapping requests vouch for each other, and nobody ever pays cold. The checker instead starts with no stage warm, and lets warmth spread from stages that were paid
 in full, within one life of the host. Each scorer is settled in turn, with later ones taken as warm: two honest requests can each be first at a different stage.
-On honest runs the two rules differ by about 0.001 of the stages.
+On honest runs the two rules differed by 0.001 of the stages in the simulator, and by 0.013 on real processes.
 
 The first check of the users' return times allowed for 50 arrivals between the moment and the original. At 700 requests a second that is 71 ms, and a mean of 0.5 s passed for a stated 0.1 s.
 It now allows 5 arrivals and 2 ms. The check is statistical, and catches only gross errors.

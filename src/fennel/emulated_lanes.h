@@ -20,7 +20,10 @@ class EmulatedLanes final : public tariff::Lanes {
   };
 
   explicit EmulatedLanes(const Hardware& hardware)
-      : hardware_(hardware), cache_(hardware.cache), runs_(hardware.lanes) {}
+      : hardware_(hardware), cache_(hardware.cache), runs_(hardware.lanes) {
+    // Rankings know their product, and a simulation has tens of thousands of these.
+    hardware_.products.clear();
+  }
 
   int count() const override { return hardware_.lanes; }
   bool interruptible() const override { return hardware_.call_us == 0 && hardware_.batch_items == 0; }

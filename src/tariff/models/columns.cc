@@ -55,8 +55,13 @@ void CopyRows(const Column& column, From values, std::span<const int> positions,
   const ptrdiff_t step = column.shared ? 0 : column.width;
   for (size_t row = 0; row < positions.size(); ++row) {
     const From first = values + positions[row] * step;
-    std::transform(first, first + column.width, out + static_cast<ptrdiff_t>(row * stride),
-                   [](const auto& value) { return static_cast<std::iter_value_t<To>>(value); });
+    const To to = out + static_cast<ptrdiff_t>(row * stride);
+    if constexpr (std::is_same_v<std::iter_value_t<From>, std::iter_value_t<To>>) {
+      std::copy_n(first, column.width, to);
+    } else {
+      std::transform(first, first + column.width, to,
+                     [](auto value) { return static_cast<std::iter_value_t<To>>(value); });
+    }
   }
 }
 

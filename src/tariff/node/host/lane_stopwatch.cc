@@ -26,17 +26,13 @@ std::chrono::nanoseconds ThreadCpuTime() {
 }
 
 LaneStopwatch::LaneStopwatch(PauseClock& pauses)
-    : pauses_(pauses),
-      paused_(pauses.Read()),
-      blocked_(TimesBlocked()),
-      started_(Now()),
-      cpu_(ThreadCpuTime()) {}
+    : pauses_(pauses), blocked_(TimesBlocked()), started_(Now()), cpu_(ThreadCpuTime()) {}
 
 Duration LaneStopwatch::Read(Duration limit) const {
   const Duration cpu = std::max(std::chrono::round<Duration>(ThreadCpuTime() - cpu_), Duration(1));
   const Duration wall = Now() - started_;
   if (TimesBlocked() == blocked_) return std::min(wall, cpu);
-  return std::min(wall, std::max({cpu, limit, wall - (pauses_.Read() - paused_)}));
+  return std::min(wall, std::max({cpu, limit, wall - pauses_.Paused()}));
 }
 
 }  // namespace tariff

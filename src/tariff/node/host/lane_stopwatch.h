@@ -19,8 +19,7 @@ class LaneStopwatch {
   Duration Read(Duration limit) const;
 
  private:
-  PauseClock& pauses_;
-  Duration paused_;
+  PauseClock::Watching pauses_;
   int64_t blocked_;
   // These are read last, so that the stopwatch does not time itself.
   Time started_;

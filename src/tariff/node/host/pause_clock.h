@@ -4,24 +4,49 @@
 #include <mutex>
 #include <thread>
 
+#include "tariff/disk/descriptor.h"
 #include "tariff/economy/units.h"
 
 namespace tariff {
 
 // Adds up the time in which the whole process stood still. A thread that does nothing else tells, by missing
-// its own timer. A SIGCONT handler would miss frozen containers and virtual machines.
+// its own timer. A SIGCONT handler would miss frozen containers and virtual machines. The timer runs only
+// while someone watches, so short calls never wake that thread.
 class PauseClock {
  public:
-  PauseClock();
+  // For any thread.
+  class Watching {
+   public:
+    explicit Watching(PauseClock& clock);
+    ~Watching();
+    Watching(const Watching&) = delete;
+    Watching& operator=(const Watching&) = delete;
 
-  // For any thread. It is up to 10 ms too much for each pause, and misses those under 20 ms.
-  Duration Read();
+    // Since it was made. It is up to 10 ms too much for each pause, and misses those under 20 ms.
+    Duration Paused() const { return clock_.Read() - before_; }
+
+   private:
+    PauseClock& clock_;
+    Duration before_{};
+  };
+
+  // Throws std::system_error if the process is out of file descriptors or threads.
+  PauseClock();
+  ~PauseClock();
 
  private:
-  std::atomic<Time> seen_at_;
-  std::atomic<Duration> paused_{};
+  Duration Read();
+  // With 0, it stops.
+  void SetTimer(Duration period) const;
+
+  Descriptor timer_;
   std::mutex mutex_;
-  std::jthread watcher_;
+  // Under `mutex_`. The timer runs while there are watchers.
+  int watchers_ = 0;
+  Time seen_at_;
+  Duration paused_{};
+  std::atomic<bool> closed_ = false;
+  std::thread thread_;
 };
 
 }  // namespace tariff

@@ -42,6 +42,7 @@ class Server:
     def __init__(self, messages, address):
         self.ready = {"first": True, "second": True}
         self._messages, self._address = messages, address
+        self.texts = []
 
     def _find(self, name, version, context):
         if name not in self.ready or version not in ("", "3"):
@@ -67,6 +68,7 @@ class Server:
         assert [it.name for it in request.outputs] == ["y"]
         x = np.frombuffer(request.raw_input_contents[0], "<f4")
         texts = [*strings_of(request.raw_input_contents[1])]
+        self.texts.append(set(texts))
         if rows > LARGEST_BATCH or b"forbidden" in texts:
             context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too large a batch, or a forbidden word")
         scores = (x.reshape(rows, 2) @ [2.0, -1.0] + [len(text) for text in texts]).astype("<f8")
@@ -121,6 +123,7 @@ def test_a_host_waits_for_its_server_and_outlives_it(shop, server):
     shop.await_log("the model is not ready")
     server.ready["first"] = True
     shop.await_ready()
+    assert server.texts and all(texts == {b"0"} for texts in server.texts), "it was not warmed up"
     assert shop.scores(**REQUEST) == SCORES
     assert "a forbidden word" in shop.error([1], x=[0, 0], text=["forbidden"])
     many = shop.scores(range(250), {"text": [""]}, x=list(range(500)), answer_items=250)

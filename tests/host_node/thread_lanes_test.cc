@@ -45,8 +45,10 @@ struct SharingRanker final : Ranker {
   }
   int BatchItems() const override { return batch_items; }
   void ScoreTogether(std::span<Slice> slices) override { score(slices); }
+  void WarmUp() override { warm_up(); }
 
   int batch_items;
+  std::function<void()> warm_up = [] {};
   std::function<void(std::span<Slice>)> score;
 };
 
@@ -251,6 +253,22 @@ TEST_F(SharedCallTest, ARankersWrongTimesDoNotChangeWhatTheCallIsCharged) {
   EXPECT_LE(results_[2].started + results_[2].took, Now());
   for (const BatchResult& result : results_) EXPECT_GE(result.started, before);
   EXPECT_EQ(results_[2].took, Duration::zero());
+}
+
+TEST(ThreadLanes, EachLaneWarmsUpOnItsOwnThread) {
+  const auto ranker = std::make_shared<SharingRanker>(0);
+  std::latch all(3);
+  std::atomic<int> warm = 0;
+  ranker->warm_up = [&] {
+    all.arrive_and_wait();
+    ++warm;
+  };
+  ThreadLanes lanes(3, milliseconds(1), ranker);
+  EXPECT_TRUE(lanes.AwaitWarm().ok());
+  EXPECT_EQ(warm, 3);
+
+  ranker->warm_up = [] { throw std::runtime_error("no device"); };
+  EXPECT_FALSE(ThreadLanes(2, milliseconds(1), ranker).AwaitWarm().ok());
 }
 
 // In milliseconds, what a child process is charged for work in which it is paused for 400.

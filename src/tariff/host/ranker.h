@@ -75,6 +75,10 @@ class Ranker {
   // The host asks for the scorers again within a tenth of a second of a change in this number.
   virtual uint64_t Revision() const noexcept { return 0; }
 
+  // Each lane's thread calls it once, before the host takes work. A first call is often hundreds of times
+  // slower than the rest, and a request that met it would be late. If it throws, the host does not start.
+  virtual void WarmUp() {}
+
   // InvalidArgument goes back to the caller as a malformed request. `catalog` outlives the ranking, and
   // `request` does not. Its candidates, if it has any, are checked and have no repeated id. The host cuts an
   // answer that is longer than its `answer_items`.

@@ -21,10 +21,10 @@ constexpr auto kLookPeriod = std::chrono::milliseconds(500);
 constexpr int kLooksALog = 20;
 
 // Runs `program` in this process's place, with its flags. Returns only if that fails.
-absl::Status GiveWayTo(const fs::path& program) {
+absl::Status GiveWayTo(const fs::path& program, bool keep_subcommand) {
   std::vector<std::string> words = absl::StrSplit(ReadFile("/proc/self/cmdline").value_or(""), '\0');
   words.pop_back();
-  if (words.size() > 1 && words[1] == "host") words.erase(words.begin());
+  if (!keep_subcommand && words.size() > 1 && words[1] == "host") words.erase(words.begin());
   words.at(0) = program;
   std::vector<char*> arguments;
   arguments.reserve(words.size() + 1);
@@ -49,7 +49,10 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
   std::error_code unknown;
   const fs::path self = fs::read_symlink("/proc/self/exe", unknown);
   const fs::path with_onnx = self.parent_path() / "tariff-host-onnx";
-  if (open_file == nullptr && fs::exists(with_onnx, unknown)) return GiveWayTo(with_onnx);
+  if (open_file == nullptr && fs::exists(with_onnx, unknown))
+    return GiveWayTo(with_onnx, /*keep_subcommand=*/false);
+  // Should this fail, the exit code tells a supervisor to do it.
+  options.restart = [&] { GiveWayTo(self, /*keep_subcommand=*/true).IgnoreError(); };
 
   const auto open = [=](const ScorerSpec& spec) -> absl::StatusOr<std::unique_ptr<ModelSource>> {
     if (spec.file.empty()) return OpenServedModel(spec);
@@ -65,6 +68,7 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
     while (!stopping.WaitForNotificationWithTimeout(absl::FromChrono(kLookPeriod))) shelf->Refresh();
   });
   absl::Status ran = RunHost(options, std::make_shared<ModelRanker>(shelf));
+  if (absl::IsAborted(ran)) options.restart();
   stopping.Notify();
   follower.join();
   return ran;

@@ -39,6 +39,8 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
         absl::StrCat("the ranker failed to describe itself: ", described.message()));
   return CatchThreadShortage([&] {
     ThreadLanes lanes(options.lanes, options.chunk, ranker);
+    if (const absl::Status warm = lanes.AwaitWarm(); !warm.ok())
+      return absl::FailedPreconditionError(absl::StrCat("the ranker failed to warm up: ", warm.message()));
     return process->Run(*ranker, lanes, /*foreign=*/true);
   });
 }

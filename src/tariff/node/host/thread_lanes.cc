@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
+#include <future>
 #include <mutex>
 #include <optional>
 #include <thread>
@@ -39,6 +40,8 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   void Launch() {
     thread_ = std::thread([self = shared_from_this()] { self->Serve(); });
   }
+
+  absl::Status AwaitWarm() { return warm_.get_future().get(); }
 
   void Give(Call call) {
     {
@@ -89,6 +92,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   }
 
   void Serve() {
+    warm_.set_value(Contain([&] { ranker_->WarmUp(); }));
     while (std::optional<Call> call = Await()) {
       in_ranker_since_ = Now();
       const CallOutcome outcome = Score(*call);
@@ -151,6 +155,7 @@ class ThreadLanes::Worker : public std::enable_shared_from_this<Worker> {
   const bool costly_;
   const std::shared_ptr<Ranker> ranker_;
   const std::shared_ptr<PauseClock> pauses_;
+  std::promise<absl::Status> warm_;
   std::thread thread_;
   absl::flat_hash_map<ScorerKey, double> timed_item_us_;  // 0 until the lane has run that scorer
   std::atomic<bool> interrupted_ = false;
@@ -187,6 +192,12 @@ void ThreadLanes::Close() {
   for (const auto& worker : workers_) worker->Interrupt();
   const auto deadline = std::chrono::steady_clock::now() + kExitWait;
   for (const auto& worker : workers_) worker->Close(deadline);
+}
+
+absl::Status ThreadLanes::AwaitWarm() {
+  absl::Status first;
+  for (const auto& worker : workers_) first.Update(worker->AwaitWarm());
+  return first;
 }
 
 Time ThreadLanes::InRankerSince() const {

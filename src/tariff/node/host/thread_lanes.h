@@ -17,6 +17,9 @@ class ThreadLanes final : public RealLanes {
   // Waits only briefly. A thread that is stuck in the ranker is left behind, and keeps the ranker alive.
   ~ThreadLanes() override;
 
+  // Returns once every lane is back from Ranker::WarmUp. It may be called once.
+  absl::Status AwaitWarm();
+
   bool interruptible() const override { return !costly_; }
   int batch_items() const override { return batch_items_; }
   Time InRankerSince() const override;

@@ -52,6 +52,21 @@ TEST_F(PaceTest, AHostThatTurnsSlowIsSlowForEveryScorerWithinAFewBaselines) {
   EXPECT_NEAR(pace_.Of(1), 5, 0.6);
 }
 
+// Calls of a small model take some tens of microseconds, whatever they hold.
+TEST(Pace, NoiseInCallsOfOneCheapItemIsNotTakenForListsThatTurnFull) {
+  Pace pace = MakePace(true);
+  Time now;
+  const auto call = [&](float items, double took_ms) {
+    const Compute work{items * 1e-5F};
+    pace.Observe(now += FromMillis(1), 0, {work, work, FromMillis(took_ms), 1, /*suspect=*/true});
+  };
+  for (int calls = 0; calls < 200; ++calls) call(calls % 2 == 0 ? 1 : 4000, 0.01);
+  for (int calls = 0; calls < 8; ++calls) {
+    call(1, 0.15);
+    EXPECT_LT(pace.Of(0), 5);
+  }
+}
+
 TEST_F(PaceTest, OneScorersWrongCostLeavesTheOthersAlone) {
   Observe(500, 0, 1);
   Observe(50, 1, 6);

@@ -35,6 +35,15 @@ TEST_F(SharedCalls, AStageIsCostedWithEveryCallThatItFills) {
   EXPECT_NEAR(explanation_.steps(0).cost_ms(), 224 * 0.05 + 14 * 3, 8);
 }
 
+TEST_F(SharedCalls, AFirstCallOfCheapItemsHoldsEnoughToTimeThem) {
+  batch_items_ = 4096;
+  item_us_["light"] = 1;
+  Start(2, R"(scorers.light.item_cost_us = 1
+      depths.base = { stages = [{ light = 5000 }] })");
+  ASSERT_EQ(Serve(), "base");
+  EXPECT_GE(calls_.front().batches.front().size(), 100);
+}
+
 TEST_F(SharedCalls, ARequestThatIsTriedAgainAloneWaitsForItsFirstItemBesideIdleLanes) {
   batch_items_ = 64;
   call_ = FromMillis(1);

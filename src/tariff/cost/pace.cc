@@ -264,9 +264,12 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   const float took = Millis(call.took);
   // A probe's call may overturn even the policy's figure.
   const float planned = (DueForProbe(now, key) ? 0 : work * PlannedFactor(key)) + PlannedFixed(key).amount;
+  // An excess within the error of timing, divided among a few cheap items, would make them seem very dear.
+  const bool may_be_fuller =
+      call.suspect && took > scored->amount * Of(key) + Fixed(key).amount + kShortCallMs;
   if (calls_cost_ && tracker.fresh()) tracker.GuessFixed(host_.fixed() / scale, work, took / scale);
   const float fuller = tracker.Observe(now, work, took / scale, kRequestNoise * (1 + kShortCallMs / took),
-                                       planned / scale, call.suspect);
+                                       planned / scale, may_be_fuller);
   // Lists that turn full make no call dearer by itself. If that were thought, calls would grow to match.
   if (key == baseline_ && fuller != 1) {
     for (Known& other : known_) other.tracker.ScaleFixed(1 / fuller);

@@ -19,6 +19,8 @@ constexpr float kCallOverrun = 1.1F;
 // passes those whose steps are worth this many times less. That thins the calls, so a near equal does not.
 constexpr float kPackingLoss = 0.5F;
 constexpr float kMuchBetter = 8;
+// Fewer items than take this long are lost in the error of timing their call.
+constexpr Compute kFirstCall{0.2F};
 // A shorter wait is not worth a wake-up.
 constexpr Duration kLeastWait{50};
 
@@ -138,7 +140,8 @@ MeteredLanes::Running Fill(Time now, const Workload& work, const Queue& queue,
       // Half a stage gains its request nothing, unless no call could hold all of it.
       if (fitting < static_cast<float>(ready->items) && !call.parts.empty()) continue;
       // The rest of the stage waits for its first call, while other lanes may idle.
-      if (ready->untried && items < ready->items && work.lanes.count() > 1) items = 1;
+      if (ready->untried && items < ready->items && work.lanes.count() > 1)
+        items = static_cast<int>(std::clamp(kFirstCall / ready->item_cost, 1.F, static_cast<float>(items)));
       // One that is behind already is helped by a short call only as far as its deadline goes.
       const Duration to_end =
           std::max(EndBy(work, *job, *ready) - now, (job->due() - now) * (optional ? 1 : 2) / 3);

@@ -15,12 +15,13 @@ import grpc
 import numpy as np
 from tariff.v1 import ranking_pb2
 
-from model import SCORERS, Model, ndcg
+from export import export
+from model import SCORERS, Model, ndcg, retrieve
 from train import DEPTHS, Query, Ratings, item_cost_us, mean_ndcg, train
 
 HERE = Path(__file__).resolve().parent
 HOSTS = 2
-# The rest of each lane's time is for Python's gRPC, which the ranker does not report.
+# Together the hosts may spend one lane.
 HOST_BUDGET = 0.5
 
 
@@ -46,11 +47,9 @@ class Fleet:
         self._start("fleet", HERE.parent / "fleet.sh", folder / "policy.toml", folder / "fleet", ip)
         self._await("fleet.log", "export")
         for number in range(HOSTS):
-            ranker = f"unix:{folder}/ranker{number}"
-            self._start(f"ranker{number}", sys.executable, HERE / "ranker.py", folder, ranker)
             self._start(
                 f"host{number}", "tariff-host", "--region", "local", "--class", "standard",
-                "--matchers", f"{ip}:7410,{ip}:7411", "--certs", self._certs, "--ranker", ranker,
+                "--matchers", f"{ip}:7410,{ip}:7411", "--certs", self._certs, "--models", folder / "models",
                 "--number", number, "--http", f"{ip}:{7440 + number}",
             )
         for log in [*(f"host{number}.log" for number in range(HOSTS)), "fleet/gateway.log"]:
@@ -88,9 +87,12 @@ class Fleet:
 
 
 def request_for(query: Query, tag: int) -> ranking_pb2.RankRequest:
-    payload = query.seen.astype("<u2").tobytes()
+    """Its candidates are the most popular movies that the viewer has not seen."""
     features = [len(query.seen), np.log1p(query.seen).mean()]
-    return ranking_pb2.RankRequest(tag=tag, value=1, payload=payload, features=features)
+    request = ranking_pb2.RankRequest(tag=tag, value=1, features=features)
+    request.candidates.ids.extend(retrieve(query.seen).tolist())
+    request.candidates.context["seen"].ints.extend(query.seen.tolist())
+    return request
 
 
 def teach(fleet: Fleet, queries: list[Query], rate: float, seconds: float) -> None:
@@ -119,15 +121,17 @@ def play(fleet: Fleet, queries: list[Query], rate: float, warm_up: float, second
     dues = np.cumsum(np.random.default_rng(0).exponential(1 / rate, round(rate * (warm_up + seconds))))
     first = round(rate * warm_up)
     spent_before = 0.0
+    made = [request_for(query, 0) for query in queries]
 
     def requests() -> Iterator[ranking_pb2.RankRequest]:
         nonlocal spent_before
         began = time.monotonic()
-        for tag, (due, query) in enumerate(zip(dues, itertools.cycle(queries))):
+        for tag, (due, request) in enumerate(zip(dues, itertools.cycle(made))):
             time.sleep(max(0, began + due - time.monotonic()))
             if tag == first:
                 spent_before = fleet.spent_s()
-            yield request_for(query, tag)
+            request.tag = tag
+            yield request
 
     responses = [it for it in fleet.rank(requests()) if it.tag >= first and not it.HasField("pulse")]
     compute_ms = (fleet.spent_s() - spent_before) * 1e3 / len(responses)
@@ -158,7 +162,7 @@ def main() -> None:
     ratings, random = Ratings(), np.random.default_rng(1)
     trainers, calibrators, held_out = np.split(random.permutation(len(ratings.stars)), [400, 535])
     model = train(ratings, trainers, options.trees, random)
-    model.save(folder)
+    export(model, folder / "models")
     calibration = ratings.queries(calibrators, 3, random)
     (folder / "policy.toml").write_text(policy(model, calibration, not options.no_qualities))
     queries = ratings.queries(held_out, 8, random)

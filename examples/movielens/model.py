@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 import xgboost
@@ -12,14 +11,20 @@ Movies = NDArray[np.int64]
 Floats = NDArray[np.float32]
 
 SCORERS = ["dot", "small", "large"]
+CANDIDATES = 600
 ANSWER_ITEMS = 10
 DOT_FACTORS = 6
+MORE_FACTORS = 24
 RANK_WEIGHTS = 1 / np.log2(np.arange(ANSWER_ITEMS) + 2)
 
 
 def ndcg(answer: Sequence[int] | Movies, hidden: Movies) -> float:
     hits = np.isin(answer, hidden)
     return float(RANK_WEIGHTS[: len(hits)] @ hits / RANK_WEIGHTS[: len(hidden)].sum())
+
+
+def retrieve(seen: Movies) -> Movies:
+    return np.setdiff1d(np.arange(CANDIDATES + len(seen)), seen)[:CANDIDATES]
 
 
 @dataclass
@@ -31,11 +36,6 @@ class Catalogue:
     facts: Floats  # popularity, mean rating, year, and when it was mostly seen
     genres: Floats
 
-    def retrieve(self, seen: Movies) -> Movies:
-        unseen = np.ones(len(self.facts), bool)
-        unseen[seen] = False
-        return np.flatnonzero(unseen)
-
     def dot(self, seen: Movies, movies: Movies) -> Floats:
         return self.factors[movies, :DOT_FACTORS] @ self.factors[seen, :DOT_FACTORS].sum(0)
 
@@ -45,7 +45,8 @@ class Catalogue:
         columns = [self.dot(seen, movies), np.full(len(movies), len(seen)), facts, facts - taste.mean(0)]
         if scorer == "large":
             factors, viewer = self.factors[movies], self.factors[seen].sum(0)
-            columns += [factors @ (viewer * self.shrinkage), factors[:, :24] @ viewer[:24]]
+            columns += [factors @ (viewer * self.shrinkage)]
+            columns += [factors[:, :MORE_FACTORS] @ viewer[:MORE_FACTORS]]
             columns += [self.genres[movies] @ self.genres[seen].mean(0)]
             columns += [(facts - taste.mean(0)) / (taste.std(0) + 1e-3)]
         return np.column_stack(columns).astype(np.float32)
@@ -54,7 +55,7 @@ class Catalogue:
 class Model:
     def __init__(self, catalogue: Catalogue, trees: dict[str, xgboost.Booster]) -> None:
         self.catalogue = catalogue
-        self._trees = trees
+        self.trees = trees
         for booster in trees.values():
             booster.set_param("nthread", "1")
 
@@ -63,15 +64,5 @@ class Model:
         if scorer == "dot":
             return [self.catalogue.dot(seen, movies) for seen, movies in viewers]
         rows = np.vstack([self.catalogue.features(scorer, seen, movies) for seen, movies in viewers])
-        scores = self._trees[scorer].inplace_predict(rows, validate_features=False)
+        scores = self.trees[scorer].inplace_predict(rows, validate_features=False)
         return np.split(scores, np.cumsum([len(movies) for _, movies in viewers[:-1]], dtype=int))
-
-    def save(self, folder: Path) -> None:
-        np.savez(folder / "catalogue.npz", **vars(self.catalogue))
-        for name, booster in self._trees.items():
-            booster.save_model(folder / f"{name}.ubj")
-
-    @classmethod
-    def load(cls, folder: Path) -> "Model":
-        trees = {name: xgboost.Booster(model_file=folder / f"{name}.ubj") for name in SCORERS[1:]}
-        return cls(Catalogue(**np.load(folder / "catalogue.npz")), trees)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 import numpy as np
 import xgboost
 
-from model import ANSWER_ITEMS, SCORERS, Catalogue, Floats, Model, Movies, ndcg
+from model import ANSWER_ITEMS, SCORERS, Catalogue, Floats, Model, Movies, ndcg, retrieve
 
 # The items that each scorer gets: the dot product, the small trees, the large trees.
 DEPTHS = {
@@ -82,7 +82,7 @@ def train(ratings: Ratings, users: Movies, large_trees: int, random: np.random.G
     for fold in np.array_split(users, FOLDS):
         catalogue = ratings.catalogue(np.setdiff1d(users, fold))
         for query in ratings.queries(fold, 2, random):
-            movies = catalogue.retrieve(query.seen)[: DEPTHS["dot"][0]]
+            movies = retrieve(query.seen)
             movies = best(movies, catalogue.dot(query.seen, movies), 200)
             labels.append(np.isin(movies, query.hidden))
             for scorer, found in rows.items():
@@ -98,7 +98,7 @@ def train(ratings: Ratings, users: Movies, large_trees: int, random: np.random.G
 
 def rank(model: Model, query: Query, depth: tuple[int, ...]) -> Movies:
     """The answer that a host should give."""
-    movies = model.catalogue.retrieve(query.seen)[: depth[0]]
+    movies = retrieve(query.seen)[: depth[0]]
     for scorer, kept in zip(SCORERS, (*depth[1:], ANSWER_ITEMS)):
         movies = best(movies, model.score(scorer, [(query.seen, movies)])[0], kept)
     return movies

@@ -3,9 +3,12 @@
 import os
 import subprocess
 
+import pytest
+
 from harness import BIN, ROOT, loopback_address
 
 
+@pytest.mark.skipif(not (BIN / "tariff-host-onnx").exists() and "CI" not in os.environ, reason="`make onnx`")
 def test_one_command_trains_serves_and_compares(tmp_path):
     flags = "--trees 20 --rates 40 --pins dot --warm-up 1 --seconds 2.5".split()
     command = [ROOT / "examples/movielens/run", tmp_path / "m", "--ip", loopback_address(), *flags]

@@ -62,6 +62,13 @@ def colours():
     return model([encode], [("colour", T.STRING, ["n", 1])], [("y", T.FLOAT, ["n", 1])])
 
 
+def one_hot():
+    """Columns for red and blue. Any other colour is an error."""
+    encode = node("OneHotEncoder", ["colour"], ["y"], domain="ai.onnx.ml",
+                  cats_strings=["red", "blue"], zeros=0)
+    return model([encode], [("colour", T.STRING, ["n"])], [("y", T.FLOAT, ["n", 2])])
+
+
 def share_of_list(length=None):
     """Each item's x over the sum of the list's. With a length, it takes one list, padded to that."""
     shape = [1, length] if length else ["n"]

@@ -108,6 +108,11 @@ def test_strings_reach_a_model(switch):
     assert switch(models.colours()).scores(IDS, colour=["red", "", "blue"]) == {7: 1, 8: 0, 9: 2}
 
 
+def test_a_sample_warms_up_a_model_that_rejects_made_up_values(switch):
+    fleet = switch(models.one_hot(), 'sample.colour = "red"')
+    assert fleet.scores([7, 8], colour=["blue", "red"]) == {7: 1, 8: 0}
+
+
 def test_a_request_that_a_model_rejects_harms_none_that_share_its_run(switch):
     fleet = switch(models.table(100), 'inputs.item = "$id"')
 
@@ -168,6 +173,9 @@ def test_an_item_whose_score_is_nan_is_left_out(switch):
     (models.linear(), "colum = 1", "models.toml:3: a scorer has no key colum"),
     (models.linear(), "column = 1", "needs a column 1"),
     (models.linear(weights=np.ones((2, 3))), "", "or a `column` to pick"),
+    (models.one_hot(), "", "state a sample"),
+    (models.linear(), "sample.x = [1, 2, 3]", "'x' [?, 2] must hold one item's numbers"),
+    (models.linear(), 'sample.x = [1, "2"]', "must be all numbers or all texts"),
     (models.share_of_list(), "", "State listwise = true"),
 ], ids=lambda it: it if isinstance(it, str) else "")
 def test_a_model_that_does_not_fit_fails_at_the_start(shop, model, keys, cause):
@@ -247,3 +255,12 @@ def test_a_scorer_comes_and_goes_and_costs_only_its_depth_to_callers_that_lack_i
     shop.describe(FIRST)
     shop.await_log("the ranker lacks second", shop.host_log(0).count("the ranker lacks second") + 1)
     assert shop.scores(IDS, x=X, colour=colours) == LINEAR
+
+
+def test_a_request_that_a_deeper_model_rejects_is_told_why(shop):
+    models.save(models.table(100), shop.models / "second.onnx")
+    serve(shop, models.linear(), SECOND, TWO_SCORERS)
+    wait_for(lambda: shop.rank(IDS, {"item": [99], "price": [0]}, x=X).depth == "deep")
+    answer = shop.rank(IDS, {"item": [100], "price": [0]}, x=X)
+    assert dict(zip(answer.items, answer.scores)) == LINEAR
+    assert re.match("second rejects the request: .*out of data bounds", answer.warning)

@@ -40,6 +40,22 @@ std::vector<std::string> FeaturesOf(const toml::node& node, const std::string& i
   return features;
 }
 
+Sample SampleOf(const toml::node& node, const std::string& input) {
+  Sample sample;
+  const auto add = [&](const toml::node& value) {
+    if (value.is_number()) sample.numbers.push_back(value.value_or(0.0));
+    if (value.is_string()) sample.strings.push_back(value.value_or(std::string()));
+    if (!(value.is_number() ? sample.strings.empty() : value.is_string() && sample.numbers.empty()))
+      Reject(node, "the sample of the input " + input + " must be all numbers or all texts");
+  };
+  if (!node.is_array() || node.as_array()->empty()) {
+    add(node);
+  } else {
+    for (const toml::node& value : *node.as_array()) add(value);
+  }
+  return sample;
+}
+
 void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
   if (key == "file") {
     spec.file = TextOf(node, key);
@@ -53,6 +69,9 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
   } else if (key == "inputs") {
     for (const auto& [input, features] : TableOf(node, key))
       spec.inputs[std::string(input.str())] = FeaturesOf(features, std::string(input.str()));
+  } else if (key == "sample") {
+    for (const auto& [input, values] : TableOf(node, key))
+      spec.samples[std::string(input.str())] = SampleOf(values, std::string(input.str()));
   } else if (key == "output") {
     spec.output = TextOf(node, key);
   } else if (key == "column") {
@@ -64,7 +83,8 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
     spec.batch_items = NumberOf(node, key, 1, kMostBatchItems);
   } else {
     Reject(node, "a scorer has no key " + key +
-                     ", only file, server, model, version, inputs, output, column, listwise and batch_items");
+                     ", only file, server, model, version, inputs, sample, output, "
+                     "column, listwise and batch_items");
   }
 }
 

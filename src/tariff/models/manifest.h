@@ -13,6 +13,14 @@ inline constexpr const char* kManifestName = "models.toml";
 // The most items in a call that requests share. A call's fixed cost is negligible long before that.
 inline constexpr int kMostBatchItems = 4096;
 
+// One item's values for an input. Only one list is filled.
+struct Sample {
+  std::vector<double> numbers;
+  std::vector<std::string> strings;
+
+  bool operator==(const Sample&) const = default;
+};
+
 // One `[scorers.NAME]` of the manifest. docs/models.md describes each key.
 struct ScorerSpec {
   // Either a file, or a server with its name and version of the model.
@@ -22,6 +30,8 @@ struct ScorerSpec {
   std::string version;
   // By input: the features that fill it, side by side. An input that is absent takes the one of its own name.
   std::map<std::string, std::vector<std::string>> inputs;
+  // By input: what to warm up with, in place of made-up values.
+  std::map<std::string, Sample> samples;
   std::string output;
   std::optional<int> column;
   // If it is not stated, the model must prove to score each item by itself.

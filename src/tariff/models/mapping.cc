@@ -27,7 +27,10 @@ absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::unique_ptr<Mo
   Mapping mapping(spec, std::move(model));
   const std::vector<Port>& inputs = mapping.model_->signature().inputs;
   if (inputs.empty()) return Invalid("the model declares no inputs");
-  for (const auto& [name, features] : spec.inputs) {
+  std::vector<std::string> named;
+  for (const auto& [name, features] : spec.inputs) named.push_back(name);
+  for (const auto& [name, sample] : spec.samples) named.push_back(name);
+  for (const std::string& name : named) {
     if (std::ranges::count(inputs, name, &Port::name) == 0)
       return Invalid("the model has no input '", name, "', only ", Describe(inputs));
   }
@@ -85,6 +88,13 @@ absl::Status Mapping::AddInput(const Port& port) {
       return Invalid("the input ", Describe(port), " may leave only one dimension open beside the items'");
     input.width *= std::max<int64_t>(size, 1);
   }
+  if (const auto sample = spec_.samples.find(port.name); sample != spec_.samples.end()) {
+    const Sample& values = sample->second;
+    if (!input.Takes(IsNumber(port.type) ? std::ssize(values.numbers) : std::ssize(values.strings))) {
+      return Invalid("the sample of the input ", Describe(port), " must hold one item's ",
+                     IsNumber(port.type) ? "numbers" : "texts");
+    }
+  }
   inputs_.push_back(std::move(input));
   return absl::OkStatus();
 }
@@ -105,7 +115,7 @@ absl::StatusOr<Feed> Mapping::FindFeed(const v1::RankRequest& request, v1::Candi
       columns.push_back(*column);
       width += column->width;
     }
-    if (input.any_width ? width == 0 || width % input.width != 0 : width != input.width) {
+    if (!input.Takes(width)) {
       return Invalid("the input ", Describe(input.port), " takes ", input.any_width ? "a multiple of " : "",
                      input.width, input.per_item ? " values an item" : " values", ", and gets ", width,
                      " from ", absl::StrJoin(input.features, ", "));

@@ -40,6 +40,10 @@ class Mapping {
     // Their product, without the one of any size, if there is one.
     int64_t width = 1;
     bool any_width = false;
+
+    bool Takes(int64_t values) const {
+      return any_width ? values > 0 && values % width == 0 : values == width;
+    }
   };
 
   // Fails, with the cause, if the model does not fit the spec.

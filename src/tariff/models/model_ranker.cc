@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <mutex>
 #include <numeric>
 #include <stdexcept>
 
@@ -70,7 +71,7 @@ class ModelRanking final : public Ranking {
   }
 
   Ranked Conclude(const Depth& depth) override {
-    Ranked ranked{.warning = warning_};
+    Ranked ranked{.warning = Warning()};
     const StageState& last = stages_[depth.stages.size() - 1];
     for (const int slot : Best(last, depth.stages.back().items, answer_items_)) {
       ranked.items.push_back(candidates_.ids(last.positions[slot]));
@@ -87,6 +88,12 @@ class ModelRanking final : public Ranking {
       }
     }
     return ranked;
+  }
+
+  // For lanes. Otherwise a caller could not tell why it got the depth before.
+  void NoteRejection(int stage, const absl::Status& why) {
+    const std::lock_guard lock(mutex_);
+    warning_ = absl::StrCat(NameOf(stages_[stage]), " rejects the request: ", why.message());
   }
 
   // Null if the scorer went away before the request came.
@@ -112,6 +119,11 @@ class ModelRanking final : public Ranking {
     std::vector<int> positions;
     std::vector<float> scores;
   };
+
+  std::string Warning() {
+    const std::lock_guard lock(mutex_);
+    return warning_;
+  }
 
   const std::string& NameOf(const StageState& stage) const { return catalog_.scorers()[stage.scorer].name; }
 
@@ -142,7 +154,8 @@ class ModelRanking final : public Ranking {
   const Catalog& catalog_;
   v1::Candidates candidates_;
   size_t answer_items_;
-  std::string warning_;
+  std::mutex mutex_;
+  std::string warning_;         // under `mutex_`, once it is bound
   std::vector<Bound> scorers_;  // as in the catalog
   std::vector<StageState> stages_;
 };
@@ -197,6 +210,8 @@ void ModelRanker::ScoreTogether(std::span<Slice> slices) {
     // Nobody can tell whose items failed the run. The host then tries each request alone.
     if (!scored.ok() && group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
     group.first->status = scored;
+    if (absl::IsInvalidArgument(scored))
+      static_cast<ModelRanking&>(*group.first->ranking).NoteRejection(group.first->stage, scored);
   }
 }
 

@@ -98,7 +98,7 @@ absl::Status Shelf::Load(const std::string& name, Slot& slot) {
   if (warm->item_us > 0) {
     spdlog::info("{} is loaded and warm, at {:.3g} us an item", Subject(name, slot.spec), warm->item_us);
   } else {
-    spdlog::warn("{} is loaded but cold, since it does not declare its inputs' widths",
+    spdlog::warn("{} is loaded but cold, since an input of any width has no sample",
                  Subject(name, slot.spec));
   }
   return absl::OkStatus();

@@ -6,6 +6,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
+#include "tariff/mesh/candidates.h"
 #include "tariff/net/loop.h"
 
 namespace tariff::models {
@@ -18,26 +19,38 @@ constexpr Duration kLongRun = std::chrono::milliseconds(100);
 constexpr float kListEffect = 0.1F;
 constexpr float kRounding = 1e-3F;
 
-// Real numbers vary, so that items score differently. Whole numbers are 0, which any table has a row for.
+// Appends one item's values. Real numbers vary, so that items score differently. Whole numbers are 0, which
+// any table has a row for.
+void MakeUp(const ScorerSpec& spec, const Mapping::Input& input, Random& random, v1::Values& values) {
+  if (const auto sample = spec.samples.find(input.port.name); sample != spec.samples.end()) {
+    values.mutable_doubles()->Add(sample->second.numbers.begin(), sample->second.numbers.end());
+    values.mutable_strings()->Add(sample->second.strings.begin(), sample->second.strings.end());
+    return;
+  }
+  const bool mask = input.features.size() == 1 && input.features.front() == "$mask";
+  for (int64_t left = input.width; left > 0; --left) {
+    if (input.port.type == Element::kString) {
+      values.add_strings(std::to_string(0));
+    } else if (mask || !IsReal(input.port.type)) {
+      values.add_ints(mask ? 1 : 0);
+    } else {
+      values.add_floats(static_cast<float>(random.Uniform()));
+    }
+  }
+}
+
 class MadeUp {
  public:
   MadeUp(const Mapping& mapping, int items) : positions_(items), values_(mapping.inputs().size()) {
     std::iota(positions_.begin(), positions_.end(), 0);
-    Random random(1);
-    auto values = values_.begin();
-    for (const Mapping::Input& input : mapping.inputs()) {
-      const bool mask = input.features == std::vector<std::string>{"$mask"};
-      for (int64_t left = input.width * (input.per_item ? items : 1); left > 0; --left) {
-        if (input.port.type == Element::kString) {
-          values->add_strings(std::to_string(0));
-        } else if (mask || !IsReal(input.port.type)) {
-          values->add_ints(mask ? 1 : 0);
-        } else {
-          values->add_floats(static_cast<float>(random.Uniform()));
-        }
-      }
-      feed_.columns.push_back({{&*values++, static_cast<int>(input.width), !input.per_item}});
-      feed_.widths.push_back(static_cast<int>(input.width));
+    for (size_t index = 0; index < values_.size(); ++index) {
+      const Mapping::Input& input = mapping.inputs()[index];
+      // The first item is the same however many follow.
+      Random random(index);
+      const int rows = input.per_item ? items : 1;
+      for (int row = 0; row < rows; ++row) MakeUp(mapping.spec(), input, random, values_[index]);
+      feed_.widths.push_back(CountOf(values_[index]) / rows);
+      feed_.columns.push_back({{&values_[index], feed_.widths.back(), !input.per_item}});
     }
   }
 
@@ -74,13 +87,16 @@ absl::StatusOr<WarmUpReport> WarmUp(const Mapping& mapping) {
     if (scores.ok()) scores = made_up.Score(mapping, items);
     const Duration took = Now() - began;
     if (!scores.ok()) {
-      const bool guessed = std::ranges::any_of(mapping.inputs(), &Mapping::Input::any_width);
+      const bool guessed = std::ranges::any_of(mapping.inputs(), [&](const Mapping::Input& input) {
+        return input.any_width && !mapping.spec().samples.contains(input.port.name);
+      });
       const absl::Status& failure = scores.status();
       if (guessed && items == 1 && !absl::IsFailedPrecondition(failure) && !absl::IsUnavailable(failure))
         return report;
       return absl::Status(failure.code(),
                           absl::StrCat("a trial with ", items, " made-up items failed: ", failure.message(),
-                                       items > kGrowth ? "; if it takes fewer, state its batch_items" : ""));
+                                       items > 1 ? "; if it takes fewer, state its batch_items"
+                                                 : "; if it takes only some values, state a sample"));
     }
     if (items == 1) alone = scores->front();
     if (items > 1 && !mapping.spec().listwise && DependsOnList(alone, *scores)) {

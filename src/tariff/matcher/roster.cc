@@ -164,7 +164,7 @@ void Roster::Leave(Time now, const Peer& peer) {
   Member& member = At(place.mapped());
   member.peer = nullptr;
   member.attendance.OnLeft(now);
-  member.unread.clear();
+  member.unread = {};
   Refresh(now, place.mapped());
 }
 
@@ -252,21 +252,19 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   Refresh(now, found->second);
   if (host.rate <= 0) return;
 
-  member.unread.erase(member.unread.begin(), std::ranges::find_if(member.unread, [&](const Unread& work) {
-                        return work.ticket > received;
-                      }));
+  member.unread.OnRead(received);
   host.free_at = host.baselines_done_at = now + FromMillis(Sane(load.blocked_ms(), 1e3F));
   host.tight_until = now + FromMillis(Sane(load.tight_ms(), 1e6F));
   host.overdrawn = load.overdrawn() > 0.5F;
   host.free_at +=
       FromMillis(Sane(load.overdrawn(), 1) * Millis(std::min(snapshot_->deadline() / 2, kDebtRepaid)));
   host.Charge(now, {Sane(load.backlog_ms(), 1e6F)}, {Sane(load.baseline_ms(), 1e6F)});
-  for (const Unread& work : member.unread) host.Charge(now, work.cost, work.baseline_cost);
+  host.Charge(now, member.unread.cost(), member.unread.baseline_cost());
 }
 
 void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
   Member& member = At({match.pool, match.host});
-  member.unread.push_back({ticket, match.cost, match.baseline_cost});
+  member.unread.Add(ticket, match.cost, match.baseline_cost);
   lending_.OnWork(now, {match.pool, match.host});
   baselines_.Add(now, match.baseline_cost);
   views_[match.pool].hosts[match.host].Charge(now, match.cost, match.baseline_cost);
@@ -275,9 +273,7 @@ void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
 void Roster::Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost) {
   const auto place = places_.find(link);
   if (place == places_.end()) return;
-  auto& unread = At(place->second).unread;
-  if (const auto* work = std::ranges::find(unread, ticket, &Unread::ticket); work != unread.end())
-    unread.erase(work);
+  At(place->second).unread.Cancel(ticket);
   HostView& host = views_[place->second.first].hosts[place->second.second];
   if (host.rate <= 0) return;
   host.Charge(now, cost * -1, baseline_cost * -1);

@@ -14,6 +14,7 @@
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
+#include "tariff/matcher/unread_work.h"
 #include "tariff/mesh/mesh_role.h"
 
 namespace tariff {
@@ -85,11 +86,6 @@ class Roster {
   void ExcuseSilence(Time from, Time to);
 
  private:
-  struct Unread {
-    uint64_t ticket = 0;
-    Compute cost;
-    Compute baseline_cost;
-  };
   struct Member {
     Peer* peer = nullptr;
     uint32_t number = 0;
@@ -109,7 +105,7 @@ class Roster {
     absl::InlinedVector<float, 4> pace;
     std::array<float, kMaxScorers> call_ms{};
     Time reported_out_at = kLongAgo;
-    absl::InlinedVector<Unread, 4> unread;
+    UnreadWork unread;
   };
   struct Pool {
     int hardware = 0;

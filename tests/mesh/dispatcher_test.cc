@@ -378,6 +378,41 @@ TEST_F(HostRule, AFailingRankerIsEjectedForLongerEachTimeWhileHalfRemain) {
   EXPECT_THAT(Sent(), IsEmpty());
 }
 
+TEST_F(HostRule, AHedgeEjectsOnlyAHostThatHasAllButStoppedAnswering) {
+  Upstream& host = AddPeer();
+  AddPeer();
+  // Whether the host is ejected as one request is hedged, after it has answered so many others.
+  const auto ejected_after = [&](int answers) {
+    const uint64_t kept = Request();
+    const uint64_t resends = dispatcher_.resends();
+    while (dispatcher_.resends() == resends) {
+      Wait(1ms);
+      Pulse(host);
+      if (answers-- > 0) Answer(host, Request());
+    }
+    Answer(peers_[1], kept);
+    return host.Ejected(now_);
+  };
+  EXPECT_FALSE(ejected_after(20));
+  EXPECT_TRUE(ejected_after(2));
+}
+
+TEST_F(HostRule, EjectionsGrowOnlyWhileFewAnswersComeBetweenThem) {
+  Upstream& host = AddPeer();
+  AddPeer();
+  const auto ejection_after = [&](int answers) {
+    for (; answers > 0; --answers) Answer(host, Request());
+    dispatcher_.OnFailure(now_, host);
+    const Duration length = host.ejected_until - now_;
+    Wait(length);
+    Pulse(host);
+    return length;
+  };
+  EXPECT_EQ(ejection_after(0), 30ms);
+  EXPECT_EQ(ejection_after(10), 60ms);
+  EXPECT_EQ(ejection_after(200), 30ms);
+}
+
 TEST_F(HostRule, ARequestThatFindsTheOthersCrowdedReadmitsALateHostButNoFailingOne) {
   Upstream& late = AddPeer();
   Upstream& failing = AddPeer();

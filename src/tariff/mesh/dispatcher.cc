@@ -12,6 +12,8 @@ using State = Attempt::State;
 using Need = RetryBudget::Need;
 
 constexpr int kMostDoublings = 6;
+// Failures with this many answers between them are not in a row.
+constexpr uint64_t kAnswersThatClear = 100;
 // No rhythm is faster than this deadline's.
 constexpr Duration kShortestDeadline = FromMillis(60);
 
@@ -136,7 +138,8 @@ void Dispatcher::OnHeard(Time now, Upstream& peer, uint64_t read, Duration trans
 void Dispatcher::OnFailure(Time now, Upstream& peer) {
   const auto healthy = std::ranges::count_if(peers_, [&](const Upstream* one) { return !one->Ejected(now); });
   if (peer.Ejected(now) || 2 * healthy <= std::ssize(peers_) + 1) return;
-  if (now > peer.ejected_until + kWindow) peer.failures = 0;
+  const uint64_t answered = peer.answers - std::exchange(peer.answers_when_ejected, peer.answers);
+  if (now > peer.ejected_until + kWindow || answered >= kAnswersThatClear) peer.failures = 0;
   peer.ejected_until = now + std::min(rhythm_.patience * (1 << peer.failures), kWindow);
   peer.failures = std::min(peer.failures + 1, kMostDoublings);
   review_at_ = std::min(review_at_, peer.ejected_until);
@@ -419,7 +422,7 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   const bool sent = affords && Send(now, request);
   if (sent && !IsLossy(request, peer)) BudgetOf(request).Spend();
   if (!sent) requests_.SetResend(request, now + rhythm.pulse);
-  if (sent && !quiet && kind_ == Peers::kHosts) OnFailure(now, peer);
+  if (sent && !quiet && kind_ == Peers::kHosts && !peer.KeepsAnswering(sent_at)) OnFailure(now, peer);
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.
   const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout(rhythm);
   if (!sent || afterwards < deadline / 2 || request.warned) Warn(now, request);
@@ -436,6 +439,7 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   requests_.SetResend(*request, kNever);
   if (!peer.silent()) usual_.Add(now - attempt->at - peer.way());
   peer.suspect_until = kLongAgo;
+  peer.answered_at[peer.answers++ % peer.answered_at.size()] = now;
   for (Attempt& other : request->attempts) {
     Upstream* failed = other.failed && other.link != peer.link ? Find(other.link) : nullptr;
     if (failed != nullptr) {

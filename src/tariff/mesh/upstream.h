@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "tariff/mesh/link_clock.h"
@@ -56,6 +57,10 @@ struct Upstream {
   // When it timed out. It is ejected until it has read all that it was sent.
   Time silent_since = kNever;
   Time timed_out_at = kLongAgo;  // the last time
+  // Its first answers: how many, when the last few came, and how many there were when it was last ejected.
+  uint64_t answers = 0;
+  std::array<Time, 8> answered_at{};
+  uint64_t answers_when_ejected = 0;
   // It has failed or been late this often in a row, so it is ejected until then.
   int failures = 0;
   Time ejected_until = kLongAgo;
@@ -69,6 +74,10 @@ struct Upstream {
   Duration lag() const { return stated_lag + link_lag.get(); }
   bool silent() const { return silent_since != kNever; }
   bool Ejected(Time now) const { return silent() || now < ejected_until; }
+  // It has answered several requests since then, so one that it has kept that long says little of it.
+  bool KeepsAnswering(Time since) const {
+    return answers >= answered_at.size() && answered_at[answers % answered_at.size()] > since;
+  }
   // It has timed out of late, as on a machine that stalls, and may well again. Lag hardly shows that.
   bool Unsteady(Time now) const { return now < timed_out_at + std::chrono::seconds(3); }
   // It may be down: a neighbour has just timed out, or it has missed a beat.

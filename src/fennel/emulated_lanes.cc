@@ -26,13 +26,15 @@ bool EmulatedLanes::MayShare(const tariff::Call& call, int items) const {
 }
 
 void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
-  LaneRun& run = runs_[lane] = {.ends = std::max(now, call.start)};
+  LaneRun& run = runs_[lane] = {};
+  Time& ends = ends_[lane] = std::max(now, call.start);
+  run.result.reserve(call.batches.size());
   int items = 0;
   for (const tariff::Batch& batch : call.batches) items += batch.size();
   const bool may_share = MayShare(call, items);
-  const Time begins = run.ends;
+  const Time begins = ends;
   for (const tariff::Batch& batch : call.batches) {
-    tariff::BatchResult& result = run.result.emplace_back(tariff::BatchResult{.started = run.ends});
+    tariff::BatchResult& result = run.result.emplace_back(tariff::BatchResult{.started = ends});
     auto& ranking = static_cast<Ranking&>(*batch.ranking);
     const std::optional<ScorerId> scorer = ranking.Identify(batch.scorer);
     const auto cold_us = scorer ? hardware_.ItemUs(ranking.subject(), *scorer, speed_factor_) : std::nullopt;
@@ -48,15 +50,17 @@ void EmulatedLanes::Run(Time now, int lane, tariff::Call call) {
     if (result.failed) continue;
     result.scored = scored;
     result.took = RoundUp(scored * (run.item_us + hardware_.call_us / speed_factor_ / items));
-    run.ends += result.took;
+    ends += result.took;
     // The host will have to think again.
     if (scored < batch.size()) run.quiet = Duration::zero();
   }
+  next_finish_ = std::min(next_finish_, ends);
 }
 
 void EmulatedLanes::Interrupt(Time now, int lane) {
   LaneRun& run = runs_[lane];
-  if (run.ends == tariff::kNever || run.ends <= now || !interruptible()) return;
+  Time& ends = ends_[lane];
+  if (ends == tariff::kNever || ends <= now || !interruptible()) return;
   tariff::BatchResult& result = run.result.front();
   if (now < result.started) {
     result = {.started = now};
@@ -65,7 +69,8 @@ void EmulatedLanes::Interrupt(Time now, int lane) {
     result.scored = static_cast<int>(std::clamp<double>(begun, 1, result.scored));
     result.took = RoundUp(result.scored * run.item_us);
   }
-  run.ends = result.started + result.took;
+  ends = result.started + result.took;
+  next_finish_ = std::min(next_finish_, ends);
   run.quiet.reset();
 }
 
@@ -75,23 +80,24 @@ void EmulatedLanes::ExpectQuiet(int lane, Duration after) {
   if (!failed) run.quiet = std::min(run.quiet.value_or(after), after);
 }
 
-Time EmulatedLanes::NextFinish() const { return std::ranges::min_element(runs_, {}, &LaneRun::ends)->ends; }
-
 Time EmulatedLanes::QuietUntil() const {
   Time until = tariff::kNever;
-  for (const LaneRun& run : runs_) {
-    if (run.ends != tariff::kNever) until = std::min(until, run.ends + run.quiet.value_or(Duration::zero()));
+  for (size_t lane = 0; lane < ends_.size(); ++lane) {
+    if (ends_[lane] < until)
+      until = std::min(until, ends_[lane] + runs_[lane].quiet.value_or(Duration::zero()));
   }
   return until;
 }
 
 std::optional<EmulatedLanes::Finished> EmulatedLanes::TakeFinished(Time now) {
-  const auto first = std::ranges::min_element(runs_, {}, &LaneRun::ends);
-  if (first->ends > now) return std::nullopt;
-  for (const auto& [batch, ranking, scorer] : std::exchange(first->cached, {}))
-    cache_.End(first->ends, ranking->subject(), scorer, first->result[batch].scored, ranking->cached(scorer));
-  first->ends = tariff::kNever;
-  return Finished{static_cast<int>(first - runs_.begin()), std::move(first->result)};
+  if (next_finish_ > now) return std::nullopt;
+  const auto lane = static_cast<int>(std::ranges::find(ends_, next_finish_) - ends_.begin());
+  LaneRun& run = runs_[lane];
+  for (const auto& [batch, ranking, scorer] : std::exchange(run.cached, {}))
+    cache_.End(next_finish_, ranking->subject(), scorer, run.result[batch].scored, ranking->cached(scorer));
+  ends_[lane] = tariff::kNever;
+  next_finish_ = std::ranges::min(ends_);
+  return Finished{lane, std::move(run.result)};
 }
 
 }  // namespace fennel

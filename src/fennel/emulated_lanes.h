@@ -20,7 +20,10 @@ class EmulatedLanes final : public tariff::Lanes {
   };
 
   explicit EmulatedLanes(const Hardware& hardware)
-      : hardware_(hardware), cache_(hardware.cache), runs_(hardware.lanes) {
+      : hardware_(hardware),
+        cache_(hardware.cache),
+        runs_(hardware.lanes),
+        ends_(hardware.lanes, tariff::kNever) {
     // Rankings know their product, and a simulation has tens of thousands of these.
     hardware_.products.clear();
   }
@@ -40,14 +43,13 @@ class EmulatedLanes final : public tariff::Lanes {
 
   // When the first call ends, and when the host first expects something to send. Both are kNever if all lanes
   // are idle.
-  tariff::Time NextFinish() const;
+  tariff::Time NextFinish() const { return next_finish_; }
   tariff::Time QuietUntil() const;
   // Frees the lane whose call ends first, if its time has come.
   std::optional<Finished> TakeFinished(tariff::Time now);
 
  private:
   struct LaneRun {
-    tariff::Time ends = tariff::kNever;  // kNever while idle
     std::optional<tariff::Duration> quiet{};
     // Of its last batch.
     double item_us = 0;
@@ -67,6 +69,9 @@ class EmulatedLanes final : public tariff::Lanes {
   UserCache cache_;
   double speed_factor_ = 1;
   std::vector<LaneRun> runs_;
+  // By lane, and kNever while it is idle; and the least of them.
+  std::vector<tariff::Time> ends_;
+  tariff::Time next_finish_ = tariff::kNever;
 };
 
 }  // namespace fennel

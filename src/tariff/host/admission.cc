@@ -55,15 +55,14 @@ void Scheduler::Refuse(Time now, JobPtr job, Ledger::Refusal why) {
 std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
   // It must fit behind the baselines due before it, and leave those due after it their time.
   Compute needed = lanes_.Committed(now, true) + job.BaselineLeft();
-  auto other = jobs_.begin();
-  for (; other->get() != &job; ++other) needed += (*other)->BaselineLeft();
+  auto other = jobs_.baselines().begin();
+  for (; *other != &job; ++other) needed += (*other)->BaselineLeft();
   Compute room;
   const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
   const Duration prompt = Rhythm::For(deadline_).patience + FromMillis(needed.amount);
   const Time by = may_bounce ? std::min(job.due(), now + prompt) : job.due();
   std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room, duty);
-  for (++other; other != jobs_.end() && !why; ++other) {
-    if ((*other)->has_baseline()) continue;
+  for (++other; other != jobs_.baselines().end() && !why; ++other) {
     needed += (*other)->BaselineLeft();
     why = Shortfall(now, job, (*other)->due(), needed, room, duty);
   }
@@ -95,13 +94,17 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   if (trial) ProbeBaseline(now, *job);
   ProbeStaleScorers(now, *job);
   job->Arrive(now);
-  jobs_.insert(std::ranges::upper_bound(jobs_, job->due(), {}, &Job::due), job);
+  jobs_.Add(job);
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
     Refuse(now, std::move(job), *why);
   } else {
     NoteBaseline(now, job->BaselineLeft());
-    unsolved_ = true;
-    Decide(now);
+    Extend(now, *job);
+    if (lanes_.batch_items() > 0 && jobs_.size() > kLongQueue && lanes_.AnyIdle()) {
+      unplanned_at_ = now;
+    } else {
+      Decide(now);
+    }
   }
   if (send_at_ <= now) Send(now);
 }
@@ -110,12 +113,12 @@ void Scheduler::HandBackLateBaselines(Time now) {
   Compute ahead = lanes_.Committed(now, true);
   Compute room;
   for (size_t index = 0; index < jobs_.size();) {
-    const Job& job = *jobs_[index];
+    const Job& job = *jobs_.all()[index];
     const Compute left = job.BaselineLeft();
     if (const auto why = left > Compute{}
                              ? Shortfall(now, job, job.due(), ahead + left, room, lanes_.Duty(now))
                              : std::nullopt) {
-      Refuse(now, jobs_[index], *why);
+      Refuse(now, jobs_.all()[index], *why);
     } else {
       ahead += left;
       ++index;

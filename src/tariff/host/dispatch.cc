@@ -60,17 +60,17 @@ Time QuietUntil(Time ends, const Workload& work, const Job& job) {
 }
 
 // Returns `now` if it has started a call or ended the job's work, and otherwise when to try again.
-Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
-  const Job::Ready ready = job->ready().value_or(Job::Ready{});
-  const bool optional = job->has_baseline();
-  int items = ItemsToTake(now, work, *job, ready);
+Time TryRun(Time now, const Workload& work, Job& job) {
+  const Job::Ready ready = job.ready().value_or(Job::Ready{});
+  const bool optional = job.has_baseline();
+  int items = ItemsToTake(now, work, job, ready);
   const MeteredLanes::Wish wish{FromMillis(work.pace.Fixed(ready.scorer).amount),
                                 FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1),
                                 FromMillis(ready.item_cost.amount) + Duration(1), optional,
                                 ready.item_bound / ready.item_cost};
   MeteredLanes::Permit permit = work.lanes.Ask(now, wish);
   if (!permit) return permit.start;
-  if (!work.Open(*job)) return now;
+  if (!work.Open(job)) return now;
   if (!optional && work.lanes.interruptible()) {
     // A slow baseline shows what it costs while there is still time to serve it elsewhere.
     const Duration longest = ready.optimistic && ready.untried ? FromMillis(RequestCosts::ShortCall().amount)
@@ -88,12 +88,16 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
     items = std::max(items, 1);
   }
   const Duration expected = wish.fixed + permit.items;
-  MeteredLanes::Running running{
-      {{job, job->Take(items), optional}}, ready.scorer, permit.start, expected, permit.limit, wish.item};
+  MeteredLanes::Running running{{{job.shared_from_this(), job.Take(items, optional), optional}},
+                                ready.scorer,
+                                permit.start,
+                                expected,
+                                permit.limit,
+                                wish.item};
   running.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
   const Time ends = permit.start + expected;
   work.lanes.Run(now, permit.lane, std::move(running));
-  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, work, *job) - ends);
+  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, work, job) - ends);
   return now;
 }
 
@@ -101,8 +105,7 @@ Time TryRun(Time now, const Workload& work, const std::shared_ptr<Job>& job) {
 Time BaselinesWaitUntil(Time now, const Workload& work) {
   Time until = now + Rhythm::For(work.deadline).pulse * 3 / 8;
   Compute needed;
-  for (const auto& job : work.jobs) {
-    if (job->has_baseline()) continue;
+  for (const Job* job : work.jobs.baselines()) {
     needed += job->BaselineLeft();
     until = std::min(until, job->due() - 2 * FromMillis(needed.amount) / work.lanes.count());
     if (until <= now) break;
@@ -110,32 +113,31 @@ Time BaselinesWaitUntil(Time now, const Workload& work) {
   return until;
 }
 
-const std::shared_ptr<Job>* NextOptional(const Workload& work) {
+Job* NextOptional(const Workload& work) {
   const auto rate = static_cast<float>(work.lanes.allowance() * work.lanes.count());
   const Compute reserve{kReserve * Millis(work.deadline) * rate};
-  const std::shared_ptr<Job>* next = nullptr;
+  const JobQueue::Optional* next = nullptr;
   Compute shortest{std::numeric_limits<float>::infinity()};
-  for (const auto& job : work.jobs) {
-    if (!job->has_baseline() || !MayRun(*job)) continue;
-    if (job->Left() < shortest) next = &job;
-    shortest = std::min({shortest, job->Left(), job->spare() - reserve});
+  work.jobs.Update();
+  for (const JobQueue::Optional& entry : work.jobs.optional()) {
+    if (!entry.may_run) continue;
+    if (entry.left < shortest) next = &entry;
+    shortest = std::min({shortest, entry.left, entry.spare - reserve});
+    if (shortest <= Compute{}) break;
   }
   if (next == nullptr) return nullptr;
   // Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work.
   const Compute loss{kPackingLoss * Millis(work.deadline) * rate *
                      (1 - 1 / static_cast<float>(work.lanes.count()))};
-  const std::optional<Knapsack::Standing>& lesser = (*next)->standing();
-  if (!lesser || work.lanes.count() == 1) return next;
-  Price to_beat = lesser->best * kMuchBetter;
-  for (const auto& job : work.jobs) {
-    const std::optional<Knapsack::Standing>& standing = job->standing();
-    if (!standing || standing->slack >= loss || standing->least <= to_beat || !job->has_baseline() ||
-        !MayRun(*job))
-      continue;
-    next = &job;
+  if (!next->standing || work.lanes.count() == 1) return next->job;
+  Price to_beat = next->standing->best * kMuchBetter;
+  for (const JobQueue::Optional& entry : work.jobs.optional()) {
+    const std::optional<Knapsack::Standing>& standing = entry.standing;
+    if (!standing || standing->slack >= loss || standing->least <= to_beat || !entry.may_run) continue;
+    next = &entry;
     to_beat = standing->best * kMuchBetter;
   }
-  return next;
+  return next->job;
 }
 
 }  // namespace
@@ -145,11 +147,6 @@ bool Workload::Open(Job& job) const {
   const absl::Status opened = job.Open();
   if (!opened.ok()) on_failure(job, scorer, opened);
   return opened.ok();
-}
-
-bool MayRun(const Job& job) {
-  const std::optional<Job::Ready>& ready = job.ready();
-  return ready && !(ready->untried && job.on_a_lane());
 }
 
 Time BaselineMayWaitUntil(const Job& job, Duration deadline) {
@@ -171,13 +168,14 @@ Time StartCalls(Time now, const Workload& work) {
   int waiting = 0;
   Time quiet_until = kNever;
   Time ready = now;
-  for (auto job = work.jobs.begin(); job != work.jobs.end() && waiting < lanes.count(); ++job) {
-    if ((*job)->has_baseline()) continue;
+  work.jobs.Update();
+  for (Job* job : work.jobs.baselines()) {
+    if (waiting == lanes.count()) break;
     // Later work may pass a job that waits for its own calls, but not one that waits for the meter.
-    while (ready == now && lanes.AnyIdle() && MayRun(**job)) ready = TryRun(now, work, *job);
-    if (MayRun(**job) && ready != kNever) {
+    while (ready == now && lanes.AnyIdle() && job->MayRun()) ready = TryRun(now, work, *job);
+    if (job->MayRun() && ready != kNever) {
       ++waiting;
-      quiet_until = std::min(quiet_until, QuietUntil(now, work, **job));
+      quiet_until = std::min(quiet_until, QuietUntil(now, work, *job));
     }
     if (ready == kNever) ready = now;
     if (ready > now) break;
@@ -187,12 +185,12 @@ Time StartCalls(Time now, const Workload& work) {
     return ready > now ? ready : kNever;
   }
   while (lanes.AnyIdle() && ready == now && lanes.MayAddOptional(now)) {
-    const std::shared_ptr<Job>* job = NextOptional(work);
+    Job* job = NextOptional(work);
     if (job == nullptr) break;
     ready = TryRun(now, work, *job);
     // No window can hold one of its items.
-    if (ready == kNever && lanes.Committed(now) == Compute{}) (*job)->Stop(v1::Explanation::BUDGET);
-    if ((*job)->done()) ready = now;
+    if (ready == kNever && lanes.Committed(now) == Compute{}) job->Stop(v1::Explanation::BUDGET);
+    if (job->done()) ready = now;
   }
   return ready > now ? ready : kNever;
 }

@@ -1,9 +1,7 @@
 #pragma once
 
-#include <memory>
-#include <span>
-
 #include "absl/functional/function_ref.h"
+#include "tariff/host/job_queue.h"
 #include "tariff/host/metered_lanes.h"
 
 namespace tariff {
@@ -12,7 +10,7 @@ namespace tariff {
 struct Workload {
   MeteredLanes& lanes;
   const Pace& pace;
-  std::span<const std::shared_ptr<Job>> jobs;  // by deadline
+  JobQueue& jobs;
   Duration deadline{};
   // Hears of a ranking that failed to open a stage.
   absl::FunctionRef<void(const Job& job, ScorerKey scorer, const absl::Status& status)> on_failure;
@@ -37,8 +35,5 @@ Time StartSharedCalls(Time now, const Workload& work);
 Time BaselineMayWaitUntil(const Job& job, Duration deadline);
 // The same for a final answer that is `ready` then, if the matcher lets it wait.
 Time AnswerMayWaitUntil(Time ready, const Job& job, Duration deadline);
-// Whether it has items for a lane. A scorer's first call runs alone, so a request that hangs it holds one
-// lane.
-bool MayRun(const Job& job);
 
 }  // namespace tariff

@@ -65,6 +65,7 @@ void FailingScorers::OnBatch(Time now, ScorerKey scorer, RequestKind kind, uint6
 }
 
 DepthSet FailingScorers::Withdrawn(Time now, const Catalog& catalog, std::span<const ScorerKey> keys) const {
+  if (outages_.empty()) return 0;
   return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
     const auto outage = outages_.find(scorer);
     return outage != outages_.end() && now < outage->second.for_matchers.until;
@@ -73,6 +74,7 @@ DepthSet FailingScorers::Withdrawn(Time now, const Catalog& catalog, std::span<c
 
 DepthSet FailingScorers::WithdrawnFrom(Time now, RequestKind kind, const Catalog& catalog,
                                        std::span<const ScorerKey> keys) const {
+  if (runs_.empty()) return 0;
   return DepthsUsing(catalog, keys, [&](ScorerKey scorer) {
     const auto run = runs_.find({scorer, kind});
     if (run == runs_.end()) return false;

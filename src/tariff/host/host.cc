@@ -223,7 +223,7 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
   const auto meant = [&](const Runs::Copy& copy) {
     return copy.link == link && copy.id == id.value_or(copy.id);
   };
-  Peer* peer = run->latest.has_answer() ? nullptr : FindPeer(link);
+  Peer* peer = run->answered() ? nullptr : FindPeer(link);
   for (auto owed = std::ranges::count_if(run->copies, meant); peer != nullptr && owed > 0; --owed)
     peer->pulser.Paid();
   run->copies.erase(std::remove_if(run->copies.begin(), run->copies.end(), meant), run->copies.end());
@@ -318,10 +318,11 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
     return Begin(now, peer, work, time_left);
   }
-  if (!run->finished()) run->copies.push_back(copy);
-  if (run->latest.has_answer()) {
+  if (!run->finished) run->copies.push_back(copy);
+  if (run->answered()) {
     wire::Message message;
-    *message.mutable_reply() = run->latest;
+    message.mutable_reply()->ParseFromString(run->latest);
+    message.mutable_reply()->set_provisional(!run->finished);
     ReplyOnce(now, copy, true, std::move(message));
   }
   // The run may have been waiting for a lease.
@@ -383,9 +384,10 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
 
 void HostRole::Reply(Time now, const Job::Origin& origin, wire::Message&& message) {
   Runs::Run& run = *runs_.Find(origin.id);
-  const bool first = !run.latest.has_answer();
+  const bool first = !run.answered();
   const bool last = !message.reply().provisional();
-  run.latest = message.reply();
+  run.latest.clear();
+  if (message.reply().has_answer()) message.reply().AppendToString(&run.latest);
   for (size_t index = 1; index < run.copies.size(); ++index)
     ReplyOnce(now, run.copies[index], first, message);
   ReplyOnce(now, run.copies.front(), first, std::move(message));
@@ -411,6 +413,7 @@ void HostRole::Describe(Time now, wire::HostLoad& load) {
   load.set_failing_depths(Withdrawn(now));
   const Pace& pace = scheduler_.pace();
   load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
+  if (!scheduler_.lanes().interruptible()) load.mutable_call_ms()->Reserve(load.pace().Capacity());
   for (size_t index = 0; index < pace.keys().size(); ++index) {
     const ScorerKey scorer = pace.keys()[index];
     load.add_pace(pace.PlannedOf(scorer));

@@ -20,6 +20,12 @@ v1::Explanation::Stop WhyFixed(const Snapshot& snapshot, const wire::Work& work)
   return work.baseline_only() ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
 }
 
+v1::Explanation::Stop StopFor(Ledger::Step::Fate fate) {
+  using enum Ledger::Step::Fate;
+  if (fate == kKept) return v1::Explanation::DEEPEST;
+  return fate == kBelowPrice ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
+}
+
 }  // namespace
 
 Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking,
@@ -197,26 +203,52 @@ void Job::AddJudge(const wire::Work& work) {
   steps_.AddDepth(worth(depth) * 2 + std::max(paid, Worth{1e-20F}));
 }
 
+void Job::NoteChange() {
+  if (queued() && !std::exchange(listing_.changed, true)) listing_.tally->changed.push_back(this);
+}
+
 void Job::Refresh() {
-  baseline_left_ = has_baseline_ ? Compute{} : CostOf(kBaseline);
-  left_ = target_ == best_ ? baseline_left_ : CostOf(target_);
+  const Compute baseline_was = std::exchange(baseline_left_, has_baseline_ ? Compute{} : CostOf(kBaseline));
+  const Compute was = std::exchange(left_, target_ == best_ ? baseline_left_ : CostOf(target_));
+  if (Tally* tally = listing_.tally) {
+    tally->baseline_left += double{baseline_left_.amount} - baseline_was.amount;
+    tally->left += double{left_.amount} - was.amount;
+  }
+  NoteChange();
   ready_.reset();
   if (!status_.ok() || (has_baseline_ && target_ == best_)) return;
-  if (const std::optional<Progress::Claim> claim = progress_.Next(aim())) {
-    const Stage& stage = aim().stages[claim->stage];
-    if (costs_.Awaited(stage.scorer) && on_a_lane()) return;
-    const RequestCosts::Sizing sizing = costs_.SizingOf(stage.scorer, has_baseline_);
-    ready_ = {.scorer = costs_.key(stage.scorer),
+  ready_ = ReadyFor(aim(), has_baseline_);
+}
+
+std::optional<Job::Ready> Job::ReadyFor(const Depth& depth, bool optional) const {
+  const std::optional<Progress::Claim> claim = progress_.Next(depth);
+  if (!claim) return std::nullopt;
+  const Stage& stage = depth.stages[claim->stage];
+  if (costs_.Awaited(stage.scorer) && on_a_lane()) return std::nullopt;
+  const RequestCosts::Sizing sizing = costs_.SizingOf(stage.scorer, optional);
+  Ready ready{.scorer = costs_.key(stage.scorer),
               .items = static_cast<int>(std::min(static_cast<float>(claim->items.size()), sizing.most_items)),
               .item_cost = sizing.item,
               .item_bound = sizing.bound,
               .stage_items = stage.items,
-              .later_stages = static_cast<int>(aim().stages.size()) - claim->stage - 1,
+              .later_stages = static_cast<int>(depth.stages.size()) - claim->stage - 1,
               .untried = !costs_.Tried(stage.scorer),
               .optimistic = costs_.plan().item[stage.scorer] < sizing.item,
               .alone = sizing.alone || isolated_[stage.scorer]};
-    if (progress_.listwise(stage.scorer)) ready_->AsOneItem(claim->items.size());
-  }
+  if (progress_.listwise(stage.scorer)) ready.AsOneItem(claim->items.size());
+  const Stage& first = catalog().depths()[target_].stages.front();
+  if (claim->stage == 0 && !ready.alone && first.scorer == stage.scorer &&
+      (optional || ready.later_stages == 0))
+    ready.onward_items = std::max(first.items - claim->items.end, 0);
+  return ready;
+}
+
+std::optional<Job::Ready> Job::Onward() const {
+  const Depth& target = catalog().depths()[target_];
+  if (!status_.ok() || target_ == best_ || (!has_baseline_ && (aim().stages.size() > 1 || ready_)))
+    return std::nullopt;
+  const std::optional<Ready> ready = ReadyFor(target, true);
+  return ready && !ready->alone ? ready : std::nullopt;
 }
 
 const Hull& Job::StepsWithin(Compute room) {
@@ -226,12 +258,15 @@ const Hull& Job::StepsWithin(Compute room) {
   });
 }
 
-bool Job::Aim(int steps, v1::Explanation::Stop stop, Price price, Compute spare) {
+bool Job::Aim(const Knapsack::Choice& choice, Price price) {
+  const v1::Explanation::Stop stop = StopFor(choice.next);
   aimed_ = true;
-  spare_ = spare;
+  spare_ = choice.spare;
+  standing_ = choice.standing;
+  NoteChange();
   const int planned = target_;
-  if (steps > 0 || best_ == kBaseline) cleared_ = price;
-  target_ = steps_.DepthAfter(steps, best_);
+  if (choice.steps > 0 || best_ == kBaseline) cleared_ = price;
+  target_ = steps_.DepthAfter(choice.steps, best_);
   targets_ |= DepthSet{1} << target_;
   if (target_ != planned) Refresh();
   // A step that was turned down drops out of reach as the work goes on, and is still why the job stops.
@@ -278,14 +313,16 @@ absl::Status Job::Open() {
   return opened;
 }
 
-Batch Job::Take(int items) {
-  Progress::Claim claim = progress_.Next(aim()).value_or(Progress::Claim{});
-  const int scorer = aim().stages[claim.stage].scorer;
+Batch Job::Take(int items, bool optional) {
+  const Depth& depth = catalog().depths()[optional ? target_ : kBaseline];
+  Progress::Claim claim = progress_.Next(depth).value_or(Progress::Claim{});
+  const int scorer = depth.stages[claim.stage].scorer;
   const bool whole = progress_.listwise(scorer);
   if (!whole) claim.items.end = claim.items.begin + items;
-  const Compute cost = ready_.value_or(Ready{}).item_cost * static_cast<float>(items);
+  const std::optional<Ready> ready = optional == has_baseline_ ? ready_ : Onward();
+  const Compute cost = ready.value_or(Ready{}).item_cost * static_cast<float>(items);
   costs_.OnTake(scorer, claim.items.size());
-  progress_.Take(aim(), claim);
+  progress_.Take(depth, claim);
   if (has_baseline_) progress_.Commit();
   steps_.Invalidate();
   Refresh();

@@ -3,6 +3,8 @@
 #include <bitset>
 #include <memory>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "absl/functional/function_ref.h"
 #include "tariff/cost/request_costs.h"
@@ -18,8 +20,16 @@ namespace tariff {
 
 // One request on a host: the depth that it aims for, and its ranking. It joins its `RequestCosts` to its
 // `Progress`, which gives its `Steps` and the items that are ready.
-class Job {
+class Job : public std::enable_shared_from_this<Job> {
  public:
+  // Its place in its queue: by deadline, and then by arrival.
+  using Rank = std::pair<Time, uint64_t>;
+  // What the jobs of a queue keep up to date: their sums, and which of them have changed.
+  struct Tally {
+    double baseline_left = 0;
+    double left = 0;
+    std::vector<Job*> changed;
+  };
   struct Origin {
     uint64_t id = 0;
     uint64_t request_id = 0;
@@ -37,6 +47,8 @@ class Job {
     // Of the whole stage, and how many stages follow.
     int stage_items = 0;
     int later_stages = 0;
+    // The target's further items of this stage, which a shared call may take along: see Onward.
+    int onward_items = 0;
     // None of the request's items has come back from this scorer.
     bool untried = false;
     // They were planned at a lower cost than that.
@@ -60,6 +72,8 @@ class Job {
 
   const Origin& origin() const { return origin_; }
   Time due() const { return due_; }
+  const Rank& rank() const { return listing_.rank; }
+  bool queued() const { return listing_.tally != nullptr; }
   void Arrive(Time now) { arrived_ = now; }
   Time arrived() const { return arrived_; }
   std::optional<Duration> hold_after() const { return hold_after_; }
@@ -103,15 +117,14 @@ class Job {
   Compute Left() const { return left_; }
   // The steps beyond the best depth so far, among depths that cost at most `room`.
   const Hull& StepsWithin(Compute room);
-  // Aims for the first `steps` of them, which leaves `spare` lane time before it is due. Returns whether that
-  // gives up worth that was planned before.
-  bool Aim(int steps, v1::Explanation::Stop stop, Price price, Compute spare);
+  // Aims for those of them that were chosen. Returns whether that gives up worth that was planned before.
+  bool Aim(const Knapsack::Choice& choice, Price price);
+  // The lane time that its aim leaves before it is due.
   Compute spare() const { return spare_; }
   // What its allowance takes from that.
   void set_withheld(Compute withheld) { withheld_ = withheld; }
   // As of the last solution.
   const std::optional<Knapsack::Standing>& standing() const { return standing_; }
-  void set_standing(const std::optional<Knapsack::Standing>& standing) { standing_ = standing; }
   // The price that its last step cleared; without steps, the one that they failed to.
   Price cleared() const { return cleared_; }
   // A job that has not been aimed yet may still go deeper.
@@ -127,10 +140,16 @@ class Job {
 
   // Nothing if it is done, or lanes must first finish what they hold.
   const std::optional<Ready>& ready() const { return ready_; }
+  // Whether it has items for a lane. A scorer's first call runs alone, so a request that hangs it holds one
+  // lane.
+  bool MayRun() const { return ready_ && !(ready_->untried && on_a_lane()); }
   // Comes before Take. An error is the ranker's, and ends the job's work.
   absl::Status Open();
-  // Hands a lane the first `items` that are ready.
-  Batch Take(int items);
+  // More items of the stage that was just taken, on the way to the target. They pass the baseline, or a
+  // split.
+  std::optional<Ready> Onward() const;
+  // Hands a lane the first `items` that are ready, or onward. Only the baseline's are not `optional`.
+  Batch Take(int items, bool optional);
   // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
   // Returns whether that has borne out its gateway's prior.
   bool Return(const Batch& batch, const BatchResult& result,
@@ -156,6 +175,17 @@ class Job {
   v1::Explanation* explanation() { return explanation_.get(); }
 
  private:
+  friend class JobQueue;
+  struct Listing {
+    // Null unless it is in a queue.
+    Tally* tally = nullptr;
+    Rank rank{};
+    // The lists that it is in.
+    bool changed = false;
+    bool baseline = false;
+    bool optional = false;
+  };
+
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth, v1::Explanation::Stop why);
   void DropLeftOut(const wire::Work& work);
@@ -167,9 +197,13 @@ class Job {
   Worth worth(int depth) const { return steps_.worth(depth); }
   // After any change of progress or aim.
   void Refresh();
+  void NoteChange();
+  std::optional<Ready> ReadyFor(const Depth& depth, bool optional) const;
   void MeasureQuality(v1::Measured& measured) const;
   void Explain(int reached_depth, v1::Explanation& explanation) const;
 
+  Listing listing_;
+  std::optional<Ready> ready_;
   Origin origin_;
   Time arrived_;
   Time due_;
@@ -196,7 +230,6 @@ class Job {
   std::optional<Knapsack::Standing> standing_;
   Compute baseline_left_;
   Compute left_;
-  std::optional<Ready> ready_;
   v1::Explanation::Stop stop_ = v1::Explanation::DEEPEST;
   // The experiment that chose its depth, by making up the worths.
   std::optional<v1::Explanation::Stop> steered_;

@@ -1,69 +1,159 @@
 #include "tariff/host/knapsack.h"
 
 #include <algorithm>
+#include <bit>
+#include <limits>
 
 #include "tariff/economy/congestion.h"
 
 namespace tariff {
+namespace {
 
 using Fate = Ledger::Step::Fate;
+
+// A solution stands while the price stays within this factor. That is less than the error of a cost.
+constexpr float kPriceDrift = 1.05F;
+
+size_t StepOf(uint64_t bid) { return ~static_cast<uint32_t>(bid); }
+
+}  // namespace
+
+Price Knapsack::Terms::PriceAt(Compute bought) const {
+  return std::max(floor, price * Congestion((committed + bought) / horizon));
+}
 
 void Knapsack::Clear() {
   steps_.clear();
   rooms_.clear();
   fixed_.clear();
-  order_.clear();
+  bids_.clear();
+}
+
+// Positive floats are ordered as their bits are.
+Knapsack::Bid Knapsack::BidOf(size_t step) const {
+  const Price yield = steps_[step].worth / steps_[step].cost;
+  return Bid{std::bit_cast<uint32_t>(yield.amount)} << 32 | ~static_cast<uint32_t>(step);
 }
 
 void Knapsack::Add(std::span<const Step> steps, Compute room, bool fixed) {
-  for (const Step& step : steps) {
-    order_.emplace_back(-step.yield().amount, steps_.size());
+  for (const Step& step : steps)
     steps_.push_back({static_cast<int>(rooms_.size()), step.worth, step.cost, Fate::kKept});
-  }
+  if (!steps.empty()) bids_.push_back(BidOf(steps_.size() - steps.size()));
   rooms_.push_back(std::max(room, Compute{}));
   fixed_.push_back(fixed);
 }
 
+void Knapsack::Join(size_t node) {
+  const Range& first = ranges_[2 * node];
+  const Range& second = ranges_[2 * node + 1];
+  ranges_[node] = {first.bought + second.bought,
+                   std::min(first.least_left, second.least_left - first.bought)};
+}
+
 bool Knapsack::Fits(const Ledger::Step& step) const {
-  return std::all_of(left_.begin() + step.job, left_.end(),
-                     [&](double left) { return step.cost.amount <= left; });
+  if (step.cost.amount <= ranges_[1].least_left) return true;
+  size_t node = ranges_.size() / 2 + step.job;
+  Range from_job = ranges_[node];
+  double before = 0;
+  for (; node > 1; node /= 2) {
+    const Range& other = ranges_[node ^ 1];
+    if (node % 2 == 1) {
+      before += other.bought;
+    } else {
+      from_job = {from_job.bought + other.bought,
+                  std::min(from_job.least_left, other.least_left - from_job.bought)};
+    }
+  }
+  return step.cost.amount <= from_job.least_left - before;
+}
+
+Compute Knapsack::Buy(const Ledger::Step& step) {
+  bought_ += step.cost;
+  size_t node = ranges_.size() / 2 + step.job;
+  ranges_[node].bought += step.cost.amount;
+  double left = ranges_[node].least_left -= step.cost.amount;
+  for (; node > 1; node /= 2) {
+    left -= ranges_[node ^ 1].bought * static_cast<double>(node % 2);
+    Join(node / 2);
+  }
+  return {static_cast<float>(left)};
+}
+
+void Knapsack::Cut(size_t step, Fate fate) {
+  const int job = steps_[step].job;
+  choices_[job].next = fate;
+  for (; step < steps_.size() && steps_[step].job == job; ++step) steps_[step].fate = fate;
 }
 
 void Knapsack::Solve(const Terms& terms) {
-  std::ranges::sort(order_);
   choices_.assign(rooms_.size(), {});
-  left_.resize(rooms_.size());
-  std::ranges::transform(rooms_, left_.begin(), &Compute::amount);
+  const size_t leaves = std::bit_ceil(rooms_.size());
+  ranges_.assign(2 * leaves, {0, std::numeric_limits<double>::infinity()});
+  for (size_t job = 0; job < rooms_.size(); ++job) ranges_[leaves + job].least_left = rooms_[job].amount;
+  for (size_t node = leaves - 1; node > 0; --node) Join(node);
   bought_ = {};
-  const auto price_at = [&](Compute backlog) {
-    return std::max(terms.floor, terms.price * Congestion((terms.committed + backlog) / terms.horizon));
-  };
   // A backlog on no allowance would give a price that tells nothing, and swamps every mean.
   const Price highest = std::max(terms.floor, terms.price * Congestion(1 / kLeastHorizon));
-  cleared_ = std::min(price_at({}), highest);
-  bool priced_out = false;
-  for (const auto& [negated_yield, index] : order_) {
-    Ledger::Step& step = steps_[index];
-    Choice& choice = choices_[step.job];
-    if (choice.next == Fate::kKept && !Fits(step)) choice.next = Fate::kNoRoom;
-    if (choice.next == Fate::kKept && !fixed_[step.job]) {
-      const Price price = price_at(bought_ + step.cost / 2);
-      priced_out = priced_out || Price{-negated_yield} < price;
-      if (priced_out) {
-        choice.next = Fate::kBelowPrice;
-      } else {
-        cleared_ = std::min(price, highest);
-      }
+  cleared_ = std::min(terms.PriceAt({}), highest);
+  const auto cut_unless_fixed = [&](Bid bid) {
+    const Ledger::Step& step = steps_[StepOf(bid)];
+    if (!fixed_[step.job]) Cut(StepOf(bid), Fits(step) ? Fate::kBelowPrice : Fate::kNoRoom);
+    return !fixed_[step.job];
+  };
+  for (std::ranges::make_heap(bids_); !bids_.empty();) {
+    const size_t index = StepOf(bids_.front());
+    const Ledger::Step& step = steps_[index];
+    const bool fits = Fits(step);
+    const Price yield = step.worth / step.cost;
+    const Price price = terms.PriceAt(bought_ + step.cost / 2);
+    if (fits && !fixed_[step.job] && yield < price) {
+      std::erase_if(bids_, cut_unless_fixed);
+      std::ranges::make_heap(bids_);
+      continue;
     }
-    step.fate = choice.next;
-    if (step.fate != Fate::kKept) continue;
+    std::ranges::pop_heap(bids_);
+    bids_.pop_back();
+    if (!fits) {
+      Cut(index, Fate::kNoRoom);
+      continue;
+    }
+    Choice& choice = choices_[step.job];
     ++choice.steps;
-    bought_ += step.cost;
-    for (size_t job = step.job; job < left_.size(); ++job) left_[job] -= step.cost.amount;
-    if (fixed_[step.job]) continue;
-    const Price yield{-negated_yield};
-    choice.standing = {choice.standing ? choice.standing->best : yield, yield, left(step.job)};
+    const Compute left = Buy(step);
+    if (!fixed_[step.job]) {
+      cleared_ = std::min(price, highest);
+      choice.standing = {choice.standing ? choice.standing->best : yield, yield, left};
+    }
+    if (index + 1 < steps_.size() && steps_[index + 1].job == step.job) {
+      bids_.push_back(BidOf(index + 1));
+      std::ranges::push_heap(bids_);
+    }
   }
+  margin_ = terms.PriceAt(bought_);
+  double before = 0;
+  for (size_t job = 0; job < rooms_.size(); ++job) {
+    choices_[job].spare = {static_cast<float>(ranges_[leaves + job].least_left - before)};
+    before += ranges_[leaves + job].bought;
+  }
+}
+
+std::optional<Knapsack::Choice> Knapsack::Extend(std::span<const Step> steps, Compute room, bool fixed,
+                                                 const Terms& terms, Compute bought) const {
+  const Price price = terms.PriceAt(bought);
+  if (price > margin_ * kPriceDrift || margin_ > price * kPriceDrift) return std::nullopt;
+  Choice choice;
+  for (const Step& step : steps) {
+    if (!fixed && step.yield() < margin_) {
+      choice.next = Fate::kBelowPrice;
+      break;
+    }
+    ++choice.steps;
+    room -= step.cost;
+    if (room < bought) return std::nullopt;
+    if (!fixed) choice.standing = {steps.front().yield(), step.yield(), room};
+  }
+  choice.spare = room - bought;
+  return choice;
 }
 
 }  // namespace tariff

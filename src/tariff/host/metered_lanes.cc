@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 namespace tariff {
 namespace {
@@ -34,6 +35,8 @@ constexpr Duration kLeaseRetry = FromMillis(50);
 // The duty is that of about this long, and a lane's worth of such a stall at most counts from one call.
 constexpr float kDutyMemoryMs = 300;
 constexpr float kLongestStallMs = 30;
+// A pass over the pacers takes about a hundredth of this for each lane.
+constexpr Duration kDebtsStandForEachLane{4};
 
 Duration Times(Duration duration, double factor) { return FromMillis(Millis(duration) * factor); }
 
@@ -41,13 +44,19 @@ double Limit(bool optional) { return optional ? kOptionalLimit : kWindowLimit; }
 
 }  // namespace
 
+MeteredLanes::MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count()), idle_(lanes.count()) {
+  std::iota(idle_.begin(), idle_.end(), 0);
+}
+
 void MeteredLanes::Open(Time opens_at) {
+  settled_at_.reset();
   usable_from_ = opens_at + kLeastRun;
   lapse_ = opens_at;
   for (State& state : states_) state.window = WindowMeter(opens_at);
 }
 
 void MeteredLanes::SetAllowance(Time now, double allowance) {
+  settled_at_.reset();
   if (allowance < allowance_) Preempt(now, count(), kLongAgo);
   if (std::exchange(allowance_, allowance) != allowance) changed_at_ = now;
   for (int lane = 0; lane < count(); ++lane) {
@@ -69,6 +78,7 @@ void MeteredLanes::SetFixed(Time now, Duration fixed) {
 }
 
 void MeteredLanes::Repace(Time now) {
+  debts_until_ = kLongAgo;
   if (!interruptible()) headroom_.Plan(allowance_, count(), std::min(Width(now) + 1, count()), fixed_);
   for (State& state : states_) {
     state.pacer.SetAllowance(now, paced());
@@ -148,12 +158,16 @@ Time MeteredLanes::OverdueAt(const Running& running) const {
 }
 
 Time MeteredLanes::SettledAt(Time now) const {
+  if (settled_at_) return *settled_at_;
   Time settled_at = kLongAgo;
+  bool known = true;
   for (const State& state : states_) {
     const bool deferred = state.running && allowance_ < state.window.allowance();
     settled_at = std::max(settled_at, deferred ? std::max(now, OverdueAt(*state.running)) + kLongestLead
                                                : state.window.settled_at());
+    known = known && !deferred;
   }
+  if (known) settled_at_ = settled_at;
   return settled_at;
 }
 
@@ -224,9 +238,7 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, int lane, const Wish& wish) {
 
 std::optional<Duration> MeteredLanes::RoomAfterOverrun(Time now) const {
   Duration overrun = now - overran_at_ < kOverrunRepeats ? overran_by_ : Duration::zero();
-  for (const State& state : states_) {
-    if (state.running) overrun = std::max(overrun, now - state.running->start - state.running->limit);
-  }
+  if (now > first_limit_) overrun = std::max(overrun, now - first_limit_);
   if (overrun < kLeastOverrun && now - overran_at_ > kWindow) return std::nullopt;
   // While a call runs on, as much of the window's older spend leaves it.
   const Duration again = Times(std::min(overrun, kOverrunRepeats), 1 - allowance_);
@@ -251,15 +263,14 @@ MeteredLanes::Permit MeteredLanes::Ask(Time now, const Wish& wish) {
   // The lane with the most in hand, so that the lanes spend alike. One that is awake has a head start.
   int best = latest_;
   Compute most = states_[best].pacer.Balance(now) + kAwake * static_cast<float>(allowance_);
-  for (int lane = 0; lane < count(); ++lane) {
-    if (states_[lane].running) continue;
+  for (const int lane : idle_) {
     const Compute balance = states_[lane].pacer.Balance(now);
     if (states_[best].running || balance > most) std::tie(best, most) = std::pair(lane, balance);
   }
   Time retry_at = kNever;
-  for (int offset = 0; offset < count(); ++offset) {
-    const int lane = (best + offset) % count();
-    if (states_[lane].running) continue;
+  const auto first = static_cast<size_t>(std::ranges::lower_bound(idle_, best) - idle_.begin());
+  for (size_t offset = 0; offset < idle_.size(); ++offset) {
+    const int lane = idle_[(first + offset) % idle_.size()];
     const Permit permit = Ask(now, lane, wish);
     if (permit) {
       const Duration length = wish.fixed + permit.items;
@@ -277,11 +288,15 @@ void MeteredLanes::Run(Time now, int lane, Running running) {
   Call call{running.scorer, {}, running.start, running.limit};
   // A lane may put any time past the limit down to a pause of the process, and not charge it.
   if (!interruptible()) call.limit = std::max(call.limit, running.bound);
+  call.batches.reserve(running.parts.size());
   for (const Part& part : running.parts) call.batches.push_back(part.batch);
   if (running.parts.front().job == Holder()) call.stated = held_.length;
   if (running.parts.back().optional) headroom_.OnOptionalCall(now);
+  const Span span{lane, running.optional(), running.start, running.expected, running.start + running.limit};
+  spans_.insert(std::ranges::lower_bound(spans_, lane, {}, &Span::lane), span);
+  idle_.erase(std::ranges::lower_bound(idle_, lane));
+  first_limit_ = std::min(first_limit_, span.limit);
   states_[lane].running = std::move(running);
-  ++running_;
   lanes_.Run(now, lane, std::move(call));
 }
 
@@ -301,7 +316,12 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     if (!interruptible()) headroom_.OnCallEnd(now, state.running->expected, took);
   }
   state.window.SetAllowance(now, allowance_, changed_at_, lapse_);
-  --running_;
+  spans_.erase(std::ranges::lower_bound(spans_, lane, {}, &Span::lane));
+  idle_.insert(std::ranges::lower_bound(idle_, lane), lane);
+  if (state.running->start + state.running->limit == first_limit_) {
+    first_limit_ = kNever;
+    for (const Span& span : spans_) first_limit_ = std::min(first_limit_, span.limit);
+  }
   latest_ = lane;
   return std::exchange(state.running, std::nullopt);
 }
@@ -333,7 +353,7 @@ void MeteredLanes::NoteDuty(Time now, Duration held, Duration took) {
 
 float MeteredLanes::Duty(Time now) const {
   // Without work to show otherwise, it returns to 1.
-  const float idle_ms = Millis(now - duty_at_) * static_cast<float>(count() - running_);
+  const float idle_ms = Millis(now - duty_at_) * static_cast<float>(idle_.size());
   const float took_ms = std::max(took_ms_, kLongestStallMs) + idle_ms;
   return took_ms / (took_ms + stalled_ms_);
 }
@@ -344,22 +364,20 @@ void MeteredLanes::Interrupt(Time now, int lane) {
 }
 
 void MeteredLanes::Preempt(Time now, int wanted, Time soon, Duration quiet) {
-  const auto leaving = [&](const Running& running) {
+  const auto leaving = [&](const Span& span) {
     // One that is overdue may go on for any time.
-    const Time ends = running.start + running.expected;
-    return running.interrupted || (running.optional() && ends > now && ends <= soon);
+    const Time ends = span.start + span.expected;
+    return (span.optional && ends > now && ends <= soon) || states_[span.lane].running->interrupted;
   };
-  for (int lane = 0; lane < count(); ++lane) {
-    const std::optional<Running>& running = states_[lane].running;
-    if (!running || !leaving(*running)) continue;
-    lanes_.ExpectQuiet(lane, quiet);
+  for (const Span& span : spans_) {
+    if (!leaving(span)) continue;
+    lanes_.ExpectQuiet(span.lane, quiet);
     --wanted;
   }
-  for (int lane = 0; lane < count() && wanted > 0; ++lane) {
-    const std::optional<Running>& running = states_[lane].running;
-    if (!running || !running->optional() || leaving(*running)) continue;
-    Interrupt(now, lane);
-    lanes_.ExpectQuiet(lane, quiet);
+  for (auto span = spans_.begin(); span != spans_.end() && wanted > 0; ++span) {
+    if (!span->optional || leaving(*span)) continue;
+    Interrupt(now, span->lane);
+    lanes_.ExpectQuiet(span->lane, quiet);
     --wanted;
   }
 }
@@ -375,10 +393,9 @@ Compute MeteredLanes::Committed(Time now, bool unyielding_only) const {
   const bool skip_optional = unyielding_only && interruptible();
   const float duty = Duty(now);
   Duration left{};
-  for (const State& state : states_) {
-    if (!state.running || (skip_optional && state.running->optional())) continue;
-    const Running& running = *state.running;
-    left += std::clamp(running.expected - Times(now - running.start, duty), {}, running.expected);
+  for (const Span& span : spans_) {
+    const Duration expected = skip_optional && span.optional ? Duration::zero() : span.expected;
+    left += std::clamp(expected - Times(now - span.start, duty), {}, expected);
   }
   return {Millis(left)};
 }
@@ -395,9 +412,7 @@ Duration MeteredLanes::Unstoppable(Time now) const {
 Duration MeteredLanes::Occupied(Time now) const {
   if (interruptible() || AnyIdle()) return {};
   Time free_at = kNever;
-  for (const State& state : states_) {
-    if (state.running) free_at = std::min(free_at, state.running->start + state.running->expected);
-  }
+  for (const Span& span : spans_) free_at = std::min(free_at, span.start + span.expected);
   return std::max(free_at - now, Duration::zero());
 }
 
@@ -432,31 +447,30 @@ Compute MeteredLanes::Balance(Time now) const {
   return balance;
 }
 
-Compute MeteredLanes::Deficit(Time now) const {
-  Compute deficit;
-  for (const State& state : states_) deficit += state.pacer.Deficit(state.Metered(now));
-  return deficit;
+const MeteredLanes::PacerDebts& MeteredLanes::Debts(Time now) const {
+  if (now < debts_until_) return debts_;
+  debts_until_ = now + kDebtsStandForEachLane * (count() - 1);
+  debts_ = {};
+  for (const State& state : states_) {
+    debts_.deficit += state.pacer.Deficit(state.Metered(now));
+    debts_.overdrawn += state.whole_pacer.Overdrawn(state.Metered(now));
+  }
+  debts_.overdrawn /= static_cast<float>(count());
+  return debts_;
 }
 
 Time MeteredLanes::RestedAt(Time now) const {
   Time rested_at = kNever;
-  for (const State& state : states_) {
-    if (state.running || allowance_ <= 0) continue;
-    rested_at = std::min(rested_at, now + FromMillis(state.pacer.Deficit(now).amount / paced()));
-  }
+  if (allowance_ <= 0) return rested_at;
+  for (const int lane : idle_)
+    rested_at = std::min(rested_at, now + FromMillis(states_[lane].pacer.Deficit(now).amount / paced()));
   return rested_at;
-}
-
-float MeteredLanes::Overdrawn(Time now) const {
-  float sum = 0;
-  for (const State& state : states_) sum += state.whole_pacer.Overdrawn(state.Metered(now));
-  return sum / static_cast<float>(count());
 }
 
 Duration MeteredLanes::Blocked(Time now, Duration length) {
   length += std::min(Times(length, kOverrun - 1), Times(kWindow, kSpareShare * allowance_));
   if (length > RoomBesideHung(now).value_or(length)) return kWindow / 4;
-  Time ready = running_ > 0 ? now : now + kWindow;
+  Time ready = running() > 0 ? now : now + kWindow;
   for (auto state = states_.begin(); state != states_.end() && ready > now; ++state) {
     ready = std::min(ready, state->window.WhenFits(now, kWindowLimit, length));
   }
@@ -467,7 +481,7 @@ Time MeteredLanes::HungAt(Duration patience) const {
   // A hung call counts as spend, and this many fill the host's window.
   const int filling = std::max(
       static_cast<int>(std::ceil(kWindowLimit * allowance_ * count() - Seconds(kOverrunRepeats))), 1);
-  if (running_ < std::min(filling, count())) return kNever;
+  if (running() < std::min(filling, count())) return kNever;
   Time all_at = kLongAgo;
   absl::InlinedVector<Time, 8> filled_at;
   for (const State& state : states_) {
@@ -499,6 +513,7 @@ Duration MeteredLanes::RanFor(Time now, const Job& job) const {
 }
 
 int MeteredLanes::Working(Time now) const {
+  if (now - kWindow / 4 < first_limit_) return count();
   return static_cast<int>(std::ranges::count_if(states_, [&](const State& state) {
     return !state.running || now < state.running->start + kWindow / 4 ||
            now < OverdueAt(*state.running) + kWindow / 4;

@@ -56,11 +56,19 @@ class MeteredLanes {
     // What it takes if each item takes its upper bound.
     Duration bound{};
     bool interrupted = false;
+    // A request may have several parts.
+    int requests = 1;
 
     bool optional() const { return parts.front().optional; }
   };
 
-  explicit MeteredLanes(Lanes& lanes) : lanes_(lanes), states_(lanes.count()) {}
+  // Of all pacers: what their balances lack of being full, and the mean of how far they are overdrawn.
+  struct PacerDebts {
+    Compute deficit;
+    float overdrawn = 0;
+  };
+
+  explicit MeteredLanes(Lanes& lanes);
 
   // Nothing accrues before `opens_at`, by when the process's predecessor has paid for its work.
   void Open(Time opens_at);
@@ -102,7 +110,7 @@ class MeteredLanes {
   bool interruptible() const { return lanes_.interruptible(); }
   bool connected() const { return lanes_.connected(); }
   int batch_items() const { return lanes_.batch_items(); }
-  bool AnyIdle() const { return running_ < count(); }
+  bool AnyIdle() const { return !idle_.empty(); }
   // The most lanes that are busy when optional work starts, that one included and hung ones aside.
   int Width(Time now) const;
   bool MayAddOptional(Time now) const { return Busy(now) < Width(now); }
@@ -132,14 +140,16 @@ class MeteredLanes {
   // The share of the time that calls hold a lane in which they get on. It is under 1 where lanes wait for a
   // processor.
   float Duty(Time now) const;
-  // The pacers' balance, what it lacks of being full, and when an idle lane's will be.
+  // The pacers' balance, and when an idle lane's will be full.
   Compute Balance(Time now) const;
-  Compute Deficit(Time now) const;
   Time RestedAt(Time now) const;
-  float Overdrawn(Time now) const;
+  // With many lanes it may be a moment old.
+  const PacerDebts& Debts(Time now) const;
   // How long until the hard limit lets a baseline of this length start, and run a little over.
   Duration Blocked(Time now, Duration length);
 
+  // The first time at which a running call will have taken its limit, or kNever.
+  Time first_limit() const { return first_limit_; }
   // When every lane will be so far past its call's limit that the ranker must have hung, or so many that they
   // leave the others no allowance.
   Time HungAt(Duration patience) const;
@@ -167,8 +177,18 @@ class MeteredLanes {
     Time Metered(Time now) const { return running ? std::min(now, running->start) : now; }
   };
 
+  // What is asked of every running call on most events, side by side so that a pass is quick.
+  struct Span {
+    int lane = 0;
+    bool optional = false;
+    Time start;
+    Duration expected{};
+    Time limit;
+  };
+
+  int running() const { return static_cast<int>(spans_.size()); }
   // Hung lanes aside.
-  int Busy(Time now) const { return running_ - (count() - Working(now)); }
+  int Busy(Time now) const { return running() - (count() - Working(now)); }
   // Optional work waits until then.
   Time RepaidAt(const State& state) const;
   void NoteOwed(State& state, Time start, Duration took) const;
@@ -209,7 +229,14 @@ class MeteredLanes {
   Time changed_at_;
   Time lapse_ = kLongAgo;
   Time wish_ = kLongAgo;
-  int running_ = 0;
+  // Each lane is in one of these two. Both are in the order of the lanes.
+  std::vector<Span> spans_;
+  std::vector<int> idle_;
+  Time first_limit_ = kNever;
+  mutable PacerDebts debts_;
+  mutable Time debts_until_ = kLongAgo;
+  // Known while no lane has a fall still to take up.
+  mutable std::optional<Time> settled_at_;
   // The lane that last came free. It may still be awake.
   int latest_ = 0;
   Time usable_from_ = kNever;

@@ -103,7 +103,7 @@ void Scheduler::ProbeStaleScorers(Time now, Job& job) {
 
 void Scheduler::OnPriorBorneOut(Time now, Probes::Figure prior) {
   probes_.Confirm(prior, now + kConfirmedFor * deadline_);
-  for (const JobPtr& job : jobs_) {
+  for (const JobPtr& job : jobs_.all()) {
     const RequestCosts& costs = job->costs();
     for (int scorer = 0; costs.probes() && scorer < job->catalog().scorer_count(); ++scorer) {
       if (costs.AwaitsProbe(scorer) && costs.PriorOf(scorer) == prior && !job->on_a_lane())

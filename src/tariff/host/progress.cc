@@ -51,7 +51,8 @@ std::optional<Compute> Progress::Remaining(const Depth& depth, const Costs& cost
     if (!listwise_[scorer]) cost += costs.FullCalls(scorer, items);
   };
   const int taken = path_.empty() ? 0 : path_.front().items;
-  const bool is_split = stage == 0 && !listwise_[depth.stages.front().scorer];
+  // A shared call takes the pieces together.
+  const bool is_split = stage == 0 && costs.batch_items == 0 && !listwise_[depth.stages.front().scorer];
   for (const int split : is_split ? std::span(splits_) : std::span<const int>()) {
     if (split > taken && split < depth.stages.front().items) cost += costs.call[depth.stages.front().scorer];
   }

@@ -5,8 +5,8 @@
 namespace tariff {
 
 Runs::Run& Runs::Open(Time now, uint64_t key, Time due) {
-  for (; !finished_.empty() && runs_.at(finished_.front()).due <= now; finished_.pop_front())
-    runs_.erase(finished_.front());
+  for (; !finished_.empty() && finished_.front().first <= now; finished_.pop_front())
+    runs_.erase(finished_.front().second);
   return runs_[key] = {.due = due};
 }
 
@@ -17,10 +17,10 @@ Runs::Run* Runs::Find(uint64_t key) {
 
 void Runs::End(uint64_t key) {
   Run& run = runs_.at(key);
-  if (!run.latest.has_answer()) return static_cast<void>(runs_.erase(key));
-  run.latest.clear_provisional();
+  if (!run.answered()) return static_cast<void>(runs_.erase(key));
+  run.finished = true;
   run.copies.clear();
-  finished_.push_back(key);
+  finished_.emplace_back(run.due, key);
 }
 
 std::vector<uint64_t> Runs::KeysOn(LinkId link) const {

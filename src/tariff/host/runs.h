@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <string>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -22,11 +23,13 @@ class Runs {
   };
   struct Run {
     absl::InlinedVector<Copy, 1> copies;
-    // Its latest answer, if it has one. It is provisional for as long as the run goes on.
-    wire::Reply latest;
+    // The reply with its latest answer, if it has one, encoded: few are asked for again, and a copy of a
+    // message takes an allocation for each field.
+    std::string latest;
     Time due;
+    bool finished = false;
 
-    bool finished() const { return latest.has_answer() && !latest.provisional(); }
+    bool answered() const { return !latest.empty(); }
   };
 
   // The reference holds until the next call of either. A finished run is remembered until it is due.
@@ -39,8 +42,8 @@ class Runs {
 
  private:
   absl::flat_hash_map<uint64_t, Run> runs_;
-  // The keys of the finished runs, oldest first.
-  std::deque<uint64_t> finished_;
+  // The finished runs, oldest first: when each is due, and its key.
+  std::deque<std::pair<Time, uint64_t>> finished_;
 };
 
 }  // namespace tariff

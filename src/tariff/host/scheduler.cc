@@ -7,8 +7,6 @@
 namespace tariff {
 namespace {
 
-using Fate = Ledger::Step::Fate;
-
 // Plans leave this much before a deadline, for wake-ups and for costs that are not yet measured.
 constexpr float kSlackMs = 0.5F;
 constexpr float kPlannedShare = 0.99F;
@@ -16,11 +14,11 @@ constexpr float kPlannedShare = 0.99F;
 constexpr float kComingBaselines = 0.1F;
 // A plan with room for fewer baselines than this is tight, and the matcher sends the next one elsewhere.
 constexpr float kTightBaselines = 2;
-// Solving takes time with the square of the queue, and one call changes little in a long one. So a solution
-// stands for a while: this long for each job, and at most this part of the deadline.
-constexpr size_t kLongQueue = 16;
+// Solving takes a pass over the queue, and one call changes little in a long one. So a solution stands for a
+// while: this long for each job, and at most this part of the deadline, or the second if a new job upsets it.
 constexpr Duration kStandsForEachJob{50};
-constexpr int kSolutionsADeadline = 50;
+constexpr int kSolutionsADeadline = 10;
+constexpr int kMostSolutionsADeadline = 50;
 // A baseline that takes this many times its estimate may have made others late.
 constexpr float kOverrun = 1.5F;
 // Lanes are short of cores if their work takes this many times as long as the allowance would make it.
@@ -28,11 +26,6 @@ constexpr float kShortOfCores = 1.1F;
 constexpr int kOverstated = 2;
 // After this long without a baseline, the cost of the last ones says nothing of the next.
 constexpr Duration kTypicalLapse = std::chrono::seconds(5);
-
-v1::Explanation::Stop StopFor(Fate fate) {
-  if (fate == Fate::kKept) return v1::Explanation::DEEPEST;
-  return fate == Fate::kBelowPrice ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
-}
 
 }  // namespace
 
@@ -45,7 +38,7 @@ Pace::ShortLists Scheduler::ShortListsOn(const Lanes& lanes) {
 void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
   if (floor < floor_ && !jobs_.empty()) {
     former_floor_ = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
-    former_until_ = jobs_.back()->due();
+    former_until_ = jobs_.all().back()->due();
   }
   deadline_ = deadline;
   lanes_.SetDeadline(deadline);
@@ -61,7 +54,7 @@ void Scheduler::AgePace(Time now) {
 }
 
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
-  Pace::Observation seen{.requests = static_cast<int>(call.parts.size()), .suspect = true};
+  Pace::Observation seen{.requests = call.requests, .suspect = true};
   bool telling = true;
   const bool first = !lanes_.interruptible() && pace_.Unmeasured(call.scorer);
   for (size_t index = 0; index < call.parts.size(); ++index) {
@@ -93,7 +86,8 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   const bool news = telling && pace_.Observe(now, call.scorer, seen);
   const bool guessed = first && call.parts.front().job->costs().Unproved(call.parts.front().batch.scorer);
   const Compute fixed = news || guessed ? pace_.Fixed(call.scorer) : fixed_before;
-  for (size_t index = 0; (news || guessed) && index < jobs_.size(); ++index) jobs_[index]->Reprice(pace_);
+  for (size_t index = 0; (news || guessed) && index < jobs_.size(); ++index)
+    jobs_.all()[index]->Reprice(pace_);
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
@@ -117,7 +111,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     totals_.ranker_failures += part.malformed.empty() ? 1 : 0;
     job->FailFrom(batch.begin + part.scored);
     // A call that was lost in a stall says nothing of its request, which is worth sending again.
-    if (call.start < revived_at_ && absl::IsInternal(job->status()) && std::ranges::count(jobs_, job) > 0)
+    if (call.start < revived_at_ && absl::IsInternal(job->status()) && job->queued())
       Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
   }
   if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace_.Fixed(call.scorer).amount));
@@ -161,12 +155,16 @@ void Scheduler::OnCallDone(Time now, int lane, const CallResult& result) {
 }
 
 void Scheduler::Advance(Time now) {
-  hung_ = now >= lanes_.HungAt(Rhythm::For(deadline_).patience);
+  const Duration patience = Rhythm::For(deadline_).patience;
+  hung_ = now - patience >= lanes_.first_limit() && now >= lanes_.HungAt(patience);
+  // Answers that wait to share a write need not go for a turn that only plans.
+  const bool plans = unplanned_at_ != kNever;
   Decide(now);
-  Send(now);
+  if (!plans || now >= send_at_) Send(now);
 }
 
 void Scheduler::Decide(Time now) {
+  unplanned_at_ = kNever;
   Expire(now);
   if (now >= stands_until_ || jobs_.size() <= kLongQueue) Solve(now);
   const auto on_failure = [&](const Job& job, ScorerKey scorer, const absl::Status& error) {
@@ -180,8 +178,8 @@ void Scheduler::Decide(Time now) {
 
 // A call that seems hung may only be slow, so its job stays until it is due. The matcher hedges it.
 void Scheduler::Expire(Time now) {
-  for (size_t index = 0; index < jobs_.size() && (hung_ || jobs_[index]->due() <= now);) {
-    const JobPtr job = jobs_[index];
+  for (size_t index = 0; index < jobs_.size() && (hung_ || jobs_.all()[index]->due() <= now);) {
+    const JobPtr job = jobs_.all()[index];
     Compute room;
     if (job->due() > now && job->on_a_lane()) {
       ++index;
@@ -213,62 +211,87 @@ Compute Scheduler::Outlook::Room(Duration time_left) const {
   return by_then * kPlannedShare - span * baseline_load * kComingBaselines;
 }
 
+Compute Scheduler::RoomFor(Time now, Job& job, Compute committed) {
+  // The little that is always left lets a job wait for its last items, which are on a lane already.
+  const Compute room = std::max(outlook_.Room(job.due() - now) - committed, Compute{0.01F});
+  if (job.explanation() != nullptr && lanes_.allowance() < 1) {
+    Outlook unlimited = outlook_;
+    unlimited.working = unlimited.width = static_cast<float>(lanes_.Working(now));
+    unlimited.allowance = 1;
+    unlimited.balance = {};
+    job.set_withheld(unlimited.Room(job.due() - now) - committed - room);
+  }
+  return room;
+}
+
+Knapsack::Terms Scheduler::TermsAt(Time now, Compute committed) const {
+  const float rate = std::min(outlook_.allowance, outlook_.duty) * static_cast<float>(lanes_.count());
+  const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
+  return {cell_price_, floor, committed + lanes_.Debts(now).deficit,
+          Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}};
+}
+
+bool Scheduler::Aim(Job& job, const Knapsack::Choice& choice) {
+  const bool lost = job.Aim(choice, knapsack_.cleared());
+  totals_.cuts += lost ? 1 : 0;
+  if (!job.done() && choice.spare < typical_baseline_ * kTightBaselines)
+    tight_until_ = job.due() - FromMillis(choice.spare.amount) / lanes_.count();
+  return lost;
+}
+
 void Scheduler::Solve(Time now) {
+  solved_at_ = now;
   stands_until_ = now + std::min(kStandsForEachJob * std::ssize(jobs_), deadline_ / kSolutionsADeadline);
   unsolved_ = false;
-  Compute committed = lanes_.Committed(now);
-  for (const JobPtr& job : jobs_) committed += job->BaselineLeft();
-  const Outlook outlook = OutlookAt(now);
-  Outlook unlimited = outlook;
-  unlimited.working = unlimited.width = static_cast<float>(lanes_.Working(now));
-  unlimited.allowance = 1;
-  unlimited.balance = {};
+  outlook_ = OutlookAt(now);
+  const Compute committed = jobs_.BaselineLeft(lanes_.Committed(now));
   knapsack_.Clear();
-  for (const JobPtr& job : jobs_) {
-    // The little that is always left lets a job wait for its last items, which are on a lane already.
-    const Compute room = std::max(outlook.Room(job->due() - now) - committed, Compute{0.01F});
+  for (const JobPtr& job : jobs_.all()) {
+    const Compute room = RoomFor(now, *job, committed);
     knapsack_.Add(job->StepsWithin(room), room, job->fixed());
-    if (job->explanation() != nullptr && lanes_.allowance() < 1)
-      job->set_withheld(unlimited.Room(job->due() - now) - committed - room);
   }
-  const float rate = std::min(outlook.allowance, outlook.duty) * static_cast<float>(lanes_.count());
-  const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
-  knapsack_.Solve({cell_price_, floor, committed + lanes_.Deficit(now),
-                   Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}});
+  knapsack_.Solve(TermsAt(now, committed));
 
   bool cut = false;
   tight_until_ = kLongAgo;
-  for (size_t index = 0; index < jobs_.size(); ++index) {
-    Job& job = *jobs_[index];
-    const Knapsack::Choice& choice = knapsack_.choice(index);
-    const Compute spare = knapsack_.left(index);
-    const bool lost = job.Aim(choice.steps, StopFor(choice.next), knapsack_.cleared(), spare);
-    job.set_standing(choice.standing);
-    totals_.cuts += lost ? 1 : 0;
-    cut = cut || lost;
-    if (!job.done() && spare < typical_baseline_ * kTightBaselines) {
-      tight_until_ = job.due() - FromMillis(spare.amount) / lanes_.count();
-    }
-  }
+  for (size_t index = 0; index < jobs_.size(); ++index)
+    cut = Aim(*jobs_.all()[index], knapsack_.choice(index)) || cut;
   if (cut && ledger_ != nullptr) ledger_->OnCut(now, knapsack_.rooms(), knapsack_.steps());
 }
 
-void Scheduler::Retire(Time now) {
-  for (size_t index = 0; index < jobs_.size();) {
-    const Job& job = *jobs_[index];
-    if (job.done() || !job.status().ok()) {
-      Leave(now, {jobs_[index]});
-      continue;
+void Scheduler::Extend(Time now, Job& job) {
+  const Time soonest = solved_at_ + deadline_ / kMostSolutionsADeadline;
+  if (jobs_.size() > kLongQueue && std::max(now, soonest) < stands_until_ && !unsolved_ &&
+      now >= tight_until_) {
+    const Compute committed = jobs_.BaselineLeft(lanes_.Committed(now));
+    const Compute room = RoomFor(now, job, committed);
+    if (const auto choice = knapsack_.Extend(job.StepsWithin(room), room, job.fixed(),
+                                             TermsAt(now, committed), jobs_.Left() - jobs_.BaselineLeft())) {
+      Aim(job, *choice);
+      return;
     }
-    if (job.has_baseline() && !job.answered())
-      send_at_ = std::min(send_at_, BaselineMayWaitUntil(job, deadline_));
-    ++index;
   }
+  unsolved_ = true;
+  stands_until_ = std::min(stands_until_, soonest);
+}
+
+void Scheduler::Retire(Time now) {
+  jobs_.TakeProgress(progressed_);
+  for (JobPtr& job : progressed_) {
+    if (!job->queued()) continue;
+    if (job->done() || !job->status().ok()) {
+      Leave(now, {std::move(job)});
+    } else if (job->has_baseline() && !job->answered()) {
+      send_at_ = std::min(send_at_, BaselineMayWaitUntil(*job, deadline_));
+      unanswered_.push_back(std::move(job));
+    }
+  }
+  progressed_.clear();
 }
 
 void Scheduler::Leave(Time now, Leaving leaving) {
   lanes_.Interrupt(now, *leaving.job);
-  jobs_.erase(std::ranges::find(jobs_, leaving.job));
+  jobs_.Remove(*leaving.job);
   const bool answer = !leaving.refusal && leaving.job->status().ok();
   send_at_ = std::min(send_at_, answer ? AnswerMayWaitUntil(now, *leaving.job, deadline_) : now);
   leaving_.push_back(std::move(leaving));
@@ -288,7 +311,8 @@ void Scheduler::SendFailure(Time now, const Job& job) {
 }
 
 void Scheduler::Send(Time now) {
-  for (const Leaving& leaving : std::exchange(leaving_, {})) {
+  std::swap(leaving_, sending_);
+  for (const Leaving& leaving : sending_) {
     Job& job = *leaving.job;
     const bool answered = !leaving.refusal && Conclude(now, job, false);
     job.Close();
@@ -301,57 +325,59 @@ void Scheduler::Send(Time now) {
       SendFailure(now, job);
     }
   }
+  sending_.clear();
   send_at_ = kNever;
-  for (size_t index = 0; index < jobs_.size();) {
-    const JobPtr& job = jobs_[index];
-    if (job->has_baseline() && !job->answered()) {
-      if (!Conclude(now, *job, true)) {
-        Leave(now, {job});
-        continue;
-      }
+  std::ranges::sort(unanswered_, {}, &Job::rank);
+  for (const JobPtr& job : unanswered_) {
+    if (!job->queued() || job->answered()) continue;
+    if (Conclude(now, *job, true)) {
       listener_.OnAnswer(now, *job, true);
+    } else {
+      Leave(now, {job});
     }
-    ++index;
   }
+  unanswered_.clear();
 }
 
 void Scheduler::Cancel(Time now, const Job::Origin& origin) {
-  const auto which = [&](const Job::Origin& other) { return other.id == origin.id; };
-  const auto drop = [&](Job& job) {
-    if (!which(job.origin())) return;
-    lanes_.Interrupt(now, job);
-    job.Close();
-    Settle(now, job);
-  };
-  for (const JobPtr& job : jobs_) drop(*job);
-  for (const Leaving& leaving : leaving_) drop(*leaving.job);
-  std::erase_if(leaving_, [&](const Leaving& leaving) { return which(leaving.job->origin()); });
-  if (std::erase_if(jobs_, [&](const JobPtr& job) { return which(job->origin()); }) > 0) Decide(now);
+  const auto meant = [&](const JobPtr& job) { return job->origin().id == origin.id; };
+  JobPtr job;
+  if (const auto queued = std::ranges::find_if(jobs_.all(), meant); queued != jobs_.all().end()) {
+    job = *queued;
+  } else if (const auto left = std::ranges::find_if(leaving_, meant, &Leaving::job); left != leaving_.end()) {
+    job = left->job;
+    leaving_.erase(left);
+  } else {
+    return;
+  }
+  lanes_.Interrupt(now, *job);
+  job->Close();
+  Settle(now, *job);
+  if (!job->queued()) return;
+  jobs_.Remove(*job);
+  Decide(now);
 }
 
 Time Scheduler::NextWake() const {
-  const Time hung_at = hung_ ? kNever : lanes_.HungAt(Rhythm::For(deadline_).patience);
-  return std::min({retry_at_, send_at_, hung_at, unsolved_ && lanes_.AnyIdle() ? stands_until_ : kNever,
-                   jobs_.empty() ? kNever : jobs_.front()->due()});
-}
-
-Compute Scheduler::Backlog(Time now) const {
-  Compute left = lanes_.Committed(now);
-  for (const JobPtr& job : jobs_) left += job->Left();
-  return left + lanes_.Deficit(now);
+  const Time next =
+      std::min({unplanned_at_, retry_at_, send_at_, unsolved_ && lanes_.AnyIdle() ? stands_until_ : kNever,
+                jobs_.empty() ? kNever : jobs_.all().front()->due()});
+  const Duration patience = Rhythm::For(deadline_).patience;
+  // No call hangs before it has passed its limit, and that is far quicker to ask.
+  return hung_ || next - patience <= lanes_.first_limit() ? next : std::min(next, lanes_.HungAt(patience));
 }
 
 void Scheduler::Describe(Time now, wire::HostLoad& load) {
   // The matcher reckons with the allowance, which lanes that share cores do not reach.
   const float stretch = std::max(1.F, static_cast<float>(lanes_.allowance()) / lanes_.Duty(now));
   Compute baselines{Millis(lanes_.Occupied(now)) * static_cast<float>(lanes_.count() * lanes_.allowance())};
-  for (const JobPtr& job : jobs_) baselines += job->BaselineLeft();
+  baselines = jobs_.BaselineLeft(baselines);
   load.set_short_of_cores(stretch > kShortOfCores);
   load.set_backlog_ms(Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced()));
   load.set_baseline_ms(baselines.amount * stretch);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));
   load.set_settles_in_us(std::max(lanes_.SettledAt(now) - now, Duration::zero()).count());
-  load.set_overdrawn(lanes_.Overdrawn(now));
+  load.set_overdrawn(lanes_.Debts(now).overdrawn);
   load.set_price(knapsack_.cleared().amount);
   load.set_cell_price(cell_price_.amount);
   load.set_spent_us((totals_.baseline_spend + totals_.optional_spend).count());

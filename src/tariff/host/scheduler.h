@@ -7,6 +7,7 @@
 #include "tariff/cost/probes.h"
 #include "tariff/host/dispatch.h"
 #include "tariff/host/failing_scorers.h"
+#include "tariff/host/job_queue.h"
 #include "tariff/host/knapsack.h"
 #include "tariff/host/ledger.h"
 
@@ -67,7 +68,7 @@ class Scheduler {
   // The lane time that tenants' jobs took, for the matcher that sent them. Each is given once.
   bool HasOverages(uint32_t seat) const { return !overages_[seat].empty(); }
   void MoveOveragesTo(uint32_t seat, wire::Reply& reply);
-  Compute Backlog(Time now) const;
+  Compute Backlog(Time now) const { return jobs_.Left(lanes_.Committed(now)) + lanes_.Debts(now).deficit; }
   Price cleared() const { return knapsack_.cleared(); }
   bool hung() const { return hung_; }
   size_t size() const { return jobs_.size() + leaving_.size(); }
@@ -79,6 +80,9 @@ class Scheduler {
   const Pace& pace() const { return pace_; }
 
  private:
+  // Up to this many jobs, it solves and plans on every event.
+  static constexpr size_t kLongQueue = 16;
+
   using JobPtr = std::shared_ptr<Job>;
   // A job that has left the queue: refused, or else with its final answer or its error.
   struct Leaving {
@@ -133,7 +137,14 @@ class Scheduler {
   void Decide(Time now);
   void Expire(Time now);
   Outlook OutlookAt(Time now) const;
+  // What is left for the job's optional work, and that of the jobs before it, beside the `committed` work.
+  Compute RoomFor(Time now, Job& job, Compute committed);
+  Knapsack::Terms TermsAt(Time now, Compute committed) const;
   void Solve(Time now);
+  // Aims a new job by the standing solution, or else brings the next one forward.
+  void Extend(Time now, Job& job);
+  // Returns whether the job has lost depth.
+  bool Aim(Job& job, const Knapsack::Choice& choice);
   void Retire(Time now);
   void Leave(Time now, Leaving leaving);
   void Send(Time now);
@@ -150,8 +161,13 @@ class Scheduler {
   Probes probes_;
   Time saves_until_ = kLongAgo;
   Knapsack knapsack_;
-  std::vector<JobPtr> jobs_;  // by deadline
+  JobQueue jobs_;
+  // Those that have a baseline to send, unless they have left since.
+  std::vector<JobPtr> unanswered_;
   std::vector<Leaving> leaving_;
+  // These two are empty between events, and keep their memory.
+  std::vector<JobPtr> progressed_;
+  std::vector<Leaving> sending_;
   // By seat, one for each tenant.
   std::array<std::vector<wire::Overage>, 2> overages_;
 
@@ -168,9 +184,14 @@ class Scheduler {
   Compute typical_baseline_;
   // Until then, the last solution has no room for another baseline.
   Time tight_until_ = kLongAgo;
-  // A solution stands until then, unless a short queue has a job that is `unsolved_`.
+  // As of the last solution.
+  Outlook outlook_;
+  Time solved_at_ = kLongAgo;
+  // A long queue's solution stands until then, though a job may be `unsolved_`.
   Time stands_until_ = kLongAgo;
   bool unsolved_ = false;
+  // When a request came that a shared call may take. It waits for the others that were read with it.
+  Time unplanned_at_ = kNever;
   Time retry_at_ = kNever;
   Time send_at_ = kNever;
   bool hung_ = false;

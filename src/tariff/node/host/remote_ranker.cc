@@ -6,10 +6,13 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <span>
 #include <thread>
+#include <tuple>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/container/inlined_vector.h"
 #include "absl/strings/str_format.h"
 #include "tariff/host/most_items.h"
 #include "tariff/mesh/candidates.h"
@@ -49,6 +52,38 @@ std::string Flaw(const v1::DescribeResponse& ranker) {
   return "";
 }
 
+// A score that at least `count` of them reach, and few more. Counting has no branch to mispredict, which
+// makes bisection several times faster than a quickselect.
+float BarFor(std::span<const std::span<const float>> parts, size_t count) {
+  constexpr int kMostPasses = 12;
+  float low = std::numeric_limits<float>::infinity();
+  float high = -low;
+  size_t reached = 0;
+  for (const std::span<const float> scores : parts) {
+    reached += scores.size();
+#pragma omp simd reduction(min : low) reduction(max : high)
+    for (size_t index = 0; index < scores.size(); ++index) {
+      low = scores[index] < low ? scores[index] : low;
+      high = scores[index] > high ? scores[index] : high;
+    }
+  }
+  if (reached < count) return -std::numeric_limits<float>::infinity();
+  for (int pass = 0; pass < kMostPasses && reached > count + count / 8 + 2; ++pass) {
+    const float middle = low / 2 + high / 2;
+    uint32_t above = 0;
+    for (const std::span<const float> scores : parts) {
+#pragma omp simd reduction(+ : above)
+      for (size_t index = 0; index < scores.size(); ++index) above += scores[index] >= middle ? 1 : 0;
+    }
+    if (above < count) {
+      high = middle;
+    } else {
+      std::tie(low, reached) = std::pair(middle, above);
+    }
+  }
+  return low;
+}
+
 }  // namespace
 
 RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& catalog,
@@ -76,6 +111,7 @@ void RemoteRanking::Open(const Depth& depth, int stage) {
   opened.scorer = depth.stages[stage].scorer;
   if (stage > 0) {
     const size_t most = MostItems(catalog_, depth, stage);
+    opened.input.reserve(most);
     for (const Item& item : Best(stages_.back(), depth.stages[stage - 1].items, most)) {
       opened.input.push_back(item.response().ids(item.index));
     }
@@ -95,6 +131,8 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
   if (candidates_) ranked.warning = UnreadCandidates(catalog_, candidates_->ids_size());
   if (best.empty()) return ranked;
   ranked.payload = best.front().response().preface();
+  ranked.items.reserve(best.size());
+  ranked.scores.reserve(best.size());
   float scores = 0;
   float qualities = 0;
   float weights = 0;
@@ -135,7 +173,8 @@ void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) c
   }
   const std::vector<uint64_t>& input = stages_[stage].input;
   auto& ids = *call.mutable_items()->mutable_ids();
-  for (size_t slot = begin; slot < std::min<size_t>(end, input.size()); ++slot) ids.Add(input[slot]);
+  const auto at = [&](int slot) { return input.begin() + std::min<int64_t>(slot, std::ssize(input)); };
+  ids.Add(at(begin), at(end));
   if (!candidates_) return;
   std::vector<int> positions;
   for (const uint64_t id : ids) positions.push_back(positions_.at(id));
@@ -163,17 +202,22 @@ absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omit
   if (std::ranges::any_of(response.scores(), [](float score) { return std::isnan(score); })) {
     return absl::InternalError("a score is NaN");
   }
-  for (const uint64_t id : response.ids()) {
-    if (candidates_ && !positions_.contains(id))
+  for (int index = 0; candidates_ && index < count; ++index) {
+    if (const uint64_t id = response.ids(index); !positions_.contains(id))
       return absl::InternalError(absl::StrFormat("it scored the item %d, which is no candidate", id));
   }
   std::vector<int> slots = SlotsOf(stages_[stage], begin, end, response);
-  stages_[stage].parts.push_back({std::move(response), std::move(slots)});
+  stages_[stage].parts.push_back({std::move(response), begin, std::move(slots)});
   return end - begin;
 }
 
 std::vector<int> RemoteRanking::SlotsOf(const StageState& stage, int begin, int end,
                                         const v1::ScoreResponse& response) {
+  const auto input = stage.input.begin();
+  if (begin >= std::ssize(stage.input) ||
+      std::ranges::equal(response.ids(),
+                         std::span(input + begin, input + std::min<int64_t>(end, std::ssize(stage.input)))))
+    return {};
   std::vector<int> slots(response.ids_size());
   std::iota(slots.begin(), slots.end(), begin);
   std::vector<std::pair<uint64_t, int>> asked;
@@ -187,31 +231,39 @@ std::vector<int> RemoteRanking::SlotsOf(const StageState& stage, int begin, int 
   return slots;
 }
 
-std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, int slots, size_t count) {
-  std::vector<Item> best;
-  size_t scored = 0;
-  for (const Part& part : stage.parts) scored += part.response.scores_size();
-  best.reserve(scored);
+std::vector<RemoteRanking::Item> RemoteRanking::Highest(const StageState& stage, int slots, size_t count) {
+  absl::InlinedVector<std::span<const float>, 8> sure;
   for (const Part& part : stage.parts) {
-    for (int index = 0; index < part.response.scores_size(); ++index) {
-      if (part.slots[index] < slots)
-        best.push_back({part.response.scores(index), part.slots[index], index, &part});
+    const std::span scores(part.response.scores().data(), part.response.scores().size());
+    if (part.slots.empty())
+      sure.push_back(scores.first(std::clamp<int64_t>(slots - part.begin, 0, std::ssize(scores))));
+  }
+  const float bar = BarFor(sure, count);
+  std::vector<Item> best;
+  best.reserve(std::min<size_t>(slots, 2 * count));
+  for (const Part& part : stage.parts) {
+    const std::span scores(part.response.scores().data(), part.response.scores().size());
+    for (int index = 0; index < std::ssize(scores); ++index) {
+      if (scores[index] >= bar && part.slot(index) < slots)
+        best.push_back({scores[index], part.slot(index), index, &part});
     }
   }
-  const auto better = [](const Item& a, const Item& b) {
+  std::ranges::sort(best, [](const Item& a, const Item& b) {
     return a.score > b.score || (a.score == b.score && a.slot < b.slot);
-  };
-  absl::flat_hash_set<uint64_t> seen(std::min(count, best.size()));
+  });
+  best.resize(std::min(count, best.size()));
+  return best;
+}
+
+std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, int slots, size_t count) {
+  std::vector<Item> best = Highest(stage, slots, count);
+  absl::flat_hash_set<uint64_t> seen(best.size());
   const auto repeats = [&](const Item& item) { return !seen.insert(item.response().ids(item.index)).second; };
   // Repeats are rare, so only after one does it pay to sort the rest.
-  const auto cut = best.begin() + static_cast<std::ptrdiff_t>(std::min(count, best.size()));
-  std::ranges::nth_element(best, cut, better);
-  std::sort(best.begin(), cut, better);
-  if (std::any_of(best.begin(), cut, repeats)) {
-    std::sort(cut, best.end(), better);
-    seen.clear();
-    std::erase_if(best, repeats);
-  }
+  if (std::ranges::none_of(best, repeats)) return best;
+  best = Highest(stage, slots, slots);
+  seen.clear();
+  std::erase_if(best, repeats);
   best.resize(std::min(count, best.size()));
   return best;
 }

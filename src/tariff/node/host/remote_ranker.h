@@ -35,7 +35,11 @@ class RemoteRanking final : public Ranking {
   // the call, which is why no call there spans the end of a depth.
   struct Part {
     v1::ScoreResponse response;
+    int begin = 0;
+    // Empty if they follow each other from `begin`.
     std::vector<int> slots;
+
+    int slot(int index) const { return slots.empty() ? begin + index : slots[index]; }
   };
   struct StageState {
     int scorer = 0;
@@ -53,7 +57,9 @@ class RemoteRanking final : public Ranking {
 
   static std::vector<int> SlotsOf(const StageState& stage, int begin, int end,
                                   const v1::ScoreResponse& response);
-  // Of those in the first `slots` slots, best first. A repeated id counts once, at its best.
+  // Of those in the first `slots` slots, best first.
+  static std::vector<Item> Highest(const StageState& stage, int slots, size_t count);
+  // The same, but a repeated id counts once, at its best.
   static std::vector<Item> Best(const StageState& stage, int slots, size_t count);
 
   v1::RankRequest request_;  // without its payload and candidates

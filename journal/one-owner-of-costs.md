@@ -29,8 +29,7 @@ The gateway keeps the means by source, since the matcher, the planner and tenant
 and serves a unit of any size at once on any host, which is a known issue otherwise. But a new source that truthfully states 0.6 s an item then takes a host at 0.3 to twice its budget, which
 [had been fixed](bugs/a-test-of-a-unit-overspent.md). No design has both, and a refusal is better than an overspend. So a statement is relative for prices, and an upper bound for a probe's first item.
 
-**A probe for every request of a new source.** With shared calls, each makes three or four calls of its own until its gateway has the first answer. So a host remembers for two deadlines that a probe has borne a prior out,
-and the rest of the burst skips theirs. We reasoned this out and did not measure the design without it.
+**A probe for every request of a new source,** free if it is borne out. That [collapsed hosts whose calls are shared](bugs/probes-of-many-new-sources-filled-the-lanes.md): its extra calls are not free.
 
 **Judging a probe by its first item.** An item of 0.4 ms, against a prior of 0.05, moved the forecast only to 0.28, and a cold cache would mislead the other way. A probe now goes on until its items have taken 1.5 ms, or bear out its plan.
 
@@ -40,7 +39,31 @@ and the rest of the burst skips theirs. We reasoned this out and did not measure
 
 ## Measured
 
-With the upper bound alone, `accelerators`, `costly_calls`, `fast_cards` and `heavy_baselines` kept their share of the optimum to four digits (simulated, one seed, processors free).
+All simulated. The share of the optimum, on each scenario's own seed; with `--machines free` in brackets:
+
+| scenario | 0.3.0 | now |
+| --- | --- | --- |
+| `steady` | 0.9962 (0.9962) | 0.9960 (0.9962) |
+| `accelerators` | 0.9348 (0.9376) | the same |
+| `heavy_baselines` | 0.8510 (0.8999) | the same |
+| `costly_calls` | 0.9814 (0.9820) | the same |
+| `bad_estimates` | 0.9916 (0.9907) | 0.9917 (0.9907) |
+| `fast_cards` | 0.9848 (0.9924) | the same |
+| `bidder` | 0.7985 (0.9773) | the same |
+
+We had expected shorter first calls to cost accelerators something. They do not get shorter: the bound asks only for room in the window, which a right policy always has.
+These scenarios state no costs in requests, so they show only that nothing else moved.
+
+The bound costs something where the policy is far too high. Three one-lane hosts with shared calls, whose class's `speed` is understated; lift over the baselines' worth, and requests refused of 8,400 (28,000 at 0.9), on one seed:
+
+| a call costs | allowance | understated | 0.3.0 | now |
+| --- | --- | --- | --- | --- |
+| 2 ms | 0.9 | 10 times; 100 times | 0.398; 0.277 | 0.398; 0.275 |
+| 2 ms | 0.3 | 10 times; 100 times | 0.139; 0.109 | 0.136; 0.047 |
+| 10 ms | 0.9 | 10 times; 100 times | 0.114; 0.020, 40 refused | 0.114; 0.022, 40 refused |
+| 10 ms | 0.3 | 10 times; 100 times | 9 refused; 10 refused | 9 refused; **6,246 refused** |
+
+In the last row baselines fill the allowance even with a right policy. No host can tell that from lists that are about to turn full, so it is a known issue, which a right `speed` or a declared bound ends.
 
 ## What is left
 

@@ -5,4 +5,4 @@
 - **Cause.** A source was believed whole after 32 statements of an unmeasured baseline, whether or not answers had had time to come, or had come.
 - **Fix.** Only requests since its last answer count, and they must span 0.7 s. Until then a statement of over 8 times the policy's figure is planned at that
   figure: at 8 times, the burst still seemed to fill the hosts.
-- **Test.** `HostProbes.ATrulyDearBaseline*`, `HostProbes.OneThatIsBorneOut*`
+- **Test.** `HostProbes.ATrulyDearBaseline*`, `SharedProbes.*`

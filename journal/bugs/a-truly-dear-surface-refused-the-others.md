@@ -6,4 +6,4 @@
   ran whole and spoiled the hosts' pace.
 - **Fix.** Each such request begins with a [short call](a-truly-dear-request-overspends.md). After 32 requests and 0.7 s without an answer the source is
   believed whole, so its baselines run only on trial.
-- **Test.** `HostProbes.ATrulyDearBaseline*`, `HostProbes.OneThatIsBorneOut*`
+- **Test.** `HostProbes.ATrulyDearBaseline*`, `SharedProbes.*`

@@ -292,18 +292,41 @@ TEST_P(HostProbes, SourcesThatComeAndGoTakeFewTurnsAndLeaveOneToAnotherCaller) {
   EXPECT_EQ(ServeStated(15e4F, 15e5F), "deep");
 }
 
-TEST_P(HostProbes, OneThatIsBorneOutSparesTheRestOfItsBurst) {
-  Begin(true, 1, 0.9);
-  calls_.clear();
-  for (int request = 0; request < 20; ++request) {
-    Admit([&](wire::Work& work) {
-      Stated(50, 500)(work);
-      work.set_value(0);
-    });
+using SharedProbes = HostProbes;
+INSTANTIATE_TEST_SUITE_P(, SharedProbes, testing::Values(Calls::kShared));
+
+TEST_P(SharedProbes, OfManyNewSourcesLeaveTheLaneToTheirWork) {
+  for (const auto& [unit, one_caller] : {std::pair{1.F, false}, {1e3F, true}, {1e-3F, true}}) {
+    Begin(false, 1, 0.9);
+    call_ = FromMillis(10);
+    for (int request = 0; request < 100; ++request, RunFor(FromMillis(20))) Admit();
+    RunFor(kWindow);
+    outcomes_.clear();
+    for (int request = 0; request < 500; ++request, RunFor(FromMillis(20))) {
+      const std::string name = std::to_string(request % 50);
+      Admit([&, unit = unit, one_caller = one_caller](wire::Work& work) {
+        Stated(50 * unit, 500 * unit,
+               {.caller = one_caller ? "" : std::string_view(name), .surface = name})(work);
+        work.set_value(0);
+        work.set_trial(false);
+      });
+    }
+    RunFor(kWindow);
+    EXPECT_THAT(outcomes_, testing::Each(testing::Pair(testing::_, "base"))) << unit;
   }
-  RunFor(kWindow);
-  EXPECT_THAT(outcomes_, testing::Each(testing::Pair(testing::_, testing::AnyOf("base", "deep"))));
-  EXPECT_LE(calls_.size(), 25);
+}
+
+TEST_P(HostProbes, ACallThatIsMostlyItsFixedPartIsNotReportedAsDearItems) {
+  if (GetParam() == Calls::kInterruptible) GTEST_SKIP() << "such calls have no fixed part";
+  Begin(false, 1, 0.9);
+  call_ = FromMillis(10);
+  item_us_ = {{"light", 3}, {"heavy", 30}};
+  Adopt(R"(scorers.light.item_cost_us = 3
+      depths.base = { stages = [{ light = 100 }], quality = 1 })");
+  for (int request = 0; request < 100; ++request) Serve();
+  call_ = FromMillis(11);
+  ASSERT_EQ(Serve(Flagged(false, true)), "base");
+  EXPECT_LT(measured_.item_cost_us(kLight), 5) << "by the call's whole excess, it is 13";
 }
 
 // A ranker in the host's process reports no count of items.

@@ -198,6 +198,27 @@ TEST_F(SharedCalls, ManyFullBaselinesAfterOnlyShortOnesKeepToTheBudget) {
   EXPECT_LE(spend_after(1), 1.05);
 }
 
+class KnownBugOfBounds : public SharedCalls {};
+
+// The host cannot tell these baselines from those that are about to take what the policy says.
+TEST_F(KnownBugOfBounds, ADefaultThatIsFarTooHighRefusesSharedBaselinesOnASmallAllowance) {
+  batch_items_ = 8192;
+  call_ = FromMillis(10);
+  item_us_["light"] = 3;
+  const auto refused_with = [this](const char* bound) {
+    Start(1, absl::StrCat("scorers.light = { item_cost_us = 300", bound, R"( }
+        depths.base = { stages = [{ light = 100 }], quality = 1 })"));
+    scheduler_->lanes().SetAllowance(now_, 0.3);
+    for (int request = 0; request < 3000; ++request, RunFor(FromMillis(5))) {
+      if (request == 2000) outcomes_.clear();
+      Admit();
+    }
+    return Refused();
+  };
+  EXPECT_EQ(refused_with(", max_item_cost_us = 10"), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_with(""), 0), "refused_with");
+}
+
 TEST_F(SharedCalls, KeepToTheBudgetAtAnyCostUpToTheDeclaredBound) {
   call_ = FromMillis(1);
   for (const int batch_items : {0, 8192}) {

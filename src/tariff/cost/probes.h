@@ -17,15 +17,17 @@ class Probes {
   // One mean cost.
   struct Figure {
     // Its upper half names the caller, as in `Study.cost_source`.
-    uint64_t source = 0;
+    uint64_t source;
     // A host's key, or kWholeBaseline.
-    int scorer = 0;
+    int scorer;
 
     bool operator==(const Figure&) const = default;
   };
   static constexpr int kWholeBaseline = -1;
   // The source of a host's own figures.
   static constexpr uint64_t kOwn = uint64_t{1} << 32;
+  // Stands for all calls that requests make alone only to be measured.
+  static constexpr Figure kOwnCalls{kOwn << 1, 0};
   static constexpr double kShare = 0.02;
 
   // Costs that no caller stated go by their surface.
@@ -35,7 +37,7 @@ class Probes {
   // `lanes` is the allowance.
   void Charge(Time now, Figure figure, Duration waste, double lanes);
 
-  // A probe has borne out a prior. Until its gateway has heard so, others would only repeat that.
+  // A probe has borne out a prior. Others like it then need none.
   void Confirm(Figure figure, Time until);
   bool Confirmed(Time now, Figure figure) const;
 

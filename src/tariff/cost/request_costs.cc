@@ -1,6 +1,7 @@
 #include "tariff/cost/request_costs.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "tariff/economy/estimate.h"
@@ -15,8 +16,9 @@ constexpr Compute kEstimateWeight{0.2F};
 constexpr Compute kLeastMeasured{1e-4F};
 // A call that surely scored this share of its items is taken to have scored them all.
 constexpr float kNearlyAll = 0.75F;
-// A call's fixed part is known only to about this.
+// A call's fixed part is known only to about this, or to this share of it.
 constexpr Compute kTimingError{0.2F};
+constexpr float kFixedError = 0.15F;
 // A probe bears out its plan if an item takes at most this many times as long.
 constexpr float kTolerated = 2;
 
@@ -38,6 +40,7 @@ RequestCosts::RequestCosts(const Pipeline& pipeline, const wire::Work& work, con
       line.statement = study.stated_cost(scorer);
     line.prior = Has(study.probed_scorers(), scorer);
     if (Has(study.timed_scorers(), scorer)) line.next = Next::kTimed;
+    line.disputed = line.prior && line.usual > Compute{};
     if (line.prior) line.next = Next::kProbe;
     probes_ = probes_ || line.prior;
   }
@@ -105,8 +108,9 @@ RequestCosts::Sizing RequestCosts::SizingOf(int scorer, bool optional) const {
   return sizing;
 }
 
-// A gateway applies what is reported to lists of any length. If few items came back, an item's cost is known
-// only to lie between two bounds, and a forecast moves no further than to the nearer one.
+// A gateway applies what is reported to lists of any length. If few items came back, or the call was mostly
+// its fixed part, an item's cost is known only to lie between two bounds, and a forecast moves no further
+// than to the nearer one.
 std::optional<Compute> RequestCosts::Interpret(const Scored& call, const Timing& timing) {
   Line& line = lines_[call.scorer];
   const auto scored = static_cast<float>(call.items);
@@ -114,7 +118,9 @@ std::optional<Compute> RequestCosts::Interpret(const Scored& call, const Timing&
   const Compute planned = plan_.item[call.scorer];
   const Compute at_least = timing.items_took / scored;
   const Compute at_most = Compute{Millis(call.took)} / (few ? timing.fewest_items : scored);
-  const Compute each = few ? std::max(at_least, std::min(planned, at_most)) : at_least;
+  const Compute error = callers_costs_ ? (at_most - at_least) * kFixedError : Compute{};
+  const Compute each = few ? std::max(at_least, std::min(planned, at_most))
+                           : std::clamp(planned, at_least - error, at_least + error);
   if (line.next == Next::kProbe) {
     line.most = at_most;
     // A call that is brief, or mostly its fixed part, shows little. But no longer one can follow the end of a
@@ -126,7 +132,7 @@ std::optional<Compute> RequestCosts::Interpret(const Scored& call, const Timing&
   line.next = Next::kAnyCall;
   // Bounds that only fail to refute a forecast are no news, unless it was a prior.
   if (few && each == planned && !line.prior) return std::nullopt;
-  return few ? each * scored : timing.items_took;
+  return few || callers_costs_ ? each * scored : timing.items_took;
 }
 
 bool RequestCosts::OnCall(const Scored& call) {
@@ -160,22 +166,26 @@ void RequestCosts::Report(v1::Measured& measured) const {
   }
 }
 
+bool RequestCosts::ShowsUnit() const {
+  const Line& first = lines_[first_scorer()];
+  return !first.prior || first.timed;
+}
+
+Compute RequestCosts::Stated(int scorer) const {
+  const Line& first = lines_[first_scorer()];
+  const Compute shown = plan_.item[first_scorer()] / first.discount / first.pace;
+  const Compute unit = ShowsUnit() && first.statement > 0 ? shown / first.statement : Compute{1e-3F};
+  return std::min(unit * lines_[scorer].statement, Compute{kMaxItemCostUs * 1e-3F});
+}
+
 bool RequestCosts::MeterStatements(DepthSet allowed, bool past_first, FindRoom find_room) {
-  const int first = catalog().depths()[kBaseline].stages.front().scorer;
-  const Line& shown = lines_[first];
-  const bool known = !shown.prior || shown.timed;
-  // Milliseconds at speed 1 for each of the caller's units, which should be microseconds.
-  const float unit = known && shown.statement > 0
-                         ? plan_.item[first].amount / shown.discount / shown.pace / shown.statement
-                         : 1e-3F;
   bool changed = false;
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     Line& line = lines_[scorer];
-    if (!AwaitsProbe(scorer) || line.metered || (scorer != first && !known && !past_first)) continue;
+    if (!AwaitsProbe(scorer) || line.metered || (scorer != first_scorer() && !ShowsUnit() && !past_first))
+      continue;
     line.metered = true;
-    const Compute stated = line.usual > Compute{}
-                               ? line.usual
-                               : Compute{std::min(line.statement * unit, kMaxItemCostUs * 1e-3F)};
+    const Compute stated = line.usual > Compute{} ? line.usual : Stated(scorer);
     const Compute item = stated * line.pace;
     line.usual = {};
     if (item <= std::max(line.estimate * line.pace, kShortCall)) continue;
@@ -188,10 +198,23 @@ bool RequestCosts::MeterStatements(DepthSet allowed, bool past_first, FindRoom f
   return changed;
 }
 
-void RequestCosts::Trust(int scorer) {
-  lines_[scorer].most = lines_[scorer].usual = {};
-  lines_[scorer].prior = false;
-  lines_[scorer].next = Next::kAnyCall;
+bool RequestCosts::StatesThePrior(int scorer) const {
+  const Line& line = lines_[scorer];
+  const float times = line.statement > 0 ? Stated(scorer) / line.estimate : 1;
+  return !line.disputed && times <= kTolerated && times >= 1 / kTolerated;
+}
+
+void RequestCosts::Trust(int scorer, bool timed) {
+  Line& line = lines_[scorer];
+  if (std::exchange(line.prior, false)) line.most = line.usual = {};
+  line.next = timed ? Next::kTimed : Next::kAnyCall;
+}
+
+// Statements are alike within a factor of four, which is well within what the meter leaves room for.
+Probes::Figure RequestCosts::PriorOf(int scorer) const {
+  const Line& line = lines_[scorer];
+  const auto size = static_cast<uint8_t>(line.statement > 0 ? std::ilogb(line.statement) | 1 : 0);
+  return {(line.disputed ? source_ : source_ >> 32 << 32) ^ size, line.key};
 }
 
 void RequestCosts::Discount(int scorer, float share) {

@@ -62,6 +62,7 @@ class RequestCosts {
   // Whether no other call of the request may run beside this scorer's next.
   bool Awaited(int scorer) const { return lines_[scorer].next != Next::kAnyCall; }
 
+  int first_scorer() const { return catalog().depths()[kBaseline].stages.front().scorer; }
   ScorerKey key(int scorer) const { return lines_[scorer].key; }
   // Its costs come from its caller, and its gateway corrects them by what the answer reports.
   bool callers_costs() const { return callers_costs_; }
@@ -93,13 +94,16 @@ class RequestCosts {
   // in the unit that the baseline's first scorer shows, which the others await unless it is `past_first`.
   // Only scorers of the baseline or the `allowed` depths count. Returns whether Reprice must follow.
   bool MeterStatements(DepthSet allowed, bool past_first, FindRoom find_room);
-  // Another request's probe has borne that prior out.
-  void Trust(int scorer);
+  // Its caller's statement, read in the same way, is about the prior.
+  bool StatesThePrior(int scorer) const;
+  // Takes the estimate as it is, with no probe. If it is still to be `timed`, its first call is its own.
+  void Trust(int scorer, bool timed);
   // Probes the scorer by planning at this share of its cost, or at 1 does not. Reprice must follow.
   void Discount(int scorer, float share);
   bool Discounted(int scorer) const { return lines_[scorer].discount < 1; }
-  // What a prior of this scorer stands for, and what a probe of it is charged to.
-  Probes::Figure PriorOf(int scorer) const { return {source_, key(scorer)}; }
+  // Equal for priors that one probe bears out together: those of a caller's like statements.
+  Probes::Figure PriorOf(int scorer) const;
+  // What a probe of this scorer is charged to.
   Probes::Figure DebtorOf(int scorer) const;
   // Whether it was probed, and turned out dearer than the plan, or never showed that it was not.
   bool Refuted(int scorer) const {
@@ -137,6 +141,8 @@ class RequestCosts {
     Next next = Next::kAnyCall;
     // The gateway asked for a probe.
     bool prior = false;
+    // That is in spite of what it has measured of this source.
+    bool disputed = false;
     // Its statement has been put to the meter.
     bool metered = false;
     // A call of its own has shown its cost; and that was within the first plan.
@@ -146,6 +152,9 @@ class RequestCosts {
 
   const Catalog& catalog() const { return pipeline_->catalog(); }
   bool InBaseline(int scorer) const { return Has(catalog().Using(scorer), kBaseline); }
+  bool ShowsUnit() const;
+  // Of one item, as its caller said: in the unit that the first scorer shows, or else in microseconds.
+  Compute Stated(int scorer) const;
   Compute ItemOfFullList(int scorer, bool optional) const;
   // The time that a call's items are taken to have needed, or nothing if the call does not show it.
   std::optional<Compute> Interpret(const Scored& call, const Timing& timing);

@@ -122,8 +122,8 @@ Compute Job::CostOf(int depth) const {
   return progress_.Remaining(catalog().depths()[depth], costs_.plan()).value_or(Compute{});
 }
 
-void Job::Trust(int scorer) {
-  costs_.Trust(scorer);
+void Job::Trust(int scorer, bool timed) {
+  costs_.Trust(scorer, timed);
   Refresh();
 }
 

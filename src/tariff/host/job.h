@@ -99,7 +99,7 @@ class Job : public std::enable_shared_from_this<Job> {
   // Takes up a new pace, for the scorers that it has not tried itself.
   void Reprice(const Pace& pace);
   // These five are for probes, and number scorers as the job's own catalog does.
-  void Trust(int scorer);
+  void Trust(int scorer, bool timed);
   void Forgo(DepthSet depths);
   // Comes after each call too, since the first scorer shows the unit of the others.
   void MeterStatements(const Pace& pace, RequestCosts::FindRoom find_room);

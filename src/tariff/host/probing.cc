@@ -13,8 +13,10 @@ constexpr float kDepthShare = 0.8F;
 constexpr float kLongestItem = 0.25F;
 constexpr float kQuietItems = 10;
 constexpr float kItemOverrun = 1.5F;
-// In deadlines: a gateway has a request's answer by then.
-constexpr int kConfirmedFor = 2;
+// What a probe has shown of a caller's statements holds this long.
+constexpr Duration kConfirmedFor = std::chrono::seconds(10);
+// A probe makes about this many calls more than its work needs.
+constexpr float kExtraCalls = 3;
 // The source's next request should come within this time. More is saved than its item needs, since depth
 // comes in bursts.
 constexpr Duration kSavesFor = std::chrono::seconds(3);
@@ -28,18 +30,33 @@ bool Scheduler::HasRoomFor(Time now, Compute item) {
   return lanes_.ForBaselines(now, FromMillis(needed.amount) + Duration(1), needed) >= item * kItemOverrun;
 }
 
+// Even a probe that is borne out wastes its calls' fixed parts. So one that only teaches a gateway, and
+// guards against no statement, is left out when it is not its turn.
 bool Scheduler::ProbePriors(Time now, Job& job) {
   const RequestCosts& costs = job.costs();
-  for (int scorer = 0; costs.probes() && scorer < job.catalog().scorer_count(); ++scorer) {
-    if (!costs.AwaitsProbe(scorer)) continue;
+  if (!costs.callers_costs()) return true;
+  Compute fixed;
+  for (int offset = 0; offset < job.catalog().scorer_count(); ++offset) {
+    // The first scorer shows the unit of the others.
+    const int scorer = (costs.first_scorer() + offset) % job.catalog().scorer_count();
+    if (!costs.Awaited(scorer)) continue;
     const DepthSet depths = job.catalog().Using(scorer);
-    if (probes_.Confirmed(now, costs.PriorOf(scorer))) {
-      job.Trust(scorer);
-    } else if (!probes_.MayRun(now, costs.DebtorOf(scorer))) {
+    const bool prior = costs.AwaitsProbe(scorer);
+    if (prior && !probes_.MayRun(now, costs.DebtorOf(scorer))) {
       if (Has(depths, kBaseline)) return false;
       job.Forgo(depths);
+      continue;
     }
+    const bool confirmed = prior && probes_.Confirmed(now, costs.PriorOf(scorer));
+    if (prior && !confirmed && !costs.StatesThePrior(scorer)) continue;
+    const Compute its_fixed = pace_.Fixed(costs.key(scorer));
+    const bool turn = its_fixed == Compute{} || probes_.MayRun(now, Probes::kOwnCalls);
+    if (turn) fixed = std::max(fixed, its_fixed);
+    if (confirmed || !turn) job.Trust(scorer, turn);
   }
+  if (fixed > Compute{})
+    probes_.Charge(now, Probes::kOwnCalls, FromMillis(fixed.amount * kExtraCalls),
+                   lanes_.allowance() * lanes_.count());
   return true;
 }
 
@@ -102,12 +119,12 @@ void Scheduler::ProbeStaleScorers(Time now, Job& job) {
 }
 
 void Scheduler::OnPriorBorneOut(Time now, Probes::Figure prior) {
-  probes_.Confirm(prior, now + kConfirmedFor * deadline_);
+  probes_.Confirm(prior, now + kConfirmedFor);
   for (const JobPtr& job : jobs_.all()) {
     const RequestCosts& costs = job->costs();
     for (int scorer = 0; costs.probes() && scorer < job->catalog().scorer_count(); ++scorer) {
       if (costs.AwaitsProbe(scorer) && costs.PriorOf(scorer) == prior && !job->on_a_lane())
-        job->Trust(scorer);
+        job->Trust(scorer, false);
     }
     MeterStatements(now, job);
   }

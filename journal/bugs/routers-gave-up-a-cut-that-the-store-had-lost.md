@@ -17,6 +17,10 @@ A tip names the version that it describes. Otherwise a host that had just taken 
 
 Reading the code showed that a router which said hello before it had a version erased its own entry with each message. Its hello now counts only while it has that version.
 
+A second check found that such hosts kept their version, but still took their share of a divided budget from the restarted matchers: 1.9 times the cut. A matcher now sends
+such a host an empty tip, and the host then takes no more than its own plan gives it. That can take a second, since the matcher first makes a read. The first try had the host compare
+version numbers by itself, and left 1.84 times the cut until the store had counted past: the new history uses the very numbers that the host has lately held.
+
 **Weighed, and not built.** The tip in the slice itself would change the digest that coordinators of 0.3.0 sign, so new matchers' slices would fail the hosts' check.
 To refill the store from a router would let a router's key choose the policy.
 

@@ -64,6 +64,13 @@ TEST_F(NodesAheadOfTheStore, HostsKeepALostCutAndStayNamedThoughEverythingElseRe
   ExpectNamedUntilARestore(held, "east/gen2/0");
 }
 
+TEST_F(NodesAheadOfTheStore, HostsTakeNoLargerShareFromTheOtherHistory) {
+  LoseACutAndCountPastIt({Kind::kCoordinator, Kind::kMatcher, Kind::kGateway});
+  for (int step = 0; step < 3; ++step) SetBudget(0.85 - step * 0.01);
+  RunFor(4s);
+  EXPECT_LE(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.4);
+}
+
 TEST_F(NodesAheadOfTheStore, NoneIsNamedAfterARestoreOfAnEarlierBackup) {
   const wire::State backup = store().newest()->state();
   SetBudget(0.4);

@@ -109,6 +109,9 @@ double Allowance::From(size_t seat) const {
     const double loan = then == lately_planned_.end() ? 0 : std::max(0.0, share - then->second);
     share = std::min(share, planned_ + loan);
   }
+  // A matcher of another history divides another budget.
+  if (giver != nullptr && giver->beat.has_tip() && giver->beat.tip().version() == 0)
+    share = std::min(share, planned_);
   return std::min(highest_allowance_, share / lanes_);
 }
 

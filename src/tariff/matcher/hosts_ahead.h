@@ -35,6 +35,11 @@ class HostsAhead {
     leads_ = std::move(leads);
     return asks;
   }
+  bool Has(const Peer& host, const Snapshot& own) const {
+    const auto lead = leads_.find(host.link);
+    return DivergesFrom(own, host.tip()) ||
+           (lead != leads_.end() && lead->second.lost && lead->second.version == host.version);
+  }
   // The last read that it started has ended, and left it with that version.
   void OnRead(Version own) {
     for (auto& [link, lead] : leads_) lead.lost = lead.lost || (lead.asked && lead.version > own);

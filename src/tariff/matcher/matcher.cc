@@ -341,6 +341,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
                      !strays_.MayHaveStrayed(peer.hello));
     if (trusted_) pledges_.Give(now, peer, beat);
     roster_.StateTerms(now, peer, beat);
+    if (beat.share() > 0 && hosts_ahead_.Has(peer, *snapshot())) beat.mutable_tip()->Clear();
     return;
   }
   beat.set_reaches_control(ReachesControl(now));

@@ -10,6 +10,8 @@ namespace tariff {
 namespace {
 
 constexpr Duration kGuidanceLapse = std::chrono::seconds(5);
+// A second. The learner asks the whole fleet for half as many, but learns of a surge only seconds later.
+constexpr double kMostSamples = 4000;
 constexpr Duration kFresh = FromMillis(600);
 
 bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
@@ -51,7 +53,8 @@ void Observer::AddMeanGains(Time now) {
 }
 
 bool Observer::Draw(bool rare) {
-  return guidance_.answer_share() > 0 && random_.Uniform() < KeptShare(guidance_.answer_share(), rare);
+  ++drawn_;
+  return AnswerShare() > 0 && random_.Uniform() < KeptShare(AnswerShare(), rare);
 }
 
 wire::Sample Observer::Describe(const wire::Work& work, int depth) {
@@ -106,7 +109,7 @@ void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& 
   const wire::Study& study = work.study();
   if (measured.item_cost_us_size() != catalog().scorer_count() || !(guidance_.answer_share() > 0)) return;
   wire::Sample sample = Describe(work, depth);
-  sample.set_weight(1 / KeptShare(guidance_.answer_share(), sample.explored()));
+  sample.set_weight(1 / KeptShare(AnswerShare(), sample.explored()));
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const float supplied = study.supplied_cost_us().empty() ? catalog().scorers()[scorer].item_cost_us
                                                             : study.supplied_cost_us(scorer);
@@ -177,6 +180,10 @@ bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) 
 void Observer::Tick(Time now, MeshRole& mesh) {
   if (now >= guided_at_ + kGuidanceLapse) guidance_.Clear();
   clock_ = ClockAfter(heard_clock_, now - clock_heard_at_);
+  const double allowed =
+      kMostSamples * Seconds(std::clamp(now - std::exchange(ticked_at_, now), FromMillis(1), kGuidanceLapse));
+  affordable_ =
+      static_cast<float>(allowed / std::max(allowed, static_cast<double>(std::exchange(drawn_, 0))));
   AddMeanGains(now);
   std::vector<const Peer*> coordinators;
   for (const Peer* peer : mesh.peers()) {

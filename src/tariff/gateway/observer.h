@@ -39,6 +39,7 @@ class Observer {
 
  private:
   const Catalog& catalog() const { return snapshot_->catalog(); }
+  float AnswerShare() const { return std::min(guidance_.answer_share(), affordable_); }
   std::optional<int> DepthOf(const wire::Work& work, const v1::Answer& answer) const;
   wire::Sample Describe(const wire::Work& work, int depth);
   void AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer);
@@ -51,6 +52,10 @@ class Observer {
   MeanGains supplied_;
   wire::Guidance guidance_;
   Time guided_at_ = kLongAgo;
+  // Requests since the last tick, and the share of them that a gateway has the time to sample.
+  uint64_t drawn_ = 0;
+  Time ticked_at_ = kLongAgo;
+  float affordable_ = 1;
   // The learner's clock, which outlasts its guidance: as last heard, and as of the last tick.
   uint64_t heard_clock_ = 0;
   Time clock_heard_at_;

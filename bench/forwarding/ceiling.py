@@ -82,6 +82,7 @@ def arguments() -> argparse.ArgumentParser:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--full", action="store_true", help="also run at 0.7, 1.25 and 2 times it")
     parser.add_argument("--rates", type=int, nargs="*", help="run at these rates, and do not search")
+    parser.add_argument("--in-flight", type=int, help="with --rates: a closed loop, which cannot overload")
     parser.add_argument("--deadline-ms", type=int, default=180)
     parser.add_argument("--lanes", type=int, default=4)
     parser.add_argument("--speed", type=float, default=1000, help="at 1000 a baseline takes 3 us")

@@ -26,6 +26,7 @@ struct Flags {
   int connections = 4;
   double deadline_ms = 180;
   size_t payload_bytes = 0;
+  uint64_t in_flight = UINT64_MAX;
 };
 
 int64_t Quantile(std::vector<Duration> times, double share) {
@@ -75,7 +76,7 @@ class Load {
 
   void Arrive(Time now) {
     for (; next_at_ <= now; next_at_ += FromSeconds(std::exponential_distribution(flags_.rate)(random_))) {
-      Send(next_at_);
+      if (last_id_ - ended_ < flags_.in_flight) Send(next_at_);
       // As the library does between requests from a user's threads.
       loop_.KeepDeadlines();
     }
@@ -96,6 +97,7 @@ class Load {
     sent_ += due >= count_from_ ? 1 : 0;
     const Time deadline = due + FromMillis(flags_.deadline_ms);
     const auto done = [this, due, deadline](Time now, v1::RankResponse&& response) {
+      ++ended_;
       if (due < count_from_) return;
       if (!response.has_answer()) {
         refusals_.push_back(now - due);
@@ -114,6 +116,7 @@ class Load {
                                   v1::RankResponse response;
                                   if (bytes.ok() && response.ParseFromString(*bytes))
                                     return done(now, std::move(response));
+                                  ++ended_;
                                   if (due >= count_from_)
                                     failures_[bytes.status().ToString()].push_back(now - due);
                                 });
@@ -129,6 +132,7 @@ class Load {
   Time next_at_;
   Time count_from_;
   uint64_t last_id_ = 0;
+  uint64_t ended_ = 0;
   uint64_t sent_ = 0;
   uint64_t late_ = 0;
   std::vector<Duration> answers_;
@@ -147,11 +151,12 @@ int main(int argc, char** argv) {
   app.add_option("--certs", flags.certs, "Folder of credentials; without it, calls are plaintext");
   app.add_option("--mode", flags.mode, "Plain calls, or the client library")
       ->check(CLI::IsMember({"unary", "stream"}));
-  app.add_option("--rate", flags.rate, "Requests a second")->check(CLI::Range(1, 500'000));
+  app.add_option("--rate", flags.rate, "Requests a second")->check(CLI::Range(1, 5'000'000));
   app.add_option("--seconds", flags.seconds, "After a second to warm up")->check(CLI::Range(1, 3600));
   app.add_option("--connections", flags.connections)->check(CLI::Range(1, 10'000));
   app.add_option("--deadline-ms", flags.deadline_ms)->check(CLI::PositiveNumber);
   app.add_option("--payload-bytes", flags.payload_bytes);
+  app.add_option("--in-flight", flags.in_flight, "Skip the arrivals that find this many requests open");
   CLI11_PARSE(app, argc, argv);
   tariff::Load(flags).Run();
 }

@@ -183,6 +183,7 @@ class Rig:
                        "--rate", round(rate / len(callers)),
                        "--connections", 1 if mode == "stream" else 2,
                        "--target", self.targets[index % len(self.targets)]]
+            command += ["--in-flight", self.flags.in_flight // len(callers)] if self.flags.in_flight else []
             command += [] if self.flags.plaintext else ["--certs", self.certs]
             loads.append(popen(["taskset", "-c", *cores([place]), *command], stdout=subprocess.PIPE,
                                stderr=subprocess.DEVNULL, text=True))

@@ -50,7 +50,8 @@ TEST(ByteQueue, GivesBackWhatWasPutInHoweverItIsTaken) {
     std::string bytes(random() % (random() % 4 == 0 ? 40'000 : 50), static_cast<char>(step));
     if (random() % 2 == 0) {
       expected += bytes;
-      random() % 2 == 0 ? queue.Append(bytes) : queue.Adopt(std::move(bytes));
+      random() % 2 == 0 ? queue.Append(bytes)
+                        : static_cast<void>(std::ranges::copy(bytes, queue.Extend(bytes.size()).begin()));
     } else {
       bytes.resize(queue.Take(bytes));
       ASSERT_TRUE(expected.starts_with(bytes)) << step;

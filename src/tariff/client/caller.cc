@@ -58,6 +58,9 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void OnState(Time /*now*/, LinkId /*link*/, SnapshotPtr /*snapshot*/) override {}
   Time NextWake() const override { return std::min({dispatcher_.NextWake(), ping_at_, dialer_.NextWake()}); }
   void OnWake(Time now) override;
+  void Expect(std::span<const uint64_t> ids) const override {
+    dispatcher_.requests().Prefetch(ids, sizeof(Request));
+  }
   bool Expire(Time now) override { return dispatcher_.Expire(now); }
   Duration BatchPeriod() const override { return rhythm().batch; }
   bool Serving() const override { return std::ranges::any_of(gateways_.all(), &Gateway::usable); }

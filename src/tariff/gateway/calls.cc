@@ -24,7 +24,7 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
   call.caller = caller;
   call.caller.call = call.id;
   if (!caller.provisional) plain_until_ = std::max(plain_until_, due);
-  parts_.streams.OnOpen(call.caller);
+  parts_.streams.OnOpen(call.caller, dispatcher_.requests());
   return call;
 }
 
@@ -149,6 +149,16 @@ float Calls::Shed(Time now) {
     if (((serving >> region) & 1) != 0) least = std::min(least, pressures_.at(region).Shed(now));
   }
   return least;
+}
+
+void Calls::Expect(std::span<const uint64_t> ids) const {
+  dispatcher_.requests().Prefetch(ids, sizeof(Inquiry));
+  absl::InlinedVector<LinkId, 32> unary;
+  for (const uint64_t id : ids) {
+    const auto* call = static_cast<const Inquiry*>(dispatcher_.requests().Find(id));
+    if (call != nullptr && !call->caller.provisional) unary.push_back(call->caller.stream);
+  }
+  parts_.streams.Prepare(unary);
 }
 
 void Calls::OnReply(Time now, Peer& matcher, wire::Reply& reply) {

@@ -65,6 +65,8 @@ class Calls final : private Dispatcher::Hop {
   void Reject(Time now, Inquiry& call, std::string error);
   // Its caller no longer wants it.
   void Cancel(Time now, uint64_t id);
+  // As Role::Expect.
+  void Expect(std::span<const uint64_t> ids) const;
   void OnReply(Time now, Peer& matcher, wire::Reply& reply);
 
   const Pressure& pressure(int region) const { return pressures_.at(region); }

@@ -7,6 +7,7 @@
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/router_role.h"
+#include "tariff/mesh/spares.h"
 
 namespace tariff {
 namespace {
@@ -47,6 +48,7 @@ class Gateway final : public RouterRole {
     kept_up_at_ = reported_at_ = now;
     keys_ = Random(Unique(config_.seed, now));
   }
+  void Expect(std::span<const uint64_t> ids) const override { calls_.Expect(ids); }
   bool Expire(Time now) override { return calls_.dispatcher().Expire(now); }
   Time NextExactWake() const override { return std::min(calls_.NextPlainDue(), reports_.NextWake()); }
   bool Serving() const override { return streams_.news().serving; }
@@ -225,6 +227,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   call.waits = !keeps_time;
   call.may_bounce = request->may_bounce();
   call.earlier_casualties = StatedCasualties(request->casualties());
+  call.message.set_allocated_work(SpareWork().release());
   wire::Work& work = *call.message.mutable_work();
   // A caller that repeats a key by mistake must not get another user's answer.
   const uint64_t asker = Random::Mix(Random::Mix(request->user_id()) + request->request_id());

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "tariff/mesh/prefetch.h"
+
 namespace tariff {
 namespace {
 
@@ -50,7 +52,7 @@ void Streams::TellSome(Time now) {
 
 Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
   std::unique_ptr<Stream>& stream = streams_[link];
-  if (!stream) stream = std::make_unique<Stream>(Stream{.link = link});
+  if (!stream) (stream = std::make_unique<Stream>())->link = link;
   if (wants_pulses && !stream->place) {
     stream->place = pulsed_.size();
     pulsed_.push_back(stream.get());
@@ -101,18 +103,16 @@ void Streams::OnRanked(Time now, LinkId link, const v1::RankRequest& request, fl
     Pulse(now, stream, 0);
 }
 
-void Streams::OnOpen(const Addressee& caller) {
-  Open(caller.stream, false).calls.emplace(caller.tag, caller.call);
+void Streams::OnOpen(const Addressee& caller, const OpenRequests& open) {
+  std::optional<TaggedCalls>& calls = Open(caller.stream, false).calls;
+  if (!calls) calls.emplace(open);
+  calls->Add(caller.tag, caller.call);
 }
 
-std::vector<uint64_t> Streams::CallsOf(LinkId link, uint64_t tag) const {
+std::vector<uint64_t> Streams::CallsOf(LinkId link, uint64_t tag) {
   const auto stream = streams_.find(link);
-  if (stream == streams_.end()) return {};
-  const auto& open = stream->second->calls;
-  std::vector<uint64_t> calls;
-  for (auto call = open.lower_bound({tag, 0}); call != open.end() && call->first == tag; ++call)
-    calls.push_back(call->second);
-  return calls;
+  if (stream == streams_.end() || !stream->second->calls) return {};
+  return stream->second->calls->With(tag);
 }
 
 std::vector<uint64_t> Streams::OnGone(LinkId link) {
@@ -124,10 +124,14 @@ std::vector<uint64_t> Streams::OnGone(LinkId link) {
     // The one that moved may have missed its turn.
     if (untold_ > 0) untold_ = pulsed_.size();
   }
-  std::vector<uint64_t> calls;
-  for (const auto& [tag, call] : gone.mapped()->calls) calls.push_back(call);
-  std::ranges::sort(calls);
-  return calls;
+  return gone.mapped()->calls ? gone.mapped()->calls->All() : std::vector<uint64_t>();
+}
+
+void Streams::Prepare(std::span<const LinkId> links) const {
+  for (const LinkId link : links) {
+    if (const auto found = streams_.find(link); found != streams_.end()) Prefetch(*found->second);
+  }
+  network_.Prepare(links);
 }
 
 void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&& message) {
@@ -137,7 +141,7 @@ void Streams::Respond(Time now, const Addressee& to, bool first, wire::Message&&
   if (to.provisional && first) stream.pulser.Paid();
   stream.pulser.Spoke(now);
   v1::RankResponse& response = *message.mutable_response();
-  if (!response.provisional()) stream.calls.erase({to.tag, to.call});
+  if (!response.provisional() && to.call != 0) stream.calls->Remove(to.tag, to.call);
   response.set_request_id(to.request_id);
   response.set_tag(to.tag);
   response.set_received(stream.received);

@@ -2,11 +2,12 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
-#include "absl/container/btree_set.h"
-#include "absl/container/flat_hash_map.h"
 #include "tariff/gateway/shed_share.h"
+#include "tariff/gateway/tagged_calls.h"
+#include "tariff/mesh/link_map.h"
 #include "tariff/mesh/upstream.h"
 
 namespace tariff {
@@ -58,12 +59,14 @@ class Streams {
   Duration ShortestTimeout(LinkId link) { return Open(link, false).shortest_timeout; }
   // `rank` is where a request of that link stands in the order of shedding.
   void OnRanked(Time now, LinkId link, const v1::RankRequest& request, float rank);
-  // Notes a call that a cancel with its tag would mean. Callers need not make tags unique.
-  void OnOpen(const Addressee& caller);
-  std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag) const;
+  // Notes a call that a cancel with its tag would mean. It is among `open` until its final response.
+  void OnOpen(const Addressee& caller, const OpenRequests& open);
+  std::vector<uint64_t> CallsOf(LinkId link, uint64_t tag);
   // Returns its open calls.
   std::vector<uint64_t> OnGone(LinkId link);
 
+  // A hint, for the processor's cache: these are about to be responded to.
+  void Prepare(std::span<const LinkId> links) const;
   // `first` is whether the request has had no response before.
   void Respond(Time now, const Addressee& to, bool first, wire::Message&& message);
   // Tells a caller that takes pulses that it had better try another gateway too.
@@ -84,7 +87,8 @@ class Streams {
     uint64_t told = 0;
     ShedShare shed_share;
     float told_shed_share = 0;
-    absl::btree_set<std::pair<uint64_t, uint64_t>> calls;  // tag and call
+    // From its first call.
+    std::optional<TaggedCalls> calls;
     // Its place in `pulsed_`.
     std::optional<size_t> place;
   };
@@ -95,7 +99,7 @@ class Streams {
   void Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse = {}, uint32_t casualties = 0);
 
   Network& network_;
-  absl::flat_hash_map<LinkId, std::unique_ptr<Stream>> streams_;
+  LinkMap<std::unique_ptr<Stream>> streams_;
   // The streams that want pulses.
   std::vector<Stream*> pulsed_;
   Duration deadline_ = std::chrono::seconds(1);

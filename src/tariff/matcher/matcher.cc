@@ -84,6 +84,9 @@ class Matcher final : public RouterRole {
     drain_at_ = std::min(drain_at_, now);
     Announce(now);
   }
+  void Expect(std::span<const uint64_t> ids) const override {
+    orders_.dispatcher().requests().Prefetch(ids, sizeof(Order));
+  }
   bool Drained() const override {
     return drain_at_ != kNever && surveyed_at_ >= drain_at_ + kDrainNotice && orders_.size() == 0;
   }

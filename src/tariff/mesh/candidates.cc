@@ -34,7 +34,12 @@ UnknownFieldSet& UnknownsOf(v1::RankRequest& request) {
 }
 
 bool HasUnknowns(const v1::RankRequest& request) {
-  return !v1::RankRequest::GetReflection()->GetUnknownFields(request).empty();
+  static const google::protobuf::Reflection* const reflection = v1::RankRequest::GetReflection();
+  return !reflection->GetUnknownFields(request).empty();
+}
+
+void DropUnknowns(v1::RankRequest& request) {
+  if (HasUnknowns(request)) UnknownFieldSet().Swap(&UnknownsOf(request));
 }
 
 void Append(std::string&& part, std::string& whole) {
@@ -96,6 +101,12 @@ void SelectRows(const List& all, int rows, std::span<const int> positions, List&
 }  // namespace
 
 bool ParseAroundCandidates(std::string_view bytes, v1::RankRequest& request) {
+  // Every spelling of the tag begins with this byte.
+  if (bytes.find(static_cast<char>(kTag | 0x80)) == std::string_view::npos) {
+    if (!request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return false;
+    DropUnknowns(request);
+    return true;
+  }
   request.Clear();
   std::optional<std::string> candidates;
   size_t unparsed = 0;
@@ -114,7 +125,7 @@ bool ParseAroundCandidates(std::string_view bytes, v1::RankRequest& request) {
     unparsed = input.CurrentPosition();
   }
   if (!Merge(bytes.substr(unparsed), request)) return false;
-  if (HasUnknowns(request)) UnknownFieldSet().Swap(&UnknownsOf(request));
+  DropUnknowns(request);
   if (candidates) UnknownsOf(request).AddLengthDelimited(kField)->swap(*candidates);
   return true;
 }

@@ -6,7 +6,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/blame.h"
-#include "tariff/mesh/requests.h"
+#include "tariff/mesh/request_table.h"
 #include "tariff/mesh/retry_budget.h"
 #include "tariff/mesh/upstream.h"
 

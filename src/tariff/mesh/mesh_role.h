@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/layouts.h"
+#include "tariff/mesh/link_map.h"
 #include "tariff/mesh/signatures.h"
 #include "tariff/mesh/upstream.h"
 
@@ -194,7 +195,7 @@ class MeshRole : public virtual Role {
   Dialer dialer_;
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   // Each unary call is a link, so these are kept light.
-  absl::flat_hash_map<LinkId, Credential> callers_;
+  LinkMap<Credential> callers_;
   std::vector<Peer*> peers_;
   std::vector<Peer*> coordinators_;
   std::vector<LinkId> greeting_;  // open, and not yet up

@@ -2,17 +2,13 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <deque>
-#include <memory>
 #include <optional>
-#include <queue>
 #include <utility>
-#include <vector>
 
 #include "absl/container/inlined_vector.h"
-#include "absl/functional/function_ref.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/role.h"
+#include "tariff/mesh/spares.h"
 
 namespace tariff {
 
@@ -70,7 +66,7 @@ struct Attempt {
 
 // A request in flight at one hop. Each role adds what it needs.
 struct OpenRequest {
-  virtual ~OpenRequest() = default;
+  virtual ~OpenRequest() { Recycle(message); }
 
   // The latest attempt on the link, or null.
   const Attempt* On(LinkId link) const {
@@ -114,80 +110,6 @@ struct OpenRequest {
   Time resend_at = kNever;
   // If it is short, when this node last came late to its timer.
   Time stalled_at = kLongAgo;
-};
-
-// Requests in flight, by id and by two timers. Each is closed when it is due at the latest, which is what
-// keeps anything from leaking.
-class OpenRequests {
- public:
-  // Ids start at 1. The reference holds until Close.
-  template <class Request>
-  Request& Open(Time due) {
-    auto& request = static_cast<Request&>(*slots_.emplace_back(std::make_unique<Request>()));
-    request.id = first_id_ + slots_.size() - 1;
-    SetDue(request, due);
-    ++size_;
-    return request;
-  }
-  OpenRequest* Find(uint64_t id) const {
-    return id >= first_id_ && id - first_id_ < slots_.size() ? slots_[id - first_id_].get() : nullptr;
-  }
-  std::unique_ptr<OpenRequest> Close(uint64_t id) {
-    std::unique_ptr<OpenRequest> closed = std::move(slots_[id - first_id_]);
-    --size_;
-    for (; !slots_.empty() && !slots_.front(); ++first_id_) slots_.pop_front();
-    Prune(by_due_, &OpenRequest::due);
-    Prune(by_resend_, &OpenRequest::resend_at);
-    return closed;
-  }
-  size_t size() const { return size_; }
-  void ForEach(absl::FunctionRef<void(OpenRequest&)> visit) {
-    for (const auto& request : slots_) {
-      if (request) visit(*request);
-    }
-  }
-  // The ids of those that have an open attempt on the link.
-  std::vector<uint64_t> On(LinkId link) const {
-    std::vector<uint64_t> ids;
-    for (const auto& request : slots_) {
-      const Attempt* attempt = request ? request->On(link) : nullptr;
-      if (attempt != nullptr && attempt->open()) ids.push_back(request->id);
-    }
-    return ids;
-  }
-
-  void SetDue(OpenRequest& request, Time due) { Set(by_due_, request, &OpenRequest::due, due); }
-  void SetResend(OpenRequest& request, Time at) { Set(by_resend_, request, &OpenRequest::resend_at, at); }
-  Time NextDue() const { return by_due_.empty() ? kNever : by_due_.top().first; }
-  Time NextResend() const { return by_resend_.empty() ? kNever : by_resend_.top().first; }
-  OpenRequest* FirstDue(Time now) const { return NextDue() <= now ? Find(by_due_.top().second) : nullptr; }
-  OpenRequest* FirstResend(Time now) const {
-    return NextResend() <= now ? Find(by_resend_.top().second) : nullptr;
-  }
-
- private:
-  using Entry = std::pair<Time, uint64_t>;
-  using Queue = std::priority_queue<Entry, std::vector<Entry>, std::greater<>>;
-  using Timer = Time OpenRequest::*;
-
-  void Set(Queue& queue, OpenRequest& request, Timer timer, Time at) {
-    request.*timer = at;
-    if (at != kNever) queue.emplace(at, request.id);
-    Prune(queue, timer);
-  }
-  // Only the top must be current, so that a healthy node is not woken for nothing.
-  void Prune(Queue& queue, Timer timer) const {
-    for (; !queue.empty(); queue.pop()) {
-      const OpenRequest* request = Find(queue.top().second);
-      if (request != nullptr && request->*timer == queue.top().first) return;
-    }
-  }
-
-  std::deque<std::unique_ptr<OpenRequest>> slots_;
-  Queue by_due_;
-  Queue by_resend_;
-  uint64_t first_id_ = 1;
-  size_t size_ = 0;
 };
 
 }  // namespace tariff

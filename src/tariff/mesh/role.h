@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -43,6 +44,8 @@ class Network {
   virtual bool BackedUp(LinkId /*link*/) const { return false; }
   // The share of its latest packets that were lost, if it is short. A message may be late for that alone.
   virtual float Loss(LinkId /*link*/) const { return 0; }
+  // A hint, for the processor's cache: something is about to be sent on each of these.
+  virtual void Prepare(std::span<const LinkId> /*links*/) const {}
   virtual void SendState(LinkId link, const SnapshotPtr& snapshot) = 0;
   // Nothing more is heard of the link, not even OnClose.
   virtual void Close(LinkId link) = 0;
@@ -75,6 +78,9 @@ class Role {
   virtual void OnMessage(Time now, LinkId link, wire::Message&& message) = 0;
   virtual void OnState(Time now, LinkId link, SnapshotPtr snapshot) = 0;
 
+  // Replies with these ids, or responses with these tags, are about to be delivered. It is only a hint, for
+  // the processor's cache, and the numbers are unchecked.
+  virtual void Expect(std::span<const uint64_t> /*ids*/) const {}
   // Requests were refused on this role's behalf, before they reached it.
   virtual void CountRefusals(v1::Refusal::Reason /*reason*/, uint32_t /*count*/) {}
 

@@ -1,53 +1,62 @@
 #include "tariff/net/byte_queue.h"
 
 #include <algorithm>
+#include <new>
+#include <utility>
 
 namespace tariff {
 namespace {
 
-// Small additions share a piece up to this size.
-constexpr size_t kPieceBytes = 16 << 10;
+// A new piece has room for as much as already waits, up to this. So little is unused.
+constexpr size_t kPieceBytes = 8 << 10;
 
 }  // namespace
 
-void ByteQueue::Append(std::string_view bytes) {
-  if (bytes.empty()) return;
-  if (pieces_.empty() || pieces_.back().size() + bytes.size() > kPieceBytes) pieces_.emplace_back();
-  pieces_.back().append(bytes);
-  size_ += bytes.size();
-}
+void ByteQueue::Append(std::string_view bytes) { bytes.copy(Extend(bytes.size()).data(), bytes.size()); }
 
-void ByteQueue::Adopt(std::string&& bytes) {
-  if (bytes.empty() || (!pieces_.empty() && bytes.size() < kPieceBytes)) return Append(bytes);
-  size_ += bytes.size();
-  pieces_.push_back(std::move(bytes));
+std::span<char> ByteQueue::Extend(size_t bytes) {
+  if (bytes == 0) return {};
+  if (last_ == nullptr || last_->capacity - last_->end < bytes) {
+    const size_t capacity = bytes > kPieceBytes / 4 ? bytes : std::clamp(size_, bytes, kPieceBytes);
+    auto* piece = new (operator new(sizeof(Piece) + capacity)) Piece{.capacity = capacity};
+    last_ = (last_ != nullptr ? last_->next : first_) = piece;
+  }
+  size_ += bytes;
+  return {last_->bytes() + std::exchange(last_->end, last_->end + bytes), bytes};
 }
 
 size_t ByteQueue::Peek(std::span<iovec> pieces) const {
   size_t used = 0;
-  for (auto piece = pieces_.begin(); piece != pieces_.end() && used < pieces.size(); ++piece) {
-    const size_t from = used == 0 ? dropped_ : 0;
-    pieces[used++] = {const_cast<char*>(piece->data()) + from, piece->size() - from};
-  }
+  for (Piece* piece = first_; piece != nullptr && used < pieces.size(); piece = piece->next)
+    pieces[used++] = {piece->bytes() + piece->begin, piece->end - piece->begin};
   return used;
 }
 
 void ByteQueue::Drop(size_t bytes) {
   size_ -= bytes;
-  dropped_ += bytes;
-  for (; !pieces_.empty() && dropped_ >= pieces_.front().size(); pieces_.pop_front()) {
-    dropped_ -= pieces_.front().size();
+  while (first_ != nullptr && bytes >= first_->end - first_->begin) {
+    bytes -= first_->end - first_->begin;
+    operator delete(std::exchange(first_, first_->next));
   }
+  if (first_ != nullptr) first_->begin += bytes;
+  if (first_ == nullptr) last_ = nullptr;
 }
 
 size_t ByteQueue::Take(std::span<char> into) {
   size_t taken = 0;
   while (taken < into.size() && !empty()) {
-    const size_t copied = pieces_.front().copy(&into[taken], into.size() - taken, dropped_);
+    const size_t copied = std::min(into.size() - taken, first_->end - first_->begin);
+    std::copy_n(first_->bytes() + first_->begin, copied, &into[taken]);
     Drop(copied);
     taken += copied;
   }
   return taken;
+}
+
+void ByteQueue::Swap(ByteQueue& other) {
+  std::swap(first_, other.first_);
+  std::swap(last_, other.last_);
+  std::swap(size_, other.size_);
 }
 
 }  // namespace tariff

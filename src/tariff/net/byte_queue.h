@@ -2,9 +2,8 @@
 
 #include <sys/uio.h>
 
-#include <list>
+#include <cstddef>
 #include <span>
-#include <string>
 #include <string_view>
 
 namespace tariff {
@@ -12,9 +11,17 @@ namespace tariff {
 // Bytes that wait to be sent. They lie in pieces, so none is ever moved, and an empty queue holds no memory.
 class ByteQueue {
  public:
+  ByteQueue() = default;
+  ByteQueue(ByteQueue&& other) noexcept { Swap(other); }
+  ByteQueue& operator=(ByteQueue other) noexcept {
+    Swap(other);
+    return *this;
+  }
+  ~ByteQueue() { Drop(size_); }
+
   void Append(std::string_view bytes);
-  // Takes a large string as it is.
-  void Adopt(std::string&& bytes);
+  // Adds this many bytes in one piece, for the caller to fill in.
+  std::span<char> Extend(size_t bytes);
   // Points `pieces` at the first bytes, and returns how many of them it used.
   size_t Peek(std::span<iovec> pieces) const;
   void Drop(size_t bytes);
@@ -25,9 +32,21 @@ class ByteQueue {
   bool empty() const { return size_ == 0; }
 
  private:
-  std::list<std::string> pieces_;
-  // Of the first piece.
-  size_t dropped_ = 0;
+  // Its bytes follow it in the same allocation. Those from `begin` to `end` wait, and there are some.
+  struct Piece {
+    char* bytes() { return reinterpret_cast<char*>(this + 1); }
+
+    Piece* next = nullptr;
+    size_t begin = 0;
+    size_t end = 0;
+    size_t capacity = 0;
+  };
+
+  void Swap(ByteQueue& other);
+
+  // It owns them all.
+  Piece* first_ = nullptr;
+  Piece* last_ = nullptr;
   size_t size_ = 0;
 };
 

@@ -26,7 +26,7 @@ void FrameFilter::Begin(std::string_view header) {
   if (header[3] != NGHTTP2_CONTINUATION) {
     // gRPC neither pads nor gives priorities.
     in_long_block_ = header[3] == NGHTTP2_HEADERS && (header[4] & ~NGHTTP2_FLAG_END_STREAM) == 0;
-    long_fields_ = {};
+    if (in_long_block_) long_fields_ = {};
   }
   dropping_ = header[3] == NGHTTP2_RST_STREAM && body_left_ == kResetBytes && stream > last_opened_;
 }

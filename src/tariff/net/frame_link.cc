@@ -2,6 +2,8 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/mesh/spares.h"
+#include "tariff/net/coming_replies.h"
 #include "tariff/net/former_matcher.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
@@ -55,6 +57,7 @@ class FrameLink final : public Link, Stream::Handler {
       SendNotice("");
     }
     long_answers_.Note(message);
+    answers_ = answers_ || message.has_work();
     if (message.work().request().payload().size() < kDetachedBytes) {
       return AppendFrame(stream_->Output(), kMessageFrame, message);
     }
@@ -140,9 +143,12 @@ class FrameLink final : public Link, Stream::Handler {
   void OnFlush(Time now) override { long_answers_.Write(now, *stream_); }
 
   void OnBytes(Time now, std::string_view bytes) override {
-    const absl::Status status = deframer_.Feed(bytes, [&](uint8_t type, std::string_view body) {
+    const auto deliver = [&](uint8_t type, std::string_view body) {
       Deliver(now, type, body);
       return open_;
+    };
+    const absl::Status status = deframer_.Feed(bytes, deliver, [&](std::string_view frames) {
+      return open_ && answers_ ? ExpectReplies(frames, kMessageFrame, board_.role()) : SIZE_MAX;
     });
     if (!status.ok()) OnEnd(now, std::string(status.message()));
   }
@@ -179,9 +185,7 @@ class FrameLink final : public Link, Stream::Handler {
     if (type != kMessageFrame && type != kAfterPartsFrame)
       return OnEnd(now, absl::StrCat("unknown frame type ", int{type}));
     wire::Message message;
-    if (!message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
-      return OnEnd(now, "malformed message");
-    }
+    if (!ParseIntoSpares(body, message)) return OnEnd(now, "malformed message");
     if (type == kAfterPartsFrame && !parts_.empty()) {
       if (!message.reply().has_answer()) return OnEnd(now, "parts without an answer");
       message.mutable_reply()->mutable_answer()->set_payload(std::exchange(parts_, {}));
@@ -262,6 +266,8 @@ class FrameLink final : public Link, Stream::Handler {
   bool from_host_ = false;
   bool from_router_ = false;
   bool at_host_ = false;
+  // The peer has been sent work.
+  bool answers_ = false;
   std::unique_ptr<wire::Message> held_hello_;
   std::optional<FormerMatcher> former_;
   bool open_ = false;

@@ -10,12 +10,20 @@
 namespace tariff {
 namespace {
 
-constexpr size_t kHeaderBytes = 5;
+void WriteHeader(char* out, uint8_t type, size_t body_size) {
+  out[0] = static_cast<char>(type);
+  const uint32_t length = htobe32(static_cast<uint32_t>(body_size));
+  std::memcpy(out + 1, &length, sizeof length);
+}
 
 size_t BodySize(std::string_view header) {
   uint32_t length = 0;
   std::memcpy(&length, &header[1], sizeof length);
   return be32toh(length);
+}
+
+bool HasWholeFrame(std::string_view bytes) {
+  return bytes.size() >= kFrameHeaderBytes && BodySize(bytes) <= bytes.size() - kFrameHeaderBytes;
 }
 
 // Removes and returns as many of the first `count` bytes as there are.
@@ -28,9 +36,8 @@ std::string_view Cut(std::string_view& bytes, size_t count) {
 }  // namespace
 
 void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size) {
-  std::array<char, kHeaderBytes> header = {static_cast<char>(type)};
-  const uint32_t length = htobe32(static_cast<uint32_t>(body_size));
-  std::memcpy(&header[1], &length, sizeof length);
+  std::array<char, kFrameHeaderBytes> header;
+  WriteHeader(header.data(), type, body_size);
   out.append(header.data(), header.size());
 }
 
@@ -40,16 +47,35 @@ void AppendFrame(std::string& out, uint8_t type, std::string_view body) {
 }
 
 void AppendFrame(std::string& out, uint8_t type, const google::protobuf::MessageLite& body) {
-  const size_t size = body.ByteSizeLong();
-  AppendFrameHeader(out, type, size);
+  const size_t size = kFrameHeaderBytes + body.ByteSizeLong();
   out.resize(out.size() + size);
-  body.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&out[out.size() - size]));
+  WriteFrame(std::span(out).last(size), type, body);
 }
 
-absl::Status Deframer::Feed(std::string_view bytes, OnFrame on_frame) {
-  for (bool go_on = true; go_on;) {
-    header_.append(Cut(bytes, kHeaderBytes - header_.size()));
-    if (header_.size() < kHeaderBytes) break;
+void WriteFrame(std::span<char> out, uint8_t type, const google::protobuf::MessageLite& body) {
+  WriteHeader(out.data(), type, out.size() - kFrameHeaderBytes);
+  body.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(out.data() + kFrameHeaderBytes));
+}
+
+void ForEachWholeFrame(std::string_view bytes, OnFrame on_frame) {
+  while (HasWholeFrame(bytes)) {
+    const std::string_view header = Cut(bytes, kFrameHeaderBytes);
+    if (!on_frame(header[0], Cut(bytes, BodySize(header)))) return;
+  }
+}
+
+absl::Status Deframer::Feed(std::string_view bytes, OnFrame on_frame, LookAhead look_ahead) {
+  size_t seen = 0;
+  for (bool go_on = true; go_on && (!bytes.empty() || !header_.empty());) {
+    if (header_.empty() && HasWholeFrame(bytes) && BodySize(bytes) <= max_body_) {
+      if (seen == 0) seen = look_ahead(bytes);
+      --seen;
+      const std::string_view header = Cut(bytes, kFrameHeaderBytes);
+      go_on = on_frame(header[0], Cut(bytes, BodySize(header)));
+      continue;
+    }
+    header_.append(Cut(bytes, kFrameHeaderBytes - header_.size()));
+    if (header_.size() < kFrameHeaderBytes) break;
     const size_t size = BodySize(header_);
     if (size > max_body_) {
       return absl::ResourceExhaustedError(

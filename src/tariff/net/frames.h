@@ -3,6 +3,7 @@
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -12,22 +13,34 @@
 namespace tariff {
 
 // Links and gRPC frame their messages alike: a type byte, a big-endian 32-bit length, and that many bytes.
+inline constexpr size_t kFrameHeaderBytes = 5;
+
 void AppendFrame(std::string& out, uint8_t type, std::string_view body);
 void AppendFrame(std::string& out, uint8_t type, const google::protobuf::MessageLite& body);
+// The same into `out`, which has just the room. `body` has not changed since its ByteSizeLong().
+void WriteFrame(std::span<char> out, uint8_t type, const google::protobuf::MessageLite& body);
 // For a body that the caller appends itself.
 void AppendFrameHeader(std::string& out, uint8_t type, size_t body_size);
+
+// Returns whether to go on.
+using OnFrame = absl::FunctionRef<bool(uint8_t type, std::string_view body)>;
+
+void ForEachWholeFrame(std::string_view bytes, OnFrame on_frame);
 
 // Finds the frames in bytes that arrive in any pieces. It copies only those that are split.
 class Deframer {
  public:
-  // Returns whether to go on.
-  using OnFrame = absl::FunctionRef<bool(uint8_t type, std::string_view body)>;
+  // Is shown the input from the start of a whole frame, before that is delivered. It returns how many frames
+  // it has looked at, and is called again after those.
+  using LookAhead = absl::FunctionRef<size_t(std::string_view frames)>;
 
   explicit Deframer(size_t max_body) : max_body_(max_body) {}
 
   // ResourceExhausted as soon as a header states too large a body. After that, or after `on_frame` says to
   // stop, it must not be fed again.
-  absl::Status Feed(std::string_view bytes, OnFrame on_frame);
+  absl::Status Feed(
+      std::string_view bytes, OnFrame on_frame,
+      LookAhead look_ahead = [](std::string_view) { return SIZE_MAX; });
   // From inside `on_frame`: the body as a string, which is no further copy if the frame was split.
   std::string Take(std::string_view body) {
     return body.data() == body_.data() ? std::move(body_) : std::string(body);

@@ -44,6 +44,10 @@ Fields ResponseFields() {
 
 // Gives `submit` the fields with the status added.
 void WithStatus(Fields fields, const absl::Status& status, absl::FunctionRef<void(const Fields&)> submit) {
+  if (status.ok()) {
+    fields.push_back(Fixed("grpc-status", "0"));
+    return submit(fields);
+  }
   const std::string code = std::to_string(status.raw_code());
   const std::string message = FormatGrpcMessage(status);
   fields.push_back(Field("grpc-status", code));
@@ -75,7 +79,7 @@ struct GrpcConnection::Callbacks {
   }
 
   static int OnBeginHeaders(nghttp2_session* /*session*/, const nghttp2_frame* /*frame*/, void* user) {
-    Of(user).headers_ = {};
+    Of(user).headers_.Clear();
     Of(user).header_bytes_ = 0;
     return 0;
   }
@@ -178,11 +182,10 @@ struct GrpcConnection::Callbacks {
 
 void GrpcCall::Write(const google::protobuf::MessageLite& message) {
   if (connection_ == nullptr || finished_) return;
-  std::string frame;
-  AppendFrame(frame, kUncompressed, message);
-  output_.Adopt(std::move(frame));
+  const bool pushed = responding_ && !output_.empty();
+  WriteFrame(output_.Extend(kFrameHeaderBytes + message.ByteSizeLong()), kUncompressed, message);
   connection_->Account(*this);
-  connection_->Push(*this);
+  pushed ? connection_->FlushSoon() : connection_->Push(*this);
 }
 
 void GrpcCall::Finish(absl::Status status) {
@@ -270,6 +273,10 @@ void GrpcConnection::OnBytes(Time now, std::string_view bytes) {
   };
   serves_ ? filter_.Filter(bytes, receive) : receive(bytes);
   if (read < 0) return OnEnd(now, absl::StrCat("HTTP/2: ", nghttp2_strerror(static_cast<int>(read))));
+  for (const int32_t id : awaited_) {
+    if (GrpcCall* call = Find(id)) call->OnAwaited(now);
+  }
+  awaited_.clear();
   FlushSoon();
   Report();
 }
@@ -347,6 +354,7 @@ void GrpcConnection::Accept(int32_t id) {
   if (!known) return call.Finish(absl::UnimplementedError("no method " + headers_.path));
   if (!timeout && !headers_.timeout.empty())
     return call.Finish(absl::InternalError("malformed grpc-timeout"));
+  awaited_.push_back(id);
   call.OnStart(now_);
 }
 
@@ -367,7 +375,8 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
   const Time arrived = stream_->arrived();
   if (call.deframer_.held() == 0) call.arrived_ = arrived;
   call.completed_ = arrived;
-  const absl::Status status = call.deframer_.Feed(bytes, [&](uint8_t type, std::string_view message) {
+  const auto deliver = [&](uint8_t type, std::string_view message) {
+    if (!awaited_.empty() && awaited_.back() == call.id_) awaited_.pop_back();
     if (type == kUncompressed) {
       call.OnMessage(now_, message);
     } else {
@@ -380,7 +389,9 @@ void GrpcConnection::OnData(GrpcCall& call, std::string_view bytes) {
     }
     call.arrived_ = arrived;
     return listening();
-  });
+  };
+  const absl::Status status =
+      call.deframer_.Feed(bytes, deliver, [&](std::string_view frames) { return call.LookAhead(frames); });
   if (!status.ok()) Fail(call, status);
   if (serves_ && listening()) call.OnPart(now_, call.deframer_.Unfinished(kUncompressed));
   Account(call);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "tariff/net/byte_queue.h"
@@ -42,6 +43,10 @@ class GrpcCall {
   // At a server, the call has arrived. At a client that dialled for it, the server has spoken.
   virtual void OnStart(Time /*now*/) {}
   virtual void OnMessage(Time now, std::string_view message) = 0;
+  // As Deframer::LookAhead.
+  virtual size_t LookAhead(std::string_view /*frames*/) { return SIZE_MAX; }
+  // At a server: a read has ended, and the call that began in it has had no whole message.
+  virtual void OnAwaited(Time /*now*/) {}
   // At a server: the beginning of an uncompressed message that has yet to arrive whole.
   virtual void OnPart(Time /*now*/, std::string_view /*beginning*/) {}
   // At a client: the server is stopping, and wants no more than what it has been sent.
@@ -62,6 +67,7 @@ class GrpcCall {
   Time arrived() const { return arrived_; }
   // In OnMessage: the same for its last bytes. Until then it was on its way, and since then it has lain here.
   Time completed() const { return completed_; }
+  bool finished() const { return finished_; }
   // Part of a message has come, and its first bytes as early as `arrived`.
   bool mid_message() const { return deframer_.held() > 0; }
 
@@ -158,6 +164,8 @@ class GrpcConnection final : public std::enable_shared_from_this<GrpcConnection>
   nghttp2_session* session_ = nullptr;
   Credential peer_;
   absl::flat_hash_map<int32_t, GrpcCallPtr> calls_;
+  // The calls that have begun in this read, and have had no whole message since.
+  std::vector<int32_t> awaited_;
   // Of the block that is being read.
   GrpcHeaders headers_;
   size_t header_bytes_ = 0;

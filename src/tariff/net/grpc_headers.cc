@@ -22,6 +22,13 @@ std::optional<int64_t> ParseDigits(std::string_view text, int base = 10) {
 
 }  // namespace
 
+void GrpcHeaders::Clear() {
+  for (std::string* text : {&path, &http_status, &timeout, &encoding, &grpc_status, &grpc_message}) {
+    text->capacity() > kMaxMessageBytes ? std::string().swap(*text) : text->clear();
+  }
+  is_post = is_grpc = false;
+}
+
 void GrpcHeaders::Note(std::string_view name, std::string_view value) {
   if (name == ":path") path = value;
   if (name == ":method") is_post = value == "POST";

@@ -13,6 +13,8 @@ namespace tariff {
 
 // What a header block has said.
 struct GrpcHeaders {
+  // Keeps the room in its strings.
+  void Clear();
   void Note(std::string_view name, std::string_view value);
 
   std::string path;

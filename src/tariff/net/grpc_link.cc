@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "tariff/mesh/candidates.h"
+#include "tariff/mesh/spares.h"
+#include "tariff/net/coming_replies.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/net/request_parts.h"
 
@@ -40,7 +42,7 @@ v1::RankResponse TooMany(const v1::RankRequest& request) {
   return response;
 }
 
-class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_this<ServedCall> {
+class ServedCall : public Link, public GrpcCall, public std::enable_shared_from_this<ServedCall> {
  public:
   ServedCall(Switchboard& board, const Credential& peer, RequestMemory::Account account)
       : board_(board), caller_{Credential::Kind::kClient, peer.name}, account_(std::move(account)) {}
@@ -74,6 +76,7 @@ class ServedCall : public GrpcCall, public Link, public std::enable_shared_from_
 
   static absl::Status Parse(std::string_view bytes, wire::Message& message) {
     if (HasTooManyParts(bytes)) return absl::InvalidArgumentError(kTooManyParts);
+    message.set_allocated_call(SpareRequest().release());
     if (!ParseAroundCandidates(bytes, *message.mutable_call()))
       return absl::InvalidArgumentError(kUnparsable);
     return absl::OkStatus();
@@ -128,9 +131,9 @@ class UnaryCall final : public ServedCall {
 
  private:
   // A busy client sends a call's headers long before its message.
-  void OnStart(Time now) override {
-    started_ = arrived();
-    RefuseBefore(now, deadline());
+  void OnStart(Time /*now*/) override { started_ = arrived(); }
+  void OnAwaited(Time now) override {
+    if (!open() && !finished()) RefuseBefore(now, deadline());
   }
 
   // A report is not held to the policy's deadline, so a request must first show itself.
@@ -144,7 +147,9 @@ class UnaryCall final : public ServedCall {
 
   // An eighth of its time is the most that a gateway keeps for responding.
   void RefuseBefore(Time now, Time due) {
-    if (due != kNever) overdue_.Set(std::max(now, due - (due - started_) / 8));
+    if (due >= due_) return;
+    due_ = due;
+    overdue_.Set(std::max(now, due - (due - started_) / 8));
   }
 
   // This also stops the upload, so a backlog need not be read to be refused.
@@ -182,6 +187,7 @@ class UnaryCall final : public ServedCall {
   }
 
   Time started_;
+  Time due_ = kNever;
   size_t inspected_ = 0;
   Timer overdue_;
 };
@@ -213,9 +219,9 @@ class StreamCall final : public ServedCall {
     if (const absl::Status parsed = Parse(bytes, message); !parsed.ok())
       return Answer(ErrorFor(bytes, parsed));
     if (const v1::RankRequest& request = message.call(); !request.ping()) {
-      const size_t footprint = Footprint(bytes, request);
+      const size_t footprint = std::max(Footprint(bytes, request), kSmallBytes);
       if (!account().Take(footprint)) return Answer(RefuseAsTooMany(request));
-      Owed& owed = unanswered_[{request.tag(), request.request_id()}];
+      Owed& owed = footprint == kSmallBytes ? small_ : large_[{request.tag(), request.request_id()}];
       ++owed.requests;
       owed.bytes += footprint;
     }
@@ -229,13 +235,14 @@ class StreamCall final : public ServedCall {
   }
 
   void Settle(const v1::RankResponse& response) {
-    const auto found = unanswered_.find(std::pair(response.tag(), response.request_id()));
-    if (found == unanswered_.end()) return;
-    Owed& owed = found->second;
+    const auto found =
+        large_.empty() ? large_.end() : large_.find(std::pair(response.tag(), response.request_id()));
+    Owed& owed = found != large_.end() ? found->second : small_;
+    if (owed.requests == 0) return;
     const size_t bytes = owed.bytes / owed.requests;
     account().Return(bytes);
     owed.bytes -= bytes;
-    if (--owed.requests == 0) unanswered_.erase(found);
+    if (--owed.requests == 0 && found != large_.end()) large_.erase(found);
   }
 
   void OnHalfClose(Time /*now*/) override { EndOnceAnswered(absl::OkStatus()); }
@@ -253,8 +260,11 @@ class StreamCall final : public ServedCall {
   }
 
   void FinishIfDone() {
-    if (ending_ && unanswered_.empty()) Finish(*ending_);
+    if (ending_ && small_.requests == 0 && large_.empty()) Finish(*ending_);
   }
+
+  // Requests up to this size all count as that, so nothing need be remembered of each.
+  static constexpr size_t kSmallBytes = 512;
 
   struct Owed {
     size_t requests = 0;
@@ -264,8 +274,9 @@ class StreamCall final : public ServedCall {
   // Requests that the role has counted, and those that it never saw.
   uint64_t received_ = 0;
   uint64_t unseen_ = 0;
-  // By tag and id, which a caller need not make unique.
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Owed> unanswered_;
+  // Those without a final response. Large ones go by tag and id, which a caller need not make unique.
+  Owed small_;
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Owed> large_;
   std::optional<absl::Status> ending_;
   // Those read whole, and those that had begun to arrive when the server had drained.
   uint64_t messages_ = 0;
@@ -288,6 +299,10 @@ class DialledCall final : public GrpcCall, public Link {
  private:
   void OnStart(Time now) override {
     if (connection_) board_.role().OnOpen(now, id_, {Credential::Kind::kRouter, "router"});
+  }
+
+  size_t LookAhead(std::string_view frames) override {
+    return connection_ ? ExpectResponses(frames, board_.role()) : SIZE_MAX;
   }
 
   void OnMessage(Time now, std::string_view bytes) override {

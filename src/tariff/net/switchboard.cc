@@ -1,5 +1,8 @@
 #include "tariff/net/switchboard.h"
 
+#include "tariff/mesh/prefetch.h"
+#include "tariff/mesh/spares.h"
+
 namespace tariff {
 
 Switchboard::~Switchboard() { Detach(); }
@@ -26,6 +29,7 @@ void Switchboard::Send(LinkId link, wire::Message&& message) {
   loop_.turns().CountSent(message);
   if (const auto found = links_.find(link); found != links_.end())
     found->second->SendOwned(std::move(message));
+  Recycle(message);  // NOLINT(bugprone-use-after-move): whatever the link has left
 }
 
 void Switchboard::SendCopy(LinkId link, const wire::Message& message) {
@@ -43,6 +47,15 @@ bool Switchboard::BackedUp(LinkId link) const {
 float Switchboard::Loss(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() ? found->second->Loss() : 0;
+}
+
+void Switchboard::Prepare(std::span<const LinkId> links) const {
+  // About what a unary call takes.
+  constexpr size_t kCallBytes = 448;
+  for (const LinkId link : links) {
+    if (const auto found = links_.find(link); found != links_.end())
+      Prefetch(found->second.get(), kCallBytes);
+  }
 }
 
 void Switchboard::Deliver(Time now, LinkId link, wire::Message&& message) {

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
+#include "tariff/mesh/link_map.h"
 #include "tariff/net/loop.h"
 #include "tariff/net/roll.h"
 #include "tariff/net/state_frames.h"
@@ -44,6 +44,7 @@ class Switchboard final : public Network {
   void SendCopy(LinkId link, const wire::Message& message) override;
   bool BackedUp(LinkId link) const override;
   float Loss(LinkId link) const override;
+  void Prepare(std::span<const LinkId> links) const override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
   void Close(LinkId link) override;
   void Refuse(LinkId link, const std::string& why) override;
@@ -71,7 +72,7 @@ class Switchboard final : public Network {
   StateFrames states_;
   Role* role_ = nullptr;
   uint64_t last_id_ = 0;
-  absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;
+  LinkMap<std::shared_ptr<Link>> links_;
 };
 
 }  // namespace tariff

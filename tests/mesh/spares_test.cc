@@ -1,0 +1,59 @@
+#include "tariff/mesh/spares.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tariff {
+namespace {
+
+wire::Message AnyMessage(std::mt19937& random) {
+  const auto maybe = [&] { return random() % 2 == 0; };
+  wire::Message message;
+  if (maybe()) {
+    wire::Work& work = *message.mutable_work();
+    if (maybe()) work.add_gain(1);
+    if (maybe()) work.set_tenant("surface/feed");
+    if (maybe()) work.mutable_study()->set_measure(true);
+    if (maybe()) work.mutable_request();
+    if (maybe()) work.mutable_request()->set_payload(std::string(random() % 2000, 'x'));
+    if (maybe()) work.mutable_request()->set_value(2);
+    return message;
+  }
+  wire::Reply& reply = *message.mutable_reply();
+  if (maybe()) reply.set_id(random());
+  if (maybe()) reply.mutable_refusal();
+  if (maybe()) reply.mutable_answer()->add_items(random());
+  if (maybe()) reply.mutable_answer()->set_depth(maybe() ? "deep" : "");
+  return message;
+}
+
+TEST(Spares, ParseAsNewMessagesDoWhateverTheyHeldBefore) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::string bytes = AnyMessage(random).SerializeAsString();
+    if (random() % 8 == 0) bytes += AnyMessage(random).SerializeAsString();
+    if (random() % 8 == 0) bytes[random() % bytes.size()] = static_cast<char>(random() % 128);
+    wire::Message plain;
+    wire::Message spare;
+    const bool parses = plain.ParseFromString(bytes);
+    ASSERT_EQ(ParseIntoSpares(bytes, spare), parses);
+    ASSERT_TRUE(!parses || spare.SerializeAsString() == plain.SerializeAsString()) << plain.DebugString();
+    Recycle(spare);
+  }
+}
+
+TEST(Spares, KeepTheRoomOfSmallPartsOnly) {
+  for (const size_t bytes : {100, 100'000}) {
+    wire::Message message;
+    message.set_allocated_call(SpareRequest().release());
+    message.mutable_call()->set_payload(std::string(bytes, 'x'));
+    Recycle(message);
+    const std::unique_ptr<v1::RankRequest> spare = SpareRequest();
+    EXPECT_EQ(spare->ByteSizeLong(), 0);
+    EXPECT_EQ(spare->payload().capacity() >= bytes, bytes == 100);
+  }
+}
+
+}  // namespace
+}  // namespace tariff

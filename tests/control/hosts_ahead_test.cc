@@ -84,6 +84,36 @@ TEST_F(NodesAheadOfTheStore, NoneIsNamedAfterARestoreOfAnEarlierBackup) {
   EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
 }
 
+class NodesAheadByPlansAlone : public NodesAheadOfTheStore,
+                               public testing::WithParamInterface<std::vector<Kind>> {};
+INSTANTIATE_TEST_SUITE_P(, NodesAheadByPlansAlone,
+                         testing::Values(std::vector{Kind::kCoordinator},
+                                         std::vector{Kind::kCoordinator, Kind::kMatcher, Kind::kGateway}));
+
+TEST_P(NodesAheadByPlansAlone, TakeChangesOnceTheStoreHasCountedPast) {
+  SetBudget(0.9);
+  const size_t old_disk = store().versions().size();
+  for (int step = 0; step < 20 && store().versions().size() < old_disk + 4; ++step) {
+    step % 2 == 0 ? engine().Kill(All(Kind::kHost)[0]) : engine().Start(All(Kind::kHost)[0]);
+    RunFor(4s);
+  }
+  Restart({All(Kind::kHost)[0]});
+  RunFor(4s);
+  ASSERT_GE(store().versions().size(), old_disk + 4);
+  const Version lost = store().newest()->version();
+  std::vector<NodeId> nodes;
+  for (const Kind kind : GetParam()) std::ranges::copy(All(kind), back_inserter(nodes));
+  for (const NodeId node : nodes) engine().Kill(node);
+  store().Rewind(old_disk);
+  Restart(nodes);
+  RunFor(4s);
+  for (int step = 0; step < 100 && store().newest()->version() <= lost; ++step) SetBudget(0.95);
+  const Version cut{SetBudget(0.4)};
+  RunFor(4s);
+  EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), cut), "");
+  EXPECT_LE(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.41);
+}
+
 enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };
 class HostsAheadOfTheStore : public NodesAheadOfTheStore, public testing::WithParamInterface<StayDown> {};
 INSTANTIATE_TEST_SUITE_P(, HostsAheadOfTheStore,

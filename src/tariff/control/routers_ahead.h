@@ -9,8 +9,8 @@
 namespace tariff {
 
 // The routers that hold a version which the store has lost. The store will give that number to another
-// policy, so such a router is not heard again until it has another version, or a restore or a refill has
-// passed over its number and accounts for its last change. Routers state that change, so a coordinator that
+// policy, so such a router is not heard again until it has another version, or the store has
+// passed its number and accounts for its last change. Routers state that change, so a coordinator that
 // has restarted finds them again. What a router says never moves the store.
 class RoutersAhead {
  public:
@@ -32,6 +32,8 @@ class RoutersAhead {
     wire::LineageTip tip;
     // What the store had instead. Absent until it has said.
     std::optional<Version> stored;
+    // Its tip does not tell all that was lost: it has none, or lost plans may have moved a divided budget.
+    bool awaits_restore = false;
   };
 
   Version known() const { return store_.known() ? store_.known()->version() : Version{}; }

@@ -205,8 +205,8 @@ TEST_F(KnownBugOfBounds, ADefaultThatIsFarTooHighRefusesSharedBaselinesOnASmallA
   batch_items_ = 8192;
   call_ = FromMillis(10);
   item_us_["light"] = 3;
-  const auto refused_with = [this](const char* bound) {
-    Start(1, absl::StrCat("scorers.light = { item_cost_us = 300", bound, R"( }
+  const auto refused_with = [this](int item_cost_us) {
+    Start(1, absl::StrCat("scorers.light.item_cost_us = ", item_cost_us, R"(
         depths.base = { stages = [{ light = 100 }], quality = 1 })"));
     scheduler_->lanes().SetAllowance(now_, 0.3);
     for (int request = 0; request < 3000; ++request, RunFor(FromMillis(5))) {
@@ -215,8 +215,8 @@ TEST_F(KnownBugOfBounds, ADefaultThatIsFarTooHighRefusesSharedBaselinesOnASmallA
     }
     return Refused();
   };
-  EXPECT_EQ(refused_with(", max_item_cost_us = 10"), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_with(""), 0), "refused_with");
+  EXPECT_EQ(refused_with(10), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_with(300), 0), "refused_with");
 }
 
 TEST_F(SharedCalls, KeepToTheBudgetAtAnyCostUpToTheDeclaredBound) {

@@ -114,6 +114,9 @@ TEST(PolicyFile, RejectsWithFileLineAndCause) {
       {"deadline_ms = 120", "price_floors = { '*/*' = -1 }", "f:2: price_floors.\"*/*\": must be from 0"},
       {"deadline_ms = 120", "surface_weights = { ads = inf }", "f:2: surface_weights.ads: must be from 0"},
       {"item_cost_us = 200", "", "f:5: scorers.big.item_cost_us: is missing"},
+      {"item_cost_us = 200", "item_cost_us = 200, max_item_cost_us = 199",
+       "f:5: scorers.big.max_item_cost_us: is an upper bound, so it must be at least item_cost_us, which is "
+       "200"},
       {"item_cost_us = 200", "item_cost_us = 0", "f:5: scorers.big.item_cost_us: must be from"},
       {"100 }]", "100 }], quality = 2", "f:8: depths.wide.quality: is missing"},
       {"400 }] }", "400 }], quality = 2 }", "f:7: depths.base.quality: is missing"},

@@ -194,6 +194,11 @@ class Checker {
       if (!scorer.has_max_item_cost_us()) continue;
       Within({"scorers", scorer.name(), "max_item_cost_us"}, scorer.max_item_cost_us(), kMinFactor,
              kMaxMillis * 1e3);
+      if (scorer.max_item_cost_us() < scorer.item_cost_us()) {
+        Fail({"scorers", scorer.name(), "max_item_cost_us"},
+             "is an upper bound, so it must be at least item_cost_us, which is ",
+             FormatNumber(scorer.item_cost_us()));
+      }
     }
   }
 

@@ -20,6 +20,7 @@ void Plan(benchmark::State& state) {
   fleet.RunUntil(static_cast<double>(state.range(1)) / 2);
   for ([[maybe_unused]] auto round : state) {
     Census census = fleet.Count();
+    census.upgrading.resize(fleet.snapshot().policy().regions_size());
     const std::vector<Bid> bids = fleet.Bids();
     SetMinimums(fleet.snapshot(), bids, census.supply);
     const Equilibrium equilibrium = Solve(fleet.snapshot(), census.supply, bids);

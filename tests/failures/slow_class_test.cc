@@ -43,8 +43,12 @@ TEST(SlowClass, GetsTheBudgetBackWithinSecondsOfASpellOfAnyLength) {
   }
 }
 
-TEST(SlowClass, ThatIsStillSlowIsProbedWithoutRefusalsAtAShortDeadline) {
-  for (uint64_t seed = 1; seed <= 8; ++seed) {
+// By the first of eight seeds.
+class StillSlowClass : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, StillSlowClass, testing::Range<uint64_t>(1, 41, 8));
+
+TEST_P(StillSlowClass, IsProbedWithoutRefusalsAtAShortDeadline) {
+  for (uint64_t seed = GetParam(); seed < GetParam() + 8; ++seed) {
     Scenario scenario = ASlowSpell(50s, "deadline_ms = 80");
     scenario.seed = seed;
     Reshaping trial(scenario);

@@ -29,8 +29,9 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr Duration kTick = 125ms;
-constexpr Duration kSharePeriod = 250ms;
+constexpr Duration kTick = kBeatPeriod / 2;
+// Of the second link to a colleague, while the first works.
+constexpr Duration kSpareLinkPeriod = 2000ms;
 // An urgent report waits this long for others like it.
 constexpr Duration kHurry = 30ms;
 // And at least this long for that of the cell's other matcher, which counts the rest of the same requests.
@@ -135,15 +136,23 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
     return ahead_.IsAhead(RouterName(peer.hello), peer.version) ? nullptr : quorum_.released();
   }
+  // Colleagues have each plan from its planner and from the store.
+  bool CanWait(const Peer& peer) const override {
+    return peer.Is(wire::Hello::COORDINATOR) && !IsPlanner() && GetsPlansElsewhere(peer);
+  }
+  Duration WishedPeriod(Time now, const Peer& peer) const override {
+    return !peer.address.empty() && IsSpare(now, peer) ? kSpareLinkPeriod : kBeatPeriod;
+  }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
     beat.set_vouches(quorum_.caught_up());
     beat.set_firm(Number(quorum_.firm()));
   }
-  Time NextTick() const override { return tick_at_; }
+  Time NextTick() const override { return swept_at() > ticked_at_ ? swept_at() : tick_at_; }
   void OnTick(Time now) override;
 
+  bool IsSpare(Time now, const Peer& link) const;
   bool IsAhead(Time now, const Peer& router);
   void OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message);
   void OnCellReport(Time now, wire::CellReport& report);
@@ -234,12 +243,27 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   uint64_t failed_plans_ = 0;
 };
 
-void MeshCoordinator::OnPeerDown(Time /*now*/, Peer& peer) {
+// Each of two colleagues dials the other. They speak over the link that the first by name has dialled.
+bool MeshCoordinator::IsSpare(Time now, const Peer& link) const {
+  const auto is_main = [&](const Peer* peer) {
+    return peer->address.empty() == (peer->hello.name() < config_.name);
+  };
+  return link.Is(wire::Hello::COORDINATOR) && !is_main(&link) &&
+         std::ranges::any_of(coordinators(), [&](const Peer* other) {
+           return other->hello.name() == link.hello.name() && is_main(other) &&
+                  now - other->heard_at < 2 * kBeatPeriod;
+         });
+}
+
+void MeshCoordinator::OnPeerDown(Time now, Peer& peer) {
   gateway_lists_.OnPeerUpOrDown(peer);
   quorum_.OnLinkGone(peer.link);
   const auto same = [&](const Peer* other) {
     return other->Is(wire::Hello::COORDINATOR) && other->hello.name() == peer.hello.name();
   };
+  for (Peer* other : coordinators()) {
+    if (same(&peer) && same(other)) SendBeat(now, *other, /*urgent=*/true);
+  }
   const auto colleague = colleagues_.find(peer.hello.name());
   if (colleague != colleagues_.end() && same(&peer) && std::ranges::none_of(peers(), same)) {
     colleague->second.able = false;
@@ -402,6 +426,7 @@ void MeshCoordinator::OnTick(Time now) {
   // If only the store is away, what the fleet says stays good, and planning resumes as soon as it is back.
   if (now - ticked_at_ > kStall || (!reaches_store && ShareOfCellsHeard(now) <= 0.5)) Restart(now);
   if (!reaches_store) election_.AwaitStore(now);
+  if (swept_at() > ticked_at_) share_at_ = now;
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
@@ -448,7 +473,8 @@ void MeshCoordinator::NoteCurrency(Time now) {
 }
 
 void MeshCoordinator::Share(Time now) {
-  share_at_ = now + kSharePeriod - kTick / 2;
+  // The next sweep comes first, unless there are no links.
+  share_at_ = now + kBeatPeriod + kTick;
   if (snapshot() && now - summed_at_ >= SumGap(*snapshot())) {
     summed_at_ = now;
     reports_.Prune(now, *snapshot());
@@ -466,7 +492,7 @@ void MeshCoordinator::Share(Time now) {
   control.set_changing(shared_changing_ || (snapshot() && store_.Behind() >= version()));
   std::vector<std::string> told = {config_.name};
   for (const Peer* peer : coordinators()) {
-    if (std::ranges::count(told, peer->hello.name()) > 0) continue;
+    if (IsSpare(now, *peer) || std::ranges::count(told, peer->hello.name()) > 0) continue;
     told.push_back(peer->hello.name());
     control.clear_demand();
     if (planner.empty() ? !IsPlanner() : peer->hello.name() == planner) *control.mutable_demand() = sums;

@@ -46,7 +46,9 @@ Quorum::Assent Quorum::HoldsNewest(Time now, Time since, Version newest) const {
 void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
   unreleased_.push_back(mesh_.snapshot());
-  for (Peer* colleague : mesh_.coordinators()) mesh_.SendBeat(now, *colleague);
+  for (Peer* colleague : mesh_.coordinators()) {
+    if (colleague->beat_period == kBeatPeriod) mesh_.SendBeat(now, *colleague);
+  }
   Release(now);
   RaiseFirm(now);
 }

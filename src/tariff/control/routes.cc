@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <numeric>
 #include <utility>
 
@@ -21,6 +20,8 @@ constexpr double kSwamped = 0.5;
 // The first step towards a region that gets next to nothing, whose caches and estimates are cold.
 constexpr double kCold = 0.3;
 constexpr double kSmallestShare = 0.005;
+// Of a region's lane time, what one run of segments may send elsewhere than their own shares would.
+constexpr double kMostMisplaced = 0.001;
 // A step is needed if a region's inflow is off by this share, or if this share of what requests pay would
 // be gained by sending each where its surplus is highest.
 constexpr double kImbalance = 0.03;
@@ -135,16 +136,53 @@ Effect EffectOf(std::span<const Bid> bids, const Equilibrium& equilibrium, const
   return effect;
 }
 
+// Neighbouring segments that go by the same shares.
+struct Run {
+  uint32_t first = 0;
+  // Of the lane time that the region's requests take.
+  double weight = 0;
+  Shares shares;
+};
+
+// A segment without shares of its own follows the one before. Most are so rare, or so like that one, that the
+// two can have their mean, which keeps each region's load and makes a version many times smaller.
+std::vector<Run> Merged(std::vector<Run> segments) {
+  double total = 0;
+  for (const Run& segment : segments) total += segment.weight;
+  std::vector<Run> runs;
+  double misplaced = 0;
+  for (Run& next : segments) {
+    if (!runs.empty() && DemandKey{runs.back().first}.source() == DemandKey{next.first}.source()) {
+      Run& run = runs.back();
+      const double part = next.weight / (run.weight + next.weight);
+      for (size_t region = 0; region < run.shares.size(); ++region)
+        misplaced += run.weight * part * std::abs(next.shares[region] - run.shares[region]);
+      if (misplaced <= kMostMisplaced * total) {
+        for (size_t region = 0; region < run.shares.size(); ++region)
+          run.shares[region] = std::lerp(run.shares[region], next.shares[region], part);
+        run.weight += next.weight;
+        continue;
+      }
+    }
+    runs.push_back(std::move(next));
+    misplaced = 0;
+  }
+  return runs;
+}
+
 // Writes one entry region's shares.
-void WriteSegments(std::span<const Bid> bids, const std::vector<Move>& moves, int home, double stride,
-                   wire::Routes& routes) {
-  std::map<uint32_t, Shares> segments;
+void WriteSegments(std::span<const Bid> bids, const Equilibrium& equilibrium, const std::vector<Move>& moves,
+                   int home, double stride, wire::Routes& routes) {
+  std::vector<Run> segments;
   Shares mean;
   double rate = 0;
   double levels = 0;
   for (size_t bid = 0; bid < bids.size(); ++bid) {
     if (bids[bid].key.entry_region() != home) continue;
-    Shares& shares = segments[bids[bid].key.segment()] = moves[bid].from;
+    const double cost_ms =
+        std::ranges::max(equilibrium.trades[bid], {}, &Equilibrium::Trade::cost_ms).cost_ms;
+    segments.push_back({bids[bid].key.segment(), std::max(bids[bid].rate * cost_ms, 1e-12), moves[bid].from});
+    Shares& shares = segments.back().shares;
     mean.resize(shares.size());
     rate += bids[bid].rate;
     levels += bids[bid].rate * bids[bid].key.level();
@@ -160,9 +198,10 @@ void WriteSegments(std::span<const Bid> bids, const std::vector<Move>& moves, in
   if (mean[home] == 1) return;
   routes.set_mean_level(static_cast<float>(levels / rate));
   Write(mean, *routes.mutable_otherwise());
-  for (const auto& [segment, shares] : segments) {
-    routes.add_segments(segment);
-    Write(shares, *routes.add_by_segment());
+  std::ranges::sort(segments, {}, &Run::first);
+  for (const Run& run : Merged(std::move(segments))) {
+    routes.add_segments(run.first);
+    Write(run.shares, *routes.add_by_segment());
   }
 }
 
@@ -244,7 +283,7 @@ RouteStep StepRoutes(const Snapshot& snapshot, std::span<const Bid> bids, const 
   for (int home = 0; home < std::ssize(capacities); ++home) {
     if (!heard[home]) continue;
     wire::Routes& routes = step.routes[home];
-    WriteSegments(bids, moves, home, stride, routes);
+    WriteSegments(bids, equilibrium, moves, home, stride, routes);
     if (capacities[home] > 0)
       *routes.mutable_quantities() = QuantitiesOf(bids, equilibrium, capacities, home, routes);
   }

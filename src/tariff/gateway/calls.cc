@@ -111,7 +111,7 @@ bool Calls::MayBounceToCaller(Time now, const Inquiry& call) {
 
 bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   auto& call = static_cast<Inquiry&>(request);
-  const auto& matcher = static_cast<Peer&>(to);
+  auto& matcher = static_cast<Peer&>(to);
   // Where requests are shed, the way is slow for its queues, which may have grown since it was measured.
   const bool queues = pressures_.at(matcher.region).Shed(now) > 0;
   const Duration time_left = call.due - now - (queues ? matcher.round_trip() : matcher.clock.UnchargedTrip());
@@ -132,7 +132,7 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_margin_us((call.margin + matcher.lateness.get()).count());
   work.set_may_bounce(may_bounce);
   work.set_casualties(call.casualties());
-  parts_.mesh.SendCopy(matcher, call.message);
+  parts_.mesh.SendWork(matcher, call.message);
   return may_bounce;
 }
 

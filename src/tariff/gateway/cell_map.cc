@@ -96,7 +96,7 @@ void CellMap::Seat() {
 bool CellMap::Takes(const Peer* matcher, bool desperate) const {
   return matcher != nullptr && (matcher->beat.serving() || (desperate && matcher->beat.cell().gathering())) &&
          !matcher->Ejected(now_) && matcher->clock.round_trip().known() &&
-         matcher->beat.cell().capacity() > 0 && now_ < matcher->heard_at + kDeadAfter;
+         matcher->beat.cell().capacity() > 0 && now_ < matcher->heard_at + DeadAfter(matcher->beat_period);
 }
 
 Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) const {

@@ -84,6 +84,8 @@ class Gateway final : public RouterRole {
     reports_.OnGone(link);
   }
   void OnVersion(Time now) override;
+  bool CanWait(const Peer& peer) const override { return GetsPlansElsewhere(peer); }
+  Duration WishedPeriod(Time now, const Peer& peer) const override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));
     for (const Peer* coordinator : coordinators())
@@ -136,6 +138,15 @@ void Gateway::OnVersion(Time now) {
   siblings_.Expect(snapshot()->policy().regions(*home_).gateways());
   links_.Adopt(snapshot(), *home_, siblings_.place());
   Relink(now);
+}
+
+// A cell that is a deadline away gets no request. All such regions together cost no more than a near one.
+Duration Gateway::WishedPeriod(Time /*now*/, const Peer& peer) const {
+  const bool beyond_reach = home_ && peer.Is(wire::Hello::MATCHER) && peer.clock.round_trip().known() &&
+                            peer.region < snapshot()->policy().regions_size() &&
+                            std::min(peer.round_trip(), snapshot()->RoundTrip(*home_, peer.region)) >=
+                                snapshot()->longest_deadline();
+  return kBeatPeriod * (beyond_reach ? snapshot()->policy().regions_size() - 1 : 1);
 }
 
 // It follows one coordinator, unless another knows of more gateways: one that is cut off from some knows

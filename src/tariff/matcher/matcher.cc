@@ -27,6 +27,8 @@ constexpr Duration kNewsPeriod = FromMillis(40);
 constexpr Duration kGathering = kRedialPeriod * 8 / 5;
 // Every peer that runs has dialled again by then.
 constexpr Duration kRelinking = 2 * kSurveyPeriod;
+// Beats with this many gateways take about a tenth of the thread's time. With more, each has fewer.
+constexpr int kGatewaysAPeriod = 250;
 
 wire::Hello HelloOf(const MatcherConfig& config) {
   wire::Hello hello;
@@ -106,6 +108,7 @@ class Matcher final : public RouterRole {
   }
   bool OnPeerUp(Time now, Peer& peer) override {
     if (IsPartner(peer)) Meet(now, &peer);
+    if (peer.Is(wire::Hello::GATEWAY)) ++gateways_;
     if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;
     const wire::Hello& host = peer.hello;
     pledges_.OnHost(peer);
@@ -135,7 +138,13 @@ class Matcher final : public RouterRole {
     if (!peer.Is(wire::Hello::HOST)) return snapshot();
     return slice_ && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
   }
-  bool CanWait(const Peer& host) const override { return host.offered >= matters_; }
+  bool CanWait(const Peer& peer) const override {
+    if (peer.Is(wire::Hello::HOST)) return peer.offered >= matters_;
+    return peer.Is(wire::Hello::GATEWAY) && GetsPlansElsewhere(peer);
+  }
+  Duration WishedPeriod(Time /*now*/, const Peer& peer) const override {
+    return kBeatPeriod * (peer.Is(wire::Hello::GATEWAY) ? 1 + gateways_ / kGatewaysAPeriod : 1);
+  }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
     return std::min(
@@ -178,6 +187,7 @@ class Matcher final : public RouterRole {
   std::string own_address_;
   // The latest link to the other seat, or null.
   Peer* partner_ = nullptr;
+  int gateways_ = 0;
   // The cell's own, and the last report that had news of them or of the hosts.
   std::vector<wire::Plan::Hold> holds_;
   wire::CellReport news_;
@@ -333,7 +343,8 @@ void Matcher::Announce(Time now) {
   serving_ = serving;
   orders_.SetCrowded(crowded);
   for (Peer* peer : peers()) {
-    if (peer->Is(wire::Hello::GATEWAY) || peer->Is(wire::Hello::MATCHER)) SendBeat(now, *peer);
+    if (peer->Is(wire::Hello::GATEWAY)) SendBeatSoon(now, *peer);
+    if (peer->Is(wire::Hello::MATCHER)) SendBeat(now, *peer);
   }
 }
 
@@ -372,7 +383,10 @@ void Matcher::DescribeReach(wire::CellLoad& load) {
 }
 
 void Matcher::OnPeerDown(Time now, Peer& peer) {
-  if (peer.Is(wire::Hello::GATEWAY)) orders_.OnGatewayGone(now, peer);
+  if (peer.Is(wire::Hello::GATEWAY)) {
+    --gateways_;
+    orders_.OnGatewayGone(now, peer);
+  }
   if (&peer == partner_) {
     const auto other = std::ranges::find_if(peers(), [&](const Peer* link) { return IsPartner(*link); });
     Meet(now, other == peers().end() ? nullptr : *other);
@@ -445,6 +459,7 @@ void Matcher::OnShares(Time now, const wire::Shares& shares) {
 }
 
 void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
+  if (gateway.beat_waits) SendBeat(now, gateway);
   Order* order = orders_.Open(now, gateway, std::move(message), trusted_);
   if (order == nullptr) return;
   if (books_.DemandHasJumped(now - reported_at_)) ReportWithPartner(now);

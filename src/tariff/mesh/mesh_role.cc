@@ -21,6 +21,14 @@ constexpr Duration kPlacelessMemory = 10'000ms;
 // Another coordinator's signature comes with its own copy of the version, or with its next beat.
 constexpr Duration kLongestDoubt = 500ms;
 constexpr size_t kMostBytesInDoubt = 16 << 20;
+// Each takes a write, so this is about a tenth of the thread's time.
+constexpr int kBeatsAtOnce = 64;
+constexpr Duration kBeatsApart = 16ms;
+constexpr Duration kLongestPeriod = 60'000ms;
+// Regions get a version from their own coordinators within a round trip of each other, and this much more.
+constexpr Duration kOwnWay = 150ms;
+// Further signatures are for a version that must outlive its signer. Most plans are replaced before this.
+constexpr Duration kLastingVersion = 1000ms;
 
 bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
   switch (kind) {
@@ -160,24 +168,31 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
     message.mutable_reply()->mutable_answer()->set_host(peer.hello.name());
   if (message.has_beat()) {
     peer.beat = message.beat();
-    NoteTip(peer.beat);
-    peer.serving = peer.beat.serving();
-    if (!peer.beat.scorers().empty()) *peer.hello.mutable_scorers() = peer.beat.scorers();
-    peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
-    peer.version = Version{peer.beat.version()};
-    peer.offered = std::max(peer.offered, peer.version);
-    peer.clock.Observe(now, peer.beat.sent_us());
-    if (peer.beat.has_echo_us()) peer.clock.OnEcho(now, peer.beat.echo_us());
-    // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
-    const bool due =
-        self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
-    if (peer.beat.urgent() || due) SendBeat(now, peer);
-    if (PassesVersions(peer.hello.kind(), self_.kind()) && signatures_.OnBeat(peer.beat)) {
-      for (Peer* other : peers_) SendSignatures(now, *other);
-    }
-    SendSignatures(now, peer);
+    OnBeat(now, peer);
   }
   OnPeerMessage(now, peer, std::move(message));
+}
+
+void MeshRole::OnBeat(Time now, Peer& peer) {
+  NoteTip(peer.beat);
+  peer.serving = peer.beat.serving();
+  if (!peer.beat.scorers().empty()) *peer.hello.mutable_scorers() = peer.beat.scorers();
+  peer.gathering = peer.beat.cell().gathering() && peer.beat.cell().capacity() > 0;
+  peer.version = Version{peer.beat.version()};
+  peer.offered = std::max(peer.offered, peer.version);
+  peer.clock.Observe(now, peer.beat.sent_us());
+  if (peer.beat.has_echo_us()) peer.clock.OnEcho(now, peer.beat.echo_us());
+  if (const Duration wish = std::chrono::milliseconds(peer.beat.period_ms()); wish > Duration::zero())
+    peer.beat_period = std::clamp(wish, peer.wished_period, kLongestPeriod);
+  if (!peer.Is(wire::Hello::HOST)) OfferLater(now, peer);
+  // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
+  const bool due =
+      self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
+  if (peer.beat.urgent() || due) SendBeat(now, peer);
+  if (PassesVersions(peer.hello.kind(), self_.kind()) && signatures_.OnBeat(peer.beat)) {
+    for (Peer* other : peers_) SendSignatures(now, *other);
+  }
+  SendSignatures(now, peer);
 }
 
 void MeshRole::OnHello(Time now, Link& link, wire::Hello&& hello) {
@@ -308,6 +323,7 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
     layouts_.Remember(snapshot_->catalog());
   snapshot_ = std::move(snapshot);
   if (!snapshot_->state().slice()) *self_.mutable_tip() = TipOf(snapshot_->state());
+  adopted_at_ = now;
   signatures_.Adopt(snapshot_);
   OnVersion(now);
   OfferVersion();
@@ -325,8 +341,18 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
 
 void MeshRole::OfferVersion() {
   for (Peer* peer : peers_) {
-    if (!peer->Is(wire::Hello::HOST) || !CanWait(*peer)) Offer(*peer);
+    if (peer->offered >= version()) continue;
+    if (!CanWait(*peer)) Offer(*peer);
+    if (peer->skipped <= peer->offered)
+      std::tie(peer->skipped, peer->skipped_at) = std::pair(version(), adopted_at_);
   }
+}
+
+void MeshRole::OfferLater(Time now, Peer& peer) {
+  if (peer.offered >= version()) return;
+  if (peer.skipped <= peer.offered)
+    std::tie(peer.skipped, peer.skipped_at) = std::pair(version(), adopted_at_);
+  if (!CanWait(peer) || now >= peer.skipped_at + peer.round_trip() + kOwnWay) Offer(peer);
 }
 
 void MeshRole::CollectBasics(MetricSink& sink, size_t open_requests) const {
@@ -367,7 +393,8 @@ void MeshRole::SendSignatures(Time now, Peer& peer) {
 }
 
 void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {
-  const SnapshotPtr state = peer.beat.has_signer_issued() ? SharedWith(peer) : nullptr;
+  const bool lasts = now >= adopted_at_ + kLastingVersion;
+  const SnapshotPtr state = lasts && peer.beat.has_signer_issued() ? SharedWith(peer) : nullptr;
   SendBeat(now, peer, urgent, state ? signatures_.Another(state, peer.signatures) : std::nullopt);
 }
 
@@ -380,15 +407,39 @@ void MeshRole::SendBeat(Time now, Peer& peer, bool urgent, std::optional<wire::S
   beat.set_received(peer.received);
   beat.set_serving(Serving());
   beat.set_urgent(urgent);
-  if (snapshot_ && self_.kind() != wire::Hello::HOST && !peer.Is(wire::Hello::HOST))
-    signatures_.FillBeat(peer.beat, peer.version == version() ? snapshot_ : StateFor(peer), beat);
+  if (self_.kind() != wire::Hello::HOST && !peer.Is(wire::Hello::HOST)) {
+    if (snapshot_)
+      signatures_.FillBeat(peer.beat, peer.version == version() ? snapshot_ : StateFor(peer), beat);
+    beat.set_period_ms(static_cast<uint32_t>(Millis(peer.wished_period)));
+  }
   if (signature) *beat.mutable_signature() = *std::move(signature);
   if (doubts_.contains(peer.link)) beat.set_signer_issued(0);
   FillTip(peer, beat);
   FillBeat(now, peer, beat);
   peer.beat_at = now;
+  peer.beat_waits = false;
   peer.pulser.Spoke(now);
   Send(peer, std::move(message));
+}
+
+void MeshRole::SendBeatSoon(Time now, Peer& peer) {
+  if (!std::exchange(peer.beat_waits, true)) waiting_beats_.push_back(peer.link);
+  SendWaitingBeats(now);
+}
+
+void MeshRole::SendWaitingBeats(Time now) {
+  if (now >= next_beats_at_ && !waiting_beats_.empty()) {
+    next_beats_at_ = now + kBeatsApart;
+    // However many links there are, each can have its beat within a period.
+    beats_left_ =
+        std::max(kBeatsAtOnce, static_cast<int>(std::ssize(peers_) * kBeatsApart / kBeatPeriod) + 1);
+  }
+  for (; beats_left_ > 0 && !waiting_beats_.empty(); waiting_beats_.pop_front()) {
+    Peer* peer = FindPeer(waiting_beats_.front());
+    if (peer == nullptr || !peer->beat_waits) continue;
+    --beats_left_;
+    SendBeat(now, *peer);
+  }
 }
 
 void MeshRole::SendReply(Time now, Peer& peer, wire::Message&& message) {
@@ -412,7 +463,7 @@ void MeshRole::SendCancel(LinkId link, const wire::Work& work) {
 }
 
 void MeshRole::SendBeats(Time now) {
-  for (Peer* peer : peers_) SendBeat(now, *peer);
+  for (Peer* peer : peers_) peer->Is(wire::Hello::GATEWAY) ? SendBeatSoon(now, *peer) : SendBeat(now, *peer);
 }
 
 void MeshRole::KeepLinks(Time now, const std::vector<std::string>& addresses) {
@@ -431,18 +482,23 @@ void MeshRole::OnCallerMessage(Time now, LinkId link, const Credential& /*caller
 
 void MeshRole::OnCallerGone(Time /*now*/, LinkId /*link*/) {}
 
-Time MeshRole::NextWake() const { return std::min({sweep_at_, dialer_.NextWake(), NextTick()}); }
+Time MeshRole::NextWake() const {
+  return std::min(
+      {sweep_at_, waiting_beats_.empty() ? kNever : next_beats_at_, dialer_.NextWake(), NextTick()});
+}
 
 void MeshRole::OnWake(Time now) {
   NoticeStop(now);
   // A host sweeps early, to save waking for it.
   if (now + (self_.kind() == wire::Hello::HOST ? kBeatPeriod : Duration{}) >= sweep_at_) Sweep(now);
+  SendWaitingBeats(now);
   dialer_.OnWake(now);
   if (now >= NextTick()) OnTick(now);
 }
 
 void MeshRole::Sweep(Time now) {
   const bool is_host = self_.kind() == wire::Hello::HOST;
+  swept_at_ = now;
   sweep_at_ = now + (is_host ? kHostBeatPeriod : kBeatPeriod);
   absl::erase_if(placeless_, [&](const auto& entry) { return now - entry.second.second > kPlacelessMemory; });
   std::vector<LinkId> dead;
@@ -455,14 +511,15 @@ void MeshRole::Sweep(Time now) {
       Send(waiting.peer, {});
     }
   }
+  int asked = 0;
   for (Peer* peer : peers_) {
-    if (now - peer->heard_at > kDeadAfter) {
+    if (now - peer->heard_at > DeadAfter(peer->beat_period)) {
       dead.push_back(peer->link);
-    } else if (is_host ? now - peer->beat_at > kHostBeatPeriod + kBeatPeriod / 2
-                       : !peer->Is(wire::Hello::HOST) ||
-                             now - peer->beat_at > kHostBeatPeriod - kBeatPeriod / 2) {
-      if (peer->Is(wire::Hello::HOST)) Offer(*peer);
-      SendBeat(now, *peer);
+    } else if (peer->beat_period > kBeatPeriod && asked < kBeatsAtOnce && ReliesOn(now, *peer)) {
+      ++asked;
+      SendBeat(now, *peer, /*urgent=*/true);
+    } else {
+      SweepLink(now, *peer);
     }
   }
   for (const LinkId link : dead) Drop(now, link);
@@ -471,6 +528,27 @@ void MeshRole::Sweep(Time now) {
   for (auto found = std::ranges::find_if(doubts_, lapsed); found != doubts_.end();
        found = std::ranges::find_if(doubts_, lapsed))
     Refuse(now, found->first, std::string(signatures_.Check(*found->second.offer).message()));
+}
+
+void MeshRole::SweepLink(Time now, Peer& peer) {
+  const Duration quiet = now - peer.beat_at;
+  if (self_.kind() == wire::Hello::HOST) {
+    if (quiet > kHostBeatPeriod + kBeatPeriod / 2) SendBeat(now, peer);
+  } else if (peer.Is(wire::Hello::HOST)) {
+    if (quiet <= kHostBeatPeriod - kBeatPeriod / 2) return;
+    Offer(peer);
+    SendBeat(now, peer);
+  } else {
+    const Duration wish =
+        peer.beat.period_ms() > 0 ? std::min(WishedPeriod(now, peer), kLongestPeriod) : kBeatPeriod;
+    // The period falls only with the answer, which shows that the peer has heard.
+    if (wish < std::exchange(peer.wished_period, wish)) return SendBeat(now, peer, /*urgent=*/true);
+    // The next sweep would be too late.
+    if (quiet + kBeatPeriod * 9 / 10 > peer.beat_period || peer.beat_period == kBeatPeriod ||
+        wish > peer.beat_period)
+      SendBeatSoon(now, peer);
+    peer.beat_period = std::max(peer.beat_period, wish);
+  }
 }
 
 }  // namespace tariff

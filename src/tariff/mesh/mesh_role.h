@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <string>
@@ -32,7 +33,13 @@ struct Peer : Upstream {
   // What it says it has applied, and the newest that it has or has been sent.
   Version version{};
   Version offered{};
+  // The first version above `offered` that it was left to get elsewhere, and when.
+  Version skipped{};
+  Time skipped_at;
   Time beat_at;  // when it was last sent a beat
+  // What that beat wished for, and whether another waits for its turn.
+  Duration wished_period = kBeatPeriod;
+  bool beat_waits = false;
   // Work read from it, and the first answers that it is owed.
   uint64_t received = 0;
   Pulser pulser;
@@ -45,7 +52,7 @@ struct Peer : Upstream {
 };
 
 // What every node does with its links: hello, beats, closing silent links, dialling again, and passing
-// versions from the newer end to the older before anything else. The node's own version only rises, and each
+// versions from the newer end to the older before any work. The node's own version only rises, and each
 // descends from the one before unless a restore or a refill has told of the loss. Its first version makes it
 // part of a fleet for good, and it keeps no link to a node of another.
 class MeshRole : public virtual Role {
@@ -70,10 +77,17 @@ class MeshRole : public virtual Role {
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }
   void SendCopy(const Peer& peer, const wire::Message& message) { network_.SendCopy(peer.link, message); }
+  // Sends a `work`, after the version that it follows.
+  void SendWork(Peer& peer, const wire::Message& message) {
+    Offer(peer);
+    SendCopy(peer, message);
+  }
   // Sends a `reply`, which doubles as a pulse.
   void SendReply(Time now, Peer& peer, wire::Message&& message);
   // Sends a beat ahead of its time, when something in it has changed.
   void SendBeat(Time now, Peer& peer, bool urgent = false);
+  // The same, but of many such beats only a few go at a time, so that requests are served in between.
+  void SendBeatSoon(Time now, Peer& peer);
   // On a link between a host and its matcher: a version or a beat that is due shares the write of this turn.
   void BeatAlong(Time now, Peer& peer);
   void SendBeats(Time now);
@@ -115,8 +129,20 @@ class MeshRole : public virtual Role {
   virtual SnapshotPtr StateFor(const Peer& peer) const;
   // Sends that now.
   void Offer(Peer& peer);
-  // Whether a host that is behind may wait for the version until its next work or beat.
-  virtual bool CanWait(const Peer& /*host*/) const { return false; }
+  // Whether a peer that is behind may wait for the version: a host until its next work or beat, and any other
+  // until its next work, or until its beats show that the version has not come by another way.
+  virtual bool CanWait(const Peer& /*peer*/) const { return false; }
+  // Whether the peer has its own way to the store, and lacks only plans.
+  bool GetsPlansElsewhere(const Peer& peer) const {
+    return peer.beat.reaches_control() && Version{snapshot_->state().change().version()} <= peer.offered;
+  }
+  // How far apart this end would have the link's beats. Not asked of a link to or from a host.
+  virtual Duration WishedPeriod(Time /*now*/, const Peer& /*peer*/) const { return kBeatPeriod; }
+  // Whether it needs to hear from that peer at every sweep for now, whatever their link's period.
+  virtual bool ReliesOn(Time /*now*/, const Peer& /*peer*/) const { return false; }
+  // Beats go out in sweeps. What else is periodic shares their wake-up and their writes if it keeps to these.
+  Time swept_at() const { return swept_at_; }
+  Time next_sweep() const { return sweep_at_; }
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
   // The process was stopped for so long that its peers gave it up. Comes before anything that it missed.
   virtual void OnResume(Time /*now*/) {}
@@ -184,6 +210,11 @@ class MeshRole : public virtual Role {
   bool RefuseStranger(Time now, LinkId link, uint64_t fleet);
   void Forget(Time now, LinkId link);
   void Sweep(Time now);
+  void SweepLink(Time now, Peer& peer);
+  void SendWaitingBeats(Time now);
+  void OnBeat(Time now, Peer& peer);
+  // Leaves the peer to get the version elsewhere, unless it has had time to.
+  void OfferLater(Time now, Peer& peer);
   void NoticeStop(Time now);
 
   Network& network_;
@@ -202,6 +233,12 @@ class MeshRole : public virtual Role {
   // By name, the first and the last of recent attempts by peers that have no place.
   absl::flat_hash_map<std::string, std::pair<Time, Time>> placeless_;
   Time sweep_at_ = kNever;
+  Time swept_at_ = kLongAgo;
+  // Beats that wait for their turn, and how many more may go before `next_beats_at_`.
+  std::deque<LinkId> waiting_beats_;
+  int beats_left_ = 0;
+  Time next_beats_at_ = kLongAgo;
+  Time adopted_at_ = kLongAgo;
   Time ran_at_ = kNever;
 };
 

@@ -34,6 +34,11 @@ class RouterRole : public MeshRole {
   // It is at least any that was firm before Read, which goes on.
   virtual void OnPartialRead(Time /*now*/) {}
 
+  // It may have to report and read through that neighbour.
+  bool ReliesOn(Time now, const Peer& peer) const final {
+    return peer.beat.reaches_control() && IsApart(now);
+  }
+
   // Answers those who asked, and starts the next read.
   void FinishRead(Time now, bool partial = false);
   void SendToCoordinators(Time now, const wire::Message& report);

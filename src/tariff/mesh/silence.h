@@ -21,10 +21,11 @@ struct Rhythm {
   }
 };
 
-// How often idle links between routers, and from clients, carry a beat.
+// How often idle links between routers, and from clients, carry a beat, unless their ends agree on fewer.
 inline constexpr Duration kBeatPeriod = FromMillis(250);
 // A link that has been silent this long is closed.
 inline constexpr Duration kDeadAfter = FromMillis(1200);
+constexpr Duration DeadAfter(Duration beat_period) { return kDeadAfter + beat_period - kBeatPeriod; }
 
 // The owing end of one link.
 class Pulser {

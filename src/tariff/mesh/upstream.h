@@ -26,6 +26,7 @@ struct Upstream {
   // Of the transits that its replies state.
   Queueing queueing;
   Time heard_at;
+  Duration beat_period = kBeatPeriod;
   // Peers of one region are alternatives at the same distance. Peers of one zone tend to fail together.
   int region = 0;
   int zone = 0;
@@ -82,7 +83,7 @@ struct Upstream {
   bool Unsteady(Time now) const { return now < timed_out_at + std::chrono::seconds(3); }
   // It may be down: a neighbour has just timed out, or it has missed a beat.
   bool Doubtful(Time now, const Rhythm& rhythm) const {
-    return probed_at != kNever || now - heard_at > kBeatPeriod + 2 * rhythm.patience;
+    return probed_at != kNever || now - heard_at > beat_period + 2 * rhythm.patience;
   }
 
   // The one score: how long a first answer may take. A doubtful peer may cost a timeout for nothing.

@@ -103,6 +103,7 @@ void EventLoop::Read(Input& input) {
   if (first.kind == Packet::Kind::kTask) return first.task(clock_());
   if (tcp_.IsFirstRead(first.link, looks_)) {
     ++reads_;
+    tcp_.turns().CountReads(1);
     Spend(kRead);
   }
   const auto deliver = [&](Packet& packet) {

@@ -175,7 +175,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     const SnapshotPtr& rival = store_.rival();
     return std::max({version(), store_.Behind().value_or(Version{}), rival ? rival->version() : Version{}});
   }
-  void Share(Time now);
+  // Only the planner is in a hurry for reports. The others have them with their next beat.
+  enum class Audience { kPlanner, kAll };
+  void Share(Time now, Audience audience);
   bool MayStartFleet() const;
   // The address of one that is not heard, or null.
   const std::string* SilentColleague() const;
@@ -219,6 +221,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   DemandTracker demand_;
   Planner planner_;
   ReportBatch unshared_;
+  wire::Control only_planner_has_;
   absl::flat_hash_set<size_t> filed_;
   Time filed_since_ = kLongAgo;
   wire::CellReport parsed_;  // kept for its memory
@@ -403,7 +406,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   }
   const bool was_changing = desk_.changing();
   desk_.OnRequest(now, link, caller.name, request);
-  if (desk_.changing() && !was_changing) Share(now);
+  if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
 }
 
 void MeshCoordinator::OnVersion(Time now) {
@@ -426,7 +429,7 @@ void MeshCoordinator::OnTick(Time now) {
   // If only the store is away, what the fleet says stays good, and planning resumes as soon as it is back.
   if (now - ticked_at_ > kStall || (!reaches_store && ShareOfCellsHeard(now) <= 0.5)) Restart(now);
   if (!reaches_store) election_.AwaitStore(now);
-  if (swept_at() > ticked_at_) share_at_ = now;
+  const bool swept = swept_at() > ticked_at_;
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
@@ -437,7 +440,11 @@ void MeshCoordinator::OnTick(Time now) {
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
   learning_.Tick(now, reaches_store && !store_.Behind());
-  if (now >= share_at_ || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) Share(now);
+  if (swept || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) {
+    Share(now, Audience::kAll);
+  } else if (now >= share_at_) {
+    Share(now, Audience::kPlanner);
+  }
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
   if (const std::optional<Version> stored = store_.Behind()) {
@@ -472,7 +479,7 @@ void MeshCoordinator::NoteCurrency(Time now) {
   if (quorum_.CanPoll(now) || (store_.Behind() && WasCurrent(now))) current_at_ = now;
 }
 
-void MeshCoordinator::Share(Time now) {
+void MeshCoordinator::Share(Time now, Audience audience) {
   // The next sweep comes first, unless there are no links.
   share_at_ = now + kBeatPeriod + kTick;
   if (snapshot() && now - summed_at_ >= SumGap(*snapshot())) {
@@ -490,13 +497,23 @@ void MeshCoordinator::Share(Time now) {
   shared_changing_ = desk_.changing();
   // A refill must get in between the plans of a store that has counted on.
   control.set_changing(shared_changing_ || (snapshot() && store_.Behind() >= version()));
+  const bool to_all = audience == Audience::kAll || (planner.empty() && !IsPlanner()) || peers().empty();
+  wire::Message for_others;
+  if (to_all) *for_others.mutable_control() = std::exchange(only_planner_has_, {});
+  (to_all ? *for_others.mutable_control() : only_planner_has_).MergeFrom(control);
+  only_planner_has_.clear_heard_planner();
+  only_planner_has_.clear_changing();
+  *control.mutable_demand() = std::move(sums);
+  if (planner.empty() && !IsPlanner()) *for_others.mutable_control()->mutable_demand() = control.demand();
   std::vector<std::string> told = {config_.name};
   for (const Peer* peer : coordinators()) {
     if (IsSpare(now, *peer) || std::ranges::count(told, peer->hello.name()) > 0) continue;
     told.push_back(peer->hello.name());
-    control.clear_demand();
-    if (planner.empty() ? !IsPlanner() : peer->hello.name() == planner) *control.mutable_demand() = sums;
-    SendCopy(*peer, message);
+    if (peer->hello.name() == planner) {
+      SendCopy(*peer, message);
+    } else if (to_all) {
+      SendCopy(*peer, for_others);
+    }
   }
 }
 

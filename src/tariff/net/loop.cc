@@ -183,6 +183,7 @@ Time Loop::DeliverInput(Time until) {
   expire_at_ = busy_since_ + kInputFirst;
   flush_at_ = busy_since_ + kLookTime;
   quantum_ = kLookTime / count;
+  turns_.CountReads(count);
   hurried_ = count == kMaxEvents;
   undelivered_ = std::span(events_).first(count);
   if (EndLongOverdue(busy_since_)) RunDeferred();
@@ -215,6 +216,7 @@ void Loop::Serve(Rank rank) {
     Watch& watch = *static_cast<Watch*>(event.data.ptr);
     // It joined the rotation no sooner than its last turn, and all that were ahead of it have had theirs.
     queue.clear_at = std::max(queue.clear_at, std::exchange(watch.served_at_, looked_at));
+    turns_.CountReads(1);
     watch.Deliver(event.events);
     KeepDeadlines();
     if (rank == Rank::kSlow && aside_ >= kMostAside) return RunDeferred();

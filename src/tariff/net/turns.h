@@ -10,7 +10,7 @@ namespace tariff {
 
 // Rations a loop's turns, because waking and writing cost more than all the work in between. Turns come from
 // a token bucket, so a quiet loop never waits. They are as far apart as the load needs, or as the most
-// hurried of the recent requests can spare, whichever is more.
+// hurried of the recent requests can spare, whichever is more. But a turn that is full waits for no more.
 class Turns {
  public:
   // Turns that may come in quick succession: a few requests and their replies.
@@ -24,6 +24,12 @@ class Turns {
   static constexpr int kSlackParts = 70;
   static constexpr Duration kReserve = std::chrono::milliseconds(25);
 
+  // With so many messages, and so many more for each socket that it reads, a turn's own cost is a small part
+  // of the whole: about 100 us, and 20 for a socket, against 2 or 3 for a message.
+  static constexpr double kFullTurn = 128;
+  static constexpr double kFullRead = 16;
+
+  void CountReads(int sockets) { reads_ += sockets; }
   void CountMessage() { ++messages_; }
   void CountSent(const wire::Message& message) {
     CountMessage();
@@ -38,14 +44,17 @@ class Turns {
     // A surge ends the count early, since a quiet loop's turns would flood the network until then.
     const bool surge = messages_ >= std::max(kQuietLoad, 1.5 * load_) * Seconds(kCountFor);
     if (now - counted_from_ >= (surge ? period : kCountFor) && now > counted_from_) {
+      full_turn_ = kFullTurn + kFullRead * std::exchange(reads_, 0) / (std::exchange(turns_, 0) + 1);
       load_ = std::exchange(messages_, 0) / Seconds(now - counted_from_);
       least_left_before_ = std::exchange(least_left_, Duration::max());
       counted_from_ = now;
     }
+    ++turns_;
     const double share = std::clamp(load_ / kFullLoad, kLeastShare, 1.0);
     const auto needed = std::chrono::duration_cast<Duration>(period * share);
     const Duration slack = std::max(std::min(least_left_, least_left_before_), kReserve) - kReserve;
     gap_ = load_ < kQuietLoad ? needed : std::max(needed, std::min(slack / kSlackParts, period));
+    if (load_ * Seconds(gap_) > full_turn_) gap_ = FromSeconds(full_turn_ / load_);
     timer_slack_ = std::chrono::duration_cast<Duration>(period * std::max(2 * share - 1, 0.0));
     next_at_ = After(now);
   }
@@ -67,8 +76,11 @@ class Turns {
   // The count that is under way, and the one before.
   Time counted_from_ = kLongAgo;
   int messages_ = 0;
+  int reads_ = 0;
+  int turns_ = 0;
   Duration least_left_ = Duration::max();
   double load_ = 0;
+  double full_turn_ = kFullTurn;
   Duration least_left_before_ = Duration::max();
 };
 

@@ -232,7 +232,11 @@ void Rpc::Poll(Duration limit) {
     transfer.EndIfMoved();
     if (transfer.end) limit = {};
     if (transfer.begun) limit = std::min(limit, transfer.active + transfer.call.silence - now);
-    limit = std::min(limit, std::clamp(kLookBackoff * (now - transfer.active), kSoonestLook, kLatestLook));
+    // Nothing is due on a watch that has had a whole message.
+    const bool rests = transfer.call.endless && transfer.bytes_moved > 0 && transfer.input.empty();
+    limit = std::min(
+        limit,
+        rests ? kLatestLook : std::clamp(kLookBackoff * (now - transfer.active), kSoonestLook, kLatestLook));
   }
   const auto wait_ms = std::chrono::ceil<std::chrono::milliseconds>(std::max(limit, Duration(0))).count();
   curl_multi_poll(multi_, nullptr, 0, static_cast<int>(wait_ms), nullptr);

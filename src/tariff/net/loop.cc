@@ -12,6 +12,8 @@
 #include <mutex>
 #include <system_error>
 
+#include "tariff/net/core_time.h"
+
 namespace tariff {
 namespace {
 
@@ -124,8 +126,16 @@ Loop::~Loop() {
 
 void Loop::Run() {
   prctl(PR_SET_TIMERSLACK, 1000UL);
+  CoreTime core_time;
+  core_time.Take();
+  Time counted_at = Now();
   RunDeferred();
   while (!stopped_) {
+    if (now_ >= counted_at + Turns::kCountFor && !batch_) {
+      counted_at = now_;
+      const CoreTime::Spell spell = core_time.Take();
+      turns_.CountCoreTime(spell.waited, spell.ran);
+    }
     if (!std::exchange(hurried_, false)) Nap();
     LookAgain(DeliverInput(std::min(NextWake(), sleeps_lightly_ ? Now() + kLightSleep : kNever)));
     WakeDue();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "tariff/economy/units.h"
@@ -10,7 +11,8 @@ namespace tariff {
 
 // Rations a loop's turns, because waking and writing cost more than all the work in between. Turns come from
 // a token bucket, so a quiet loop never waits. They are as far apart as the load needs, or as the most
-// hurried of the recent requests can spare, whichever is more. But a turn that is full waits for no more.
+// hurried of the recent requests can spare, whichever is more. Waiting costs a little depth, so they are
+// further apart only while the machine is short of cores. A turn that is full waits for no more.
 class Turns {
  public:
   // Turns that may come in quick succession: a few requests and their replies.
@@ -29,6 +31,19 @@ class Turns {
   static constexpr double kFullTurn = 128;
   static constexpr double kFullRead = 16;
 
+  // How long the thread waits for a core, over how long it then runs. From the first, turns save processor
+  // time for others. At the second they are twice the period apart, or the longest gap.
+  static constexpr double kAmpleCores = 0.5;
+  static constexpr double kScarceCores = 1;
+  static constexpr Duration kLongestGap = std::chrono::milliseconds(4);
+  static constexpr Duration kCountFor = std::chrono::milliseconds(100);
+
+  // About once in kCountFor, with the sums since the last time.
+  void CountCoreTime(Duration waited, Duration ran) {
+    // One stall is no shortage.
+    const double ratio = std::min(Seconds(waited) / std::max(Seconds(ran), 1e-6), 2 * kScarceCores);
+    core_waits_ = std::lerp(core_waits_, ratio, ratio > core_waits_ ? kWaitsRise : kWaitsFall);
+  }
   void CountReads(int sockets) { reads_ += sockets; }
   void CountMessage() { ++messages_; }
   void CountSent(const wire::Message& message) {
@@ -54,6 +69,8 @@ class Turns {
     const auto needed = std::chrono::duration_cast<Duration>(period * share);
     const Duration slack = std::max(std::min(least_left_, least_left_before_), kReserve) - kReserve;
     gap_ = load_ < kQuietLoad ? needed : std::max(needed, std::min(slack / kSlackParts, period));
+    const double shortage = std::clamp((core_waits_ - kAmpleCores) / (kScarceCores - kAmpleCores), 0.0, 1.0);
+    gap_ = std::max(gap_, std::chrono::duration_cast<Duration>(std::min(2 * period, kLongestGap) * shortage));
     if (load_ * Seconds(gap_) > full_turn_) gap_ = FromSeconds(full_turn_ / load_);
     timer_slack_ = std::chrono::duration_cast<Duration>(period * std::max(2 * share - 1, 0.0));
     next_at_ = After(now);
@@ -68,8 +85,11 @@ class Turns {
   Time Postpone(Time at) const { return at < next_at_ ? std::min(at + timer_slack_, next_at_) : at; }
 
  private:
-  static constexpr Duration kCountFor = std::chrono::milliseconds(100);
+  // A shortage counts within a few tenths of a second, and is forgotten in two seconds.
+  static constexpr double kWaitsRise = 0.25;
+  static constexpr double kWaitsFall = 0.05;
 
+  double core_waits_ = 0;
   Time next_at_ = kLongAgo;
   Duration gap_{};
   Duration timer_slack_{};

@@ -53,13 +53,6 @@ TEST(KnownBug, RoutersThatKeepStallingRefuseThoughHostsHaveRoom) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(), 0), "Unanswered");
 }
 
-// Beats to all of them fill the matcher's thread.
-TEST(KnownBug, ThousandsOfGatewaysForOneCellCollapseIt) {
-  Trial trial(Script(3s, "min_entry_routers = 2000\n" + std::string(kOneRegion)));
-  trial.run().Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(2s), 0), "Unanswered");
-}
-
 // A baseline takes five sixths of the deadline, and ten times as many come as before.
 TEST(KnownBug, OverloadWastesLanesWhereABaselineTakesMuchOfTheDeadline) {
   Trial trial(Script(8s, R"(

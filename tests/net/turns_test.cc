@@ -15,7 +15,7 @@ struct Outcome {
 };
 
 // A second of Poisson arrivals at a loop whose turns take no time.
-Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_left) {
+Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_left, int sockets = 100) {
   std::mt19937 random(1);
   std::exponential_distribution gap(messages_a_second);
   Outcome outcome;
@@ -24,6 +24,7 @@ Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_l
     outcome.longest_wait = std::max(outcome.longest_wait, now - arrival);
     for (; arrival <= now; arrival += FromSeconds(gap(random))) turns.CountMessage();
     turns.CountRequest(time_left);
+    turns.CountReads(sockets);
     turns.Take(now, kPeriod);
   }
   return outcome;
@@ -31,9 +32,9 @@ Outcome Play(Turns& turns, Time start, double messages_a_second, Duration time_l
 
 class TurnsTest : public testing::Test {
  protected:
-  Outcome Settled(double rate, double time_left_ms) {
-    Play(turns_, start_ += FromSeconds(1.01), rate, FromMillis(time_left_ms));
-    return Play(turns_, start_ += FromSeconds(1.005), rate, FromMillis(time_left_ms));
+  Outcome Settled(double rate, double time_left_ms, int sockets = 100) {
+    Play(turns_, start_ += FromSeconds(1.01), rate, FromMillis(time_left_ms), sockets);
+    return Play(turns_, start_ += FromSeconds(1.005), rate, FromMillis(time_left_ms), sockets);
   }
 
   Turns turns_;
@@ -48,6 +49,25 @@ TEST_F(TurnsTest, WaitsOfHurriedRequestsGrowWithTheLoadUpToThePeriodAndEndWithIt
   EXPECT_NEAR(busy.turns, 250, 5);
   EXPECT_LE(busy.longest_wait, kPeriod);
   EXPECT_EQ(Settled(600, 20).longest_wait, Duration::zero());
+}
+
+TEST_F(TurnsTest, AFullTurnWaitsForNoMore) {
+  EXPECT_NEAR(Settled(40'000, 165, /*sockets=*/4).turns, 300, 15);
+  EXPECT_LT(Settled(250'000, 165, /*sockets=*/4).longest_wait, FromMillis(1));
+  EXPECT_NEAR(Settled(250'000, 165, /*sockets=*/100).turns, 250, 5);
+}
+
+TEST_F(TurnsTest, AShortageOfCoresSpacesTurnsOutUntilItEndsButOneStallDoesNot) {
+  const auto wait_for_cores = [&](int counts, double over_running) {
+    for (int count = 0; count < counts; ++count)
+      turns_.CountCoreTime(FromMillis(10 * over_running), FromMillis(10));
+  };
+  wait_for_cores(1, 100);
+  EXPECT_GT(Settled(2000, 20).turns, 800);
+  wait_for_cores(5, 3);
+  EXPECT_NEAR(Settled(2000, 20).turns, 250, 5);
+  wait_for_cores(50, 0.1);
+  EXPECT_GT(Settled(2000, 20).turns, 1400);
 }
 
 TEST_F(TurnsTest, TimersWaitForTheNextTurnOnlyUnderAHeavyLoad) {

@@ -33,8 +33,8 @@ class Turns {
 
   // How long the thread waits for a core, over how long it then runs. From the first, turns save processor
   // time for others. At the second they are twice the period apart, or the longest gap.
-  static constexpr double kAmpleCores = 0.5;
-  static constexpr double kScarceCores = 1;
+  static constexpr double kAmpleCores = 0.3;
+  static constexpr double kScarceCores = 0.8;
   static constexpr Duration kLongestGap = std::chrono::milliseconds(4);
   static constexpr Duration kCountFor = std::chrono::milliseconds(100);
 

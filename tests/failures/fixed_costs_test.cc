@@ -1,0 +1,71 @@
+// What a fleet spends on itself: beats, reports and versions.
+#include "absl/strings/str_cat.h"
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+// Along a line, 30 ms apart, so each reaches only the next.
+std::string Sites(int count, int rate) {
+  std::string fleet = "deadline_ms = 55\n";
+  for (int site = 0; site < count; ++site) {
+    absl::StrAppend(&fleet, "[regions.s", site, "]\nhosts = { gen2 = 4 }\nrate = ", rate * (1 + site % 2),
+                    "\n");
+    for (int other = site + 1; other < count; ++other)
+      absl::StrAppend(&fleet, "rtt_ms.s", other, " = ", 30 * (other - site), "\n");
+  }
+  return fleet;
+}
+
+Scenario OfSites(int count, int rate) {
+  return ParseScenario("seed = 1\nwarmup_s = 2\nduration_s = 12\n" + Sites(count, rate)).value();
+}
+
+double Mean(Trial& trial, Kind kind, sim::Chore chore) {
+  const std::vector<NodeId> nodes = trial.run().fleet().layout().Find(kind);
+  double sum = 0;
+  for (const NodeId node : nodes) sum += trial.engine().machine(node).chores()[chore];
+  return sum / static_cast<double>(nodes.size());
+}
+
+double WritesASecond(int sites, Kind kind) {
+  Trial trial(OfSites(sites, 1));
+  trial.run().RunUntil(5s);
+  const double before = Mean(trial, kind, sim::kWrite);
+  trial.run().RunUntil(10s);
+  return (Mean(trial, kind, sim::kWrite) - before) / 5;
+}
+
+TEST(FixedCosts, SitesBeyondReachCostAMatcherLittle) {
+  EXPECT_LT(WritesASecond(12, Kind::kMatcher), 1.5 * WritesASecond(4, Kind::kMatcher));
+}
+
+TEST(FixedCosts, ACoordinatorWritesToAColleagueAboutOnceABeat) {
+  const double more = WritesASecond(8, Kind::kCoordinator) - WritesASecond(4, Kind::kCoordinator);
+  EXPECT_LT(more / 8, 5);
+}
+
+TEST(FixedCosts, APlanIsSmallAndReachesARouterByFewLinks) {
+  Trial trial(OfSites(8, 150));
+  const auto version = [&] {
+    return static_cast<double>(trial.run().fleet().store().newest()->state().version());
+  };
+  trial.run().RunUntil(1500ms);
+  const double first = version();
+  const double before = Mean(trial, Kind::kMatcher, sim::kState);
+  trial.run().RunUntil(10s);
+  ASSERT_GT(version(), first);
+  // It has 16 gateways, of which those that send it work may bring one too.
+  EXPECT_LT((Mean(trial, Kind::kMatcher, sim::kState) - before) / (version() - first), 8);
+  for (const wire::Plan::Region& region : trial.run().fleet().store().newest()->plan().regions())
+    EXPECT_LT(region.routes().segments_size(), 150);
+}
+
+TEST(FixedCosts, ThousandsOfGatewaysForOneCellAreServed) {
+  Trial trial(Script(3s, "min_entry_routers = 2000\n" + std::string(kOneRegion)));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2s), 0);
+}
+
+}  // namespace
+}  // namespace tariff::lab

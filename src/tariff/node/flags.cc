@@ -143,7 +143,7 @@ CLI::Option* AddAddresses(CLI::App& command, const std::string& flag, std::vecto
 void AddBatchFlag(CLI::App& command, NodeOptions& options) {
   command
       .add_option("--batch-us", options.batch_us,
-                  "When busy, how long input may wait to share a wake-up; a 45th of the deadline by default")
+                  "When busy, how long input may wait to share a wake-up; by default it follows the load")
       ->check(CLI::Range(0, 4000));
 }
 

@@ -57,17 +57,19 @@ def spent_us(ip: str, host: int) -> np.ndarray:
 
 def measure(api: ModuleType, options: argparse.Namespace, host: int, rate: float, seconds: float) -> str:
     random = np.random.default_rng(2)
-    request = api.RankRequest(value=1)
-    request.candidates.ids.extend(random.integers(1 << 40, size=options.candidates).tolist())
-    request.candidates.features["x"].floats.extend(random.normal(size=options.candidates * FEATURES))
-    message, sent = request.SerializeToString(), []
+    messages, sent = [], []
+    for count in random.integers(options.fewest or options.candidates, options.candidates + 1, 200):
+        request = api.RankRequest(value=1)
+        request.candidates.ids.extend(random.integers(1 << 40, size=count).tolist())
+        request.candidates.features["x"].floats.extend(random.normal(size=count * FEATURES))
+        messages.append(request.SerializeToString())
 
     def requests() -> Iterator[bytes]:
         began = time.monotonic()
         for tag, due in enumerate(np.cumsum(random.exponential(1 / rate, round(rate * seconds)))):
             time.sleep(max(0, began + due - time.monotonic()))
             sent.append(time.monotonic())
-            yield message + api.RankRequest(tag=tag).SerializeToString()
+            yield messages[tag % len(messages)] + api.RankRequest(tag=tag).SerializeToString()
 
     with grpc.insecure_channel(f"{options.ip}:7400") as channel:
         rank = channel.stream_stream("/tariff.v1.Ranking/RankStream", None, api.RankResponse.FromString)
@@ -84,6 +86,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new folder for the model and the logs")
     parser.add_argument("--widths", type=int, nargs="*", default=[256, 128], help="of the hidden layers")
     parser.add_argument("--candidates", type=int, default=400)
+    parser.add_argument("--fewest", type=int, help="candidates, for lists of random lengths")
     parser.add_argument("--rates", type=float, nargs="+", default=[30, 3000], help="requests a second")
     parser.add_argument("--seconds", type=float, default=10, help="at each rate")
     parser.add_argument("--lanes", type=int, default=2)

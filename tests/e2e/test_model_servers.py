@@ -3,6 +3,8 @@
 import importlib
 import struct
 import subprocess
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -43,6 +45,8 @@ class Server:
         self.ready = {"first": True, "second": True}
         self._messages, self._address = messages, address
         self.texts = []
+        self.overlapped = False
+        self._device = threading.Lock()
 
     def _find(self, name, version, context):
         if name not in self.ready or version not in ("", "3"):
@@ -68,6 +72,9 @@ class Server:
         assert [it.name for it in request.outputs] == ["y"]
         x = np.frombuffer(request.raw_input_contents[0], "<f4")
         texts = [*strings_of(request.raw_input_contents[1])]
+        self.overlapped |= self._device.locked()
+        with self._device:
+            time.sleep(0.001)
         self.texts.append(set(texts))
         if rows > LARGEST_BATCH or b"forbidden" in texts:
             context.abort(grpc.StatusCode.INVALID_ARGUMENT, "too large a batch, or a forbidden word")
@@ -157,3 +164,12 @@ def test_a_model_that_does_not_fit_fails_at_the_start(shop, server, keys, cause)
     shop.describe(server.scorer("first", keys))
     assert shop.spawn_host(0, BIN / "tariff-host", "--models", shop.models).wait(timeout=60) != 0
     assert cause in shop.host_log(0)
+
+
+def test_lanes_take_turns_at_a_server(shop, server):
+    shop.describe(server.scorer("first"))
+    shop.start_with(ONE_SCORER)
+    shop.await_ready()
+    with ThreadPoolExecutor(8) as pool:
+        assert list(pool.map(lambda _: shop.scores(**REQUEST), range(100))) == [SCORES] * 100
+    assert not server.overlapped

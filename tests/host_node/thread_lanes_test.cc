@@ -271,6 +271,20 @@ TEST(ThreadLanes, EachLaneWarmsUpOnItsOwnThread) {
   EXPECT_FALSE(ThreadLanes(2, milliseconds(1), ranker).AwaitWarm().ok());
 }
 
+TEST_F(SharedCallTest, AWaitForADeviceIsNotCharged) {
+  Time served_from;
+  ranker_->score = [&](std::span<Slice> slices) {
+    const Time asked = Now();
+    std::this_thread::sleep_for(milliseconds(100));
+    served_from = Now();
+    slices.back().waited = served_from - asked;
+  };
+  const Time before = Now();
+  RunThree();
+  EXPECT_GE(results_.front().started, before + milliseconds(90));
+  EXPECT_LE(results_.back().started + results_.back().took, Now());
+}
+
 // In milliseconds, what a child process is charged for work in which it is paused for 400.
 int ChargeOfAPause(Duration limit) {
   const pid_t child = fork();

@@ -64,6 +64,9 @@ struct Slice {
   absl::Status status{};
   // Its own items' time, if the ranker can tell. The rest of the call's time is divided by items.
   std::optional<Duration> took{};
+  // How long the call waited for a device that other lanes were using. It is not charged. Set it on one
+  // slice.
+  Duration waited{};
 };
 
 class Ranker {

@@ -66,6 +66,8 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
     spec.model = TextOf(node, key);
   } else if (key == "version") {
     spec.version = TextOf(node, key);
+  } else if (key == "server_calls") {
+    spec.server_calls = NumberOf(node, key, 1, INT32_MAX);
   } else if (key == "inputs") {
     for (const auto& [input, features] : TableOf(node, key))
       spec.inputs[std::string(input.str())] = FeaturesOf(features, std::string(input.str()));
@@ -83,7 +85,7 @@ void ReadKey(const std::string& key, const toml::node& node, ScorerSpec& spec) {
     spec.batch_items = NumberOf(node, key, 1, kMostBatchItems);
   } else {
     Reject(node, "a scorer has no key " + key +
-                     ", only file, server, model, version, inputs, sample, output, "
+                     ", only file, server, model, version, server_calls, inputs, sample, output, "
                      "column, listwise and batch_items");
   }
 }

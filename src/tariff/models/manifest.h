@@ -28,6 +28,8 @@ struct ScorerSpec {
   std::string server;
   std::string model;
   std::string version;
+  // How many calls the server runs at once, over all of its models.
+  int server_calls = 1;
   // By input: the features that fill it, side by side. An input that is absent takes the one of its own name.
   std::map<std::string, std::vector<std::string>> inputs;
   // By input: what to warm up with, in place of made-up values.

@@ -8,6 +8,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/host/most_items.h"
+#include "tariff/net/loop.h"
 
 namespace tariff::models {
 namespace {
@@ -167,6 +168,13 @@ struct Group {
   Slice* first = nullptr;
 };
 
+absl::Status ScoreInTurn(const Group& group, ServerTurns& turns) {
+  const Time asked = Now();
+  const auto turn = turns.Take(group.mapping->spec().server, group.mapping->spec().server_calls);
+  group.first->waited = Now() - asked;
+  return group.mapping->Score(group.rows);
+}
+
 }  // namespace
 
 std::vector<std::string> ModelRanker::Scorers() const {
@@ -206,7 +214,9 @@ void ModelRanker::ScoreTogether(std::span<Slice> slices) {
     group->rows.push_back(rows);
   }
   for (const Group& group : groups) {
-    const absl::Status scored = group.mapping->Score(group.rows);
+    const ScorerSpec& spec = group.mapping->spec();
+    const absl::Status scored =
+        spec.server.empty() ? group.mapping->Score(group.rows) : ScoreInTurn(group, turns_);
     // Nobody can tell whose items failed the run. The host then tries each request alone.
     if (!scored.ok() && group.rows.size() > 1) throw std::runtime_error(std::string(scored.message()));
     group.first->status = scored;

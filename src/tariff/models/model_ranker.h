@@ -4,6 +4,7 @@
 
 #include "tariff/host/ranker.h"
 #include "tariff/models/shelf.h"
+#include "tariff/models/turns.h"
 
 namespace tariff::models {
 
@@ -21,6 +22,7 @@ class ModelRanker final : public Ranker {
 
  private:
   std::shared_ptr<const Shelf> shelf_;
+  ServerTurns turns_;
 };
 
 }  // namespace tariff::models

@@ -261,6 +261,7 @@ def test_a_request_that_a_deeper_model_rejects_is_told_why(shop):
     models.save(models.table(100), shop.models / "second.onnx")
     serve(shop, models.linear(), SECOND, TWO_SCORERS)
     wait_for(lambda: shop.rank(IDS, {"item": [99], "price": [0]}, x=X).depth == "deep")
-    answer = shop.rank(IDS, {"item": [100], "price": [0]}, x=X)
+    # One that does not buy the depth gets no warning.
+    answer = wait_for(lambda: (it := shop.rank(IDS, {"item": [100], "price": [0]}, x=X)).warning and it)
     assert dict(zip(answer.items, answer.scores)) == LINEAR
     assert re.match("second rejects the request: .*out of data bounds", answer.warning)

@@ -31,6 +31,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     }
     absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
     Ranked Conclude(const Depth& depth) override { return rig->on_conclude_(depth); }
+    std::optional<int> Length() const noexcept override { return rig->list_length_; }
     bool Listwise(int index) const noexcept override {
       return catalog->scorers()[index].name == rig->listwise_;
     }
@@ -166,6 +167,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   Duration call_{};
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
+  std::optional<int> list_length_;
   // A scorer.
   std::string listwise_;
   // A surface.

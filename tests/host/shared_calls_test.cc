@@ -44,6 +44,16 @@ TEST_F(SharedCalls, AFirstCallOfCheapItemsHoldsEnoughToTimeThem) {
   EXPECT_GE(calls_.front().batches.front().size(), 100);
 }
 
+TEST_F(SharedCalls, NoneIsSpentOnItemsPastAListOfKnownLength) {
+  batch_items_ = 4096;
+  list_length_ = 3;
+  item_us_["light"] = 1;
+  Start(2, R"(scorers.light.item_cost_us = 1
+      depths.base = { stages = [{ light = 5000 }] })");
+  ASSERT_EQ(Serve(), "base");
+  EXPECT_EQ(calls_.size(), 1U);
+}
+
 TEST_F(SharedCalls, ARequestThatIsTriedAgainAloneWaitsForItsFirstItemBesideIdleLanes) {
   batch_items_ = 64;
   call_ = FromMillis(1);

@@ -318,7 +318,8 @@ Batch Job::Take(int items, bool optional) {
   Progress::Claim claim = progress_.Next(depth).value_or(Progress::Claim{});
   const int scorer = depth.stages[claim.stage].scorer;
   const bool whole = progress_.listwise(scorer);
-  if (!whole) claim.items.end = claim.items.begin + items;
+  const int end = claim.items.begin + items;
+  if (!whole && end < ranking_->Length().value_or(claim.items.end)) claim.items.end = end;
   const std::optional<Ready> ready = optional == has_baseline_ ? ready_ : Onward();
   const Compute cost = ready.value_or(Ready{}).item_cost * static_cast<float>(items);
   costs_.OnTake(scorer, claim.items.size());

@@ -49,6 +49,9 @@ class Ranking {
 
   // The depths that this request cannot have, say for lack of a feature. The baseline is never among them.
   virtual DepthSet Excluded() const noexcept { return 0; }
+  // The length of the retrieval list, if it is known from the start. The call that reaches its end then gets
+  // the rest of the stage too, so no call is spent on items that do not exist.
+  virtual std::optional<int> Length() const noexcept { return std::nullopt; }
   // Whether this scorer of the catalog compares the items of a list with each other. It then gets a whole
   // stage in one call, which no other request shares. A stage that is to grow is opened and scored anew.
   virtual bool Listwise(int /*scorer*/) const noexcept { return false; }

@@ -47,6 +47,8 @@ class ModelRanking final : public Ranking {
     return excluded;
   }
 
+  std::optional<int> Length() const noexcept override { return candidates_.ids_size(); }
+
   bool Listwise(int scorer) const noexcept override {
     return scorers_[scorer].mapping && scorers_[scorer].mapping->listwise();
   }

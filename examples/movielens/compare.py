@@ -120,25 +120,28 @@ def play(fleet: Fleet, queries: list[Query], rate: float, warm_up: float, second
     """Sends the same requests at the same random times on each call. A refusal scores 0."""
     dues = np.cumsum(np.random.default_rng(0).exponential(1 / rate, round(rate * (warm_up + seconds))))
     first = round(rate * warm_up)
-    spent_before = 0.0
+    spent_before = measured_from = 0.0
     made = [request_for(query, 0) for query in queries]
 
     def requests() -> Iterator[ranking_pb2.RankRequest]:
-        nonlocal spent_before
+        nonlocal spent_before, measured_from
         began = time.monotonic()
         for tag, (due, request) in enumerate(zip(dues, itertools.cycle(made))):
             time.sleep(max(0, began + due - time.monotonic()))
             if tag == first:
-                spent_before = fleet.spent_s()
+                spent_before, measured_from = fleet.spent_s(), time.monotonic()
             request.tag = tag
             yield request
 
     responses = [it for it in fleet.rank(requests()) if it.tag >= first and not it.HasField("pulse")]
+    reached = len(responses) / (time.monotonic() - measured_from)
     compute_ms = (fleet.spent_s() - spent_before) * 1e3 / len(responses)
     hidden = [queries[it.tag % len(queries)].hidden for it in responses]
     quality = np.mean([ndcg(list(it.answer.items), liked) for it, liked in zip(responses, hidden)])
     depths = Counter(it.answer.depth or "refused" for it in responses).most_common(3)
     served = ", ".join(f"{depth} {count / len(responses):.0%}" for depth, count in depths)
+    if reached < 0.9 * rate:
+        served += f"; this client managed only {reached:.0f} requests a second"
     return f"{quality:7.4f} {compute_ms:10.2f}  {served}"
 
 

@@ -12,8 +12,8 @@ def run(*arguments):
     return subprocess.run([TARIFF, *arguments], capture_output=True, text=True, env={})
 
 
-def test_the_version_is_the_newest_in_the_changelog():
-    newest = re.search(r"^## (.+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[1]
+def test_the_version_is_the_newest_release_in_the_changelog():
+    newest = re.search(r"^## (\d.+)", (ROOT / "CHANGELOG.md").read_text(), re.M)[1]
     assert run("--version").stdout == f"tariff {newest}\n"
 
 

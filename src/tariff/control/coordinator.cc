@@ -433,6 +433,8 @@ void MeshCoordinator::OnTick(Time now) {
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
+  // Whoever may have to write must know at once that it cannot.
+  store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
   store_.Tick(now);
   TakeOffer(now);
   NoteCurrency(now);

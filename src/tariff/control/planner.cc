@@ -20,6 +20,8 @@ namespace {
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kShortestGap = 100ms;
+// A solution takes about a millisecond for each pair of regions, and should leave most of the time free.
+constexpr Duration kGapPerPair = 4ms;
 // After news of hosts, for which lane time lies idle.
 constexpr Duration kNewsGap = 50ms;
 // A census takes longer in a larger fleet, so it is rarer there.
@@ -180,7 +182,9 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const int released = ReleaseHolds(snapshot.policy(), reports, plan) + handed_over;
   const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
   const bool news = freed || reports.news_at() > counted_at_;
-  if (!due && !was_changed && now - solved_at_ < (news ? kNewsGap : kShortestGap)) return std::nullopt;
+  const int pairs = snapshot.policy().regions_size() * snapshot.policy().regions_size();
+  const Duration shortest_gap = news ? kNewsGap : std::clamp(kGapPerPair * pairs, kShortestGap, kStepGap);
+  if (!due && !was_changed && now - solved_at_ < shortest_gap) return std::nullopt;
   const bool urgent = due || was_changed || freed;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });

@@ -12,8 +12,11 @@ namespace {
 
 using std::chrono_literals::operator""ms;
 
-constexpr Duration kProbePeriod = 500ms;
-constexpr Duration kUnreachableAfter = 1500ms;
+// Each probe makes every member work. So more coordinators than this probe less often, down to a limit that
+// is well within kMatchLasts.
+constexpr int kEagerProbers = 8;
+constexpr Duration kLongestProbePeriod = 2000ms;
+constexpr Duration kLongestProbe = 1000ms;
 // Reads overlap, so that one that hangs holds up no other. Each that does spaces the next this much further,
 // or all would hang together and none see the store return.
 constexpr Duration kReadSpacing = 100ms;
@@ -80,10 +83,15 @@ void StoreLink::Read(Time now, Reader done) {
   Tick(now);
 }
 
+void StoreLink::SetProbers(size_t count) {
+  probe_period_ =
+      std::clamp(kProbePeriod * static_cast<int>(count) / kEagerProbers, kProbePeriod, kLongestProbePeriod);
+}
+
 void StoreLink::Tick(Time now) {
   const Duration since = now - read_at_;
   const bool wanted = !waiting_.empty() && since >= reading_ * kReadSpacing;
-  if (reading_ < kMaxReads && (wanted || since >= kProbePeriod)) StartRead(now);
+  if (reading_ < kMaxReads && (wanted || since >= probe_period_)) StartRead(now);
 }
 
 void StoreLink::StartRead(Time now) {
@@ -192,6 +200,6 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
               });
 }
 
-bool StoreLink::Reachable(Time now) const { return now - reached_at_ < kUnreachableAfter; }
+bool StoreLink::Reachable(Time now) const { return now - reached_at_ < probe_period_ + kLongestProbe; }
 
 }  // namespace tariff

@@ -29,6 +29,8 @@ class StoreLink {
   void Swap(Time now, Version expected, wire::State next, Store::Callback<absl::Status> done);
   // Starts the reads that are waiting, and a probe if one is due.
   void Tick(Time now);
+  // It shares the probing with so many coordinators in all.
+  void SetProbers(size_t count);
 
   // Whether a router's version only shares its number with the newest. The store then gets another version,
   // which the router will take.
@@ -78,6 +80,8 @@ class StoreLink {
   Store::Callback<SnapshotPtr> on_version_;
   std::vector<Reader> waiting_;
   int reading_ = 0;
+  static constexpr Duration kProbePeriod = FromMillis(500);
+  Duration probe_period_ = kProbePeriod;
   Time read_at_ = kLongAgo;
   Time reached_at_ = kLongAgo;
   // When the last call began that showed the store to have the known version, or a later one.

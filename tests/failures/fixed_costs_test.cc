@@ -37,11 +37,11 @@ double WritesASecond(int sites, Kind kind) {
 }
 
 TEST(FixedCosts, SitesBeyondReachCostAMatcherLittle) {
-  EXPECT_LT(WritesASecond(12, Kind::kMatcher), 1.5 * WritesASecond(4, Kind::kMatcher));
+  EXPECT_LT(WritesASecond(15, Kind::kMatcher), 1.5 * WritesASecond(5, Kind::kMatcher));
 }
 
 TEST(FixedCosts, ACoordinatorWritesToAColleagueAboutOnceABeat) {
-  const double more = WritesASecond(8, Kind::kCoordinator) - WritesASecond(4, Kind::kCoordinator);
+  const double more = WritesASecond(9, Kind::kCoordinator) - WritesASecond(5, Kind::kCoordinator);
   EXPECT_LT(more / 8, 5);
 }
 

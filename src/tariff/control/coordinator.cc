@@ -149,9 +149,11 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     beat.set_vouches(quorum_.caught_up());
     beat.set_firm(Number(quorum_.firm()));
   }
-  Time NextTick() const override { return swept_at() > ticked_at_ ? swept_at() : tick_at_; }
+  Time NextTick() const override { return SharesWithBeats() ? swept_at() : tick_at_; }
   void OnTick(Time now) override;
 
+  // Beats have just been sent, whose writes the reports can share.
+  bool SharesWithBeats() const { return wide() && swept_at() > ticked_at_; }
   bool IsSpare(Time now, const Peer& link) const;
   bool IsAhead(Time now, const Peer& router);
   void OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message);
@@ -251,7 +253,7 @@ bool MeshCoordinator::IsSpare(Time now, const Peer& link) const {
   const auto is_main = [&](const Peer* peer) {
     return peer->address.empty() == (peer->hello.name() < config_.name);
   };
-  return link.Is(wire::Hello::COORDINATOR) && !is_main(&link) &&
+  return wide() && link.Is(wire::Hello::COORDINATOR) && !is_main(&link) &&
          std::ranges::any_of(coordinators(), [&](const Peer* other) {
            return other->hello.name() == link.hello.name() && is_main(other) &&
                   now - other->heard_at < 2 * kBeatPeriod;
@@ -265,7 +267,8 @@ void MeshCoordinator::OnPeerDown(Time now, Peer& peer) {
     return other->Is(wire::Hello::COORDINATOR) && other->hello.name() == peer.hello.name();
   };
   for (Peer* other : coordinators()) {
-    if (same(&peer) && same(other)) SendBeat(now, *other, /*urgent=*/true);
+    if (same(&peer) && same(other) && other->beat_period > kBeatPeriod)
+      SendBeat(now, *other, /*urgent=*/true);
   }
   const auto colleague = colleagues_.find(peer.hello.name());
   if (colleague != colleagues_.end() && same(&peer) && std::ranges::none_of(peers(), same)) {
@@ -429,7 +432,7 @@ void MeshCoordinator::OnTick(Time now) {
   // If only the store is away, what the fleet says stays good, and planning resumes as soon as it is back.
   if (now - ticked_at_ > kStall || (!reaches_store && ShareOfCellsHeard(now) <= 0.5)) Restart(now);
   if (!reaches_store) election_.AwaitStore(now);
-  const bool swept = swept_at() > ticked_at_;
+  const bool swept = SharesWithBeats();
   ticked_at_ = now;
   // News of hosts may have come too soon after the last plan.
   tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
@@ -445,7 +448,7 @@ void MeshCoordinator::OnTick(Time now) {
   if (swept || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) {
     Share(now, Audience::kAll);
   } else if (now >= share_at_) {
-    Share(now, Audience::kPlanner);
+    Share(now, wide() ? Audience::kPlanner : Audience::kAll);
   }
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
@@ -482,8 +485,8 @@ void MeshCoordinator::NoteCurrency(Time now) {
 }
 
 void MeshCoordinator::Share(Time now, Audience audience) {
-  // The next sweep comes first, unless there are no links.
-  share_at_ = now + kBeatPeriod + kTick;
+  // In a wide fleet the next sweep comes first, unless there are no links.
+  share_at_ = now + kBeatPeriod + (wide() ? kTick : -kTick / 2);
   if (snapshot() && now - summed_at_ >= SumGap(*snapshot())) {
     summed_at_ = now;
     reports_.Prune(now, *snapshot());

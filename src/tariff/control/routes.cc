@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "tariff/policy/fleet_size.h"
 #include "tariff/policy/routing.h"
 
 namespace tariff {
@@ -172,7 +173,7 @@ std::vector<Run> Merged(std::vector<Run> segments) {
 
 // Writes one entry region's shares.
 void WriteSegments(std::span<const Bid> bids, const Equilibrium& equilibrium, const std::vector<Move>& moves,
-                   int home, double stride, wire::Routes& routes) {
+                   int home, double stride, bool merges, wire::Routes& routes) {
   std::vector<Run> segments;
   Shares mean;
   double rate = 0;
@@ -199,7 +200,7 @@ void WriteSegments(std::span<const Bid> bids, const Equilibrium& equilibrium, co
   routes.set_mean_level(static_cast<float>(levels / rate));
   Write(mean, *routes.mutable_otherwise());
   std::ranges::sort(segments, {}, &Run::first);
-  for (const Run& run : Merged(std::move(segments))) {
+  for (const Run& run : merges ? Merged(std::move(segments)) : segments) {
     routes.add_segments(run.first);
     Write(run.shares, *routes.add_by_segment());
   }
@@ -283,7 +284,7 @@ RouteStep StepRoutes(const Snapshot& snapshot, std::span<const Bid> bids, const 
   for (int home = 0; home < std::ssize(capacities); ++home) {
     if (!heard[home]) continue;
     wire::Routes& routes = step.routes[home];
-    WriteSegments(bids, equilibrium, moves, home, stride, routes);
+    WriteSegments(bids, equilibrium, moves, home, stride, IsWide(snapshot.policy()), routes);
     if (capacities[home] > 0)
       *routes.mutable_quantities() = QuantitiesOf(bids, equilibrium, capacities, home, routes);
   }

@@ -142,7 +142,8 @@ void Gateway::OnVersion(Time now) {
 
 // A cell that is a deadline away gets no request. All such regions together cost no more than a near one.
 Duration Gateway::WishedPeriod(Time /*now*/, const Peer& peer) const {
-  const bool beyond_reach = home_ && peer.Is(wire::Hello::MATCHER) && peer.clock.round_trip().known() &&
+  const bool beyond_reach = wide() && home_ && peer.Is(wire::Hello::MATCHER) &&
+                            peer.clock.round_trip().known() &&
                             peer.region < snapshot()->policy().regions_size() &&
                             std::min(peer.round_trip(), snapshot()->RoundTrip(*home_, peer.region)) >=
                                 snapshot()->longest_deadline();

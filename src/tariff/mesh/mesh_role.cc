@@ -4,6 +4,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/host_credential.h"
+#include "tariff/policy/fleet_size.h"
 #include "tariff/policy/lineage.h"
 
 namespace tariff {
@@ -184,7 +185,7 @@ void MeshRole::OnBeat(Time now, Peer& peer) {
   if (peer.beat.has_echo_us()) peer.clock.OnEcho(now, peer.beat.echo_us());
   if (const Duration wish = std::chrono::milliseconds(peer.beat.period_ms()); wish > Duration::zero())
     peer.beat_period = std::clamp(wish, peer.wished_period, kLongestPeriod);
-  if (!peer.Is(wire::Hello::HOST)) OfferLater(now, peer);
+  if (wide_ && !peer.Is(wire::Hello::HOST)) OfferLater(now, peer);
   // A host is awake now anyway, and its matcher reads all its hosts' answers in a few turns.
   const bool due =
       self_.kind() == wire::Hello::HOST && !peer.pulser.owes() && now - peer.beat_at > kHostBeatPeriod / 2;
@@ -324,6 +325,7 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
   snapshot_ = std::move(snapshot);
   if (!snapshot_->state().slice()) *self_.mutable_tip() = TipOf(snapshot_->state());
   adopted_at_ = now;
+  wide_ = IsWide(snapshot_->policy());
   signatures_.Adopt(snapshot_);
   OnVersion(now);
   OfferVersion();
@@ -393,7 +395,7 @@ void MeshRole::SendSignatures(Time now, Peer& peer) {
 }
 
 void MeshRole::SendBeat(Time now, Peer& peer, bool urgent) {
-  const bool lasts = now >= adopted_at_ + kLastingVersion;
+  const bool lasts = !wide_ || now >= adopted_at_ + kLastingVersion;
   const SnapshotPtr state = lasts && peer.beat.has_signer_issued() ? SharedWith(peer) : nullptr;
   SendBeat(now, peer, urgent, state ? signatures_.Another(state, peer.signatures) : std::nullopt);
 }

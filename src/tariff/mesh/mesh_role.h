@@ -132,9 +132,12 @@ class MeshRole : public virtual Role {
   // Whether a peer that is behind may wait for the version: a host until its next work or beat, and any other
   // until its next work, or until its beats show that the version has not come by another way.
   virtual bool CanWait(const Peer& /*peer*/) const { return false; }
-  // Whether the peer has its own way to the store, and lacks only plans.
+  // See IsWide.
+  bool wide() const { return wide_; }
+  // Whether the fleet is wide, and the peer has its own way to the store and lacks only plans.
   bool GetsPlansElsewhere(const Peer& peer) const {
-    return peer.beat.reaches_control() && Version{snapshot_->state().change().version()} <= peer.offered;
+    return wide_ && peer.beat.reaches_control() &&
+           Version{snapshot_->state().change().version()} <= peer.offered;
   }
   // How far apart this end would have the link's beats. Not asked of a link to or from a host.
   virtual Duration WishedPeriod(Time /*now*/, const Peer& /*peer*/) const { return kBeatPeriod; }
@@ -239,6 +242,7 @@ class MeshRole : public virtual Role {
   int beats_left_ = 0;
   Time next_beats_at_ = kLongAgo;
   Time adopted_at_ = kLongAgo;
+  bool wide_ = false;
   Time ran_at_ = kNever;
 };
 

@@ -27,5 +27,8 @@ To refill the store from a router would let a router's key choose the policy.
 **Cost.** About 20 bytes in each report and each beat of a host. Named nodes take no change, even an urgent one, until a restore.
 A host learns the tip up to a beat after the change. Once every holder has restarted, nothing tells of the loss.
 
+**Still open.** Under a divided budget, a matcher that restarts can take the lost version from a gateway. No coordinator then gives it a read, so it serves nothing until a restore (3 of 5 real runs).
+To serve would be unsafe, since it cannot know that the version is the last that its cell had settled. `KnownBugOfLostVersions.*` holds that.
+
 **Tests.** `NodesAheadOfTheStore.*`. Three tests expected such a node to take the other history by itself, and now expect it to wait:
 `OvertakingStore.TakesALostChangeFromNoRouter*`, `TwinVersion.OfARouterIsNamed` and `HostsAheadOfTheStore.*`.

@@ -1,6 +1,9 @@
 // The store returns from older disks and the coordinators restart, while hosts or routers run on.
+#include <gtest/gtest-spi.h>
+
 #include "control/small_fleet.h"
 #include "tariff/policy/allowances.h"
+#include "tariff/policy/lineage.h"
 
 namespace tariff {
 namespace {
@@ -112,6 +115,50 @@ TEST_P(NodesAheadByPlansAlone, TakeChangesOnceTheStoreHasCountedPast) {
   RunFor(4s);
   EXPECT_EQ(DescribeLacking(StatusAt(coordinators_[0]), cut), "");
   EXPECT_LE(Metric(Kind::kHost, "tariff_host_allowance") / 6, 0.41);
+}
+
+using KnownBugOfLostVersions = NodesAheadOfTheStore;
+
+// They take the lost version from the gateways, and no coordinator then gives them a read.
+TEST_F(KnownBugOfLostVersions, MatchersThatRestartUnderADividedBudgetServeNothingUntilARestore) {
+  const size_t old_disk = store().versions().size();
+  for (int step = 0; step < 5; ++step) SetBudget(0.4 - step * 0.001);
+  RunFor(2s);
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  store().Rewind(old_disk);
+  Restart(All(Kind::kMatcher));
+  RunFor(1s);
+  Restart(coordinators_);
+  const auto answers = [&] {
+    RunFor(4s);
+    const double before = Metric(Kind::kGateway, "tariff_gateway_answers_total");
+    RunFor(2s);
+    return Metric(Kind::kGateway, "tariff_gateway_answers_total") - before;
+  };
+  const double meanwhile = answers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(meanwhile, 300), "meanwhile");
+  RestoreWhatItHas();
+  EXPECT_GT(answers(), 300);
+}
+
+TEST_F(KnownBugOfLostVersions, ARouterThatOutlastsTheLineageIsTakenForOneThatHoldsALostChange) {
+  const NodeId gateway = All(Kind::kGateway).front();
+  SetBudget(0.99);
+  RunFor(1s);
+  Cut([&](NodeId node, NodeId /*other*/) { return node == gateway; });
+  for (int life = 0; life <= kRememberedRuns; ++life) {
+    Restart(coordinators_);
+    RunFor(1s);
+    ASSERT_NE(SetBudget(0.98 - life * 0.001), 0);
+  }
+  Heal();
+  RunFor(8s);
+  const std::string status = FormatStatus(StatusAt(coordinators_[0]));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(status, testing::Not(testing::HasSubstr("has lost"))),
+                          "east/gateway/0");
+  Restart({gateway});
+  RunFor(4s);
+  EXPECT_EQ(StatusAt(coordinators_[0]).laggard_count(), 0);
 }
 
 enum StayDown { kNone, kHalfOfTheCoordinators, kThoseAndAMatcher };

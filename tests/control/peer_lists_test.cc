@@ -1,4 +1,6 @@
 // The size of the quorum does not depend on where the addresses in `peers` lead.
+#include <gtest/gtest-spi.h>
+
 #include "control/small_fleet.h"
 
 namespace tariff {
@@ -58,6 +60,17 @@ TEST_F(PeerLists, OneThatRestartsAloneWithASharedListIsStillHalfOfTwo) {
   EXPECT_TRUE(ReleasesWithout({1}));
   Restart({coordinators_[0]});
   EXPECT_TRUE(ReleasesWithout({}));
+}
+
+using KnownBugOfPeerLists = PeerLists;
+
+// It cannot tell that address from a colleague's that leads to it for now.
+TEST_F(KnownBugOfPeerLists, ALoneCoordinatorThatListsItselfStartsNoFleet) {
+  for (const NodeId node : coordinators_) engine().Kill(node);
+  store().Rewind(0);
+  Reach(0, {0});
+  RunFor(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(store().newest(), nullptr), "newest");
 }
 
 TEST_F(PeerLists, AShortListIsNotSharedForBeingAlike) {

@@ -397,9 +397,16 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   }
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
   if (const std::string* silent = !snapshot() && store_.Behind() ? SilentColleague() : nullptr) {
-    return fail(absl::UnavailableError(absl::StrCat(
-        "the store is empty, and the coordinator at ", *silent,
-        " may hold the policy but does not answer; start it, reach it, or take it out of --peers")));
+    // Only a link to itself leaves an address silent.
+    const bool own =
+        std::ranges::any_of(coordinators(), [&](const Peer* peer) { return peer->address == *silent; });
+    return fail(absl::UnavailableError(
+        own ? absl::StrCat("the store is empty, and ", *silent,
+                           " leads to this coordinator itself, but may be meant for another that holds the "
+                           "policy; take it out of --peers, or give all coordinators the same list")
+            : absl::StrCat("the store is empty, and the coordinator at ", *silent,
+                           " may hold the policy but does not answer; start it, reach it, or take it out of "
+                           "--peers")));
   }
   if (request.has_status()) {
     if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));

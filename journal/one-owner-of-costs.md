@@ -63,7 +63,8 @@ The bound costs something where the policy is far too high. Three one-lane hosts
 | 10 ms | 0.9 | 10 times; 100 times | 0.114; 0.020, 40 refused | 0.114; 0.022, 40 refused |
 | 10 ms | 0.3 | 10 times; 100 times | 9 refused; 10 refused | 9 refused; **6,246 refused** |
 
-In the last row baselines fill the allowance even with a right policy. No host can tell that from lists that are about to turn full, so it is a known issue, which a right `speed` or a declared bound ends.
+In the last row baselines fill the allowance even with a right policy. No host can tell that from lists that are about to turn full, so it is a known issue, which a right `speed` or cost ends.
+Hosts that can count the items [have since been spared it](bugs/an-overstated-cost-refused-counted-items.md).
 
 ## What is left
 

@@ -5,6 +5,7 @@
 #include "absl/strings/str_cat.h"
 #include "host/scheduler_rig.h"
 #include "tariff/cost/source_means.h"
+#include "tariff/economy/random.h"
 
 namespace tariff {
 namespace {
@@ -108,6 +109,14 @@ class KnownBugOfProbes : public HostProbes {};
 TEST_P(KnownBugOfProbes, ASoundCallerInALargeUnitIsRefusedOnASmallAllowance) {
   Begin();
   const std::string depth = ServeStated(5e5F, 5e6F);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(depth, "deep"), "NO_TIME");
+}
+
+// Until such statements have lasted, they may be a few requests that are truly so dear.
+TEST_P(KnownBugOfProbes, TheFirstRequestsInAFarLargerUnitAreRefused) {
+  Begin(true, 1, 0.9);
+  ASSERT_EQ(ServeStated(5e-5F, 5e-4F), "deep");
+  const std::string depth = ServeStated(50, 500);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(depth, "deep"), "NO_TIME");
 }
 
@@ -217,6 +226,55 @@ TEST_P(HostProbes, AnItemThatThereIsNoTimeForRunsOnlyOnceSuchStatementsLast) {
   }
   for (int request = 0; request < 2; ++request) ServeStated(5e5F, 5e5F);
   EXPECT_EQ(ServeStated(5e5F, 5e5F), "deep");
+}
+
+TEST_P(HostProbes, ACallerThatCorrectsItsUnitToMicrosecondsIsServed) {
+  for (const double allowance : {0.1, 0.9}) {
+    Begin(true, 1, allowance);
+    ASSERT_THAT(ServeStated(5e-5F, 5e-4F), testing::AnyOf("base", "deep"));
+    for (int request = 0; request < 3; ++request) ServeStated(50, 500);
+    for (int request = 0; request < 3; ++request)
+      EXPECT_THAT(ServeStated(50, 500), testing::AnyOf("base", "deep")) << allowance;
+  }
+}
+
+TEST_P(HostProbes, ABusyHostProbesABaselineWhoseUnitHasRisen) {
+  for (const double allowance : {0.1, 0.3, 0.9}) {
+    Begin(true, 1, allowance);
+    ASSERT_THAT(ServeStated(50, 500), testing::AnyOf("base", "deep"));
+    const SourceMeans before = means_;
+    for (int turn = 0; turn < 10; ++turn) {
+      Load(1.5 * allowance, FromMillis(1500));
+      means_ = before;
+      EXPECT_THAT(ServeStated(1e4F, 1e5F), testing::AnyOf("base", "deep")) << allowance;
+      EXPECT_THAT(measured_.item_cost_us(kLight), testing::AllOf(testing::Gt(25), testing::Lt(100)))
+          << allowance;
+    }
+  }
+}
+
+TEST_P(HostProbes, AMixOfTrulyDearRequestsKeepsToTheBudget) {
+  if (GetParam() == Calls::kInterruptible) GTEST_SKIP() << "the rig stops such calls by the usual cost";
+  Begin();
+  ASSERT_EQ(ServeStated(50, 500), "deep");
+  constexpr int kFirstUser = 100;
+  on_batch_ = [this, record = on_batch_](const Batch& batch, BatchResult& result) {
+    const auto& ranking = static_cast<ScriptedRanking&>(*batch.ranking);
+    const int more = static_cast<int>(ranking.user) - kFirstUser - 1;
+    result.took += Duration(item_us_[ranking.scorer]) * result.scored * more;
+    record(batch, result);
+  };
+  Random random(1);
+  for (int request = 0; request < 1500; ++request) {
+    const int times = random.Uniform() < 0.7 ? 1 : std::array{4, 12, 80}[random.Next() % 3];
+    Admit([&](wire::Work& work) {
+      Stated(50.F * static_cast<float>(times), 500.F * static_cast<float>(times))(work);
+      work.mutable_request()->set_user_id(kFirstUser + times);
+      work.set_trial(times == 80);
+    });
+    RunFor(FromMillis(random.Uniform() * 66));
+  }
+  EXPECT_LE(Peak() / 0.3, 1.05);
 }
 
 TEST_P(HostProbes, ACallThatOutlastsItsRequestIsReportedAsTooDearToRunAgain) {

@@ -208,25 +208,89 @@ TEST_F(SharedCalls, ManyFullBaselinesAfterOnlyShortOnesKeepToTheBudget) {
   EXPECT_LE(spend_after(1), 1.05);
 }
 
-class KnownBugOfBounds : public SharedCalls {};
-
-// The host cannot tell these baselines from those that are about to take what the policy says.
-TEST_F(KnownBugOfBounds, ADefaultThatIsFarTooHighRefusesSharedBaselinesOnASmallAllowance) {
-  batch_items_ = 8192;
-  call_ = FromMillis(10);
-  item_us_["light"] = 3;
-  const auto refused_with = [this](int item_cost_us) {
-    Start(1, absl::StrCat("scorers.light.item_cost_us = ", item_cost_us, R"(
-        depths.base = { stages = [{ light = 100 }], quality = 1 })"));
+// The policy's cost is a hundredfold too high, and baselines fill a small allowance.
+class OverstatedBound : public SharedCalls {
+ protected:
+  void Begin() {
+    batch_items_ = 8192;
+    call_ = FromMillis(10);
+    item_us_["light"] = 3;
+    Start(1, R"(scorers.light.item_cost_us = 300
+        depths.base = { stages = [{ light = 100 }], quality = 1 })");
     scheduler_->lanes().SetAllowance(now_, 0.3);
+  }
+  // For 15 s, and returns how many it refused in the last 5.
+  int64_t RefusedWith(int candidates) {
     for (int request = 0; request < 3000; ++request, RunFor(FromMillis(5))) {
       if (request == 2000) outcomes_.clear();
-      Admit();
+      AdmitWith(candidates);
     }
     return Refused();
+  }
+  void AdmitWith(int candidates) {
+    Admit([&](wire::Work& work) {
+      for (int id = 0; id < candidates; ++id) work.mutable_request()->mutable_candidates()->add_ids(id);
+    });
+  }
+};
+
+TEST_F(OverstatedBound, IsLoweredByRequestsThatCarryTheirCandidates) {
+  for (const int candidates : {60, 100, 400}) {
+    Begin();
+    EXPECT_EQ(RefusedWith(candidates), 0) << candidates;
+  }
+}
+
+TEST_F(OverstatedBound, IsLoweredByARankerThatReturnsItsItems) {
+  knows_places_ = false;
+  Begin();
+  on_batch_ = [](const Batch& /*batch*/, BatchResult& result) { result.returned = result.scored; };
+  EXPECT_EQ(RefusedWith(0), 0);
+}
+
+TEST_F(OverstatedBound, IsNotLoweredByShortListsOfDearItems) {
+  for (const bool returned : {false, true}) {
+    knows_places_ = !returned;
+    Begin();
+    int length = 1;
+    Duration spent{};
+    on_batch_ = [&](const Batch& batch, BatchResult& result) {
+      if (returned) result.returned = std::clamp(length - batch.begin, 0, result.scored);
+      spent += result.took;
+    };
+    RefusedWith(returned ? 0 : length);
+    length = 100;
+    item_us_["light"] = 300;
+    spent = {};
+    for (int request = 0; request < 30; ++request) AdmitWith(returned ? 0 : length);
+    RunFor(kWindow);
+    EXPECT_LE(Seconds(spent) / 0.3, 1.05) << returned;
+  }
+}
+
+using KnownBugOfBounds = OverstatedBound;
+
+// The host cannot tell these baselines from those that are about to take what the policy says.
+TEST_F(KnownBugOfBounds, ADefaultThatIsFarTooHighRefusesSharedBaselinesWhoseItemsNobodyCounts) {
+  Begin();
+  const int64_t refused = RefusedWith(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
+TEST_F(KnownBugOfBounds, ItemsFarAboveAnUndeclaredBoundOverspendAfterShortLists) {
+  Begin();
+  call_ = FromMillis(1);
+  WindowMeter spent;
+  Duration peak{};
+  on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) {
+    spent.Record(result.started, result.took);
+    peak = std::max(peak, spent.Spent(result.started + result.took));
   };
-  EXPECT_EQ(refused_with(10), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_with(300), 0), "refused_with");
+  for (const int item_us : {1, 900}) {
+    item_us_["light"] = item_us;
+    for (int request = 0; request < 3000; ++request, RunFor(FromMillis(2))) Admit();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(Seconds(peak) / 0.3, 1.05), "peak");
 }
 
 TEST_F(SharedCalls, KeepToTheBudgetAtAnyCostUpToTheDeclaredBound) {

@@ -33,6 +33,8 @@ constexpr float kReturnedMemory = 0.99F;
 constexpr float kCompanionsMemory = 0.1F;
 // A call has room to take ten times its forecast, so a full list may be this many times what it is sized by.
 constexpr float kFullListTimes = 5;
+// What is left of a bound after each call whose counted items are far below it.
+constexpr float kBoundMemory = 0.8F;
 constexpr Duration kDearestHalves = std::chrono::minutes(10);
 // A forecast under this share of the policy's figure may come of short lists.
 constexpr float kSuspiciouslyCheap = 0.5F;
@@ -207,9 +209,9 @@ Pace::Bounds Pace::BoundsOf(ScorerKey key, Compute estimated) const {
   bounds.item = {known.max_item_cost_us * 1e-3F * known.stated};
   bounds.declared = known.max_item_cost_us > 0;
   if (bounds.declared || lists_ == ShortLists::kHarmless) return bounds;
-  const Compute by_policy{known.item_cost_us * 1e-3F * known.stated};
+  const Compute by_policy = ItemByPolicy(key);
   const Compute seen = estimated * known.dearest.pace / kFullListTimes;
-  bounds.item = std::max(by_policy, seen);
+  bounds.item = std::max(std::min(by_policy, known.counted_bound), seen);
   if (lists_ == ShortLists::kLikeDrops && known.full_calls_wanted == 0) return bounds;
   const Compute full = std::max(estimated * known.stated, by_policy);
   const bool suspect = estimated * Of(key) < full * kSuspiciouslyCheap;
@@ -251,6 +253,17 @@ std::optional<Compute> Pace::Scored(ScorerKey key, const Observation& call) {
   return least > Compute{} && implied <= least ? std::optional(least) : std::nullopt;
 }
 
+// All the items' time is put down to those that were counted, so short lists lower nothing.
+void Pace::BoundByCount(ScorerKey key, const Observation& call) {
+  Compute& bound = At(key).counted_bound;
+  if (call.counted == 0) {
+    bound = {std::numeric_limits<float>::infinity()};
+    return;
+  }
+  const Compute each = call.asked * Of(key) / static_cast<float>(call.counted);
+  bound = std::max(each * kFullListTimes, std::min(bound, ItemByPolicy(key)) * kBoundMemory);
+}
+
 bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   if (call.took <= Duration::zero() || call.asked <= Compute{}) return false;
   const std::optional<Compute> scored = Scored(key, call);
@@ -275,6 +288,7 @@ bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
     for (Known& other : known_) other.tracker.ScaleFixed(1 / fuller);
   }
   known.dearest.Observe(now, Of(key));
+  BoundByCount(key, call);
   if (key == next_baseline_ && key != baseline_ && ++next_baselines_calls_ >= kCallsToRebase) Rebase();
   return by_prior;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 #include <optional>
 #include <span>
 #include <string>
@@ -30,6 +31,8 @@ class Pace {
     int requests = 1;
     // Each one's forecast may have come of short lists.
     bool suspect = false;
+    // Its items that are known to exist: they came back, or are among their request's candidates.
+    int counted = 0;
   };
 
   // Short lists pass for cheap items, which matters where a call cannot be stopped. A ranker in the host's
@@ -39,7 +42,7 @@ class Pace {
   // What one item may take, whatever its mean.
   struct Bounds {
     // The upper bound: what the policy declares, or else its figure for the mean, or what this host's
-    // dearest lists suggest if that is more. No measurement lowers it.
+    // dearest lists suggest if that is more. Only items that were counted lower the policy's figure.
     Compute item;
     bool declared = false;
     // Without a declaration, the least mean to size a call by until the request's own calls have shown what
@@ -143,6 +146,8 @@ class Pace {
     // After few have come back, so many calls must return theirs before the pace holds for full lists.
     int full_calls_wanted = 0;
     Dearest dearest{};
+    // The most that an item which exists may take, by the latest calls. It rises at once, and falls by steps.
+    Compute counted_bound{std::numeric_limits<float>::infinity()};
     // 0 if the policy declares none.
     float max_item_cost_us = 0;
   };
@@ -153,6 +158,8 @@ class Pace {
   void Restate(ScorerKey key, float item_cost_us, float stated);
   // The cost of the items that the call scored, unless it says nothing new.
   std::optional<Compute> Scored(ScorerKey key, const Observation& call);
+  Compute ItemByPolicy(ScorerKey key) const { return {At(key).item_cost_us * 1e-3F * At(key).stated}; }
+  void BoundByCount(ScorerKey key, const Observation& call);
   float Factor(ScorerKey key) const { return host_.factor() * At(key).tracker.factor(); }
   float PlannedFactor(ScorerKey key) const;
   Compute PlannedFixed(ScorerKey key) const;

@@ -55,7 +55,7 @@ void RequestCosts::Reprice(const Pace& pace) {
     if (line.next == Next::kProbe) line.short_call = ShortCall(pace.Fixed(line.key));
     if (Tried(scorer)) continue;
     line.pace = pace.Of(line.key);
-    line.bounds = pace.BoundsOf(line.key, line.estimate);
+    line.bounds = pace.BoundsOf(line.key, line.estimate * (Doubted(scorer) ? line.discount : 1));
     plan_.item[scorer] = line.estimate * pace.PlannedOf(line.key) * line.discount;
   }
   // A figure by which no baseline could be on time is a mistake, and would leave calls too thin to keep up.
@@ -98,6 +98,8 @@ RequestCosts::Sizing RequestCosts::SizingOf(int scorer, bool optional) const {
   if (!line.timed || plan_.batch_items > 0 || line.bounds.declared)
     sizing.bound = std::max(item, line.bounds.item);
   if (!line.timed) sizing.bound = std::max(sizing.bound, line.usual * line.pace);
+  // The statement is the item's bound. As its mean it would need room for ten times as much.
+  if (Doubted(scorer) && !Tried(scorer)) sizing.item = std::min(item, kShortCall);
   if (line.next == Next::kProbe)
     sizing.most_items = Tried(scorer) ? std::max(line.short_call / item, 1.F) : 1;
   // A full list's items may cost more than they are metered by, so one goes ahead.

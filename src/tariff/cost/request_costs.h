@@ -101,6 +101,8 @@ class RequestCosts {
   // Probes the scorer by planning at this share of its cost, or at 1 does not. Reprice must follow.
   void Discount(int scorer, float share);
   bool Discounted(int scorer) const { return lines_[scorer].discount < 1; }
+  // A baseline is probed in spite of what its caller stated.
+  bool Doubted(int scorer) const { return callers_costs_ && Discounted(scorer) && InBaseline(scorer); }
   // Equal for priors that one probe bears out together: those of a caller's like statements.
   Probes::Figure PriorOf(int scorer) const;
   // What a probe of this scorer is charged to.

@@ -62,9 +62,13 @@ SourceMeans::Plan SourceMeans::Mean::Forecast(Time now, float statement, float p
   if (count_ == 0) statement_ = statement;
   if (!measured_) cost_us_ = prior_us;
   const float relative = Ratio(statement, statement_);
-  if (Strays(now, relative))
-    return {
-        .cost_us = cost_us_, .bound_us = measured_ ? cost_us_ * std::max(relative, 1.F) : 0, .probe = true};
+  if (Strays(now, relative)) {
+    // One that has risen to the usual cost in microseconds is read as a new source's is. In the former unit
+    // it may be more than any host can risk, and would never be measured.
+    const bool corrected = relative > kOutlier * kOutlier && !Beyond(Ratio(statement, cost_us_), kOutlier);
+    const float bound_us = measured_ && !corrected ? cost_us_ * std::max(relative, 1.F) : 0;
+    return {.cost_us = cost_us_, .bound_us = bound_us, .probe = true};
+  }
   const float believed = std::max(relative, 1 / kOutlier);
   Plan plan{.cost_us = cost_us_ * believed, .bound_us = relative < 1 / kFar ? cost_us_ : 0};
   if (!measured_) {

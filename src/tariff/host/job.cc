@@ -38,6 +38,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       allowed_(allowed),
       kind_(KindOf(work)),
       casualties_(work.casualties()),
+      candidates_(work.request().candidates().ids_size()),
       sampled_(work.study().measure()),
       spend_(work.tenant()),
       costs_(*snapshot_->pipeline(), work, pace),

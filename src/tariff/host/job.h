@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <memory>
 #include <optional>
@@ -150,6 +151,10 @@ class Job : public std::enable_shared_from_this<Job> {
   std::optional<Ready> Onward() const;
   // Hands a lane the first `items` that are ready, or onward. Only the baseline's are not `optional`.
   Batch Take(int items, bool optional);
+  // How many of its items are among the request's candidates. A ranker may drop any before a later stage.
+  int CandidatesIn(const Batch& batch) const {
+    return batch.stage == 0 ? std::clamp(candidates_ - batch.begin, 0, batch.size()) : 0;
+  }
   // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
   // Returns whether that has borne out its gateway's prior.
   bool Return(const Batch& batch, const BatchResult& result,
@@ -218,6 +223,7 @@ class Job : public std::enable_shared_from_this<Job> {
   DepthSet withdrawn_ = 0;
   RequestKind kind_;
   uint32_t casualties_;
+  int candidates_;
   bool fixed_ = false;
   int fixed_depth_ = kBaseline;
   bool has_baseline_ = false;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "tariff/host/scheduler.h"
+#include "tariff/mesh/silence.h"
 
 namespace tariff {
 namespace {
@@ -24,10 +25,11 @@ constexpr double kSavedTimes = 1.25;
 
 }  // namespace
 
-// An item that waited for the meter would hold up the work behind it.
-bool Scheduler::HasRoomFor(Time now, Compute item) {
+// An item that waits for the meter holds up the work behind it, so only a baseline's may, and briefly.
+bool Scheduler::HasRoomFor(Time now, Compute item, Duration wait) {
   const Compute needed = std::min(item * kItemOverrun, Compute{Millis(kWindow)});
-  return lanes_.ForBaselines(now, FromMillis(needed.amount) + Duration(1), needed) >= item * kItemOverrun;
+  return lanes_.ForBaselines(now, FromMillis(needed.amount) + Duration(1) + wait, needed) >=
+         item * kItemOverrun;
 }
 
 // Even a probe that is borne out wastes its calls' fixed parts. So one that only teaches a gateway, and
@@ -93,13 +95,23 @@ void Scheduler::ProbeBaseline(Time now, Job& job) {
   const std::vector<Stage>& stages = job.catalog().depths()[kBaseline].stages;
   const auto too_long = [&](const Stage& stage) {
     const Compute item = costs.ItemCost(stage.scorer, false);
-    return item > RequestCosts::ShortCall() &&
-           (item.amount > kLongestItem * Millis(deadline_) || !HasRoomFor(now, item));
+    return item > RequestCosts::ShortCall() && (item.amount > kLongestItem * Millis(deadline_) ||
+                                                !HasRoomFor(now, item, Rhythm::For(deadline_).patience));
   };
   // Such a statement may be true. If it is only a new unit, its gateway soon sends the prior instead.
   if (costs.callers_costs() && std::ranges::any_of(stages, too_long)) return;
-  if (probes_.MayRun(now, costs.DebtorOf(stages.front().scorer)))
-    job.PlanBaselineAt(Compute{Millis(job.due() - now)} * kBaselineShare, pace_);
+  if (!probes_.MayRun(now, costs.DebtorOf(stages.front().scorer))) return;
+  Compute plan = Compute{Millis(job.due() - now)} * kBaselineShare;
+  if (costs.callers_costs()) {
+    // Like a new source's, it is planned by the policy's figure. A busy host has no room for more.
+    Compute by_policy;
+    for (const Stage& stage : stages) {
+      const Compute item{job.catalog().scorers()[stage.scorer].item_cost_us * 1e-3F};
+      by_policy += item * pace_.PlannedOf(costs.key(stage.scorer)) * static_cast<float>(stage.items);
+    }
+    plan = std::min(plan, by_policy + RequestCosts::ShortCall(pace_.Fixed(costs.key(costs.first_scorer()))));
+  }
+  job.PlanBaselineAt(plan, pace_);
 }
 
 void Scheduler::ProbeStaleScorers(Time now, Job& job) {
@@ -113,7 +125,7 @@ void Scheduler::ProbeStaleScorers(Time now, Job& job) {
     // A longer item needs another lane for the baselines, or a time when they hardly come.
     const Compute item = costs.ItemCost(scorer, true);
     const bool spared = lanes_.Width(now) > 1 || Millis(now - baseline_at_) > kQuietItems * item.amount;
-    if ((item.amount <= kLongestItem * Millis(deadline_) || spared) && HasRoomFor(now, item))
+    if ((item.amount <= kLongestItem * Millis(deadline_) || spared) && HasRoomFor(now, item, {}))
       job.PlanScorerAt(scorer, OutlookAt(now).Room(job.due() - now) * kDepthShare, pace_);
   }
 }

@@ -68,12 +68,19 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     // A request's later calls only repeat its luck, but they do show what a call costs.
     telling = telling && !part.failed && (!costs.Tried(batch.scorer) || !lanes_.interruptible());
     // A caller's overstatement is for its gateway to mend, and must not make everyone's work seem cheap.
-    const Duration expected = batch.expected * part.scored / batch.size();
+    // A probe's later calls are expected at what its first has shown, but are still observed by the
+    // statement.
+    const Duration stated =
+        costs.Doubted(batch.scorer)
+            ? FromMillis((costs.Estimate(batch.scorer, part.scored) * pace_.PlannedOf(call.scorer)).amount)
+            : Duration{};
+    const Duration expected = std::max(batch.expected * part.scored / batch.size(), stated);
     if (costs.callers_costs() && part.took * kOverstated < expected) telling = false;
     // Nor must a prior, unless nothing is known yet of what a call costs by itself.
     if (costs.Unproved(batch.scorer) && !first) telling = false;
     seen.asked += costs.Estimate(batch.scorer, part.scored);
     seen.returned += costs.Estimate(batch.scorer, part.returned.value_or(part.scored));
+    seen.counted += part.returned.value_or(job->CandidatesIn(batch));
     seen.took += part.took;
     seen.suspect = seen.suspect && costs.Suspect(batch.scorer);
   }

@@ -118,7 +118,7 @@ class Scheduler {
   void NoteBaseline(Time now, Compute cost);
 
   // probing.cc
-  bool HasRoomFor(Time now, Compute item);
+  bool HasRoomFor(Time now, Compute item, Duration wait);
   // Of those that the job's gateway sent. Returns whether its baseline may run.
   bool ProbePriors(Time now, Job& job);
   // Finds room for the first item of each such probe, at what its caller said. Without any, that is believed.

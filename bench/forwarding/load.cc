@@ -11,6 +11,7 @@
 #include "absl/strings/str_format.h"
 #include "fennel/world.h"
 #include "tariff/net/grpc_channel.h"
+#include "tariff/net/grpc_connection.h"
 #include "tariff/net/grpc_link.h"
 #include "tariff/node/client.h"
 
@@ -34,6 +35,25 @@ int64_t Quantile(std::vector<Duration> times, double share) {
   return times.empty() ? 0 : times[static_cast<size_t>(share * static_cast<double>(times.size()))].count();
 }
 
+// A stream as a stock gRPC client would use it: no baselines, pulses or stamps.
+class PlainStream final : public GrpcCall {
+ public:
+  void Rank(v1::RankRequest& request, Caller::Done done) {
+    request.set_tag(request.request_id());
+    open_.emplace(request.tag(), std::move(done));
+    Write(request);
+  }
+
+ private:
+  void OnMessage(Time now, std::string_view bytes) override {
+    v1::RankResponse response;
+    if (!response.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return;
+    if (const auto ended = open_.extract(response.tag())) ended.mapped()(now, std::move(response));
+  }
+
+  absl::flat_hash_map<uint64_t, Caller::Done> open_;
+};
+
 class Load {
  public:
   explicit Load(Flags flags) : flags_(std::move(flags)) {
@@ -45,6 +65,9 @@ class Load {
       const StreamOptions options{flags_.certs.empty() ? nullptr : Tls::Load(flags_.certs, "client").value(),
                                   {Credential::Kind::kRouter}};
       channels_.push_back(std::make_unique<GrpcChannel>(loop_, flags_.target, options));
+      if (flags_.mode == "plain")
+        channels_.back()->Open(kRankStreamMethod, streams_.emplace_back(std::make_shared<PlainStream>()),
+                               kNever);
     }
   }
 
@@ -111,6 +134,7 @@ class Load {
     if (channels_.empty()) return clients_[connection]->Rank(std::move(request), deadline, done);
     // The call outlasts its deadline, so that a late answer is seen.
     request.set_time_left_us((deadline - Now()).count());
+    if (!streams_.empty()) return streams_[connection]->Rank(request, done);
     channels_[connection]->Call(kRankMethod, request, deadline + FromMillis(flags_.deadline_ms),
                                 [this, due, done](Time now, const absl::StatusOr<std::string>& bytes) {
                                   v1::RankResponse response;
@@ -127,6 +151,7 @@ class Load {
   Loop loop_;
   std::vector<std::unique_ptr<LoopClient>> clients_;
   std::vector<std::unique_ptr<GrpcChannel>> channels_;
+  std::vector<std::shared_ptr<PlainStream>> streams_;
   Timer arrivals_{loop_, [this](Time now) { Arrive(now); }};
   std::mt19937_64 random_{std::random_device()()};
   Time next_at_;
@@ -149,8 +174,8 @@ int main(int argc, char** argv) {
   CLI::App app("Sends open-loop ranking requests.");
   app.add_option("--target", flags.target, "HOST:PORT")->required();
   app.add_option("--certs", flags.certs, "Folder of credentials; without it, calls are plaintext");
-  app.add_option("--mode", flags.mode, "Plain calls, or the client library")
-      ->check(CLI::IsMember({"unary", "stream"}));
+  app.add_option("--mode", flags.mode, "Unary calls, the client library, or a plain stream")
+      ->check(CLI::IsMember({"unary", "stream", "plain"}));
   app.add_option("--rate", flags.rate, "Requests a second")->check(CLI::Range(1, 5'000'000));
   app.add_option("--seconds", flags.seconds, "After a second to warm up")->check(CLI::Range(1, 3600));
   app.add_option("--connections", flags.connections)->check(CLI::Range(1, 10'000));

@@ -27,6 +27,7 @@ LAYOUTS: dict[str, tuple[int, int, int, list[int], list[int], Iterable[int], lis
     "matcher": (3, 1, 5, [1, 2, 3], [0], range(4, 9), [9, 10]),
     "matcher20": (3, 1, 20, [1, 2, 3], [0], range(4, 9), [9, 10]),
     "matcher100": (2, 1, 100, [1, 2], [0], range(3, 10), [10, 11]),
+    "proxy": (1, 1, 3, [1], [2], [3], [4, 5]),
     "host": (1, 1, 1, [1], [2], [0], [3, 4]),
 }
 SCENARIO = """seed = 1
@@ -141,6 +142,11 @@ class Rig:
         self.groups = {kind: [node.pid for node in nodes] for kind, nodes in roles.items() if nodes}
         self.routers = roles["gateway"] + owners + standbys
         self.targets = [node.address for node in roles["gateway"]]
+        if self.role == "proxy":
+            command = [BIN / "tariff", "proxy", "--gateways", self.targets[0], "--no-discover",
+                       "--listen", "127.0.0.1:12002", *([] if flags.plaintext else ["--certs", self.certs])]
+            proxy = self.spawn(command, [0], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+            self.groups["proxy"], self.targets = [proxy.pid], ["127.0.0.1:12002"]
         time.sleep(1.5)
 
     def spawn(self, command: list[Any], places: Iterable[int], **options: Any) -> Any:
@@ -184,7 +190,7 @@ class Rig:
                        "--connections", 1 if mode == "stream" else 2,
                        "--target", self.targets[index % len(self.targets)]]
             command += ["--in-flight", self.flags.in_flight // len(callers)] if self.flags.in_flight else []
-            command += [] if self.flags.plaintext else ["--certs", self.certs]
+            command += [] if self.flags.plaintext or self.role == "proxy" else ["--certs", self.certs]
             loads.append(popen(["taskset", "-c", *cores([place]), *command], stdout=subprocess.PIPE,
                                stderr=subprocess.DEVNULL, text=True))
         return loads

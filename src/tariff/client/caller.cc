@@ -92,7 +92,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Warn(Time /*now*/, OpenRequest& /*request*/) override {}
   void Finish(Time now, OpenRequest& open) override;
 
-  bool Admits(Request& request, const Gateway& gateway);
+  bool Admits(Time now, Request& request, const Gateway& gateway);
   bool Believed(const Gateway& gateway) const;
   void OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response);
   void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
@@ -217,32 +217,43 @@ uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done
   return id;
 }
 
-bool CallerRole::Admits(Request& request, const Gateway& gateway) {
-  if (gateway.shed_share == 0) return true;
+bool CallerRole::Admits(Time now, Request& request, const Gateway& gateway) {
+  const bool binds = gateway.backlog.Binds(now, gateway);
+  if (gateway.shed_share == 0 && !binds) return true;
   if (!request.rank) request.rank = ranks_.Of(static_cast<float>(request.message.call().value()));
-  return *request.rank >= gateway.shed_share;
+  return *request.rank >= gateway.shed_share &&
+         (!binds || gateway.backlog.Admits(gateway, request.timeout, *request.rank));
 }
 
 Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
   const Duration time_left = request.due - now;
   const Rhythm rhythm = dispatcher_.RhythmOf(request);
+  // A burst waits for room. In a lasting overload, what is sent must still have most of its time.
+  const bool stale = time_left < request.timeout * 3 / 4;
   Gateway* next = request.attempts.empty() ? gateways_.Next(now, time_left, rhythm) : nullptr;
-  if (next != nullptr && !network_.BackedUp(next->link) && Admits(request, *next)) return next;
+  if (next != nullptr && !network_.BackedUp(next->link) && !(stale && next->backlog.Overloaded(now)) &&
+      Admits(now, request, *next))
+    return next;
   // A gateway tries other cells and regions itself, so only its own trouble is worth another gateway.
   const bool cut_off = request.held.refusal().gateway_cut_off() && request.attempts.size() == 1;
   const bool its_own = cut_off || MayPass(request.reason) || request.reason == v1::Refusal::TOO_MANY_REQUESTS;
   if (!its_own) return nullptr;
   bool shed = false;
   Gateway* best = gateways_.Best(now, time_left, rhythm, [&](const Gateway& gateway) {
-    if (!dispatcher_.MayTry(now, request, gateway)) return false;
-    if (network_.BackedUp(gateway.link)) {
-      // A burst waits for room. In a lasting overload, what is sent must still have most of its time.
-      shed = shed || time_left < request.timeout * 3 / 4;
+    // One that is ejected for its backlog would get all that had waited for it at once, and stale.
+    if (gateway.backlog.Overloaded(now) && request.attempts.empty() &&
+        now - gateway.heard_at < rhythm.patience && (stale || !Admits(now, request, gateway))) {
+      shed = true;
       return false;
     }
-    shed = shed || !Admits(request, gateway);
-    return Admits(request, gateway);
+    if (!dispatcher_.MayTry(now, request, gateway)) return false;
+    if (network_.BackedUp(gateway.link)) {
+      shed = shed || stale;
+      return false;
+    }
+    shed = shed || !Admits(now, request, gateway);
+    return Admits(now, request, gateway);
   });
   if (best == nullptr && shed) request.reason = v1::Refusal::OVERLOADED;
   return best;
@@ -282,6 +293,7 @@ void CallerRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   }
   gateway->loss = network_.Loss(link);
   dispatcher_.OnHeard(now, *gateway, response.received(), gateway->stated_lag);
+  gateway->backlog.OnHeard(now, *gateway, gateway->shed_share > 0, dispatcher_.deadline());
   response.has_pulse() ? OnPulse(now, *gateway, response) : OnResponse(now, *gateway, response);
 }
 

@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "tariff/client/backlog.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/upstream.h"
 
@@ -20,6 +21,7 @@ class Gateways {
     // As in `Pulse`.
     float shed_share = 0;
     bool opening = false;
+    Backlog backlog;
     // Whether its nearest cells are crowded, when they last were, and what `room_ms` then said.
     bool crowded = false;
     Duration room{};

@@ -108,6 +108,30 @@ TEST_F(GrpcTest, ACallIsAsOldAsTheStallThatItWaitedThroughButNotAsTheQuietBefore
   EXPECT_LT(Duration(gateway_.messages[1].waited_us()), Now() - sent + 100ms);
 }
 
+TEST_F(GrpcTest, ARequestOnASocketThatIsNeverEmptyIsNoOlderThanItsQueue) {
+  constexpr size_t kQueue = 50;
+  constexpr size_t kRequests = 1500;
+  const auto connection = GrpcConnection::Dial(loop_, address_, as_client_);
+  const auto call = Start(*connection, kRankStreamMethod);
+  std::vector<Time> sent;
+  std::vector<Time> dated;
+  const auto send = [&] {
+    sent.push_back(Now());
+    call->Write(Request(1, 1000));
+  };
+  gateway_.on_message = [&](LinkId, const wire::Message& message) {
+    dated.push_back(gateway_.latest - Duration(message.waited_us()));
+    std::this_thread::sleep_for(Duration(100));
+    send();
+  };
+  while (sent.size() < kQueue) send();
+  ASSERT_TRUE(RunUntil([&] { return dated.size() >= kRequests; }));
+  gateway_.on_message = nullptr;
+  size_t too_old = 0;
+  for (size_t at = kRequests / 2; at < kRequests; ++at) too_old += dated[at] < sent[at - 6 * kQueue] ? 1 : 0;
+  EXPECT_EQ(too_old, 0);
+}
+
 TEST_F(GrpcTest, ACallThatMayHaveOutwaitedItsTimeoutIsLeftToTheGatewayToRefuse) {
   Echo();
   ASSERT_TRUE(Rank(Request(1)).ok());

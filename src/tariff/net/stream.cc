@@ -9,6 +9,7 @@
 
 #include "absl/hash/hash.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/net/arrival_marks.h"
 #include "tariff/net/connector.h"
 #include "tariff/net/loss_recovery.h"
 #include "tariff/net/names.h"
@@ -24,6 +25,7 @@ constexpr std::string_view kReno = "reno";
 constexpr uint32_t kInput = EPOLLIN | EPOLLRDHUP;
 constexpr size_t kReadBytes = 64 << 10;
 constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
+constexpr size_t kNearlyARecord = kRecordBytes - (1 << 10);
 // The least that is sure to complete a record. A flood gets no more before the loop looks at the time.
 constexpr size_t kFirstReadBytes = kRecordBytes + 256;
 constexpr size_t kFirstSliceBytes = 1 << 10;
@@ -73,6 +75,8 @@ class TcpStream final : public Stream {
 
   std::string& Output() override {
     FlushSoon();
+    // A record is sealed while it is still in the processor's cache.
+    if (plaintext_.size() >= kNearlyARecord) Seal();
     return plaintext_;
   }
 
@@ -159,6 +163,7 @@ class TcpStream final : public Stream {
 
   void Read(const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
+    if (options_.caller && !emptied_at_) marks_.Mark(Now(), socket_->number());
     for (size_t most = kFirstReadBytes; !alive.expired(); most = buffer.size()) {
       if (options_.caller) {
         if (emptied_at_) empty_at_ = std::max(*emptied_at_, socket_->ready_since());
@@ -168,6 +173,7 @@ class TcpStream final : public Stream {
       if (size == static_cast<ssize_t>(most)) emptied_at_.reset();
       if (size < 0 && errno == EAGAIN) return;
       if (size <= 0) return End(size == 0 ? "" : LastError());
+      empty_at_ = std::max(empty_at_, marks_.OnRead(size));
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
       if (size < static_cast<ssize_t>(most) || alive.expired() || Stepping()) return;
       if (Now() >= read_until_) {
@@ -329,8 +335,10 @@ class TcpStream final : public Stream {
     if (alive.expired()) return;
     if (written_ >= kFlushBytes) loop_.Hurry();
     flush_due_ = false;
+    // A busy link between nodes keeps its buffer, until a beat finds it quiet. Callers may be thousands.
+    const bool busy = !options_.caller && Unsent() > kKeptBufferBytes / 2;
     Seal();
-    if (plaintext_.capacity() > kKeptBufferBytes) plaintext_.shrink_to_fit();
+    if (plaintext_.capacity() > (busy ? 4 * kRecordBytes : kKeptBufferBytes)) plaintext_.shrink_to_fit();
     Send();
     if (!failure_.empty()) return End(std::string(failure_));
     if (Unsent() > kMaxUnsentBytes) return End("the peer has stopped reading");
@@ -397,11 +405,12 @@ class TcpStream final : public Stream {
   std::string undelivered_;
   std::string* beside_ = nullptr;
   size_t beside_left_ = 0;
-  // The socket was empty at some time after this, and before the bytes that are being read. Behind a full
-  // socket more wait with the sender, so it stands still for as long as a backlog does.
+  // The bytes that are being read came after this. Behind a full socket more wait with the sender, so it
+  // stands still for as long as such a backlog does.
   Time empty_at_ = Now();
   // When the last read began, if it left nothing.
   std::optional<Time> emptied_at_ = empty_at_;
+  ArrivalMarks marks_;
   std::string plaintext_;
   ByteQueue wire_;
   // Since the last flush began.

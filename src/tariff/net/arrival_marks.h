@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "tariff/economy/units.h"
+
+namespace tariff {
+
+// Dates the bytes of a socket that is never found empty. What did not yet lie in it at some moment was sent
+// later, but for the way here. That holds only while the socket has room, since more waits behind a full one.
+class ArrivalMarks {
+ public:
+  // Notes how much lies in the socket. It does nothing unless that is at least half empty.
+  void Mark(Time now, int socket);
+  // Returns the earliest that these bytes can have been sent, or kLongAgo if that is no news.
+  Time OnRead(size_t bytes);
+
+ private:
+  struct Entry {
+    uint64_t offset = 0;
+    Time at;
+  };
+
+  // Their offsets rise, and none has been reached.
+  std::vector<Entry> marks_;
+  uint64_t read_ = 0;
+};
+
+}  // namespace tariff

@@ -2,6 +2,8 @@
 
 #include <cstdlib>
 
+#include "tariff/mesh/spares.h"
+#include "tariff/net/coming_replies.h"
 #include "tariff/net/frame_link.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/grpc_headers.h"
@@ -21,6 +23,32 @@ std::string Reframe(std::string_view bytes, size_t piece) {
   return again;
 }
 
+struct Idle final : tariff::Role {
+  void Start(tariff::Time /*now*/) override {}
+  void OnOpen(tariff::Time /*now*/, tariff::LinkId /*link*/, const tariff::Credential& /*peer*/) override {}
+  void OnClose(tariff::Time /*now*/, tariff::LinkId /*link*/) override {}
+  void OnMessage(tariff::Time /*now*/, tariff::LinkId /*link*/,
+                 tariff::wire::Message&& /*message*/) override {}
+  void OnState(tariff::Time /*now*/, tariff::LinkId /*link*/, tariff::SnapshotPtr /*snapshot*/) override {}
+  tariff::Time NextWake() const override { return tariff::kNever; }
+  void OnWake(tariff::Time /*now*/) override {}
+  bool Serving() const override { return true; }
+  void Drain(tariff::Time /*now*/) override {}
+  bool Drained() const override { return true; }
+  void Collect(tariff::MetricSink& /*sink*/) const override {}
+};
+
+// Spares have held the earlier inputs, and must show nothing of them.
+bool ParsesAsIntoANewMessage(std::string_view bytes) {
+  tariff::wire::Message fresh;
+  tariff::wire::Message spare;
+  const bool parses = fresh.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
+  const bool alike = tariff::ParseIntoSpares(bytes, spare) == parses &&
+                     (!parses || spare.ShortDebugString() == fresh.ShortDebugString());
+  tariff::Recycle(spare);
+  return alike;
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -28,6 +56,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   const std::string whole = Reframe(bytes, size);
   if (!bytes.starts_with(whole) || Reframe(bytes, 1 + size % 11) != whole) std::abort();
+
+  // A count of 0 would make a deframer look ahead no more.
+  const Idle role;
+  if (!whole.empty() && (tariff::ExpectReplies(bytes, tariff::kMessageFrame, role) == 0 ||
+                         tariff::ExpectResponses(bytes, role) == 0))
+    std::abort();
+  if (!ParsesAsIntoANewMessage(bytes)) std::abort();
 
   for (const uint8_t type : {tariff::kSliceFrame, tariff::kStateFrame}) {
     uint64_t cells = 0;

@@ -209,6 +209,23 @@ TEST_F(OneGateway, PressureAndRefusalsKeepToTheirRegionWhenAnotherIsPutFirst) {
   EXPECT_EQ(responses_[caller].at(0).refusal().region(), "east");
 }
 
+TEST_F(OneGateway, APlainCallThatIsShedCostsNoEstimate) {
+  HasDepthAfter(110ms, 110ms);
+  size_t estimates = 0;
+  model_.on_estimate = [&] {
+    ++estimates;
+    return absl::OkStatus();
+  };
+  works_.clear();
+  const LinkId caller = Connect();
+  for (int request = 0; request < 100; ++request) Ask(caller);
+  ASSERT_GT(responses_[caller].size(), 10);
+  for (const auto& response : responses_[caller])
+    EXPECT_EQ(response.refusal().reason(), v1::Refusal::OVERLOADED);
+  EXPECT_GT(works_.size(), 10);
+  EXPECT_EQ(estimates, works_.size());
+}
+
 TEST_F(OneGateway, AModelThatThrowsLeavesRequestsMeanFigures) {
   model_.on_estimate = []() -> absl::Status { throw 7; };  // NOLINT(hicpp-exception-baseclass)
   Ask(Connect());

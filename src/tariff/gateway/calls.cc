@@ -1,5 +1,6 @@
 #include "tariff/gateway/calls.h"
 
+#include "tariff/economy/estimate.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -28,11 +29,23 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
   return call;
 }
 
+bool Calls::Sheds(Time now, Inquiry& call, const std::string& caller, const v1::RankRequest& request) {
+  const float shed = call.caller.provisional ? 0 : Shed(now);
+  if (shed == 0 || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
+  const std::string tenant = standings_.TenantOf(caller, request.surface());
+  call.rank = standings_.Add(tenant, WeightedValue(*snapshot_, request), true);
+  call.ranked = true;
+  if (call.rank >= shed) return false;
+  parts_.streams.OnRanked(now, call.caller.stream, request, call.rank);
+  call.reason = v1::Refusal::OVERLOADED;
+  return true;
+}
+
 void Calls::Start(Time now, Inquiry& call, const std::string& caller) {
   wire::Work& work = *call.message.mutable_work();
   std::string tenant = standings_.TenantOf(caller, work.request().surface());
   const bool pressed = now < pressed_until_;
-  call.rank = standings_.Add(tenant, work.value(), pressed || cells(now).AnyUnsteady());
+  if (!call.ranked) call.rank = standings_.Add(tenant, work.value(), pressed || cells(now).AnyUnsteady());
   // An experiment's value is not the caller's.
   if (pressed && !work.study().holdout() && !work.study().has_explored_depth())
     parts_.streams.OnRanked(now, call.caller.stream, work.request(), call.rank);

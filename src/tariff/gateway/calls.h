@@ -26,6 +26,7 @@ struct Inquiry : OpenRequest {
   Addressee caller;
   // Of its value, from 0 to 1. Only worked out under pressure.
   float rank = 1;
+  bool ranked = false;
   // Of the latest attempt. Negative without one, or if the policy no longer has it.
   int region = -1;
   // What to say if nothing better comes in time.
@@ -61,6 +62,9 @@ class Calls final : private Dispatcher::Hop {
 
   // Start, Reject or the dispatcher's Finish must follow.
   Inquiry& Open(Time now, Time due, const Addressee& caller);
+  // Whether it is a plain caller's, and among those that no region has the time for. It is then not worth an
+  // estimate, and the dispatcher's Finish must follow. The library keeps such requests back itself.
+  bool Sheds(Time now, Inquiry& call, const std::string& caller, const v1::RankRequest& request);
   void Start(Time now, Inquiry& call, const std::string& caller);
   void Reject(Time now, Inquiry& call, std::string error);
   // Its caller no longer wants it.

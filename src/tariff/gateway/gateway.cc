@@ -235,6 +235,7 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
 
   call.margin = std::min(Duration(request->margin_us()), deadline_);
   call.waited = waited.here;
+  if (calls_.Sheds(now, call, caller, *request)) return calls_.dispatcher().Finish(now, call);
   // Only a caller that keeps its own time asks again.
   call.waits = !keeps_time;
   call.may_bounce = request->may_bounce();

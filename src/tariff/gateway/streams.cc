@@ -64,12 +64,13 @@ Streams::Stream& Streams::Open(LinkId link, bool wants_pulses) {
 
 Streams::Wait Streams::Waited(Time now, Stream& stream, const wire::Message& message) {
   const v1::RankRequest& request = message.call();
-  const Duration whole =
-      request.has_sent_us() ? stream.clock.Observe(now, request.sent_us()) : Duration(message.waited_us());
+  if (request.has_sent_us() && !stream.timing) stream.timing = std::make_unique<Timing>();
+  const Duration whole = request.has_sent_us() ? stream.timing->clock.Observe(now, request.sent_us())
+                                               : Duration(message.waited_us());
   const Duration here = message.has_unread_us() ? std::min(whole, Duration(message.unread_us())) : whole;
-  if (request.has_sent_us() && !stream.clock.backlog()) {
+  if (request.has_sent_us() && !stream.timing->clock.backlog()) {
     input_lag_.Add(now, here);
-    stream.link_lag.Add(now, whole - here);
+    stream.timing->link_lag.Add(now, whole - here);
   }
   return {whole, here};
 }
@@ -168,7 +169,7 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uin
   pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
   pulse.set_opening(told_.opening);
   pulse.set_room_ms(static_cast<uint32_t>(Millis(told_.room)));
-  pulse.set_lag_ms(Millis(news_.lag + stream.link_lag.get()));
+  pulse.set_lag_ms(Millis(news_.lag + (stream.timing ? stream.timing->link_lag.get() : Duration{})));
   stream.told_shed_share = stream.shed_share.Of(now, news_.shed_share);
   pulse.set_shed_share(stream.told_shed_share);
   pulse.set_deadline_us(deadline_.count());

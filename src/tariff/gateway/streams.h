@@ -76,13 +76,17 @@ class Streams {
   void SendPulses(Time now);
 
  private:
+  struct Timing {
+    LinkClock clock;
+    Lag link_lag;
+  };
   struct Stream {
     LinkId link{};
-    LinkClock clock;
+    // From its first stamped message. A unary call has none.
+    std::unique_ptr<Timing> timing;
     Pulser pulser;
     uint64_t received = 0;
     Duration shortest_timeout{};
-    Lag link_lag;
     // The last announcement that it has heard.
     uint64_t told = 0;
     ShedShare shed_share;

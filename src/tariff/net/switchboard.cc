@@ -78,9 +78,12 @@ void Switchboard::Refuse(LinkId link, const std::string& why) {
 Link* Switchboard::Remove(LinkId id) {
   auto node = links_.extract(id);
   if (!node) return nullptr;
-  Link* link = node.mapped().get();
-  loop_.Defer([kept = std::move(node.mapped())] {});
-  return link;
+  auto removed = removed_.lock();
+  if (!removed) {
+    removed_ = removed = std::make_shared<decltype(removed_)::element_type>();
+    loop_.Defer([removed] {});
+  }
+  return removed->emplace_back(std::move(node.mapped())).get();
 }
 
 }  // namespace tariff

@@ -73,6 +73,8 @@ class Switchboard final : public Network {
   Role* role_ = nullptr;
   uint64_t last_id_ = 0;
   LinkMap<std::shared_ptr<Link>> links_;
+  // Those removed in this turn. A deferred task owns them.
+  std::weak_ptr<std::vector<std::shared_ptr<Link>>> removed_;
 };
 
 }  // namespace tariff

@@ -46,12 +46,12 @@ def rank(fleet, *arguments, command="rank", value=1000):
     return ask(fleet, command, *FEATURES, "--value", value, *arguments)["answer"]
 
 
-def await_deepest(fleet, *arguments, value=1000):
+def await_deepest(fleet, *arguments, value=1000, stop="DEEPEST"):
     """An explained answer, once the prices of an idle fleet have fallen to nothing."""
 
     def deepest():
         answer = rank(fleet, *arguments, command="explain", value=value)
-        return answer["explanation"]["stop"] == "DEEPEST" and answer
+        return answer["explanation"]["stop"] == stop and answer
 
     return wait_for(deepest, "prices to fall")
 

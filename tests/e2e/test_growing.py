@@ -39,8 +39,8 @@ def test_a_bigger_model_is_a_policy_change(fleet):
         qualities = ", ".join(f'"{depth}": {index + 1}' for index, depth in enumerate(("200_none", *depths)))
         return '{"estimate": {"quality": {%s}}}' % qualities
 
-    def best_of(*depths):
-        return await_deepest(fleet, "--fields", fields(*depths))["depth"]
+    def best_of(*depths, stop="DEEPEST"):
+        return await_deepest(fleet, "--fields", fields(*depths), stop=stop)["depth"]
 
     apply(fleet, lambda text: re.sub(r"^\d+_large.*\n", "", text, flags=re.M), "--wait")
     with fleet.load() as rows:
@@ -50,7 +50,7 @@ def test_a_bigger_model_is_a_policy_change(fleet):
         assert best_of("200_large") == "200_large"
         # No host has this one.
         apply(fleet, add_huge, "--wait")
-        assert best_of("200_large", "200_huge") == "200_large"
+        assert best_of("200_large", "200_huge", stop="PLACEMENT") == "200_large"
         assert "200_huge" not in fleet.tariff("explain", *FEATURES, "--fields", fields("200_huge")).stdout
         await_answers(fleet.find("host"), 200)
     assert not failures(rows)

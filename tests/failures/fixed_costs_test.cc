@@ -40,9 +40,9 @@ TEST(FixedCosts, SitesBeyondReachCostAMatcherLittle) {
   EXPECT_LT(WritesASecond(15, Kind::kMatcher), 1.5 * WritesASecond(5, Kind::kMatcher));
 }
 
-TEST(FixedCosts, ACoordinatorWritesToAColleagueAboutOnceABeat) {
+TEST(FixedCosts, ACoordinatorWritesToAColleagueAboutTwiceASecond) {
   const double more = WritesASecond(9, Kind::kCoordinator) - WritesASecond(5, Kind::kCoordinator);
-  EXPECT_LT(more / 8, 5);
+  EXPECT_LT(more / 8, 3);
 }
 
 TEST(FixedCosts, APlanIsSmallAndReachesARouterByFewLinks) {
@@ -59,6 +59,35 @@ TEST(FixedCosts, APlanIsSmallAndReachesARouterByFewLinks) {
   EXPECT_LT((Mean(trial, Kind::kMatcher, sim::kState) - before) / (version() - first), 8);
   for (const wire::Plan::Region& region : trial.run().fleet().store().newest()->plan().regions())
     EXPECT_LT(region.routes().segments_size(), 150);
+}
+
+TEST(FixedCosts, AWideFleetReplacesASilentPlannerWithinTwoSeconds) {
+  Trial trial(OfSites(6, 20));
+  const auto planner = [&] { return trial.run().fleet().store().newest()->plan().planner(); };
+  trial.run().RunUntil(5s);
+  const std::string first = planner();
+  for (const Node& node : trial.run().fleet().layout().nodes) {
+    if (node.name == first) trial.engine().Pause(trial.Find(Kind::kCoordinator, node.number, node.region));
+  }
+  trial.run().RunUntil(7s);
+  const std::string second = planner();
+  EXPECT_NE(second, first);
+  trial.FinishAndCheck();
+  EXPECT_EQ(planner(), second);
+}
+
+TEST(FixedCosts, APlanReachesRoutersWhoseCoordinatorsHaveStopped) {
+  Trial trial(OfSites(6, 150));
+  trial.run().RunUntil(500ms);
+  for (const int number : {0, 1}) trial.engine().Pause(trial.Find(Kind::kCoordinator, number, 5));
+  trial.run().RunUntil(4s);
+  const auto newest = static_cast<double>(trial.run().fleet().store().newest()->state().version());
+  trial.run().RunUntil(5s);
+  for (const Kind kind : {Kind::kGateway, Kind::kMatcher}) {
+    for (const int number : {0, 1})
+      EXPECT_GE(trial.Metric(trial.Find(kind, number, 5), "tariff_version"), newest);
+  }
+  EXPECT_GT(newest, 2);
 }
 
 TEST(FixedCosts, ThousandsOfGatewaysForOneCellAreServed) {

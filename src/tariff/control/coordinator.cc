@@ -30,6 +30,8 @@ namespace {
 using std::chrono_literals::operator""ms;
 
 constexpr Duration kTick = kBeatPeriod / 2;
+// Between two in a wide fleet that both leave the planning to a third.
+constexpr Duration kFollowersPeriod = 2 * kBeatPeriod;
 // Of the second link to a colleague, while the first works.
 constexpr Duration kSpareLinkPeriod = 2000ms;
 // An urgent report waits this long for others like it.
@@ -141,7 +143,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     return peer.Is(wire::Hello::COORDINATOR) && !IsPlanner() && GetsPlansElsewhere(peer);
   }
   Duration WishedPeriod(Time now, const Peer& peer) const override {
-    return !peer.address.empty() && IsSpare(now, peer) ? kSpareLinkPeriod : kBeatPeriod;
+    if (peer.address.empty()) return kBeatPeriod;
+    if (IsSpare(now, peer)) return kSpareLinkPeriod;
+    return FollowsPlanner(now) && peer.hello.name() != snapshot()->plan().planner() ? kFollowersPeriod
+                                                                                    : kBeatPeriod;
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
@@ -154,6 +159,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
 
   // Beats have just been sent, whose writes the reports can share.
   bool SharesWithBeats() const { return wide() && swept_at() > ticked_at_; }
+  bool FollowsPlanner(Time now) const { return wide() && HearsPlanner(now); }
   bool IsSpare(Time now, const Peer& link) const;
   bool IsAhead(Time now, const Peer& router);
   void OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message);
@@ -236,6 +242,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time tick_at_ = kNever;
   Time ticked_at_;
   Time share_at_ = kLongAgo;
+  Time told_all_at_ = kLongAgo;
   Time summed_at_ = kLongAgo;
   Time published_at_ = kLongAgo;
   Time unopposed_at_ = kLongAgo;
@@ -256,7 +263,7 @@ bool MeshCoordinator::IsSpare(Time now, const Peer& link) const {
   return wide() && link.Is(wire::Hello::COORDINATOR) && !is_main(&link) &&
          std::ranges::any_of(coordinators(), [&](const Peer* other) {
            return other->hello.name() == link.hello.name() && is_main(other) &&
-                  now - other->heard_at < 2 * kBeatPeriod;
+                  now - other->heard_at < other->beat_period + kBeatPeriod;
          });
 }
 
@@ -452,9 +459,10 @@ void MeshCoordinator::OnTick(Time now) {
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
   learning_.Tick(now, reaches_store && !store_.Behind());
-  if (swept || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) {
+  const bool all_are_due = !FollowsPlanner(now) || now - told_all_at_ > kFollowersPeriod - kTick;
+  if ((swept && all_are_due) || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) {
     Share(now, Audience::kAll);
-  } else if (now >= share_at_) {
+  } else if (swept || now >= share_at_) {
     Share(now, wide() ? Audience::kPlanner : Audience::kAll);
   }
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
@@ -510,6 +518,7 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   // A refill must get in between the plans of a store that has counted on.
   control.set_changing(shared_changing_ || (snapshot() && store_.Behind() >= version()));
   const bool to_all = audience == Audience::kAll || (planner.empty() && !IsPlanner()) || peers().empty();
+  if (to_all) told_all_at_ = now;
   wire::Message for_others;
   if (to_all) *for_others.mutable_control() = std::exchange(only_planner_has_, {});
   (to_all ? *for_others.mutable_control() : only_planner_has_).MergeFrom(control);
@@ -518,13 +527,14 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   *control.mutable_demand() = std::move(sums);
   if (planner.empty() && !IsPlanner()) *for_others.mutable_control()->mutable_demand() = control.demand();
   std::vector<std::string> told = {config_.name};
-  for (const Peer* peer : coordinators()) {
+  for (Peer* peer : coordinators()) {
     if (IsSpare(now, *peer) || std::ranges::count(told, peer->hello.name()) > 0) continue;
     told.push_back(peer->hello.name());
     if (peer->hello.name() == planner) {
       SendCopy(*peer, message);
     } else if (to_all) {
       SendCopy(*peer, for_others);
+      if (peer->beat_period == kFollowersPeriod && peer->beat_at < swept_at()) SendBeat(now, *peer);
     }
   }
 }

@@ -47,7 +47,7 @@ void Quorum::OnVersion(Time now) {
   if (unreleased_.size() == kMostUnreleased) unreleased_.pop_front();
   unreleased_.push_back(mesh_.snapshot());
   for (Peer* colleague : mesh_.coordinators()) {
-    if (colleague->beat_period == kBeatPeriod) mesh_.SendBeat(now, *colleague);
+    if (colleague->beat_period < kWordLasts) mesh_.SendBeat(now, *colleague);
   }
   Release(now);
   RaiseFirm(now);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <thread>
 
 namespace tariff {
 namespace {
@@ -53,6 +54,25 @@ TEST(Spares, KeepTheRoomOfSmallPartsOnly) {
     EXPECT_EQ(spare->ByteSizeLong(), 0);
     EXPECT_EQ(spare->payload().capacity() >= bytes, bytes == 100);
   }
+}
+
+TEST(Spares, MayBeAskedForAfterTheirThreadHasFreedThem) {
+  static const auto use = [] {
+    wire::Message message;
+    message.set_allocated_call(SpareRequest().release());
+    message.mutable_call()->add_features(1);
+    Recycle(message);
+  };
+  struct Last {
+    ~Last() {
+      use();
+      EXPECT_EQ(SpareRequest()->features().Capacity(), 0);
+    }
+  };
+  std::thread([] {
+    thread_local const Last last;
+    use();
+  }).join();
 }
 
 }  // namespace

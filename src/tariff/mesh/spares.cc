@@ -54,10 +54,12 @@ void PrefetchRoom(const v1::Answer& /*answer*/) {}
 template <class Part>
 class Spares {
  public:
+  ~Spares() { gone_ = true; }
+
   // A spare may have left the cache, so the next one's room is fetched, and the one after that itself.
   static std::unique_ptr<Part> Take() {
+    if (gone_ || Parts().empty()) return std::make_unique<Part>();
     auto& parts = Parts();
-    if (parts.empty()) return std::make_unique<Part>();
     std::unique_ptr<Part> part = std::move(parts.back());
     parts.pop_back();
     if (parts.size() >= 2) {
@@ -69,16 +71,20 @@ class Spares {
 
   static void Keep(Part* released) {
     std::unique_ptr<Part> part(released);
-    auto& parts = Parts();
-    if (!part || parts.size() == kMostSpares || Room(*part) > kMostRoomBytes || HasUnknowns(*part)) return;
-    parts.emplace_back(std::move(part))->Clear();
+    if (!part || gone_ || Parts().size() == kMostSpares || Room(*part) > kMostRoomBytes || HasUnknowns(*part))
+      return;
+    Parts().emplace_back(std::move(part))->Clear();
   }
 
  private:
   static std::vector<std::unique_ptr<Part>>& Parts() {
-    thread_local std::vector<std::unique_ptr<Part>> parts;
-    return parts;
+    thread_local Spares spares;
+    return spares.parts_;
   }
+
+  // A client that is a static object ends its requests after its thread's spares have been freed.
+  static inline thread_local bool gone_ = false;
+  std::vector<std::unique_ptr<Part>> parts_;
 };
 
 bool BeginsWith(std::string_view bytes, int field) {

@@ -84,6 +84,7 @@ deadlines. It does not hold a backlog below a quarter of the time, because a del
 **Unary calls miss the target, and must.** Refusing one takes about 7 µs of the 13 that serving it does: libnghttp2, the kernel and TLS are nearly half of the profile.
 With that ratio a core is full of refusals at about twice its limit. At 91 thousand a second the gateway answered 36 to 63 thousand, and at 132 thousand 0 to 49; in three
 runs of four there, a third or more of the calls timed out, as they did in one profiled run at 81 thousand. Skipping the estimate for a call that is shed did not show above the noise.
+One search of the final build found a limit of 61 thousand, with all answered at 77 and 30 thousand answered at 124. HAProxy's limit in that run was 14.5 thousand.
 Only a caller that keeps requests back can do better. A lower limit on concurrent streams would queue calls in the client, where they age unseen and are then answered late.
 
 ## Not built

@@ -26,6 +26,11 @@ TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
   EXPECT_EQ(host_at(now), 1);
   EXPECT_EQ(host_at(now + FromMillis(6)), 0);
 
+  // A baseline holds up little of a host with many lanes.
+  pools[0].hosts[0].tight_until = now + FromMillis(10);
+  pools[0].hosts[0].lanes = 64;
+  EXPECT_EQ(host_at(now + FromMillis(6)), 0);
+
   // It is still better than no host.
   pools[0].hosts[0].tight_until = now + FromMillis(30);
   pools[0].hosts[1].usable = false;

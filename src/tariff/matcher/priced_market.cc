@@ -55,9 +55,10 @@ class PricedMarket final : public Market {
 
   void Seed(std::span<const PoolView> pools, const wire::Work& work);
   // A baseline runs first, so on a host with a tight plan it would waste the work that is nearly done there.
-  // Such a host counts as busy for a deadline more.
+  // Such a host counts as busy for longer, by a deadline of the one lane that the baseline takes.
   Time FreeAt(Time now, const HostView& host) const {
-    return now < host.tight_until ? std::max(host.free_at, now) + snapshot_->deadline() : host.free_at;
+    if (now >= host.tight_until) return host.free_at;
+    return std::max(host.free_at, now) + snapshot_->deadline() / std::max(static_cast<int>(host.lanes), 1);
   }
   // The hosts worth asking: the least busy, and the least busy of those that are neither slow nor lack a
   // model. If the first lacks one, also the least busy for each other set of models.

@@ -22,6 +22,23 @@ TEST(PriceLoop, ClassesStayInTheRatioOfTheirSpeedsWhileBaselinesSwampTheCell) {
   EXPECT_NEAR(loop.price(1) / loop.price(0), 2, 0.01);
 }
 
+TEST(PriceLoop, HalfAShortDeadlineOfBacklogRaisesThePrice) {
+  std::vector<PoolView> pools = {{.hardware = "any",
+                                  .hosts = {{.rate = 0.9F, .usable = true}},
+                                  .pace = {1},
+                                  .published = {1},
+                                  .floor = {}}};
+  PriceLoop loop;
+  loop.Adopt(pools, 0, false);
+  loop.Seed(pools, {1});
+  for (Time now{}; now < Time(FromSeconds(1)); now += FromMillis(1)) {
+    pools[0].hosts[0].free_at = now + FromMillis(10);
+    loop.OnMatch(now, 0);
+    loop.Advance(now, pools, FromMillis(20));
+  }
+  EXPECT_GT(loop.price(0).amount, 1);
+}
+
 TEST(PriceLoop, ABacklogThatNoWorkFeedsDoesNotWindItsClassUp) {
   std::vector<PoolView> pools(2);
   for (PoolView& pool : pools) {

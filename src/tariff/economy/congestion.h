@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tariff/economy/units.h"
+
 namespace tariff {
 
 // A backlog is the time that it takes at the pace of the allowance, over a horizon of about one
@@ -19,6 +21,11 @@ inline constexpr float kMostHorizon = 0.9F;
 constexpr float Horizon(float baseline_share) {
   return std::clamp(1 - baseline_share, kLeastHorizon, kMostHorizon);
 }
+
+// What a debt to the pacer counts for in a backlog and its horizon, against work that waits. The pacer's
+// bucket is as deep whatever the deadline. Lanes that cannot spend their allowance owe it nothing, so in full
+// it would leave them a target of more waiting than a short deadline has room for.
+constexpr float OwedWeight(Duration deadline) { return std::min(1.F, Millis(deadline) / 60); }
 
 // What a backlog multiplies the price by. Matchers and hosts use the same curve. It is gentle near the
 // target, so that like work gets like depth, and steep where lanes would idle or deadlines would bind.

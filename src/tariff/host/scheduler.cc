@@ -234,8 +234,7 @@ Compute Scheduler::RoomFor(Time now, Job& job, Compute committed) {
 Knapsack::Terms Scheduler::TermsAt(Time now, Compute committed) const {
   const float rate = std::min(outlook_.allowance, outlook_.duty) * static_cast<float>(lanes_.count());
   const Price floor = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
-  return {cell_price_, floor, committed + lanes_.Debts(now).deficit,
-          Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}};
+  return {cell_price_, floor, committed + Owed(now), Compute{horizon_ * Millis(deadline_) * rate + 1e-3F}};
 }
 
 bool Scheduler::Aim(Job& job, const Knapsack::Choice& choice) {

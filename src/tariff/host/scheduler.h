@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/cost/probes.h"
+#include "tariff/economy/congestion.h"
 #include "tariff/host/dispatch.h"
 #include "tariff/host/failing_scorers.h"
 #include "tariff/host/job_queue.h"
@@ -68,7 +69,7 @@ class Scheduler {
   // The lane time that tenants' jobs took, for the matcher that sent them. Each is given once.
   bool HasOverages(uint32_t seat) const { return !overages_[seat].empty(); }
   void MoveOveragesTo(uint32_t seat, wire::Reply& reply);
-  Compute Backlog(Time now) const { return jobs_.Left(lanes_.Committed(now)) + lanes_.Debts(now).deficit; }
+  Compute Backlog(Time now) const { return jobs_.Left(lanes_.Committed(now)) + Owed(now); }
   Price cleared() const { return knapsack_.cleared(); }
   bool hung() const { return hung_; }
   size_t size() const { return jobs_.size() + leaving_.size(); }
@@ -136,6 +137,8 @@ class Scheduler {
   void OnRankerError(Time now, const absl::Status& error);
   void Decide(Time now);
   void Expire(Time now);
+  // The part of the backlog that is owed to the pacer.
+  Compute Owed(Time now) const { return lanes_.Debts(now).deficit * OwedWeight(deadline_); }
   Outlook OutlookAt(Time now) const;
   // What is left for the job's optional work, and that of the jobs before it, beside the `committed` work.
   Compute RoomFor(Time now, Job& job, Compute committed);

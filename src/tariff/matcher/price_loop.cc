@@ -127,7 +127,7 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
     if (!pool.open && before > Price{}) pool.price = pool.price * (level_ / before);
   }
   starved_ = cell.backlog < kStarved * income;
-  const float owed = kOwedBuckets * cell.bucket_ms / cell.lanes / Millis(deadline);
+  const float owed = kOwedBuckets * OwedWeight(deadline) * cell.bucket_ms / cell.lanes / Millis(deadline);
   horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + owed - horizon_) * deadlines;
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();

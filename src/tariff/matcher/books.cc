@@ -67,6 +67,8 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
     study.set_explained_for_log(!work.request().explain());
     work.mutable_request()->set_explain(true);
   }
+  order.layout = work.layout();
+  order.logged = work.study().logged();
   if (!work.retry() && !Hopeless(now, order, pools)) {
     demand_.Add(catalog(), work);
     order.page = page_;
@@ -95,35 +97,41 @@ v1::Explanation::Stop Books::WhyOnlyTheBaseline(const Order& order) const {
   return order.message.work().baseline_only() ? v1::Explanation::PRESSURE : v1::Explanation::DEADLINE;
 }
 
+void Books::Explain(const Order& order, v1::Answer& answer) const {
+  const wire::Work& work = order.message.work();
+  v1::Explanation& explanation = *answer.mutable_explanation();
+  if (work.has_fixed_depth() && work.fixed_depth() == kBaseline)
+    explanation.set_stop(WhyOnlyTheBaseline(order));
+  if (order.trade.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
+    explanation.set_stop(v1::Explanation::PLACEMENT);
+  if (!cell_) return;
+  const std::string& name = answer.host();
+  const std::string_view hardware =
+      std::string_view(name).substr(name.find('/') + 1, name.rfind('/') - name.find('/') - 1);
+  const wire::Plan::Region& plan = snapshot_->plan().regions(snapshot_->RegionOf(*cell_));
+  explanation.set_cell(config_.cell);
+  explanation.set_plan_price(
+      static_cast<float>(plan.class_prices(snapshot_->FindClass(hardware).value_or(0))));
+}
+
 void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   v1::Answer& answer = *reply.mutable_answer();
   const wire::Work& work = order.message.work();
-  if (const std::optional<int> shadow = order.trade.shadow_depth; shadow && work.layout() == layout_) {
+  if (const std::optional<int> shadow = order.trade.shadow_depth; shadow && order.layout == layout_) {
     answer.set_shadow_depth(catalog().depths()[*shadow].name);
   }
-  if (answer.has_explanation() && work.has_fixed_depth() && work.fixed_depth() == kBaseline)
-    answer.mutable_explanation()->set_stop(WhyOnlyTheBaseline(order));
-  if (order.trade.match.lacks_the_best && answer.explanation().stop() == v1::Explanation::DEEPEST)
-    answer.mutable_explanation()->set_stop(v1::Explanation::PLACEMENT);
-  if (answer.has_explanation() && cell_) {
-    const std::string& name = answer.host();
-    const std::string_view hardware =
-        std::string_view(name).substr(name.find('/') + 1, name.rfind('/') - name.find('/') - 1);
-    const wire::Plan::Region& plan = snapshot_->plan().regions(snapshot_->RegionOf(*cell_));
-    answer.mutable_explanation()->set_cell(config_.cell);
-    answer.mutable_explanation()->set_plan_price(
-        static_cast<float>(plan.class_prices(snapshot_->FindClass(hardware).value_or(0))));
-  }
+  if (answer.has_explanation()) Explain(order, answer);
   answered_at_ = now;
   if (!reply.provisional()) ++answers_;
   if (const std::optional<int> depth = DepthOf(catalog(), reply);
-      depth && !reply.provisional() && work.layout() == layout_) {
+      depth && !reply.provisional() && order.layout == layout_) {
     ++answers_by_depth_[*depth];
     market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
-    if (work.study().logged() && config_.on_decision) config_.on_decision({catalog(), work, answer});
+    if (order.logged && config_.on_decision) config_.on_decision({catalog(), work, answer});
   }
   // The host may have joined this copy with one that another matcher logs.
-  if (work.study().explained_for_log() || !work.request().explain()) answer.clear_explanation();
+  if (answer.has_explanation() && (work.study().explained_for_log() || !work.request().explain()))
+    answer.clear_explanation();
 }
 
 void Books::TakeBackDemand(Order& order) {

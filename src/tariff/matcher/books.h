@@ -47,6 +47,7 @@ class Books {
 
  private:
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
+  void Explain(const Order& order, v1::Answer& answer) const;
   // Given too little time for a trial, or for a trip to another region.
   bool Brief(const Order& order) const;
   bool Hopeless(Time now, const Order& order, std::span<const PoolView> pools) const;

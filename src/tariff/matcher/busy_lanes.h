@@ -10,8 +10,12 @@ namespace tariff {
 class BusyLanes {
  public:
   void Add(Time now, Compute work) {
-    lanes_ = At(now) + work.amount / kMemoryMs;
-    at_ = now;
+    // A turn's requests share one time.
+    if (now != at_) {
+      lanes_ = At(now);
+      at_ = now;
+    }
+    lanes_ += work.amount / kMemoryMs;
   }
   float At(Time now) const { return lanes_ * std::exp(-Millis(now - at_) / kMemoryMs); }
 

@@ -17,6 +17,9 @@ struct Order : OpenRequest {
   bool may_bounce = false;
   // Its tenant's share keeps it to the baseline.
   bool over_share = false;
+  // As in its work, which has left the processor's cache by the time of an answer.
+  uint64_t layout = 0;
+  bool logged = false;
   // The page of the books on which it counts as demand, or 0.
   uint64_t page = 0;
   // The lane time that its failed or rejected attempts took, in baselines.
@@ -37,7 +40,7 @@ struct Order : OpenRequest {
   bool long_shot = false;
   Time matched_at;
   // From when it is sent until its first answer.
-  std::unique_ptr<QueueDeadline::Place> place;
+  std::optional<QueueDeadline::Place> place;
   // Until then its host is only working off the queue that it was known to have.
   Time queued_until = kLongAgo;
   // The gateway has been sent a reply of any kind.

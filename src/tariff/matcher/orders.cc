@@ -199,8 +199,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   // What two rankers have failed is likely to fail again, so it counts only once its host says so.
   const bool doomed = std::ranges::count_if(order.attempts, &Attempt::failed) >= 2;
   roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, host.sent);
-  order.place = std::make_unique<QueueDeadline::Place>(queue_, match.baseline_cost, TimeoutOf(order),
-                                                       dispatcher_.IsShort(order));
+  order.place.emplace(queue_, match.baseline_cost, TimeoutOf(order), dispatcher_.IsShort(order));
   const PoolView& pool = roster_.views()[match.pool];
   // Where calls cost time, a baseline also waits for one to end or fill.
   const bool calls = std::ranges::max(pool.call) > Compute{};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "tariff/economy/units.h"
 #include "tariff/policy/callers_deadline.h"
@@ -16,24 +17,31 @@ class QueueDeadline {
   class Place {
    public:
     Place(QueueDeadline& queue, Compute cost, Duration timeout, bool is_short)
-        : queue_(queue),
+        : queue_(&queue),
           cost_ms_(std::clamp(cost.amount, kLeastCostMs, kMostCostMs)),
           share_(cost_ms_ / std::max(Millis(timeout), 1.F)),
           is_short_(is_short) {
       Count(1);
     }
-    ~Place() { Count(-1); }
+    Place(Place&& other) noexcept
+        : queue_(std::exchange(other.queue_, nullptr)),
+          cost_ms_(other.cost_ms_),
+          share_(other.share_),
+          is_short_(other.is_short_) {}
+    ~Place() {
+      if (queue_ != nullptr) Count(-1);
+    }
     Place(const Place&) = delete;
     Place& operator=(const Place&) = delete;
 
    private:
     void Count(int sign) {
-      queue_.cost_ms_ += sign * cost_ms_;
-      queue_.shares_ += sign * share_;
-      queue_.short_ones_ += is_short_ ? sign : 0;
+      queue_->cost_ms_ += sign * cost_ms_;
+      queue_->shares_ += sign * share_;
+      queue_->short_ones_ += is_short_ ? sign : 0;
     }
 
-    QueueDeadline& queue_;
+    QueueDeadline* queue_;
     double cost_ms_;
     double share_;
     bool is_short_;

@@ -73,6 +73,21 @@ TEST(Knapsack, RoundingDoesNotAddUpOverHundredsOfSteps) {
   EXPECT_NEAR(knapsack.left(399).amount, 1000 - 400 * 1.1, 1e-4);
 }
 
+TEST(Knapsack, ExtendsASolutionOnlyToAJobThatLeavesItStanding) {
+  Knapsack knapsack;
+  const Hull hull{{1, Worth{30}, Compute{10}}, {2, Worth{1}, Compute{10}}};
+  knapsack.Add(hull, Compute{100}, false);
+  const Knapsack::Terms terms{Price{1}, Price{}, Compute{24}, Compute{160}};
+  knapsack.Solve(terms);
+  const Compute bought = knapsack.bought();
+  const std::optional<Knapsack::Choice> choice = knapsack.Extend(hull, Compute{100}, false, terms, bought);
+  ASSERT_TRUE(choice);
+  EXPECT_EQ(choice.value_or(Knapsack::Choice{}).steps, knapsack.choice(0).steps);
+  EXPECT_EQ(choice.value_or(Knapsack::Choice{}).spare, Compute{80});
+  EXPECT_FALSE(knapsack.Extend(hull, Compute{15}, false, terms, bought));
+  EXPECT_FALSE(knapsack.Extend(hull, Compute{100}, false, terms, bought * 4));
+}
+
 TEST(Knapsack, AFixedJobIgnoresThePriceButNotTheDeadline) {
   Knapsack knapsack;
   const Hull hull{{1, Worth{2}, Compute{10}}, {2, Worth{1}, Compute{10}}};

@@ -135,6 +135,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
       run.ends += result.took;
       run.result.push_back(result);
     }
+    run.ends += transit_;
     calls_.push_back(std::move(call));
   }
 
@@ -165,6 +166,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   int batch_items_ = 0;
   bool knows_places_ = true;
   Duration call_{};
+  // A call holds its lane this much longer than it is charged.
+  Duration transit_{};
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
   std::optional<int> list_length_;

@@ -54,6 +54,58 @@ TEST_F(SharedCalls, NoneIsSpentOnItemsPastAListOfKnownLength) {
   EXPECT_EQ(calls_.size(), 1U);
 }
 
+constexpr const char* kCheapWidths = R"(scorers.light.item_cost_us = 5
+    depths.base = { stages = [{ light = 100 }], quality = 1 }
+    depths.wide = { stages = [{ light = 200 }], quality = 2 }
+    depths.widest = { stages = [{ light = 400 }], quality = 3 })";
+
+TEST_F(SharedCalls, TakeAWholeFirstStageThatIsCheapBesideACall) {
+  batch_items_ = 8192;
+  call_ = FromMillis(2);
+  item_us_["light"] = 5;
+  for (const bool knows_places : {true, false}) {
+    knows_places_ = knows_places;
+    Start(1, kCheapWidths);
+    for (int request = 0; request < 30; ++request) Serve();
+    calls_.clear();
+    EXPECT_EQ(Serve(), "widest");
+    ASSERT_EQ(calls_.size(), 1);
+    std::vector<int> ends;
+    for (const Batch& batch : calls_.front().batches) ends.push_back(batch.end);
+    EXPECT_EQ(ends, (knows_places ? std::vector{100, 400} : std::vector{100, 200, 400}));
+  }
+}
+
+TEST_F(SharedCalls, KeepTheBaselineIfOnlyWhatWentAlongWithItFails) {
+  batch_items_ = 8192;
+  call_ = FromMillis(2);
+  item_us_["light"] = 5;
+  Start(1, kCheapWidths);
+  for (int request = 0; request < 30; ++request) Serve();
+  on_batch_ = [](const Batch& batch, BatchResult& result) {
+    if (batch.begin > 0) result = {.started = result.started, .took = result.took, .failed = true};
+  };
+  calls_.clear();
+  EXPECT_EQ(Serve(), "base");
+  EXPECT_EQ(calls_.at(0).batches.size(), 2);
+}
+
+// Such lanes cannot spend their allowance, so its pacer would never hold a thin call back.
+TEST_F(SharedCalls, LeaveTheirLanesSomeRestThoughTheySpendMostOfTheirTimeInTransit) {
+  batch_items_ = 8192;
+  call_ = FromMillis(1);
+  transit_ = FromMillis(2);
+  item_us_["light"] = 5;
+  Start(1, R"(scorers.light.item_cost_us = 5
+      depths.base = { stages = [{ light = 20 }], quality = 1 })");
+  scheduler_->lanes().SetAllowance(now_, 0.9);
+  Duration held{};
+  on_batch_ = [&](const Batch& /*batch*/, BatchResult& result) { held += result.took; };
+  for (int request = 0; request < 2000; ++request, RunFor(FromMillis(1))) Admit();
+  EXPECT_LT(Seconds(held + transit_ * calls_.size()), 0.92 * 2);
+  EXPECT_EQ(Refused(), 0);
+}
+
 TEST_F(SharedCalls, ARequestThatIsTriedAgainAloneWaitsForItsFirstItemBesideIdleLanes) {
   batch_items_ = 64;
   call_ = FromMillis(1);

@@ -234,6 +234,14 @@ float Pace::PlannedFactor(ScorerKey key) const {
   return or_prior(tracker, or_prior(host_, host_.factor()) * tracker.factor());
 }
 
+// Calls that wait to fill are made by the clock, so one more request adds only 1 / n^2 of one that n share.
+// But a scorer that few use would then stay dear and unused. So the second n is halfway, on a logarithmic
+// scale, from 1 to what baselines reach. Their own share is for admission, and stays whole.
+Compute Pace::PlannedShareOfFixed(ScorerKey key) const {
+  const Compute share = PlannedFixed(key) / (1 + At(key).companions);
+  return key == baseline_ ? share : share / std::sqrt(1 + At(baseline_).companions);
+}
+
 Compute Pace::PlannedFixed(ScorerKey key) const {
   const Compute most{host_.stale() ? kDearCallMs : host_.fixed()};
   return host_.stale() || At(key).tracker.stale() ? std::min(Fixed(key), most) : Fixed(key);

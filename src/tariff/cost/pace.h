@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "tariff/cost/unit_costs.h"
-
 namespace tariff {
 
 // Learns what a host's calls cost: a fixed part, and lane time for each unit of their items' estimated cost.
@@ -73,15 +72,14 @@ class Pace {
   float Of(ScorerKey key) const;
   Bounds BoundsOf(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
-  // What one request pays of it, by how many have lately shared a call.
-  Compute ShareOfFixed(ScorerKey key) const { return Fixed(key) / (1 + At(key).companions); }
   // The fewest of the items `asked` for that a call can have scored, given the scorer's usual drops.
   float FewestScored(ScorerKey key, float asked, float returned) const {
     return std::min(returned / At(key).most_returned, asked);
   }
   // To choose work by.
   float PlannedOf(ScorerKey key) const { return At(key).stated * PlannedFactor(key); }
-  Compute PlannedShareOfFixed(ScorerKey key) const { return PlannedFixed(key) / (1 + At(key).companions); }
+  // What one more request adds to the fixed parts, which is less than its share of them.
+  Compute PlannedShareOfFixed(ScorerKey key) const;
   // The fixed part of a call that nobody shares.
   Compute PlannedFullCall(ScorerKey key) const { return PlannedFixed(key); }
 

@@ -26,8 +26,9 @@ struct Workload {
 // work of far less worth.
 Time StartCalls(Time now, const Workload& work);
 
-// Many requests a call. The scorer with the most work ready goes first, unless another's could then be late.
-// Lane time that the pacer could keep for later is not spent on a thin call that has time to fill.
+// Many requests a call. The scorer with the most work ready goes first, unless a stage of another's would
+// then miss its own due time. Lane time that the pacer could keep for later is not spent on a thin call that
+// has time to fill.
 Time StartSharedCalls(Time now, const Workload& work);
 
 // Until then a request's baseline need not be sent: its final answer may be ready by then, or another answer

@@ -144,6 +144,11 @@ class Job : public std::enable_shared_from_this<Job> {
   // Whether it has items for a lane. A scorer's first call runs alone, so a request that hangs it holds one
   // lane.
   bool MayRun() const { return ready_ && !(ready_->untried && on_a_lane()); }
+  // On the way to its target, after the stage of the `ready` items.
+  int StagesAfter(const Ready& ready) const {
+    const size_t stages = catalog().depths()[target_].stages.size();
+    return has_baseline_ ? ready.later_stages : static_cast<int>(stages) - 1;
+  }
   // Comes before Take. An error is the ranker's, and ends the job's work.
   absl::Status Open();
   // More items of the stage that was just taken, on the way to the target. They pass the baseline, or a

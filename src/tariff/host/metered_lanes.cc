@@ -83,6 +83,7 @@ void MeteredLanes::Repace(Time now) {
   for (State& state : states_) {
     state.pacer.SetAllowance(now, paced());
     state.whole_pacer.SetAllowance(now, allowance_ * headroom_.paced());
+    state.busy_pacer.SetAllowance(now, std::max(allowance_, kBusiest));
   }
 }
 
@@ -309,6 +310,7 @@ std::optional<MeteredLanes::Running> MeteredLanes::Finish(Time now, int lane, co
     state.window.Record(result.front().started, took);
     state.pacer.Record(result.front().started, took);
     state.whole_pacer.Record(result.front().started, took);
+    if (batch_items() > 0) state.busy_pacer.Record(state.running->start, now - state.running->start);
     NoteOwed(state, result.front().started, took);
     NoteDuty(now, now - state.running->start, took);
     overran_by_ = std::max(took - state.running->limit, Duration::zero());
@@ -416,6 +418,18 @@ Duration MeteredLanes::Occupied(Time now) const {
   return std::max(free_at - now, Duration::zero());
 }
 
+Time MeteredLanes::FreeAgainAt(Time now, Duration length) const {
+  if (Busy(now) + 1 < Width(now)) return now;
+  const float duty = Duty(now);
+  Time free_at = now + length;
+  for (const Span& span : spans_) {
+    // One that is overdue may go on for any time.
+    if (const Time ends = span.start + Times(span.expected, 1 / duty); ends > now || span.limit > now)
+      free_at = std::min(free_at, std::max(ends, now));
+  }
+  return free_at;
+}
+
 Compute MeteredLanes::ForBaselines(Time now, Duration span, Compute enough) {
   Duration available{};
   for (State& state : states_) {
@@ -447,12 +461,19 @@ Compute MeteredLanes::Balance(Time now) const {
   return balance;
 }
 
+Compute MeteredLanes::Deficit(Time now, const State& state) const {
+  const Compute spent = state.pacer.Deficit(state.Metered(now));
+  if (batch_items() == 0 || allowance_ <= 0) return spent;
+  return std::max(spent, state.busy_pacer.Deficit(state.Metered(now)) *
+                             std::min(Duty(now), static_cast<float>(allowance_)));
+}
+
 const MeteredLanes::PacerDebts& MeteredLanes::Debts(Time now) const {
   if (now < debts_until_) return debts_;
   debts_until_ = now + kDebtsStandForEachLane * (count() - 1);
   debts_ = {};
   for (const State& state : states_) {
-    debts_.deficit += state.pacer.Deficit(state.Metered(now));
+    debts_.deficit += Deficit(now, state);
     debts_.overdrawn += state.whole_pacer.Overdrawn(state.Metered(now));
   }
   debts_.overdrawn /= static_cast<float>(count());
@@ -463,7 +484,7 @@ Time MeteredLanes::RestedAt(Time now) const {
   Time rested_at = kNever;
   if (allowance_ <= 0) return rested_at;
   for (const int lane : idle_)
-    rested_at = std::min(rested_at, now + FromMillis(states_[lane].pacer.Deficit(now).amount / paced()));
+    rested_at = std::min(rested_at, now + FromMillis(Deficit(now, states_[lane]).amount / paced()));
   return rested_at;
 }
 

@@ -133,6 +133,8 @@ class MeteredLanes {
   Duration Unstoppable(Time now) const;
   // How long until a lane could begin a baseline, as far as its running call goes.
   Duration Occupied(Time now) const;
+  // When a lane is next free, if one is now given a call of this length.
+  Time FreeAgainAt(Time now, Duration length) const;
   // What baselines could spend in the coming `span`: under the hard limit, or by the clock alone. The first
   // stops counting lanes once it has found more than `enough`.
   Compute ForBaselines(Time now, Duration span, Compute enough);
@@ -167,6 +169,10 @@ class MeteredLanes {
     Pacer pacer;
     // The same with nothing withheld, which tells whether baselines overdraw the allowance.
     Pacer whole_pacer;
+    // The same for the time that calls hold the lane, which is more than they are charged if they travel to
+    // another process. Such lanes may never spend their allowance, and would seem rested however busy they
+    // are. It holds nothing back.
+    Pacer busy_pacer;
     std::optional<Running> running;
     // What is still owed for a call that was more than a whole window's allowance, as of `owed_at`. The
     // window and the pacer would forget it.
@@ -189,6 +195,8 @@ class MeteredLanes {
   int running() const { return static_cast<int>(spans_.size()); }
   // Hung lanes aside.
   int Busy(Time now) const { return running() - (count() - Working(now)); }
+  // What the lane lacks of being rested, in lane time.
+  Compute Deficit(Time now, const State& state) const;
   // Optional work waits until then.
   Time RepaidAt(const State& state) const;
   void NoteOwed(State& state, Time start, Duration took) const;

@@ -1,137 +1,109 @@
+// Each stage of a request has a due time of its own, and a call starts when it is full or one of its stages
+// can wait no longer. journal/due-times.md has the measurements behind the constants.
 #include <algorithm>
 #include <limits>
+#include <tuple>
 
 #include "tariff/host/dispatch.h"
 
 namespace tariff {
 namespace {
 
-// In deadlines: a baseline is done this soon after it came, and no call with optional work is longer,
-// since baselines wait for it.
-constexpr float kBaselineWithin = 0.3F;
-constexpr float kLongestShared = 0.17F;
-// A call is thin while its items take less than this many times its fixed part.
-constexpr float kThin = 8;
-// Each later stage of a request is left time for this many calls' fixed parts, beside its own items.
-constexpr float kCallsAStage = 4;
+// In deadlines: a baseline is done this soon after it came. Its matcher hedges it a little later.
+constexpr float kBaselineWithin = 0.6F;
+// In deadlines: a baseline's wait for a lane and its own call take at most this together.
+constexpr float kWaitAndCall = 0.5F;
+// Each later stage of a request is left this share of the request's time, beside its own items.
+constexpr float kShareAStage = 0.33F;
+// Its last call is to end this share early, so that a short stall does not waste it.
+constexpr float kShareAtTheEnd = 0.1F;
+// In fixed parts of a call: it is thin while its items take less than the first. A baseline takes the rest of
+// its stage along if that takes no more than the second.
+constexpr float kThin = 12;
+constexpr float kTakenAlong = 4;
+// A queue is long from this many full calls.
+constexpr float kLongQueue = 2;
 constexpr float kCallOverrun = 1.1F;
 // In deadlines: what a job can lose, to others' calls and to the ends of its stages. One that lacks that much
 // passes those whose steps are worth this many times less. That thins the calls, so a near equal does not.
 constexpr float kPackingLoss = 0.5F;
 constexpr float kMuchBetter = 8;
+// Work that needs less than this share of its time is safe by its due times alone.
+constexpr float kLongWork = 0.25F;
 // Fewer items than take this long are lost in the error of timing their call.
 constexpr Compute kFirstCall{0.2F};
 // A shorter wait is not worth a wake-up.
 constexpr Duration kLeastWait{50};
 
-using Jobs = std::span<Job* const>;
+// A job with items ready, and when the call that has them should end.
+struct Waiting {
+  Job* job = nullptr;
+  Time end_by;
+
+  Job::Ready ready() const { return job->ready().value_or(Job::Ready{}); }
+};
+using Waitings = absl::InlinedVector<Waiting, 128>;
 
 // Work that is ready for one scorer.
 struct Queue {
   ScorerKey scorer{};
   Compute fixed;
+  // Of as much as one call may hold, and how many such calls all of it would fill.
   Compute cost;
+  float calls = 0;
+  // How long that call holds a lane.
+  Duration length{};
   int items = 0;
+  int requests = 0;
   Time end_by = kNever;
-  bool alone = false;
   // The most that any item's upper bound is over its mean.
   float bound_times = 1;
 
-  Duration length() const { return FromMillis((fixed + cost).amount * kCallOverrun); }
-  // A call of all of it that starts later makes some of it late.
-  Time start_by() const { return items == 0 ? kNever : end_by - length(); }
+  void Add(const Job::Ready& ready, int count, Time by) {
+    cost += ready.item_cost * static_cast<float>(count);
+    items += count;
+    ++requests;
+    end_by = std::min(end_by, by);
+    bound_times = std::max(bound_times, ready.item_bound / ready.item_cost);
+  }
+  // A call that starts later makes some of it late.
+  Time start_by() const { return items == 0 ? kNever : end_by - length; }
 };
 
-// For each scorer that has work ready, in the order of their keys: all of it, and its baselines alone.
+// Of one scorer: all of its work, and its baselines alone.
 struct Queues {
-  size_t PlaceOf(ScorerKey scorer) {
-    const auto place = std::ranges::lower_bound(all, scorer, {}, &Queue::scorer) - all.begin();
-    if (place == std::ssize(all) || all[place].scorer != scorer) {
-      for (auto* queues : {&all, &baselines}) queues->insert(queues->begin() + place, {.scorer = scorer});
-    }
-    return place;
-  }
+  Queue all;
+  Queue baselines;
 
-  absl::InlinedVector<Queue, kMaxScorers> all;
-  absl::InlinedVector<Queue, kMaxScorers> baselines;
+  ScorerKey scorer() const { return all.scorer; }
+  Time start_by() const { return std::min(all.start_by(), baselines.start_by()); }
 };
+using Survey = absl::InlinedVector<Queues, kMaxScorers>;
 
-// When the call that has the job's ready items should end.
-Time EndBy(const Workload& work, const Job& job, const Job::Ready& ready) {
-  const Compute own = job.has_baseline() ? job.Left() : job.BaselineLeft();
-  const Compute calls = work.pace.Fixed(ready.scorer) * kCallsAStage * static_cast<float>(ready.later_stages);
-  const Duration later =
-      FromMillis((std::max(own - ready.cost() -
-                               (job.has_baseline() ? ready.item_cost * static_cast<float>(ready.onward_items)
-                                                   : Compute{}),
-                           Compute{}) +
-                  calls)
-                     .amount);
-  if (job.has_baseline()) return job.due() - later;
-  const Duration within = FromMillis(Millis(work.deadline) * kBaselineWithin);
-  return job.arrived() + std::min(within, (job.due() - job.arrived()) / 2) - later;
+// When the stage with the `ready` items should end, on the way to the job's target.
+Time StageDue(const Job& job, const Job::Ready& ready) {
+  const Compute own = ready.item_cost * static_cast<float>(ready.items + ready.onward_items);
+  const auto later = static_cast<float>(job.StagesAfter(ready));
+  const float share = std::min(kShareAStage * later, later / (later + 1)) + kShareAtTheEnd;
+  const Compute items = std::max(job.Left() - own, Compute{});
+  return job.due() - FromMillis(items.amount + Millis(job.due() - job.arrived()) * share);
 }
 
-// Of the jobs that are to run `alone`, or of the others.
-Queues Survey(const Workload& work, Jobs jobs, bool alone) {
-  Queues queues;
-  Compute longest{
-      std::min(Millis(work.deadline) * kLongestShared, Millis(work.lanes.headroom().longest_call()))};
-  for (const Job* job : jobs) {
-    const std::optional<Job::Ready>& ready = job->ready();
-    if (!ready || !job->MayRun() || ready->alone != alone) continue;
-    // A probe's item that is longer must be metered whole.
-    if (alone) longest = std::max(longest, ready->item_cost);
-    const Time end_by = EndBy(work, *job, *ready);
-    const auto add_to = [&](Queue& queue, Time by, int items) {
-      queue = {ready->scorer,
-               work.pace.Fixed(ready->scorer),
-               queue.cost + ready->item_cost * static_cast<float>(items),
-               queue.items + items,
-               std::min(queue.end_by, by),
-               alone,
-               std::max(queue.bound_times, ready->item_bound / ready->item_cost)};
-    };
-    const size_t place = queues.PlaceOf(ready->scorer);
-    // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
-    add_to(queues.all[place], job->has_baseline() ? end_by : job->due(),
-           ready->items + (job->has_baseline() ? ready->onward_items : 0));
-    if (!job->has_baseline()) add_to(queues.baselines[place], end_by, ready->items);
-  }
-  for (size_t place = 0; place < queues.all.size(); ++place) {
-    Compute& cost = queues.all[place].cost;
-    cost = std::min(cost, std::max(longest, queues.baselines[place].cost));
-  }
-  return queues;
-}
-
-// Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work. Returns the
-// best job that may be short of time, if far lesser work is ready too.
-const Job* Pressed(const Workload& work) {
-  const auto rate = static_cast<float>(work.lanes.allowance() * work.lanes.count());
-  const Compute loss{kPackingLoss * Millis(work.deadline) * rate};
-  const Job* pressed = nullptr;
-  Price its_least;
-  Price lesser{std::numeric_limits<float>::infinity()};
-  work.jobs.Update();
-  for (const JobQueue::Optional& entry : work.jobs.optional()) {
-    const std::optional<Knapsack::Standing>& standing = entry.standing;
-    if (!standing || entry.job->ready().value_or(Job::Ready{.alone = true}).alone) continue;
-    lesser = std::min(lesser, standing->best);
-    if (standing->slack >= loss || standing->least <= its_least) continue;
-    pressed = entry.job;
-    its_least = standing->least;
-  }
-  return its_least > lesser * kMuchBetter ? pressed : nullptr;
+// The same on the way to its baseline.
+Time BaselineDue(const Job& job, const Job::Ready& ready, Duration deadline) {
+  const float within = std::min(Millis(deadline) * kBaselineWithin, Millis(job.due() - job.arrived()) * 0.7F);
+  const Compute later = std::max(job.BaselineLeft() - ready.cost(), Compute{});
+  return job.arrived() + FromMillis(within / static_cast<float>(ready.later_stages + 1) - later.amount);
 }
 
 // A call while it is being filled.
 class Filling {
  public:
-  Filling(Time now, const Workload& work, const Queue& queue, const MeteredLanes::Permit& permit)
-      : now_(now),
-        work_(work),
-        call_{{}, queue.scorer, now, FromMillis(queue.fixed.amount), permit.limit},
+  // It holds its lane for up to `stretch` times its expected lane time.
+  Filling(const Workload& work, const Queue& queue, const MeteredLanes::Permit& permit, float stretch)
+      : work_(work),
+        stretch_(stretch),
+        call_{{}, queue.scorer, permit.start, FromMillis(queue.fixed.amount), permit.limit},
         room_(permit.items),
         most_bound_{Millis(permit.bound) + queue.fixed.amount},
         places_(work.lanes.batch_items()) {
@@ -139,40 +111,44 @@ class Filling {
     call_.requests = 0;
   }
 
-  // Adds the job's ready items, if that makes none of the call's requests late.
-  void Offer(Job& job, bool pressed) {
-    const Job::Ready ready = job.ready().value_or(Job::Ready{});
+  // Adds the job's ready items, if that makes none of the call's requests late. If it `hurries`, the call
+  // then stays short enough for it. Returns whether it has added them all, and more may follow.
+  bool Offer(const Waiting& waiting, bool hurries) {
+    Job& job = *waiting.job;
+    const Job::Ready ready = waiting.ready();
     const float fitting = Fitting(ready);
-    // Half a stage gains its request nothing, unless no call could hold all of it.
-    if (fitting < static_cast<float>(ready.items) && !call_.parts.empty()) return;
+    const Duration left = job.due() - call_.start;
+    // Half a stage gains its request nothing, unless no call could hold all of it. Nor does a late one.
+    const bool useless =
+        fitting < static_cast<float>(ready.items) || (!hurries && call_.expected + room_ > left);
+    if ((useless && !call_.parts.empty()) || !work_.Open(job)) return false;
     int items = static_cast<int>(std::clamp(fitting, 1.F, static_cast<float>(ready.items)));
     // The rest of the stage waits for its first call, while other lanes may idle.
     if (ready.untried && items < ready.items && work_.lanes.count() > 1)
       items = static_cast<int>(std::clamp(kFirstCall / ready.item_cost, 1.F, static_cast<float>(items)));
-    const bool optional = job.has_baseline();
     // One that is behind already is helped by a short call only as far as its deadline goes.
-    const Duration to_end =
-        std::max(EndBy(work_, job, ready) - now_, (job.due() - now_) * (optional ? 1 : 2) / 3);
-    if (!work_.Open(job)) return;
+    const float calls_to_come = 1.5F + static_cast<float>(job.has_baseline() ? ready.later_stages : 0);
+    const float to_end = std::max(Millis(waiting.end_by - call_.start), Millis(left) / calls_to_come);
+    if (hurries) room_ = std::min(room_, FromMillis(to_end / stretch_) - call_.expected);
     ++call_.requests;
-    room_ = std::min(room_, FromMillis(Millis(to_end) / kCallOverrun) - call_.expected);
-    Add(job, ready, items, optional);
-    // Others' items delay all of its lanes, since its next stage waits for this call.
-    if (const std::optional<Knapsack::Standing>& standing = job.standing(); pressed && standing)
-      room_ = std::min(room_, FromMillis(standing->slack.amount) / (2 * work_.lanes.count()));
-    // The stage's other pieces go along, and save the request a call each.
-    while (optional && !ready.alone && items == ready.items) {
-      const std::optional<Job::Ready> more = job.Onward();
-      if (!more || Fitting(*more) < static_cast<float>(more->items)) break;
-      Add(job, *more, more->items, true);
-    }
+    Add(job, ready, items, job.has_baseline());
+    return items == ready.items && !ready.alone;
   }
 
-  // Baselines come first in it, so that each is back before the rest of its request.
-  MeteredLanes::Running Take() && {
-    std::ranges::stable_partition(call_.parts, [](const MeteredLanes::Part& part) { return !part.optional; });
-    return std::move(call_);
+  // The rest of the job's stage goes along, which saves it a call.
+  void TakeAlong(Job& job) {
+    for (auto more = job.Onward(); more && Fitting(*more) >= static_cast<float>(more->items);
+         more = job.Onward())
+      Add(job, *more, more->items, true);
   }
+
+  // Others' items delay all of the job's lanes, since its next stage waits for this call.
+  void KeepSlackOf(const Job& job) {
+    if (const std::optional<Knapsack::Standing>& standing = job.standing())
+      room_ = std::min(room_, FromMillis(standing->slack.amount) / (2 * work_.lanes.count()));
+  }
+
+  MeteredLanes::Running Take() && { return std::move(call_); }
 
  private:
   float Fitting(const Job::Ready& ready) const {
@@ -191,93 +167,222 @@ class Filling {
     room_ -= expected;
   }
 
-  Time now_;
   const Workload& work_;
+  float stretch_;
   MeteredLanes::Running call_;
   Duration room_;
   Compute most_bound_;
   int places_;
 };
 
-// Returns `now` if it has started a call or ended some job's work, and otherwise when to try again. The call
-// takes baselines first, then the job that is pressed, and then the others by deadline.
-Time TryRun(Time now, const Workload& work, Jobs jobs, const Queue& queue, bool with_optional,
-            const Job* pressed) {
-  const Duration items = FromMillis(queue.cost.amount) + Duration(queue.items);
-  const MeteredLanes::Permit permit = work.lanes.Ask(
-      now, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional, queue.bound_times});
-  if (!permit) return permit.start;
-  absl::InlinedVector<Job*, 256> order;
-  for (Job* job : jobs) {
-    const std::optional<Job::Ready>& ready = job->ready();
-    if (ready && job->MayRun() && ready->scorer == queue.scorer && ready->alone == queue.alone &&
-        (with_optional || !job->has_baseline()))
-      order.push_back(job);
-  }
-  if (const auto own = std::ranges::find(order, pressed); own != order.end())
-    std::rotate(std::ranges::find_if(order, &Job::has_baseline), own, own + 1);
-  Filling filling(now, work, queue, permit);
-  for (Job* job : order) filling.Offer(*job, job == pressed);
-  MeteredLanes::Running call = std::move(filling).Take();
-  if (!call.parts.empty()) work.lanes.Run(now, permit.lane, std::move(call));
-  return now;
+class Planner {
+ public:
+  Planner(Time now, const Workload& work)
+      : now_(now), work_(work), lanes_(work.lanes), stretch_(kCallOverrun / lanes_.Duty(now)) {}
+
+  // Both return when to try again.
+  Time StartLoneCalls();
+  Time StartCallsOfMany();
+
+ private:
+  int Width() const { return std::max(lanes_.Width(now_), 1); }
+  // The jobs that may run now, `alone` or not: those without a baseline first, and each kind by deadline.
+  Waitings Gather(bool alone) const;
+  bool TakesAlong(const Job::Ready& baseline) const;
+  Compute Longest(const Queue& queue) const;
+  // The most urgent scorer comes first.
+  Survey SurveyOf(std::span<const Waiting> jobs) const;
+  // Until then all can wait, and still start in turn by their times.
+  Time StartBy(const Survey& survey) const;
+  const Job* Pressed() const;
+  Time TryRun(std::span<const Waiting> jobs, const Queue& queue, bool with_optional, const Job* pressed);
+
+  Time now_;
+  const Workload& work_;
+  MeteredLanes& lanes_;
+  float stretch_;
+};
+
+Waitings Planner::Gather(bool alone) const {
+  Waitings jobs;
+  const auto add = [&](Job& job) {
+    const std::optional<Job::Ready>& ready = job.ready();
+    if (!ready || !job.MayRun() || ready->alone != alone) return;
+    const Time due = job.has_baseline() ? StageDue(job, *ready) : BaselineDue(job, *ready, work_.deadline);
+    jobs.push_back({&job, due});
+  };
+  work_.jobs.Update();
+  for (Job* job : work_.jobs.baselines()) add(*job);
+  for (const JobQueue::Optional& entry : work_.jobs.optional()) add(*entry.job);
+  return jobs;
 }
 
-// Returns when to try again.
-Time StartLoneCalls(Time now, const Workload& work, Jobs jobs) {
-  Time again = kNever;
-  for (Job* const& job : jobs) {
-    if (!job->MayRun() || !job->ready().value_or(Job::Ready{}).alone || !work.lanes.AnyIdle()) continue;
-    const Queue queue = Survey(work, {&job, 1}, true).all.front();
-    // Every request may want a lone call of optional work, which would leave baselines no lane.
-    const auto cannot_wait = [&](const Queue& others) { return others.start_by() < now + queue.length(); };
-    if (job->has_baseline() && std::ranges::any_of(Survey(work, jobs, false).baselines, cannot_wait))
+bool Planner::TakesAlong(const Job::Ready& baseline) const {
+  const Compute rest = baseline.item_cost * static_cast<float>(baseline.onward_items);
+  return rest > Compute{} && rest <= work_.pace.Fixed(baseline.scorer) * kTakenAlong;
+}
+
+// The most that a call's items may take, unless they are baselines. Many lanes end their calls in turn, so a
+// baseline waits less for one, and calls may be longer. But that holds up a request that needs all lanes, so
+// it is only for requests that are small beside a call's fixed part.
+Compute Planner::Longest(const Queue& queue) const {
+  const bool small = queue.cost <= queue.fixed * static_cast<float>(queue.requests);
+  const auto width = static_cast<float>(small ? Width() : 1);
+  return {std::min(Millis(work_.deadline) * kWaitAndCall * width / (width + 1),
+                   Millis(lanes_.headroom().longest_call()))};
+}
+
+Survey Planner::SurveyOf(std::span<const Waiting> jobs) const {
+  Survey survey;
+  // A probe's item must be metered whole, however long it is.
+  Compute lone_item;
+  for (const Waiting& waiting : jobs) {
+    const Job::Ready ready = waiting.ready();
+    if (ready.alone) lone_item = ready.item_cost;
+    auto* queues = std::ranges::find(survey, ready.scorer, &Queues::scorer);
+    if (queues == survey.end()) {
+      const Queue empty{ready.scorer, work_.pace.Fixed(ready.scorer)};
+      queues = &survey.emplace_back(Queues{empty, empty});
+    }
+    if (waiting.job->has_baseline()) {
+      queues->all.Add(ready, ready.items + ready.onward_items, waiting.end_by);
       continue;
-    const Time ready = TryRun(now, work, {&job, 1}, queue, job->has_baseline(), nullptr);
-    if (ready > now) again = std::min(again, ready);
+    }
+    queues->baselines.Add(ready, ready.items, waiting.end_by);
+    // A baseline is no reason to hurry the optional work of its scorer, which would starve the later stages.
+    queues->all.Add(ready, ready.items + (TakesAlong(ready) ? ready.onward_items : 0),
+                    StageDue(*waiting.job, ready));
+  }
+  for (auto& [all, baselines] : survey) {
+    const Compute most = std::max({Longest(all), lone_item, baselines.cost});
+    all.calls = all.cost / most;
+    all.cost = std::min(all.cost, most);
+    for (Queue* queue : {&all, &baselines})
+      queue->length = FromMillis((queue->fixed + queue->cost).amount * stretch_);
+  }
+  std::ranges::sort(survey, {}, [](const Queues& of) { return std::pair(of.start_by(), of.scorer()); });
+  return survey;
+}
+
+Time Planner::StartBy(const Survey& survey) const {
+  Time start_by = kNever;
+  for (auto queues = survey.rbegin(); queues != survey.rend(); ++queues)
+    start_by = std::min(queues->start_by(), start_by - queues->all.length / Width());
+  return start_by;
+}
+
+// Plans fill the lanes to the brim, and what does not quite fit is to come off the lesser work. Returns the
+// best job that may be short of time, if far lesser work is ready too.
+const Job* Planner::Pressed() const {
+  const auto rate = static_cast<float>(lanes_.allowance() * lanes_.count());
+  const Compute loss{kPackingLoss * Millis(work_.deadline) * rate};
+  const Job* pressed = nullptr;
+  Price its_least;
+  Price lesser{std::numeric_limits<float>::infinity()};
+  for (const JobQueue::Optional& entry : work_.jobs.optional()) {
+    const std::optional<Knapsack::Standing>& standing = entry.standing;
+    if (!standing || entry.job->ready().value_or(Job::Ready{.alone = true}).alone) continue;
+    lesser = std::min(lesser, standing->best);
+    if (standing->slack >= loss || standing->least <= its_least) continue;
+    if (entry.left.amount < kLongWork * Millis(entry.job->due() - now_)) continue;
+    pressed = entry.job;
+    its_least = standing->least;
+  }
+  return its_least > lesser * kMuchBetter ? pressed : nullptr;
+}
+
+// Returns `now_` if it has started a call or ended some job's work, and otherwise when to try again. The call
+// takes baselines first, then the job that is pressed, and then the stages that are due first.
+Time Planner::TryRun(std::span<const Waiting> jobs, const Queue& queue, bool with_optional,
+                     const Job* pressed) {
+  const Duration items = FromMillis(queue.cost.amount) + Duration(queue.items);
+  const MeteredLanes::Permit permit = lanes_.Ask(
+      now_, {FromMillis(queue.fixed.amount), items, items / queue.items, with_optional, queue.bound_times});
+  if (!permit) return permit.start;
+  Filling filling(work_, queue, permit, stretch_);
+  Waitings optional;
+  for (const Waiting& waiting : jobs) {
+    const Job::Ready ready = waiting.ready();
+    if (ready.scorer != queue.scorer) continue;
+    if (waiting.job->has_baseline()) {
+      optional.push_back(waiting);
+    } else if (const Time due = StageDue(*waiting.job, ready);
+               filling.Offer(waiting, true) && TakesAlong(ready)) {
+      optional.push_back({waiting.job, due});
+    }
+  }
+  if (!with_optional) optional.clear();
+  std::ranges::sort(optional, {}, [&](const Waiting& of) {
+    return std::tuple(of.job != pressed, of.end_by, of.job->rank());
+  });
+  for (const Waiting& waiting : optional) {
+    // The head of a long queue is always short of time. If it could cut calls short, the queue would stay
+    // long.
+    const bool hurries = queue.calls < kLongQueue || waiting.job == pressed;
+    if (!waiting.job->has_baseline() || filling.Offer(waiting, hurries)) filling.TakeAlong(*waiting.job);
+    if (waiting.job == pressed) filling.KeepSlackOf(*pressed);
+  }
+  MeteredLanes::Running call = std::move(filling).Take();
+  if (!call.parts.empty()) lanes_.Run(now_, permit.lane, std::move(call));
+  return now_;
+}
+
+Time Planner::StartLoneCalls() {
+  Time again = kNever;
+  for (const Waiting& waiting : Gather(true)) {
+    if (!lanes_.AnyIdle()) break;
+    const Queue queue = SurveyOf({&waiting, 1}).front().all;
+    const bool optional = waiting.job->has_baseline();
+    // Every request may want a lone call of optional work, which would leave baselines no lane.
+    const auto cannot_wait = [&](const Queues& of) { return of.baselines.start_by() < now_ + queue.length; };
+    if (optional && std::ranges::any_of(SurveyOf(Gather(false)), cannot_wait)) continue;
+    const Time ready = TryRun({&waiting, 1}, queue, optional, nullptr);
+    if (ready > now_) again = std::min(again, ready);
   }
   return again;
 }
 
-Time StartCallsOfMany(Time now, const Workload& work, Jobs jobs) {
-  Time ready = now;
-  while (ready == now && work.lanes.AnyIdle()) {
-    Queues queues = Survey(work, jobs, false);
-    if (queues.all.empty()) break;
-    const Queue& fullest = *std::ranges::max_element(queues.all, {}, &Queue::cost);
-    const Queue& urgent = *std::ranges::min_element(queues.all, {}, &Queue::start_by);
-    const Queue& baselines = *std::ranges::min_element(queues.baselines, {}, &Queue::start_by);
-    const bool thin = fullest.cost < fullest.fixed * kThin && fullest.items < work.lanes.batch_items();
-    const Time wait_until = std::min({work.lanes.RestedAt(now), urgent.start_by(), baselines.start_by()});
-    if (thin && wait_until > now + kLeastWait) return wait_until;
+Time Planner::StartCallsOfMany() {
+  Time ready = now_;
+  while (ready == now_ && lanes_.AnyIdle()) {
+    const Waitings jobs = Gather(false);
+    if (jobs.empty()) break;
+    const Survey survey = SurveyOf(jobs);
+    const auto cost = [](const Queues& of) { return of.all.cost; };
+    const Queue& fullest = std::ranges::max_element(survey, {}, cost)->all;
+    const auto baselines_start_by = [](const Queues& of) { return of.baselines.start_by(); };
+    const Queues& first = *std::ranges::min_element(survey, {}, baselines_start_by);
+    const Queue& baselines = first.baselines;
+    const Job* pressed = Pressed();
+    const bool thin =
+        fullest.cost < fullest.fixed * kThin && fullest.calls < 1 && fullest.items < lanes_.batch_items();
+    const Time wait_until = std::min(lanes_.RestedAt(now_), StartBy(survey));
+    if (thin && pressed == nullptr && wait_until > now_ + kLeastWait) return wait_until;
 
-    const Queue* next = urgent.start_by() < now + fullest.length() ? &urgent : &fullest;
-    const Job* pressed = Pressed(work);
+    const bool urgent = survey.front().start_by() <= lanes_.FreeAgainAt(now_, fullest.length) + kLeastWait;
+    const Queue* next = urgent ? &survey.front().all : &fullest;
     // It will need the lanes as soon as its first item is back.
     if (pressed != nullptr && !pressed->MayRun() && baselines.items == 0) break;
     if (pressed != nullptr && pressed->MayRun())
-      next = &queues.all[queues.PlaceOf(pressed->ready().value_or(Job::Ready{}).scorer)];
-    if (baselines.start_by() < now + next->length()) next = &queues.all[queues.PlaceOf(baselines.scorer)];
-    ready = TryRun(now, work, jobs, *next, true, pressed);
+      next = &std::ranges::find(survey, pressed->ready().value_or(Job::Ready{}).scorer, &Queues::scorer)->all;
+    if (baselines.start_by() < lanes_.FreeAgainAt(now_, next->length)) next = &first.all;
+    ready = TryRun(jobs, *next, true, pressed);
     // Baselines that can wait no longer need not wait for the pacer.
-    if (ready > now && baselines.items > 0) {
-      ready =
-          std::min(ready, now < baselines.start_by() ? baselines.start_by()
-                                                     : TryRun(now, work, jobs, baselines, false, nullptr));
+    if (ready > now_ && baselines.items > 0) {
+      const Time start_by = baselines.start_by();
+      ready = std::min(ready, now_ < start_by ? start_by : TryRun(jobs, baselines, false, nullptr));
     }
   }
-  return ready > now ? ready : kNever;
+  return ready > now_ ? ready : kNever;
 }
 
 }  // namespace
 
 Time StartSharedCalls(Time now, const Workload& work) {
   if (!work.lanes.AnyIdle()) return kNever;
-  work.jobs.Update();
-  absl::InlinedVector<Job*, 256> jobs(work.jobs.baselines().begin(), work.jobs.baselines().end());
-  for (const JobQueue::Optional& entry : work.jobs.optional()) jobs.push_back(entry.job);
-  const Time again = StartLoneCalls(now, work, jobs);
-  return std::min(again, StartCallsOfMany(now, work, jobs));
+  Planner planner(now, work);
+  const Time again = planner.StartLoneCalls();
+  return std::min(again, planner.StartCallsOfMany());
 }
 
 }  // namespace tariff

@@ -75,6 +75,8 @@ class Loop {
   Duration quantum() const { return quantum_; }
   // The next turn follows at once, however the loop batches.
   void Hurry() { hurried_ = true; }
+  // What has been written leaves after the input in hand, and not at the end of the turn.
+  void FlushEarly() { flush_at_ = kLongAgo; }
 
   // From now on it sleeps only briefly. It cannot tell a stall from sleep, so this bounds how much longer
   // than Watch::ready_since() input may have waited.

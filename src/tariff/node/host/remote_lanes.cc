@@ -1,5 +1,6 @@
 #include "tariff/node/host/remote_lanes.h"
 
+#include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "tariff/net/grpc_connection.h"
 #include "tariff/node/host/remote_ranker.h"
@@ -38,6 +39,7 @@ class RemoteLanes::Lane {
  public:
   Lane(RemoteLanes& owner, Loop& loop, int number, const std::string& address)
       : owner_(owner),
+        loop_(loop),
         number_(number),
         timeout_(loop, [this](Time now) { OnTimeout(now); }),
         channel_(loop, address) {}
@@ -54,6 +56,8 @@ class RemoteLanes::Lane {
 
  private:
   void Send() {
+    // The ranker's lane idles until the call is there.
+    loop_.FlushEarly();
     v1::ScoreCall& asked = owner_.asked_;
     Ask(asked);
     if (!owner_.streams_) {
@@ -107,6 +111,7 @@ class RemoteLanes::Lane {
   void Ask(v1::ScoreCall& asked) {
     asked.Clear();
     omitted_.clear();
+    begun_.clear();
     size_t bytes = 0;
     for (Slice& slice : outcome_->slices) {
       if (bytes > owner_.full_call_bytes_) {
@@ -115,6 +120,12 @@ class RemoteLanes::Lane {
       }
       v1::ScoreRequest& request = *asked.add_requests();
       RankingOf(slice).Ask(slice.stage, slice.begin, slice.end, request);
+      // A ranker that keeps payloads has this one from the request's first piece.
+      if (!begun_.insert(slice.ranking).second && owner_.keeps_payloads_ &&
+          RankingOf(slice).MayOmitPayload()) {
+        request.mutable_request()->clear_payload();
+        request.set_payload_omitted(true);
+      }
       omitted_.push_back(request.payload_omitted());
       bytes += request.ByteSizeLong();
     }
@@ -152,6 +163,8 @@ class RemoteLanes::Lane {
                    (gave_out || channel_.Broken() || now >= deadline_ || absl::IsDeadlineExceeded(status));
     if (status.ok() || absl::IsUnavailable(status)) owner_.available_ = status.ok();
     if (absl::IsUnavailable(status) && !owner_.probing_) owner_.Probe(now);
+    if (response != nullptr && response->responses_size() > 0)
+      owner_.keeps_payloads_ = response->responses(0).payload_kept();
     response != nullptr ? Take(*response, omitted_, outcome) : outcome.Fail(status);
     call_ = {};
     if (stream_ && stream_->unwanted()) std::exchange(stream_, nullptr)->Drop();
@@ -159,6 +172,7 @@ class RemoteLanes::Lane {
   }
 
   RemoteLanes& owner_;
+  Loop& loop_;
   const int number_;
   Timer timeout_;
   std::shared_ptr<Pipe> stream_;
@@ -166,6 +180,7 @@ class RemoteLanes::Lane {
   Call call_;
   std::optional<CallOutcome> outcome_;
   std::vector<bool> omitted_;  // for each request that was asked: its payload
+  absl::flat_hash_set<const Ranking*> begun_;
   Time deadline_;
   bool excused_ = false;
   bool resent_ = false;

@@ -47,6 +47,8 @@ class RemoteLanes final : public RealLanes {
   bool available_ = true;
   bool connected_ = true;
   bool probing_ = false;
+  // By its last response.
+  bool keeps_payloads_ = false;
   Timer next_probe_;
   GrpcChannel probes_;
 };

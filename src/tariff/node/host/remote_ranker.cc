@@ -261,7 +261,7 @@ std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, in
   const auto repeats = [&](const Item& item) { return !seen.insert(item.response().ids(item.index)).second; };
   // Repeats are rare, so only after one does it pay to sort the rest.
   if (std::ranges::none_of(best, repeats)) return best;
-  best = Highest(stage, slots, slots);
+  best = Highest(stage, slots, std::numeric_limits<int>::max());
   seen.clear();
   std::erase_if(best, repeats);
   best.resize(std::min(count, best.size()));

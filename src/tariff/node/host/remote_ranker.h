@@ -26,6 +26,7 @@ class RemoteRanking final : public Ranking {
 
   // Fills in the request for items [begin, end) of the open stage.
   void Ask(int stage, int begin, int end, v1::ScoreRequest& call) const;
+  bool MayOmitPayload() const { return !payload_.empty() && payload_state_ != Payload::kForgotten; }
   // Checks that call's response and keeps it. Returns how many of the items are done: none if the ranker has
   // forgotten a payload that the call `omitted`.
   absl::StatusOr<int> Take(int stage, int begin, int end, bool omitted, v1::ScoreResponse&& response);

@@ -10,16 +10,16 @@ namespace tariff {
 namespace {
 
 // In deadlines: a baseline is done this soon after it came. Its matcher hedges it a little later.
-constexpr float kBaselineWithin = 0.6F;
+constexpr float kBaselineWithin = 0.3F;
 // In deadlines: a baseline's wait for a lane and its own call take at most this together.
-constexpr float kWaitAndCall = 0.5F;
+constexpr float kWaitAndCall = 0.34F;
 // Each later stage of a request is left this share of the request's time, beside its own items.
 constexpr float kShareAStage = 0.33F;
 // Its last call is to end this share early, so that a short stall does not waste it.
 constexpr float kShareAtTheEnd = 0.1F;
 // In fixed parts of a call: it is thin while its items take less than the first. A baseline takes the rest of
 // its stage along if that takes no more than the second.
-constexpr float kThin = 12;
+constexpr float kThin = 8;
 constexpr float kTakenAlong = 4;
 // A queue is long from this many full calls.
 constexpr float kLongQueue = 2;
@@ -91,7 +91,7 @@ Time StageDue(const Job& job, const Job::Ready& ready) {
 
 // The same on the way to its baseline.
 Time BaselineDue(const Job& job, const Job::Ready& ready, Duration deadline) {
-  const float within = std::min(Millis(deadline) * kBaselineWithin, Millis(job.due() - job.arrived()) * 0.7F);
+  const float within = std::min(Millis(deadline) * kBaselineWithin, Millis(job.due() - job.arrived()) / 2);
   const Compute later = std::max(job.BaselineLeft() - ready.cost(), Compute{});
   return job.arrived() + FromMillis(within / static_cast<float>(ready.later_stages + 1) - later.amount);
 }

@@ -204,7 +204,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   // Where calls cost time, a baseline also waits for one to end or fill.
   const bool calls = std::ranges::max(pool.call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
-                       (calls ? dispatcher_.DeadlineOf(order) * 19 / 30 : Duration::zero());
+                       (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
   ReturnDeposit(order);
   shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
   if (!order.message.work().tenant().empty())

@@ -10,7 +10,7 @@ class ProductModel final : public ValueModel {
   void Adopt(const Catalog& catalog) override { plain_.Adopt(catalog); }
   absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
                         std::span<float> item_cost_us) override {
-    const absl::Status status = plain_.Estimate(request, quality, item_cost_us);
+    absl::Status status = plain_.Estimate(request, quality, item_cost_us);
     const fennel::Product& product = ladder_.ModelsOf(request);
     for (int scorer = 0; scorer < fennel::kScorerCount; ++scorer) {
       if (product.cost[scorer] > 0) item_cost_us[scorer] *= static_cast<float>(product.cost[scorer]);

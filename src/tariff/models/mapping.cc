@@ -28,6 +28,7 @@ absl::StatusOr<Mapping> Mapping::Make(const ScorerSpec& spec, std::unique_ptr<Mo
   const std::vector<Port>& inputs = mapping.model_->signature().inputs;
   if (inputs.empty()) return Invalid("the model declares no inputs");
   std::vector<std::string> named;
+  named.reserve(spec.inputs.size() + spec.samples.size());
   for (const auto& [name, features] : spec.inputs) named.push_back(name);
   for (const auto& [name, sample] : spec.samples) named.push_back(name);
   for (const std::string& name : named) {

@@ -68,7 +68,7 @@ class Mapping {
   absl::Status PickOutput();
   void FindItemAxis();
   absl::Status AddInput(const Port& port);
-  Tensor Fill(size_t input, std::span<const Rows> rows, int items) const;
+  Tensor Fill(size_t index, std::span<const Rows> rows, int items) const;
   absl::Status Run(std::span<const Rows> rows, int items) const;
 
   ScorerSpec spec_;

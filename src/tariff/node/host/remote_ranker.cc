@@ -62,9 +62,9 @@ float BarFor(std::span<const std::span<const float>> parts, size_t count) {
   for (const std::span<const float> scores : parts) {
     reached += scores.size();
 #pragma omp simd reduction(min : low) reduction(max : high)
-    for (size_t index = 0; index < scores.size(); ++index) {
-      low = scores[index] < low ? scores[index] : low;
-      high = scores[index] > high ? scores[index] : high;
+    for (const float score : scores) {
+      low = score < low ? score : low;
+      high = score > high ? score : high;
     }
   }
   if (reached < count) return -std::numeric_limits<float>::infinity();
@@ -73,7 +73,7 @@ float BarFor(std::span<const std::span<const float>> parts, size_t count) {
     uint32_t above = 0;
     for (const std::span<const float> scores : parts) {
 #pragma omp simd reduction(+ : above)
-      for (size_t index = 0; index < scores.size(); ++index) above += scores[index] >= middle ? 1 : 0;
+      for (const float score : scores) above += score >= middle ? 1 : 0;
     }
     if (above < count) {
       high = middle;

@@ -66,6 +66,7 @@ TEST_F(TurnsTest, AShortageOfCoresSpacesTurnsOutUntilItEndsButOneStallDoesNot) {
   EXPECT_GT(Settled(2000, 20).turns, 800);
   wait_for_cores(5, 3);
   EXPECT_NEAR(Settled(2000, 20).turns, 250, 5);
+  EXPECT_NEAR(Settled(12'000, 20).turns, 750, 50);
   wait_for_cores(50, 0.1);
   EXPECT_GT(Settled(2000, 20).turns, 1400);
 }

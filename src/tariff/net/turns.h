@@ -35,6 +35,8 @@ class Turns {
   // time for others. At the second they are twice the period apart, or the longest gap.
   static constexpr double kAmpleCores = 0.3;
   static constexpr double kScarceCores = 0.8;
+  // Only a turn with fewer messages is mostly wake-up. A longer wait for more would save less than it costs.
+  static constexpr double kThinTurn = 16;
   static constexpr Duration kLongestGap = std::chrono::milliseconds(4);
   static constexpr Duration kCountFor = std::chrono::milliseconds(100);
 
@@ -70,7 +72,9 @@ class Turns {
     const Duration slack = std::max(std::min(least_left_, least_left_before_), kReserve) - kReserve;
     gap_ = load_ < kQuietLoad ? needed : std::max(needed, std::min(slack / kSlackParts, period));
     const double shortage = std::clamp((core_waits_ - kAmpleCores) / (kScarceCores - kAmpleCores), 0.0, 1.0);
-    gap_ = std::max(gap_, std::chrono::duration_cast<Duration>(std::min(2 * period, kLongestGap) * shortage));
+    const double thrifty =
+        std::min(Seconds(std::min(2 * period, kLongestGap)) * shortage, kThinTurn / std::max(load_, 1.0));
+    gap_ = std::max(gap_, FromSeconds(thrifty));
     if (load_ * Seconds(gap_) > full_turn_) gap_ = FromSeconds(full_turn_ / load_);
     timer_slack_ = std::chrono::duration_cast<Duration>(period * std::max(2 * share - 1, 0.0));
     next_at_ = After(now);

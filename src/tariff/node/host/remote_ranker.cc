@@ -62,9 +62,10 @@ float BarFor(std::span<const std::span<const float>> parts, size_t count) {
   for (const std::span<const float> scores : parts) {
     reached += scores.size();
 #pragma omp simd reduction(min : low) reduction(max : high)
-    for (const float score : scores) {
-      low = score < low ? score : low;
-      high = score > high ? score : high;
+    // NOLINTNEXTLINE(modernize-loop-convert): GCC takes the pragma only with an index.
+    for (size_t index = 0; index < scores.size(); ++index) {
+      low = scores[index] < low ? scores[index] : low;
+      high = scores[index] > high ? scores[index] : high;
     }
   }
   if (reached < count) return -std::numeric_limits<float>::infinity();
@@ -73,7 +74,8 @@ float BarFor(std::span<const std::span<const float>> parts, size_t count) {
     uint32_t above = 0;
     for (const std::span<const float> scores : parts) {
 #pragma omp simd reduction(+ : above)
-      for (const float score : scores) above += score >= middle ? 1 : 0;
+      // NOLINTNEXTLINE(modernize-loop-convert): GCC takes the pragma only with an index.
+      for (size_t index = 0; index < scores.size(); ++index) above += scores[index] >= middle ? 1 : 0;
     }
     if (above < count) {
       high = middle;

@@ -215,6 +215,16 @@ TEST_P(HostProbes, ATrulyDearDepthCostsOneItemAndIsReported) {
   EXPECT_NEAR(measured_.item_cost_us(kHeavy), 15'000, 1500);
 }
 
+TEST_P(HostProbes, AStallInOneCallIsNotTakenForTheCostOfItsItems) {
+  Begin();
+  on_batch_ = [stall = FromMillis(6)](const Batch& batch, BatchResult& result) mutable {
+    if (batch.scorer == kHeavy) result.took += std::exchange(stall, {});
+  };
+  // A statement that differs from the prior is probed.
+  EXPECT_EQ(ServeStated(50, 100), "deep");
+  EXPECT_NEAR(measured_.item_cost_us(kHeavy), 500, 100);
+}
+
 TEST_P(HostProbes, AnItemThatThereIsNoTimeForRunsOnlyOnceSuchStatementsLast) {
   for (const double allowance : {0.3, 0.9}) {
     Begin(true, 1, allowance);

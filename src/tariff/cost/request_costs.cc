@@ -21,6 +21,8 @@ constexpr Compute kTimingError{0.2F};
 constexpr float kFixedError = 0.15F;
 // A probe bears out its plan if an item takes at most this many times as long.
 constexpr float kTolerated = 2;
+// A call that a request has time for this often is cheap to repeat.
+constexpr int kRepeatsADeadline = 16;
 
 }  // namespace
 
@@ -121,15 +123,28 @@ std::optional<Compute> RequestCosts::Interpret(const Scored& call, const Timing&
   const Compute at_least = timing.items_took / scored;
   const Compute at_most = Compute{Millis(call.took)} / (few ? timing.fewest_items : scored);
   const Compute error = callers_costs_ ? (at_most - at_least) * kFixedError : Compute{};
-  const Compute each = few ? std::max(at_least, std::min(planned, at_most))
-                           : std::clamp(planned, at_least - error, at_least + error);
+  Compute each = few ? std::max(at_least, std::min(planned, at_most))
+                     : std::clamp(planned, at_least - error, at_least + error);
   if (line.next == Next::kProbe) {
+    const Compute before = std::exchange(line.last_probed, at_most);
+    const bool repeats = std::exchange(line.doubted, {}) > Compute{};
     line.most = at_most;
     // A call that is brief, or mostly its fixed part, shows little. But no longer one can follow the end of a
     // list, so there it is enough that this one favours the plan.
     const bool shown = few ? timing.items_took < planned * timing.fewest_items * kTolerated + kTimingError
                            : at_least * 2 >= at_most && timing.items_took * 2 >= kShortCall;
     if (!shown && at_most > planned * kTolerated && !call.last) return std::nullopt;
+    // Divided among a few items, one stall would make them seem too dear ever to run again. It only adds
+    // time, so the quicker of two calls counts.
+    const Compute stated = Stated(call.scorer) * line.pace;
+    const bool as_stated = each <= stated * kTolerated && stated <= each * kTolerated;
+    if (each > planned * kTolerated && !as_stated && call.took * kRepeatsADeadline < pipeline_->deadline()) {
+      if (!repeats && !call.last) {
+        line.doubted = each;
+        return std::nullopt;
+      }
+      if (before > Compute{}) each = std::min(each, before);
+    }
   }
   line.next = Next::kAnyCall;
   // Bounds that only fail to refute a forecast are no news, unless it was a prior.
@@ -164,7 +179,8 @@ void RequestCosts::OnOverdue(Duration ran) {
 void RequestCosts::Report(v1::Measured& measured) const {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     const bool known = callers_costs_ ? lines_[scorer].timed : Tried(scorer);
-    measured.add_item_cost_us(known ? plan_.item[scorer].amount / lines_[scorer].pace * 1e3F : 0);
+    const Compute item = known ? plan_.item[scorer] : lines_[scorer].doubted;
+    measured.add_item_cost_us(item.amount / lines_[scorer].pace * 1e3F);
   }
 }
 

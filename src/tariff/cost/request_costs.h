@@ -137,6 +137,10 @@ class RequestCosts {
     float discount = 1;
     // During a probe: the most that an item can take, by its statement or its last call.
     Compute most;
+    // The same by its last call alone, or 0.
+    Compute last_probed;
+    // What the probe's last call showed, if that refutes the plan and awaits a second call; or else 0.
+    Compute doubted;
     // The time that has gone into its planned cost. It is positive once it is tried.
     Compute measured;
     Duration spent{};

@@ -21,7 +21,8 @@ on `many_sites`, 1.6 on `bidder`, 0.2 on `fast_cards` and 5 on `fast_cards_20ms`
 ## The rule
 
 - **Scarce cores.** The kernel says how long a thread has waited for a core. Over the time that it ran, that was 0.15 on an idle machine, 0.5 on `bidder` and 3 on `many_sites`.
-  From 0.3 to 0.8 the gap grows to twice the period. One stall counts little.
+  From 0.3 to 0.8 the gap grows to twice the period. One stall counts little. At first that held for any load, and two runs of `wide_hosts` beside builds fell to 0.94 and 0.76.
+  Its turns already had 60 messages. So now only a turn of under 16 is stretched. Two further pairs of runs got 1.00 with and without that limit, so its gain is not shown.
 - **A full turn.** A turn costs about 100 µs, and 20 for each socket, against 2 or 3 for a message. So it waits for 128 messages and 16 a socket at most. A matcher with 100 hosts keeps its
   long turns. We did not take the gap that minimises a sum of waiting and processor time, which falls with the root of the load: by our estimate it doubles the time at a tenth of the limit.
 

@@ -22,8 +22,8 @@ constexpr Duration kPlacelessMemory = 10'000ms;
 // Another coordinator's signature comes with its own copy of the version, or with its next beat.
 constexpr Duration kLongestDoubt = 500ms;
 constexpr size_t kMostBytesInDoubt = 16 << 20;
-// Each takes a write, so this is about a tenth of the thread's time.
-constexpr int kBeatsAtOnce = 64;
+// Each takes a write, so this is about 3 ms, the shortest pulse, and a fifth of the thread's time.
+constexpr int kBeatsAtOnce = 128;
 constexpr Duration kBeatsApart = 16ms;
 constexpr Duration kLongestPeriod = 60'000ms;
 // Regions get a version from their own coordinators within a round trip of each other, and this much more.

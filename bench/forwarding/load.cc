@@ -38,7 +38,7 @@ int64_t Quantile(std::vector<Duration> times, double share) {
 // A stream as a stock gRPC client would use it: no baselines, pulses or stamps.
 class PlainStream final : public GrpcCall {
  public:
-  void Rank(v1::RankRequest& request, Caller::Done done) {
+  void Rank(v1::RankRequest& request, Caller::Done&& done) {
     request.set_tag(request.request_id());
     open_.emplace(request.tag(), std::move(done));
     Write(request);

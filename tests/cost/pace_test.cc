@@ -138,7 +138,7 @@ TEST(CostlyCalls, ARequestPaysItsShareOfASharedCall) {
     const auto work = static_cast<float>(1 + call % 5);
     Measure(pace, Time(FromMillis(call)), 0, work, 2 + work, 10);
   }
-  EXPECT_NEAR(pace.ShareOfFixed(0).amount, 0.2, 0.02);
+  EXPECT_NEAR(pace.PlannedShareOfFixed(0).amount, 0.2, 0.02);
 }
 
 }  // namespace

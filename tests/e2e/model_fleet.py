@@ -17,11 +17,11 @@ regions.local = {}
 cells.local-0 = { region = "local", matchers = ["127.0.0.1:7410", "127.0.0.1:7411"], hosts.standard = 1 }
 """
 ONE_SCORER = """
-scorers.first = { item_cost_us = 1 }
+scorers.first = { item_cost_us = 0.01 }
 depths.quick = { stages = [{ first = 5000 }] }
 """
 TWO_SCORERS = """
-scorers = { first = { item_cost_us = 1 }, second = { item_cost_us = 1 } }
+scorers = { first = { item_cost_us = 0.01 }, second = { item_cost_us = 0.01 } }
 depths.quick = { stages = [{ first = 5000 }], quality = 1 }
 depths.deep = { stages = [{ first = 5000 }, { second = 3 }], quality = 2 }
 """

@@ -360,6 +360,20 @@ TEST_P(HostProbes, SourcesThatComeAndGoTakeFewTurnsAndLeaveOneToAnotherCaller) {
   EXPECT_EQ(ServeStated(15e4F, 15e5F), "deep");
 }
 
+TEST_P(HostProbes, OneThatIsBorneOutSparesTheRestOfItsBurst) {
+  Begin(true, 1, 0.9);
+  calls_.clear();
+  for (int request = 0; request < 20; ++request) {
+    Admit([&](wire::Work& work) {
+      Stated(50, 500)(work);
+      work.set_value(0);
+    });
+  }
+  RunFor(kWindow);
+  EXPECT_THAT(outcomes_, testing::Each(testing::Pair(testing::_, testing::AnyOf("base", "deep"))));
+  EXPECT_LE(calls_.size(), 25);
+}
+
 using SharedProbes = HostProbes;
 INSTANTIATE_TEST_SUITE_P(, SharedProbes, testing::Values(Calls::kShared));
 

@@ -266,8 +266,8 @@ Survey Planner::SurveyOf(std::span<const Waiting> jobs) const {
 
 Time Planner::StartBy(const Survey& survey) const {
   Time start_by = kNever;
-  for (auto queues = survey.rbegin(); queues != survey.rend(); ++queues)
-    start_by = std::min(queues->start_by(), start_by - queues->all.length / Width());
+  for (size_t stage = survey.size(); stage-- > 0;)
+    start_by = std::min(survey[stage].start_by(), start_by - survey[stage].all.length / Width());
   return start_by;
 }
 

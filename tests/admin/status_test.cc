@@ -108,6 +108,16 @@ TEST_F(StatusTest, AChangeIsInForceThoughANewerPlanIsNot) {
   EXPECT_THAT(FormatStatus(status), HasSubstr("in force in every region"));
 }
 
+TEST_F(StatusTest, AGatewaysReportOfNoTrafficYieldsToAMatchersAnswers) {
+  wire::GatewayReport idle;
+  idle.set_region("east");
+  idle.set_period_us(1'000'000);
+  const FleetView view{.cells = {{&East(0), {}}}, .gateways = {{&idle, {}}}};
+  EXPECT_THAT(Arriving(view), testing::ElementsAre(testing::Pair("east", 0)));
+  East(0).add_answers(7);
+  EXPECT_THAT(Arriving(view), testing::IsEmpty());
+}
+
 TEST_F(StatusTest, ACutIsInForceOnceEveryHostHasIt) {
   wire::Policy policy = state_.policy();
   policy.mutable_regions(kEast)->set_budget(0.1);

@@ -395,6 +395,12 @@ std::map<std::string, double> Arriving(const FleetView& view) {
     if (IsFresh(&heard))
       rates[report.region()] += (1.0 * report.answers() + report.refusals()) * PerSecond(report);
   }
+  // Matchers report sooner, so they are the first to tell that traffic has begun.
+  const auto serves = [](const CellHeard& heard) {
+    return IsFresh(&heard) && std::ranges::any_of(heard.report->answers(), std::identity());
+  };
+  if (std::ranges::any_of(view.cells, serves))
+    std::erase_if(rates, [](const auto& rate) { return rate.second == 0; });
   return rates;
 }
 

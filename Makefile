@@ -98,7 +98,7 @@ $(BUILD)/build.ninja: | packages
 
 # Debian's libraries are not instrumented, so the sanitizers must not judge what happens inside them.
 SANITIZER_OPTIONS = ASAN_OPTIONS=detect_container_overflow=0 UBSAN_OPTIONS=print_stacktrace=1 \
-  TSAN_OPTIONS="halt_on_error=1 ignore_noninstrumented_modules=1"
+  TSAN_OPTIONS="halt_on_error=1 ignore_noninstrumented_modules=1 suppressions=$(CURDIR)/tests/tsan-suppressions.txt"
 # These long simulations run on one thread.
 SKIP_tsan = --label-exclude 'control_test|failures_test' --exclude-regex '^(Naive|Rivals)\.'
 SANITIZE_asan = address,undefined

@@ -154,6 +154,8 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       policy.mutable_learning()->clear_frozen_model();
       if (request.freeze().has_model()) policy.mutable_learning()->set_frozen_model(request.freeze().model());
       return absl::OkStatus();
+    case Request::kApplyProduct:
+    case Request::kRemoveProduct:
     case Request::EDIT_NOT_SET:
       break;
   }

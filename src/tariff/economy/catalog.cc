@@ -4,7 +4,7 @@
 #include <array>
 #include <numeric>
 
-#include "tariff/economy/random.h"
+#include "tariff/economy/stable_hash.h"
 
 namespace tariff {
 namespace {
@@ -14,13 +14,6 @@ std::optional<int> Find(const std::vector<Named>& list, std::string_view name) {
   const auto found = std::ranges::find(list, name, &Named::name);
   if (found == list.end()) return std::nullopt;
   return static_cast<int>(found - list.begin());
-}
-
-void Absorb(uint64_t& hash, uint64_t number) { hash = Random::Mix(hash + Random::kGolden + number); }
-
-void Absorb(uint64_t& hash, std::string_view text) {
-  Absorb(hash, text.size());
-  for (const char letter : text) Absorb(hash, static_cast<unsigned char>(letter));
 }
 
 // Orders the depths along any one path.
@@ -35,21 +28,34 @@ bool IsPrefix(std::span<const Stage> part, std::span<const Stage> whole) {
          part[last].items <= whole[last].items;
 }
 
-Catalog::Catalog(const wire::Policy& policy) {
-  for (const auto& scorer : policy.scorers()) {
+wire::Policy::Product TopLevelProduct(const wire::Policy& policy) {
+  wire::Policy::Product product;
+  product.set_name(std::string(kDefaultProduct));
+  *product.mutable_scorers() = policy.scorers();
+  *product.mutable_depths() = policy.depths();
+  product.set_pinned_depth(policy.pinned_depth());
+  product.set_shadow(policy.shadow());
+  if (policy.has_learning()) *product.mutable_learning() = policy.learning();
+  return product;
+}
+
+Catalog::Catalog(const wire::Policy::Product& product) : product_(product.name()) {
+  // Callers keep receipts across upgrades, and those of `default` have never had its name.
+  if (product_ != kDefaultProduct) Absorb(layout_, product_);
+  for (const auto& scorer : product.scorers()) {
     scorers_.push_back({scorer.name(), static_cast<float>(scorer.item_cost_us()),
                         static_cast<float>(scorer.max_item_cost_us())});
     Absorb(layout_, scorer.name());
   }
-  for (int index = 0; index < policy.depths_size(); ++index) {
+  for (int index = 0; index < product.depths_size(); ++index) {
     Depth& depth = depths_.emplace_back();
-    depth.name = policy.depths(index).name();
+    depth.name = product.depths(index).name();
     Absorb(layout_, depth.name);
     bool enabled = true;
-    for (const auto& stage : policy.depths(index).stages()) {
+    for (const auto& stage : product.depths(index).stages()) {
       const int scorer = FindScorer(stage.scorer()).value_or(0);
       depth.stages.push_back({scorer, static_cast<int>(stage.items())});
-      enabled = enabled && !policy.scorers(scorer).disabled();
+      enabled = enabled && !product.scorers(scorer).disabled();
       Absorb(layout_, scorer);
       Absorb(layout_, stage.items());
     }
@@ -57,7 +63,7 @@ Catalog::Catalog(const wire::Policy& policy) {
   }
   CountWork();
   LinkParents();
-  SetBlindGains(policy);
+  SetBlindGains(product);
 }
 
 Catalog Catalog::Extended(int parent, Stage stage) const {
@@ -102,11 +108,11 @@ void Catalog::LinkParents() {
   }
 }
 
-void Catalog::SetBlindGains(const wire::Policy& policy) {
-  states_quality_ = std::ranges::any_of(policy.depths(), [](const auto& d) { return d.quality() != 0; });
+void Catalog::SetBlindGains(const wire::Policy::Product& product) {
+  states_quality_ = std::ranges::any_of(product.depths(), [](const auto& d) { return d.quality() != 0; });
   for (int index = 1; index < depth_count(); ++index) {
     depths_[index].blind_gain =
-        static_cast<float>(policy.depths(index).quality() - policy.depths(kBaseline).quality());
+        static_cast<float>(product.depths(index).quality() - product.depths(kBaseline).quality());
   }
 }
 
@@ -124,11 +130,20 @@ std::optional<int> Catalog::FindScorer(std::string_view name) const { return Fin
 std::optional<int> Catalog::FindDepth(std::string_view name) const { return Find(depths_, name); }
 
 DepthSet Catalog::Servable(const std::vector<std::string>& scorers) const {
-  DepthSet servable = enabled_;
-  for (int scorer = 0; scorer < scorer_count() && !scorers.empty(); ++scorer) {
-    if (std::ranges::count(scorers, scorers_[scorer].name) == 0) servable &= ~using_[scorer];
+  if (scorers.empty()) return enabled_;
+  ScorerSet held = 0;
+  for (const std::string& name : scorers) {
+    if (const std::optional<int> scorer = FindScorer(name)) held |= ScorerSet{1} << *scorer;
   }
-  return servable;
+  return DepthsWith(held);
+}
+
+DepthSet Catalog::DepthsWith(ScorerSet held) const {
+  DepthSet depths = enabled_;
+  for (int scorer = 0; scorer < scorer_count(); ++scorer) {
+    if (!Has(held, scorer)) depths &= ~using_[scorer];
+  }
+  return depths;
 }
 
 void Catalog::Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const {

@@ -16,10 +16,16 @@ inline constexpr int kMaxDepths = 64;
 inline constexpr int kMaxScorers = 12;
 inline constexpr int kMaxStages = 8;
 inline constexpr int kBaseline = 0;
+inline constexpr std::string_view kDefaultProduct = "default";
 
 // A set of depths, a bit for each.
 using DepthSet = uint64_t;
 constexpr bool Has(DepthSet set, int depth) { return ((set >> depth) & 1) != 0; }
+// Likewise, of scorers.
+using ScorerSet = uint32_t;
+
+// The policy's top-level scorers, depths, pin and learning, which are the product `default`.
+wire::Policy::Product TopLevelProduct(const wire::Policy& policy);
 
 struct Scorer {
   std::string name;
@@ -45,12 +51,14 @@ struct Depth {
   float blind_gain = 0;
 };
 
-// The scorers and depths of one policy, numbered for the request path.
+// The scorers and depths of one product, numbered for the request path.
 class Catalog {
  public:
-  // `policy` has passed validation.
-  explicit Catalog(const wire::Policy& policy);
+  // Either has passed validation.
+  explicit Catalog(const wire::Policy::Product& product);
+  explicit Catalog(const wire::Policy& policy) : Catalog(TopLevelProduct(policy)) {}
 
+  const std::string& product() const { return product_; }
   const std::vector<Scorer>& scorers() const { return scorers_; }
   const std::vector<Depth>& depths() const { return depths_; }
   int scorer_count() const { return static_cast<int>(scorers_.size()); }
@@ -58,12 +66,15 @@ class Catalog {
   std::optional<int> FindScorer(std::string_view name) const;
   std::optional<int> FindDepth(std::string_view name) const;
 
-  // Equal for two catalogs that number the same scorers and depths alike, whatever they disable.
+  // Equal for two catalogs of one product that number the same scorers and depths alike, whatever they
+  // disable.
   uint64_t layout() const { return layout_; }
   // The depths that use no disabled scorer.
   DepthSet enabled() const { return enabled_; }
   // The enabled depths that a ranker with these scorers can serve. No scorers means all.
   DepthSet Servable(const std::vector<std::string>& scorers) const;
+  // The enabled depths that use no other scorers.
+  DepthSet DepthsWith(ScorerSet held) const;
   DepthSet Using(int scorer) const { return using_[scorer]; }
   bool states_quality() const { return states_quality_; }
   // Every depth, each after its parent.
@@ -83,8 +94,9 @@ class Catalog {
  private:
   void CountWork();
   void LinkParents();
-  void SetBlindGains(const wire::Policy& policy);
+  void SetBlindGains(const wire::Policy::Product& product);
 
+  std::string product_;
   std::vector<Scorer> scorers_;
   std::vector<Depth> depths_;
   std::vector<DepthSet> using_;

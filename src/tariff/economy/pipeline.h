@@ -8,13 +8,27 @@
 
 namespace tariff {
 
-// All that a policy says about how requests are ranked: scorers, depths, baseline, deadline, pin and
-// learning. It knows nothing of regions, hosts or budgets, and never changes, so a request can keep the one
-// that it began under.
+// A hash of a product's name, which every edit keeps.
+enum class ProductId : uint64_t {};
+// An empty name is `default`.
+ProductId IdOfProduct(std::string_view name);
+
+// All that a policy says about how one product's requests are ranked: scorers, depths, baseline, deadline,
+// pin and learning. It knows nothing of regions, hosts or budgets, and never changes, so a request can keep
+// the one that it began under.
 class Pipeline {
  public:
-  // `policy` has passed validation.
+  // The policy has passed validation.
+  Pipeline(std::shared_ptr<const wire::Policy::Product> table, const wire::Policy& fleet);
+  // That of the policy's top level.
   explicit Pipeline(const wire::Policy& policy);
+
+  ProductId product() const { return product_; }
+  const std::string& name() const { return table_->name(); }
+  const wire::Policy::Product& table() const { return *table_; }
+  const std::shared_ptr<const wire::Policy::Product>& shared_table() const { return table_; }
+  // Whether the same table would make the same pipeline under that policy's deadline, weights and classes.
+  bool HoldsUnder(const wire::Policy& fleet) const;
 
   // What work, samples and reports carry to say whose positions their lists follow. A new deadline, pin or
   // disabled scorer moves no position, and so keeps it.
@@ -22,7 +36,10 @@ class Pipeline {
   const Catalog& catalog() const { return catalog_; }
   Duration deadline() const { return deadline_; }
   std::optional<int> pinned_depth() const { return pinned_depth_; }
-  const wire::Policy::Learning& learning() const { return learning_; }
+  bool shadow() const { return table_->shadow(); }
+  const wire::Policy::Learning& learning() const { return table_->learning(); }
+  // Multiplies a request's value, to turn the product's unit of quality into the fleet's.
+  float weight() const { return weight_; }
 
   // The stated speed of the policy's class at that position.
   float Speed(int hardware, int scorer) const { return speeds_[hardware * catalog_.scorer_count() + scorer]; }
@@ -30,10 +47,12 @@ class Pipeline {
   float MeanSpeed(int hardware) const;
 
  private:
+  std::shared_ptr<const wire::Policy::Product> table_;
+  ProductId product_;
   Catalog catalog_;
   Duration deadline_;
+  float weight_;
   std::optional<int> pinned_depth_;
-  wire::Policy::Learning learning_;
   std::vector<float> speeds_;
 };
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <memory>
 #include <span>
+#include <string_view>
 
 #include "absl/status/status.h"
 #include "tariff/economy/catalog.h"
@@ -24,6 +26,10 @@ class ValueModel {
   // nonsense, the request is served at a depth that ignores its value.
   virtual absl::Status Estimate(const v1::RankRequest& request, std::span<float> quality,
                                 std::span<float> item_cost_us) = 0;
+
+  // This model is asked only about the product `default`. For each other product, the gateway asks once for a
+  // model of its own. With none, that product's requests get the policy's figures, and what is learned.
+  virtual std::unique_ptr<ValueModel> ForProduct(std::string_view /*name*/) { return nullptr; }
 };
 
 }  // namespace tariff

@@ -22,7 +22,8 @@ inline constexpr Duration kRedialPeriod = FromMillis(250);
 
 // What the other end's certificate says.
 struct Credential {
-  enum class Kind { kClient, kHost, kRouter, kCoordinator, kOperator };
+  // A team's name is PRODUCT/PERSON, and it may change only that product.
+  enum class Kind { kClient, kHost, kRouter, kCoordinator, kOperator, kTeam };
   Kind kind = Kind::kClient;
   std::string name;
 };

@@ -134,12 +134,13 @@ absl::StatusOr<SnapshotPtr> Snapshot::Parse(std::string_view bytes) {
 }
 
 Snapshot::Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,
-                   wire::Signature signature)
+                   wire::Signature signature, std::shared_ptr<const Pipelines> pipelines)
     : state_(std::move(state)),
       packing_(std::move(packing)),
       index_(earlier && packing_.HasPolicyOf(earlier->packing_)
                  ? earlier->index_
-                 : std::make_shared<Index>(std::shared_ptr<const wire::Policy>(state_, &state_->policy()))),
+                 : std::make_shared<Index>(std::shared_ptr<const wire::Policy>(state_, &state_->policy()),
+                                           std::move(pipelines), earlier.get())),
       signature_(std::move(signature)) {}
 
 SnapshotPtr Snapshot::With(wire::Signature signature) const {
@@ -148,9 +149,13 @@ SnapshotPtr Snapshot::With(wire::Signature signature) const {
   return copy;
 }
 
-Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of)
+Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<const Pipelines> made,
+                       const Snapshot* earlier)
     : policy(std::move(of)),
-      pipeline(std::make_shared<Pipeline>(*policy)),
+      pipelines(
+          made ? std::move(made)
+               : std::make_shared<Pipelines>(*policy, earlier != nullptr ? &earlier->pipelines() : nullptr)),
+      deadline(FromMillis(policy->deadline_ms())),
       budget_shares(BudgetShares(*policy)),
       drained(policy->drained().begin(), policy->drained().end()),
       region_cells(policy->regions_size()) {
@@ -254,6 +259,7 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   if (policy().has_learning()) *part.mutable_learning() = policy().learning();
+  *part.mutable_products() = policy().products();
   *part.mutable_classes() = policy().classes();
   for (int index = 0; index < policy().regions_size(); ++index) {
     wire::Policy::Region& region = *part.add_regions() = policy().regions(index);
@@ -268,7 +274,8 @@ SnapshotPtr Snapshot::SliceFor(int cell) const {
     if (region.withheld() > 0 && IsWithholding(plan())) planned.set_withheld(region.withheld());
   }
   *slice.mutable_plan()->add_cells() = plan().cells(cell);
-  return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr));
+  return SnapshotPtr(
+      new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr, {}, index_->pipelines));
 }
 
 }  // namespace tariff

@@ -9,7 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
-#include "tariff/economy/pipeline.h"
+#include "tariff/economy/pipelines.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/packing.h"
 #include "tariff/wire/state.pb.h"
@@ -47,7 +47,9 @@ class Snapshot {
   const wire::State& state() const { return *state_; }
   const wire::Policy& policy() const { return state_->policy(); }
   const wire::Plan& plan() const { return state_->plan(); }
-  const PipelinePtr& pipeline() const { return index_->pipeline; }
+  const Pipelines& pipelines() const { return *index_->pipelines; }
+  // These, `pinned_depth` and the speeds give the first product's.
+  const PipelinePtr& pipeline() const { return pipelines().all().front(); }
   const Catalog& catalog() const { return pipeline()->catalog(); }
   std::string bytes() const { return SerializeInOrder(*state_); }
   // Neither is for a slice. The store's record is packed only if it is large, so that release 0.1.0 reads
@@ -58,7 +60,8 @@ class Snapshot {
   const wire::Signature& signature() const { return signature_; }
   SnapshotPtr With(wire::Signature signature) const;
 
-  Duration deadline() const { return pipeline()->deadline(); }
+  // The fleet's, which no product's exceeds.
+  Duration deadline() const { return index_->deadline; }
   // Of this version and all before it.
   Duration longest_deadline() const { return std::max(deadline(), FromMillis(plan().former_deadline_ms())); }
   std::optional<int> pinned_depth() const { return pipeline()->pinned_depth(); }
@@ -93,10 +96,13 @@ class Snapshot {
  private:
   // What follows from the policy alone. Versions with the same policy share it.
   struct Index {
-    explicit Index(std::shared_ptr<const wire::Policy> of);
+    // Without pipelines, it makes them, and keeps those of `earlier` that have not changed.
+    Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<const Pipelines> made,
+          const Snapshot* earlier);
 
     std::shared_ptr<const wire::Policy> policy;
-    PipelinePtr pipeline;
+    std::shared_ptr<const Pipelines> pipelines;
+    Duration deadline;
     LaneTotals budget_shares;
     absl::flat_hash_map<std::string, int> cells;
     absl::flat_hash_set<std::string> drained;
@@ -105,7 +111,7 @@ class Snapshot {
   };
 
   Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,
-           wire::Signature signature = {});
+           wire::Signature signature = {}, std::shared_ptr<const Pipelines> pipelines = nullptr);
 
   std::shared_ptr<const wire::State> state_;
   Packing packing_;

@@ -1,0 +1,52 @@
+#include "tariff/economy/pipelines.h"
+
+#include <algorithm>
+
+#include "google/protobuf/util/message_differencer.h"
+
+namespace tariff {
+namespace {
+
+using Table = std::shared_ptr<const wire::Policy::Product>;
+
+std::vector<Table> Copies(const wire::Policy& policy) {
+  std::vector<Table> tables;
+  for (const auto& product : policy.products())
+    tables.push_back(std::make_shared<wire::Policy::Product>(product));
+  return tables;
+}
+
+PipelinePtr KeepOrMake(const Table& table, const wire::Policy& policy, const Pipelines* before) {
+  PipelinePtr kept = before != nullptr ? before->Named(table->name()) : nullptr;
+  if (kept && kept->HoldsUnder(policy) &&
+      (kept->shared_table() == table ||
+       google::protobuf::util::MessageDifferencer::Equals(kept->table(), *table))) {
+    return kept;
+  }
+  return std::make_shared<Pipeline>(table, policy);
+}
+
+}  // namespace
+
+Pipelines::Pipelines(const wire::Policy& policy, const Pipelines* before)
+    : Pipelines(policy, Copies(policy), before) {}
+
+Pipelines::Pipelines(const wire::Policy& policy, std::span<const Table> listed, const Pipelines* before) {
+  if (!policy.depths().empty())
+    all_.push_back(
+        KeepOrMake(std::make_shared<wire::Policy::Product>(TopLevelProduct(policy)), policy, before));
+  for (const Table& table : listed) all_.push_back(KeepOrMake(table, policy, before));
+  std::ranges::sort(all_, {}, &Pipeline::name);
+  for (const PipelinePtr& pipeline : all_) {
+    by_name_[pipeline->name()] = pipeline;
+    by_id_[pipeline->product()] = pipeline;
+    by_layout_[pipeline->id()] = pipeline;
+    shortest_deadline_ = std::min(shortest_deadline_, pipeline->deadline());
+  }
+}
+
+const PipelinePtr& Pipelines::Named(std::string_view name) const {
+  return At(by_name_, name.empty() ? kDefaultProduct : name);
+}
+
+}  // namespace tariff

@@ -1,5 +1,5 @@
 // What a host takes from a matcher that lacks its version.
-#include "tariff/host/allowance.h"
+#include "tariff/host/planned_allowance.h"
 
 #include "host/scheduler_rig.h"
 
@@ -32,7 +32,7 @@ class LoanTest : public SchedulerRig {
     return scheduler_->lanes().allowance();
   }
 
-  std::optional<Allowance> allowance_;
+  std::optional<PlannedAllowance> allowance_;
   Peer owner_;
 };
 

@@ -1,17 +1,14 @@
 #include "tariff/host/host.h"
 
 #include <algorithm>
-#include <array>
 #include <limits>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
-#include "tariff/host/allowance.h"
+#include "tariff/host/cell_allowance.h"
 #include "tariff/host/contain.h"
-#include "tariff/host/held_pledges.h"
 #include "tariff/host/misfit.h"
-#include "tariff/host/number_claim.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/candidates.h"
@@ -48,15 +45,6 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
 
 uint32_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }
 
-// A name belongs to one cell at a time, so its hosts never served on a version that both matchers lack.
-bool BothVouch(const std::vector<Peer*>& matchers, Version version) {
-  std::array<bool, 2> vouches{};
-  for (const Peer* matcher : matchers) {
-    if (matcher->beat.vouches() && matcher->version <= version) vouches[SeatOf(*matcher)] = true;
-  }
-  return vouches[0] && vouches[1];
-}
-
 // The matcher may have chosen under an older version than the one that the answer will state.
 void Pin(const Snapshot& snapshot, wire::Work& work) {
   const std::optional<int> pinned = snapshot.pinned_depth();
@@ -88,12 +76,14 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
         config_(std::move(config)),
         ranker_(ranker),
         ledger_(ledger),
-        scheduler_(lanes, *this, ledger),
-        allowance_(scheduler_, ledger),
-        claim_(*this) {}
+        scheduler_(lanes, *this, ledger) {}
 
   void Start(Time now) override {
-    allowance_.Start(now);
+    const auto reopen = [this](Time at) {
+      if (!warm_) Apply(at);
+    };
+    allowance_ = MakeCellAllowance(now, *this, scheduler_, ledger_,
+                                   {std::bind_front(&HostRole::Renumber, this), reopen});
     KeepLinks(now, config_.matchers);
   }
 
@@ -124,7 +114,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
-    pledges_.Repeat(now, peer.hello.seat(), beat);
+    allowance_->FillBeat(now, peer, beat);
     beat.set_vouches(current_);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
@@ -186,9 +176,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ledger* ledger_;
   Scheduler scheduler_;
   Runs runs_;
-  Allowance allowance_;
-  NumberClaim claim_;
-  HeldPledges pledges_;
+  std::unique_ptr<Allowance> allowance_;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -213,7 +201,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 };
 
 void HostRole::OnPeerDown(Time now, Peer& peer) {
-  allowance_.OnGone(peer);
+  allowance_->OnGone(peer);
   for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
 }
 
@@ -234,32 +222,19 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
 }
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
-  if (now >= claim_.expires_at()) return Renumber(now, std::nullopt);
-  if (self().unnumbered()) {
-    if (const std::optional<uint32_t> number = claim_.OnMessage(now, peer, message)) Renumber(now, number);
-    return;
-  }
+  if (allowance_->OnMessage(now, peer, message)) return;
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
   if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
-  if (message.has_lease() && current_) return allowance_.OnGrant(now, peer, message.lease());
-  if (message.has_beat()) {
-    claim_.OnBeat(now, peer.beat);
-    pledges_.Note(now, peer.hello.seat(), peer.beat);
-    if (allowance_.OnBeat(now, peer)) SendBeats(now);
-  }
-  if (!warm_ && current_ && message.beat().has_paid_in_us()) Apply(now);
   if (current_ || !snapshot()) return;
   const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
-  if (!read && !BothVouch(peers(), version())) return;
+  if (!read && !allowance_->Vouched()) return;
   current_ = true;
   Apply(now);
 }
 
 void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
-  if (!number) claim_.Renounce();
   // Another process may have had a newer version under that number.
   current_ = seated_ = false;
-  pledges_ = {};
   wire::Hello hello = WithNumber(self(), number, config_.seed);
   if (!self().unnumbered()) hello.set_former_number(self().number());
   Reintroduce(now, std::move(hello));
@@ -273,10 +248,7 @@ void HostRole::OnVersion(Time now) {
 void HostRole::Apply(Time now) {
   const Snapshot& state = *snapshot();
   const Catalog& catalog = state.catalog();
-  const std::optional<Snapshot::Seat> seat =
-      state.FindHost(config_.region, config_.hardware, self().number());
   const std::optional<int> hardware = state.FindClass(config_.hardware);
-  seated_ = seat && hardware;
   std::vector<float> speeds(catalog.scorer_count(), 1);
   for (int scorer = 0; hardware && scorer < catalog.scorer_count(); ++scorer)
     speeds[scorer] = state.Speed(*hardware, scorer);
@@ -285,8 +257,7 @@ void HostRole::Apply(Time now) {
   depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
   rhythm_ = Rhythm::For(state.deadline());
   scheduler_.SetTerms(now, state.deadline(), state.Floor(config_.region, config_.hardware));
-  allowance_.Adopt(now, state, seat ? std::optional(state.Allowance(*seat, self().number())) : std::nullopt,
-                   hardware ? static_cast<int>(state.policy().classes(*hardware).lanes()) : 1);
+  seated_ = allowance_->Adopt(now, state);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
   Announce(now);
@@ -307,7 +278,7 @@ void HostRole::FollowRanker(Time now) {
 void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
   peer.pulser.Owe(now - copy.waited);
-  if (current_) allowance_.OnWork(now, peer, now - copy.waited - peer.round_trip());
+  allowance_->OnWork(now, peer, work, now - copy.waited - peer.round_trip());
   const bool able = current_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline);
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
@@ -407,9 +378,7 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
 
 void HostRole::Describe(Time now, wire::HostLoad& load) {
   scheduler_.Describe(now, load);
-  // Its lanes are not open yet, and know nothing of a predecessor.
-  if (const std::optional<Time> until = allowance_.UnknownUntil())
-    load.set_settles_in_us((*until - now).count());
+  allowance_->Describe(now, load);
   load.set_failing_depths(Withdrawn(now));
   const Pace& pace = scheduler_.pace();
   load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
@@ -443,21 +412,15 @@ Time HostRole::NextTick() const {
   if (std::ranges::any_of(peers(), [&](const Peer* peer) { return scheduler_.HasOverages(SeatOf(*peer)); }))
     return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                   notice_given_ ? kNever : drained_at_, allowance_.NextWake(), claim_.expires_at(),
-                   NextPulse()});
+                   notice_given_ ? kNever : drained_at_, allowance_->NextWake(), NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
   if (ranker_.Revision() != revision_) FollowRanker(now);
-  if (now >= claim_.expires_at()) Renumber(now, std::nullopt);
-  if (allowance_.OnWake(now)) SendBeats(now);
+  allowance_->OnWake(now);
   // An answer that is ready does for a pulse.
   if (now >= std::min(scheduler_.NextWake(), NextPulse())) scheduler_.Advance(now);
-  if (scheduler_.lanes().wishes()) {
-    wire::Message message;
-    *message.mutable_lease() = allowance_.Ask(now);
-    for (const Peer* peer : peers()) SendCopy(*peer, message);
-  }
+  if (scheduler_.lanes().wishes()) allowance_->AskForLonger(now);
   notice_given_ = now >= drained_at_;
   Announce(now);
   for (Peer* peer : peers()) {

@@ -1,4 +1,4 @@
-#include "tariff/host/allowance.h"
+#include "tariff/host/planned_allowance.h"
 
 #include <algorithm>
 #include <limits>
@@ -13,7 +13,8 @@ constexpr double kAll = std::numeric_limits<double>::infinity();
 
 }  // namespace
 
-void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> planned, int stated_lanes) {
+void PlannedAllowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> planned,
+                             int stated_lanes) {
   divided_ = snapshot.DividesBudgets();
   // Baselines may then overdraw it outside overload, while allowance is stranded elsewhere.
   lanes().KeepDebts(divided_);
@@ -36,7 +37,7 @@ void Allowance::Adopt(Time now, const Snapshot& snapshot, std::optional<double> 
   if (!Follow(now, seat, kLongAgo)) Set(now, lanes().allowance());
 }
 
-void Allowance::NotePlanned(const Snapshot& snapshot) {
+void PlannedAllowance::NotePlanned(const Snapshot& snapshot) {
   const Version before = std::exchange(version_, snapshot.version());
   const double total = Granted(snapshot.policy(), snapshot.plan()).fleet;
   const bool falls = total < std::exchange(cell_total_, total);
@@ -47,7 +48,7 @@ void Allowance::NotePlanned(const Snapshot& snapshot) {
   if (lately_planned_.size() > kVersionsKept) lately_planned_.erase(lately_planned_.begin());
 }
 
-bool Allowance::OnBeat(Time now, const Peer& matcher) {
+bool PlannedAllowance::OnBeat(Time now, const Peer& matcher) {
   const size_t index = SeatOf(matcher);
   Seat& seat = seats_[index];
   const wire::Beat& beat = matcher.beat;
@@ -67,18 +68,18 @@ bool Allowance::OnBeat(Time now, const Peer& matcher) {
 }
 
 // What it says until it is heard again may be anything.
-void Allowance::OnGone(const Peer& matcher) {
+void PlannedAllowance::OnGone(const Peer& matcher) {
   Seat& seat = seats_[SeatOf(matcher)];
   if (seat.link != &matcher) return;
   seat.link = nullptr;
   seat.share = 0;
 }
 
-void Allowance::OnWork(Time now, const Peer& matcher, Time sent_at) {
+void PlannedAllowance::OnWork(Time now, const Peer& matcher, Time sent_at) {
   Follow(now, SeatOf(matcher), sent_at + (matcher.beat.has_share() ? kShortLease : kLease));
 }
 
-wire::Lease Allowance::Ask(Time now) {
+wire::Lease PlannedAllowance::Ask(Time now) {
   wire::Lease lease;
   lease.set_asked_us(Stamp(now));
   lease.set_length_us(
@@ -86,7 +87,7 @@ wire::Lease Allowance::Ask(Time now) {
   return lease;
 }
 
-void Allowance::OnGrant(Time now, const Peer& matcher, const wire::Lease& lease) {
+void PlannedAllowance::OnGrant(Time now, const Peer& matcher, const wire::Lease& lease) {
   const size_t seat = SeatOf(matcher);
   // Both matchers answer, and the other may not know of a raise yet.
   if (seat != lessor_ && !lanes().Lapsed(now) && From(seat) < lanes().allowance()) return;
@@ -95,12 +96,12 @@ void Allowance::OnGrant(Time now, const Peer& matcher, const wire::Lease& lease)
     scheduler_.Advance(now);
 }
 
-bool Allowance::OnWake(Time now) {
+bool PlannedAllowance::OnWake(Time now) {
   if (now >= record_at_) Record(now);
   return now >= raise_at_ && Follow(now, lessor_, kLongAgo);
 }
 
-double Allowance::From(size_t seat) const {
+double PlannedAllowance::From(size_t seat) const {
   const Peer* giver = seats_[seat].link;
   double share = seats_[seat].share.value_or(planned_);
   // A cut binds as it arrives, from whichever side. Holds count a loan until its giver has the version too.
@@ -115,7 +116,7 @@ double Allowance::From(size_t seat) const {
   return std::min(highest_allowance_, share / lanes_);
 }
 
-bool Allowance::Follow(Time now, size_t seat, Time until) {
+bool PlannedAllowance::Follow(Time now, size_t seat, Time until) {
   const double before = lanes().allowance();
   lessor_ = seat;
   raise_at_ = kNever;
@@ -140,7 +141,7 @@ bool Allowance::Follow(Time now, size_t seat, Time until) {
   return true;
 }
 
-void Allowance::Set(Time now, double allowance) {
+void PlannedAllowance::Set(Time now, double allowance) {
   const Version before = std::exchange(recorded_, version_);
   // The meter dates a fall from the end of the last lease.
   if (ledger_ != nullptr && Warm(now) && lanes().Lapsed(now) && allowance < lanes().allowance())
@@ -152,7 +153,7 @@ void Allowance::Set(Time now, double allowance) {
 
 // The rest of a call that cannot be stopped may be more than a whole window now holds. The allowance then
 // falls in two steps: at once to that rest, and the whole way when the call is over.
-void Allowance::Record(Time now) {
+void PlannedAllowance::Record(Time now) {
   const Duration rest = lanes().Unstoppable(now);
   recorded_allowance_ =
       std::max(lanes().allowance(), std::min(recorded_allowance_, Seconds(rest) / Seconds(kWindow)));

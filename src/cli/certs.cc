@@ -61,11 +61,17 @@ void AddCerts(CLI::App& app) {
       ->type_name("RANGE,...")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command
+      .add_option("--teams", options->teams,
+                  "People whose credential may change only one product, such as ads/ann")
+      ->type_name("PRODUCT/NAME,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   const auto revoked = std::make_shared<std::vector<std::string>>();
   command.add_option("--revoke", *revoked, "Make nothing, and list this certificate in ca.crt as revoked")
       ->type_name("FILE")
       ->allow_extra_args(false)
-      ->excludes("--hosts", "--operators", "--callers", "--host-keys");
+      ->excludes("--hosts", "--operators", "--callers", "--host-keys", "--teams");
   OnRun(command, [=] { return revoked->empty() ? Make(*folder, *options) : RevokeAll(*folder, *revoked); });
 }
 

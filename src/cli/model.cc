@@ -12,8 +12,9 @@ namespace {
 using Number = std::shared_ptr<std::optional<uint32_t>>;
 
 // The newest if there is no number. 0 is no model.
-absl::StatusOr<wire::Model> Find(const Operator& fleet, std::optional<uint32_t> number) {
-  const absl::StatusOr<wire::Models> stored = fleet.Models();
+absl::StatusOr<wire::Model> Find(const Operator& fleet, const std::string& product,
+                                 std::optional<uint32_t> number) {
+  const absl::StatusOr<wire::Models> stored = fleet.Models(product);
   if (!stored.ok()) return stored.status();
   for (const wire::Model& model : stored->models()) {
     if (!number || model.number() == *number || model.origin() == *number) return model;
@@ -26,12 +27,13 @@ absl::StatusOr<wire::Model> Find(const Operator& fleet, std::optional<uint32_t> 
 void AddList(CLI::App& model) {
   CLI::App& command = *model.add_subcommand("list", "List the stored models, newest first, with their tests");
   Printer print = AddJsonFlag(command);
-  OnRun(command, [print = std::move(print), connect = AddFleetFlags(command)] {
-    const absl::StatusOr<Operator> fleet = connect();
-    const absl::StatusOr<wire::Models> stored = fleet.ok() ? fleet->Models() : fleet.status();
-    if (stored.ok()) print(*stored, FormatModels(*stored));
-    return stored.status();
-  });
+  OnRun(command,
+        [print = std::move(print), product = AddProductFlag(command), connect = AddFleetFlags(command)] {
+          const absl::StatusOr<Operator> fleet = connect();
+          const absl::StatusOr<wire::Models> stored = fleet.ok() ? fleet->Models(*product) : fleet.status();
+          if (stored.ok()) print(*stored, FormatModels(*stored));
+          return stored.status();
+        });
 }
 
 void AddShow(CLI::App& model, const Number& number) {
@@ -39,35 +41,42 @@ void AddShow(CLI::App& model, const Number& number) {
       *model.add_subcommand("show", "Show what a model reads and expects; --json has its weights");
   command.add_option("number", *number, "The model in force by default")->transform(Decimal());
   Printer print = AddJsonFlag(command);
-  OnRun(command, [number, print = std::move(print), connect = AddFleetFlags(command)] {
+  OnRun(command, [number, print = std::move(print), product = AddProductFlag(command),
+                  connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
-    const absl::StatusOr<wire::Model> found = fleet.ok() ? Find(*fleet, *number) : fleet.status();
+    const absl::StatusOr<wire::Model> found = fleet.ok() ? Find(*fleet, *product, *number) : fleet.status();
     if (found.ok()) print(*found, found->origin() == 0 ? "No model.\n" : FormatModel(*found));
     return found.status();
   });
 }
 
+void OnFreeze(CLI::App& command, const Number& number) {
+  OnChange(command,
+           [number, product = AddProductFlag(command)](
+               const Operator& fleet, const wire::State&) -> absl::StatusOr<wire::ChangeRequest> {
+             const absl::StatusOr<wire::Model> found = Find(fleet, *product, *number);
+             if (!found.ok()) return found.status();
+             wire::ChangeRequest request;
+             request.set_product(*product);
+             request.mutable_freeze()->set_model(found->origin());
+             return request;
+           });
+}
+
 void AddFreezing(CLI::App& model, const Number& number) {
-  const auto freeze = [number](const Operator& fleet,
-                               const wire::State&) -> absl::StatusOr<wire::ChangeRequest> {
-    const absl::StatusOr<wire::Model> found = Find(fleet, *number);
-    if (!found.ok()) return found.status();
-    wire::ChangeRequest request;
-    request.mutable_freeze()->set_model(found->origin());
-    return request;
-  };
-  OnChange(*model.add_subcommand("freeze", "Keep the model in force, and stop exploring"), freeze);
+  OnFreeze(*model.add_subcommand("freeze", "Keep the model in force, and stop exploring"), number);
   CLI::App& rollback = *model.add_subcommand("rollback", "Go back to an earlier model, and freeze there");
   rollback.add_option("number", *number, "From `tariff model list`, or 0 for no model")
       ->required()
       ->transform(Decimal());
-  OnChange(rollback, freeze);
-  OnChange(*model.add_subcommand("thaw", "Take up better models again"),
-           [](const Operator&, const wire::State&) {
-             wire::ChangeRequest request;
-             request.mutable_freeze();
-             return request;
-           });
+  OnFreeze(rollback, number);
+  CLI::App& thaw = *model.add_subcommand("thaw", "Take up better models again");
+  OnChange(thaw, [product = AddProductFlag(thaw)](const Operator&, const wire::State&) {
+    wire::ChangeRequest request;
+    request.set_product(*product);
+    request.mutable_freeze();
+    return request;
+  });
 }
 
 }  // namespace

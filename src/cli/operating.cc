@@ -9,11 +9,14 @@
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/shortfall.h"
 #include "tariff/admin/text.h"
+#include "tariff/net/certificates.h"
 #include "tariff/node/flags.h"
+#include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff::cli {
@@ -39,14 +42,13 @@ absl::StatusOr<Operator> Connect(const FleetFlags& flags) {
   if (flags.coordinators.empty())
     return absl::InvalidArgumentError("give --coordinators, or set TARIFF_COORDINATORS");
   if (flags.certs.empty()) return absl::InvalidArgumentError("give --certs, or set TARIFF_CERTS");
-  const absl::StatusOr<TlsPtr> tls =
-      Tls::Load(flags.certs, flags.name.empty() ? "operator" : "operator-" + flags.name);
+  const absl::StatusOr<TlsPtr> tls = Tls::Load(flags.certs, OperatorFile(flags.name));
   if (absl::StrContains(tls.status().message(), "certificate revoked"))
     return absl::PermissionDeniedError(tls.status().message());
   if (!tls.ok()) return absl::InvalidArgumentError(tls.status().message());
   // Coordinators would only hang up.
   const std::optional<Credential> own = (*tls)->own();
-  if (!own || own->kind != Credential::Kind::kOperator) {
+  if (!own || (own->kind != Credential::Kind::kOperator && own->kind != Credential::Kind::kTeam)) {
     return absl::PermissionDeniedError("the certificate is not an operator's");
   }
   return Operator({.coordinators = flags.coordinators,
@@ -70,6 +72,8 @@ std::string Outcome(const wire::ChangeRequest& request, const wire::ChangeResult
         &text, "leaves the drain of ", policy.drained(0),
         policy.drained_size() > 1 ? absl::StrCat(" and ", policy.drained_size() - 1, " more") : "", "\n");
   }
+  if (request.has_pin() && request.product().empty() && Tables(policy).size() > 1)
+    text += "leaves the products other than default (--product '*' would change all)\n";
   // The result of a retry lists no differences either.
   return result.differences().empty() && foreseen->differences().empty() ? text + "This changes nothing.\n"
                                                                          : text;
@@ -97,6 +101,26 @@ absl::Status ForeseeRefusals(const wire::ChangeRequest& request, const Snapshot&
   return absl::OkStatus();
 }
 
+absl::Status CheckProduct(const wire::ChangeRequest& request, const wire::Policy& policy) {
+  if (request.has_apply_product()) return CheckSettingsKnown(policy);
+  // A coordinator that knows no products would make the change to `default`.
+  if (request.product().empty() || request.product() == kEach) return absl::OkStatus();
+  return FindProduct(policy, request.product()).status();
+}
+
+// Other teams' changes do not fail that of one product.
+absl::Status SetCondition(const Operator& fleet, const wire::State& current, uint64_t version,
+                          wire::ChangeRequest& request) {
+  if (request.product().empty() || request.product() == kEach || version > current.version()) {
+    request.set_if_version(std::min(version, request.has_if_version() ? request.if_version() : UINT64_MAX));
+    return absl::OkStatus();
+  }
+  const absl::StatusOr<wire::ChangeHistory::Entry> then = fleet.PolicyAt(Version{version});
+  if (!then.ok()) return then.status();
+  request.set_if_product(TableDigest(then->policy(), request.product()));
+  return absl::OkStatus();
+}
+
 absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const ChangeFlags& flags,
                     const Printer& print) {
   Operator::Present present;
@@ -111,9 +135,10 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     request->mutable_apply()->set_knows_settings(true);
   }
   request->set_sent_after(current->version());
-  if (flags.if_version)
-    request->set_if_version(
-        std::min(*flags.if_version, request->has_if_version() ? request->if_version() : UINT64_MAX));
+  if (absl::Status scoped = CheckProduct(*request, current->policy()); !scoped.ok()) return scoped;
+  if (flags.if_version) {
+    if (absl::Status set = SetCondition(fleet, *current, *flags.if_version, *request); !set.ok()) return set;
+  }
   if (!flags.reason.empty())
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
@@ -129,7 +154,8 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
                      ".", flags.wait ? "\n" : " `tariff status` shows where it is in force.\n"));
   if (!flags.wait) return absl::OkStatus();
   absl::Status in_force =
-      fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s), SetsModel(*request, *result));
+      fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s), SetsModel(*request, *result),
+                         request->product() == kEach ? "" : request->product());
   if (in_force.ok()) std::cerr << "In force in every region.\n";
   return in_force;
 }
@@ -141,6 +167,16 @@ Printer AddJsonFlag(CLI::App& command) {
   return [json](const google::protobuf::Message& message, const std::string& text) {
     std::cout << (json->count() > 0 ? ToJson(message) + "\n" : text) << std::flush;
   };
+}
+
+std::shared_ptr<const std::string> AddProductFlag(CLI::App& command, const std::string& help) {
+  auto product = std::make_shared<std::string>();
+  // An unset shell variable must not turn a change to another product.
+  command.add_option("--product", *product, help)
+      ->type_name("NAME")
+      ->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; })
+      ->check(Utf8Text());
+  return product;
 }
 
 CLI::Validator Decimal() {
@@ -174,7 +210,8 @@ Connector AddFleetFlags(CLI::App& command) {
       ->envname("TARIFF_CERTS")
       ->type_name("DIR")
       ->group(group);
-  command.add_option("--as", flags->name, "Use operator-NAME.crt, whose name the history records")
+  command
+      .add_option("--as", flags->name, "Use operator-NAME.crt, or team/NAME.crt for a name such as ads/ann")
       ->envname("TARIFF_OPERATOR")
       ->type_name("NAME")
       ->group(group);

@@ -4,6 +4,7 @@
 
 #include <CLI/App.hpp>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "tariff/node/operator.h"
@@ -22,6 +23,10 @@ Connector AddFleetFlags(CLI::App& command);
 using ChangeMaker =
     std::function<absl::StatusOr<wire::ChangeRequest>(const Operator& fleet, const wire::State& current)>;
 void OnChange(CLI::App& command, ChangeMaker make);
+
+// Adds --product. The result is empty unless that is given.
+std::shared_ptr<const std::string> AddProductFlag(
+    CLI::App& command, const std::string& help = "Of this product, and not of `default`");
 
 // For `transform`. CLI11 would take an empty word for an absent number, and 010 for 8.
 CLI::Validator Decimal();

@@ -5,6 +5,10 @@
 #include "absl/strings/numbers.h"
 #include "cli/commands.h"
 #include "cli/operating.h"
+#include "tariff/admin/product_change.h"
+#include "tariff/economy/catalog.h"
+#include "tariff/node/flags.h"
+#include "tariff/policy/products.h"
 
 namespace tariff::cli {
 namespace {
@@ -17,6 +21,7 @@ struct Flags {
   std::string region;
   std::string hardware;
   std::string depth;
+  std::string product;
   std::vector<std::string> names;
   double number = 0;
   bool shadow = false;
@@ -103,16 +108,40 @@ void AddPins(CLI::App& app, const std::shared_ptr<Flags>& flags) {
   AddName(pin, "depth", flags->depth, "The baseline by default");
   pin.add_flag("--shadow", flags->shadow,
                "Also work out, and log a sample of, what Tariff would have chosen");
-  OnChange(pin, [flags](const Operator& /*fleet*/, const wire::State& current) -> absl::StatusOr<Request> {
-    if (current.policy().depths().empty()) return absl::UnavailableError("the fleet has no policy yet");
+  const std::string help = "Of this product, and not of `default`; '*' is all of them";
+  OnChange(pin,
+           [flags, product = AddProductFlag(pin, help)](
+               const Operator& /*fleet*/, const wire::State& current) -> absl::StatusOr<Request> {
+             Request request;
+             request.set_product(*product);
+             request.mutable_pin()->set_depth(flags->depth.empty() ? kEach : flags->depth);
+             request.mutable_pin()->set_shadow(flags->shadow);
+             if (const auto table = TableOf(current.policy(), *product); table && flags->depth.empty())
+               request.mutable_pin()->set_depth(table->depths(kBaseline).name());
+             return request;
+           });
+  CLI::App& unpin =
+      *app.add_subcommand("unpin", "End a pin or shadow mode, so that prices choose depths again");
+  OnChange(unpin, [product = AddProductFlag(unpin, help)](const Operator& /*fleet*/,
+                                                          const wire::State& /*current*/) {
     Request request;
-    request.mutable_pin()->set_depth(flags->depth.empty() ? current.policy().depths(kBaseline).name()
-                                                          : flags->depth);
-    request.mutable_pin()->set_shadow(flags->shadow);
+    request.set_product(*product);
+    request.mutable_pin();
     return request;
   });
-  AddChange(app, "unpin", "End a pin or shadow mode, so that prices choose depths again",
-            [](Request& request) { request.mutable_pin(); });
+}
+
+void AddProduct(CLI::App& app, const std::shared_ptr<Flags>& flags) {
+  CLI::App& product = *app.add_subcommand("product", "Remove a product; `policy apply` adds and changes them")
+                           ->require_subcommand(1);
+  CLI::App& remove = AddChange(product, "remove", "Remove a product, with its weight and its share",
+                               [flags](Request& request) {
+                                 request.set_product(flags->product);
+                                 request.mutable_remove_product();
+                               });
+  AddName(remove, "name", flags->product, "Its requests get an error from then on")
+      ->required()
+      ->check(Utf8Text());
 }
 
 }  // namespace
@@ -123,6 +152,7 @@ void AddOverrides(CLI::App& app) {
   AddPrice(app, flags);
   AddDrains(app, flags);
   AddPins(app, flags);
+  AddProduct(app, flags);
 }
 
 }  // namespace tariff::cli

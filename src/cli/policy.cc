@@ -7,10 +7,13 @@
 #include "cli/commands.h"
 #include "cli/operating.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/history.h"
+#include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/products.h"
 
 namespace tariff::cli {
 namespace {
@@ -31,13 +34,13 @@ struct Flags {
 using FlagsPtr = std::shared_ptr<Flags>;
 
 void AddFile(CLI::App& command, Flags& flags) {
-  command.add_option("file", flags.file, "A policy in TOML")->required();
+  command.add_option("file", flags.file, "The fleet's policy, or one product's, in TOML")->required();
 }
 
 void AddExact(CLI::App& command, Flags& flags) {
   command.add_flag(
       "--exact", flags.exact,
-      "Also remove the drains, price floors and pin that the new policy lacks, and raise budgets");
+      "Also remove the products, drains, price floors and pin that the new policy lacks, and raise budgets");
 }
 
 CLI::Option* AddVersion(CLI::App& command, const std::string& name, Flags& flags, const std::string& help) {
@@ -48,11 +51,17 @@ CLI::Option* AddVersion(CLI::App& command, const std::string& name, Flags& flags
 }
 
 absl::StatusOr<wire::ChangeRequest> MakeApply(const Flags& flags) {
-  absl::StatusOr<wire::Policy> policy = LoadPolicyFile(flags.file);
-  if (!policy.ok()) return policy.status();
+  absl::StatusOr<PolicyPart> part = LoadPolicyPart(flags.file);
+  if (!part.ok()) return part.status();
   wire::ChangeRequest request;
-  *request.mutable_apply()->mutable_policy() = *std::move(policy);
-  request.mutable_apply()->set_exact(flags.exact);
+  if (auto* table = std::get_if<wire::Policy::Product>(&*part)) {
+    request.set_product(table->name());
+    *request.mutable_apply_product()->mutable_table() = std::move(*table);
+    request.mutable_apply_product()->set_exact(flags.exact);
+  } else {
+    *request.mutable_apply()->mutable_policy() = std::get<wire::Policy>(*std::move(part));
+    request.mutable_apply()->set_exact(flags.exact);
+  }
   return request;
 }
 
@@ -78,20 +87,33 @@ absl::StatusOr<wire::ChangeHistory::Entry> Fetch(const Connector& connect, std::
   return entry;
 }
 
+std::string Outline(const wire::Policy::Product& product) {
+  return absl::StrCat("the product ", product.name(), ", with ", Counted(product.depths_size(), "depth"));
+}
+
+std::string Outline(const wire::Policy& policy) {
+  uint64_t hosts = 0;
+  for (const auto& cell : policy.cells()) {
+    for (const auto& pool : cell.pools()) hosts += pool.count();
+  }
+  const bool single = policy.products().empty() && HasTopLevelProduct(policy);
+  return absl::StrFormat(
+      "%s, %s, %s, %s",
+      single ? Counted(policy.depths_size(), "depth") : Counted(Tables(policy).size(), "product"),
+      Counted(policy.regions_size(), "region"), Counted(policy.cells_size(), "cell"), Counted(hosts, "host"));
+}
+
 void AddValidate(CLI::App& policy, const FlagsPtr& flags) {
   CLI::App& command = *policy.add_subcommand("validate", "Check a policy file; needs no fleet");
   AddFile(command, *flags);
   OnRun(command, [flags, print = AddJsonFlag(command)] {
-    const absl::StatusOr<wire::Policy> read = LoadPolicyFile(flags->file);
+    const absl::StatusOr<PolicyPart> read = LoadPolicyPart(flags->file);
     if (!read.ok()) return read.status();
-    uint64_t hosts = 0;
-    for (const auto& cell : read->cells()) {
-      for (const auto& pool : cell.pools()) hosts += pool.count();
-    }
-    print(*read,
-          absl::StrFormat("%s is valid: %s, %s, %s, %s.\n", flags->file,
-                          Counted(read->depths_size(), "depth"), Counted(read->regions_size(), "region"),
-                          Counted(read->cells_size(), "cell"), Counted(hosts, "host")));
+    std::visit(
+        [&](const auto& part) {
+          print(part, absl::StrCat(flags->file, " is valid: ", Outline(part), ".\n"));
+        },
+        *read);
     return absl::OkStatus();
   });
 }
@@ -100,11 +122,17 @@ void AddShow(CLI::App& policy, const FlagsPtr& flags) {
   CLI::App& command = *policy.add_subcommand("show", "Print the stored policy as a file that `apply` reads");
   AddVersion(command, "version", *flags, "The newest by default");
   Printer print = AddJsonFlag(command);
-  OnRun(command, [flags, print = std::move(print), connect = AddFleetFlags(command)] {
+  const auto product = AddProductFlag(command, "Print only this product's file");
+  OnRun(command, [flags, product, print = std::move(print), connect = AddFleetFlags(command)] {
     const absl::StatusOr<wire::ChangeHistory::Entry> entry = Fetch(connect, flags->version);
     if (!entry.ok()) return entry.status();
-    print(*entry, absl::StrCat("# The policy of version ", entry->change().version(), ".\n",
-                               FormatPolicy(entry->policy())));
+    const std::string title = absl::StrCat("# The policy of version ", entry->change().version(), ".\n");
+    if (!product->empty()) {
+      const absl::StatusOr<wire::Policy::Product> table = FindProduct(entry->policy(), *product);
+      if (table.ok()) print(*table, title + FormatProduct(*table));
+      return table.status();
+    }
+    print(*entry, title + FormatPolicy(entry->policy()));
     return absl::OkStatus();
   });
 }
@@ -165,14 +193,17 @@ void AddHistory(CLI::App& policy, const FlagsPtr& flags) {
       ->capture_default_str()
       ->check(CLI::Range(1, 100));
   AddVersion(command, "--from", *flags, "Start at this version");
+  const auto product = AddProductFlag(command, "List only the changes to this product");
   Printer print = AddJsonFlag(command);
-  OnRun(command, [flags, print = std::move(print), connect = AddFleetFlags(command)] {
+  OnRun(command, [flags, product, print = std::move(print), connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
     if (!fleet.ok()) return fleet.status();
     wire::AdminRequest::History query;
     query.set_at_most(flags->version.value_or(0));
     query.set_limit(flags->limit);
-    const absl::StatusOr<wire::ChangeHistory> history = fleet->History(query);
+    const absl::StatusOr<wire::ChangeHistory> history =
+        product->empty() ? fleet->History(query)
+                         : ProductHistory(std::bind_front(&Operator::History, &*fleet), query, *product);
     if (history.ok()) print(*history, FormatHistory(*history));
     return history.status();
   });
@@ -182,10 +213,18 @@ void AddRollback(CLI::App& policy, const FlagsPtr& flags) {
   CLI::App& command = *policy.add_subcommand("rollback", "Store an earlier policy as a new version");
   AddVersion(command, "version", *flags,
              "Restore its policy, with today's drains, floors and pin. Without it, undo the last change");
-  command.add_flag("--exact", flags->exact, "Restore that version's drains, price floors and pin as well");
+  command.add_flag("--exact", flags->exact,
+                   "Restore that version's drains, price floors and pin as well, and remove later products");
+  const auto product = AddProductFlag(command, "Roll back only this product");
   OnChange(command,
-           [flags](const Operator& fleet, const wire::State& current) -> absl::StatusOr<wire::ChangeRequest> {
+           [flags, product](const Operator& fleet,
+                            const wire::State& current) -> absl::StatusOr<wire::ChangeRequest> {
              if (absl::Status stored = CheckStored(flags->version, current); !stored.ok()) return stored;
+             if (!product->empty()) {
+               return fleet.MakeProductRollback(
+                   *product, flags->version ? std::optional(Version{*flags->version}) : std::nullopt,
+                   flags->exact);
+             }
              return flags->version ? fleet.MakeRollback(Version{*flags->version}, flags->exact)
                                    : fleet.MakeUndo();
            });

@@ -25,6 +25,7 @@ struct Flags {
   uint64_t request_id = 1;
   uint64_t user_id = 1;
   std::string surface = "feed";
+  std::shared_ptr<const std::string> product;
   double value = 1;
   std::vector<double> features;
   std::string more;
@@ -35,6 +36,7 @@ absl::StatusOr<v1::RankRequest> MakeRequest(const Flags& flags) {
   request.set_request_id(flags.request_id);
   request.set_user_id(flags.user_id);
   request.set_surface(flags.surface);
+  request.set_product(*flags.product);
   request.set_value(flags.value);
   request.mutable_features()->Add(flags.features.begin(), flags.features.end());
   if (flags.more.empty()) return request;
@@ -89,6 +91,7 @@ void AddRank(CLI::App& app, const std::string& name, const std::string& help) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("--id", flags->request_id, "The request's id")->capture_default_str();
   command.add_option("--user", flags->user_id, "Who asks")->capture_default_str();
+  flags->product = AddProductFlag(command, "Rank for this product, and not for `default`");
   command.add_option("--surface", flags->surface, "Where the answer is shown")->capture_default_str();
   command.add_option("--value", flags->value, "What one unit of quality is worth")->capture_default_str();
   command

@@ -13,10 +13,10 @@ namespace tariff::cli {
 namespace {
 
 // Runs until it is interrupted or cannot print, because an outage is when it is wanted most.
-void Watch(const Operator& fleet, const Printer& print) {
+void Watch(const Operator& fleet, const std::string& product, const Printer& print) {
   const std::string separator = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n";
   while (std::cout) {
-    const absl::StatusOr<wire::FleetStatus> status = fleet.Status();
+    const absl::StatusOr<wire::FleetStatus> status = fleet.Status(product);
     if (status.ok()) {
       print(*status, separator + FormatStatus(*status));
     } else {
@@ -36,12 +36,14 @@ void AddStatus(CLI::App& app) {
   command.footer(
       "Spend, budgets and allowances are in lanes kept busy. Prices are worth per millisecond of lane time.");
   Printer print = AddJsonFlag(command);
-  OnRun(command, [watch, print = std::move(print), connect = AddFleetFlags(command)] {
+  OnRun(command, [watch, print = std::move(print),
+                  product = AddProductFlag(command, "Show this product's depths, scorers and learning"),
+                  connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
     if (!fleet.ok()) return fleet.status();
-    const absl::StatusOr<wire::FleetStatus> status = fleet->Status();
+    const absl::StatusOr<wire::FleetStatus> status = fleet->Status(*product);
     if (watch->count() > 0 && !absl::IsPermissionDenied(status.status())) {
-      Watch(*fleet, print);
+      Watch(*fleet, *product, print);
       return absl::OkStatus();
     }
     if (status.ok()) print(*status, FormatStatus(*status));

@@ -38,6 +38,20 @@ matchers = ["c:1", "c:2"]
 hosts = { old = 10 }
 )";
 
+inline constexpr const char* kSampleProduct = R"(format = 1
+product = "ads"
+deadline_ms = 40
+[scorers]
+tiny = { item_cost_us = 5 }
+big = { item_cost_us = 90, speed = { new = 7 } }
+[depths]
+quick = { stages = [{ tiny = 50 }] }
+full = { stages = [{ tiny = 50 }, { big = 20 }] }
+)";
+
+inline wire::Policy::Product SampleProduct() {
+  return std::get<wire::Policy::Product>(ParsePolicyPart(kSampleProduct, "sample").value());
+}
 inline wire::Policy SamplePolicy() { return ParsePolicy(kSamplePolicy, "sample").value(); }
 inline SnapshotPtr SampleSnapshot() { return Snapshot::Make(FirstState(SamplePolicy())).value(); }
 

@@ -7,8 +7,10 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/policy/named.h"
+#include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
 #include "tariff/policy/validate.h"
 
@@ -62,18 +64,8 @@ std::vector<std::string> Drain(std::vector<std::string> names, Policy& policy) {
   return names;
 }
 
-// A drain or a floor goes only with the thing that it refers to. A pin on a depth that is gone fails
-// validation.
+// A drain or a floor goes only with the thing that it refers to.
 void KeepOverrides(const Policy& old, Policy& policy, Names& kept) {
-  if (policy.pinned_depth().empty() && !old.pinned_depth().empty()) {
-    policy.set_pinned_depth(old.pinned_depth());
-    policy.set_shadow(old.shadow());
-    kept.Add("the pin to " + old.pinned_depth());
-  }
-  if (old.learning().has_frozen_model() && !policy.learning().has_frozen_model()) {
-    policy.mutable_learning()->set_frozen_model(old.learning().frozen_model());
-    kept.Add(absl::StrCat("the freeze at model ", old.learning().frozen_model()));
-  }
   for (const auto& floor : old.price_floors()) {
     if (!Covers(policy, floor) || std::ranges::count(policy.price_floors(), FloorKey(floor), FloorKey) > 0)
       continue;
@@ -100,16 +92,6 @@ bool HasOpenHost(const Policy& policy, const std::vector<std::string>& absent) {
   return false;
 }
 
-absl::Status SetDisabled(const Names& names, Policy& policy) {
-  for (auto& scorer : *policy.mutable_scorers()) scorer.set_disabled(false);
-  for (const std::string& name : names) {
-    Policy::Scorer* scorer = Named(*policy.mutable_scorers(), name);
-    if (scorer == nullptr) return Unknown("scorer", name);
-    scorer->set_disabled(true);
-  }
-  return absl::OkStatus();
-}
-
 absl::Status SetFloor(const Policy::PriceFloor& floor, Policy& policy) {
   if (!Covers(policy, floor)) return Unknown("region and class", FloorKey(floor));
   EraseIf(*policy.mutable_price_floors(),
@@ -129,16 +111,15 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
   switch (request.edit_case()) {
     case Request::kApply:
       policy = request.apply().policy();
-      if (absl::Status valid = ValidatePolicy(policy); !valid.ok()) return valid;
+      if (absl::Status valid = ValidatePolicy(policy, Extent::kPart); !valid.ok()) return valid;
       if (request.apply().exact()) return absl::OkStatus();
+      KeepProducts(old, policy, kept);
       KeepOverrides(old, policy, kept);
       for (std::string& cut : KeepCuts(old, policy)) kept.Add(std::move(cut));
       return absl::OkStatus();
     case Request::kBudget:
       return SetBudget(request.budget(), policy) ? absl::OkStatus()
                                                  : Unknown("region", request.budget().region());
-    case Request::kDisabled:
-      return SetDisabled(request.disabled().names(), policy);
     case Request::kFloor:
       return SetFloor(request.floor(), policy);
     case Request::kDrain:
@@ -146,16 +127,12 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       return CheckPlaces(policy, request.drain().names());
     case Request::kUndrain:
       return Undrain(request.undrain().names(), policy);
+    case Request::kDisabled:
     case Request::kPin:
-      policy.set_pinned_depth(request.pin().depth());
-      policy.set_shadow(request.pin().shadow());
-      return absl::OkStatus();
     case Request::kFreeze:
-      policy.mutable_learning()->clear_frozen_model();
-      if (request.freeze().has_model()) policy.mutable_learning()->set_frozen_model(request.freeze().model());
-      return absl::OkStatus();
     case Request::kApplyProduct:
     case Request::kRemoveProduct:
+      return EditProducts(request, policy, kept);
     case Request::EDIT_NOT_SET:
       break;
   }
@@ -181,6 +158,10 @@ absl::Status CheckRequest(const wire::State& current, const Request& request) {
     return absl::FailedPreconditionError(
         absl::StrCat("the policy has changed since version ", request.if_version(), ": ", last.author(),
                      " made version ", last.version(), " (", last.summary(), ")"));
+  }
+  if (request.has_if_product() && request.if_product() != TableDigest(current.policy(), request.product())) {
+    return absl::FailedPreconditionError(
+        absl::StrCat("the product ", ProductName(request.product()), " has changed since that version"));
   }
   return absl::OkStatus();
 }
@@ -240,7 +221,8 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   // that the history lacks would be lost.
   const bool said =
       request.reason().empty() || (request.reason() == change.reason() && author == change.author());
-  const bool idle = request.has_apply() && request.id() != 0 && result->differences().empty() && said;
+  const bool idle = (request.has_apply() || request.has_apply_product()) && request.id() != 0 &&
+                    result->differences().empty() && said;
   if (!idle) {
     change.set_previous_version(change.version());
     change.set_version(version);
@@ -251,6 +233,8 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
     change.set_unix_ms(request.unix_ms());
     change.clear_former_unix_ms();
     change.set_reason(request.reason());
+    const std::vector<std::string> products = ChangedProducts(current.policy(), *proposal.policy);
+    change.mutable_products()->Assign(products.begin(), products.end());
   }
   Remember(request.id(), version, change);
 
@@ -277,16 +261,18 @@ bool IsPlan(const wire::State& state) {
 
 bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result) {
   if (request.freeze().has_model()) return true;
-  return request.apply().policy().learning().has_frozen_model() &&
-         std::ranges::count(result.differences(), kFrozenModelPath, &wire::Difference::path) > 0;
+  return std::ranges::any_of(result.differences(), [](const wire::Difference& difference) {
+    return difference.path().ends_with(kFrozenModelPath) && !difference.after().empty();
+  });
 }
 
 void ClearOverrides(Policy& policy) {
   policy.clear_drained();
   policy.clear_price_floors();
-  policy.clear_pinned_depth();
-  policy.clear_shadow();
-  if (policy.has_learning()) policy.mutable_learning()->clear_frozen_model();
+  for (Policy::Product& table : Tables(policy)) {
+    ClearOverrides(table);
+    SetTable(std::move(table), policy);
+  }
 }
 
 }  // namespace tariff

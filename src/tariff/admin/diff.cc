@@ -62,6 +62,13 @@ std::vector<wire::Difference> Diff(const wire::Policy& before, const wire::Polic
   for (const auto& [path, value] : old) differences.push_back(MakeDifference(path, value, ""));
   DiffOrder("scorers", before.scorers(), after.scorers(), differences);
   DiffOrder("depths", before.depths(), after.depths(), differences);
+  for (const auto& product : after.products()) {
+    const wire::Policy::Product* was = Named(before.products(), product.name());
+    if (was == nullptr) continue;
+    const std::string table = "products." + FormatKey(product.name());
+    DiffOrder(table + ".scorers", was->scorers(), product.scorers(), differences);
+    DiffOrder(table + ".depths", was->depths(), product.depths(), differences);
+  }
   return differences;
 }
 

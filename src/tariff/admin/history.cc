@@ -104,4 +104,22 @@ absl::StatusOr<Entry> FindPolicyBefore(const HistoryReader& read, const wire::St
   return absl::NotFoundError("the first policy has no change to undo");
 }
 
+absl::StatusOr<wire::ChangeHistory> ProductHistory(const HistoryReader& read,
+                                                   wire::AdminRequest::History query,
+                                                   const std::string& product) {
+  const int wanted = HistoryLimit(query);
+  query.set_limit(UINT32_MAX);
+  wire::ChangeHistory found;
+  while (true) {
+    const absl::StatusOr<wire::ChangeHistory> page = read(query);
+    if (!page.ok()) return page.status();
+    for (const Entry& entry : page->entries()) {
+      if (std::ranges::count(entry.change().products(), product) > 0) *found.add_entries() = entry;
+      if (found.entries_size() == wanted) return found;
+    }
+    if (page->entries().empty() || page->entries().rbegin()->change().version() <= 1) return found;
+    query.set_at_most(page->entries().rbegin()->change().version() - 1);
+  }
+}
+
 }  // namespace tariff

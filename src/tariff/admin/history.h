@@ -23,4 +23,9 @@ absl::Status CheckOutsideGaps(const std::vector<wire::Change>& changes, Version 
 absl::StatusOr<wire::ChangeHistory::Entry> FindPolicyBefore(const HistoryReader& read,
                                                             const wire::State& current);
 
+// Those of the changes that `query` asks for which touched one product, without their policies.
+absl::StatusOr<wire::ChangeHistory> ProductHistory(const HistoryReader& read,
+                                                   wire::AdminRequest::History query,
+                                                   const std::string& product);
+
 }  // namespace tariff

@@ -9,6 +9,7 @@
 #include "tariff/policy/named.h"
 #include "tariff/policy/overload.h"
 #include "tariff/policy/places.h"
+#include "tariff/policy/products.h"
 #include "tariff/policy/reach.h"
 #include "tariff/policy/snapshot.h"
 
@@ -68,14 +69,26 @@ ByClass Yields(const wire::State& state, const std::vector<std::string>& absent)
 }
 
 // At the item costs of `priced` where it has them, since to restate a cost changes no work.
-double BaselineCost(const wire::Policy& policy, const wire::Policy& priced) {
+double BaselineCost(const wire::Policy::Product& product, const wire::Policy::Product& priced) {
   double cost = 0;
-  for (const wire::Policy::Stage& stage : policy.depths(kBaseline).stages()) {
+  for (const wire::Policy::Stage& stage : product.depths(kBaseline).stages()) {
     const wire::Policy::Scorer* scorer = Named(priced.scorers(), stage.scorer());
-    if (scorer == nullptr) scorer = Named(policy.scorers(), stage.scorer());
+    if (scorer == nullptr) scorer = Named(product.scorers(), stage.scorer());
     cost += stage.items() * scorer->item_cost_us();
   }
   return cost;
+}
+
+// How much dearer baselines become. The mix of products is not known here, so it is the least of theirs.
+double Dearer(const wire::Policy& before, const wire::Policy& after) {
+  std::optional<double> least;
+  for (const wire::Policy::Product& product : Tables(after)) {
+    const std::optional<wire::Policy::Product> was = TableOf(before, product.name());
+    if (!was) continue;
+    const double ratio = BaselineCost(product, product) / BaselineCost(*was, product);
+    least = std::min(ratio, least.value_or(ratio));
+  }
+  return least.value_or(1);
 }
 
 // What one version's hosts could answer.
@@ -168,7 +181,7 @@ std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& 
                                 const std::vector<std::string>& absent) {
   const ByClass yields = Yields(current, absent);
   ByClass next_yields = yields;
-  const double dearer = BaselineCost(policy, policy) / BaselineCost(current.policy(), policy);
+  const double dearer = Dearer(current.policy(), policy);
   for (auto& [key, yield] : next_yields) yield /= dearer;
   const auto compare = [&](const wire::Policy& wanted, bool granted) {
     const wire::State next = WithPolicy(current, wanted);

@@ -8,6 +8,7 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/metrics.h"
+#include "tariff/admin/permission.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/election.h"
 #include "tariff/control/gateway_lists.h"
@@ -399,9 +400,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   if (!message.has_admin_request()) return Drop(now, link);
   const wire::AdminRequest& request = message.admin_request();
   const auto fail = [&](const absl::Status& why) { desk_.Respond(link, request.tag(), FailedResponse(why)); };
-  if (caller.kind != Credential::Kind::kOperator) {
-    return fail(absl::PermissionDeniedError("only an operator's certificate may ask this"));
-  }
+  if (absl::Status allowed = MayAsk(caller, request); !allowed.ok()) return fail(allowed);
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
   if (const std::string* silent = !snapshot() && store_.Behind() ? SilentColleague() : nullptr) {
     // Only a link to itself leaves an address silent.

@@ -71,7 +71,8 @@ void MeshRole::NoticeStop(Time now) {
 
 void MeshRole::OnOpen(Time now, LinkId link, const Credential& peer) {
   NoticeStop(now);
-  if (peer.kind == Credential::Kind::kClient || peer.kind == Credential::Kind::kOperator) {
+  if (peer.kind == Credential::Kind::kClient || peer.kind == Credential::Kind::kOperator ||
+      peer.kind == Credential::Kind::kTeam) {
     callers_.emplace(link, peer);
     return;
   }

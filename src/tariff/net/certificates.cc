@@ -52,6 +52,7 @@ absl::StatusOr<std::vector<Subject>> Subjects(const fs::path& folder, const Cert
     subjects.push_back({"operator-" + name, "operator", name, "ca"});
   for (const std::string& name : options.callers)
     subjects.push_back({"client-" + name, "client", name, "ca"});
+  for (const std::string& name : options.teams) subjects.push_back({OperatorFile(name), "team", name, "ca"});
   // A key for all hosts would undo their own.
   std::error_code ignored;
   if (!options.host_keys.empty() || fs::is_directory(folder / kHostKeysFolder, ignored))
@@ -74,6 +75,13 @@ absl::Status Check(const CertificateOptions& options) {
     if (one.size() < 64 && std::regex_match(one, name)) continue;
     return absl::InvalidArgumentError(
         absl::StrCat("\"", one, "\": a name has up to 63 letters, digits, and the signs . _ @ -"));
+  }
+  // X.509 limits a common name to 64 letters.
+  const std::regex member("[A-Za-z0-9][A-Za-z0-9._-]*/[A-Za-z0-9][A-Za-z0-9._@-]*");
+  for (const std::string& one : options.teams) {
+    if (one.size() <= 64 && std::regex_match(one, member)) continue;
+    return absl::InvalidArgumentError(absl::StrCat(
+        "\"", one, "\": a team's member is PRODUCT/NAME, such as ads/ann, in at most 64 letters"));
   }
   for (const std::string& one : options.hosts) {
     if (IsIpAddress(one) || (one.size() < 254 && std::regex_match(one, host))) continue;
@@ -208,6 +216,11 @@ absl::StatusOr<bool> Ensure(const fs::path& folder, const Subject& subject, cons
 }
 
 }  // namespace
+
+std::string OperatorFile(const std::string& name) {
+  if (name.empty()) return "operator";
+  return (name.find('/') == std::string::npos ? "operator-" : "team/") + name;
+}
 
 absl::StatusOr<std::vector<std::string>> MakeCertificates(const fs::path& folder,
                                                           const CertificateOptions& options) {

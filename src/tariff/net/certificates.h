@@ -21,7 +21,12 @@ struct CertificateOptions {
   // host/REGION/CLASS/NUMBER/host.crt, which is good for it alone. A folder with such credentials gets none
   // that hosts share.
   std::vector<std::string> host_keys{};
+  // Each, such as ads/ann, gets team/PRODUCT/NAME.crt, which may change only that product.
+  std::vector<std::string> teams{};
 };
+
+// The file, without its ending, of the operator or the team's member who has this name. It may be empty.
+std::string OperatorFile(const std::string& name);
 
 // Makes what is missing of a fleet's credentials in `folder`, each as NAME.crt and NAME.key, and returns the
 // names made. `ca` signs client, host, router, coordinator and operator. `store-ca` signs `store`, for etcd's

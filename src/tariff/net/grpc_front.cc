@@ -29,7 +29,7 @@ absl::StatusOr<std::unique_ptr<GrpcFront>> GrpcFront::Open(Switchboard& board, c
   auto listener = Listener::Open(
       board.loop(), address,
       {.tls = std::move(tls),
-       .peers = {Credential::Kind::kClient, Credential::Kind::kOperator},
+       .peers = {Credential::Kind::kClient, Credential::Kind::kOperator, Credential::Kind::kTeam},
        .protocol = "h2",
        .caller = true},
       [self = front.get()](std::unique_ptr<Stream> stream) { self->Accept(std::move(stream)); },

@@ -28,8 +28,8 @@ constexpr int kMaxSessions = 4096;
 constexpr int kSessionSeconds = 24 * 3600;
 
 // In the order of Credential::Kind.
-constexpr std::array<std::string_view, 5> kKindNames = {"client", "host", "router", "coordinator",
-                                                        "operator"};
+constexpr std::array<std::string_view, 6> kKindNames = {"client",      "host",     "router",
+                                                        "coordinator", "operator", "team"};
 
 // Checks the context's own chain as a peer with the same authority would, and returns when it ends.
 absl::StatusOr<int64_t> CheckOwnChain(SSL_CTX* context) {

@@ -77,9 +77,9 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kin
   if (!tls.ok()) return tls.status();
   std::unique_ptr<Node> node(new Node(options, kind, *tls));
   if (!options.http.empty()) {
-    const absl::Status status = node->http_.Listen(
-        options.http,
-        {.tls = IsLoopback(options.http) ? nullptr : *tls, .peers = {Kind::kClient, Kind::kOperator}});
+    const absl::Status status =
+        node->http_.Listen(options.http, {.tls = IsLoopback(options.http) ? nullptr : *tls,
+                                          .peers = {Kind::kClient, Kind::kOperator, Kind::kTeam}});
     if (!status.ok()) return status;
     spdlog::info("pages are at {}", node->http_.address());
   }

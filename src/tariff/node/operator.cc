@@ -9,9 +9,11 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/history.h"
+#include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
+#include "tariff/policy/products.h"
 
 namespace tariff {
 namespace {
@@ -136,9 +138,9 @@ absl::StatusOr<wire::ChangeHistory> Operator::History(const wire::AdminRequest::
   return response->history();
 }
 
-absl::StatusOr<wire::Models> Operator::Models() const {
+absl::StatusOr<wire::Models> Operator::Models(const std::string& product) const {
   wire::AdminRequest admin;
-  admin.mutable_models();
+  admin.mutable_models()->set_product(product);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
   wire::Models models;
@@ -148,21 +150,22 @@ absl::StatusOr<wire::Models> Operator::Models() const {
   return models;
 }
 
-absl::StatusOr<wire::FleetStatus> Operator::Status() const {
+absl::StatusOr<wire::FleetStatus> Operator::Status(const std::string& product) const {
   wire::AdminRequest admin;
-  admin.mutable_status();
+  admin.mutable_status()->set_product(product);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
   return response->status();
 }
 
-absl::Status Operator::AwaitInForce(Version version, Duration timeout, bool with_model) const {
+absl::Status Operator::AwaitInForce(Version version, Duration timeout, bool with_model,
+                                    const std::string& product) const {
   const Clock::time_point deadline = Clock::now() + timeout;
   std::string lacking;
   do {
     OperatorCall call = call_;
     call.timeout = std::max(Until(deadline), kAttempt);
-    const absl::StatusOr<wire::FleetStatus> status = Operator(call).Status();
+    const absl::StatusOr<wire::FleetStatus> status = Operator(call).Status(product);
     lacking = status.ok() ? DescribeLacking(*status, version, with_model)
                           : absl::StrCat("a fleet whose state is unknown: ", status.status().message());
     if (lacking.empty()) return absl::OkStatus();
@@ -186,6 +189,48 @@ absl::StatusOr<wire::ChangeRequest> Operator::MakeUndo() const {
   absl::StatusOr<wire::ChangeRequest> request =
       RollbackTo(FindPolicyBefore(std::bind_front(&Operator::History, this), *current), /*exact=*/true);
   if (request.ok()) request->set_if_version(current->change().version());
+  return request;
+}
+
+absl::StatusOr<wire::ChangeRequest> Operator::MakeProductRollback(const std::string& product,
+                                                                  std::optional<Version> version,
+                                                                  bool exact) const {
+  wire::ChangeRequest request;
+  request.set_product(product);
+  if (!version) {
+    const absl::StatusOr<wire::State> current = Read();
+    if (!current.ok()) return current.status();
+    request.set_if_product(TableDigest(current->policy(), product));
+    wire::AdminRequest::History query;
+    query.set_at_most(current->version());
+    query.set_limit(1);
+    const absl::StatusOr<wire::ChangeHistory> last =
+        ProductHistory(std::bind_front(&Operator::History, this), query, product);
+    if (!last.ok()) return last.status();
+    if (last->entries().empty())
+      return absl::NotFoundError("the history holds no change to the product " + product);
+    // A restore may have replaced the table since.
+    const absl::StatusOr<wire::ChangeHistory::Entry> made =
+        PolicyAt(Version{last->entries(0).change().version()});
+    if (!made.ok()) return made.status();
+    if (TableDigest(made->policy(), product) != request.if_product()) {
+      return absl::NotFoundError(absl::StrCat("the history lacks the last change to the product ", product,
+                                              "; give a version from `tariff policy history`"));
+    }
+    version = Version{made->change().previous_version()};
+    exact = true;
+  }
+  const absl::StatusOr<wire::ChangeHistory::Entry> target = PolicyAt(*version);
+  if (!target.ok()) return target.status();
+  std::optional<wire::Policy::Product> table = TableOf(target->policy(), product);
+  if (!table) {
+    return absl::NotFoundError(absl::StrCat("version ", Number(*version), " had no product ", product,
+                                            "; `tariff product remove` removes one"));
+  }
+  if (!exact) ClearOverrides(*table);
+  request.set_reason(absl::StrCat(kRollbackReason, target->change().version()));
+  *request.mutable_apply_product()->mutable_table() = *std::move(table);
+  request.mutable_apply_product()->set_exact(exact);
   return request;
 }
 

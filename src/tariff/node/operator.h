@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "absl/status/statusor.h"
 #include "tariff/net/operator_call.h"
@@ -32,18 +33,22 @@ class Operator {
   // The policy that `version` held, with the change that made it.
   absl::StatusOr<wire::ChangeHistory::Entry> PolicyAt(Version version) const;
   // The learned models that the store holds.
-  absl::StatusOr<wire::Models> Models() const;
+  absl::StatusOr<wire::Models> Models(const std::string& product = "") const;
 
   // The view of a coordinator that reaches the store, if one answers.
-  absl::StatusOr<wire::FleetStatus> Status() const;
+  absl::StatusOr<wire::FleetStatus> Status(const std::string& product = "") const;
   // DeadlineExceeded names the regions and nodes that still lack the version or, `with_model`, the frozen
   // model.
-  absl::Status AwaitInForce(Version version, Duration timeout, bool with_model) const;
+  absl::Status AwaitInForce(Version version, Duration timeout, bool with_model,
+                            const std::string& product = "") const;
 
   // The change that restores the policy of `version`, with today's drains, floors and pin unless `exact`.
   absl::StatusOr<wire::ChangeRequest> MakeRollback(Version version, bool exact) const;
   // The change that undoes the last one that made a difference, and fails if another comes between.
   absl::StatusOr<wire::ChangeRequest> MakeUndo() const;
+  // Either of those for one product alone. Without a version, it undoes that product's last change.
+  absl::StatusOr<wire::ChangeRequest> MakeProductRollback(const std::string& product,
+                                                          std::optional<Version> version, bool exact) const;
 
  private:
   absl::StatusOr<wire::AdminResponse> Ask(const wire::AdminRequest& request) const;

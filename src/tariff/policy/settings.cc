@@ -9,6 +9,7 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/economy/catalog.h"
 
 namespace tariff {
 namespace {
@@ -44,20 +45,25 @@ void ListTopLevel(const Policy& policy, std::vector<Setting>& out) {
   if (policy.has_fleet_budget_lanes()) add("fleet_budget_lanes", FormatNumber(policy.fleet_budget_lanes()));
   if (policy.has_max_abroad_share()) add("max_abroad_share", FormatNumber(policy.max_abroad_share()));
   add("sample_share", FormatNumber(policy.sample_share()));
+  if (!policy.drained().empty()) add("drained", QuotedList(policy.drained()));
+  if (!policy.retired().empty()) add("retired", QuotedList(policy.retired()));
+}
+
+void ListOverrides(const Policy::Product& product, const std::string& table, std::vector<Setting>& out) {
+  const auto add = [&](const char* key, std::string value) { out.push_back({table, key, std::move(value)}); };
+  if (product.has_deadline_ms()) add("deadline_ms", FormatNumber(product.deadline_ms()));
   std::vector<std::string> disabled;
-  for (const auto& scorer : policy.scorers()) {
+  for (const auto& scorer : product.scorers()) {
     if (scorer.disabled()) disabled.push_back(scorer.name());
   }
   if (!disabled.empty()) add("disabled", QuotedList(disabled));
-  if (!policy.drained().empty()) add("drained", QuotedList(policy.drained()));
-  if (!policy.retired().empty()) add("retired", QuotedList(policy.retired()));
-  if (!policy.pinned_depth().empty()) add("pinned_depth", Quote(policy.pinned_depth()));
-  if (policy.shadow()) add("shadow", "true");
+  if (!product.pinned_depth().empty()) add("pinned_depth", Quote(product.pinned_depth()));
+  if (product.shadow()) add("shadow", "true");
 }
 
-void ListLearning(const Policy::Learning& learning, std::vector<Setting>& out) {
+void ListLearning(const Policy::Learning& learning, const std::string& prefix, std::vector<Setting>& out) {
   const auto add = [&](const char* key, std::string value) {
-    out.push_back({"learning", key, std::move(value)});
+    out.push_back({prefix + "learning", key, std::move(value)});
   };
   if (learning.off()) add("enabled", "false");
   if (learning.has_explore_share()) add("explore_share", FormatNumber(learning.explore_share()));
@@ -72,22 +78,25 @@ void ListLearning(const Policy::Learning& learning, std::vector<Setting>& out) {
   if (learning.has_frozen_model()) add("frozen_model", absl::StrCat(learning.frozen_model()));
 }
 
-void ListCatalog(const Policy& policy, std::vector<Setting>& out) {
-  for (const auto& scorer : policy.scorers()) {
+void ListTables(const Policy::Product& product, const std::string& prefix, std::vector<Setting>& out) {
+  ListLearning(product.learning(), prefix, out);
+  for (const auto& scorer : product.scorers()) {
     const std::string bound = scorer.has_max_item_cost_us()
                                   ? ", max_item_cost_us = " + FormatNumber(scorer.max_item_cost_us())
                                   : "";
-    out.push_back({"scorers", FormatKey(scorer.name()),
-                   absl::StrCat("{ item_cost_us = ", FormatNumber(scorer.item_cost_us()), bound, " }")});
+    const std::string speed = scorer.speed().empty() ? "" : ", speed = " + NumberTable(scorer.speed());
+    out.push_back(
+        {prefix + "scorers", FormatKey(scorer.name()),
+         absl::StrCat("{ item_cost_us = ", FormatNumber(scorer.item_cost_us()), bound, speed, " }")});
   }
   const auto stage = [](const Policy::Stage& s) {
     return absl::StrCat("{ ", FormatKey(s.scorer()), " = ", s.items(), " }");
   };
   const bool rated =
-      std::ranges::any_of(policy.depths(), [](const auto& depth) { return depth.quality() != 0; });
-  for (const auto& depth : policy.depths()) {
+      std::ranges::any_of(product.depths(), [](const auto& depth) { return depth.quality() != 0; });
+  for (const auto& depth : product.depths()) {
     const std::string quality = rated ? ", quality = " + FormatNumber(depth.quality()) : "";
-    out.push_back({"depths", FormatKey(depth.name()),
+    out.push_back({prefix + "depths", FormatKey(depth.name()),
                    absl::StrCat("{ stages = [", Join(depth.stages(), stage), "]", quality, " }")});
   }
 }
@@ -120,11 +129,27 @@ void ListFleet(const Policy& policy, std::vector<Setting>& out) {
   }
 }
 
+std::string Format(const std::vector<Setting>& settings) {
+  std::string text;
+  std::string table;
+  for (const Setting& setting : settings) {
+    if (setting.table != table) absl::StrAppend(&text, "\n[", setting.table, "]\n");
+    table = setting.table;
+    absl::StrAppend(&text, setting.key, " = ", setting.value, "\n");
+  }
+  return text;
+}
+
 }  // namespace
 
 std::vector<Setting> ListSettings(const Policy& policy) {
   std::vector<Setting> out;
+  const Policy::Product top = TopLevelProduct(policy);
   ListTopLevel(policy, out);
+  ListOverrides(top, "", out);
+  for (const auto& [product, weight] : Sorted(policy.product_weights())) {
+    out.push_back({"product_weights", FormatKey(product), FormatNumber(weight)});
+  }
   for (const auto& [surface, weight] : Sorted(policy.surface_weights())) {
     out.push_back({"surface_weights", FormatKey(surface), FormatNumber(weight)});
   }
@@ -134,21 +159,24 @@ std::vector<Setting> ListSettings(const Policy& policy) {
   for (const auto& floor : policy.price_floors()) {
     out.push_back({"price_floors", FormatKey(FloorKey(floor)), FormatNumber(floor.price())});
   }
-  ListLearning(policy.learning(), out);
-  ListCatalog(policy, out);
+  ListTables(top, "", out);
+  for (const auto& product : policy.products()) {
+    const std::string table = "products." + FormatKey(product.name());
+    ListOverrides(product, table, out);
+    ListTables(product, table + ".", out);
+  }
   ListFleet(policy, out);
   return out;
 }
 
-std::string FormatPolicy(const Policy& policy) {
-  std::string text;
-  std::string table;
-  for (const Setting& setting : ListSettings(policy)) {
-    if (setting.table != table) absl::StrAppend(&text, "\n[", setting.table, "]\n");
-    table = setting.table;
-    absl::StrAppend(&text, setting.key, " = ", setting.value, "\n");
-  }
-  return text;
+std::string FormatPolicy(const Policy& policy) { return Format(ListSettings(policy)); }
+
+std::string FormatProduct(const Policy::Product& product) {
+  std::vector<Setting> out = {{"", "format", absl::StrCat(kPolicyFileFormat)},
+                              {"", "product", Quote(product.name())}};
+  ListOverrides(product, "", out);
+  ListTables(product, "", out);
+  return Format(out);
 }
 
 std::string FormatNumber(double number) {

@@ -27,6 +27,8 @@ std::vector<Setting> ListSettings(const wire::Policy& policy);
 
 // Text that ParsePolicy turns back into a valid `policy`.
 std::string FormatPolicy(const wire::Policy& policy);
+// Likewise, a team's file.
+std::string FormatProduct(const wire::Policy::Product& product);
 
 // The shortest text that reads back as `number`.
 std::string FormatNumber(double number);

@@ -95,6 +95,7 @@ void EnterInHistory(wire::State& state, const std::string& author, const std::st
   if (change.unix_ms() != 0) change.set_former_unix_ms(change.unix_ms());
   change.clear_unix_ms();
   change.clear_reason();
+  change.clear_products();
 }
 
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number) {

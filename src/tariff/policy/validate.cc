@@ -10,9 +10,11 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
-#include "tariff/economy/catalog.h"
+#include "tariff/economy/pipelines.h"
+#include "tariff/policy/fault_finder.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/packing.h"
+#include "tariff/policy/products.h"
 #include "tariff/policy/routing.h"
 #include "tariff/policy/settings.h"
 
@@ -20,12 +22,7 @@ namespace tariff {
 namespace {
 
 using Policy = wire::Policy;
-using Path = std::initializer_list<absl::string_view>;
 
-constexpr double kMaxMillis = 60'000;
-// Products of a few such factors stay finite as floats.
-constexpr double kMaxFactor = 1e6;
-constexpr double kMinFactor = 1e-6;
 constexpr int kMaxShares = 64;
 
 bool IsAddress(absl::string_view text) {
@@ -89,70 +86,25 @@ class Places {
   std::vector<Range> ranges_;
 };
 
-// Keeps the first fault. A valid policy costs no text.
-class Checker {
+class Checker : FaultFinder {
  public:
-  explicit Checker(const Policy& policy) : policy_(policy) {}
+  Checker(const Policy& policy, std::span<const ListedProduct> listed, Extent extent)
+      : policy_(policy), listed_(listed), whole_(extent == Extent::kWhole) {}
 
   std::optional<PolicyFault> Run() {
     // Each part may rely on those before it.
-    for (const auto part : {&Checker::Lists, &Checker::Numbers, &Checker::Scorers, &Checker::Depths,
-                            &Checker::Classes, &Checker::Regions, &Checker::Cells, &Checker::Hosts,
-                            &Checker::Floors, &Checker::Pin, &Checker::Learning}) {
+    for (const auto part : {&Checker::Lists, &Checker::Numbers, &Checker::Products, &Checker::Classes,
+                            &Checker::Regions, &Checker::Cells, &Checker::Hosts, &Checker::Floors}) {
       (this->*part)();
-      if (fault_) break;
+      if (failed()) break;
     }
-    return std::move(fault_);
+    return TakeFault();
   }
 
  private:
-  template <class... Words>
-  void Fail(Path path, const Words&... words) {
-    if (fault_) return;
-    fault_ = PolicyFault{.path = {}, .cause = absl::StrCat(words...)};
-    for (const absl::string_view key : path) fault_->path.emplace_back(key);
-  }
-
-  void Within(Path path, double value, double low, double high) {
-    if (value >= low && value <= high) return;
-    Fail(path, "must be from ", FormatNumber(low), " to ", FormatNumber(high), ", not ", FormatNumber(value));
-  }
-
-  void Share(Path path, double value) {
-    if (!(value > 0 && value <= 1)) Fail(path, "must be above 0 and at most 1, not ", FormatNumber(value));
-  }
-
-  void Lanes(Path path, double value) {
-    if (!(value > 0 && std::isfinite(value)))
-      Fail(path, "must be a number of lanes above 0, not ", FormatNumber(value));
-  }
-
-  void Name(Path path, const std::string& name) {
-    if (!IsName(name))
-      Fail(path, "a name is 1 to ", kMaxNameLength,
-           " letters, digits, '_', '-' or '.', and starts with a letter or digit");
-  }
-
-  template <class List>
-  void Refers(Path path, const List& list, const char* kind, const std::string& name) {
-    if (Named(list, name) == nullptr) Fail(path, "there is no ", kind, " ", Quote(name));
-  }
-
-  template <class List>
-  void NamedList(const char* key, const List& list, int least, int most) {
-    if (list.size() < least || list.size() > most) {
-      return Fail({key}, "there must be ", least, " to ", most, ", not ", list.size());
-    }
-    absl::flat_hash_set<absl::string_view> seen;
-    for (const auto& item : list) {
-      Name({key, item.name()}, item.name());
-      if (!seen.insert(item.name()).second) Fail({key, item.name()}, "is given twice");
-    }
-  }
-
   void Lists() {
-    NamedList("scorers", policy_.scorers(), 1, kMaxScorers);
-    NamedList("depths", policy_.depths(), 1, kMaxDepths);
+    if (HasTopLevelProduct(policy_) || (whole_ && listed_.empty()))
+      Keep(FindProductFault(TopLevelProduct(policy_)));
     NamedList("classes", policy_.classes(), 1, kMaxClasses);
     NamedList("regions", policy_.regions(), 1, kMaxRegions);
     NamedList("cells", policy_.cells(), 0, kMaxCells);
@@ -175,11 +127,17 @@ class Checker {
       Name({"surface_weights", surface}, surface);
       Within({"surface_weights", surface}, weight, 0, kMaxFactor);
     }
+    for (const auto& [product, weight] : policy_.product_weights()) {
+      Name({"product_weights", product}, product);
+      RefersToProduct({"product_weights", product}, product);
+      Within({"product_weights", product}, weight, 0, kMaxFactor);
+    }
     if (policy_.shares_size() > kMaxShares) Fail({"shares"}, "there can be at most ", kMaxShares);
     for (const auto& [tenant, share] : policy_.shares()) {
       const std::pair<std::string, std::string> parts = absl::StrSplit(tenant, absl::MaxSplits('/', 1));
-      if (parts.first != "caller" && parts.first != "surface")
-        Fail({"shares", tenant}, R"(the key must be "caller/NAME" or "surface/NAME")");
+      if (parts.first != "caller" && parts.first != "product" && parts.first != "surface")
+        Fail({"shares", tenant}, R"(the key must be "caller/NAME", "product/NAME" or "surface/NAME")");
+      if (parts.first == "product") RefersToProduct({"shares", tenant}, parts.second);
       // The name on a certificate may be a mail address.
       std::string name = parts.second;
       if (parts.first == "caller") std::ranges::replace(name, '@', '.');
@@ -188,97 +146,48 @@ class Checker {
     }
   }
 
-  void Scorers() {
-    for (const auto& scorer : policy_.scorers()) {
-      Within({"scorers", scorer.name(), "item_cost_us"}, scorer.item_cost_us(), kMinFactor, kMaxMillis * 1e3);
-      if (!scorer.has_max_item_cost_us()) continue;
-      Within({"scorers", scorer.name(), "max_item_cost_us"}, scorer.max_item_cost_us(), kMinFactor,
-             kMaxMillis * 1e3);
-      if (scorer.max_item_cost_us() < scorer.item_cost_us()) {
-        Fail({"scorers", scorer.name(), "max_item_cost_us"},
-             "is an upper bound, so it must be at least item_cost_us, which is ",
-             FormatNumber(scorer.item_cost_us()));
+  void RefersToProduct(Path path, const std::string& name) {
+    const auto is_it = [&](const ListedProduct& product) { return product.table->name() == name; };
+    if (whole_ && !(name == kDefaultProduct && HasTopLevelProduct(policy_)) &&
+        std::ranges::none_of(listed_, is_it))
+      Fail(path, "there is no product ", Quote(name));
+  }
+
+  void Products() {
+    const size_t count = listed_.size() + (HasTopLevelProduct(policy_) ? 1 : 0);
+    if (count > kMaxProducts)
+      return Fail({"products"}, "there can be at most ", kMaxProducts, ", not ", count);
+    Speeds({}, policy_.scorers());
+    int depths = policy_.depths_size();
+    absl::string_view last;
+    for (const auto& [table, checked] : listed_) {
+      const std::string& name = table->name();
+      Name({"products", name}, name);
+      if (name <= std::exchange(last, name))
+        Fail({"products", name}, "is given twice, or out of the order of names");
+      if (name == kDefaultProduct && HasTopLevelProduct(policy_))
+        Fail({"products", name}, "is also given at the top level; keep one of the two");
+      if (!checked) Keep(FindProductFault(*table, {"products", name}));
+      if (table->deadline_ms() > policy_.deadline_ms()) {
+        Fail({"products", name, "deadline_ms"}, "is ", FormatNumber(table->deadline_ms()),
+             ", and can be at most the fleet's deadline_ms, which is ", FormatNumber(policy_.deadline_ms()));
+      }
+      Speeds({"products", name}, table->scorers());
+      depths += table->depths_size();
+    }
+    if (depths > kMaxDepthsInAll)
+      Fail({"products"}, "they have ", depths, " depths in all, and the most is ", kMaxDepthsInAll);
+  }
+
+  void Speeds(Path product, const google::protobuf::RepeatedPtrField<Policy::Scorer>& scorers) {
+    for (const auto& scorer : scorers) {
+      for (const auto& [hardware, speed] : scorer.speed()) {
+        if (Named(policy_.classes(), hardware) != nullptr) continue;
+        PolicyFault fault{{product.begin(), product.end()}, "there is no class " + Quote(hardware)};
+        fault.path.insert(fault.path.end(), {"scorers", scorer.name(), "speed", hardware});
+        Keep(std::move(fault));
       }
     }
-  }
-
-  std::vector<Stage> Stages(const Policy::Depth& depth) {
-    const Path path = {"depths", depth.name(), "stages"};
-    if (depth.stages().empty() || depth.stages_size() > kMaxStages) {
-      Fail(path, "there must be 1 to ", kMaxStages, ", not ", depth.stages_size());
-    }
-    std::vector<Stage> stages;
-    uint32_t most = kMaxStageItems;
-    for (const auto& stage : depth.stages()) {
-      Refers(path, policy_.scorers(), "scorer", stage.scorer());
-      if (fault_) break;
-      if (stage.items() < 1 || stage.items() > most) {
-        Fail(path, stage.scorer(), " can score 1 to ", most, " items here, not ", stage.items());
-      }
-      most = stage.items();
-      const auto scorer = std::ranges::find(policy_.scorers(), stage.scorer(), &Policy::Scorer::name);
-      stages.push_back(
-          {static_cast<int>(scorer - policy_.scorers().begin()), static_cast<int>(stage.items())});
-    }
-    return stages;
-  }
-
-  void Depths() {
-    std::vector<std::vector<Stage>> earlier;
-    const std::string& baseline = policy_.depths(kBaseline).name();
-    for (const auto& depth : policy_.depths()) {
-      Within({"depths", depth.name(), "quality"}, depth.quality(), 0, kMaxFactor);
-      std::vector<Stage> stages = Stages(depth);
-      if (fault_) return;
-      if (const auto twin = std::ranges::find(earlier, stages); twin != earlier.end()) {
-        Fail({"depths", depth.name()}, "has the same stages as ",
-             policy_.depths(static_cast<int>(twin - earlier.begin())).name());
-      }
-      if (!earlier.empty() && !IsPrefix(earlier[kBaseline], stages)) {
-        Fail({"depths", depth.name()}, "must begin with the work of the baseline, which is the first depth (",
-             baseline, ")");
-      }
-      earlier.push_back(std::move(stages));
-    }
-    if (const std::string* scorer = DisabledIn(policy_.depths(kBaseline))) {
-      Fail({"disabled"}, "the baseline needs ", *scorer);
-    }
-  }
-
-  const std::string* DisabledIn(const Policy::Depth& depth) const {
-    for (const auto& stage : depth.stages()) {
-      if (Named(policy_.scorers(), stage.scorer())->disabled()) return &stage.scorer();
-    }
-    return nullptr;
-  }
-
-  void Learning() {
-    const Policy::Learning& learning = policy_.learning();
-    Within({"learning", "explore_share"}, learning.explore_share(), 0, 0.5);
-    if (learning.holdout_share() != 0 || !learning.holdout_depth().empty()) {
-      Refers({"learning", "holdout", "depth"}, policy_.depths(), "depth", learning.holdout_depth());
-      Within({"learning", "holdout", "share"}, learning.holdout_share(), 0, 0.5);
-      if (learning.off())
-        Fail({"learning", "holdout"}, "nothing would measure it, as learning is not enabled");
-    }
-    if (!learning.judge().empty() || learning.judge_items() != 0) Judge(learning);
-    Within({"learning", "frozen_model"}, static_cast<double>(learning.frozen_model()), 0, UINT32_MAX);
-  }
-
-  void Judge(const Policy::Learning& learning) {
-    const Path path = {"learning", "judge"};
-    Within({"learning", "judge", "items"}, learning.judge_items(), 1, kMaxStageItems);
-    Within({"learning", "judge", "share"}, learning.judge_share(), 0, 0.5);
-    bool used = false;
-    for (const auto& depth : policy_.depths()) {
-      used = used || std::ranges::count(depth.stages(), learning.judge(), &Policy::Stage::scorer) > 0;
-      if (depth.stages_size() == kMaxStages)
-        Fail(path, "it is a stage, and ", depth.name(), " has room for none");
-    }
-    if (!used) Fail(path, "no depth has a scorer ", Quote(learning.judge()));
-    if (policy_.depths_size() == kMaxDepths) Fail(path, "it counts as a depth, and there are ", kMaxDepths);
-    if (!learning.holdout_depth().empty())
-      Fail(path, "a holdout needs real outcomes, so there cannot be both");
   }
 
   void Classes() {
@@ -286,7 +195,10 @@ class Checker {
       Within({"classes", hardware.name(), "lanes"}, hardware.lanes(), 1, kMaxLanes);
       for (const auto& [scorer, speed] : hardware.speed()) {
         const Path path = {"classes", hardware.name(), "speed", scorer};
-        Refers(path, policy_.scorers(), "scorer", scorer);
+        const auto has_it = [&name = scorer](const ListedProduct& product) {
+          return Named(product.table->scorers(), name) != nullptr;
+        };
+        if (std::ranges::none_of(listed_, has_it)) Refers(path, policy_.scorers(), "scorer", scorer);
         Within(path, speed, kMinFactor, kMaxFactor);
       }
     }
@@ -352,7 +264,7 @@ class Checker {
       if (pool.count() == 0) Fail(path, "must have a host, or be left out");
       if (uint64_t{pool.first()} + pool.count() > kMaxHostNumber + 1)
         Fail(path, "host numbers end at ", kMaxHostNumber);
-      if (fault_) return;
+      if (failed()) return;
       hosts += pool.count();
     }
     if (hosts < 1 || hosts > kMaxCellHosts) {
@@ -390,21 +302,14 @@ class Checker {
     }
   }
 
-  void Pin() {
-    if (policy_.pinned_depth().empty()) {
-      if (policy_.shadow()) Fail({"shadow"}, "needs a pinned depth to serve");
-      return;
-    }
-    Refers({"pinned_depth"}, policy_.depths(), "depth", policy_.pinned_depth());
-    if (fault_) return;
-    if (const std::string* scorer = DisabledIn(*Named(policy_.depths(), policy_.pinned_depth()))) {
-      Fail({"pinned_depth"}, policy_.pinned_depth(), " needs ", *scorer, ", which is disabled");
-    }
-  }
-
   const Policy& policy_;
-  std::optional<PolicyFault> fault_;
+  std::span<const ListedProduct> listed_;
+  bool whole_;
 };
+
+absl::Status StatusOf(const std::optional<PolicyFault>& fault) {
+  return fault ? absl::InvalidArgumentError(fault->Text()) : absl::OkStatus();
+}
 
 }  // namespace
 
@@ -413,11 +318,18 @@ std::string PolicyFault::Text() const {
   return path.empty() ? cause : absl::StrCat(absl::StrJoin(path, ".", as_key), ": ", cause);
 }
 
-std::optional<PolicyFault> FindFault(const Policy& policy) { return Checker(policy).Run(); }
+std::optional<PolicyFault> FindFault(const Policy& policy, Extent extent) {
+  std::vector<ListedProduct> listed;
+  for (const auto& product : policy.products()) listed.push_back({&product});
+  return Checker(policy, listed, extent).Run();
+}
 
-absl::Status ValidatePolicy(const Policy& policy) {
-  const std::optional<PolicyFault> fault = FindFault(policy);
-  return fault ? absl::InvalidArgumentError(fault->Text()) : absl::OkStatus();
+absl::Status ValidatePolicy(const Policy& policy, Extent extent) {
+  return StatusOf(FindFault(policy, extent));
+}
+
+absl::Status ValidatePolicy(const Policy& policy, std::span<const ListedProduct> listed) {
+  return StatusOf(Checker(policy, listed, Extent::kWhole).Run());
 }
 
 bool IsName(const std::string& text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,10 @@ namespace tariff {
 
 // Limits beside those of catalog.h and routing.h.
 inline constexpr int kMaxNameLength = 63;
+inline constexpr char kNameRule[] =
+    "a name is 1 to 63 letters, digits, '_', '-' or '.', and starts with a letter or digit";
 inline constexpr int kMaxClasses = 32;
+inline constexpr int kMaxDepthsInAll = 8192;
 inline constexpr int kMaxCells = 16384;
 inline constexpr uint32_t kMaxCellHosts = 4096;
 inline constexpr uint32_t kMaxHostNumber = 999'999'999;
@@ -31,10 +35,25 @@ struct PolicyFault {
   std::string Text() const;
 };
 
-std::optional<PolicyFault> FindFault(const wire::Policy& policy);
+// A policy that is applied is a part: it may leave out products that the fleet has, and still give them
+// weights.
+enum class Extent { kWhole, kPart };
+
+struct ListedProduct {
+  const wire::Policy::Product* table = nullptr;
+  // It has already passed FindProductFault.
+  bool checked = false;
+};
+
+std::optional<PolicyFault> FindFault(const wire::Policy& policy, Extent extent = Extent::kWhole);
+// All that can be told without the fleet's settings. The fault's path begins with `path`.
+std::optional<PolicyFault> FindProductFault(const wire::Policy::Product& product,
+                                            std::vector<std::string> path = {});
 
 // Ok only if every name resolves and every number is in range.
-absl::Status ValidatePolicy(const wire::Policy& policy);
+absl::Status ValidatePolicy(const wire::Policy& policy, Extent extent = Extent::kWhole);
+// With `listed` in place of the policy's `products`.
+absl::Status ValidatePolicy(const wire::Policy& policy, std::span<const ListedProduct> listed);
 
 // Letters, digits, '_', '-' and '.', so that it is safe in a label, a path and REGION/CLASS/NUMBER.
 bool IsName(const std::string& text);

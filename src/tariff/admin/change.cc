@@ -133,6 +133,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kApplyProduct:
     case Request::kRemoveProduct:
       return EditProducts(request, policy, kept);
+    case Request::kRetire:
     case Request::EDIT_NOT_SET:
       break;
   }

@@ -87,7 +87,9 @@ SnapshotPtr Signatures::Prove(const SnapshotPtr& slice) {
   if (!tree_) tree_.emplace(*own_);
   wire::Signature signature = own_->signature();
   signature.set_other_digest(own_->packing().digest());
-  *signature.mutable_path() = tree_->PathFrom(own_->FindCell(slice->policy().cells(0).name()).value_or(0));
+  *signature.mutable_path() =
+      tree_->PathFrom(slice->leased() ? static_cast<int>(slice->state().slice_region())
+                                      : own_->FindCell(slice->policy().cells(0).name()).value_or(0));
   bare_ = slice;
   return signed_ = slice->With(std::move(signature));
 }

@@ -172,18 +172,6 @@ LaneTotals CeilingsOf(const wire::Policy& policy, const wire::Plan& plan, bool w
   return Total(policy, book);
 }
 
-LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes) {
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const wire::Policy::Region& region = policy.regions(index);
-    lanes.regions[index] *= region.budget();
-    if (region.has_budget_lanes())
-      lanes.regions[index] = std::min(lanes.regions[index], region.budget_lanes());
-  }
-  lanes.fleet *= policy.fleet_budget();
-  if (policy.has_fleet_budget_lanes()) lanes.fleet = std::min(lanes.fleet, policy.fleet_budget_lanes());
-  return lanes;
-}
-
 // The budgets, if their shares also counted the hosts that have left. The fleet may never have had all those
 // at once, so each is at most the one that `pick` takes of the budgets from before their removals.
 template <class Pick>
@@ -261,33 +249,6 @@ wire::Plan EmptyPlan(const wire::Policy& policy) {
     for (int pool = 0; pool < cell.pools_size(); ++pool) pools.add_pools();
   }
   return plan;
-}
-
-void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
-  const wire::Policy& policy = after.policy();
-  const auto name = [](const auto& item) { return item.name(); };
-  const bool same_regions = std::ranges::equal(before.policy().regions(), policy.regions(), {}, name, name);
-  wire::Plan& plan = *after.mutable_plan();
-  plan.set_planner(before.plan().planner());
-  plan.set_planner_peers(before.plan().planner_peers());
-  plan.set_fleet_price(before.plan().fleet_price());
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const int old_index = IndexOf(before.policy().regions(), policy.regions(index).name());
-    if (old_index == before.policy().regions_size()) continue;
-    const wire::Plan::Region& old = before.plan().regions(old_index);
-    wire::Plan::Region& region = *plan.mutable_regions(index) = old;
-    if (!same_regions || policy.max_abroad_share() != before.policy().max_abroad_share() ||
-        policy.has_max_abroad_share() != before.policy().has_max_abroad_share()) {
-      region.clear_routes();
-    }
-    region.clear_class_prices();
-    region.clear_baseline_yields();
-    for (const auto& hardware : policy.classes()) {
-      const int old_class = IndexOf(before.policy().classes(), hardware.name());
-      region.add_class_prices(old_class < old.class_prices_size() ? old.class_prices(old_class) : 0);
-      region.add_baseline_yields(old_class < old.baseline_yields_size() ? old.baseline_yields(old_class) : 0);
-    }
-  }
 }
 
 HostRanges<Place> RangesOf(const std::vector<Place>& places) {
@@ -536,28 +497,8 @@ Binding BindingBudgets(const wire::Policy& policy, wire::Plan plan) {
 
 }  // namespace
 
-LaneTotals AllLanes(const wire::Policy& policy) {
-  return Sum(policy, [](const Place& place) { return place.AllLanes(); });
-}
-
-LaneTotals Budgets(const wire::Policy& policy) { return BudgetsFor(policy, AllLanes(policy)); }
-
 LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan) {
   return BeforeRemovals(policy, plan, std::ranges::max);
-}
-
-// Slices hold these and are signed, so every machine must get the same bits. It does, fused or not: whole
-// numbers multiply and add up exactly, and one division is rounded the same everywhere.
-LaneTotals BudgetShares(const wire::Policy& policy) {
-  LaneTotals shares = AllLanes(policy);
-  for (int index = 0; index < policy.regions_size(); ++index) {
-    const wire::Policy::Region& region = policy.regions(index);
-    shares.regions[index] = std::min(
-        region.budget(), region.has_budget_lanes() ? region.budget_lanes() / shares.regions[index] : 1);
-  }
-  shares.fleet = std::min(policy.fleet_budget(),
-                          policy.has_fleet_budget_lanes() ? policy.fleet_budget_lanes() / shares.fleet : 1);
-  return shares;
 }
 
 LaneTotals Granted(const wire::Policy& policy, const wire::Plan& plan) {
@@ -607,7 +548,7 @@ bool MayLend(const wire::Policy& policy, const wire::Plan& plan, int cell) {
           fit(Plus(CeilingsOf(policy, plan, /*with_leavers=*/true), UnreturnedLanes(policy, plan).possible)));
 }
 
-wire::State FirstState(const wire::Policy& policy) {
+wire::State FirstStateOfCells(const wire::Policy& policy) {
   wire::State state;
   state.set_format(kStateFormat);
   state.set_version(1);
@@ -618,8 +559,9 @@ wire::State FirstState(const wire::Policy& policy) {
   return state;
 }
 
-wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
+wire::State WithPolicyOfCells(const wire::State& before, const wire::Policy& policy) {
   wire::State after = before;
+  after.clear_caps();
   after.set_version(before.version() + 1);
   *after.mutable_policy() = policy;
   wire::Plan& plan = *after.mutable_plan() = EmptyPlan(policy);

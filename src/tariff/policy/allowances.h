@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "tariff/economy/units.h"
+#include "tariff/policy/budgets.h"
+#include "tariff/policy/succession.h"
 #include "tariff/wire/state.pb.h"
 
 // Every state is made by these functions, which keep one rule: an allowance rises only while the most that
@@ -24,21 +26,6 @@ inline constexpr double kFittingLoad = 0.9;
 // Where baselines take this share of a budget, there is little to spare for moving it or for reserves.
 inline constexpr double kBusyLoad = 0.7;
 
-// Lanes kept busy.
-struct LaneTotals {
-  std::vector<double> regions;
-  double fleet = 0;
-};
-
-// Those of all the policy's hosts.
-LaneTotals AllLanes(const wire::Policy& policy);
-// The tighter of each budget's share and its lanes, in lanes and as a share.
-LaneTotals Budgets(const wire::Policy& policy);
-LaneTotals BudgetShares(const wire::Policy& policy);
-// Whether the region's budget or the fleet's is less than its hosts could spend.
-inline bool IsDivided(const wire::Policy& policy, const LaneTotals& shares, int region) {
-  return std::min(shares.regions[region], shares.fleet) < policy.host_budget();
-}
 // The budgets, if their shares also counted the hosts that have left the policy but still have holds.
 LaneTotals BudgetsWithLeavers(const wire::Policy& policy, const wire::Plan& plan);
 // The sum of the plan's allowances.
@@ -52,11 +39,11 @@ LaneTotals Ceilings(const wire::Policy& policy, const wire::Plan& plan);
 LaneTotals Committed(const wire::Policy& policy, const wire::Plan& plan);
 
 // Version 1: a region's hosts share its budget evenly, and requests are served at home.
-wire::State FirstState(const wire::Policy& policy);
+wire::State FirstStateOfCells(const wire::Policy& policy);
 
 // The version after `before`, with another valid policy. Allowances are cut to fit it, and none
 // rises, so new hosts wait for the planner. Under a divided budget, so do those that change cell.
-wire::State WithPolicy(const wire::State& before, const wire::Policy& policy);
+wire::State WithPolicyOfCells(const wire::State& before, const wire::Policy& policy);
 
 // Passes on the budgets that `after` raises, in proportion to the allowances and as far as the rule lets it,
 // so that an overload need not wait for the planner. `after` is WithPolicy(before), and yet to be stored.

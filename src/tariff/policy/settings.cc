@@ -101,6 +101,11 @@ void ListTables(const Policy::Product& product, const std::string& prefix, std::
   }
 }
 
+std::string NumberTable(const google::protobuf::Map<std::string, uint32_t>& counts) {
+  const auto pair = [](const auto& item) { return absl::StrCat(FormatKey(item.first), " = ", item.second); };
+  return absl::StrCat("{ ", Join(std::map<std::string, uint32_t>(counts.begin(), counts.end()), pair), " }");
+}
+
 std::string FormatPool(const Policy::Pool& pool) {
   if (pool.first() == 0) return absl::StrCat(FormatKey(pool.hardware()), " = ", pool.count());
   return absl::StrCat(FormatKey(pool.hardware()), " = { first = ", pool.first(), ", count = ", pool.count(),
@@ -118,6 +123,7 @@ void ListFleet(const Policy& policy, std::vector<Setting>& out) {
     out.push_back({table, "budget", FormatNumber(region.budget())});
     if (region.has_budget_lanes())
       out.push_back({table, "budget_lanes", FormatNumber(region.budget_lanes())});
+    if (!region.hosts().empty()) out.push_back({table, "hosts", NumberTable(region.hosts())});
     out.push_back({table, "gateways", absl::StrCat(region.gateways())});
     if (!region.rtt_ms().empty()) out.push_back({table, "rtt_ms", NumberTable(region.rtt_ms())});
   }

@@ -2,14 +2,21 @@
 
 #include <algorithm>
 
+#include "absl/strings/str_cat.h"
 #include "tariff/policy/digest.h"
 
 namespace tariff {
 namespace {
 
-std::string LeafOf(const Snapshot& state, int cell) {
-  return Digest(
-      {"cell", state.policy().cells(cell).SerializeAsString(), state.plan().cells(cell).SerializeAsString()});
+std::string LeafOf(const Snapshot& state, int part) {
+  if (!state.leased()) {
+    return Digest({"cell", state.policy().cells(part).SerializeAsString(),
+                   state.plan().cells(part).SerializeAsString()});
+  }
+  std::string pools;
+  for (const wire::PlannedPool& pool : state.plan().regions(part).pools())
+    absl::StrAppend(&pools, pool.pool(), "=", pool.hosts(), " ");
+  return Digest({"region", state.policy().regions(part).name(), pools});
 }
 
 // Either way round, so a path need not say on which side it runs.
@@ -17,21 +24,26 @@ std::string Join(const std::string& one, const std::string& other) {
   return Digest({"pair", std::min(one, other), std::max(one, other)});
 }
 
-// Adds what all slices share, which is everything but their one cell.
+// Adds what all slices share, which is everything but their leaf.
 std::string Crown(const Snapshot& slice, const std::string& cells) {
   wire::State shared = slice.state();
-  shared.mutable_policy()->mutable_cells()->DeleteSubrange(0, 1);
-  shared.mutable_plan()->mutable_cells()->DeleteSubrange(0, 1);
+  if (slice.leased()) {
+    shared.mutable_plan()->mutable_regions(static_cast<int>(shared.slice_region()))->clear_pools();
+    shared.clear_slice_region();
+  } else {
+    shared.mutable_policy()->mutable_cells()->DeleteSubrange(0, 1);
+    shared.mutable_plan()->mutable_cells()->DeleteSubrange(0, 1);
+  }
   return Digest({"slices", SerializeInOrder(shared), cells});
 }
 
 }  // namespace
 
 SliceTree::SliceTree(const Snapshot& whole) {
-  if (whole.policy().cells().empty()) return;
+  const int parts = whole.leased() ? whole.policy().regions_size() : whole.policy().cells_size();
   std::vector<std::string> level;
-  level.reserve(whole.policy().cells_size());
-  for (int cell = 0; cell < whole.policy().cells_size(); ++cell) level.push_back(LeafOf(whole, cell));
+  level.reserve(parts);
+  for (int part = 0; part < parts; ++part) level.push_back(LeafOf(whole, part));
   while (level.size() > 1) {
     const std::vector<std::string>& below = levels_.emplace_back(std::exchange(level, {}));
     for (size_t at = 0; at < below.size(); at += 2)
@@ -40,9 +52,9 @@ SliceTree::SliceTree(const Snapshot& whole) {
   root_ = Crown(*whole.SliceFor(0), level.front());
 }
 
-SliceTree::Path SliceTree::PathFrom(int cell) const {
+SliceTree::Path SliceTree::PathFrom(int part) const {
   Path path;
-  for (auto at = static_cast<size_t>(cell); const std::vector<std::string>& level : levels_) {
+  for (auto at = static_cast<size_t>(part); const std::vector<std::string>& level : levels_) {
     if ((at ^ 1) < level.size()) *path.Add() = level[at ^ 1];
     at /= 2;
   }
@@ -50,8 +62,7 @@ SliceTree::Path SliceTree::PathFrom(int cell) const {
 }
 
 std::string SliceTree::RootOf(const Snapshot& slice, const Path& path) {
-  if (slice.policy().cells().empty()) return Digest({"no cell"});
-  std::string cells = LeafOf(slice, 0);
+  std::string cells = LeafOf(slice, slice.leased() ? static_cast<int>(slice.state().slice_region()) : 0);
   for (const std::string& neighbour : path) cells = Join(cells, neighbour);
   return Crown(slice, cells);
 }

@@ -16,7 +16,8 @@ class SliceTree {
   explicit SliceTree(const Snapshot& whole);
 
   const std::string& root() const { return root_; }
-  Path PathFrom(int cell) const;
+  // `part` is as for Snapshot::SliceFor.
+  Path PathFrom(int part) const;
   // The root of the tree that this slice and path are from.
   static std::string RootOf(const Snapshot& slice, const Path& path);
 

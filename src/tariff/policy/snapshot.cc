@@ -3,21 +3,15 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/policy/confirmation.h"
+#include "tariff/policy/named.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
 namespace {
-
-template <class List>
-std::optional<int> FindNamed(const List& list, std::string_view name) {
-  for (int index = 0; index < list.size(); ++index) {
-    if (list[index].name() == name) return index;
-  }
-  return std::nullopt;
-}
 
 bool IsAmount(double amount) { return std::isfinite(amount) && amount >= 0; }
 
@@ -37,7 +31,8 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   };
   for (const auto& region : plan.regions()) {
     if (region.class_prices_size() != policy.classes_size() ||
-        !std::ranges::all_of(region.class_prices(), IsAmount) ||
+        !std::ranges::all_of(region.class_prices(), IsAmount) || !IsAmount(region.wish()) ||
+        !std::ranges::all_of(region.class_wishes(), IsAmount) ||
         !std::ranges::all_of(region.routes().by_segment(), are_shares) ||
         (region.routes().has_otherwise() && !are_shares(region.routes().otherwise())) ||
         !std::ranges::all_of(region.routes().if_lost(), are_shares) ||
@@ -64,6 +59,8 @@ absl::Status Check(const wire::State& state, const Packing& packing, const Snaps
   if (!earlier || !packing.HasPolicyOf(earlier->packing())) {
     if (absl::Status valid = ValidatePolicy(state.policy()); !valid.ok()) return valid;
   }
+  if (std::cmp_greater_equal(state.slice_region(), state.policy().regions_size()))
+    return absl::InvalidArgumentError("the slice is for a region that the policy lacks");
   if (PlanFitsPolicy(state.plan(), state.policy())) return absl::OkStatus();
   return absl::InvalidArgumentError("the plan does not fit the policy");
 }
@@ -100,6 +97,10 @@ void EnterInHistory(wire::State& state, const std::string& author, const std::st
 
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number) {
   return absl::StrCat(View(region), "/", View(hardware), "/", number);
+}
+
+std::string HostName(std::string_view region, std::string_view hardware, std::string_view name) {
+  return absl::StrCat(View(region), "/", View(hardware), "/", View(name));
 }
 
 absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr& earlier) {
@@ -158,11 +159,12 @@ Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<c
                : std::make_shared<Pipelines>(*policy, earlier != nullptr ? &earlier->pipelines() : nullptr)),
       deadline(FromMillis(policy->deadline_ms())),
       budget_shares(BudgetShares(*policy)),
+      cap_lanes(CapLanes(*policy)),
       drained(policy->drained().begin(), policy->drained().end()),
       region_cells(policy->regions_size()) {
   for (int cell = 0; cell < policy->cells_size(); ++cell) {
     cells[policy->cells(cell).name()] = cell;
-    cell_regions.push_back(FindNamed(policy->regions(), policy->cells(cell).region()).value_or(0));
+    cell_regions.push_back(PlaceOf(policy->regions(), policy->cells(cell).region()).value_or(0));
     region_cells[cell_regions.back()].push_back(cell);
   }
 }
@@ -173,11 +175,11 @@ std::string Snapshot::Record() const {
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
-  return FindNamed(policy().regions(), name);
+  return PlaceOf(policy().regions(), name);
 }
 
 std::optional<int> Snapshot::FindClass(std::string_view name) const {
-  return FindNamed(policy().classes(), name);
+  return PlaceOf(policy().classes(), name);
 }
 
 std::optional<int> Snapshot::FindCell(std::string_view name) const {
@@ -234,7 +236,25 @@ double Snapshot::Allowance(Seat seat, uint32_t number) const {
   return std::ranges::count(pool.excluded(), number) > 0 ? 0 : pool.allowance();
 }
 
+std::optional<double> Snapshot::Cap::FloorOf(std::string_view matcher) const {
+  const auto entry = std::ranges::find(floors->entries(), matcher, &wire::Floors::Entry::matcher);
+  return entry == floors->entries().end() ? std::nullopt : std::optional(entry->floor());
+}
+
+std::optional<Snapshot::Cap> Snapshot::CapAt(int scope) const {
+  const std::optional<double> lanes = index_->cap_lanes[scope];
+  if (!lanes || !leased()) return std::nullopt;
+  const std::string_view region =
+      scope < policy().regions_size() ? policy().regions(scope).name() : std::string_view();
+  const auto found = std::ranges::find(state_->caps(), region, &wire::Cap::region);
+  // A state from before leases lists none.
+  const wire::Cap& cap = found == state_->caps().end() ? wire::Cap::default_instance() : *found;
+  return Cap{Version{cap.since()}, *lanes, &cap.floors()};
+}
+
 bool Snapshot::DividesBudgets() const {
+  if (leased())
+    return std::ranges::any_of(index_->cap_lanes, [](const auto& lanes) { return lanes.has_value(); });
   return std::min(index_->budget_shares.fleet, std::ranges::min(index_->budget_shares.regions)) <
          policy().host_budget();
 }
@@ -245,36 +265,59 @@ bool Snapshot::IsCellDrained(int cell) const {
   return IsDrained(policy().cells(cell).name()) || IsDrained(policy().cells(cell).region());
 }
 
-SnapshotPtr Snapshot::SliceFor(int cell) const {
+void Snapshot::CutCell(int cell, wire::State& slice) const {
+  // Hosts need it only to judge loans.
+  if (DividesBudgets()) slice.mutable_change()->set_version(state_->change().version());
+  wire::Policy& part = *slice.mutable_policy();
+  part.set_fleet_budget(index_->budget_shares.fleet);
+  for (int index = 0; index < policy().regions_size(); ++index) {
+    part.mutable_regions(index)->set_budget(index_->budget_shares.regions[index]);
+    part.mutable_regions(index)->clear_budget_lanes();
+    const double withheld = plan().regions(index).withheld();
+    if (withheld > 0 && IsWithholding(plan()))
+      slice.mutable_plan()->mutable_regions(index)->set_withheld(withheld);
+  }
+  *part.add_cells() = policy().cells(cell);
+  *slice.mutable_plan()->add_cells() = plan().cells(cell);
+}
+
+void Snapshot::CutRegion(int region, wire::State& slice) const {
+  slice.set_slice_region(region);
+  wire::Policy& part = *slice.mutable_policy();
+  part.set_fleet_budget(policy().fleet_budget());
+  if (policy().has_fleet_budget_lanes()) part.set_fleet_budget_lanes(policy().fleet_budget_lanes());
+  for (const wire::Cap& whole : state_->caps()) {
+    wire::Cap& cap = *slice.add_caps();
+    cap.set_region(whole.region());
+    cap.set_since(whole.since());
+  }
+  slice.mutable_plan()->set_former_deadline_ms(plan().former_deadline_ms());
+  for (const wire::PlannedPool& whole : plan().regions(region).pools()) {
+    wire::PlannedPool& pool = *slice.mutable_plan()->mutable_regions(region)->add_pools();
+    pool.set_pool(whole.pool());
+    pool.set_hosts(whole.hosts());
+  }
+}
+
+SnapshotPtr Snapshot::SliceFor(int region_or_cell) const {
   wire::State slice;
   slice.set_format(kStateFormat);
   slice.set_version(state_->version());
   slice.set_fleet(state_->fleet());
   slice.set_slice(true);
-  // Hosts need it only to judge loans.
-  if (DividesBudgets()) slice.mutable_change()->set_version(state_->change().version());
   wire::Policy& part = *slice.mutable_policy();
   part.set_deadline_ms(policy().deadline_ms());
   part.set_host_budget(policy().host_budget());
-  part.set_fleet_budget(index_->budget_shares.fleet);
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   if (policy().has_learning()) *part.mutable_learning() = policy().learning();
   *part.mutable_products() = policy().products();
   *part.mutable_classes() = policy().classes();
-  for (int index = 0; index < policy().regions_size(); ++index) {
-    wire::Policy::Region& region = *part.add_regions() = policy().regions(index);
-    region.set_budget(index_->budget_shares.regions[index]);
-    region.clear_budget_lanes();
-  }
+  *part.mutable_regions() = policy().regions();
   *part.mutable_price_floors() = policy().price_floors();
-  *part.add_cells() = policy().cells(cell);
-  for (const auto& region : plan().regions()) {
-    wire::Plan::Region& planned = *slice.mutable_plan()->add_regions();
-    *planned.mutable_class_prices() = region.class_prices();
-    if (region.withheld() > 0 && IsWithholding(plan())) planned.set_withheld(region.withheld());
-  }
-  *slice.mutable_plan()->add_cells() = plan().cells(cell);
+  for (const auto& region : plan().regions())
+    *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
+  leased() ? CutRegion(region_or_cell, slice) : CutCell(region_or_cell, slice);
   return SnapshotPtr(
       new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr, {}, index_->pipelines));
 }

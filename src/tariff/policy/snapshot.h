@@ -24,8 +24,9 @@ using SnapshotPtr = std::shared_ptr<const Snapshot>;
 // Makes a version that no operator asked for an entry of the history.
 void EnterInHistory(wire::State& state, const std::string& author, const std::string& summary);
 
-// REGION/CLASS/NUMBER.
+// REGION/CLASS/NAME, where the name may be a number.
 std::string HostName(std::string_view region, std::string_view hardware, uint32_t number);
+std::string HostName(std::string_view region, std::string_view hardware, std::string_view name);
 
 Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_region);
 
@@ -36,6 +37,17 @@ class Snapshot {
   struct Seat {
     int cell = 0;
     int pool = 0;
+  };
+
+  // A divided budget of a policy without cells.
+  struct Cap {
+    Version since{};
+    double lanes = 0;
+    // Never null. A slice has no entries.
+    const wire::Floors* floors = nullptr;
+
+    // As a share of the cap, if the matcher is listed.
+    std::optional<double> FloorOf(std::string_view matcher) const;
   };
 
   // An earlier version saves work, and is needed for packed bytes that are abridged.
@@ -83,6 +95,10 @@ class Snapshot {
   // The share of its lane time that a host may spend.
   double Allowance(Seat seat, uint32_t number) const;
   const LaneTotals& budget_shares() const { return index_->budget_shares; }
+  // Whether the policy has no cells, so that the fleet forms itself and its budgets are leased.
+  bool leased() const { return policy().cells().empty(); }
+  std::optional<Cap> RegionCap(int region) const { return CapAt(region); }
+  std::optional<Cap> FleetCap() const { return CapAt(policy().regions_size()); }
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
   // Whether the policy drains this name itself.
@@ -90,8 +106,9 @@ class Snapshot {
   // Whether it drains the cell or the cell's region.
   bool IsCellDrained(int cell) const;
 
-  // What the hosts of one cell need. It is signed, so see slice_tree.h before changing it.
-  SnapshotPtr SliceFor(int cell) const;
+  // What the hosts of one region need or, if there are cells, of one cell. It is signed, so see slice_tree.h
+  // before changing it.
+  SnapshotPtr SliceFor(int region_or_cell) const;
 
  private:
   // What follows from the policy alone. Versions with the same policy share it.
@@ -104,6 +121,7 @@ class Snapshot {
     std::shared_ptr<const Pipelines> pipelines;
     Duration deadline;
     LaneTotals budget_shares;
+    std::vector<std::optional<double>> cap_lanes;
     absl::flat_hash_map<std::string, int> cells;
     absl::flat_hash_set<std::string> drained;
     std::vector<int> cell_regions;
@@ -112,6 +130,10 @@ class Snapshot {
 
   Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,
            wire::Signature signature = {}, std::shared_ptr<const Pipelines> pipelines = nullptr);
+
+  std::optional<Cap> CapAt(int scope) const;
+  void CutCell(int cell, wire::State& slice) const;
+  void CutRegion(int region, wire::State& slice) const;
 
   std::shared_ptr<const wire::State> state_;
   Packing packing_;

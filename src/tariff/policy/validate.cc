@@ -55,7 +55,7 @@ class Places {
     }
   };
 
-  explicit Places(const Policy& policy) {
+  explicit Places(const Policy& policy) : policy_(policy) {
     for (const auto& region : policy.regions()) names_.insert(region.name());
     for (const auto& cell : policy.cells()) {
       names_.insert(cell.name());
@@ -72,6 +72,7 @@ class Places {
   bool Has(const std::string& name) const {
     if (names_.contains(name)) return true;
     const std::vector<absl::string_view> parts = absl::StrSplit(name, '/');
+    if (policy_.cells().empty()) return MayRun(parts);
     uint32_t number = 0;
     // Nodes compare names as text, so 007 is not 7.
     if (parts.size() != 3 || !absl::SimpleAtoi(parts[2], &number) || absl::StrCat(number) != parts[2])
@@ -82,6 +83,15 @@ class Places {
   }
 
  private:
+  // Only the running fleet knows its hosts' names and its cells' labels.
+  bool MayRun(const std::vector<absl::string_view>& parts) const {
+    if (!IsName(std::string(parts.back()))) return false;
+    return parts.size() == 1 ||
+           (parts.size() == 3 && Named(policy_.regions(), std::string(parts[0])) != nullptr &&
+            Named(policy_.classes(), std::string(parts[1])) != nullptr);
+  }
+
+  const Policy& policy_;
   absl::flat_hash_set<absl::string_view> names_;
   std::vector<Range> ranges_;
 };
@@ -209,6 +219,12 @@ class Checker : FaultFinder {
       Share({"regions", region.name(), "budget"}, region.budget());
       if (region.has_budget_lanes()) Lanes({"regions", region.name(), "budget_lanes"}, region.budget_lanes());
       Within({"regions", region.name(), "gateways"}, region.gateways(), 0, kMaxFactor);
+      for (const auto& [hardware, hosts] : region.hosts()) {
+        const Path path = {"regions", region.name(), "hosts", hardware};
+        Refers(path, policy_.classes(), "class", hardware);
+        Within(path, hosts, 0, kMaxFactor);
+        if (!policy_.cells().empty()) Fail(path, "the policy's cells already count the hosts; remove them");
+      }
       for (const auto& [other, trip] : region.rtt_ms()) {
         const Path path = {"regions", region.name(), "rtt_ms", other};
         Refers(path, policy_.regions(), "region", other);

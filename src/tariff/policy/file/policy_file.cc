@@ -34,10 +34,11 @@ void ReadClass(const Value& entry, Policy::HardwareClass& hardware) {
 }
 
 void ReadRegion(const Value& entry, double host_budget, Policy::Region& region) {
-  entry.AllowOnly({"budget", "budget_lanes", "gateways", "rtt_ms"});
+  entry.AllowOnly({"budget", "budget_lanes", "hosts", "gateways", "rtt_ms"});
   region.set_name(entry.key());
   region.set_budget(entry["budget"].Number(host_budget));
   if (const Value lanes = entry["budget_lanes"]) region.set_budget_lanes(lanes.Number());
+  for (const Value& hosts : entry["hosts"].Members()) (*region.mutable_hosts())[hosts.key()] = hosts.Count();
   region.set_gateways(entry["gateways"].Count(kDefaultGateways));
   ReadNumbers(entry["rtt_ms"], *region.mutable_rtt_ms());
 }

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "tariff/wire/policy.pb.h"
+
+namespace tariff {
+
+// Lanes kept busy.
+struct LaneTotals {
+  std::vector<double> regions;
+  double fleet = 0;
+};
+
+// How many hosts of a class the policy expects in a region.
+uint32_t ExpectedHosts(const wire::Policy& policy, int region, int hardware);
+// The lanes of all those hosts.
+LaneTotals AllLanes(const wire::Policy& policy);
+// The tighter of each budget's share and its lanes: in lanes for these hosts or the expected ones, and as a
+// share.
+LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes);
+LaneTotals Budgets(const wire::Policy& policy);
+LaneTotals BudgetShares(const wire::Policy& policy);
+// Whether the region's budget or the fleet's is less than its hosts could spend.
+inline bool IsDivided(const wire::Policy& policy, const LaneTotals& shares, int region) {
+  return std::min(shares.regions[region], shares.fleet) < policy.host_budget();
+}
+
+// By region, and last for the fleet: the lanes of each budget that is a cap. One is if it is stated in lanes,
+// or is a share below the host budget. Hosts keep any other by themselves, however many start.
+std::vector<std::optional<double>> CapLanes(const wire::Policy& policy);
+
+}  // namespace tariff

@@ -1,0 +1,82 @@
+#include "tariff/policy/succession.h"
+
+#include <algorithm>
+
+#include "tariff/policy/allowances.h"
+#include "tariff/policy/budgets.h"
+#include "tariff/policy/named.h"
+#include "tariff/policy/snapshot.h"
+#include "tariff/policy/validate.h"
+
+namespace tariff {
+namespace {
+
+void CarryCaps(const wire::State& before, wire::State& after) {
+  after.clear_caps();
+  const wire::Policy& policy = after.policy();
+  const std::vector<std::optional<double>> lanes = CapLanes(policy);
+  for (int scope = 0; scope <= policy.regions_size(); ++scope) {
+    if (!lanes[scope]) continue;
+    wire::Cap& cap = *after.add_caps();
+    if (scope < policy.regions_size()) cap.set_region(policy.regions(scope).name());
+    cap.set_since(after.version());
+    const auto old = std::ranges::find(before.caps(), cap.region(), &wire::Cap::region);
+    if (old != before.caps().end()) cap = *old;
+  }
+}
+
+}  // namespace
+
+void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
+  const wire::Policy& policy = after.policy();
+  const auto name = [](const auto& item) { return item.name(); };
+  const bool same_regions = std::ranges::equal(before.policy().regions(), policy.regions(), {}, name, name);
+  wire::Plan& plan = *after.mutable_plan();
+  plan.set_planner(before.plan().planner());
+  plan.set_planner_peers(before.plan().planner_peers());
+  plan.set_epoch(before.plan().epoch());
+  plan.set_fleet_price(before.plan().fleet_price());
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    const std::optional<int> old_index = PlaceOf(before.policy().regions(), policy.regions(index).name());
+    if (!old_index) continue;
+    const wire::Plan::Region& old = before.plan().regions(*old_index);
+    wire::Plan::Region& region = *plan.mutable_regions(index) = old;
+    if (!same_regions || policy.max_abroad_share() != before.policy().max_abroad_share() ||
+        policy.has_max_abroad_share() != before.policy().has_max_abroad_share()) {
+      region.clear_routes();
+    }
+    region.clear_class_prices();
+    region.clear_baseline_yields();
+    region.clear_class_wishes();
+    for (const auto& hardware : policy.classes()) {
+      const int old_class = PlaceOf(before.policy().classes(), hardware.name()).value_or(kMaxClasses);
+      region.add_class_prices(old_class < old.class_prices_size() ? old.class_prices(old_class) : 0);
+      region.add_baseline_yields(old_class < old.baseline_yields_size() ? old.baseline_yields(old_class) : 0);
+      if (!old.class_wishes().empty())
+        region.add_class_wishes(old_class < old.class_wishes_size() ? old.class_wishes(old_class) : 0);
+    }
+  }
+}
+
+wire::State FirstState(const wire::Policy& policy) {
+  if (!policy.cells().empty()) return FirstStateOfCells(policy);
+  wire::State none;
+  none.set_format(kStateFormat);
+  return WithPolicy(none, policy);
+}
+
+wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
+  if (!policy.cells().empty()) return WithPolicyOfCells(before, policy);
+  wire::State after = before;
+  after.set_version(before.version() + 1);
+  *after.mutable_policy() = policy;
+  wire::Plan& plan = *after.mutable_plan() = {};
+  for (int region = 0; region < policy.regions_size(); ++region)
+    plan.add_regions()->mutable_class_prices()->Resize(policy.classes_size(), 0);
+  plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
+  CarryPricesAndRoutes(before, after);
+  CarryCaps(before, after);
+  return after;
+}
+
+}  // namespace tariff

@@ -70,6 +70,34 @@ void UnpackVersion(benchmark::State& state) {
 }
 BENCHMARK(UnpackVersion)->Arg(kCells)->Arg(10 * kCells)->Unit(benchmark::kMicrosecond);
 
+// A version of 150 products like Fennel's, the first of which has this deadline.
+SnapshotPtr ManyProducts(double deadline_ms) {
+  wire::State state = WholeFleet()->state();
+  wire::Policy& policy = *state.mutable_policy();
+  for (int index = 101; index < 250; ++index)
+    (*policy.add_products() = TopLevelProduct(policy)).set_name(absl::StrCat("product", index));
+  policy.mutable_products(0)->set_deadline_ms(deadline_ms);
+  return Snapshot::Make(state).value();
+}
+
+// What such a version costs a router and a host: with 0 a plan, and with 1 an edit of one product.
+void UnpackProducts(benchmark::State& state) {
+  const SnapshotPtr before = ManyProducts(40);
+  const SnapshotPtr next = ManyProducts(40 + static_cast<double>(state.range(0)));
+  const std::string bytes = next->packing().abridged() + (state.range(0) > 0 ? next->packing().cells() : "");
+  while (state.KeepRunning()) benchmark::DoNotOptimize(Snapshot::Unpack(bytes, before).value());
+}
+BENCHMARK(UnpackProducts)->Arg(0)->Arg(1)->Unit(benchmark::kMicrosecond);
+
+void ReadSliceWithProducts(benchmark::State& state) {
+  const SnapshotPtr before = ManyProducts(40)->SliceFor(0);
+  const SnapshotPtr next = ManyProducts(40 + static_cast<double>(state.range(0)))->SliceFor(0);
+  wire::State slice;
+  slice.ParseFromString(next->bytes() + (state.range(0) > 0 ? next->packing().cells() : ""));
+  while (state.KeepRunning()) benchmark::DoNotOptimize(Snapshot::Make(slice, before).value());
+}
+BENCHMARK(ReadSliceWithProducts)->Arg(0)->Arg(1)->Unit(benchmark::kMicrosecond);
+
 void BuildSliceTree(benchmark::State& state) {
   const SnapshotPtr fleet = WholeFleet(static_cast<int>(state.range(0)));
   while (state.KeepRunning()) benchmark::DoNotOptimize(SliceTree(*fleet));

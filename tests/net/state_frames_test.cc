@@ -4,8 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/random.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/slice_tree.h"
 #include "tariff/wire/packed.pb.h"
 
 namespace tariff {
@@ -110,6 +112,56 @@ TEST(StateFrames, AWholeStateInASliceFrameIsRefusedAndSpoilsNoLaterCopy) {
   End end;
   EXPECT_TRUE(absl::IsDataLoss(end.Read(sent->bytes(), kSliceFrame).status()));
   EXPECT_EQ(End().Write(end.Read(End().Write(sent)).value()), End().Write(sent));
+}
+
+// The first product has this deadline.
+SnapshotPtr ManyProducts(uint64_t version, double deadline_ms = 20) {
+  wire::State state = ManyCells(version, 0)->state();
+  wire::Policy& policy = *state.mutable_policy();
+  for (uint64_t index = 100; index < 250; ++index) {
+    wire::Policy::Product& product = *policy.add_products() = TopLevelProduct(policy);
+    product.set_name(absl::StrCat("p", index, "-", Random::Mix(index)));
+  }
+  policy.mutable_products(0)->set_deadline_ms(deadline_ms);
+  return Snapshot::Make(state).value();
+}
+
+TEST(StateFrames, ProductsCrossALinkOnlyWhenTheyChange) {
+  for (const uint8_t type : {kStateFrame, kSliceFrame}) {
+    End one;
+    End other;
+    std::vector<size_t> sizes;
+    std::vector<SnapshotPtr> read;
+    for (const SnapshotPtr& whole :
+         {ManyProducts(1), ManyProducts(2), ManyProducts(3, 30), ManyProducts(4)}) {
+      const SnapshotPtr sent = type == kSliceFrame ? whole->SliceFor(0) : whole;
+      const std::string body = one.Write(sent);
+      sizes.push_back(body.size());
+      read.push_back(other.Read(body, type).value());
+      EXPECT_EQ(read.back()->bytes(), sent->bytes());
+      EXPECT_EQ(read.back()->pipelines().all().size(), 151U);
+      EXPECT_EQ(read.back()->pipelines().shortest_deadline(), whole->pipelines().shortest_deadline());
+      EXPECT_EQ(End().Read(body, type).ok(), whole->version() != Version{2});
+    }
+    EXPECT_LT(3 * sizes[1], sizes[0]);
+    EXPECT_NE(read[2]->pipelines().all()[1], read[0]->pipelines().all()[1]);
+    EXPECT_EQ(read[3]->pipelines().all()[2], read[0]->pipelines().all()[2]);
+  }
+}
+
+TEST(StateFrames, WhatIsSignedCoversTheProducts) {
+  const SnapshotPtr real = ManyProducts(1);
+  const SnapshotPtr other = ManyProducts(1, 30);
+  EXPECT_NE(real->packing().digest(), other->packing().digest());
+  EXPECT_NE(SliceTree(*real).root(), SliceTree(*other).root());
+  EXPECT_TRUE(absl::IsDataLoss(End().Read(real->packing().abridged() + other->packing().cells()).status()));
+  EXPECT_TRUE(absl::IsDataLoss(
+      End().Read(real->SliceFor(0)->bytes() + other->SliceFor(0)->packing().cells(), kSliceFrame).status()));
+}
+
+TEST(StateFrames, AReleaseWithoutProductsWouldRefuseThem) {
+  EXPECT_NE(Packing::OutlineIn(ManyProducts(1)->Record()).value().format(), kStateFormat);
+  EXPECT_NE(ManyProducts(1)->SliceFor(0)->state().format(), kStateFormat);
 }
 
 }  // namespace

@@ -14,6 +14,13 @@ constexpr size_t kKeptInAll = 5;
 uint64_t CellsOf(const SnapshotPtr& snapshot) { return snapshot->packing().cells_digest(); }
 const std::string& DigestOf(const SnapshotPtr& snapshot) { return snapshot->packing().digest(); }
 
+// One with those cells, or else the latest, which likely has all but one of the products.
+SnapshotPtr BaseIn(const std::deque<SnapshotPtr>& known, uint64_t cells) {
+  const auto base = std::ranges::find(known, cells, CellsOf);
+  if (base != known.end()) return *base;
+  return known.empty() ? nullptr : known.front();
+}
+
 // To be appended to the bytes of such a message.
 template <class Message>
 std::string SignatureField(const Snapshot& snapshot) {
@@ -25,7 +32,13 @@ std::string SignatureField(const Snapshot& snapshot) {
 }  // namespace
 
 void StateFrames::Remember(const SnapshotPtr& snapshot) {
-  if (snapshot->state().slice() || std::ranges::count(recent_, DigestOf(snapshot), DigestOf) > 0) return;
+  if (snapshot->state().slice()) {
+    if (!snapshot->packing().products()) return;
+    std::erase_if(slices_, [&](const SnapshotPtr& slice) { return CellsOf(slice) == CellsOf(snapshot); });
+    slices_.push_front(snapshot);
+    return slices_.resize(std::min(slices_.size(), kKeptInAll));
+  }
+  if (std::ranges::count(recent_, DigestOf(snapshot), DigestOf) > 0) return;
   recent_.push_front(snapshot);
   if (recent_.size() <= kKeptVersions) return;
   const auto older = recent_.begin() + kKeptVersions;
@@ -34,20 +47,23 @@ void StateFrames::Remember(const SnapshotPtr& snapshot) {
 }
 
 void StateFrames::Append(std::string& out, const SnapshotPtr& snapshot, uint64_t& peer_cells) {
-  if (snapshot->state().slice())
-    return AppendFrame(out, kSliceFrame, snapshot->bytes() + SignatureField<wire::State>(*snapshot));
   Remember(snapshot);
   const Packing& packing = snapshot->packing();
   const bool has_cells = std::exchange(peer_cells, packing.cells_digest()) == packing.cells_digest();
-  const std::string body = packing.abridged() + SignatureField<wire::PackedState>(*snapshot);
-  AppendFrame(out, kStateFrame, has_cells ? body : body + packing.cells());
+  const bool slice = snapshot->state().slice();
+  const std::string body = slice ? snapshot->bytes() + SignatureField<wire::State>(*snapshot)
+                                 : packing.abridged() + SignatureField<wire::PackedState>(*snapshot);
+  AppendFrame(out, slice ? kSliceFrame : kStateFrame, has_cells ? body : body + packing.cells());
 }
 
 absl::StatusOr<SnapshotPtr> StateFrames::Read(uint8_t type, std::string_view body, uint64_t& peer_cells) {
   if (type == kSliceFrame) {
-    absl::StatusOr<SnapshotPtr> slice = Snapshot::Parse(body);
-    if (slice.ok() && !(*slice)->state().slice()) return absl::DataLossError("its frame has the wrong type");
-    return slice;
+    wire::State slice;
+    if (!slice.ParseFromArray(body.data(), static_cast<int>(body.size())))
+      return absl::DataLossError("the bytes are not a state");
+    if (!slice.slice()) return absl::DataLossError("its frame has the wrong type");
+    peer_cells = Packing::CellsDigestIn(slice);
+    return Snapshot::Make(std::move(slice), BaseIn(slices_, peer_cells));
   }
   const absl::StatusOr<uint64_t> cells = Packing::CellsDigestIn(body);
   if (!cells.ok()) return cells.status();
@@ -62,8 +78,7 @@ absl::StatusOr<SnapshotPtr> StateFrames::Read(uint8_t type, std::string_view bod
                ? known
                : known->With(rest.signature());
   }
-  const auto base = std::ranges::find(recent_, *cells, CellsOf);
-  return Snapshot::Unpack(body, base == recent_.end() ? nullptr : *base);
+  return Snapshot::Unpack(body, BaseIn(recent_, *cells));
 }
 
 }  // namespace tariff

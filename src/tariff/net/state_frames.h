@@ -15,7 +15,7 @@ inline constexpr uint8_t kStateFrame = 0x12;
 
 // Each version crosses every link between routers, ahead of the requests that wait there. So a whole state
 // travels packed, without the cells if the peer has those, and a node unpacks it only once. A host's slice is
-// small enough as it is.
+// small enough as it is, once it too leaves out the products that the peer has.
 class StateFrames {
  public:
   // `peer_cells` is the digest of the cells that the link's other end has, or 0. These keep it up to date.
@@ -33,6 +33,8 @@ class StateFrames {
   // The latest first: two versions, since copies of one keep coming while the next follows, and then only
   // those with other cells.
   std::deque<SnapshotPtr> recent_;
+  // Likewise, the latest with each set of products.
+  std::deque<SnapshotPtr> slices_;
 };
 
 }  // namespace tariff

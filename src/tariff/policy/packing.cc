@@ -39,19 +39,6 @@ bool Parse(std::string_view bytes, google::protobuf::Message& message) {
   return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()));
 }
 
-std::optional<std::string> Inflate(std::string_view deflated) {
-  if (deflated.size() < kSizeBytes) return std::nullopt;
-  uint32_t stated = 0;
-  const Bytef* stream = io::CodedInputStream::ReadLittleEndian32FromArray(
-      reinterpret_cast<const Bytef*>(deflated.data()), &stated);
-  if (stated > kMaxUnpackedBytes) return std::nullopt;
-  std::string bytes(stated, 0);
-  uLongf size = stated;
-  const int result =
-      uncompress(reinterpret_cast<Bytef*>(bytes.data()), &size, stream, deflated.size() - kSizeBytes);
-  return result == Z_OK && size == stated ? std::optional(std::move(bytes)) : std::nullopt;
-}
-
 // Returns the remainder's bytes.
 std::optional<std::string> Open(std::string_view bytes, wire::PackedState& packed,
                                 wire::Remainder& remainder) {
@@ -244,6 +231,24 @@ std::shared_ptr<const std::string> CellsField(std::string deflated) {
   return std::make_shared<const std::string>(field.SerializeAsString());
 }
 
+template <class Message>
+std::string PackField(const ProductPack& products) {
+  Message field;
+  field.set_product_pack(products.deflated());
+  return field.SerializeAsString();
+}
+
+uint64_t Joint(uint64_t cells_digest, const std::string& products_digest) {
+  return products_digest.empty() ? cells_digest : DigestOf(absl::StrCat(cells_digest, products_digest));
+}
+
+// `policy` is on an arena, which then keeps the tables alive.
+void Borrow(const ProductPackPtr& products, wire::Policy& policy) {
+  google::protobuf::Arena::Create<ProductPackPtr>(policy.GetArena(), products);
+  for (const ProductPack::Table& table : products->tables())
+    policy.mutable_products()->UnsafeArenaAddAllocated(const_cast<wire::Policy::Product*>(table.get()));
+}
+
 }  // namespace
 
 std::string SerializeInOrder(const google::protobuf::Message& message) {
@@ -267,10 +272,37 @@ std::string Deflate(std::string_view bytes) {
   return deflated;
 }
 
-Packing::Packing(wire::State& state, const Packing* before) {
+std::optional<std::string> Inflate(std::string_view deflated) {
+  if (deflated.size() < kSizeBytes) return std::nullopt;
+  uint32_t stated = 0;
+  const Bytef* stream = io::CodedInputStream::ReadLittleEndian32FromArray(
+      reinterpret_cast<const Bytef*>(deflated.data()), &stated);
+  if (stated > kMaxUnpackedBytes) return std::nullopt;
+  std::string bytes(stated, 0);
+  uLongf size = stated;
+  const int result =
+      uncompress(reinterpret_cast<Bytef*>(bytes.data()), &size, stream, deflated.size() - kSizeBytes);
+  return result == Z_OK && size == stated ? std::optional(std::move(bytes)) : std::nullopt;
+}
+
+Packing::Packing(ProductPackPtr products) : products_(std::move(products)) {}
+
+uint64_t Packing::cells_digest() const {
+  return products_ ? Joint(cells_digest_, products_->digest()) : cells_digest_;
+}
+
+std::string Packing::cells() const {
+  if (!products_) return cells_ ? *cells_ : "";
+  return cells_ ? *cells_ + PackField<wire::PackedState>(*products_) : PackField<wire::State>(*products_);
+}
+
+Packing::Packing(wire::State& state, const Packing* before)
+    : products_(ProductPack::Of(state.policy(), before != nullptr ? before->products_ : nullptr)) {
+  google::protobuf::RepeatedPtrField<wire::Policy::Product> products;
   wire::Policy policy;
   wire::Plan plan;
   const auto swap_large_parts = [&] {
+    products.Swap(state.mutable_policy()->mutable_products());
     policy.mutable_cells()->Swap(state.mutable_policy()->mutable_cells());
     plan.mutable_cells()->Swap(state.mutable_plan()->mutable_cells());
     plan.mutable_holds()->Swap(state.mutable_plan()->mutable_holds());
@@ -292,6 +324,12 @@ Packing::Packing(wire::State& state, const Packing* before) {
   packed.set_format(kPackedFormat);
   packed.set_version(state.version());
   packed.set_cells_digest(cells_digest_);
+  if (products_) {
+    packed.set_products_digest(products_->digest());
+    // This puts them under the signature.
+    remainder.mutable_state()->set_products_digest(products_->digest());
+    remainder.mutable_state()->set_format(kProductsApartFormat);
+  }
   const std::string rest = SerializeInOrder(remainder);
   packed.set_remainder(Deflate(rest));
   digest_ = Digest({strong_cells_digest_, rest});
@@ -302,8 +340,10 @@ Packing::Packing(wire::State& state, const Packing* before) {
 absl::StatusOr<uint64_t> Packing::CellsDigestIn(std::string_view bytes) {
   wire::PackedState packed;
   if (!Parse(bytes, packed) || packed.format() != kPackedFormat) return Damaged();
-  return packed.cells_digest();
+  return Joint(packed.cells_digest(), packed.products_digest());
 }
+
+uint64_t Packing::CellsDigestIn(const wire::State& slice) { return Joint(0, slice.products_digest()); }
 
 absl::StatusOr<wire::State> Packing::OutlineIn(std::string_view bytes) {
   wire::PackedState packed;
@@ -321,10 +361,16 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
   state = remainder.state();
   *state.mutable_signature() = packed.signature();
   if (state.version() != packed.version() || state.slice() || state.policy().cells_size() > 0 ||
-      state.plan().cells_size() > 0 || state.plan().holds_size() > 0)
+      state.plan().cells_size() > 0 || state.plan().holds_size() > 0 || state.policy().products_size() > 0 ||
+      state.products_digest() != packed.products_digest())
     return Damaged();
+  absl::StatusOr<ProductPackPtr> products = ProductPack::Read(packed.products_digest(), packed.product_pack(),
+                                                              base != nullptr ? base->products_ : nullptr);
+  if (!products.ok()) return products.status();
+  if (*products && state.format() == kProductsApartFormat) state.set_format(kStateFormat);
+  state.clear_products_digest();
 
-  Packing packing;
+  Packing packing(*std::move(products));
   packing.cells_digest_ = packed.cells_digest();
   packing.settings_ = SerializeInOrder(state.policy());
   if (base != nullptr && base->cells_digest_ == packed.cells_digest()) {
@@ -344,10 +390,12 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
     packing.cells_ = CellsField(packed.cells());
     packing.strong_cells_digest_ = Digest({*cells});
   }
+  if (packing.products_ && &state.policy() != policy) Borrow(packing.products_, *state.mutable_policy());
   if (!UnpackPlan(remainder, state)) return Damaged();
   UnpackNames(state);
   packing.digest_ = Digest({packing.strong_cells_digest_, *rest});
   packed.clear_cells();
+  packed.clear_product_pack();
   packed.clear_signature();
   packing.abridged_ = packed.SerializeAsString();
   return packing;

@@ -51,13 +51,30 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
                              [](const auto& hold) { return hold.hosts().count() <= kMaxCellHosts; });
 }
 
+std::span<const ProductPack::Table> TablesIn(const Packing& packing) {
+  return packing.products() ? packing.products()->tables() : std::span<const ProductPack::Table>();
+}
+
+std::vector<ListedProduct> Listed(const Packing& packing, const SnapshotPtr& earlier) {
+  std::vector<ListedProduct> listed;
+  for (const ProductPack::Table& table : TablesIn(packing))
+    listed.push_back({table.get(), earlier && std::ranges::count(TablesIn(earlier->packing()), table) > 0});
+  return listed;
+}
+
+std::shared_ptr<const Pipelines> MakePipelines(const wire::Policy& policy, const Packing& packing,
+                                               const SnapshotPtr& earlier) {
+  return std::make_shared<Pipelines>(policy, TablesIn(packing), earlier ? &earlier->pipelines() : nullptr);
+}
+
 absl::Status Check(const wire::State& state, const Packing& packing, const SnapshotPtr& earlier) {
-  if (state.format() != kStateFormat) {
+  if (state.format() != (state.slice() && packing.products() ? kProductsApartFormat : kStateFormat)) {
     return absl::FailedPreconditionError(
         absl::StrCat("the state has format ", state.format(), ", and this release reads ", kStateFormat));
   }
   if (!earlier || !packing.HasPolicyOf(earlier->packing())) {
-    if (absl::Status valid = ValidatePolicy(state.policy()); !valid.ok()) return valid;
+    if (absl::Status valid = ValidatePolicy(state.policy(), Listed(packing, earlier)); !valid.ok())
+      return valid;
   }
   if (std::cmp_greater_equal(state.slice_region(), state.policy().regions_size()))
     return absl::InvalidArgumentError("the slice is for a region that the policy lacks");
@@ -106,8 +123,17 @@ std::string HostName(std::string_view region, std::string_view hardware, std::st
 absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr& earlier) {
   wire::Signature signature = TakeSignature(state);
   const bool fits = PlanFitsPolicy(state.plan(), state.policy());
-  Packing packing =
-      fits && !state.slice() ? Packing(state, earlier ? &earlier->packing_ : nullptr) : Packing();
+  Packing packing;
+  if (state.slice()) {
+    absl::StatusOr<ProductPackPtr> products = ProductPack::Read(
+        state.products_digest(), state.product_pack(), earlier ? earlier->packing_.products() : nullptr);
+    if (!products.ok()) return products.status();
+    state.clear_product_pack();
+    packing = Packing(*std::move(products));
+  } else {
+    packing = fits ? Packing(state, earlier ? &earlier->packing_ : nullptr)
+                   : Packing(ProductPack::Of(state.policy(), nullptr));
+  }
   if (absl::Status valid = Check(state, packing, earlier); !valid.ok()) return valid;
   return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(state)), std::move(packing),
                                   earlier, std::move(signature)));
@@ -141,8 +167,9 @@ Snapshot::Snapshot(std::shared_ptr<const wire::State> state, Packing packing, co
       packing_(std::move(packing)),
       index_(earlier && packing_.HasPolicyOf(earlier->packing_)
                  ? earlier->index_
-                 : std::make_shared<Index>(std::shared_ptr<const wire::Policy>(state_, &state_->policy()),
-                                           std::move(pipelines), earlier.get())),
+                 : std::make_shared<Index>(
+                       std::shared_ptr<const wire::Policy>(state_, &state_->policy()),
+                       pipelines ? std::move(pipelines) : MakePipelines(policy(), packing_, earlier))),
       signature_(std::move(signature)) {}
 
 SnapshotPtr Snapshot::With(wire::Signature signature) const {
@@ -151,12 +178,9 @@ SnapshotPtr Snapshot::With(wire::Signature signature) const {
   return copy;
 }
 
-Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<const Pipelines> made,
-                       const Snapshot* earlier)
+Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<const Pipelines> made)
     : policy(std::move(of)),
-      pipelines(
-          made ? std::move(made)
-               : std::make_shared<Pipelines>(*policy, earlier != nullptr ? &earlier->pipelines() : nullptr)),
+      pipelines(std::move(made)),
       deadline(FromMillis(policy->deadline_ms())),
       budget_shares(BudgetShares(*policy)),
       cap_lanes(CapLanes(*policy)),
@@ -171,7 +195,9 @@ Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<c
 
 std::string Snapshot::Record() const {
   constexpr size_t kMostPlainBytes = 128 << 10;
-  return state_->ByteSizeLong() <= kMostPlainBytes ? bytes() : packing_.abridged() + packing_.cells();
+  return !packing_.products() && state_->ByteSizeLong() <= kMostPlainBytes
+             ? bytes()
+             : packing_.abridged() + packing_.cells();
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
@@ -311,15 +337,18 @@ SnapshotPtr Snapshot::SliceFor(int region_or_cell) const {
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   if (policy().has_learning()) *part.mutable_learning() = policy().learning();
-  *part.mutable_products() = policy().products();
+  if (packing_.products()) {
+    slice.set_format(kProductsApartFormat);
+    slice.set_products_digest(packing_.products()->digest());
+  }
   *part.mutable_classes() = policy().classes();
   *part.mutable_regions() = policy().regions();
   *part.mutable_price_floors() = policy().price_floors();
   for (const auto& region : plan().regions())
     *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
   leased() ? CutRegion(region_or_cell, slice) : CutCell(region_or_cell, slice);
-  return SnapshotPtr(
-      new Snapshot(std::make_shared<wire::State>(std::move(slice)), {}, nullptr, {}, index_->pipelines));
+  return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)),
+                                  Packing(packing_.products()), nullptr, {}, index_->pipelines));
 }
 
 }  // namespace tariff

@@ -16,8 +16,6 @@
 
 namespace tariff {
 
-inline constexpr uint32_t kStateFormat = 1;
-
 class Snapshot;
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
 
@@ -50,7 +48,8 @@ class Snapshot {
     std::optional<double> FloorOf(std::string_view matcher) const;
   };
 
-  // An earlier version saves work, and is needed for packed bytes that are abridged.
+  // An earlier version saves work, and is needed for packed bytes that are abridged, and a slice without its
+  // pack.
   static absl::StatusOr<SnapshotPtr> Make(wire::State state, const SnapshotPtr& earlier = nullptr);
   static absl::StatusOr<SnapshotPtr> Unpack(std::string_view packed, const SnapshotPtr& earlier);
   static absl::StatusOr<SnapshotPtr> Parse(std::string_view bytes);
@@ -64,8 +63,8 @@ class Snapshot {
   const PipelinePtr& pipeline() const { return pipelines().all().front(); }
   const Catalog& catalog() const { return pipeline()->catalog(); }
   std::string bytes() const { return SerializeInOrder(*state_); }
-  // Neither is for a slice. The store's record is packed only if it is large, so that release 0.1.0 reads
-  // the others.
+  // Neither is for a slice. The store's record is packed only if it is large or lists products, so that
+  // release 0.1.0 reads the others.
   std::string Record() const;
   const Packing& packing() const { return packing_; }
   // It travels beside the state, and is in none of those bytes. Empty if there is none.
@@ -113,9 +112,7 @@ class Snapshot {
  private:
   // What follows from the policy alone. Versions with the same policy share it.
   struct Index {
-    // Without pipelines, it makes them, and keeps those of `earlier` that have not changed.
-    Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<const Pipelines> made,
-          const Snapshot* earlier);
+    Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<const Pipelines> made);
 
     std::shared_ptr<const wire::Policy> policy;
     std::shared_ptr<const Pipelines> pipelines;

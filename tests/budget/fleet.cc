@@ -427,7 +427,8 @@ void Fleet::StepHost(size_t id) {
           link != matcher.hosts.end() && link->second.session != session->id())
         matcher.lender.Aim(Clock(to), link->second.session, 0, 0);
       matcher.hosts[id] = {session->id(), Clock(to)};
-      Send(to, id, [this, id, deposit = matcher.lender.OnSession(Clock(to), *session)] {
+      matcher.lender.OnSession(Clock(to), *session);
+      Send(to, id, [this, id, deposit = matcher.lender.Deposit(Clock(to), session->id())] {
         nodes_[id].host->spender.OnDeposit(deposit);
       });
     });

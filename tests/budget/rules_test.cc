@@ -49,7 +49,8 @@ class LeaseRules : public testing::Test {
   // Returns the host's session.
   uint64_t Beat(Spender& host, Lender& matcher) {
     const wire::Session session = host.Show(now_).value();
-    host.OnDeposit(matcher.OnSession(now_, session));
+    matcher.OnSession(now_, session);
+    host.OnDeposit(matcher.Deposit(now_, session.id()));
     matcher.Aim(now_, session.id(), 1, kCap);
     return session.id();
   }
@@ -331,6 +332,19 @@ TEST_F(LeaseRules, AnIdleHostKeepsWhatAccruedUnlessItsPartWasLentMeanwhile) {
   EXPECT_EQ(step.lapse, lapse);
   EXPECT_EQ(step.gap, 2);
   EXPECT_EQ(step.lanes, kCap);
+}
+
+TEST_F(LeaseRules, AHostThatWasLongSilentNeedsNoPlannerToReturn) {
+  now_ += 2 * kEscrowTerm;
+  Report(a_, giver_);
+  EXPECT_EQ(a_.Lease(now_, Beat(host_, a_), kSublease).lanes(), kCap / 2);
+}
+
+TEST_F(LeaseRules, ASessionThatLayUnreadShortensNoSublease) {
+  const wire::Session late = host_.Show(now_).value();
+  now_ += 2 * kSublease;
+  a_.OnSession(now_, late);
+  EXPECT_GT(FromStamp(a_.Lease(now_, session_, kSublease).until_us()), now_ + kSublease - 1ms);
 }
 
 TEST_F(LeaseRules, MalformedMessagesGiveNothingAway) {

@@ -66,8 +66,8 @@ double Lender::Pool(Time now) const {
   return pool;
 }
 
-double Lender::Limit(Time now, const Session& session) const {
-  double limit = now < session.escrow_until() ? Within(session.most, session.lanes) : 0;
+double Lender::Reach(Time now, const Session& session) const {
+  double limit = now < session.escrow_until() ? session.lanes : 0;
   for (size_t s = 0; s < kScopes; ++s) {
     const Scope& scope = scopes_[s];
     if (scope.holder)
@@ -82,6 +82,25 @@ double Lender::Part(uint64_t session) const {
   return known == sessions_.end() ? 0 : known->second.part;
 }
 
+double Lender::Reach(Time now, uint64_t session) const {
+  const auto known = sessions_.find(session);
+  return known == sessions_.end() ? 0 : Reach(now, known->second);
+}
+
+Time Lender::LeasedUntil(uint64_t session) const {
+  const auto known = sessions_.find(session);
+  return known == sessions_.end() ? kLongAgo : known->second.until;
+}
+
+// Without a planner, a session that was forgotten could not be admitted again.
+Time Lender::EndOf(Time now, const Session& session) const {
+  for (size_t s = 0; s < kScopes; ++s) {
+    const std::optional<Holder>& holder = scopes_[s].holder;
+    if (holder && session.admitted[s] && !holder->Connected(now) && !holder->AdmitsAll()) return kNever;
+  }
+  return std::max(session.escrow_until(), session.until);
+}
+
 void Lender::Raise(Time now, Session& session, double part) {
   if (part <= session.part + kRounding) return;
   session.shortfall.Add(now, session.lanes - session.part, now + NoShorter(kWindow));
@@ -91,13 +110,12 @@ void Lender::Raise(Time now, Session& session, double part) {
 
 void Lender::Update(Time now) {
   if (now < update_at_) return;
-  std::erase_if(sessions_, [&](const auto& named) {
-    return now >= std::max(named.second.escrow_until(), named.second.until);
-  });
+  std::erase_if(sessions_, [&](const auto& named) { return now >= EndOf(now, named.second); });
   const double pool = Pool(now);
   std::vector<Claim> claims;
   claims.reserve(sessions_.size());
-  for (const auto& [id, session] : sessions_) claims.push_back({session.weight, 0, Limit(now, session)});
+  for (const auto& [id, session] : sessions_)
+    claims.push_back({session.weight, 0, Within(session.most, Reach(now, session))});
   const std::vector<double> aims = Divide(pool, claims);
 
   update_at_ = now < opens_at() ? opens_at() : kNever;
@@ -114,7 +132,7 @@ void Lender::Update(Time now) {
     const double count = std::max(session.part, session.leased.At(now));
     room -= count;
     wanted += std::max(0.0, *aim++ - count);
-    const Time ends = now < session.escrow_until() ? session.escrow_until() : session.until;
+    const Time ends = now < session.escrow_until() ? session.escrow_until() : EndOf(now, session);
     update_at_ = std::min({update_at_, ends, session.leased.NextFall(now, session.part + kRounding)});
   }
   if (room < -kRounding) return;
@@ -164,7 +182,7 @@ void Lender::OnEnded(Time now, const wire::Session& message) {
   }
 }
 
-wire::Deposit Lender::OnSession(Time now, const wire::Session& message) {
+void Lender::OnSession(Time now, const wire::Session& message) {
   OnEnded(now, message);
   Update(now);
   const auto [known, added] = sessions_.try_emplace(message.id());
@@ -178,7 +196,10 @@ wire::Deposit Lender::OnSession(Time now, const wire::Session& message) {
     holdings_at_ = std::min(holdings_at_, now);
   }
   if (now >= session.escrow_until()) update_at_ = now;
-  session.echo = {FromStamp(message.sent_us()), now};
+  session.heard_at = now;
+  const Echo echo{FromStamp(message.sent_us()), now};
+  if (now >= session.echo.heard_at + kSilence || echo.Translate(now) >= session.echo.Translate(now))
+    session.echo = echo;
   for (const wire::Escrow& escrow : message.escrows()) {
     const std::optional<size_t> s = Find(escrow.cap());
     if (!s || session.admitted[*s] || !scopes_[*s].holder->OnEscrow(now, escrow, started_, leased_until_))
@@ -187,15 +208,20 @@ wire::Deposit Lender::OnSession(Time now, const wire::Session& message) {
     if (escrow.usual_subleases()) predecessors_longest_ = std::min(predecessors_longest_, kUsualSublease);
     update_at_ = now;
   }
+}
 
+wire::Deposit Lender::Deposit(Time now, uint64_t session) const {
   wire::Deposit deposit;
-  deposit.set_session(message.id());
-  deposit.set_until_us(session.echo.Translate(session.escrow_until()));
+  const auto known = sessions_.find(session);
+  if (known == sessions_.end()) return deposit;
+  const Session& host = known->second;
+  deposit.set_session(session);
+  deposit.set_until_us(host.echo.Translate(host.escrow_until()));
   for (size_t s = 0; s < kScopes; ++s) {
-    if (!scopes_[s].holder || !session.admitted[s]) continue;
+    if (!scopes_[s].holder || !host.admitted[s]) continue;
     wire::Escrow& escrow = *deposit.add_escrows();
     *escrow.mutable_cap() = IdOf(s);
-    scopes_[s].holder->Deposit(session.echo, escrow);
+    scopes_[s].holder->Deposit(host.echo, escrow);
     escrow.set_usual_subleases(longest_ <= kUsualSublease &&
                                now >= std::max(opens_at(), unusual_changed_at_ + kLongestSublease));
   }

@@ -54,8 +54,9 @@ class Lender {
   std::vector<wire::Holding> Holdings(Time now);
   void OnGrant(Time now, const wire::Grant& grant);
 
-  // Returns the answer.
-  wire::Deposit OnSession(Time now, const wire::Session& message);
+  void OnSession(Time now, const wire::Session& message);
+  // What the host is to keep in escrow.
+  wire::Deposit Deposit(Time now, uint64_t session) const;
   // For the message of a host that has left.
   void OnEnded(Time now, const wire::Session& message);
   // The pool is divided by weight, and `most` is in lanes. A resting host has no weight. A silent one has
@@ -66,6 +67,10 @@ class Lender {
   // In lanes: all that it can lend, and what is set aside for one host.
   double Pool(Time now) const;
   double Part(uint64_t session) const;
+  // The most lanes that the planner lets it set aside for that host.
+  double Reach(Time now, uint64_t session) const;
+  // When the host's last sublease ends.
+  Time LeasedUntil(uint64_t session) const;
 
   // Call Update and Holdings then. Any other call may move it.
   Time NextWake() const {
@@ -84,6 +89,8 @@ class Lender {
   };
   struct Session {
     uint32_t lanes = 0;
+    Time heard_at = kLongAgo;
+    // Of the recent message that came quickest. One that lay unread would shorten every sublease.
     Echo echo;
     // The first holding that listed it.
     uint64_t listed_in = 0;
@@ -102,7 +109,7 @@ class Lender {
     Time until = kLongAgo;
     int64_t until_us = Stamp(kLongAgo);
 
-    Time escrow_until() const { return echo.heard_at + kEscrowTerm; }
+    Time escrow_until() const { return heard_at + kEscrowTerm; }
   };
 
   // Until then, a predecessor's subleases may run.
@@ -110,8 +117,9 @@ class Lender {
   // The scope that it names, if that is current.
   std::optional<size_t> Find(const wire::CapId& cap) const;
   wire::CapId IdOf(size_t scope) const;
-  // In lanes: the most that it may be leased.
-  double Limit(Time now, const Session& session) const;
+  double Reach(Time now, const Session& session) const;
+  // When it is to be forgotten, unless it is heard again.
+  Time EndOf(Time now, const Session& session) const;
   void Raise(Time now, Session& session, double part);
   wire::Holding Show(Time now, size_t scope) const;
 

@@ -1,1 +1,1 @@
-tariff_library(tariff_host tariff_cost tariff_mesh)
+tariff_library(tariff_host tariff_budget tariff_cost tariff_mesh)

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tariff/matcher/crew.h"
+
+// Which hosts spend a matcher's budget. A host on a thin share cannot finish deep work by its deadline, so
+// each pool's lanes go to a crew, and its other hosts rest. All amounts are in lanes kept busy.
+namespace tariff {
+
+struct CrewPool {
+  // Its weight in dividing the budget. Pools with none take what the others cannot spend, the dearest first.
+  double wish = 0;
+  double price = 0;
+  // What one host of its crew should get.
+  double best = 0;
+};
+
+struct CrewHost {
+  int pool = 0;
+  // What it has, and the most that it could spend.
+  double share = 0;
+  double most = 0;
+  Fitness fitness = Fitness::kOut;
+  // It was out a moment ago, and may soon be again.
+  bool returned = false;
+  // Its sublease still runs, so nobody else could use its share yet. If it is out, it may only have stalled.
+  bool leased = false;
+  // It was in the last crew.
+  bool member = false;
+};
+
+// The shares to head for. Moving a share idles it, so a crew stands until it is far from the best size. Slow
+// hosts get only what no fit one can spend.
+std::vector<double> FormCrews(double lanes, std::span<const CrewHost> hosts, std::span<const CrewPool> pools);
+
+// Takes `wanted` back towards the present shares until the step idles at most `most_idle`. Returns what it
+// idles.
+double LimitStep(double lanes, double most_idle, std::span<const CrewHost> hosts, std::span<double> wanted);
+
+}  // namespace tariff

@@ -1,0 +1,97 @@
+#include "tariff/matcher/crews.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "tariff/economy/random.h"
+
+namespace tariff {
+namespace {
+
+using testing::DoubleNear;
+using testing::Pointwise;
+
+std::vector<CrewHost> Fit(size_t count) { return {count, CrewHost{.most = 1, .fitness = Fitness::kFit}}; }
+
+auto Are(const std::vector<double>& shares) { return Pointwise(DoubleNear(1e-9), shares); }
+
+double Sum(const std::vector<double>& shares) { return std::reduce(shares.begin(), shares.end()); }
+
+int64_t Working(const std::vector<double>& shares) {
+  return std::ssize(shares) - std::ranges::count(shares, 0.0);
+}
+
+TEST(Crews, StandUntilTheyAreFarFromTheBestSize) {
+  std::vector<CrewHost> hosts = Fit(20);
+  const auto form = [&](double lanes) {
+    const std::vector<double> shares = FormCrews(lanes, hosts, {{CrewPool{.wish = 1, .best = 0.3}}});
+    for (size_t index = 0; index < hosts.size(); ++index) hosts[index].member = shares[index] > 0;
+    return Working(shares);
+  };
+  EXPECT_EQ(form(3), 10);
+  EXPECT_EQ(form(3.6), 10);
+  EXPECT_EQ(form(2.5), 10);
+  EXPECT_EQ(form(2.1), 7);
+  EXPECT_EQ(form(6), 16);
+}
+
+TEST(Crews, APoolThatThePlanClosesComesBeforeSlowHosts) {
+  std::vector<CrewHost> hosts = Fit(4);
+  hosts[1].fitness = Fitness::kSlow;
+  hosts[2].pool = 1;
+  hosts[3].pool = 2;
+  const std::vector<CrewPool> pools{{1, 3, 1}, {0, 1, 1}, {0, 2, 1}};
+  EXPECT_THAT(FormCrews(0.5, hosts, pools), Are({0.5, 0, 0, 0}));
+  EXPECT_THAT(FormCrews(1.5, hosts, pools), Are({1, 0, 0, 0.5}));
+  EXPECT_THAT(FormCrews(3.5, hosts, pools), Are({1, 0.5, 1, 1}));
+}
+
+TEST(Crews, AHostThatIsOutKeepsItsShareOnlyWhileItsSubleaseRuns) {
+  std::vector<CrewHost> hosts = Fit(2);
+  hosts[0] = {.share = 0.4, .most = 1, .leased = true};
+  EXPECT_THAT(FormCrews(0.8, hosts, {{CrewPool{.wish = 1}}}), Are({0.4, 0.4}));
+  hosts[0].leased = false;
+  EXPECT_THAT(FormCrews(0.8, hosts, {{CrewPool{.wish = 1}}}), Are({0, 0.8}));
+}
+
+TEST(Crews, AHostThatHasJustReturnedRestsUnlessItIsNeeded) {
+  std::vector<CrewHost> hosts = Fit(2);
+  hosts[0].returned = true;
+  EXPECT_THAT(FormCrews(1, hosts, {{CrewPool{.wish = 1}}}), Are({0, 1}));
+  EXPECT_THAT(FormCrews(1.2, hosts, {{CrewPool{.wish = 1}}}), Are({0.6, 0.6}));
+}
+
+TEST(Crews, GetAllThatTheyCanSpendAndAStepIdlesNoMoreThanItMay) {
+  Random random(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::vector<CrewPool> pools(3);
+    for (CrewPool& pool : pools)
+      pool = {std::max(0.0, random.Uniform() - 0.3), random.Uniform(), random.Uniform()};
+    std::vector<CrewHost> hosts(random.Next() % 12);
+    double room = 0;
+    double held = 0;
+    for (CrewHost& host : hosts) {
+      host.pool = static_cast<int>(random.Next() % 3);
+      room += host.most = random.Uniform();
+      held += host.share = host.most * random.Uniform();
+      host.fitness = random.Next() % 4 == 0 ? Fitness::kSlow : Fitness::kFit;
+      for (bool* flag : {&host.returned, &host.leased, &host.member}) *flag = random.Next() % 2 == 0;
+    }
+    const double lanes = held + random.Uniform();
+    std::vector<double> shares = FormCrews(lanes, hosts, pools);
+    ASSERT_NEAR(Sum(shares), std::min(lanes, room), 1e-6) << round;
+    LimitStep(lanes, 0.2, hosts, shares);
+    ASSERT_NEAR(Sum(shares), std::min(lanes, room), 1e-6) << round;
+    double idle = 0;
+    for (size_t index = 0; index < hosts.size(); ++index) {
+      ASSERT_LE(shares[index], hosts[index].most + 1e-9) << round;
+      idle += hosts[index].leased ? std::max(0.0, hosts[index].share - shares[index]) : 0;
+    }
+    ASSERT_LE(idle, 0.2 + 1e-6) << round;
+  }
+}
+
+}  // namespace
+}  // namespace tariff

@@ -38,7 +38,7 @@ class CarriedOver : public testing::Test {
  protected:
   // An estimate that leaves out `best`.
   CarriedOver() {
-    work_.set_layout(before_->catalog().layout());
+    work_.set_layout(before_->pipelines().Named("")->id());
     for (const float gain : {0.F, 0.5F, 0.5F}) work_.add_gain(gain);
     for (const float cost : {2.F, 7.F}) work_.add_item_cost_us(cost);
   }
@@ -49,11 +49,11 @@ class CarriedOver : public testing::Test {
 };
 
 TEST_F(CarriedOver, WorkKeepsItsFiguresAndItsFixedDepthByName) {
-  layouts_.Remember(before_->catalog());
   work_.set_fixed_depth(1);
   const SnapshotPtr after = With(kTopFirst, absl::StrCat(kBest, kTrial, kWide));
-  layouts_.CarryOver(*after->pipeline(), work_);
-  EXPECT_EQ(work_.layout(), after->catalog().layout());
+  layouts_.Remember(before_->pipelines(), after->pipelines());
+  layouts_.PipelineFor(after->pipelines(), work_);
+  EXPECT_EQ(work_.layout(), after->pipelines().Named("")->id());
   EXPECT_THAT(work_.gain(), ElementsAre(0, 0.5, 0.5, 0.5));
   EXPECT_THAT(work_.item_cost_us(), ElementsAre(7, 2));
   EXPECT_EQ(work_.fixed_depth(), 3);
@@ -61,16 +61,46 @@ TEST_F(CarriedOver, WorkKeepsItsFiguresAndItsFixedDepthByName) {
 }
 
 TEST_F(CarriedOver, ADepthThatWasLeftOutGainsNothingWhenItsParentGoes) {
-  layouts_.Remember(before_->catalog());
-  layouts_.CarryOver(*With(kLightFirst, std::string(kBest))->pipeline(), work_);
+  const SnapshotPtr after = With(kLightFirst, std::string(kBest));
+  layouts_.Remember(before_->pipelines(), after->pipelines());
+  layouts_.PipelineFor(after->pipelines(), work_);
   EXPECT_THAT(work_.gain(), ElementsAre(0, 0));
 }
 
 TEST_F(CarriedOver, WorkOfASkippedVersionBuysOnlyThePin) {
   work_.set_fixed_depth(1);
-  layouts_.CarryOver(*With(kLightFirst, absl::StrCat(kTrial, kWide, kBest), "wide")->pipeline(), work_);
+  layouts_.PipelineFor(With(kLightFirst, absl::StrCat(kTrial, kWide, kBest), "wide")->pipelines(), work_);
   EXPECT_THAT(work_.gain(), ElementsAre(0, 0, 0, 0));
   EXPECT_EQ(work_.fixed_depth(), 2);
+}
+
+// Forty products like `like`'s only one.
+Pipelines Many(const Snapshot& like) {
+  wire::Policy policy = like.policy();
+  for (int number = 10; number < 50; ++number) {
+    wire::Policy::Product& product = *policy.add_products() = TopLevelProduct(like.policy());
+    product.set_name(absl::StrCat("p", number));
+  }
+  return {policy, nullptr};
+}
+
+TEST_F(CarriedOver, AnEditOfEveryProductAtOnceLosesNoEstimate) {
+  const Pipelines before = Many(*before_);
+  const Pipelines after = Many(*With(kTopFirst, absl::StrCat(kWide, kBest)));
+  layouts_.Remember(before, after);
+  for (const PipelinePtr& pipeline : before.all()) {
+    wire::Work work = work_;
+    work.set_layout(pipeline->id());
+    work.mutable_request()->set_product(pipeline->name());
+    EXPECT_EQ(layouts_.PipelineFor(after, work), after.Named(pipeline->name()));
+    EXPECT_THAT(work.item_cost_us(), ElementsAre(7, 2));
+  }
+}
+
+TEST_F(CarriedOver, WorkOfAProductThatHasGoneFollowsNoOther) {
+  work_.set_layout(Many(*before_).Named("p10")->id());
+  work_.mutable_request()->set_product("p10");
+  EXPECT_EQ(layouts_.PipelineFor(before_->pipelines(), work_), nullptr);
 }
 
 }  // namespace

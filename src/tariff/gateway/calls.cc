@@ -71,7 +71,7 @@ Peer* Calls::ByPlan(Time now, Inquiry& call) {
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
   auto& call = static_cast<Inquiry&>(request);
   if (!home_ || call.reason == v1::Refusal::OVER_SHARE || DeniesCopy(now, call)) return nullptr;
-  parts_.mesh.CarryOver(*call.message.mutable_work());
+  if (!parts_.mesh.PipelineFor(*call.message.mutable_work())) return nullptr;
   call.message.mutable_work()->set_entry_region(*home_);
   const Duration time_left = call.due - now;
   const Duration deadline = dispatcher_.DeadlineOf(call);

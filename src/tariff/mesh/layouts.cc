@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
 
 namespace tariff {
@@ -9,7 +11,9 @@ namespace {
 
 using Figures = google::protobuf::RepeatedField<float>;
 
-constexpr size_t kRemembered = 16;
+// Beyond one for each product.
+constexpr ptrdiff_t kRemembered = 16;
+constexpr size_t kQuotedBytes = 64;
 
 Figures Gains(const Catalog& from, const Catalog& to, const Figures& gains) {
   Figures carried;
@@ -63,18 +67,37 @@ int FixedDepth(const Catalog* from, const Pipeline& pipeline, uint32_t depth) {
 
 }  // namespace
 
-void Layouts::Remember(const Catalog& former) {
-  if (std::ranges::count(former_, former.layout(), &Catalog::layout) > 0) return;
-  if (former_.size() == kRemembered) former_.erase(former_.begin());
-  former_.push_back(former);
+std::string UnknownProduct(std::string_view name) {
+  if (name.empty()) return "the request names no product, and the policy has no product 'default'";
+  return absl::StrCat("the policy has no product '", absl::CEscape(std::string(name.substr(0, kQuotedBytes))),
+                      "'");
+}
+
+void Layouts::Remember(const Pipelines& former, const Pipelines& current) {
+  if (&former == &current) return;
+  for (const PipelinePtr& pipeline : former.all()) {
+    if (!current.WithLayout(pipeline->id()) && Find(pipeline->id()) == nullptr) former_.push_back(pipeline);
+  }
+  const auto excess = std::ssize(former_) - kRemembered - std::ssize(current.all());
+  if (excess > 0) former_.erase(former_.begin(), former_.begin() + excess);
+}
+
+const Catalog* Layouts::Find(uint64_t layout) const {
+  const auto found = std::ranges::find(former_, layout, &Pipeline::id);
+  return found == former_.end() ? nullptr : &(*found)->catalog();
+}
+
+const PipelinePtr& Layouts::PipelineFor(const Pipelines& current, wire::Work& work) const {
+  if (const PipelinePtr& same = current.WithLayout(work.layout())) return same;
+  const PipelinePtr& named = current.Named(work.request().product());
+  if (named) CarryOver(*named, work);
+  return named;
 }
 
 void Layouts::CarryOver(const Pipeline& pipeline, wire::Work& work) const {
   const Catalog& to = pipeline.catalog();
-  if (work.layout() == to.layout()) return;
-  const auto found = std::ranges::find(former_, work.layout(), &Catalog::layout);
-  const Catalog* from =
-      found != former_.end() && Fit(*found, work.gain(), work.item_cost_us()) ? &*found : nullptr;
+  const Catalog* from = Find(work.layout());
+  if (from != nullptr && !Fit(*from, work.gain(), work.item_cost_us())) from = nullptr;
   if (work.has_fixed_depth()) work.set_fixed_depth(FixedDepth(from, pipeline, work.fixed_depth()));
   if (work.has_study()) CarryStudy(from, to, *work.mutable_study());
   if (from != nullptr) {

@@ -162,7 +162,7 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (doubts_.contains(link)) return WaitBehind(now, link, std::move(message));
 
   if (message.has_work()) ++peer.received;
-  if (message.has_work() && snapshot_) CarryOver(*message.mutable_work());
+  if (message.has_work() && snapshot_) PipelineFor(*message.mutable_work());
   if (message.has_reply() || message.has_beat()) peer.loss = network_.Loss(link);
   if (message.has_reply()) peer.clock.Observe(now, message.reply().sent_us());
   // A host answers in its own name only.
@@ -306,9 +306,8 @@ void MeshRole::TakeState(Time now, Peer& peer, SnapshotPtr snapshot) {
   const bool declined = self_.kind() != wire::Hello::COORDINATOR && self_.kind() != wire::Hello::HOST &&
                         DivergesFrom(*snapshot, tip());
   // That peer's work follows it, though another has brought a newer one.
-  if ((declined || snapshot->version() < version()) &&
-      snapshot->catalog().layout() != snapshot_->catalog().layout())
-    layouts_.Remember(snapshot->catalog());
+  if (declined || snapshot->version() < version())
+    layouts_.Remember(snapshot->pipelines(), snapshot_->pipelines());
   if (!declined) OnPeerState(now, std::move(snapshot));
 }
 
@@ -321,8 +320,7 @@ void MeshRole::Adopt(Time now, SnapshotPtr snapshot) {
       if (!RefuseStranger(now, peers_[place]->link, peers_[place]->hello.fleet())) ++place;
     }
   }
-  if (snapshot_ && snapshot_->catalog().layout() != snapshot->catalog().layout())
-    layouts_.Remember(snapshot_->catalog());
+  if (snapshot_) layouts_.Remember(snapshot_->pipelines(), snapshot->pipelines());
   snapshot_ = std::move(snapshot);
   if (!snapshot_->state().slice()) *self_.mutable_tip() = TipOf(snapshot_->state());
   adopted_at_ = now;

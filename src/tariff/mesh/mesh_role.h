@@ -71,8 +71,11 @@ class MeshRole : public virtual Role {
   Version version() const { return snapshot_ ? snapshot_->version() : Version{}; }
   // Of that version. A host's is of the latest that a matcher has described.
   const wire::LineageTip& tip() const { return self_.tip(); }
-  // Makes work that has waited here follow snapshot(), as work that arrives already does.
-  void CarryOver(wire::Work& work) const { layouts_.CarryOver(*snapshot_->pipeline(), work); }
+  // Its product's in snapshot(), or null if that has gone. Work that has waited here is made to follow it, as
+  // work that arrives already does.
+  const PipelinePtr& PipelineFor(wire::Work& work) const {
+    return layouts_.PipelineFor(snapshot_->pipelines(), work);
+  }
 
   // The links, for the role and its parts.
   void Send(const Peer& peer, wire::Message&& message) { network_.Send(peer.link, std::move(message)); }

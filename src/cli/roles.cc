@@ -91,13 +91,19 @@ void AddGateway(CLI::App& app, const lab::Parts& parts) {
 void AddMatcher(CLI::App& app, const lab::Parts& parts) {
   const auto flags = std::make_shared<MatcherOptions>();
   flags->make = std::cref(parts.matcher);
-  CLI::App& command = AddRole(app, "matcher", "Feed one cell's hosts", Kind::kRouter,
+  CLI::App& command = AddRole(app, "matcher", "Feed some of a region's hosts", Kind::kRouter,
                               [flags](Node& node, const NodeOptions&) { return RunMatcher(node, *flags); });
-  command.add_option("--cell", flags->role.cell, "Its cell in the policy")->check(Utf8Text())->required();
+  command.add_option("--region", flags->role.region, "Its region; by default its coordinators'")
+      ->check(Utf8Text());
+  command.add_option("--name", flags->role.name, "A name that no other matcher has; by default its address")
+      ->check(Utf8Text());
+  command.add_option("--cell", flags->role.cell, "A label to drain it by, or its cell in the policy")
+      ->check(Utf8Text());
   command.add_option("--seat", flags->role.seat, "0 for the cell's owner, 1 for its standby")
       ->check(CLI::Range(0, 1))
-      ->required();
-  AddAddress(command, "--listen", flags->listen, "Where the policy says that it is")->required();
+      ->needs("--cell");
+  AddAddress(command, "--listen", flags->listen, "Where to accept hosts and gateways")->required();
+  AddAddress(command, "--advertise", flags->role.advertise, "Where they reach it; by default --listen");
   AddAddresses(command, "--coordinators", flags->role.coordinators, "Its region's coordinators")->required();
   command.add_option("--decisions", flags->decisions, "Where to write sampled decisions, as JSON lines")
       ->type_name("FILE");

@@ -22,7 +22,10 @@ constexpr int kGatewaysAPeriod = 250;
 wire::Hello HelloOf(const MatcherConfig& config) {
   wire::Hello hello;
   hello.set_kind(wire::Hello::MATCHER);
-  hello.set_name(config.cell + "/" + std::to_string(config.seat));
+  hello.set_name(config.cell.empty() ? config.advertise : config.cell + "/" + std::to_string(config.seat));
+  if (!config.name.empty()) hello.set_name(config.name);
+  hello.set_region(config.region);
+  hello.set_address(config.advertise);
   hello.set_cell(config.cell);
   hello.set_seat(config.seat);
   return hello;

@@ -20,6 +20,13 @@ struct Decision {
 };
 
 struct MatcherConfig {
+  // If empty, that of its first coordinator.
+  std::string region;
+  // HOST:PORT at which hosts and gateways reach it.
+  std::string advertise;
+  // No other matcher has it, and it outlasts restarts. If empty, CELL/SEAT, or without a cell `advertise`.
+  std::string name;
+  // Its cell in the policy. If that lists none, only a label by which it can be drained.
   std::string cell;
   // 0 for the cell's owner, 1 for its standby.
   uint32_t seat = 0;

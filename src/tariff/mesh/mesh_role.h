@@ -103,6 +103,8 @@ class MeshRole : public virtual Role {
   const std::vector<Peer*>& coordinators() const { return coordinators_; }
   // Sends the version to the peers that lack it, as happens anyway once OnVersion returns.
   void OfferVersion();
+  // Keeps one link to each of these addresses, and to no others that it dialled.
+  void KeepLinks(Time now, const std::vector<std::string>& addresses);
 
  protected:
   // `self` needs no protocol, version or time.
@@ -156,8 +158,6 @@ class MeshRole : public virtual Role {
   virtual Time NextTick() const = 0;
   virtual void OnTick(Time now) = 0;
 
-  // Keeps one link to each of these addresses, and to no others that it dialled.
-  void KeepLinks(Time now, const std::vector<std::string>& addresses);
   // The metrics that every role has.
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
   // Does nothing unless `snapshot` is newer, and of this fleet.
@@ -168,6 +168,7 @@ class MeshRole : public virtual Role {
   void RestateScorers(const std::vector<std::string>& names) {
     self_.mutable_scorers()->Assign(names.begin(), names.end());
   }
+  void RestateRegion(const std::string& region) { self_.set_region(region); }
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);

@@ -34,6 +34,7 @@ absl::Status RunMatcher(Node& node, MatcherOptions options) {
                    static_cast<double>(log->dropped()));
     };
   }
+  if (options.role.advertise.empty()) options.role.advertise = options.listen;
   options.role.seed = node.seed();
   node.Run(*options.make(std::move(options.role), node.network()));
   return absl::OkStatus();

@@ -18,12 +18,15 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
     if (!options.host.any_number && !absl::SimpleAtoi(text, &options.host.number))
       throw CLI::ValidationError("--number", text + " is neither a whole number from 0 nor `any`");
   };
+  options.host.any_number = true;
+  CLI::Option* name = command.add_option("--name", options.host.name,
+                                         "Its name; by default the machine's and the process's id");
   command
-      .add_option_function<std::string>(
-          "--number", set_number,
-          "Its number in that region and class, or `any` for one that is vacant in its cell")
-      ->required();
-  AddAddresses(command, "--matchers", options.host.matchers, "Its cell's two matchers")->required();
+      .add_option_function<std::string>("--number", set_number, "A number in place of that name, or `any`")
+      ->excludes(name);
+  AddAddresses(command, "--coordinators", options.host.coordinators, "Its region's coordinators");
+  AddAddresses(command, "--matchers", options.host.matchers,
+               "Matchers that can tell it of the others, also when no coordinator answers");
   command.add_option("--lanes", options.lanes, "Batches that it scores at once, as in the policy's class")
       ->check(CLI::Range(1, kMaxLanes))
       ->capture_default_str();

@@ -37,8 +37,8 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   if (options.lanes < 1 || options.lanes > kMaxLanes) {
     return absl::InvalidArgumentError("a host has from 1 to " + std::to_string(kMaxLanes) + " lanes");
   }
-  if (options.host.matchers.empty() || options.host.matchers.size() > 2) {
-    return absl::InvalidArgumentError("a host needs the addresses of its cell's one or two matchers");
+  if (options.host.matchers.empty() && options.host.coordinators.empty()) {
+    return absl::InvalidArgumentError("a host needs the address of a coordinator or of a matcher");
   }
   HostProcess process;
   auto node = Node::Make(options.node, Credential::Kind::kHost);

@@ -52,7 +52,7 @@ wire::CapId Lender::IdOf(size_t scope) const {
 
 bool Lender::TakesHosts(Time now) const {
   return has_version_ && std::ranges::all_of(scopes_, [&](const Scope& scope) {
-           return !scope.holder || scope.holder->Connected(now);
+           return !scope.holder || (scope.holder->Connected(now) && scope.holder->per_lane() > 0);
          });
 }
 
@@ -170,6 +170,8 @@ wire::Sublease Lender::Lease(Time now, uint64_t session, Duration length) {
   lease.set_session(session);
   lease.set_lanes(host.part);
   lease.set_until_us(host.until_us);
+  lease.set_region_cap(static_cast<float>(scopes_[0].lanes));
+  lease.set_fleet_cap(static_cast<float>(scopes_[1].lanes));
   lease.set_rise(host.rise);
   lease.set_least(std::min(host.part, host.lanes - host.shortfall.At(now)));
   return lease;

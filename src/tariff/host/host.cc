@@ -11,6 +11,7 @@
 #include "tariff/host/misfit.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
+#include "tariff/host/sublease.h"
 #include "tariff/mesh/candidates.h"
 #include "tariff/mesh/cause.h"
 #include "tariff/mesh/mesh_role.h"
@@ -79,6 +80,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
         scheduler_(lanes, *this, ledger) {}
 
   void Start(Time now) override {
+    started_ = now;
     const auto reopen = [this](Time at) {
       if (!warm_) Apply(at);
     };
@@ -176,6 +178,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ledger* ledger_;
   Scheduler scheduler_;
   Runs runs_;
+  Time started_;
+  bool leased_ = false;
   std::unique_ptr<Allowance> allowance_;
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
@@ -242,6 +246,8 @@ void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
 }
 
 void HostRole::OnVersion(Time now) {
+  if (snapshot()->leased() && !std::exchange(leased_, true))
+    allowance_ = MakeSublease(started_, *this, scheduler_, ledger_, config_.seed);
   if (current_) Apply(now);
 }
 

@@ -76,6 +76,8 @@ class MeteredLanes {
   void SetAllowance(Time now, double allowance);
   // The allowance will not be lent out before `lapse`. Only work that is paid for by then may run.
   void Lease(Time lapse) { lapse_ = std::max(lapse_, lapse); }
+  // The same, but it may come sooner than it was to.
+  void SetLapse(Time lapse) { lapse_ = lapse; }
   // Whether work waits for a longer lease. TakeWish says how long, and forgets it.
   bool wishes() const { return wish_ > lapse_; }
   Time TakeWish() { return std::exchange(wish_, kLongAgo); }

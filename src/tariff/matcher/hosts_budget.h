@@ -13,6 +13,7 @@ class MatcherRole : public RouterRole {
   using RouterRole::network;
   using RouterRole::Read;
   using RouterRole::Report;
+  using RouterRole::SendUp;
 
   // Tells the gateways, if its hosts or its trust have changed what it can serve.
   virtual void Announce(Time now) = 0;
@@ -51,6 +52,7 @@ class HostsBudget {
   // Sees every message first. Returns whether the matcher is to ignore it.
   virtual bool OnMessage(Time now, Peer& peer, wire::Message& message) = 0;
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
+  virtual void FillWork(Time /*now*/, const Peer& /*host*/, wire::Work& /*work*/) {}
 
   // These add to the head count and to the whole report, and follow a regular report.
   virtual void CountHeads(Time /*now*/, wire::CellReport& /*report*/) {}

@@ -43,6 +43,7 @@ class Matcher final : public MatcherRole {
 
   void Start(Time now) override {
     budget_ = MakeSeat(now, *this, config_, roster_, orders_);
+    orders_.SetBudget(*budget_);
     KeepLinks(now, config_.coordinators);
     Read(now);
     surveyed_at_ = reported_at_ = now;

@@ -225,6 +225,7 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   if (match.fixed) work.set_fixed_depth(match.depth);
   work.clear_hold_after_us();
   if (const auto after = holding_.After(dispatcher_.deadline())) work.set_hold_after_us(after->count());
+  budget_->FillWork(now, host, work);
   mesh_.SendCopy(host, order.message);
   mesh_.BeatAlong(now, host);
   // Another cell may be able to serve it for certain.

@@ -7,6 +7,7 @@
 #include "tariff/cost/probes.h"
 #include "tariff/matcher/answer_holding.h"
 #include "tariff/matcher/books.h"
+#include "tariff/matcher/hosts_budget.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
@@ -23,6 +24,8 @@ class Orders final : private Dispatcher::Hop {
   Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, uint64_t seed)
       : mesh_(mesh), roster_(roster), trader_(trader), books_(books), ranks_(seed) {}
 
+  // It adds its terms to all work, and must be set before any.
+  void SetBudget(HostsBudget& budget) { budget_ = &budget; }
   // `cell` is empty if it has left the policy.
   void Adopt(const Snapshot& snapshot, std::optional<int> cell);
   // A few times a second.
@@ -90,6 +93,7 @@ class Orders final : private Dispatcher::Hop {
   Roster& roster_;
   Trader& trader_;
   Books& books_;
+  HostsBudget* budget_ = nullptr;
   // It outlives the orders.
   QueueDeadline queue_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};

@@ -64,16 +64,27 @@ void RouterRole::Report(Time now, wire::Message& report) {
   };
   report.has_cell_report() ? identify(*report.mutable_cell_report())
                            : identify(*report.mutable_gateway_report());
-  SendToCoordinators(now, report);
+  SendUp(now, report);
+}
+
+void RouterRole::SendUp(Time now, const wire::Message& message) {
+  SendToCoordinators(now, message);
   if (ReachesControl(now) && !IsApart(now)) return;
   if (const Peer* neighbour = ReachesControl(now) ? PickAbroad(now) : PickUplink(now))
-    SendCopy(*neighbour, report);
+    SendCopy(*neighbour, message);
 }
 
 void RouterRole::OnUplinkMessage(Time now, Peer& peer, const wire::Message& message) {
   if (message.has_read_request()) return Ask(now, {peer.link, message.read_request().id()});
   if (peer.Is(wire::Hello::HOST)) return;
-  if (message.has_cell_report() || message.has_gateway_report()) SendToCoordinators(now, message);
+  if (message.has_cell_report() || message.has_gateway_report() || message.has_holding())
+    SendToCoordinators(now, message);
+  if (message.has_grant()) {
+    for (const Peer* to : peers()) {
+      if (to->Is(wire::Hello::MATCHER) && to->hello.name() == message.grant().matcher())
+        SendCopy(*to, message);
+    }
+  }
   if (message.has_read_reply() && !served_.empty() && message.read_reply().id() == read_id_ && snapshot() &&
       Version{message.read_reply().version()} <= version()) {
     message.read_reply().partial() ? OnPartialRead(now) : FinishRead(now);

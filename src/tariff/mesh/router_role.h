@@ -27,6 +27,8 @@ class RouterRole : public MeshRole {
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
   void Report(Time now, wire::Message& report);
+  // To its coordinators, and through a neighbour if those will not do.
+  void SendUp(Time now, const wire::Message& message);
   // Asks the control plane for its version, and retries until OnRead.
   void Read(Time now);
   // The node's version is now at least any that a router had before Read.
@@ -43,7 +45,7 @@ class RouterRole : public MeshRole {
   void FinishRead(Time now, bool partial = false);
   void SendToCoordinators(Time now, const wire::Message& report);
 
-  // Handles reads, and reports to pass on. Ignores anything else.
+  // Handles reads, and passes reports, holdings and grants on. Ignores anything else.
   void OnUplinkMessage(Time now, Peer& peer, const wire::Message& message);
   Time NextUplinkTick() const { return retry_at_; }
   void OnUplinkTick(Time now);

@@ -1,0 +1,216 @@
+#include "tariff/host/sublease.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "tariff/budget/spender.h"
+
+namespace tariff {
+namespace {
+
+// For a sublease to be granted, and for the next few batches.
+constexpr Duration kLeaseSlack = FromMillis(50);
+// Unlike kNever, it leaves room for arithmetic.
+constexpr Time kNoLapse = Time(-kLongAgo.time_since_epoch());
+
+class Sublease final : public Allowance {
+ public:
+  Sublease(Time started, MeshRole& host, Scheduler& scheduler, Ledger* ledger, uint64_t seed)
+      : host_(host),
+        scheduler_(scheduler),
+        ledger_(ledger),
+        started_(started),
+        spender_(lanes().count(), seed) {}
+
+  bool Adopt(Time now, const Snapshot& snapshot) override;
+  void MoveTo(Time now, const std::string& matcher) override;
+  bool CanBeFedBy(const Peer& matcher) const override { return matcher.offered >= capped_since_; }
+  bool OnMessage(Time now, Peer& matcher, const wire::Message& message) override {
+    if (message.has_sublease() && Take(now, matcher, message.sublease())) scheduler_.Advance(now);
+    return false;
+  }
+  void OnWork(Time now, const Peer& matcher, const wire::Work& work, Time /*sent_at*/) override {
+    if (work.has_sublease()) Take(now, matcher, work.sublease());
+  }
+  void OnGone(const Peer& /*matcher*/) override {}
+  void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) override;
+  void AskForLonger(Time now) override {
+    Show(now, std::clamp(lanes().TakeWish() - now + kLeaseSlack, kShortLease, budget::kLongestSublease));
+  }
+  Time NextWake() const override { return std::min(show_at_, record_at_); }
+  void OnWake(Time now) override {
+    if (now >= record_at_) Record(now);
+    if (now >= show_at_) Show(now, {});
+  }
+
+ private:
+  MeteredLanes& lanes() const { return scheduler_.lanes(); }
+  bool capped() const { return capped_since_ != Version{}; }
+  bool Warm(Time now) const { return now >= lanes().usable_from(); }
+  void Show(Time now, Duration wish);
+  // Returns whether the meters have taken it.
+  bool Take(Time now, const Peer& matcher, const wire::Sublease& lease);
+  // The share of each lane that so many lanes of the last sublease come to under the host's own version.
+  double Share(double leased) const;
+  void Set(Time now, double allowance);
+  void Record(Time now);
+
+  MeshRole& host_;
+  Scheduler& scheduler_;
+  Ledger* ledger_;
+  Time started_;
+  budget::Spender spender_;
+
+  // The matcher that has yet to hear that the host has left, and when the new session can begin.
+  std::string left_;
+  Time show_at_ = kNever;
+  LinkId shown_on_{};
+  Time shown_at_ = kLongAgo;
+  // The last one, and a version that its giver had reached.
+  wire::Sublease lease_;
+  LinkId giver_{};
+  Version giver_version_{};
+
+  // The rest follows from the host's version, and is zero until that is current.
+  Version version_{};
+  // The later start of the two caps.
+  Version capped_since_{};
+  std::optional<float> region_cap_;
+  std::optional<float> fleet_cap_;
+  double highest_allowance_ = 0;
+
+  // Of the ledger's last entry.
+  Version recorded_{};
+  Time recorded_at_;
+  double recorded_allowance_ = 0;
+  // When a fall that a running call holds up is complete.
+  Time record_at_ = kNever;
+};
+
+bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
+  const std::optional<int> region = snapshot.FindRegion(host_.self().region());
+  const std::optional<int> hardware = snapshot.FindClass(host_.self().hardware());
+  version_ = snapshot.version();
+  capped_since_ = {};
+  const auto figure = [&](const std::optional<Snapshot::Cap>& cap) -> std::optional<float> {
+    if (!cap) return std::nullopt;
+    capped_since_ = std::max(capped_since_, cap->since);
+    return static_cast<float>(cap->lanes);
+  };
+  region_cap_ = region ? figure(snapshot.RegionCap(*region)) : std::nullopt;
+  fleet_cap_ = figure(snapshot.FleetCap());
+  // Lanes beyond the policy's bring no budget with them.
+  const double stated_lanes = region && hardware ? snapshot.policy().classes(*hardware).lanes() : 0;
+  highest_allowance_ = snapshot.policy().host_budget() * std::min(stated_lanes / lanes().count(), 1.0);
+  // Baselines may overdraw a sublease outside overload, while budget is stranded elsewhere.
+  lanes().KeepDebts(capped());
+  if (!Warm(now)) {
+    // A predecessor may have run ahead of the host budget, as far as a window allows. What it did under a
+    // sublease, its matcher has counted.
+    const Duration lead =
+        FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * highest_allowance_));
+    lanes().Open(started_ + std::min(kLongestLead, lead));
+  }
+  if (const Peer* giver = host_.FindPeer(giver_)) giver_version_ = giver->offered;
+  lanes().SetLapse(capped() ? std::max(spender_.until(), std::min(now, lanes().lapse())) : kNoLapse);
+  const double before = lanes().allowance();
+  Set(now, capped() ? Share(lease_.lanes()) : highest_allowance_);
+  if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
+  return region && hardware;
+}
+
+void Sublease::MoveTo(Time now, const std::string& matcher) {
+  if (matcher == spender_.matcher()) return;
+  if (show_at_ == kNever) left_ = spender_.matcher();
+  spender_.MoveTo(matcher);
+  show_at_ = std::max(now, spender_.until());
+}
+
+void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
+  // Pulses are beats too, and need not carry it.
+  const bool due = matcher.link != shown_on_ || now >= shown_at_ + kBeatPeriod;
+  if (!due || show_at_ != kNever || matcher.hello.name() != spender_.matcher()) return;
+  if (std::optional<wire::Session> session = spender_.Show(now))
+    *beat.mutable_session() = *std::move(session);
+  shown_on_ = matcher.link;
+  shown_at_ = now;
+}
+
+void Sublease::Show(Time now, Duration wish) {
+  if (show_at_ != kNever) show_at_ = now < spender_.until() ? spender_.until() : kNever;
+  std::optional<wire::Session> session = spender_.Show(now);
+  if (!session) return;
+  if (session->id() != lease_.session()) {
+    lease_.Clear();
+    if (capped() && lanes().allowance() > 0) Set(now, 0);
+  }
+  wire::Message message;
+  *message.mutable_session() = *std::move(session);
+  message.mutable_session()->set_wish_us(wish.count());
+  for (const Peer* peer : host_.peers()) {
+    if (peer->hello.name() == spender_.matcher()) host_.SendCopy(*peer, message);
+  }
+  message.mutable_session()->clear_id();
+  for (const Peer* peer : host_.peers()) {
+    if (peer->hello.name() == left_) host_.SendCopy(*peer, message);
+  }
+  left_.clear();
+}
+
+bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) {
+  const std::optional<budget::Spender::Step> step = spender_.OnSublease(now, lease);
+  if (!step) return false;
+  lease_ = lease;
+  giver_ = matcher.link;
+  giver_version_ = matcher.offered;
+  if (!capped()) return false;
+  const double before = lanes().allowance();
+  for (const double allowance : {std::min(before, Share(step->gap)), Share(step->lanes)}) {
+    if (allowance != lanes().allowance()) Set(now, allowance);
+  }
+  lanes().Lease(spender_.until());
+  if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
+  return true;
+}
+
+// A cut binds the host as it arrives, though its matcher may lack it.
+double Sublease::Share(double leased) const {
+  if (giver_version_ < capped_since_) return 0;
+  double kept = 1;
+  for (const auto& [own, givers] :
+       {std::pair(region_cap_, lease_.region_cap()), std::pair(fleet_cap_, lease_.fleet_cap())}) {
+    if (own && *own < givers) kept = std::min<double>(kept, *own / givers);
+  }
+  return std::min(highest_allowance_, kept * leased / lanes().count());
+}
+
+void Sublease::Set(Time now, double allowance) {
+  const Version before = std::exchange(recorded_, version_);
+  // The meter dates a fall from the end of the last sublease.
+  if (ledger_ != nullptr && Warm(now) && lanes().Lapsed(now) && allowance < lanes().allowance())
+    ledger_->OnVersion(std::max(lanes().lapse(), recorded_at_), before, allowance);
+  if (before != version_ || allowance != lanes().allowance()) recorded_at_ = now;
+  lanes().SetAllowance(now, allowance);
+  if (ledger_ != nullptr) Record(now);
+}
+
+// The rest of a call that cannot be stopped may be more than a whole window now holds. The allowance then
+// falls in two steps: at once to that rest, and the whole way when the call is over.
+void Sublease::Record(Time now) {
+  const Duration rest = lanes().Unstoppable(now);
+  recorded_allowance_ =
+      std::max(lanes().allowance(), std::min(recorded_allowance_, Seconds(rest) / Seconds(kWindow)));
+  record_at_ = recorded_allowance_ > lanes().allowance() ? now + rest : kNever;
+  ledger_->OnVersion(now, recorded_, recorded_allowance_);
+}
+
+}  // namespace
+
+std::unique_ptr<Allowance> MakeSublease(Time started, MeshRole& host, Scheduler& scheduler, Ledger* ledger,
+                                        uint64_t seed) {
+  return std::make_unique<Sublease>(started, host, scheduler, ledger, seed);
+}
+
+}  // namespace tariff

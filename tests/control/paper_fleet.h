@@ -11,6 +11,7 @@
 #include "fennel/value_model.h"
 #include "lab/layout.h"
 #include "lab/traffic.h"
+#include "tariff/control/census.h"
 #include "tariff/control/planner.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/policy/routing.h"

@@ -26,6 +26,10 @@ struct FleetView {
     Duration age{};
   };
 
+  struct Host {
+    const wire::HostReport* report = nullptr;
+    const wire::CellReport* matcher = nullptr;
+  };
   struct Router {
     std::string name;
     // May be empty for a matcher.
@@ -41,6 +45,10 @@ struct FleetView {
   Duration listened{};
   // The latest from each matcher. Their demand is not read.
   std::vector<Heard<wire::CellReport>> cells;
+  // Those of a fleet without cells, but for any that has left, or whose hosts have all gone to others.
+  std::vector<Heard<wire::CellReport>> matchers;
+  // What the matcher that had it last says of each host, in the order of their names.
+  std::vector<Host> hosts;
   // The latest from each gateway.
   std::vector<Heard<wire::GatewayReport>> gateways;
   // The others.
@@ -50,6 +58,9 @@ struct FleetView {
 };
 
 std::string MatcherName(const std::string& cell, uint32_t seat);
+inline std::string MatcherName(const wire::CellReport& report) {
+  return report.matcher().empty() ? MatcherName(report.cell(), report.seat()) : report.matcher();
+}
 // The region's entry in `State.gateway_counts`, or 0.
 uint32_t CountedGateways(const wire::State& state, const std::string& region);
 

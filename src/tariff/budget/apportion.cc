@@ -37,6 +37,19 @@ RegionDemand DemandOf(Time now, const RegionBudget& region, std::span<const Give
   return demand;
 }
 
+void WeighTheUnplanned(std::vector<Claim>& claims) {
+  double wished = 0;
+  double most = 0;
+  for (const Claim& claim : claims) {
+    if (claim.weight <= 0 || claim.most <= 0) continue;
+    wished += claim.weight;
+    most += claim.most;
+  }
+  for (Claim& claim : claims) {
+    if (claim.weight <= 0) claim.weight = claim.most * (most > 0 ? wished / most : 1);
+  }
+}
+
 std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidders, bool above_floors) {
   std::vector<Claim> claims;
   claims.reserve(bidders.size());
@@ -60,6 +73,7 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
     pool += claim.most;
   }
   if (fleet != nullptr) pool = Pool(now, *fleet, need);
+  WeighTheUnplanned(claims);
   // A lease stays above the floor that is held, and a floor heads for its place in the division without such
   // limits.
   const std::vector<double> leased = Divide(pool, claims);
@@ -88,6 +102,7 @@ wire::Floors OpeningFloors(std::span<const OpeningClaim> matchers) {
   for (size_t m = 0; m < matchers.size(); ++m) {
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matchers[m].matcher);
+    entry.set_region(matchers[m].region);
     entry.set_floor(shares[m]);
   }
   std::sort(floors.mutable_entries()->begin(), floors.mutable_entries()->end(),

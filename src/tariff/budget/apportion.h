@@ -15,7 +15,8 @@ struct RegionBudget {
   std::string name;
   // Null if the region's own budget is not divided.
   Giver* giver = nullptr;
-  // Its weight in dividing the fleet's budget: the lanes that the plan would like it to spend.
+  // Its weight in dividing the fleet's budget: the lanes that the plan would like it to spend. With 0, as for
+  // a region that the plan has not seen yet, its hosts weigh as much as the others' do on average.
   double wish = 1;
 };
 
@@ -27,6 +28,7 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions);
 struct OpeningClaim {
   std::string matcher;
   double weight = 0;
+  std::string region{};
 };
 
 // The floors that a change stores when it divides a budget, so that it needs no planner. They add up to the

@@ -32,7 +32,7 @@ void Giver::Account::Admit(uint64_t serial, bool only_admitted) {
 }
 
 Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire::Floors& floors)
-    : office_(office), cap_(std::move(cap)) {
+    : office_(office), cap_(std::move(cap)), opened_at_(now) {
   // Rule 6. Leases are not stored, so any matcher that is listed may hold the whole cap.
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
@@ -56,6 +56,7 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
     account.entry = account.stored = entry.floor();
+    if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());
   }
   std::erase_if(accounts_, [&](const auto& named) {
@@ -78,6 +79,7 @@ void Giver::OnHolding(Time now, const wire::Holding& holding) {
     former->second.CountWaiting();
   }
   Account& account = Open(holding.matcher());
+  account.region = holding.region();
   account.last = holding;
   account.echo = {FromStamp(holding.sent_us()), now};
   account.answered = false;
@@ -122,8 +124,8 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   for (const auto& [matcher, account] : accounts_) {
     if (!account.Live(now)) continue;
     const double most = Within(account.last.most(), account.lanes + account.waiting);
-    bidders.push_back({matcher, account.last.region(), Within(account.last.need(), most), most,
-                       account.floor.At(now) * lanes_});
+    bidders.push_back(
+        {matcher, account.region, Within(account.last.need(), most), most, account.floor.At(now) * lanes_});
   }
   return bidders;
 }
@@ -131,10 +133,28 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
 double Giver::Stranded(Time now, const std::string& region) const {
   double stranded = 0;
   for (const auto& [matcher, account] : accounts_) {
-    if (!account.Live(now) && (region.empty() || account.last.region() == region))
+    if (!account.Live(now) && (region.empty() || account.region == region))
       stranded += account.Count(now) * std::max(lanes_, account.last.cap_lanes());
   }
   return stranded;
+}
+
+double Giver::Idle(Time now, const std::string& region) const {
+  double idle = 0;
+  for (const auto& [matcher, account] : accounts_) {
+    if (now < std::max(opened_at_, account.echo.heard_at) + kSilence ||
+        (!region.empty() && account.region != region))
+      continue;
+    idle += (account.inherited ? account.floor.At(now) : account.Count(now)) *
+            std::max(lanes_, account.last.cap_lanes());
+  }
+  return idle;
+}
+
+bool Giver::AwaitsEntry(Time now) const {
+  return std::ranges::any_of(accounts_, [&](const auto& named) {
+    return !named.second.entry && now < named.second.echo.heard_at + kSilence;
+  });
 }
 
 void Giver::Aim(const std::string& matcher, double lease, double floor) {
@@ -240,6 +260,7 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     const bool serves = needed <= before && before <= needed * kStoredMargin * kStoredMargin;
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matcher);
+    entry.set_region(account.region);
     entry.set_floor(serves ? before : std::min(1.0, needed * (live ? kStoredMargin : 1)));
     changed |= !account.entry || !serves;
     if (account.stored) account.stored = std::min(*account.stored, entry.floor());

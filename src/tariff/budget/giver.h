@@ -49,6 +49,11 @@ class Giver {
   // In lanes: what silent matchers may be spending, by the cap as they last knew it if that is more. Of one
   // region, or of all if that is empty.
   double Stranded(Time now, const std::string& region = {}) const;
+  // The same, but only of matchers that have had time to be heard, and as far as it is known and not just
+  // feared.
+  double Idle(Time now, const std::string& region = {}) const;
+  // Whether a matcher that is heard can get nothing until its name is stored.
+  bool AwaitsEntry(Time now) const;
   // In lanes. The lease includes the floor.
   void Aim(const std::string& matcher, double lease, double floor);
 
@@ -80,6 +85,7 @@ class Giver {
     // Holdings under earlier grants than this one are stale.
     uint64_t acknowledged = 0;
     Time acknowledged_at = kLongAgo;
+    std::string region;
     wire::Holding last;
     Echo echo;
     bool answered = true;
@@ -117,6 +123,7 @@ class Giver {
 
   Office office_;
   wire::CapId cap_;
+  Time opened_at_;
   double lanes_ = 0;
   Time read_at_ = kLongAgo;
   uint64_t serial_ = 0;

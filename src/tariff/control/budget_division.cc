@@ -187,6 +187,19 @@ std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids,
   return origins;
 }
 
+// By region: the lanes that it has now, and those that it would have if all hosts got the same.
+std::vector<double> PresentLanes(const Snapshot& snapshot, const Supply& supply) {
+  if (!snapshot.leased()) return Granted(snapshot.policy(), snapshot.plan()).regions;
+  std::vector<double> lanes(supply.budgets.regions.size());
+  for (const Lot& lot : supply.lots)
+    lanes[supply.sellers[lot.seller].region] += lot.live_lanes * lot.allowance;
+  return lanes;
+}
+std::vector<double> EvenLanes(const Snapshot& snapshot, const Supply& supply) {
+  if (!snapshot.leased()) return Granted(snapshot.policy(), FirstState(snapshot.policy()).plan()).regions;
+  return EvenParts(supply.budgets);
+}
+
 // Prices in an overload tell how far a region is oversold, and not where lane time answers the most. So the
 // reserves take all that silent hosts do not hold.
 std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids) {
@@ -200,7 +213,7 @@ std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply
       budgets.fleet -= lot.charged_lanes * lot.allowance;
   }
   return DivideForBaselines(snapshot.policy(), sources, std::move(demand), budgets,
-                            Granted(snapshot.policy(), snapshot.plan()).regions,
+                            PresentLanes(snapshot, supply),
                             TimesLeft(bids, snapshot.policy().regions_size()));
 }
 
@@ -252,10 +265,10 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   }
   std::vector<double> live(regions);
   for (const Seller& seller : supply.sellers) live[seller.region] += seller.live_lanes;
-  std::vector<double> even = Granted(snapshot.policy(), FirstState(snapshot.policy()).plan()).regions;
+  std::vector<double> even = EvenLanes(snapshot, supply);
   for (size_t region = 0; region < regions; ++region) even[region] *= live[region] > 0 ? 1 : 0;
   const double total = std::accumulate(even.begin(), even.end(), 0.0);
-  const std::vector<double> granted = Granted(snapshot.policy(), snapshot.plan()).regions;
+  const std::vector<double> granted = PresentLanes(snapshot, supply);
   supply.reserves.assign(regions, 0);
   supply.loads.assign(regions, 0);
   if (total == 0 || rate == 0) return;

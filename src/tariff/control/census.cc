@@ -108,7 +108,6 @@ class Enumerator {
   Lot CountPool(int cell, const Cell& counts, int index);
   Numbers Drained(int cell, const wire::Policy::Pool& hosts) const;
   int SellerOf(int region, int hardware);
-  void AddToSeller(const Sighting& sighting, const Lot& lot);
   int Join(const Lot& part, bool shared);
   // Notes which of the pool's hosts cannot work, and excludes those that are drained.
   void CountOut(int cell, const Cell& counts, int index, bool confirmable);
@@ -266,9 +265,10 @@ Lot Enumerator::CountPool(int cell, const Cell& counts, int index) {
     lot.least = lot.allowance;
     lot.closable = lot.confirmable = false;
   }
-  AddToSeller(tally.sighting, lot);
+  AddLanes(snapshot_, tally.sighting.fullest, lot.live_lanes, census_.supply.sellers[lot.seller]);
   const bool capped = lot.most < policy_.host_budget() && lot.most <= kRoomToShare * lot.allowance;
   counted.lot = Join(lot, lot.confirmable && works && !capped);
+  ++census_.supply.lots[*counted.lot].feeders;
   return lot;
 }
 
@@ -291,28 +291,6 @@ int Enumerator::SellerOf(int region, int hardware) {
     sellers.push_back({region, hardware, 0, floor.amount});
   }
   return known->second;
-}
-
-void Enumerator::AddToSeller(const Sighting& sighting, const Lot& lot) {
-  if (lot.live_lanes == 0) return;
-  Seller& seller = census_.supply.sellers[lot.seller];
-  const DepthSet lacking = sighting.fullest != nullptr ? sighting.fullest->lacking_depths() : 0;
-  seller.lacking = seller.live_lanes > 0 ? seller.lacking & lacking : lacking;
-  seller.live_lanes += lot.live_lanes;
-  const double part = lot.live_lanes / seller.live_lanes;
-  for (int scorer = 0; scorer < snapshot_.catalog().scorer_count(); ++scorer) {
-    float pace = 1 / snapshot_.Speed(seller.hardware, scorer);
-    if (sighting.fullest != nullptr && scorer < sighting.fullest->pace_size()) {
-      const float measured = sighting.fullest->pace(scorer);
-      if (measured > 1e-9F && measured < 1e9F) pace = measured;
-    }
-    seller.pace[scorer] = std::lerp(seller.pace[scorer], pace, static_cast<float>(part));
-    if (sighting.fullest != nullptr && scorer < sighting.fullest->call_ms_size()) {
-      const Compute call{sighting.fullest->call_ms(scorer)};
-      if (call >= Compute{} && call < Compute{1e4F})
-        seller.call[scorer] += (call - seller.call[scorer]) * static_cast<float>(part);
-    }
-  }
 }
 
 // A seller's working pools share a lot, and so an allowance. Any other pool is a lot of its own.
@@ -439,15 +417,6 @@ std::vector<wire::Plan::Cell> Census::Wanted(const std::vector<double>& allowanc
     }
   }
   return wanted;
-}
-
-std::vector<double> Census::Capacities(const std::vector<double>& allowances) const {
-  std::vector<double> capacities(heard.size());
-  for (size_t lot = 0; lot < supply.lots.size(); ++lot) {
-    capacities[supply.sellers[supply.lots[lot].seller].region] +=
-        supply.lots[lot].live_lanes * allowances[lot];
-  }
-  return capacities;
 }
 
 Census TakeCensus(Time now, const Snapshot& snapshot, const wire::Plan& plan, const ReportBook& reports,

@@ -3,8 +3,7 @@
 #include <optional>
 #include <vector>
 
-#include "tariff/control/report_book.h"
-#include "tariff/control/supply_and_demand.h"
+#include "tariff/control/headcount.h"
 
 namespace tariff {
 
@@ -14,9 +13,8 @@ int ReleaseHolds(const wire::Policy& policy, const ReportBook& reports, wire::Pl
 // Whether nobody is there to confirm it.
 bool IsStuck(Time now, const Snapshot& snapshot, const ReportBook& reports, const wire::Plan::Hold& hold);
 
-// What the fleet's hosts can do, by the latest reports.
-struct Census {
-  Supply supply;
+// The headcount of a fleet with cells.
+struct Census : Headcount {
   // The plan's pools, with the hosts that should now be excluded.
   std::vector<wire::Plan::Cell> cells;
   struct Pool {
@@ -33,9 +31,7 @@ struct Census {
   // By cell and pool.
   std::vector<std::vector<Pool>> pools;
   // By region.
-  std::vector<bool> heard;
   std::vector<bool> upgrading;
-  std::vector<double> stranded;
   // Some hold is likely to be confirmed soon.
   bool awaiting = false;
   // What the fleet may be spending beyond its budgets, where lower allowances are no remedy, and by region
@@ -49,8 +45,6 @@ struct Census {
 
   // The pools with these allowances, which are by lot.
   std::vector<wire::Plan::Cell> Wanted(const std::vector<double>& allowances) const;
-  // Lanes that can work under them, by region.
-  std::vector<double> Capacities(const std::vector<double>& allowances) const;
 };
 
 // `plan` is the snapshot's, less the holds that have ended. An allowance may fall only where that can be

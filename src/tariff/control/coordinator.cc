@@ -13,6 +13,7 @@
 #include "tariff/control/election.h"
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/learning_desk.h"
+#include "tariff/control/leasing.h"
 #include "tariff/control/lost_version.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
@@ -63,8 +64,8 @@ bool AwaitsAllowances(const Snapshot& snapshot) {
 }
 
 // Summing demand takes longer in a large fleet, so it is rarer there.
-Duration SumGap(const Snapshot& snapshot) {
-  const Duration gap = Duration(70) * snapshot.policy().cells_size();
+Duration SumGap(int matchers) {
+  const Duration gap = Duration(35) * matchers;
   return gap > kHurry ? gap : Duration::zero();
 }
 
@@ -78,7 +79,9 @@ wire::Hello HelloOf(const CoordinatorConfig& config) {
 }
 
 std::string RouterName(const wire::Hello& hello) {
-  return hello.kind() == wire::Hello::MATCHER ? MatcherName(hello.cell(), hello.seat()) : hello.name();
+  return hello.kind() == wire::Hello::MATCHER && hello.address().empty()
+             ? MatcherName(hello.cell(), hello.seat())
+             : hello.name();
 }
 
 class MeshCoordinator final : public Coordinator, public MeshRole {
@@ -91,7 +94,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         quorum_(*this, network, config_.name, config_.region, config_.peers.size()),
         learning_(*this, store, config_.name, config_.learning),
         desk_(network, store, store_, quorum_, learning_, reports_),
-        ahead_(store_) {}
+        ahead_(store_),
+        tenure_(*this, store_, quorum_),
+        post_(*this),
+        leasing_(*this, tenure_, post_) {}
 
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;
@@ -155,15 +161,21 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     beat.set_vouches(quorum_.caught_up());
     beat.set_firm(Number(quorum_.firm()));
   }
-  Time NextTick() const override { return SharesWithBeats() ? swept_at() : tick_at_; }
-  void OnTick(Time now) override;
+  Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
+  void OnTick(Time now) override {
+    leasing_.Tick(now);
+    if (now >= NextRound()) DoRound(now);
+  }
 
+  Time NextRound() const { return SharesWithBeats() ? swept_at() : tick_at_; }
+  void DoRound(Time now);
+  void OnHolding(Time now, const Peer& from, wire::Message& message);
   // Beats have just been sent, whose writes the reports can share.
   bool SharesWithBeats() const { return wide() && swept_at() > ticked_at_; }
   bool FollowsPlanner(Time now) const { return wide() && HearsPlanner(now); }
   bool IsSpare(Time now, const Peer& link) const;
   bool IsAhead(Time now, const Peer& router);
-  void OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message);
+  void OnColleagueMessage(Time now, const Peer& peer, wire::Message& message);
   void OnCellReport(Time now, wire::CellReport& report);
   void OnGatewayReport(Time now, wire::GatewayReport& report);
   void OnRelayed(Time now, wire::Control& batch);
@@ -193,12 +205,18 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   bool MayRefill(Time now) const;
   wire::State Refilled(Time now, Version stored);
   void Refill(Time now, Version stored);
+  wire::State NextVersion() const {
+    wire::State next = snapshot()->state();
+    next.set_version(next.version() + 1);
+    return next;
+  }
   void Govern(Time now);
+  std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
   Election::Hearing Listen(Time now) const;
   bool HearsPlanner(Time now) const;
-  double ShareOfCellsHeard(Time now) const;
-  bool IsPlanner() const { return snapshot() && snapshot()->plan().planner() == config_.name; }
+  double ShareHeard(Time now) const { return snapshot() ? reports_.ShareHeard(now, *snapshot()) : 0; }
+  bool IsPlanner() const { return tenure_.held(); }
   bool CanWrite(Time now) const {
     return store_.Reachable(now) && !store_.Behind() && quorum_.CanRelease(now);
   }
@@ -221,6 +239,9 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   ReportBook reports_;
   OperatorDesk desk_;
   RoutersAhead ahead_;
+  Tenure tenure_;
+  LeasePost post_;
+  Leasing leasing_;
   GatewayLists gateway_lists_;
   Election election_;
   LostVersion lost_;
@@ -293,6 +314,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
     return Refuse(now, peer.link,
                   absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
   }
+  if (message.has_holding()) return OnHolding(now, peer, message);
   if (message.has_read_request()) return OnReadRequest(now, peer.link, message.read_request().id());
   if (message.has_cell_report()) return OnCellReport(now, *message.mutable_cell_report());
   if (message.has_gateway_report()) return OnGatewayReport(now, *message.mutable_gateway_report());
@@ -309,6 +331,26 @@ bool MeshCoordinator::IsAhead(Time now, const Peer& router) {
   return ahead_.Check(now, name, router.hello.region(), router.version, router.hello.tip());
 }
 
+// It goes to the planner or, across a cut, to a colleague that hears the planner.
+void MeshCoordinator::OnHolding(Time now, const Peer& from, wire::Message& message) {
+  if (!snapshot() || !post_.OnHolding(now, from.link, message.holding())) return;
+  if (IsPlanner()) return leasing_.OnHolding(now, message.holding());
+  const std::string& planner = snapshot()->plan().planner();
+  const auto leads_there = [&, direct = HearsPlanner(now)](const Peer* peer) {
+    if (IsSpare(now, *peer) || now - peer->heard_at >= kHeardWithin) return false;
+    if (direct) return peer->hello.name() == planner;
+    const auto colleague = colleagues_.find(peer->hello.name());
+    return colleague != colleagues_.end() && colleague->second.heard_planner == planner;
+  };
+  auto way = std::ranges::find_if(coordinators(), leads_there);
+  // One that has lost the store is not heard as the planner, but still leases.
+  if (way == coordinators().end()) {
+    way =
+        std::ranges::find_if(coordinators(), [&](const Peer* peer) { return peer->hello.name() == planner; });
+  }
+  if (way != coordinators().end()) SendCopy(**way, message);
+}
+
 void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
   for (std::string& report : *batch.mutable_cells()) {
     if (FileEncoded(now, report)) unshared_.AddEncoded(std::move(report));
@@ -322,7 +364,9 @@ void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
   if (File(now, report)) unshared_.Add(std::move(report));
 }
 
-void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, const wire::Message& message) {
+void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Message& message) {
+  if (message.has_holding()) return OnHolding(now, peer, message);
+  if (message.has_grant()) return post_.PassDown(message);
   quorum_.OnColleagueMessage(now, peer, message);
   if (!peer.address.empty()) {
     const std::string former = std::exchange(met_[peer.address], peer.hello.name());
@@ -353,8 +397,7 @@ bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
 }
 
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
-  if (ahead_.Check(now, MatcherName(report.cell(), report.seat()), "", Version{report.version()},
-                   report.tip()) ||
+  if (ahead_.Check(now, MatcherName(report), report.region(), Version{report.version()}, report.tip()) ||
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
   const auto standby_counts = [&] {
@@ -437,13 +480,14 @@ void MeshCoordinator::OnVersion(Time now) {
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
   quorum_.OnVersion(now);
+  leasing_.Tick(now);
   if (IsPlan(snapshot()->state())) desk_.OnVersion(now);
 }
 
-void MeshCoordinator::OnTick(Time now) {
+void MeshCoordinator::DoRound(Time now) {
   const bool reaches_store = store_.Reachable(now);
   // If only the store is away, what the fleet says stays good, and planning resumes as soon as it is back.
-  if (now - ticked_at_ > kStall || (!reaches_store && ShareOfCellsHeard(now) <= 0.5)) Restart(now);
+  if (now - ticked_at_ > kStall || (!reaches_store && ShareHeard(now) <= 0.5)) Restart(now);
   if (!reaches_store) election_.AwaitStore(now);
   const bool swept = SharesWithBeats();
   ticked_at_ = now;
@@ -501,7 +545,7 @@ void MeshCoordinator::NoteCurrency(Time now) {
 void MeshCoordinator::Share(Time now, Audience audience) {
   // In a wide fleet the next sweep comes first, unless there are no links.
   share_at_ = now + kBeatPeriod + (wide() ? kTick : -kTick / 2);
-  if (snapshot() && now - summed_at_ >= SumGap(*snapshot())) {
+  if (snapshot() && now - summed_at_ >= SumGap(reports_.CountMatchers(*snapshot()))) {
     summed_at_ = now;
     reports_.Prune(now, *snapshot());
     demand_.Update(now, *snapshot(), reports_);
@@ -609,18 +653,13 @@ void MeshCoordinator::Refill(Time now, Version stored) {
     if (config_.on_no_policy) config_.on_no_policy();
     return;
   }
-  state.mutable_plan()->set_planner(config_.name);
+  tenure_.Claim(state);
   writing_ = true;
   store_.Swap(now, stored, std::move(state), [this](Time /*at*/, const absl::Status&) { writing_ = false; });
 }
 
 void MeshCoordinator::Govern(Time now) {
   const Election::Hearing hearing = Listen(now);
-  const auto next_version = [&] {
-    wire::State next = snapshot()->state();
-    next.set_version(next.version() + 1);
-    return next;
-  };
   const auto write = [&](wire::State next) {
     writing_ = true;
     store_.Swap(now, version(), std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
@@ -629,38 +668,53 @@ void MeshCoordinator::Govern(Time now) {
   if (Number(version()) == snapshot()->plan().restored_version() && !lost_.known() &&
       !config_.peers.empty() && now < changed_at_ + kRecallFirst)
     return;
+  // Its predecessor planned, and the others will wait for it.
+  if (!IsPlanner() && snapshot()->plan().planner() == config_.name)
+    return Publish(now, NextVersion(), hearing);
   if (const Election::Move move = election_.Decide(now, hearing);
       move != Election::Move::kWait && !IsPlanner()) {
-    wire::State next = next_version();
+    wire::State next = NextVersion();
     if (move == Election::Move::kStand) return Publish(now, std::move(next), hearing);
     next.set_challenge(next.version());
     return write(std::move(next));
   }
   if (lost_.IsNews()) {
-    wire::State next = next_version();
+    wire::State next = NextVersion();
     lost_.EnterIn(next);
     return write(std::move(next));
   }
   // After a restore, a plan on rough counts of demand is better than none.
-  if (now < warm_at_ && ShareOfCellsHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;
-  if (!IsPlanner() || now < warm_at_ || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
-  const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
-  const bool due = now - published_at_ >= period || election_.challenged();
-  std::optional<wire::State> next = planner_.Replan(now, *snapshot(), reports_, demand_, due);
-  if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
-    if (!next) next = next_version();
-    *next->mutable_gateway_counts() = *std::move(counts);
-  }
-  const auto parted = [&](const std::string& cell) { return reports_.Parted(cell); };
-  if (auto unaware = StillUnaware(snapshot()->state(), parted)) {
-    if (!next) next = next_version();
-    SetUnaware(*std::move(unaware), *next);
+  if (now < warm_at_ && ShareHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;
+  if (!IsPlanner() || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
+  std::optional<wire::State> next = now < warm_at_ ? std::nullopt : Replan(now, hearing);
+  if (auto caps = leasing_.ProposeFloors(now, next.has_value())) {
+    if (!next) next = NextVersion();
+    *next->mutable_caps() = *std::move(caps);
   }
   if (next) Publish(now, *std::move(next), hearing);
 }
 
+std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hearing& hearing) {
+  const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
+  const bool due = now - published_at_ >= period || election_.challenged();
+  std::optional<wire::State> next =
+      planner_.Replan(now, *snapshot(), reports_, demand_, due, leasing_.Stranded(now));
+  if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
+    if (!next) next = NextVersion();
+    *next->mutable_gateway_counts() = *std::move(counts);
+  }
+  const auto parted = [&](const std::string& cell) { return reports_.Parted(cell); };
+  if (auto unaware = StillUnaware(snapshot()->state(), parted)) {
+    if (!next) next = NextVersion();
+    SetUnaware(*std::move(unaware), *next);
+  }
+  return next;
+}
+
 void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearing& hearing) {
-  next.mutable_plan()->set_planner(config_.name);
+  tenure_.Claim(next);
+  if (now - changed_at_ > budget::kFloorTerm && snapshot()->leased())
+    next.mutable_plan()->clear_former_deadline_ms();
   next.mutable_plan()->set_planner_peers(hearing.peers);
   quorum_.NoteMembers(next);
   lost_.EnterIn(next);
@@ -678,14 +732,6 @@ bool MeshCoordinator::HearsPlanner(Time now) const {
   const auto planner = colleagues_.find(snapshot()->plan().planner());
   return planner != colleagues_.end() && planner->second.able &&
          now - planner->second.heard_at < kHeardWithin;
-}
-
-double MeshCoordinator::ShareOfCellsHeard(Time now) const {
-  if (!snapshot()) return 0;
-  const auto& cells = snapshot()->policy().cells();
-  const auto heard = std::ranges::count_if(
-      cells, [&](const wire::Policy::Cell& cell) { return reports_.Hears(cell, now - ReportBook::kFresh); });
-  return static_cast<double>(heard) / std::max(cells.size(), 1);
 }
 
 Election::Hearing MeshCoordinator::Listen(Time now) const {

@@ -52,6 +52,21 @@ std::vector<const wire::CellReport*> DemandReports(Time now, const wire::Policy:
   return 2 * RateOf(*fresh.front()) < RateOf(*overdue) ? std::vector{overdue} : fresh;
 }
 
+// Each with the number of its region.
+std::vector<std::pair<int, const wire::CellReport*>> CurrentReports(Time now, const Snapshot& snapshot,
+                                                                    const ReportBook& reports) {
+  std::vector<std::pair<int, const wire::CellReport*>> current;
+  for (const wire::CellReport* report : reports.Matchers(now)) {
+    if (const std::optional<int> region = snapshot.FindRegion(report->region()))
+      current.emplace_back(*region, report);
+  }
+  for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
+    for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports))
+      current.emplace_back(snapshot.RegionOf(index), report);
+  }
+  return current;
+}
+
 template <class Item>
 void CarryOver(const Renumbering& renumbering, size_t regions, std::vector<Item>& by_region) {
   std::vector<Item> before = std::exchange(by_region, std::vector<Item>(regions));
@@ -122,17 +137,15 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
   Fade(seconds);
   std::map<uint32_t, double> counted;  // by source
   std::vector<RateFilter::Reading> readings(regions_.size());
-  for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
-    for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports)) {
-      const double period = PeriodOf(*report);
-      served_[snapshot.RegionOf(index)].requests += RateOf(*report) * std::min(seconds, kCurveSeconds);
-      const Renumbering renumbering(report->demand().regions(), regions_);
-      for (const auto& [source, count] : report->demand().requests()) {
-        const std::optional<DemandKey> key = renumbering.Key(DemandKey::OfSource(source));
-        if (!key) continue;
-        counted[key->source()] += count / period;
-        readings[key->entry_region()].Add(count, period);
-      }
+  for (const auto& [region, report] : CurrentReports(now, snapshot, reports)) {
+    const double period = PeriodOf(*report);
+    served_[region].requests += RateOf(*report) * std::min(seconds, kCurveSeconds);
+    const Renumbering renumbering(report->demand().regions(), regions_);
+    for (const auto& [source, count] : report->demand().requests()) {
+      const std::optional<DemandKey> key = renumbering.Key(DemandKey::OfSource(source));
+      if (!key) continue;
+      counted[key->source()] += count / period;
+      readings[key->entry_region()].Add(count, period);
     }
   }
   // Requests that only come later than usual change their source, so jumps are sought in a region's sum.

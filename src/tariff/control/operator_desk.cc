@@ -7,6 +7,7 @@
 #include "tariff/admin/history.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
+#include "tariff/control/leasing.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/departed.h"
 
@@ -180,7 +181,8 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     return FindModelAndAttempt(frozen);
 
   wire::State next = WithPolicy(current->state(), *policy);
-  PassOnRaises(current->state(), next);
+  OpenFloors(now, reports_, next);
+  if (!policy->cells().empty()) PassOnRaises(current->state(), next);
   NoteDepartures(current->state(), next);
   *next.mutable_change() = proposal->change;
   change.replacing = current->version();

@@ -62,23 +62,15 @@ void PaceMemory::Temper(Time now, const Snapshot& snapshot, Supply& supply) {
   }
 }
 
-void KeepProbes(const Snapshot& snapshot, Census& census) {
-  Supply& supply = census.supply;
-  std::vector<int> pools(supply.lots.size());
-  for (const std::vector<Census::Pool>& cell : census.pools) {
-    for (const Census::Pool& pool : cell) {
-      if (pool.lot) ++pools[*pool.lot];
-    }
-  }
+void KeepProbes(const Snapshot& snapshot, Supply& supply) {
   std::vector<double> budgets(supply.budgets.regions.size());
   for (const Seller& seller : supply.sellers)
     budgets[seller.region] += seller.live_lanes * EvenAllowance(snapshot, seller.region);
   const int base = BaselineScorer(snapshot);
-  for (size_t index = 0; index < supply.lots.size(); ++index) {
-    Lot& lot = supply.lots[index];
+  for (Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
     if (!lot.closable || seller.pace[base] * snapshot.Speed(seller.hardware, base) <= kSlower) continue;
-    const double lanes = std::min(pools[index] * lot.for_baselines * kProbeBaselines / kUsefulBaselines,
+    const double lanes = std::min(lot.feeders * lot.for_baselines * kProbeBaselines / kUsefulBaselines,
                                   kMostProbed * budgets[seller.region]);
     lot.closable = false;
     lot.least = std::min(lot.least, lanes / lot.charged_lanes);

@@ -4,7 +4,7 @@
 #include <string>
 #include <utility>
 
-#include "tariff/control/census.h"
+#include "tariff/control/supply_and_demand.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
@@ -31,6 +31,6 @@ class PaceMemory {
 };
 
 // Keeps the lots of sellers that are slower than the policy states from closing. Call after SetMinimums.
-void KeepProbes(const Snapshot& snapshot, Census& census);
+void KeepProbes(const Snapshot& snapshot, Supply& supply);
 
 }  // namespace tariff

@@ -2,17 +2,9 @@
 
 #include <algorithm>
 #include <cmath>
-#include <map>
 #include <utility>
 
-#include "tariff/control/allotment.h"
-#include "tariff/control/returns.h"
 #include "tariff/control/routes.h"
-#include "tariff/control/sighting.h"
-#include "tariff/control/upgrade.h"
-#include "tariff/policy/former_budgets.h"
-#include "tariff/policy/handovers.h"
-#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -25,7 +17,7 @@ constexpr Duration kGapPerPair = 4ms;
 // After news of hosts, for which lane time lies idle.
 constexpr Duration kNewsGap = 50ms;
 // A census takes longer in a larger fleet, so it is rarer there.
-constexpr Duration kGapPerCell{130};
+constexpr Duration kGapPerMatcher{65};
 // Between the steps towards one solution.
 constexpr Duration kStepGap = 600ms;
 // Changes in the mix of requests show only in a solution.
@@ -39,7 +31,7 @@ constexpr double kCalmPlans = 3;
 constexpr double kInputMoved = 0.04;
 constexpr double kPriceMoved = 0.2;
 
-std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) {
+std::vector<double> InputsOf(const Headcount& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
   // Levels are noisier than rates, so they count as moved at about a sixth more worth.
   for (const double level : demand.MeanLevels()) inputs.push_back(std::exp2(level / 8));
@@ -48,49 +40,10 @@ std::vector<double> InputsOf(const Census& census, const DemandTracker& demand) 
     inputs.push_back(seller.pace[0]);
   }
   for (const Lot& lot : census.supply.lots) inputs.push_back(lot.charged_lanes * lot.most);
-  inputs.push_back(std::max(0.0, census.excess.fleet));
+  inputs.insert(inputs.end(), census.inputs.begin(), census.inputs.end());
   // Crews wait for this.
   inputs.push_back(census.supply.loads_settled ? 1 : 0);
   return inputs;
-}
-
-int EndHandovers(Time now, const wire::Policy& policy, const ReportBook& reports, wire::Plan& plan) {
-  const auto parted = [&](const std::string& cell) { return reports.Parted(cell); };
-  const auto runs = [&](const std::string& cell) {
-    const Time since = now - ReportBook::kFresh;
-    return reports.Find(cell, 0, since) != nullptr || reports.Find(cell, 1, since) != nullptr;
-  };
-  return tariff::EndHandovers(policy, parted, runs, plan);
-}
-
-// Returns whether `plan` changed.
-bool AccountForRestore(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
-  if (!IsRestoreOpen(plan)) return false;
-  // Nothing is guessed while the last cells may yet confirm.
-  const bool guess = std::ranges::all_of(plan.holds(), [&](const wire::Plan::Hold& hold) {
-    return !IsOfTheRestore(hold, plan) || IsStuck(now, snapshot, reports, hold);
-  });
-  return CountReturns(now, snapshot, reports, guess, plan);
-}
-
-// So that a drain follows its host even if both matchers forget who that was. Returns whether `plan` changed.
-bool NoteDrainedHosts(Time now, const Snapshot& snapshot, const ReportBook& reports, wire::Plan& plan) {
-  if (snapshot.policy().drained().empty()) return false;
-  std::map<std::string, wire::DrainedHost> hosts;
-  for (const wire::DrainedHost& host : plan.drained_hosts()) hosts.emplace(host.name(), host);
-  for (const wire::Policy::Cell& cell : snapshot.policy().cells()) {
-    for (uint32_t seat = 0; seat < kSeats; ++seat) {
-      const wire::CellReport* report = reports.Find(cell.name(), seat, now - ReportBook::kFresh);
-      if (report == nullptr) continue;
-      for (const wire::DrainedHost& host : report->drained_hosts()) {
-        if (snapshot.IsDrained(host.name())) hosts.emplace(host.name(), host);
-      }
-    }
-  }
-  if (std::ssize(hosts) == plan.drained_hosts_size()) return false;
-  plan.clear_drained_hosts();
-  for (const auto& [name, host] : hosts) *plan.add_drained_hosts() = host;
-  return true;
 }
 
 // Returns whether any moved far.
@@ -146,8 +99,8 @@ void NoteBaselines(const Snapshot& snapshot, const Supply& supply, std::span<con
 }
 
 // Returns whether a region was lost or regained, or its budget stranded or freed.
-bool SetRegions(const Census& census, const std::vector<double>& capacities, std::vector<wire::Routes> routes,
-                wire::Plan& plan) {
+bool SetRegions(const Headcount& census, const std::vector<double>& capacities,
+                std::vector<wire::Routes> routes, wire::Plan& plan) {
   bool changed = false;
   for (int index = 0; index < plan.regions_size(); ++index) {
     wire::Plan::Region& region = *plan.mutable_regions(index);
@@ -172,15 +125,15 @@ bool Planner::HasMoved(const std::vector<double>& inputs) const {
 }
 
 std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
-                                           DemandTracker& demand, bool due) {
+                                           DemandTracker& demand, bool due, const LaneTotals& stranded) {
+  if (std::exchange(leased_, snapshot.leased()) != snapshot.leased())
+    budgeting_ = snapshot.leased() ? MakeLeasedBudgeting() : MakeCellBudgeting();
   demand.Follow(snapshot);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
-  if (!due && !was_changed && now - counted_at_ < kGapPerCell * snapshot.policy().cells_size())
+  if (!due && !was_changed && now - counted_at_ < kGapPerMatcher * reports.CountMatchers(snapshot))
     return std::nullopt;
   wire::Plan plan = snapshot.plan();
-  const int handed_over = EndHandovers(now, snapshot.policy(), reports, plan);
-  const int released = ReleaseHolds(snapshot.policy(), reports, plan) + handed_over;
-  const bool freed = released > (snapshot.version() == version_ ? released_ : 0);
+  const bool freed = budgeting_->Review(now, snapshot, reports, plan);
   const bool news = freed || reports.news_at() > counted_at_;
   const int pairs = snapshot.policy().regions_size() * snapshot.policy().regions_size();
   const Duration shortest_gap = news ? kNewsGap : std::clamp(kGapPerPair * pairs, kShortestGap, kStepGap);
@@ -188,23 +141,15 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const bool urgent = due || was_changed || freed;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
-  const bool returned = AccountForRestore(now, snapshot, reports, plan);
-  bool noted = NoteDrainedHosts(now, snapshot, reports, plan) || returned;
-  Census census = TakeCensus(now, snapshot, plan, reports, busy);
-  if (MarkMissedCuts(census.frozen_by, plan)) {
-    census = TakeCensus(now, snapshot, plan, reports, busy);
-    noted = true;
-  }
-  census.upgrading = UpgradingRegions(now, snapshot, reports);
+  Headcount& census = budgeting_->Count(now, snapshot, reports, stranded, busy, plan);
   paces_.Temper(now, snapshot, census.supply);
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
   std::vector<double> inputs = InputsOf(census, demand);
   const Duration gap = snapshot.version() == version_ ? kLongestGap : kStepGap;
-  if (!urgent && !noted && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
+  if (!urgent && !census.pressing && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
   inputs_ = std::move(inputs);
   version_ = snapshot.version();
-  released_ = released;
   solved_at_ = now;
 
   wire::State next = snapshot.state();
@@ -213,8 +158,8 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   const Supply& supply = census.supply;
   const std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
-  KeepProbes(snapshot, census);
-  bool changed = noted || handed_over > 0 || (released > 0 && !census.awaiting);
+  KeepProbes(snapshot, census.supply);
+  bool changed = false;
   const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
   std::vector<double> allowances;
   std::vector<wire::Routes> routes;
@@ -234,8 +179,7 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   }
   changed =
       SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
-  changed = Allot(census, allowances, reluctance, next) || changed;
-  changed = withholding_.Update(now, census, next) || changed;
+  changed = budgeting_->Allot(now, allowances, reluctance, next) || changed;
   if (!changed && !due) return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;
   planned_at_ = now;

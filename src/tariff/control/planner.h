@@ -1,13 +1,13 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "tariff/control/census.h"
+#include "tariff/control/budgeting.h"
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/pace_memory.h"
 #include "tariff/control/solver.h"
-#include "tariff/control/withholding.h"
 
 namespace tariff {
 
@@ -19,9 +19,9 @@ class Planner {
   static constexpr Duration kPeriod = std::chrono::minutes(2);
 
   // The version after `snapshot`, if the plan should change or one is `due`. Called a few times a second;
-  // it solves only when its inputs have moved.
+  // it solves only when its inputs have moved. `stranded` is what silent matchers hold of the caps.
   std::optional<wire::State> Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
-                                    DemandTracker& demand, bool due);
+                                    DemandTracker& demand, bool due, const LaneTotals& stranded = {});
 
   uint64_t solves() const { return solves_; }
 
@@ -30,11 +30,11 @@ class Planner {
   double RecentPlans(Time now) const;
 
   PaceMemory paces_;
-  Withholding withholding_;
+  std::optional<bool> leased_;
+  std::unique_ptr<Budgeting> budgeting_;
   // As of the last solve.
   std::vector<double> inputs_;
   Version version_{};
-  int released_ = 0;
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;
   Time busy_since_ = kNever;

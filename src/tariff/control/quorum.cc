@@ -178,6 +178,7 @@ void Quorum::Poll(Time now, LinkId link, uint64_t id) {
 void Quorum::StartPoll(Time now) {
   served_ = std::exchange(next_, {});
   ++poll_id_;
+  began_at_ = now;
   answered_.clear();
   found_ = {};
   if (served_.empty()) return;
@@ -209,6 +210,7 @@ bool Quorum::IsPartial(Time now) const {
 void Quorum::FinishPoll(Time now) {
   const bool partial = answered_.size() + (caught_up() ? 1 : 0) < Majority();
   if ((partial && !IsPartial(now)) || mesh_.version() < found_ || !mesh_.snapshot()) return;
+  if (!partial) current_at_ = began_at_;
   for (const auto& [link, id] : served_) {
     if (link == LinkId{}) {
       polled_ = polled_ || !partial;
@@ -224,7 +226,7 @@ void Quorum::OnTick(Time now) {
   if (!served_.empty() && now >= asked_at_ + kAskAgain) AskColleagues(now);
   // By then its predecessor's word has lapsed everywhere, though clocks drift.
   if (!caught_up() && now >= started_at_ + kWordLasts * 11 / 10 && !served_.contains(LinkId{}))
-    Poll(now, LinkId{}, 0);
+    PollForItself(now);
 }
 
 }  // namespace tariff

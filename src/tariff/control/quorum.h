@@ -61,6 +61,9 @@ class Quorum {
 
   // Answers a router's read request by a poll that starts after this call.
   void Poll(Time now, LinkId link, uint64_t id);
+  void PollForItself(Time now) { Poll(now, LinkId{}, 0); }
+  // When the last whole poll began. The coordinator has every version that had been released by then.
+  Time current_at() const { return current_at_; }
   // Answers it with what the store or a poll has found.
   void Answer(LinkId link, uint64_t id, Version found, bool partial = false);
   // Sends the message once the version is released, and routers have been sent it.
@@ -122,6 +125,8 @@ class Quorum {
   Askers served_;
   Askers next_;
   uint64_t poll_id_ = 0;
+  Time began_at_;
+  Time current_at_ = kLongAgo;
   Time asked_at_;
   std::set<std::string> answered_;
   Version found_{};

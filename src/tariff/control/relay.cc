@@ -5,6 +5,7 @@
 
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/learning_desk.h"
+#include "tariff/control/lease_post.h"
 #include "tariff/control/report_batch.h"
 #include "tariff/mesh/router_role.h"
 
@@ -63,6 +64,7 @@ class Relay final : public RouterRole {
   RelayConfig config_;
   LearningDesk learning_;
   GatewayLists gateway_lists_;
+  LeasePost post_{*this};
   ReportBatch batch_;
   uint64_t firm_ = 0;
   bool reached_control_ = false;
@@ -75,6 +77,7 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (peer.Is(wire::Hello::COORDINATOR)) {
     if (message.has_beat()) OnCoordinatorBeat(now, peer.beat);
     if (message.has_gateway_list()) gateway_lists_.PassDown(*this, peer, message);
+    if (message.has_grant()) post_.PassDown(message);
     if (message.has_read_reply()) OnUplinkMessage(now, peer, message);
     return;
   }
@@ -82,6 +85,8 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool ahead = snapshot() && Version{peer.hello.version()} > version();
   if (message.has_read_request() && !ahead) return OnUplinkMessage(now, peer, message);
   if (!snapshot()) return;
+  if (message.has_holding() && post_.OnHolding(now, peer.link, message.holding()))
+    SendToCoordinators(now, message);
   if (message.has_gateway_report()) return batch_.Add(std::move(*message.mutable_gateway_report()));
   if (!message.has_cell_report()) return;
   wire::CellReport& report = *message.mutable_cell_report();

@@ -18,6 +18,8 @@ void ReportBatch::Sum(const Snapshot* snapshot, wire::CellReport& report) {
   if (report.demand().keys().empty()) return;
   if (const std::optional<int> cell = snapshot != nullptr ? snapshot->FindCell(report.cell()) : std::nullopt)
     Sum(*snapshot, snapshot->policy().cells(*cell).region(), report.demand());
+  else if (snapshot != nullptr)
+    Sum(*snapshot, report.region(), report.demand());
   report.mutable_demand()->clear_keys();
   report.mutable_demand()->clear_rows();
 }

@@ -40,6 +40,7 @@ void ReportBook::NoteReport(Time now) {
 
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
   NoteReport(now);
+  if (!report.matcher().empty()) return report.period_us() > 0 && matchers_.Add(now, report);
   if (report.seat() > 1 || (cells_.size() >= kMaxEntries && !cells_.contains(report.cell()))) return false;
   Entry<wire::CellReport>& entry = cells_[report.cell()][report.seat()];
   const bool recent = now - entry.at < kClockTrusted;
@@ -83,6 +84,7 @@ void ReportBook::DropRetiredGateways(Time now, const wire::Policy::Region& regio
 }
 
 void ReportBook::Prune(Time now, const Snapshot& snapshot) {
+  matchers_.Prune(now);
   for (const wire::Policy::Region& region : snapshot.policy().regions()) DropRetiredGateways(now, region);
   std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });
   absl::erase_if(cells_, [&](const auto& item) {
@@ -115,6 +117,18 @@ bool ReportBook::Hears(const wire::Policy::Cell& cell, Time since) const {
   return false;
 }
 
+double ReportBook::ShareHeard(Time now, const Snapshot& snapshot) const {
+  const auto share = [](const auto& places, auto is_heard) {
+    return static_cast<double>(std::ranges::count_if(places, is_heard)) / places.size();
+  };
+  if (!snapshot.leased())
+    return share(snapshot.policy().cells(), [&](const auto& cell) { return Hears(cell, now - kFresh); });
+  const std::vector<const wire::CellReport*> reports = Matchers(now);
+  return share(snapshot.policy().regions(), [&](const wire::Policy::Region& region) {
+    return std::ranges::count(reports, region.name(), &wire::CellReport::region) > 0;
+  });
+}
+
 std::optional<ReportBook::GatewayCounts> ReportBook::RecountGateways(const Snapshot& snapshot,
                                                                      Time since) const {
   std::map<std::string, uint32_t> heard;
@@ -133,6 +147,7 @@ std::optional<ReportBook::GatewayCounts> ReportBook::RecountGateways(const Snaps
 
 void ReportBook::Fill(Time now, FleetView& view) const {
   if (heard_at_ >= now - kFresh) view.listened = now - listening_since_;
+  matchers_.Fill(now, view);
   for (const auto& [cell, seats] : cells_) {
     for (const auto& entry : seats) {
       if (entry.at != kLongAgo) view.cells.push_back({&entry.report, now - entry.at});

@@ -8,6 +8,7 @@
 
 #include "absl/container/node_hash_map.h"
 #include "tariff/admin/status.h"
+#include "tariff/control/matcher_book.h"
 #include "tariff/wire/report.pb.h"
 
 namespace tariff {
@@ -15,8 +16,7 @@ namespace tariff {
 // The latest report of each matcher and gateway in the fleet, by whichever way it came.
 class ReportBook {
  public:
-  // Longer than a matcher's reports are apart, with one missed.
-  static constexpr Duration kFresh = std::chrono::milliseconds(1300);
+  static constexpr Duration kFresh = MatcherBook::kFresh;
 
   // Returns false for a copy of a report that it has, or an older one.
   bool Add(Time now, const wire::CellReport& report);
@@ -24,6 +24,14 @@ class ReportBook {
   // Drops gateways, and matchers of cells that the policy lacks, that have long been silent. A gateway
   // that the operator has taken out of its region's number goes as soon as it is silent.
   void Prune(Time now, const Snapshot& snapshot);
+
+  // Of a fleet without cells: the reports that stand for its hosts and demand now.
+  std::vector<const wire::CellReport*> Matchers(Time now) const { return matchers_.Current(now); }
+  int CountMatchers(const Snapshot& snapshot) const {
+    return static_cast<int>(matchers_.size()) + 2 * snapshot.policy().cells_size();
+  }
+  // Of the regions or, if there are any, of the cells.
+  double ShareHeard(Time now, const Snapshot& snapshot) const;
 
   // Null if the matcher has not been heard since `since`.
   const wire::CellReport* Find(const std::string& cell, uint32_t seat, Time since = kLongAgo) const;
@@ -53,6 +61,7 @@ class ReportBook {
   void NoteReport(Time now);
   void DropRetiredGateways(Time now, const wire::Policy::Region& region);
 
+  MatcherBook matchers_;
   // By cell, and then by seat.
   absl::node_hash_map<std::string, std::array<Entry<wire::CellReport>, 2>> cells_;
   std::map<std::pair<std::string, std::string>, Entry<wire::GatewayReport>> gateways_;

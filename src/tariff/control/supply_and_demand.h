@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 #include <vector>
 
 #include "tariff/economy/demand.h"
@@ -56,10 +57,20 @@ struct Lot {
   bool lent = false;
   // No matcher reports it. It may never have run, and what it is given cannot be taken back.
   bool unheard = false;
+  // How many matchers feed its hosts.
+  int feeders = 0;
 };
 
 // The share of a region's allowances that its baselines can do without for a moment.
 constexpr double IdleShare(double load) { return std::clamp((1 - load) / 2, 0.05, 0.25); }
+
+// By region: its budget, less an equal share of what the fleet's lacks of their sum.
+inline std::vector<double> EvenParts(const LaneTotals& budgets) {
+  std::vector<double> parts = budgets.regions;
+  const double all = std::accumulate(parts.begin(), parts.end(), 0.0);
+  for (double& part : parts) part *= all > budgets.fleet ? budgets.fleet / all : 1;
+  return parts;
+}
 
 struct Supply {
   std::vector<Seller> sellers;

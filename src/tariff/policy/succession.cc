@@ -7,6 +7,7 @@
 #include "tariff/policy/named.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/policy/validate.h"
+#include "tariff/policy/wishes.h"
 
 namespace tariff {
 namespace {
@@ -76,6 +77,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
   CarryPricesAndRoutes(before, after);
   CarryCaps(before, after);
+  FitWishes(after);
   return after;
 }
 

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "tariff/control/report_book.h"
+#include "tariff/control/supply_and_demand.h"
+
+namespace tariff {
+
+// What the fleet's hosts can do, by the latest reports.
+struct Headcount {
+  Supply supply;
+  // By region: whether a matcher reports, and the lanes of a budget that silent ones hold.
+  std::vector<bool> heard;
+  std::vector<double> stranded;
+  // Further figures whose change calls for a new solution, and whether one is called for anyway.
+  std::vector<double> inputs;
+  bool pressing = false;
+
+  // By region: the lanes that can work under these allowances, which are by lot.
+  std::vector<double> Capacities(const std::vector<double>& allowances) const;
+};
+
+// Counts the hosts that matchers report, whatever the policy expects. `stranded` may have no regions. A class
+// can be closed only while the fleet is `busy`.
+Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& reports,
+                     const LaneTotals& stranded, bool busy);
+
+// Adds lanes to a seller. `pool` is their report, or null if there is none in the snapshot's layout.
+void AddLanes(const Snapshot& snapshot, const wire::CellReport::Pool* pool, double lanes, Seller& seller);
+
+}  // namespace tariff

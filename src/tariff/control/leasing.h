@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "tariff/budget/giver.h"
+#include "tariff/control/lease_post.h"
+#include "tariff/control/report_book.h"
+#include "tariff/control/tenure.h"
+
+namespace tariff {
+
+// The planner's side of leased budgets: a giver for each cap, while this coordinator is in office.
+class Leasing {
+ public:
+  Leasing(const MeshRole& mesh, Tenure& tenure, LeasePost& post)
+      : mesh_(mesh), tenure_(tenure), post_(post) {}
+
+  void OnHolding(Time now, const wire::Holding& holding);
+  Time NextWake() const { return wake_at_; }
+  // Call it then, with each version, and several times a second.
+  void Tick(Time now);
+
+  // What silent matchers hold: of each region's cap, or else of the fleet's, and of the fleet's in all.
+  LaneTotals Stranded(Time now) const;
+  // Whether a matcher waits for the next call below.
+  bool AwaitsEntry(Time now) const;
+  // The caps of the next version, if their floors should change. Only call it to store that at once. Unless
+  // a version is written `anyway`, changes that can wait are gathered.
+  std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> ProposeFloors(Time now, bool anyway);
+
+ private:
+  void Follow(Time now);
+  budget::Giver* Find(const std::string& region);
+
+  const MeshRole& mesh_;
+  Tenure& tenure_;
+  LeasePost& post_;
+  // By the region of their cap. All are of the office `epoch_`, and have seen the version `followed_`.
+  std::map<std::string, budget::Giver> givers_;
+  Version epoch_{};
+  Version followed_{};
+  Time wake_at_ = kNever;
+  Time granted_at_ = kLongAgo;
+  Time proposed_at_ = kLongAgo;
+};
+
+// Gives each cap that `state` opens its floors: the wishes of its plan, divided among the matchers that
+// report.
+void OpenFloors(Time now, const ReportBook& reports, wire::State& state);
+
+}  // namespace tariff

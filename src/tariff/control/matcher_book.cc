@@ -1,0 +1,101 @@
+#include "tariff/control/matcher_book.h"
+
+#include <set>
+#include <string_view>
+#include <utility>
+
+#include "tariff/budget/terms.h"
+
+namespace tariff {
+namespace {
+
+constexpr size_t kMostMatchers = 1 << 16;
+constexpr size_t kMostHosts = 1 << 20;
+// After this much silence a matcher's clock may have restarted with it.
+constexpr Duration kClockTrusted = std::chrono::seconds(1);
+
+}  // namespace
+
+uint32_t MatcherBook::Matcher::LiveHosts() const {
+  uint32_t live = 0;
+  for (const wire::CellReport::Pool& pool : report.pools()) live += pool.live_hosts();
+  return live;
+}
+
+bool MatcherBook::Add(Time now, const wire::CellReport& report) {
+  if (matchers_.size() >= kMostMatchers && !matchers_.contains(report.matcher())) return false;
+  Matcher& matcher = matchers_[report.matcher()];
+  if (now - matcher.at < kClockTrusted && report.sent_us() <= matcher.report.sent_us()) return false;
+  matcher.report = report;
+  matcher.report.clear_hosts();
+  matcher.at = now;
+  matcher.taken = 0;
+  NoteHosts(report, matcher);
+  return true;
+}
+
+void MatcherBook::ForgetHosts(const std::string& name, Matcher& matcher) {
+  for (const std::string& named : std::exchange(matcher.named, {})) {
+    if (const auto host = hosts_.find(named); host != hosts_.end() && host->second.matcher == name)
+      hosts_.erase(host);
+  }
+}
+
+void MatcherBook::NoteHosts(const wire::CellReport& report, Matcher& matcher) {
+  if (report.all_hosts()) ForgetHosts(report.matcher(), matcher);
+  for (const std::string& name : std::exchange(matcher.troubled, {})) {
+    if (const auto host = hosts_.find(name); host != hosts_.end() && host->second.matcher == report.matcher())
+      host->second.report.clear_state();
+  }
+  for (const wire::HostReport& said : report.hosts()) {
+    if (hosts_.size() >= kMostHosts) return;
+    Host& host = hosts_[said.name()];
+    if (host.matcher != report.matcher()) {
+      const bool was_live = !host.matcher.empty() && host.report.state() != wire::HostReport::SILENT;
+      // It only went to another.
+      if (was_live && said.state() == wire::HostReport::SILENT) continue;
+      if (was_live) ++matchers_.at(host.matcher).taken;
+      matcher.named.push_back(said.name());
+    }
+    host = {said, report.matcher()};
+    if (said.state() > wire::HostReport::RESTING) matcher.troubled.push_back(said.name());
+  }
+}
+
+void MatcherBook::Prune(Time now) {
+  for (auto it = matchers_.begin(); it != matchers_.end();) {
+    auto& [name, matcher] = *it;
+    // It has no host that it could feed unseen. Any other is missed for as long as it could hold a floor.
+    const bool gone = matcher.report.leaving() || matcher.taken >= matcher.LiveHosts();
+    if (now - matcher.at < (gone ? kReportLife : budget::kFloorTerm)) {
+      ++it;
+      continue;
+    }
+    ForgetHosts(name, matcher);
+    it = matchers_.erase(it);
+  }
+}
+
+// A matcher that is cut off from the coordinators loses a report or two before it finds another way. Had it
+// stopped working, its hosts would be with its neighbours by now.
+std::vector<const wire::CellReport*> MatcherBook::Current(Time now) const {
+  std::set<std::string_view> heard;
+  for (const auto& [name, matcher] : matchers_) {
+    if (now - matcher.at <= kFresh) heard.insert(matcher.report.region());
+  }
+  std::vector<const wire::CellReport*> current;
+  for (const auto& [name, matcher] : matchers_) {
+    if (now - matcher.at <= 2 * kFresh && heard.contains(matcher.report.region()) &&
+        2 * matcher.taken <= matcher.LiveHosts())
+      current.push_back(&matcher.report);
+  }
+  return current;
+}
+
+void MatcherBook::Fill(Time now, FleetView& view) const {
+  for (const auto& [name, matcher] : matchers_) view.matchers.push_back({&matcher.report, now - matcher.at});
+  for (const auto& [name, host] : hosts_)
+    view.hosts.push_back({&host.report, &matchers_.at(host.matcher).report});
+}
+
+}  // namespace tariff

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tariff/admin/status.h"
+
+namespace tariff {
+
+// The matchers that have reported, and the hosts that each has named. No policy lists either.
+class MatcherBook {
+ public:
+  // Longer than a matcher's reports are apart, with one missed.
+  static constexpr Duration kFresh = std::chrono::milliseconds(1300);
+
+  // Returns false for a copy of a report that it has, or an older one.
+  bool Add(Time now, const wire::CellReport& report);
+  void Prune(Time now);
+
+  // The reports that stand for the fleet's hosts and demand now.
+  std::vector<const wire::CellReport*> Current(Time now) const;
+  size_t size() const { return matchers_.size(); }
+  void Fill(Time now, FleetView& view) const;
+
+ private:
+  struct Matcher {
+    // Without its hosts.
+    wire::CellReport report;
+    Time at = kLongAgo;
+    // Those of its last whole list, and of any since.
+    std::vector<std::string> named;
+    // Those of its last report that neither serve nor rest.
+    std::vector<std::string> troubled;
+    // How many of its live hosts others have named since that report.
+    uint32_t taken = 0;
+
+    uint32_t LiveHosts() const;
+  };
+  struct Host {
+    wire::HostReport report;
+    // A key of `matchers_`.
+    std::string matcher;
+  };
+
+  void NoteHosts(const wire::CellReport& report, Matcher& matcher);
+  void ForgetHosts(const std::string& name, Matcher& matcher);
+
+  std::map<std::string, Matcher> matchers_;
+  std::map<std::string, Host> hosts_;
+};
+
+}  // namespace tariff

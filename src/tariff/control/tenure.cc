@@ -1,0 +1,49 @@
+#include "tariff/control/tenure.h"
+
+#include <algorithm>
+
+namespace tariff {
+namespace {
+
+constexpr Duration kReadPeriod = budget::kTenure / 4;
+
+}  // namespace
+
+void Tenure::Claim(wire::State& next) {
+  wire::Plan& plan = *next.mutable_plan();
+  if (held() && plan.planner() == mesh_.self().name() && claimed_ == Version{plan.epoch()}) return;
+  claimed_ = Version{next.version()};
+  // Nobody has planned before the first version.
+  since_ = next.version() == 1 ? std::optional(kLongAgo) : std::nullopt;
+  plan.set_planner(mesh_.self().name());
+  plan.set_epoch(next.version());
+}
+
+std::optional<budget::Office> Tenure::Office(Time now) {
+  if (!claimed_ || !held() || !quorum_.released() || quorum_.released()->version() < *claimed_)
+    return std::nullopt;
+  since_ = since_.value_or(now);
+  return budget::Office{*claimed_, *since_};
+}
+
+// A poll costs the store's disks nothing, and works while they are away. The store is asked if polls are
+// slow.
+Time Tenure::Renew(Time now) {
+  if (!held()) return read_at_;
+  if (now >= polled_at_ + kReadPeriod) {
+    polled_at_ = now;
+    quorum_.PollForItself(now);
+  }
+  read_at_ = std::max(read_at_, quorum_.current_at());
+  if (now >= quorum_.current_at() + 2 * kReadPeriod && now >= asked_store_at_ + kReadPeriod) {
+    asked_store_at_ = now;
+    store_.Read(now, [this, now](Time at, const absl::StatusOr<SnapshotPtr>& read) {
+      // A store that has lost its successor's claim would name it again, but half of the others know better.
+      if (read.ok() && *read && !store_.Behind() && Names(**read) && quorum_.CanRelease(at))
+        read_at_ = std::max(read_at_, now);
+    });
+  }
+  return read_at_;
+}
+
+}  // namespace tariff

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <optional>
+
+#include "tariff/budget/giver.h"
+#include "tariff/control/quorum.h"
+#include "tariff/control/store_link.h"
+
+namespace tariff {
+
+// Whether this process is the planner. A state's name does not say, since an earlier process of that name may
+// have given leases. So each process claims the office by a version of its own, which is its *epoch*.
+class Tenure {
+ public:
+  Tenure(const MeshRole& mesh, StoreLink& store, Quorum& quorum)
+      : mesh_(mesh), store_(store), quorum_(quorum) {}
+
+  // Names this process in `next`, which is about to be stored.
+  void Claim(wire::State& next);
+  // Whether the coordinator's version names this process.
+  bool held() const { return mesh_.snapshot() && Names(*mesh_.snapshot()); }
+  // The same, once that claim has been released, so that every read finds it.
+  std::optional<budget::Office> Office(Time now);
+  // Keeps reads going. Returns when the last one began that found the office this process's.
+  Time Renew(Time now);
+
+ private:
+  bool Names(const Snapshot& snapshot) const {
+    return snapshot.plan().planner() == mesh_.self().name() &&
+           (!snapshot.leased() || claimed_ == Version{snapshot.plan().epoch()});
+  }
+
+  const MeshRole& mesh_;
+  StoreLink& store_;
+  Quorum& quorum_;
+  std::optional<Version> claimed_;
+  // When that was first seen to be released.
+  std::optional<Time> since_;
+  Time polled_at_ = kLongAgo;
+  Time asked_store_at_ = kLongAgo;
+  Time read_at_ = kLongAgo;
+};
+
+}  // namespace tariff

@@ -60,9 +60,7 @@ TEST_F(WithoutQualities, GainsAreGuessedOnlyUntilTheFleetsMeanEstimateIsKnown) {
   wire::Learning learning;
   learning.mutable_guidance()->set_layout(guessed.layout());
   for (const float gain : {0.F, 0.002F}) learning.mutable_guidance()->add_mean_gain(gain);
-  Peer coordinator;
-  coordinator.hello.set_kind(wire::Hello::COORDINATOR);
-  estimator_.OnLearning({}, coordinator, learning.SerializeAsString());
+  estimator_.OnGuidance({}, learning.guidance());
   EXPECT_FLOAT_EQ(Estimate({}).gain(1), 0.002);
 }
 
@@ -73,11 +71,9 @@ TEST_F(WithoutQualities, AFrozenModelIsNotReplacedByOneThatWasOnItsWay) {
   wire::Model& model = *learning.mutable_guidance()->mutable_model() = CarriedOver({}, Catalog(policy));
   model.set_number(1);
   model.set_origin(1);
-  Peer coordinator;
-  coordinator.hello.set_kind(wire::Hello::COORDINATOR);
   for (const uint64_t held : {0, 1}) {
     estimator_.Adopt(Snapshot::Make(FirstState(policy)).value());
-    estimator_.OnLearning({}, coordinator, learning.SerializeAsString());
+    estimator_.OnGuidance({}, learning.guidance());
     EXPECT_EQ(estimator_.model(), held);
     policy.clear_learning();
   }

@@ -28,7 +28,8 @@ wire::Policy ThreeDepths() {
 wire::Work Assign(const wire::Policy& policy, const wire::Guidance& guidance, DepthSet offered,
                   uint64_t seed = 1) {
   Experiments experiments(seed);
-  experiments.Adopt(Snapshot::Make(FirstState(policy)).value());
+  const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
+  experiments.Adopt(*snapshot, snapshot->pipelines().Named(""));
   wire::Work work;
   work.mutable_gain()->Resize(3, 0);
   experiments.Assign(guidance, offered, 1, work);
@@ -64,7 +65,8 @@ TEST(Experiments, ARequestThatCannotGetTheHoldoutsDepthIsOnNeitherSide) {
 // Of 4,000 requests that are thought to gain nothing, how many get the deep depth where it takes this price.
 int Deepened(const wire::State& state, float explore_share, float price) {
   Experiments experiments(1);
-  experiments.Adopt(Snapshot::Make(state).value());
+  const SnapshotPtr snapshot = Snapshot::Make(state).value();
+  experiments.Adopt(*snapshot, snapshot->pipelines().Named(""));
   const std::vector<Compute> costs = Catalog(state.policy()).StatedCosts();
   wire::Guidance guidance;
   for (const float share : {0.F, 0.F, explore_share}) guidance.add_explore(share);
@@ -106,7 +108,8 @@ TEST(Experiments, AJudgeTakesAtMostItsShareOfTheRequests) {
   policy.mutable_learning()->set_judge_items(1);
   policy.mutable_learning()->set_judge_share(0.1);
   Experiments experiments(1);
-  experiments.Adopt(Snapshot::Make(FirstState(policy)).value());
+  const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
+  experiments.Adopt(*snapshot, snapshot->pipelines().Named(""));
   wire::Guidance guidance;
   guidance.set_answer_share(1);
   v1::Answer deepest;

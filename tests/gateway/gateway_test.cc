@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <stdexcept>
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
@@ -32,7 +33,12 @@ struct Model final : ValueModel {
     for (size_t depth = 0; depth < quality.size(); ++depth) quality[depth] = 7.F * static_cast<float>(depth);
     return on_estimate();
   }
+  std::unique_ptr<ValueModel> ForProduct(std::string_view name) override {
+    on_make();
+    return name == "ads" ? std::make_unique<Model>() : nullptr;
+  }
 
+  std::function<void()> on_make = [] {};
   std::function<void()> on_adopt = [] {};
   std::function<absl::Status()> on_estimate = absl::OkStatus;
 };
@@ -58,10 +64,19 @@ class OneGateway : public testing::Test, private Network {
       )",
                                           depths, regions, R"(regions.east = {}
       cells.east-0 = { region = "east", matchers = ["m:1", "m:2"], hosts = { plain = 2 } })");
-    wire::State state = FirstState(ParsePolicy(text, "policy.toml").value());
+    wire::Policy policy = ParsePolicy(text, "policy.toml").value();
+    policy.MergeFrom(products_);
+    wire::State state = FirstState(policy);
     state.set_version(++version_);
     snapshot_ = Snapshot::Make(state).value();
     gateway_->OnState(now_, dialled_.at("c:1"), snapshot_);
+  }
+
+  // With the scorers and depths that `default` has now.
+  wire::Policy::Product& AddProduct(const std::string& name) {
+    wire::Policy::Product& product = *products_.add_products() = TopLevelProduct(snapshot_->policy());
+    product.set_name(name);
+    return product;
   }
 
   // The peers beat every few milliseconds.
@@ -123,6 +138,8 @@ class OneGateway : public testing::Test, private Network {
   }
 
   Model model_;
+  // What each change adds to the policy.
+  wire::Policy products_;
   Time now_{10s};
   bool cell_serves_ = true;
   SnapshotPtr snapshot_;
@@ -185,6 +202,80 @@ TEST_F(OneGateway, ACallThatWaitsThroughAChangeOfDepthsIsSentInTheNewLayout) {
   ASSERT_THAT(works_, SizeIs(1));
   EXPECT_EQ(works_[0].layout(), snapshot_->catalog().layout());
   EXPECT_THAT(works_[0].gain(), ElementsAre(0, 0, 7));
+}
+
+v1::RankRequest For(const std::string& product) {
+  v1::RankRequest request;
+  request.set_product(product);
+  request.set_value(2);
+  request.set_receipt(true);
+  return request;
+}
+
+TEST_F(OneGateway, AProductHasItsOwnDeadlineWeightModelAndShare) {
+  AddProduct("ads").set_deadline_ms(60);
+  AddProduct("search");
+  (*products_.mutable_product_weights())["ads"] = 2.5;
+  (*products_.mutable_shares())["product/ads"] = 0.5;
+  Change(absl::StrCat(kTrial, kWide));
+  for (const char* product : {"ads", "search", "", "default"}) Ask(Connect(), For(product));
+  ASSERT_THAT(works_, SizeIs(4));
+  EXPECT_EQ(works_[0].layout(), snapshot_->pipelines().Named("ads")->id());
+  EXPECT_EQ(works_[0].value(), 5);
+  EXPECT_EQ(works_[0].tenant(), "product/ads");
+  EXPECT_LT(works_[0].time_left_us(), 60'000);
+  EXPECT_EQ(works_[0].request().time_left_us(), 60'000) << "which marks it as short";
+  EXPECT_THAT(works_[0].gain(), ElementsAre(0, 7));
+  EXPECT_THAT(works_[1].gain(), ElementsAre(0, 1)) << "without a model, the policy's";
+  EXPECT_EQ(works_[1].value(), 2);
+  EXPECT_GT(works_[1].time_left_us(), 150'000);
+  EXPECT_THAT(works_[2].gain(), ElementsAre(0, 7, 14));
+  EXPECT_EQ(works_[3].layout(), works_[2].layout());
+}
+
+TEST_F(OneGateway, AProductThatIsUnknownOrGoesWhileItsCallWaitsIsAnError) {
+  AddProduct("ads");
+  Change(kWide);
+  cell_serves_ = false;
+  Wait(10ms);
+  const LinkId caller = Connect();
+  Ask(caller, For("ads"));
+  Ask(caller, For("adz"));
+  products_.Clear();
+  Change(kWide);
+  cell_serves_ = true;
+  Wait(180ms);
+  EXPECT_THAT(works_, IsEmpty());
+  ASSERT_THAT(responses_[caller], SizeIs(2));
+  EXPECT_EQ(responses_[caller][0].error(), "the policy has no product 'adz'");
+  EXPECT_EQ(responses_[caller][1].error(), "the policy has no product 'ads'");
+}
+
+TEST_F(OneGateway, AModelWhoseMakingThrewIsMadeAtTheNextVersion) {
+  AddProduct("ads");
+  model_.on_make = [] { throw std::runtime_error("no such file"); };
+  for (const float gain : {1.F, 7.F}) {
+    Change(kWide);
+    Ask(Connect(), For("ads"));
+    EXPECT_THAT(works_.back().gain(), ElementsAre(0, gain));
+    model_.on_make = [] {};
+  }
+}
+
+TEST_F(OneGateway, AnEditOfOneProductOutdatesNoReceiptOfAnother) {
+  AddProduct("ads");
+  Change(kWide);
+  const LinkId caller = Connect();
+  v1::RankRequest report;
+  for (const char* product : {"ads", "", "ads"}) {
+    Ask(caller, For(product));
+    Answer();
+    report.mutable_report()->add_outcomes()->set_receipt(responses_[caller].back().answer().receipt());
+  }
+  Change(absl::StrCat(kTrial, kWide));
+  Ask(caller, report);
+  EXPECT_EQ(responses_[caller].back().reported().accepted(), 2);
+  EXPECT_EQ(responses_[caller].back().reported().rejected(), 1);
 }
 
 TEST_F(OneGateway, AnAnswerInFlightAtAChangeOfDepthsHasItsReceipt) {

@@ -11,9 +11,9 @@ TEST(Standings, ACallerThatFloodsAndOverstatesIsShedFirst) {
   (*policy.mutable_shares())["surface/ads"] = 0.5;
   Standings standings(1);
   standings.Adopt(policy);
-  EXPECT_EQ(standings.TenantOf("batch", "ads"), "caller/batch");
-  EXPECT_EQ(standings.TenantOf("web", "ads"), "surface/ads");
-  EXPECT_EQ(standings.TenantOf("web", "feed"), "");
+  EXPECT_EQ(standings.TenantOf("batch", "default", "ads"), "caller/batch");
+  EXPECT_EQ(standings.TenantOf("web", "default", "ads"), "surface/ads");
+  EXPECT_EQ(standings.TenantOf("web", "default", "feed"), "");
 
   Random random(1);
   // Half of all requests are beyond the share.

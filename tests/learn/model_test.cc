@@ -73,14 +73,14 @@ TEST(Receipt, ComesBackWholeOrNotAtAll) {
   PaperMarket market(2);
   const wire::Sample sample = market.Observe(market.Draw(1).front(), 3, 0);
   const std::string receipt = MakeReceipt(sample);
-  EXPECT_EQ(ReadReceipt(market.catalog(), receipt).value().SerializeAsString(), sample.SerializeAsString());
+  EXPECT_EQ(ReadReceipt(receipt).value().SerializeAsString(), sample.SerializeAsString());
   for (size_t at = 0; at < receipt.size(); ++at) {
     std::string damaged = receipt;
     ++damaged[at];
-    EXPECT_FALSE(ReadReceipt(market.catalog(), damaged).ok());
-    EXPECT_FALSE(ReadReceipt(market.catalog(), receipt.substr(0, at)).ok());
+    EXPECT_FALSE(ReadReceipt(damaged).ok());
+    EXPECT_FALSE(ReadReceipt(receipt.substr(0, at)).ok());
   }
-  EXPECT_THAT(ReadReceipt(PaperMarket(2, 3, 26).catalog(), receipt).status().ToString(),
+  EXPECT_THAT(CheckSample(PaperMarket(2, 3, 26).catalog(), ReadReceipt(receipt).value()).ToString(),
               testing::HasSubstr("depths have changed"));
 }
 

@@ -18,7 +18,9 @@ constexpr uint64_t kMostNumber = uint64_t{1} << 31;
 
 void LearningDesk::OnMessage(Time now, const Peer& from, const std::string& bytes) {
   std::optional<wire::Learning> learning = ReadLearning(from, bytes);
-  if (!learning) return;
+  if (!learning || !mesh_.snapshot() ||
+      IdOfProduct(learning->product()) != mesh_.snapshot()->pipeline()->product())
+    return;
   if (learning->has_guidance()) {
     TakeUp(learning->guidance().model());
     if (learner_) return;
@@ -38,7 +40,7 @@ void LearningDesk::OnMessage(Time now, const Peer& from, const std::string& byte
   if (guidance.clock() != 0) guidance.set_clock(ClockAfter(guidance.clock(), now - guided_at_));
   if (!from.Is(wire::Hello::COORDINATOR)) guidance.clear_status();
   if (theirs < model_.number()) *guidance.mutable_model() = model_;
-  SendLearning(mesh_, from, *learning);
+  SendLearning(mesh_, from, *mesh_.snapshot()->pipeline(), *learning);
 }
 
 void LearningDesk::TakeUp(const wire::Model& model) {
@@ -50,7 +52,7 @@ void LearningDesk::TakeUp(const wire::Model& model) {
 void LearningDesk::Tick(Time now, bool reaches_store) {
   const SnapshotPtr& snapshot = mesh_.snapshot();
   if (!snapshot) return;
-  outbox_.Follow(snapshot->catalog().layout());
+  outbox_.Follow(snapshot->pipeline());
   const std::string& planner = snapshot->plan().planner();
   if (planner == name_) return Lead(now, reaches_store);
   // Dropping it during a round would mean waiting for that.
@@ -64,7 +66,7 @@ void LearningDesk::Tick(Time now, bool reaches_store) {
 
 void LearningDesk::PassUp(Time now, const Peer* to) {
   if (!mesh_.snapshot()) return;
-  outbox_.Follow(mesh_.snapshot()->catalog().layout());
+  outbox_.Follow(mesh_.snapshot()->pipeline());
   outbox_.pending().set_highest_model(highest_);
   if (to != nullptr) outbox_.Send(now, mesh_, *to, model_.number());
 }
@@ -107,7 +109,8 @@ bool LearningDesk::AskColleagues(Time now) {
     asked_at_ = now;
     wire::Learning question;
     question.mutable_observations()->set_model(model_.number());
-    for (const Peer* colleague : mesh_.coordinators()) SendLearning(mesh_, *colleague, question);
+    for (const Peer* colleague : mesh_.coordinators())
+      SendLearning(mesh_, *colleague, *mesh_.snapshot()->pipeline(), question);
   }
   return now < asked_at_ + kStoreRetry;
 }

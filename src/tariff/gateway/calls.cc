@@ -29,11 +29,12 @@ Inquiry& Calls::Open(Time now, Time due, const Addressee& caller) {
   return call;
 }
 
-bool Calls::Sheds(Time now, Inquiry& call, const std::string& caller, const v1::RankRequest& request) {
+bool Calls::Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
+                  const v1::RankRequest& request) {
   const float shed = call.caller.provisional ? 0 : Shed(now);
   if (shed == 0 || !(request.value() >= 0 && request.value() <= kMaxValue)) return false;
-  const std::string tenant = standings_.TenantOf(caller, request.surface());
-  call.rank = standings_.Add(tenant, WeightedValue(*snapshot_, request), true);
+  const std::string tenant = standings_.TenantOf(caller, pipeline.name(), request.surface());
+  call.rank = standings_.Add(tenant, WeightedValue(pipeline, OwnValue(*snapshot_, request)), true);
   call.ranked = true;
   if (call.rank >= shed) return false;
   parts_.streams.OnRanked(now, call.caller.stream, request, call.rank);
@@ -41,9 +42,9 @@ bool Calls::Sheds(Time now, Inquiry& call, const std::string& caller, const v1::
   return true;
 }
 
-void Calls::Start(Time now, Inquiry& call, const std::string& caller) {
+void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller) {
   wire::Work& work = *call.message.mutable_work();
-  std::string tenant = standings_.TenantOf(caller, work.request().surface());
+  std::string tenant = standings_.TenantOf(caller, pipeline.name(), work.request().surface());
   const bool pressed = now < pressed_until_;
   if (!call.ranked) call.rank = standings_.Add(tenant, work.value(), pressed || cells(now).AnyUnsteady());
   // An experiment's value is not the caller's.
@@ -220,6 +221,10 @@ void Calls::Finish(Time now, OpenRequest& request) {
     if (answer.has_explanation()) answer.mutable_explanation()->set_stop(v1::Explanation::FAILURE);
     return Respond(now, call, std::move(message));
   }
+  if (call.message.has_work() && !snapshot_->pipelines().WithId(call.product)) {
+    message.mutable_response()->set_error(UnknownProduct(call.message.work().request().product()));
+    return Respond(now, call, std::move(message));
+  }
   CellMap& map = cells(now);
   if (call.reason == v1::Refusal::NO_TIME && map.serving() == 0) call.reason = v1::Refusal::NO_HOST;
   const bool starved = call.waited > deadline() / 3 || pressures_.at(map.home()).Level(now) >= 1;
@@ -249,13 +254,13 @@ void Calls::Cancel(Time now, uint64_t id) {
 }
 
 void Calls::Respond(Time now, Inquiry& call, wire::Message&& message) {
-  if (v1::RankResponse& response = *message.mutable_response(); response.provisional()) {
-    parts_.estimator.Complete(call.message.work(), *response.mutable_answer());
-  } else {
-    if (response.has_answer()) parts_.estimator.OnAnswer(call.message.work(), *response.mutable_answer());
-    if (!response.has_refusal() || !call.refused_before)
-      parts_.tally.OnResponse(response, now - call.arrived, deadline());
-  }
+  v1::RankResponse& response = *message.mutable_response();
+  if (response.has_answer())
+    parts_.estimators.OnAnswer(call.product, call.message.work(), *response.mutable_answer(),
+                               response.provisional());
+  if (!response.provisional() && (!response.has_refusal() || !call.refused_before))
+    parts_.tally.OnResponse(call.product, response, now - call.arrived, deadline());
+  response.set_product_deadline_us(call.told_deadline.count());
   parts_.streams.Respond(now, call.caller, !call.baseline, std::move(message));
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "tariff/gateway/cell_map.h"
-#include "tariff/gateway/estimator.h"
+#include "tariff/gateway/estimators.h"
 #include "tariff/gateway/pressure.h"
 #include "tariff/gateway/standings.h"
 #include "tariff/gateway/starved_cells.h"
@@ -24,6 +24,10 @@ struct Inquiry : OpenRequest {
   bool may_bounce = false;
   bool refused_before = false;
   Addressee caller;
+  // 0 if the policy had none of that name when it arrived.
+  ProductId product{};
+  // As in `RankResponse.product_deadline_us`.
+  Duration told_deadline{};
   // Of its value, from 0 to 1. Only worked out under pressure.
   float rank = 1;
   bool ranked = false;
@@ -42,7 +46,7 @@ class Calls final : private Dispatcher::Hop {
     CellMap& cells;
     RegionRouter& router;
     Streams& streams;
-    Estimator& estimator;
+    Estimators& estimators;
     Tally& tally;
   };
 
@@ -64,8 +68,9 @@ class Calls final : private Dispatcher::Hop {
   Inquiry& Open(Time now, Time due, const Addressee& caller);
   // Whether it is a plain caller's, and among those that no region has the time for. It is then not worth an
   // estimate, and the dispatcher's Finish must follow. The library keeps such requests back itself.
-  bool Sheds(Time now, Inquiry& call, const std::string& caller, const v1::RankRequest& request);
-  void Start(Time now, Inquiry& call, const std::string& caller);
+  bool Sheds(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller,
+             const v1::RankRequest& request);
+  void Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::string& caller);
   void Reject(Time now, Inquiry& call, std::string error);
   // Its caller no longer wants it.
   void Cancel(Time now, uint64_t id);

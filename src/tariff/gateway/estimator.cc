@@ -78,21 +78,26 @@ std::string UnknownName(const Catalog& catalog, const v1::Estimate& estimate) {
 
 void Estimator::Adopt(const SnapshotPtr& snapshot) {
   snapshot_ = snapshot;
-  guess_ = GuessGains(snapshot->catalog());
-  quality_.resize(snapshot->catalog().depth_count());
-  item_cost_us_.resize(snapshot->catalog().scorer_count());
-  model_ready_ = model_ != nullptr && Guarded([&] {
-                                        model_->Adopt(snapshot->catalog());
-                                        return absl::OkStatus();
-                                      }).ok();
-  observer_.Adopt(snapshot);
-  experiments_.Adopt(snapshot);
+  const PipelinePtr& pipeline = snapshot->pipelines().WithId(product_);
+  const bool edited = std::exchange(pipeline_, pipeline) != pipeline;
+  observer_.Adopt(snapshot, pipeline);
+  experiments_.Adopt(*snapshot, pipeline);
+  if (model_ != nullptr && (edited || !model_ready_)) {
+    model_ready_ = Guarded([&] {
+                     model_->Adopt(catalog());
+                     return absl::OkStatus();
+                   }).ok();
+  }
+  if (!edited) return;
+  guess_ = GuessGains(catalog());
+  quality_.resize(catalog().depth_count());
+  item_cost_us_.resize(catalog().scorer_count());
   LayOutModel();
 }
 
 // A name that the policy lacks draws only a warning, or else removing a depth would fail every such caller.
 absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& work) {
-  const Catalog& catalog = snapshot_->catalog();
+  const Catalog& catalog = pipeline_->catalog();
   size_t known = 0;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
     const auto found = estimate.quality().find(catalog.depths()[depth].name);
@@ -134,9 +139,9 @@ absl::Status Estimator::ReadCallers(const v1::Estimate& estimate, wire::Work& wo
 }
 
 bool Estimator::Write(wire::Work& work, bool from_caller) {
-  const Catalog& catalog = snapshot_->catalog();
+  const Catalog& catalog = pipeline_->catalog();
   if (std::isnan(quality_[kBaseline]) && catalog.states_quality())
-    quality_[kBaseline] = static_cast<float>(snapshot_->policy().depths(kBaseline).quality());
+    quality_[kBaseline] = static_cast<float>(pipeline_->table().depths(kBaseline).quality());
   bool sound = !(std::abs(quality_[kBaseline]) > kMaxQuality);
   work.mutable_gain()->Resize(catalog.depth_count(), 0);
   float* const gain = work.mutable_gain()->mutable_data();
@@ -182,7 +187,8 @@ absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   if (stated_.any())
     means_.Forecast(catalog(), {caller, request.surface()}, stated_, item_cost_us_, *work.mutable_study());
 
-  const float value = WeightedValue(*snapshot_, request);
+  const float own_value = OwnValue(*snapshot_, request);
+  const float value = WeightedValue(*pipeline_, own_value);
   valued_ = std::min(valued_ + 1, kValueMemory);
   mean_value_ += (value - mean_value_) / valued_;
   work.set_value(value);
@@ -195,7 +201,7 @@ absl::Status Estimator::Estimate(wire::Work& work, std::string_view caller) {
   if (sound) std::ranges::copy(item_cost_us_, work.mutable_item_cost_us()->begin());
   gain_repeats_.Add(work.gain());
   cost_repeats_.Add(work.item_cost_us());
-  Refine(work, sound);
+  Refine(work, own_value, sound);
   work.mutable_request()->clear_estimate();
   return absl::OkStatus();
 }
@@ -208,12 +214,12 @@ void Estimator::FillBlind(wire::Work& work) const {
   std::ranges::copy(guess_, work.mutable_gain()->begin());
 }
 
-void Estimator::Refine(wire::Work& work, bool sound) {
+void Estimator::Refine(wire::Work& work, float own_value, bool sound) {
   const bool supplied = !work.blind();
   const std::span gains(work.mutable_gain()->mutable_data(), work.gain_size());
   ByDepth before;
   std::ranges::copy(gains, before.begin());
-  learned_.Apply(catalog(), work.request(), work.value(), supplied, gains,
+  learned_.Apply(catalog(), work.request(), own_value, supplied, gains,
                  std::span(work.mutable_item_cost_us()->mutable_data(), work.item_cost_us_size()));
   for (const int depth : ~offered_ != 0 ? std::span(catalog().parents_first()) : std::span<const int>()) {
     if (!Has(offered_, depth)) gains[depth] = gains[catalog().depths()[depth].parent];
@@ -250,34 +256,24 @@ void Estimator::OnAnswer(const wire::Work& work, v1::Answer& answer) {
 
 void Estimator::Complete(const wire::Work& work, v1::Answer& answer) {
   if (!work.study().warning().empty()) answer.set_warning(work.study().warning());
+  if (answer.has_explanation()) answer.mutable_explanation()->set_product(pipeline_->name());
   observer_.Complete(work, answer);
 }
 
-void Estimator::OnLearning(Time now, const Peer& from, const std::string& bytes) {
-  if (observer_.OnLearning(now, from, bytes)) LayOutModel();
+void Estimator::OnGuidance(Time now, wire::Guidance guidance) {
+  if (observer_.OnGuidance(now, std::move(guidance))) LayOutModel();
 }
 
 void Estimator::LayOutModel() {
-  learned_ =
-      snapshot_->policy().learning().off() ? LearnedModel() : LearnedModel(observer_.model(), catalog());
+  learned_ = pipeline_->learning().off() ? LearnedModel() : LearnedModel(observer_.model(), catalog());
 }
 
-void Estimator::Tick(Time now, MeshRole& mesh) {
-  means_.Tick(now);
-  if (snapshot_) observer_.Tick(now, mesh);
-}
-
-void Estimator::Collect(MetricSink& sink) const {
-  sink.Counter("tariff_gateway_unknown_names_total",
-               "Estimates that name a depth or scorer that the policy lacks.",
-               static_cast<double>(unknown_names_));
-  for (const auto& [of, repeats] : {std::pair("gain", &gain_repeats_), {"cost", &cost_repeats_}}) {
-    sink.Counter("tariff_gateway_unchanged_estimates_total", "Estimates equal to the previous request's.",
-                 static_cast<double>(repeats->count), {{"of", of}});
-  }
-  sink.Counter("tariff_gateway_explored_total", "Requests used to explore.",
-               static_cast<double>(experiments_.explored()));
-  observer_.Collect(sink);
+void Estimator::AddTo(Counts& counts) const {
+  counts.unknown_names += unknown_names_;
+  counts.unchanged_gains += gain_repeats_.count;
+  counts.unchanged_costs += cost_repeats_.count;
+  counts.explored += experiments_.explored();
+  counts.dropped_samples += observer_.dropped();
 }
 
 }  // namespace tariff

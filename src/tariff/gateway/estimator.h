@@ -9,14 +9,28 @@
 
 namespace tariff {
 
-// Checks a request and gives it its one estimate. That starts as the caller's, or the value model's, or, with
-// neither or with nonsense, one that ignores the request. The learned model then corrects or replaces it.
+// Checks a request of one product, and gives it its one estimate. That starts as the caller's, or the value
+// model's, or, with neither or with nonsense, one that ignores the request. The learned model then corrects
+// or replaces it.
 class Estimator {
  public:
-  // `model` may be null.
-  explicit Estimator(ValueModel* model, uint64_t seed = 0)
-      : model_(model), observer_(Random::Mix(seed)), experiments_(Random::Mix(seed + Random::kGolden)) {}
+  // For metrics.
+  struct Counts {
+    uint64_t unknown_names = 0;
+    uint64_t unchanged_gains = 0;
+    uint64_t unchanged_costs = 0;
+    uint64_t explored = 0;
+    uint64_t dropped_samples = 0;
+  };
 
+  // `model` may be null.
+  explicit Estimator(ValueModel* model, uint64_t seed = 0, ProductId product = IdOfProduct(kDefaultProduct))
+      : product_(product),
+        model_(model),
+        observer_(Random::Mix(seed)),
+        experiments_(Random::Mix(seed + Random::kGolden)) {}
+
+  // The snapshot has its product.
   void Adopt(const SnapshotPtr& snapshot);
   // Fills in the estimate of `work.request()`. An error says why the request is malformed.
   absl::Status Estimate(wire::Work& work, std::string_view caller = {});
@@ -29,13 +43,12 @@ class Estimator {
   void Complete(const wire::Work& work, v1::Answer& answer);
   // The origin of the learned model that it holds.
   uint64_t model() const { return observer_.model().origin(); }
-  v1::Reported Report(const v1::Outcomes& report) { return observer_.Report(report); }
+  Observer& observer() { return observer_; }
 
-  // Takes a message's `learning`.
-  void OnLearning(Time now, const Peer& from, const std::string& bytes);
+  void OnGuidance(Time now, wire::Guidance guidance);
   // A few times a second.
-  void Tick(Time now, MeshRole& mesh);
-  void Collect(MetricSink& sink) const;
+  void Tick(Time now) { means_.Tick(now); }
+  void AddTo(Counts& counts) const;
 
  private:
   // Counts the supplied estimates that equal the one before. A model that has gone constant is right on
@@ -47,19 +60,21 @@ class Estimator {
     uint64_t count = 0;
   };
 
-  const Catalog& catalog() const { return snapshot_->catalog(); }
+  const Catalog& catalog() const { return pipeline_->catalog(); }
   absl::Status ReadCallers(const v1::Estimate& estimate, wire::Work& work);
   // False if the figures are nonsense.
   bool Write(wire::Work& work, bool from_caller);
   void FillBlind(wire::Work& work) const;
   // Applies the learned model, and any experiment. A `sound` estimate that is blind has only costs.
-  void Refine(wire::Work& work, bool sound);
+  void Refine(wire::Work& work, float own_value, bool sound);
   void LayOutModel();
 
+  ProductId product_;
   ValueModel* model_;
-  // It has adopted this version. Otherwise it may still write by the positions of an older one.
+  // It has adopted this pipeline. Otherwise it may still write by the positions of an older one.
   bool model_ready_ = false;
   SnapshotPtr snapshot_;
+  PipelinePtr pipeline_;
   std::vector<float> quality_;
   std::vector<float> item_cost_us_;
   // The depths that the request in hand may be served at.

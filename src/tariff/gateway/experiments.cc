@@ -26,22 +26,23 @@ constexpr uint64_t kHoldoutSalt = 0x686f6c646f7574;
 
 }  // namespace
 
-void Experiments::Adopt(const SnapshotPtr& snapshot) {
-  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout())
-    cuts_.assign(snapshot->catalog().depth_count(), 0);
-  snapshot_ = snapshot;
+void Experiments::Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline) {
   floor_ = {};
-  for (const wire::Policy::PriceFloor& floor : snapshot->policy().price_floors())
+  for (const wire::Policy::PriceFloor& floor : snapshot.policy().price_floors())
     floor_ = std::max(floor_, Price{static_cast<float>(floor.price())});
   price_ = floor_;
-  for (const wire::Plan::Region& region : snapshot->plan().regions())
+  for (const wire::Plan::Region& region : snapshot.plan().regions())
     price_ = std::max(price_, Price{static_cast<float>(region.price())});
-  costs_ = snapshot->catalog().StatedCosts();
-  holdout_depth_ = snapshot->catalog().FindDepth(snapshot->policy().learning().holdout_depth());
+  if (pipeline_ == pipeline) return;
+  if (!pipeline_ || pipeline_->id() != pipeline->id()) cuts_.assign(pipeline->catalog().depth_count(), 0);
+  pipeline_ = pipeline;
+  holdout_salt_ = kHoldoutSalt ^ SaltOf(pipeline->product());
+  costs_ = pipeline->catalog().StatedCosts();
+  holdout_depth_ = pipeline->catalog().FindDepth(pipeline->learning().holdout_depth());
   judging_cost_.reset();
-  const wire::Policy::Learning& settings = snapshot->policy().learning();
-  if (const std::optional<int> judge = snapshot->catalog().FindScorer(settings.judge())) {
-    const Compute verdict{snapshot->catalog().scorers()[*judge].item_cost_us * 1e-3F *
+  const wire::Policy::Learning& settings = pipeline->learning();
+  if (const std::optional<int> judge = pipeline->catalog().FindScorer(settings.judge())) {
+    const Compute verdict{pipeline->catalog().scorers()[*judge].item_cost_us * 1e-3F *
                           static_cast<float>(settings.judge_items())};
     judging_cost_ =
         std::accumulate(costs_.begin(), costs_.end(), verdict * static_cast<float>(costs_.size()));
@@ -50,7 +51,7 @@ void Experiments::Adopt(const SnapshotPtr& snapshot) {
 
 void Experiments::OnAnswer(const wire::Work& work, const v1::Answer& answer) {
   if (!work.study().has_propensity() && !judging_cost_) return;
-  const int served = snapshot_->catalog().FindDepth(answer.depth()).value_or(kBaseline);
+  const int served = pipeline_->catalog().FindDepth(answer.depth()).value_or(kBaseline);
   mean_cost_ += (costs_[served] - mean_cost_) / kCostMemory;
   credit_ = std::min(credit_ + costs_[served] * exploring_, std::ranges::max(costs_) * 2);
   if (const uint32_t depth = work.study().explored_depth(); depth != kBaseline && depth < cuts_.size())
@@ -65,7 +66,7 @@ Price Experiments::RaisedBid(int depth) {
 }
 
 float Experiments::JudgedShare(const wire::Guidance& guidance) const {
-  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  const wire::Policy::Learning& settings = pipeline_->learning();
   if (settings.has_frozen_model()) return 0;
   // The share bounds both the lane time that is judged and the requests.
   const float by_depth = std::min(mean_cost_ / *judging_cost_, 1 / static_cast<float>(costs_.size()));
@@ -74,15 +75,15 @@ float Experiments::JudgedShare(const wire::Guidance& guidance) const {
 
 void Experiments::Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value,
                          wire::Work& work) {
-  if (snapshot_->pinned_depth()) return;
+  if (pipeline_->pinned_depth()) return;
   const float high_bid = std::min<float>(kHighBid * mean_value, kMaxValue);
-  offered &= snapshot_->catalog().enabled();
+  offered &= pipeline_->catalog().enabled();
   if (holdout_depth_ && !Has(offered, *holdout_depth_)) {
     work.mutable_study()->set_outside_holdout(true);
   } else if (holdout_depth_) {
     const uint64_t user = work.request().user_id();
-    const uint64_t draw = user != 0 ? Random::Mix(user ^ kHoldoutSalt) : random_.Next();
-    if (Random::ToUnit(draw) < snapshot_->policy().learning().holdout_share()) {
+    const uint64_t draw = user != 0 ? Random::Mix(user ^ holdout_salt_) : random_.Next();
+    if (Random::ToUnit(draw) < pipeline_->learning().holdout_share()) {
       work.mutable_study()->set_holdout(true);
       work.set_value(high_bid);
       return Steer(*holdout_depth_, offered, guidance.least_gain(), floor_ * kHighBid, work);
@@ -121,7 +122,7 @@ void Experiments::Steer(int depth, DepthSet offered, float least_gain, Price lea
   const float bid = work.value() > 0 ? std::min((least_bid * whole).amount / work.value(), kMaxQuality) : 0;
   const float gain = std::max({std::ranges::max(work.gain()), least_gain, bid, 1 / kMaxQuality});
   std::ranges::fill(*work.mutable_gain(), 0);
-  for (; depth != kBaseline; depth = snapshot_->catalog().depths()[depth].parent) {
+  for (; depth != kBaseline; depth = pipeline_->catalog().depths()[depth].parent) {
     if (!Has(offered, depth)) continue;
     // Convex, so that a depth on the way is only where a cut stops.
     const float part = (costs_[depth] - costs_[kBaseline]) / whole;

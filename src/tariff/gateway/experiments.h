@@ -7,6 +7,11 @@
 
 namespace tariff {
 
+// Keeps one product's draws apart from another's. It is 0 for `default`.
+inline uint64_t SaltOf(ProductId product) {
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(IdOfProduct(kDefaultProduct));
+}
+
 // Takes a few requests' depth out of the market's hands: the holdout's, those that explore and those to be
 // judged. It does so by rewriting their estimate, so prices still count their cost, and budgets and deadlines
 // bind them as any other.
@@ -14,7 +19,7 @@ class Experiments {
  public:
   explicit Experiments(uint64_t seed) : random_(seed) {}
 
-  void Adopt(const SnapshotPtr& snapshot);
+  void Adopt(const Snapshot& snapshot, const PipelinePtr& pipeline);
   // `offered` are the depths that the caller's estimate allows.
   void Assign(const wire::Guidance& guidance, DepthSet offered, float mean_value, wire::Work& work);
   void OnAnswer(const wire::Work& work, const v1::Answer& answer);
@@ -32,7 +37,7 @@ class Experiments {
   void Steer(int depth, DepthSet offered, float least_gain, Price least_bid, wire::Work& work) const;
 
   Random random_;
-  SnapshotPtr snapshot_;
+  PipelinePtr pipeline_;
   std::vector<Compute> costs_;
   // The highest of the policy's floors, and of those and the plan's prices.
   Price floor_;
@@ -44,6 +49,7 @@ class Experiments {
   float exploring_ = 0;
   Compute credit_;
   std::optional<int> holdout_depth_;
+  uint64_t holdout_salt_ = 0;
   // Under a judge, at the policy's figures: what judging each depth once would cost, and an answer's mean
   // cost.
   std::optional<Compute> judging_cost_;

@@ -1,7 +1,7 @@
 #include "tariff/gateway/gateway.h"
 
 #include "tariff/gateway/calls.h"
-#include "tariff/gateway/estimator.h"
+#include "tariff/gateway/estimators.h"
 #include "tariff/gateway/reports.h"
 #include "tariff/gateway/siblings.h"
 #include "tariff/mesh/candidates.h"
@@ -32,14 +32,14 @@ class Gateway final : public RouterRole {
   Gateway(GatewayConfig config, Network& network, ValueModel* model)
       : RouterRole(network, HelloOf(config), config.seed),
         config_(std::move(config)),
-        estimator_(model, config_.seed + 3),
+        estimators_(model, config_.seed + 3),
         router_(config_.make_router(config_.seed + 1)),
         siblings_(config_.number, config_.advertise, config_.seed + 5),
         links_(config_.seed + 6),
         cells_(peers(), config_.seed + 2),
         streams_(network),
-        reports_(estimator_, streams_),
-        calls_({*this, cells_, *router_, streams_, estimator_, tally_}, config_.region, config_.seed + 4) {}
+        reports_(estimators_, streams_),
+        calls_({*this, cells_, *router_, streams_, estimators_, tally_}, config_.region, config_.seed + 4) {}
 
   void Start(Time now) override {
     std::vector<std::string> addresses = config_.coordinators;
@@ -106,7 +106,7 @@ class Gateway final : public RouterRole {
   CellMap& cells(Time now) { return cells_.Refreshed(now); }
 
   GatewayConfig config_;
-  Estimator estimator_;
+  Estimators estimators_;
   std::unique_ptr<RegionRouter> router_;
   Siblings siblings_;
   LinkId list_from_{};
@@ -131,7 +131,8 @@ void Gateway::OnVersion(Time now) {
   deadline_ = snapshot()->deadline();
   streams_.SetDeadline(deadline_);
   calls_.Adopt(snapshot());
-  estimator_.Adopt(snapshot());
+  estimators_.Adopt(snapshot());
+  tally_.Adopt(now, snapshot()->pipelines());
   if (!home_) return Announce(now);
   router_->Adopt(now, snapshot(), *home_);
   OfferVersion();
@@ -218,24 +219,30 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   const bool stopping = now - kDrainNotice >= drain_at_;
   if (request->has_report() && snapshot() && !stopping)
     return reports_.Add(now, addressee, std::move(*request->mutable_report()));
+  const Pipeline* pipeline = snapshot() ? snapshot()->pipelines().Named(request->product()).get() : nullptr;
+  const Duration deadline = pipeline != nullptr ? pipeline->deadline() : deadline_;
   const Duration given =
-      request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline_;
+      request->has_time_left_us() ? std::max(Duration(request->time_left_us()), Duration::zero()) : deadline;
   // A caller that holds the baseline and states its time keeps a margin of its own. For any other, a stall
   // here would mean lateness.
-  const bool keeps_time = request->provisional() && given < deadline_;
-  const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline_).pulse, given / 8);
-  auto& call = calls_.Open(now, now + std::min(given, deadline_) - waited.whole - margin, addressee);
-  call.timeout = std::max(given, streams_.ShortestTimeout(link));
+  const bool keeps_time = request->provisional() && given < deadline;
+  const Duration margin = keeps_time ? Duration{} : std::min(Rhythm::For(deadline).pulse, given / 8);
+  auto& call = calls_.Open(now, now + std::min(given, deadline) - waited.whole - margin, addressee);
+  call.timeout = std::min(std::max(given, streams_.ShortestTimeout(link)), deadline);
   call.refused_before = request->refused_before();
+  if (snapshot() && pipeline == nullptr) return calls_.Reject(now, call, UnknownProduct(request->product()));
+  if (pipeline != nullptr) call.product = pipeline->product();
+  if (request->provisional() && deadline < deadline_) call.told_deadline = deadline;
   if (given == Duration::zero())
     return calls_.Reject(now, call, "no time is left: time_left_us must be above 0");
   if (calls_.size() > config_.max_in_flight) call.reason = v1::Refusal::TOO_MANY_REQUESTS;
   if (stopping) call.reason = v1::Refusal::DRAINING;
-  if (!home_ || call.reason != v1::Refusal::NO_TIME) return calls_.dispatcher().Finish(now, call);
+  if (pipeline == nullptr || !home_ || call.reason != v1::Refusal::NO_TIME)
+    return calls_.dispatcher().Finish(now, call);
 
-  call.margin = std::min(Duration(request->margin_us()), deadline_);
+  call.margin = std::min(Duration(request->margin_us()), deadline);
   call.waited = waited.here;
-  if (calls_.Sheds(now, call, caller, *request)) return calls_.dispatcher().Finish(now, call);
+  if (calls_.Sheds(now, call, *pipeline, caller, *request)) return calls_.dispatcher().Finish(now, call);
   // Only a caller that keeps its own time asks again.
   call.waits = !keeps_time;
   call.may_bounce = request->may_bounce();
@@ -258,19 +265,20 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
   request->clear_sent_us();
   request->clear_time_left_us();
   work.set_allocated_request(request.release());
-  if (const absl::Status estimated = estimator_.Estimate(work, caller); !estimated.ok()) {
+  Estimator& estimator = estimators_.Of(call.product);
+  if (const absl::Status estimated = estimator.Estimate(work, caller); !estimated.ok()) {
     return calls_.Reject(now, call, AsCause(estimated.message()));
   }
-  tally_.OnEstimate(estimator_.FellBack(work));
+  if (estimator.FellBack(work)) tally_.OnFallback(call.product);
   PackCandidates(work);
   work.set_id(call.id);
   work.set_entry_time_left_us((call.due - now).count());
-  calls_.Start(now, call, caller);
+  calls_.Start(now, call, *pipeline, caller);
 }
 
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_gateway_list() && peer.IsControl()) return OnGatewayList(now, peer, message.gateway_list());
-  if (message.has_learning()) return estimator_.OnLearning(now, peer, message.learning());
+  if (message.has_learning()) return estimators_.OnLearning(now, peer, message.learning());
   if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
     return OnUplinkMessage(now, peer, message);
   }
@@ -292,7 +300,7 @@ void Gateway::OnTick(Time now) {
   if (now < kept_up_at_ + kUpkeepPeriod) return;
   kept_up_at_ = now;
   if (home_) Relink(now);
-  estimator_.Tick(now, *this);
+  estimators_.Tick(now, *this);
   if (snapshot() && now >= reported_at_ + kReportPeriod) SendReport(now);
 }
 
@@ -303,8 +311,8 @@ void Gateway::SendReport(Time now) {
   report.set_region(config_.region);
   report.set_version(Number(version()));
   report.set_period_us((now - std::exchange(reported_at_, now)).count());
-  report.set_model(estimator_.model());
-  tally_.Flush(*snapshot(), report);
+  tally_.Flush(
+      now, *snapshot(), [&](ProductId product) { return estimators_.ModelOf(product); }, report);
   for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {
     const std::string& name = snapshot()->policy().regions(region).name();
     if (((cells(now).serving() >> region) & 1) == 0) report.add_lost_regions(name);
@@ -317,7 +325,7 @@ void Gateway::SendReport(Time now) {
 void Gateway::Collect(MetricSink& sink) const {
   CollectBasics(sink, calls_.size());
   tally_.Collect(sink);
-  estimator_.Collect(sink);
+  estimators_.Collect(sink);
   sink.Counter("tariff_gateway_retries_total", "Requests sent to another matcher.",
                static_cast<double>(calls_.dispatcher().resends()));
   for (int region = 0; home_ && region < snapshot()->policy().regions_size(); ++region) {

@@ -3,13 +3,14 @@
 #include <cmath>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/learn/fair_level.h"
 #include "tariff/learn/model.h"
 #include "tariff/learn/sample.h"
 
 namespace tariff {
 namespace {
 
-constexpr Duration kGuidanceLapse = std::chrono::seconds(5);
+constexpr Duration kLongestTick = std::chrono::seconds(5);
 // A second. The learner asks the whole fleet for half as many, but learns of a surge only seconds later.
 constexpr double kMostSamples = 4000;
 constexpr Duration kFresh = FromMillis(600);
@@ -26,15 +27,20 @@ bool Sound(const wire::Guidance& guidance, const Catalog& catalog) {
 
 }  // namespace
 
-float WeightedValue(const Snapshot& snapshot, const v1::RankRequest& request) {
+float OwnValue(const Snapshot& snapshot, const v1::RankRequest& request) {
   return static_cast<float>(std::min(kMaxValue, request.value() * snapshot.SurfaceWeight(request.surface())));
 }
 
-void Observer::Adopt(const SnapshotPtr& snapshot) {
+float WeightedValue(const Pipeline& pipeline, float own_value) {
+  return std::min(static_cast<float>(kMaxValue), own_value * pipeline.weight());
+}
+
+void Observer::Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline) {
   snapshot_ = snapshot;
-  holdout_key_ = snapshot->pinned_depth() ? 0 : HoldoutKey(snapshot->policy().learning());
+  pipeline_ = pipeline;
+  holdout_key_ = pipeline->pinned_depth() ? 0 : HoldoutKey(pipeline->learning());
   if (counts().layout() != catalog().layout()) supplied_ = {};
-  outbox_.Follow(catalog().layout());
+  outbox_.Follow(pipeline);
   if (guidance_.layout() != catalog().layout()) guidance_.Clear();
 }
 
@@ -67,7 +73,7 @@ wire::Sample Observer::Describe(const wire::Work& work, int depth) {
   sample.set_depth(depth);
   sample.mutable_features()->Reserve(request.features_size());
   for (const double feature : request.features()) sample.add_features(Narrow(feature));
-  sample.set_value(WeightedValue(*snapshot_, request));
+  sample.set_value(OwnValue(*snapshot_, request));
   sample.set_surface(request.surface());
   if (!study.supplied_gain().empty()) {
     const ByScorer steps = StepsTo(catalog(), study.supplied_gain(), depth);
@@ -116,9 +122,9 @@ void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& 
     sample.add_cost_ratios(measured.item_cost_us(scorer) / supplied);
   }
   // Outcomes of two kinds would be in two units, so only the likeliest to be true counts.
-  if (!snapshot_->policy().learning().judge().empty()) {
+  if (!pipeline_->learning().judge().empty()) {
     if (measured.has_verdict()) sample.set_quality(measured.verdict());
-    sample.set_judge_key(JudgeKey(snapshot_->policy().learning()));
+    sample.set_judge_key(JudgeKey(pipeline_->learning()));
   } else if (answer.has_quality() && !work.request().receipt()) {
     sample.set_quality(answer.quality());
     if (measured.has_baseline_quality()) sample.set_baseline_quality(measured.baseline_quality());
@@ -126,40 +132,24 @@ void Observer::AddMeasured(const wire::Work& work, int depth, const v1::Answer& 
   outbox_.Add(sample);
 }
 
-v1::Reported Observer::Report(const v1::Outcomes& report) {
-  v1::Reported reported;
+absl::Status Observer::Report(wire::Sample& sample) {
+  if (!pipeline_->learning().judge().empty())
+    return absl::FailedPreconditionError("the policy names a judge");
+  if (absl::Status sound = CheckSample(catalog(), sample); !sound.ok()) return sound;
+  counts().set_reported(counts().reported() + 1);
   // The learner may be only a moment away, and an outcome does not come again.
-  const float share = guidance_.layout() == 0 ? 1 : guidance_.outcome_share();
-  for (const v1::Outcomes::Outcome& outcome : report.outcomes()) {
-    absl::StatusOr<wire::Sample> sample = ReadReceipt(catalog(), outcome.receipt());
-    if (!snapshot_->policy().learning().judge().empty())
-      sample = absl::FailedPreconditionError("the policy names a judge");
-    if (sample.ok()) sample->set_quality(outcome.quality());
-    if (const absl::Status sound = sample.ok() ? CheckSample(catalog(), *sample) : sample.status();
-        !sound.ok()) {
-      if (reported.rejected() == 0) reported.set_why(std::string(sound.message()));
-      reported.set_rejected(reported.rejected() + 1);
-      continue;
-    }
-    reported.set_accepted(reported.accepted() + 1);
-    // By its id, so that repeating a report does not improve its chance.
-    const float keep = KeptShare(share, sample->explored());
-    if (!(Random::ToUnit(sample->id()) < keep)) continue;
-    sample->set_weight(1 / keep);
-    outbox_.Add(*sample);
+  const float keep = KeptShare(guidance_.layout() == 0 ? 1 : guidance_.outcome_share(), sample.explored());
+  // By its id, so that repeating a report does not improve its chance.
+  if (Random::ToUnit(sample.id()) < keep) {
+    sample.set_weight(1 / keep);
+    outbox_.Add(sample);
   }
-  counts().set_reported(counts().reported() + reported.accepted());
-  accepted_ += reported.accepted();
-  rejected_ += reported.rejected();
-  return reported;
+  return absl::OkStatus();
 }
 
-bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) {
-  std::optional<wire::Learning> learning = ReadLearning(from, bytes);
-  if (!learning || !learning->has_guidance() || !snapshot_) return false;
-  wire::Guidance& guidance = *learning->mutable_guidance();
+bool Observer::OnGuidance(Time now, wire::Guidance&& guidance) {
   // One that was being stored as the freeze came must not replace a model that has been reported in force.
-  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  const wire::Policy::Learning& settings = pipeline_->learning();
   const bool frozen = settings.has_frozen_model() && settings.frozen_model() == model_.origin() &&
                       guidance.model().origin() != model_.origin();
   const bool newer =
@@ -177,32 +167,35 @@ bool Observer::OnLearning(Time now, const Peer& from, const std::string& bytes) 
   return newer;
 }
 
-void Observer::Tick(Time now, MeshRole& mesh) {
-  if (now >= guided_at_ + kGuidanceLapse) guidance_.Clear();
+double Observer::TakeRate(Time now) {
+  const Duration elapsed = std::clamp(now - std::exchange(ticked_at_, now), FromMillis(1), kLongestTick);
+  return static_cast<double>(std::exchange(drawn_, 0)) / Seconds(elapsed);
+}
+
+void Observer::Send(Time now, MeshRole& mesh, std::span<const Peer* const> coordinators) {
+  if (now >= guided_at_ + GuidanceLapse(snapshot_->pipelines().all().size())) guidance_.Clear();
   clock_ = ClockAfter(heard_clock_, now - clock_heard_at_);
-  const double allowed =
-      kMostSamples * Seconds(std::clamp(now - std::exchange(ticked_at_, now), FromMillis(1), kGuidanceLapse));
-  affordable_ =
-      static_cast<float>(allowed / std::max(allowed, static_cast<double>(std::exchange(drawn_, 0))));
   AddMeanGains(now);
-  std::vector<const Peer*> coordinators;
-  for (const Peer* peer : mesh.peers()) {
-    if (peer->IsControl() && now - peer->heard_at < kFresh) coordinators.push_back(peer);
-  }
   if (coordinators.empty()) return;
   outbox_.Send(now, mesh, *coordinators[random_.Next() % coordinators.size()], model_.number());
 }
 
-void Observer::Collect(MetricSink& sink) const {
-  for (const auto& [result, total] : {std::pair("accepted", accepted_), {"rejected", rejected_}}) {
-    sink.Counter("tariff_gateway_outcomes_total", "Outcomes that callers reported.",
-                 static_cast<double>(total), {{"result", result}});
+void Observer::Tick(Time now, MeshRole& mesh, std::span<Observer* const> observers) {
+  std::vector<const Peer*> coordinators;
+  for (const Peer* peer : mesh.coordinators()) {
+    if (now - peer->heard_at < kFresh) coordinators.push_back(peer);
   }
-  sink.Counter("tariff_gateway_samples_dropped_total",
-               "Samples that could not be sent to the learner in time.",
-               static_cast<double>(outbox_.dropped()));
-  sink.Gauge("tariff_gateway_model", "The learned model that this gateway holds.",
-             static_cast<double>(model_.origin()));
+  std::vector<double> rates;
+  std::vector<Outbox*> outboxes;
+  for (Observer* observer : observers) {
+    rates.push_back(observer->TakeRate(now));
+    outboxes.push_back(&observer->outbox_);
+    observer->Send(now, mesh, coordinators);
+  }
+  Outbox::ShareMemory(outboxes);
+  const double allowed = FairLevel(kMostSamples, rates);
+  for (size_t index = 0; index < observers.size(); ++index)
+    observers[index]->affordable_ = static_cast<float>(allowed / std::max(allowed, rates[index]));
 }
 
 }  // namespace tariff

@@ -6,16 +6,20 @@
 
 namespace tariff {
 
-// The request's value times its surface's weight.
-float WeightedValue(const Snapshot& snapshot, const v1::RankRequest& request);
+// The request's value times its surface's weight. Learning goes by this, so a product's weight moves no
+// model.
+float OwnValue(const Snapshot& snapshot, const v1::RankRequest& request);
+// That in the fleet's currency.
+float WeightedValue(const Pipeline& pipeline, float own_value);
 
-// A gateway's link to the learner. It makes samples of answers and of reported outcomes, sends them up, and
-// holds the guidance and the model that come back. Without a learner it keeps the model, and samples nothing.
+// A gateway's link to one product's learner. It makes samples of answers and of reported outcomes, sends them
+// up, and holds the guidance and the model that come back. Without a learner it keeps the model, and samples
+// nothing.
 class Observer {
  public:
   explicit Observer(uint64_t seed) : random_(seed) {}
 
-  void Adopt(const SnapshotPtr& snapshot);
+  void Adopt(const SnapshotPtr& snapshot, const PipelinePtr& pipeline);
   // Empty unless it is fresh and follows the catalog.
   const wire::Guidance& guidance() const { return guidance_; }
   const wire::Model& model() const { return model_; }
@@ -30,23 +34,30 @@ class Observer {
   void OnAnswer(const wire::Work& work, const v1::Answer& answer);
   // Takes that out, and adds the receipt if one was asked for.
   void Complete(const wire::Work& work, v1::Answer& answer);
-  v1::Reported Report(const v1::Outcomes& report);
+  // Takes a receipt with its reported quality, or says why not.
+  absl::Status Report(wire::Sample& sample);
 
   // Returns whether the model has changed.
-  bool OnLearning(Time now, const Peer& from, const std::string& bytes);
-  void Tick(Time now, MeshRole& mesh);
-  void Collect(MetricSink& sink) const;
+  bool OnGuidance(Time now, wire::Guidance&& guidance);
+  // A few times a second, for all of a gateway's. They share its time for sampling and its memory for
+  // samples.
+  static void Tick(Time now, MeshRole& mesh, std::span<Observer* const> observers);
+  uint64_t dropped() const { return outbox_.dropped(); }
 
  private:
-  const Catalog& catalog() const { return snapshot_->catalog(); }
+  const Catalog& catalog() const { return pipeline_->catalog(); }
   float AnswerShare() const { return std::min(guidance_.answer_share(), affordable_); }
   std::optional<int> DepthOf(const wire::Work& work, const v1::Answer& answer) const;
   wire::Sample Describe(const wire::Work& work, int depth);
   void AddMeasured(const wire::Work& work, int depth, const v1::Answer& answer);
   void AddMeanGains(Time now);
+  // Requests a second, since the last call.
+  double TakeRate(Time now);
+  void Send(Time now, MeshRole& mesh, std::span<const Peer* const> coordinators);
 
   Random random_;
   SnapshotPtr snapshot_;
+  PipelinePtr pipeline_;
   uint32_t holdout_key_ = 0;
   Outbox outbox_;
   MeanGains supplied_;
@@ -61,8 +72,6 @@ class Observer {
   Time clock_heard_at_;
   uint64_t clock_ = 0;
   wire::Model model_;
-  uint64_t accepted_ = 0;
-  uint64_t rejected_ = 0;
 };
 
 }  // namespace tariff

@@ -34,7 +34,7 @@ bool Reports::ReadSlice(Time now, Report& report) {
     bytes += unread.rbegin()->receipt().size();
     slice.mutable_outcomes()->AddAllocated(unread.ReleaseLast());
   }
-  const v1::Reported read = estimator_.Report(slice);
+  const v1::Reported read = estimators_.Report(slice);
   v1::Reported& reported = report.reported;
   if (reported.rejected() == 0) reported.set_why(read.why());
   reported.set_accepted(reported.accepted() + read.accepted());

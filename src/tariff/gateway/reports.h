@@ -3,7 +3,7 @@
 #include <deque>
 #include <memory>
 
-#include "tariff/gateway/estimator.h"
+#include "tariff/gateway/estimators.h"
 #include "tariff/gateway/streams.h"
 
 namespace tariff {
@@ -13,7 +13,7 @@ namespace tariff {
 class Reports {
  public:
   // The references outlive it.
-  Reports(Estimator& estimator, Streams& streams) : estimator_(estimator), streams_(streams) {}
+  Reports(Estimators& estimators, Streams& streams) : estimators_(estimators), streams_(streams) {}
 
   void Add(Time now, const Addressee& caller, v1::Outcomes&& outcomes);
   // What it has not read of that link's reports is no longer on any caller's account, so it is dropped.
@@ -34,7 +34,7 @@ class Reports {
   // Responds, and returns true, if that was the last slice.
   bool ReadSlice(Time now, Report& report);
 
-  Estimator& estimator_;
+  Estimators& estimators_;
   Streams& streams_;
   std::deque<Report> waiting_;
   Time read_at_;

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
-#include <map>
+#include <cmath>
 #include <string>
 
+#include "absl/container/node_hash_map.h"
 #include "tariff/mesh/value_ranks.h"
 #include "tariff/wire/policy.pb.h"
 
@@ -17,14 +18,16 @@ class Standings {
 
   void Adopt(const wire::Policy& policy) {
     const auto& shares = policy.shares();
-    std::erase_if(tenants_, [&](const auto& entry) { return !shares.contains(entry.first); });
+    absl::erase_if(tenants_, [&](const auto& entry) { return !shares.contains(entry.first); });
     for (const auto& [name, share] : shares) tenants_[name].share = static_cast<float>(share);
   }
 
   // The name of the share that such a request counts against, or nothing.
-  std::string TenantOf(const std::string& caller, const std::string& surface) const {
+  std::string TenantOf(const std::string& caller, const std::string& product,
+                       const std::string& surface) const {
     if (tenants_.empty()) return "";
     if (std::string name = "caller/" + caller; tenants_.contains(name)) return name;
+    if (std::string name = "product/" + product; tenants_.contains(name)) return name;
     std::string name = "surface/" + surface;
     return tenants_.contains(name) ? name : "";
   }
@@ -33,7 +36,9 @@ class Standings {
   float Add(const std::string& tenant, float value, bool wanted) {
     Tenant& own = tenant.empty() ? rest_ : tenants_.at(tenant);
     own.ranks.Add(value);
-    for (auto& [name, other] : tenants_) other.sent += kMemory * ((&other == &own ? 1.F : 0.F) - other.sent);
+    const auto passed = static_cast<float>(++requests_ - own.sent_at);
+    own.sent_at = requests_;
+    if (!tenant.empty()) own.sent = own.sent * std::pow(1 - kMemory, passed) + kMemory;
     if (!wanted) return 1;
     if (tenants_.empty()) return own.ranks.Of(value);
     // A share sets only the order. Ranks stay even, so that as many are shed as without it.
@@ -45,15 +50,17 @@ class Standings {
  private:
   struct Tenant {
     ValueRanks ranks{1};
-    // Of the requests: what it may send, and what it has lately sent.
+    // Of the requests: what it may send, and what it had lately sent as of its last one.
     float share = 1;
     float sent = 0;
+    uint64_t sent_at = 0;
   };
   static constexpr float kMemory = 0.002F;
 
-  std::map<std::string, Tenant> tenants_;
+  absl::node_hash_map<std::string, Tenant> tenants_;
   Tenant rest_;
   ValueRanks all_;
+  uint64_t requests_ = 0;
 };
 
 }  // namespace tariff

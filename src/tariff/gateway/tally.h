@@ -3,23 +3,31 @@
 #include <array>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
+#include "tariff/economy/rota.h"
 #include "tariff/gateway/region_moves.h"
 #include "tariff/mesh/role.h"
 
 namespace tariff {
 
-// What a gateway has done, for its reports and its metrics.
+// What a gateway has done, in all and for each product, for its reports and its metrics. A request of no
+// known product counts only in all.
 class Tally {
  public:
+  // The origin of the learned model that the gateway holds.
+  using ModelOf = absl::FunctionRef<uint64_t(ProductId)>;
+
+  void Adopt(Time now, const Pipelines& pipelines);
   void Follow(const RegionMoves& moves) { moves.Carry(routed_); }
   void OnRouted(int region) { ++routed_.at(region); }
-  void OnEstimate(bool fell_back) { totals_.fallbacks += fell_back ? 1 : 0; }
-  void OnResponse(const v1::RankResponse& response, Duration took, Duration deadline);
-  void OnRefusals(v1::Refusal::Reason reason, uint64_t count) { totals_.AddRefusals(reason, count); }
+  void OnFallback(ProductId product);
+  // `deadline` is the fleet's.
+  void OnResponse(ProductId product, const v1::RankResponse& response, Duration took, Duration deadline);
+  void OnRefusals(v1::Refusal::Reason reason, uint64_t count) { all_.totals.AddRefusals(reason, count); }
   void OnCallersRefusals(const v1::OwnRefusals& refusals);
 
-  // Writes what has happened since the last time.
-  void Flush(const Snapshot& snapshot, wire::GatewayReport& report);
+  // Writes what has happened since the last time. The products take turns.
+  void Flush(Time now, const Snapshot& snapshot, ModelOf model_of, wire::GatewayReport& report);
   void Collect(MetricSink& sink) const;
 
  private:
@@ -32,12 +40,31 @@ class Tally {
     uint64_t fallbacks = 0;
     std::array<uint64_t, v1::Refusal::Reason_ARRAYSIZE> by_reason{};
   };
+  struct Account {
+    void Add(const v1::RankResponse& response, Duration took, Duration deadline);
+    // Into a `GatewayReport` or a `ProductTraffic`.
+    template <class Report>
+    void Flush(Report& report);
 
-  Totals totals_;
-  Totals reported_;
+    // Of answers only: quick refusals would make an outage look fast.
+    std::array<uint32_t, 20> latency{};
+    Totals totals;
+    Totals reported;
+  };
+  struct Product {
+    // 0 if it has nothing to say.
+    double Urgency(const Pipeline& pipeline, uint64_t model) const;
+
+    Duration deadline{};
+    Account account{};
+    Time reported_at;
+    uint64_t reported_model = 0;
+  };
+
+  Account all_;
+  ByProduct<Product> products_;
+  Rota rota_;
   std::array<uint32_t, 32> routed_{};
-  // Of answers only: quick refusals would make an outage look fast.
-  std::array<uint32_t, 20> latency_{};
 };
 
 }  // namespace tariff

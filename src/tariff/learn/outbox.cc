@@ -1,8 +1,11 @@
 #include "tariff/learn/outbox.h"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "tariff/economy/random.h"
+#include "tariff/learn/fair_level.h"
 
 namespace tariff {
 namespace {
@@ -11,9 +14,15 @@ namespace {
 constexpr size_t kMostSentBytes = 512 << 10;
 // Room for the largest report.
 constexpr size_t kMostHeldBytes = 8 << 20;
+constexpr size_t kMostBytesOfNode = 4 * kMostHeldBytes;
 constexpr double kThinning = 0.75;
 constexpr Duration kBusyPeriod = FromMillis(200);
 constexpr Duration kIdlePeriod = FromMillis(900);
+constexpr Duration kTurn = FromMillis(20);
+// Enough for a frozen model to be stored, and to come down three hops.
+constexpr int kMessagesAfterEdit = 12;
+
+Duration Cycle(size_t products) { return kTurn * static_cast<int64_t>(products); }
 
 size_t HeldBytes(const wire::Sample& sample) { return sizeof(sample) + sample.ByteSizeLong(); }
 
@@ -24,10 +33,13 @@ double Draw(const wire::Sample& sample) {
 
 }  // namespace
 
-void Outbox::Follow(uint64_t layout) {
-  if (pending_.layout() == layout) return;
+Duration GuidanceLapse(size_t products) { return 5 * std::max(FromMillis(1000), Cycle(products)); }
+
+void Outbox::Follow(const PipelinePtr& pipeline) {
+  if (std::exchange(pipeline_, pipeline) != pipeline) out_of_turn_ = kMessagesAfterEdit;
+  if (pending_.layout() == pipeline->id()) return;
   pending_.Clear();
-  pending_.set_layout(layout);
+  pending_.set_layout(pipeline->id());
   samples_.clear();
   bytes_ = 0;
 }
@@ -41,16 +53,25 @@ void Outbox::Add(const wire::Sample& sample) {
   // A copy has no spare capacity, of which a parsed sample may have any amount.
   bytes_ += HeldBytes(*samples_.emplace_back(std::make_unique<wire::Sample>(sample)));
   std::swap(samples_.back(), samples_[Random::Mix(sample.id()) % samples_.size()]);
-  while (bytes_ > kMostHeldBytes) Thin();
+  ThinTo(kMostHeldBytes);
 }
 
-void Outbox::Thin() {
-  kept_share_ *= kThinning;
-  dropped_ += std::erase_if(samples_, [&](const auto& sample) {
-    if (Draw(*sample) < kept_share_) return false;
-    bytes_ -= HeldBytes(*sample);
-    return true;
-  });
+void Outbox::ThinTo(size_t most_bytes) {
+  while (bytes_ > most_bytes) {
+    kept_share_ *= kThinning;
+    dropped_ += std::erase_if(samples_, [&](const auto& sample) {
+      if (Draw(*sample) < kept_share_) return false;
+      bytes_ -= HeldBytes(*sample);
+      return true;
+    });
+  }
+}
+
+void Outbox::ShareMemory(std::span<Outbox* const> outboxes) {
+  std::vector<double> held;
+  for (const Outbox* outbox : outboxes) held.push_back(static_cast<double>(outbox->bytes_));
+  const auto level = static_cast<size_t>(FairLevel(kMostBytesOfNode, held));
+  for (Outbox* outbox : outboxes) outbox->ThinTo(level);
 }
 
 void Outbox::Add(const wire::Observations& observations) {
@@ -84,11 +105,15 @@ wire::Observations Outbox::Take() {
 
 void Outbox::Send(Time now, MeshRole& mesh, const Peer& to, uint64_t model) {
   if (now < sent_at_ + (samples_.empty() ? kIdlePeriod : kBusyPeriod)) return;
+  const Duration cycle = Cycle(mesh.snapshot()->pipelines().all().size());
+  const Time first_turn{Duration(static_cast<uint64_t>(pipeline_->product()) % cycle.count())};
+  if (out_of_turn_ == 0 && (now - first_turn) / cycle == (sent_at_ - first_turn) / cycle) return;
   sent_at_ = now;
   wire::Learning learning;
   *learning.mutable_observations() = Take();
   learning.mutable_observations()->set_model(model);
-  SendLearning(mesh, to, learning);
+  out_of_turn_ = std::max(out_of_turn_ - 1, samples_.empty() ? 0 : 1);
+  SendLearning(mesh, to, *pipeline_, std::move(learning));
 }
 
 std::optional<wire::Learning> ReadLearning(const Peer& from, const std::string& bytes) {
@@ -98,7 +123,8 @@ std::optional<wire::Learning> ReadLearning(const Peer& from, const std::string& 
   return entitled ? std::optional(std::move(learning)) : std::nullopt;
 }
 
-void SendLearning(MeshRole& mesh, const Peer& to, const wire::Learning& learning) {
+void SendLearning(MeshRole& mesh, const Peer& to, const Pipeline& of, wire::Learning learning) {
+  if (of.name() != kDefaultProduct) learning.set_product(of.name());
   wire::Message message;
   message.set_learning(learning.SerializeAsString());
   mesh.Send(to, std::move(message));

@@ -55,10 +55,12 @@ uint32_t HoldoutKey(const wire::Policy::Learning& settings) {
   return Key(settings.holdout_depth(), std::bit_cast<uint64_t>(settings.holdout_share()));
 }
 
+absl::Status OutdatedSample() {
+  return absl::FailedPreconditionError("the policy's depths have changed since the answer");
+}
+
 absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample) {
-  if (sample.layout() != catalog.layout()) {
-    return absl::FailedPreconditionError("the policy's depths have changed since the answer");
-  }
+  if (sample.layout() != catalog.layout()) return OutdatedSample();
   if (!(std::abs(sample.quality()) <= kMaxQuality && std::abs(sample.baseline_quality()) <= kMaxQuality)) {
     return absl::InvalidArgumentError("the quality is not a number within 1e9 of 0");
   }
@@ -85,7 +87,7 @@ std::string MakeReceipt(const wire::Sample& sample) {
   return bytes += Checksum(bytes);
 }
 
-absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::string& receipt) {
+absl::StatusOr<wire::Sample> ReadReceipt(const std::string& receipt) {
   if (receipt.empty()) return absl::InvalidArgumentError("the receipt is empty; requests must ask for one");
   const std::string_view body(receipt.data(), receipt.size() - std::min(receipt.size(), kChecksumBytes));
   wire::Sample sample;
@@ -98,7 +100,6 @@ absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::stri
   sample.clear_baseline_quality();
   sample.clear_cost_ratios();
   sample.clear_judge_key();
-  if (absl::Status sound = CheckSample(catalog, sample); !sound.ok()) return sound;
   return sample;
 }
 

@@ -27,13 +27,16 @@ inline uint64_t ClockAfter(uint64_t clock, Duration elapsed) {
   return clock == 0 ? 0 : clock + std::chrono::duration_cast<std::chrono::microseconds>(elapsed).count();
 }
 
+// The error for a sample whose layout is no longer in force.
+absl::Status OutdatedSample();
 // Whether a sample from a caller or a socket follows this catalog, and is finite.
 absl::Status CheckSample(const Catalog& catalog, const wire::Sample& sample);
 
 // A receipt holds all that is to be learned from but the outcome. So no node keeps anything for it, and it
 // may come back at any time, to any gateway.
 std::string MakeReceipt(const wire::Sample& sample);
-absl::StatusOr<wire::Sample> ReadReceipt(const Catalog& catalog, const std::string& receipt);
+// Its layout says which product's catalog to check it against.
+absl::StatusOr<wire::Sample> ReadReceipt(const std::string& receipt);
 
 // Names a policy's judge, whose unit is its own. 0 if it has none.
 uint32_t JudgeKey(const wire::Policy::Learning& settings);

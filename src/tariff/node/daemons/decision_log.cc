@@ -87,6 +87,7 @@ void DecisionLog::Write(const Decision& decision) {
                                  {"unix_ms", std::chrono::floor<std::chrono::milliseconds>(now).count()},
                                  {"request_id", request.request_id()},
                                  {"user_id", request.user_id()},
+                                 {"product", decision.catalog.product()},
                                  {"surface", request.surface()},
                                  {"value", request.value()},
                                  {"features", request.features()},

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "tariff/gateway/estimator.h"
+
+namespace tariff {
+
+// A gateway's estimators, one for each product. Each has its own value model, samples, guidance and learned
+// model, so an edit of one product drops nothing of another's.
+class Estimators {
+ public:
+  // `model` is that of `default`, and makes the others'. It may be null.
+  Estimators(ValueModel* model, uint64_t seed) : model_(model), seed_(seed) {}
+
+  void Adopt(const SnapshotPtr& snapshot);
+  // The last snapshot has the product.
+  Estimator& Of(ProductId product) { return products_.Find(product)->estimator; }
+  // The origin of the learned model that it holds for the product, or 0.
+  uint64_t ModelOf(ProductId product) const;
+  // Completes an answer for its caller, and learns from a final one. The product may have gone.
+  void OnAnswer(ProductId product, const wire::Work& work, v1::Answer& answer, bool provisional);
+  // One report may hold the outcomes of any products.
+  v1::Reported Report(const v1::Outcomes& report);
+
+  // Takes a message's `learning`.
+  void OnLearning(Time now, const Peer& from, const std::string& bytes);
+  // A few times a second.
+  void Tick(Time now, MeshRole& mesh);
+  void Collect(MetricSink& sink) const;
+
+ private:
+  struct Product {
+    // Null for `default`.
+    std::unique_ptr<ValueModel> model;
+    Estimator estimator;
+  };
+
+  Product Make(const Pipeline& pipeline);
+  absl::Status Report(const v1::Outcomes::Outcome& outcome);
+
+  ValueModel* model_;
+  uint64_t seed_;
+  SnapshotPtr snapshot_;
+  ByProduct<Product> products_;
+  // Of the products that have gone, so that no counter falls.
+  Estimator::Counts former_;
+  uint64_t accepted_ = 0;
+  uint64_t rejected_ = 0;
+};
+
+}  // namespace tariff

@@ -9,6 +9,7 @@
 #include "absl/strings/str_cat.h"
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/nodes.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
@@ -88,15 +89,23 @@ absl::Status DryRun(const wire::ChangeRequest& request, const Snapshot& current,
 }
 
 // A cut only draws a warning, since it may be an emergency.
-absl::Status ForeseeRefusals(const wire::ChangeRequest& request, const Snapshot& current,
-                             const Operator::Present& present) {
+absl::Status ForeseeRefusals(const Operator& fleet, const wire::ChangeRequest& request,
+                             const Snapshot& current, const Operator::Present& present) {
   const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   if (!proposal.ok() || !proposal->policy) return absl::OkStatus();
   if (absl::Status left = CheckHostIsLeft(current.policy(), *proposal->policy, present.absent_hosts);
       !left.ok())
     return left;
+  std::vector<std::string> running;
+  if (current.leased()) {
+    const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
+    if (!status.ok()) return status.status();
+    if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
+      return known;
+    running = RunningHosts(*status);
+  }
   for (const Shortfall& shortfall :
-       Shortfalls(current.state(), *proposal->policy, present.absent_hosts, present.arriving))
+       Shortfalls(current.state(), *proposal->policy, present.absent_hosts, present.arriving, running))
     std::cerr << "tariff: warning: " << FormatShortfall(shortfall);
   return absl::OkStatus();
 }
@@ -143,7 +152,8 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
   if (snapshot.ok()) {
-    if (absl::Status served = ForeseeRefusals(*request, **snapshot, present); !served.ok()) return served;
+    if (absl::Status served = ForeseeRefusals(fleet, *request, **snapshot, present); !served.ok())
+      return served;
   }
   if (flags.dry_run) return snapshot.ok() ? DryRun(*request, **snapshot, print) : snapshot.status();
 

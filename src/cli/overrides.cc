@@ -97,9 +97,21 @@ void AddDrains(CLI::App& app, const std::shared_ptr<Flags>& flags) {
         request.mutable_undrain()->mutable_names()->Add(flags->names.begin(), flags->names.end());
       });
   for (CLI::App* command : {&drain, &undrain}) {
-    command->add_option("names", flags->names, "Regions, cells, and hosts as REGION/CLASS/NUMBER")
-        ->required();
+    command->add_option("names", flags->names, "Regions, cells, and hosts as REGION/CLASS/NAME")->required();
   }
+}
+
+void AddRetire(CLI::App& app, const std::shared_ptr<Flags>& flags) {
+  CLI::App& retire = AddChange(
+      app, "retire", "Free the budget that lost regions or matchers hold", [flags](Request& request) {
+        request.mutable_retire()->mutable_names()->Add(flags->names.begin(), flags->names.end());
+      });
+  retire.add_option("names", flags->names, "Regions, and matchers as `tariff status --hosts` names them")
+      ->required()
+      ->check(Utf8Text());
+  retire.footer(
+      "They must have stopped. One that is only cut off would go on spending what is given to "
+      "others.\nExample: tariff retire west");
 }
 
 void AddPins(CLI::App& app, const std::shared_ptr<Flags>& flags) {
@@ -151,6 +163,7 @@ void AddOverrides(CLI::App& app) {
   AddBudget(app, flags);
   AddPrice(app, flags);
   AddDrains(app, flags);
+  AddRetire(app, flags);
   AddPins(app, flags);
   AddProduct(app, flags);
 }

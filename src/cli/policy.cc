@@ -12,6 +12,7 @@
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/text.h"
+#include "tariff/policy/budgets.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/products.h"
 
@@ -93,14 +94,16 @@ std::string Outline(const wire::Policy::Product& product) {
 
 std::string Outline(const wire::Policy& policy) {
   uint64_t hosts = 0;
-  for (const auto& cell : policy.cells()) {
-    for (const auto& pool : cell.pools()) hosts += pool.count();
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    for (int hardware = 0; hardware < policy.classes_size(); ++hardware)
+      hosts += ExpectedHosts(policy, region, hardware);
   }
   const bool single = policy.products().empty() && HasTopLevelProduct(policy);
   return absl::StrFormat(
-      "%s, %s, %s, %s",
+      "%s, %s, %s%s",
       single ? Counted(policy.depths_size(), "depth") : Counted(Tables(policy).size(), "product"),
-      Counted(policy.regions_size(), "region"), Counted(policy.cells_size(), "cell"), Counted(hosts, "host"));
+      Counted(policy.regions_size(), "region"),
+      policy.cells().empty() ? "" : Counted(policy.cells_size(), "cell") + ", ", Counted(hosts, "host"));
 }
 
 void AddValidate(CLI::App& policy, const FlagsPtr& flags) {

@@ -7,18 +7,19 @@
 
 #include "cli/commands.h"
 #include "cli/operating.h"
+#include "tariff/admin/nodes.h"
 #include "tariff/admin/text.h"
 
 namespace tariff::cli {
 namespace {
 
 // Runs until it is interrupted or cannot print, because an outage is when it is wanted most.
-void Watch(const Operator& fleet, const std::string& product, const Printer& print) {
+void Watch(const Operator& fleet, const std::string& product, bool with_nodes, const Printer& print) {
   const std::string separator = isatty(STDOUT_FILENO) != 0 ? "\033[H\033[2J" : "\n";
   while (std::cout) {
-    const absl::StatusOr<wire::FleetStatus> status = fleet.Status(product);
+    const absl::StatusOr<wire::FleetStatus> status = fleet.Status(product, with_nodes);
     if (status.ok()) {
-      print(*status, separator + FormatStatus(*status));
+      print(*status, separator + FormatStatus(*status) + FormatNodes(*status));
     } else {
       std::cerr << "tariff: " << status.status().message() << '\n';
     }
@@ -33,20 +34,22 @@ void AddStatus(CLI::App& app) {
       *app.add_subcommand("status", "Show prices, spend against budget, the binding limit and the laggards");
   const CLI::Option* watch =
       command.add_flag("--watch")->description("Print again every second, until interrupted");
+  const CLI::Option* hosts =
+      command.add_flag("--hosts")->description("Also list every matcher and host by name");
   command.footer(
       "Spend, budgets and allowances are in lanes kept busy. Prices are worth per millisecond of lane time.");
   Printer print = AddJsonFlag(command);
-  OnRun(command, [watch, print = std::move(print),
+  OnRun(command, [watch, hosts, print = std::move(print),
                   product = AddProductFlag(command, "Show this product's depths, scorers and learning"),
                   connect = AddFleetFlags(command)] {
     const absl::StatusOr<Operator> fleet = connect();
     if (!fleet.ok()) return fleet.status();
-    const absl::StatusOr<wire::FleetStatus> status = fleet->Status(*product);
+    const absl::StatusOr<wire::FleetStatus> status = fleet->Status(*product, hosts->count() > 0);
     if (watch->count() > 0 && !absl::IsPermissionDenied(status.status())) {
-      Watch(*fleet, *product, print);
+      Watch(*fleet, *product, hosts->count() > 0, print);
       return absl::OkStatus();
     }
-    if (status.ok()) print(*status, FormatStatus(*status));
+    if (status.ok()) print(*status, FormatStatus(*status) + FormatNodes(*status));
     return status.status();
   });
 }

@@ -331,14 +331,6 @@ TEST_F(ChangeTest, AnApplyThatCutsABudgetInLanesDoesNotSayThatItKeepsIt) {
   EXPECT_THAT(Submit(Apply(file))->kept(), ElementsAre(HasSubstr("CUTS its budget from 8 to 5 lanes")));
 }
 
-TEST(Drains, AnUnknownNameIsRejectedInAPolicyWithoutCells) {
-  wire::Policy policy = SamplePolicy();
-  policy.clear_cells();
-  for (const char* text : {"drain { names: 'typo' }", "undrain { names: 'typo' }"})
-    EXPECT_THAT(Edit(Request(text), policy).status().ToString(),
-                HasSubstr("there is no region, cell or host"));
-}
-
 TEST(Drains, HostsThatAreNotRunningAreNotLeftToServe) {
   const wire::Policy before = SamplePolicy();
   wire::Policy after = before;

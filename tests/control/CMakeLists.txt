@@ -1,1 +1,1 @@
-tariff_test(control_test tariff_control tariff_gateway tariff_sim)
+tariff_test(control_test tariff_control tariff_gateway tariff_policy_file tariff_sim)

@@ -5,10 +5,12 @@
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
+#include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
 #include "tariff/policy/settings.h"
@@ -134,6 +136,7 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
     case Request::kRemoveProduct:
       return EditProducts(request, policy, kept);
     case Request::kRetire:
+      return absl::OkStatus();
     case Request::EDIT_NOT_SET:
       break;
   }
@@ -177,6 +180,22 @@ absl::Status CheckBudgets(const Request& request, const wire::State& current) {
       current.change().version()));
 }
 
+absl::Status ListFreedFloors(const Request& request, const wire::State& current, wire::ChangeResult& result) {
+  for (const std::string& name : request.retire().names()) {
+    double lanes = -1;
+    for (const HeldFloor& floor : HeldFloors(current)) {
+      if (Retires(name, floor.matcher, floor.region)) lanes = std::max(lanes, 0.0) + floor.lanes;
+    }
+    if (lanes < 0 && Named(current.policy().regions(), name) == nullptr)
+      return Unknown("region, or matcher with a floor,", name);
+    if (lanes < 0) continue;
+    wire::Difference& freed = *result.add_differences();
+    freed.set_path("the floor of " + name);
+    freed.set_before(absl::StrFormat("%.2f lanes", lanes));
+  }
+  return absl::OkStatus();
+}
+
 void Remember(uint64_t id, uint64_t version, wire::Change& change) {
   if (id == 0) return;
   change.add_recent_ids(id);
@@ -194,6 +213,8 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
   Policy next = policy;
   absl::Status status = EditUnchecked(request, policy, next, *result.mutable_kept());
   if (status.ok()) status = ValidatePolicy(next);
+  if (const auto fault = status.ok() && !FindEmptyBudget(policy) ? FindEmptyBudget(next) : std::nullopt)
+    status = absl::InvalidArgumentError(fault->Text());
   if (status.ok()) status = CheckHostIsLeft(policy, next);
   if (!status.ok()) return status;
   for (wire::Difference& difference : Diff(policy, next))
@@ -213,6 +234,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (absl::Status allowed = CheckRequest(current.state(), request); !allowed.ok()) return allowed;
   absl::StatusOr<wire::ChangeResult> result = Edit(request, proposal.policy.emplace(current.policy()));
   if (!result.ok()) return result.status();
+  if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
   if (absl::Status meant = CheckSenderKnows(request, current.policy(), *proposal.policy); !meant.ok())
     return meant;

@@ -39,6 +39,11 @@ std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surve
   if (std::string few = RefusingOver(0, status); !few.empty()) return {Status::IMPAIRED, few};
   if (traffic.answers() == 0 && traffic.errors() > 0) return {Status::IMPAIRED, "every request is malformed"};
   const std::string callers = traffic.answers() > 0 ? "requests are answered" : "no requests come";
+  if (const auto few = std::ranges::find_if(status.regions(), &Status::Region::too_few_hosts);
+      few != status.regions().end()) {
+    return {Status::IMPAIRED, absl::StrCat(callers, ", and only ", few->live_hosts(), " of ", few->hosts(),
+                                           " hosts run in ", few->name())};
+  }
   if (const uint32_t laggards = status.laggard_count(); laggards > 0) {
     return {Status::IMPAIRED, absl::StrCat(callers, ", and ", laggards,
                                            laggards == 1 ? " node is" : " nodes are", " silent or behind")};

@@ -1,11 +1,13 @@
 #include "tariff/admin/shortfall.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <optional>
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_split.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/overload.h"
 #include "tariff/policy/places.h"
@@ -47,11 +49,40 @@ double OpenLanes(const Place& place, const wire::Plan::Pool& pool, const Names& 
   return static_cast<double>(hosts) * place.lanes;
 }
 
+struct Hosts {
+  const std::vector<std::string>& absent;
+  const std::vector<std::string>& running;
+};
+
+// The same of all running hosts.
+ByClass OpenLanes(const wire::Policy& policy, const std::vector<std::string>& running, const Names& drained) {
+  ByClass lanes;
+  for (const std::string& name : running) {
+    const ByClass::key_type key = absl::StrSplit(name, '/');
+    const wire::Policy::HardwareClass* hardware = Named(policy.classes(), key.second);
+    if (hardware != nullptr && Named(policy.regions(), key.first) != nullptr && !drained.contains(name) &&
+        !drained.contains(key.first))
+      lanes[key] += hardware->lanes();
+  }
+  return lanes;
+}
+
 // The baselines a second that an open lane answers. The plan's figure is a mean that also takes in drained
 // hosts, for as long as they keep an allowance.
-ByClass Yields(const wire::State& state, const std::vector<std::string>& absent) {
-  const Names drained = Closed(state.policy(), absent);
+ByClass Yields(const wire::State& state, const Hosts& hosts) {
+  const Names drained = Closed(state.policy(), hosts.absent);
   ByClass yields;
+  if (state.policy().cells().empty()) {
+    for (int region = 0; region < state.policy().regions_size(); ++region) {
+      const auto& planned = state.plan().regions(region).baseline_yields();
+      for (int hardware = 0; hardware < std::min(planned.size(), state.policy().classes_size()); ++hardware) {
+        if (planned[hardware] > 0)
+          yields[{state.policy().regions(region).name(), state.policy().classes(hardware).name()}] =
+              planned[hardware];
+      }
+    }
+    return yields;
+  }
   ByClass open;
   for (const Place& place : Places(state.policy())) {
     const auto& planned = state.plan().regions(place.region).baseline_yields();
@@ -95,10 +126,9 @@ double Dearer(const wire::Policy& before, const wire::Policy& after) {
 class Capacity {
  public:
   // With `granted`, each cell keeps to its allowance. Otherwise the planner has moved them for the best.
-  Capacity(const wire::State& state, const ByClass& yields, bool granted,
-           const std::vector<std::string>& absent)
+  Capacity(const wire::State& state, const ByClass& yields, bool granted, const Hosts& hosts)
       : policy_(state.policy()), budgets_(Budgets(policy_)) {
-    const Names drained = Closed(policy_, absent);
+    const Names drained = Closed(policy_, hosts.absent);
     double best = 0;
     for (const auto& [key, yield] : yields) best = std::max(best, yield);
     // By cell: the allowance of drained hosts, which its matchers hand to the others.
@@ -118,6 +148,16 @@ class Capacity {
       const auto measured = yields.find(ClassOf(place));
       const double yield = measured == yields.end() ? best : measured->second;
       if (yield > 0) sources_.push_back({place.region, lanes, yield});
+    }
+    for (const auto& [key, lanes] : OpenLanes(policy_, hosts.running, drained)) {
+      sources_.push_back({IndexOf(policy_.regions(), key.first), lanes * policy_.host_budget(),
+                          yields.contains(key) ? yields.at(key) : best});
+    }
+    if (policy_.cells().empty()) {
+      const std::vector<std::optional<double>> caps = CapLanes(policy_);
+      for (size_t region = 0; region < budgets_.regions.size(); ++region)
+        budgets_.regions[region] = caps[region].value_or(HUGE_VAL);
+      budgets_.fleet = caps.back().value_or(HUGE_VAL);
     }
     std::ranges::sort(sources_, std::greater(), &BaselineSource::yield);
   }
@@ -154,9 +194,9 @@ double Demand(const wire::State& state) {
 }
 
 // The lanes that the budgets let running hosts spend.
-double UsableLanes(const wire::State& state, const std::vector<std::string>& absent) {
+double UsableLanes(const wire::State& state, const Hosts& hosts) {
   const ByClass alike = {{{}, 1}};
-  return Capacity(state, alike, /*granted=*/false, absent).For("").lanes;
+  return Capacity(state, alike, /*granted=*/false, hosts).For("").lanes;
 }
 
 std::vector<Shortfall> Compare(const wire::State& current, const Capacity& before, const Capacity& after,
@@ -177,16 +217,15 @@ std::vector<Shortfall> Compare(const wire::State& current, const Capacity& befor
   return shortfalls;
 }
 
-std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& policy,
-                                const std::vector<std::string>& absent) {
-  const ByClass yields = Yields(current, absent);
+std::vector<Shortfall> Measured(const wire::State& current, const wire::Policy& policy, const Hosts& hosts) {
+  const ByClass yields = Yields(current, hosts);
   ByClass next_yields = yields;
   const double dearer = Dearer(current.policy(), policy);
   for (auto& [key, yield] : next_yields) yield /= dearer;
   const auto compare = [&](const wire::Policy& wanted, bool granted) {
     const wire::State next = WithPolicy(current, wanted);
-    return Compare(current, Capacity(current, yields, granted, absent),
-                   Capacity(next, next_yields, granted, absent), policy);
+    return Compare(current, Capacity(current, yields, granted, hosts),
+                   Capacity(next, next_yields, granted, hosts), policy);
   };
   std::vector<Shortfall> shortfalls = compare(policy, /*granted=*/false);
   if (!shortfalls.empty()) return shortfalls;
@@ -208,16 +247,18 @@ wire::State WithDemand(wire::State state, const std::map<std::string, double>& a
 
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
                                   const std::vector<std::string>& absent,
-                                  const std::map<std::string, double>& arriving) {
+                                  const std::map<std::string, double>& arriving,
+                                  const std::vector<std::string>& running) {
+  const Hosts hosts{absent, running};
   // A plan without demand has no speeds either.
   if (Demand(current) > 0) {
-    std::vector<Shortfall> shortfalls = Measured(WithDemand(current, arriving), policy, absent);
+    std::vector<Shortfall> shortfalls = Measured(WithDemand(current, arriving), policy, hosts);
     const bool idle =
         !arriving.empty() && std::ranges::all_of(arriving, [](const auto& rate) { return rate.second == 0; });
     if (!shortfalls.empty() || !idle) return shortfalls;
   }
-  const double lanes = UsableLanes(WithPolicy(current, policy), absent);
-  if (lanes >= kWorse * UsableLanes(current, absent)) return {};
+  const double lanes = UsableLanes(WithPolicy(current, policy), hosts);
+  if (lanes >= kWorse * UsableLanes(current, hosts)) return {};
   return {{.lanes = lanes, .unmeasured = true}};
 }
 

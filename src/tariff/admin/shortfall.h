@@ -24,10 +24,12 @@ struct Shortfall {
 
 // What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names
 // only what the change makes worse: the fleet, or else regions that are too far from the room that is left.
-// `absent` names hosts that are not running. A plan may be minutes old, so the requests a second that are
-// `arriving` at a region count where they are more.
+// `absent` names hosts of cells that are not running, and `running` those of a fleet without cells that are.
+// A plan may be minutes old, so the requests a second that are `arriving` at a region count where they are
+// more.
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
                                   const std::vector<std::string>& absent = {},
-                                  const std::map<std::string, double>& arriving = {});
+                                  const std::map<std::string, double>& arriving = {},
+                                  const std::vector<std::string>& running = {});
 
 }  // namespace tariff

@@ -24,6 +24,8 @@ constexpr double kGranted = 0.98;
 constexpr double kNearlySpent = 0.8;
 // Spend is a mean of two seconds from reports up to one old, and a plan takes up to one more.
 constexpr Duration kSettling = std::chrono::seconds(4);
+// Below this share of a region's hosts, TariffHostsMissing pages.
+constexpr double kEnoughHosts = 0.8;
 constexpr int kLatencySteps = 20;
 
 double Quantile(const std::vector<double>& counts, double share, double deadline_ms) {
@@ -111,14 +113,49 @@ Status::Limit RefusedFor(const RegionSurvey::Traffic& traffic) {
   }
 }
 
+double LanesOf(const wire::Policy& policy, const RegionSurvey& seen) {
+  double lanes = 0;
+  for (int hardware = 0; hardware < policy.classes_size(); ++hardware)
+    lanes += 1.0 * seen.classes[hardware].hosts * policy.classes(hardware).lanes();
+  return lanes;
+}
+
+// One that is no cap grows with the hosts that start.
+LaneTotals BudgetsNow(const Snapshot& snapshot, std::span<const RegionSurvey> surveys) {
+  if (!snapshot.leased()) return Budgets(snapshot.policy());
+  LaneTotals lanes;
+  for (const RegionSurvey& seen : surveys)
+    lanes.fleet += lanes.regions.emplace_back(LanesOf(snapshot.policy(), seen));
+  LaneTotals budgets = BudgetsFor(snapshot.policy(), lanes);
+  for (int index = 0; index < std::ssize(surveys); ++index) {
+    if (const auto cap = snapshot.RegionCap(index)) budgets.regions[index] = cap->lanes;
+  }
+  if (const auto cap = snapshot.FleetCap()) budgets.fleet = cap->lanes;
+  return budgets;
+}
+
+double GrantedNow(const Snapshot& snapshot, std::span<const RegionSurvey> surveys) {
+  if (!snapshot.leased()) return Granted(snapshot.policy(), snapshot.plan()).fleet;
+  double lanes = 0;
+  for (int index = 0; const RegionSurvey& seen : surveys) {
+    lanes += snapshot.plan().regions(index++).stranded();
+    for (const RegionSurvey::Class& hardware : seen.classes) lanes += hardware.allowance;
+  }
+  return lanes;
+}
+
 struct Drains {
   double lanes = 0;
   bool all = true;
 };
 
 // By whatever name.
-Drains DrainsIn(const Snapshot& snapshot, int region) {
+Drains DrainsIn(const Snapshot& snapshot, int region, const RegionSurvey& seen) {
   if (snapshot.policy().drained().empty()) return {.all = false};
+  if (snapshot.leased()) {
+    const bool each = seen.drained_lanes > 0 && seen.drained_lanes >= LanesOf(snapshot.policy(), seen);
+    return {seen.drained_lanes, each || snapshot.IsDrained(snapshot.policy().regions(region).name())};
+  }
   Drains drains;
   for (const int index : snapshot.CellsOf(region)) {
     const wire::Policy::Cell& cell = snapshot.policy().cells(index);
@@ -140,7 +177,7 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
                            bool fleet_granted, bool fleet_spent) {
   if (!seen.heard) return Status::UNKNOWN;
   const int index = *snapshot.FindRegion(region.name());
-  const Drains drains = DrainsIn(snapshot, index);
+  const Drains drains = DrainsIn(snapshot, index, seen);
   if (drains.all) return Status::DRAINED;
   if (region.live_hosts() == 0) return region.unknown_hosts() > 0 ? Status::UNKNOWN : Status::NO_HOSTS;
   if (seen.pressure >= 1) return Status::PROCESSOR_TIME;
@@ -190,7 +227,10 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   if (seen.live_gateways > 0 || seen.pressure > 0) region.set_pressure(seen.pressure);
   region.set_silent_matchers(seen.silent_matchers);
   region.set_silent_gateways(seen.silent_gateways);
+  region.set_live_matchers(seen.live_matchers);
   AddClasses(snapshot, index, seen, region);
+  region.set_too_few_hosts(snapshot.leased() &&
+                           region.live_hosts() + region.unknown_hosts() < kEnoughHosts * region.hosts());
   if (seen.live_gateways > 0 || (seen.heard && seen.silent_gateways == 0))
     *region.mutable_traffic() = SumTraffic({&seen, 1}, policy.deadline_ms());
   for (int to = 0; to < policy.regions_size(); ++to) {
@@ -244,8 +284,8 @@ uint32_t CountedGateways(const wire::State& state, const std::string& region) {
 wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   const wire::Policy& policy = snapshot.policy();
   const std::vector<RegionSurvey> surveys = Survey(snapshot, view);
-  const LaneTotals budgets = Budgets(policy);
-  const bool fleet_granted = Granted(policy, snapshot.plan()).fleet >= kGranted * budgets.fleet;
+  const LaneTotals budgets = BudgetsNow(snapshot, surveys);
+  const bool fleet_granted = GrantedNow(snapshot, surveys) >= kGranted * budgets.fleet;
   Status status;
   status.set_coordinator(view.coordinator);
   status.set_reaches_store(view.reaches_store);

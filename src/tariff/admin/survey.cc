@@ -9,7 +9,9 @@
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
+#include "absl/strings/str_split.h"
 #include "tariff/admin/change.h"
+#include "tariff/policy/floors.h"
 #include "tariff/policy/handovers.h"
 
 namespace tariff {
@@ -126,6 +128,8 @@ class Surveyor {
     for (int region = 0; region < policy_.regions_size(); ++region) AddMissingGateways(region);
     AddRemovedCells();
     for (int cell = 0; cell < policy_.cells_size(); ++cell) AddMatchers(cell, cells[cell]);
+    for (const CellHeard& matcher : view_.matchers) AddMatcher(matcher);
+    AddUnheardMatchers();
     for (const auto& gateway : view_.gateways) AddGateway(gateway);
     AwaitFrozenModel();
     while (!ahead_.empty()) {
@@ -135,6 +139,7 @@ class Surveyor {
     for (int cell = 0; cell < policy_.cells_size(); ++cell) {
       for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) AddPool({cell, pool}, cells[cell]);
     }
+    AddHosts();
     return std::move(regions_);
   }
 
@@ -208,6 +213,102 @@ class Surveyor {
       regions_[index].with_model = 0;
       ++regions_[index].silent_gateways;
       oldest_gateway_ = 0;
+    }
+  }
+
+  // A silent matcher may only be cut off. But it gets its work from gateways, each of which first hands it
+  // its own version, as it does to its hosts.
+  void AddSilentMatcher(int index, const std::string& name, uint64_t version) {
+    RegionSurvey& region = regions_[index];
+    region.in_force =
+        ahead_.contains(name) ? 0 : std::min(region.in_force, std::max(version, oldest_gateway_));
+    ++region.silent_matchers;
+    silent_matchers_.insert(name);
+    NameIfLagging(index, name, false, version);
+  }
+
+  void AddMatcher(const CellHeard& heard) {
+    const wire::CellReport& report = *heard.report;
+    const std::optional<int> index = snapshot_.FindRegion(report.region());
+    if (!index) return;
+    if (!IsFresh(&heard) || ahead_.contains(report.matcher()))
+      return AddSilentMatcher(*index, report.matcher(), report.version());
+    NameIfLagging(*index, report.matcher(), true, report.version());
+    RegionSurvey& region = regions_[*index];
+    region.heard = true;
+    region.in_force = std::min(region.in_force, report.version());
+    ++region.live_matchers;
+    AddAnswers(report, region);
+    for (const wire::CellReport::Pool& pool : report.pools()) {
+      const std::optional<int> hardware = snapshot_.FindClass(pool.hardware());
+      if (!hardware || pool.live_hosts() == 0) continue;
+      region.in_force = std::min(region.in_force, pool.oldest_version());
+      RegionSurvey::Class& sum = region.classes[*hardware];
+      const uint32_t resting = std::min(pool.resting_hosts(), pool.live_hosts());
+      sum.live_hosts += pool.live_hosts();
+      sum.resting_hosts += resting;
+      sum.allowance += pool.allowance();
+      sum.spend += pool.spend();
+      sum.price_sum += static_cast<double>(pool.live_hosts() - resting) * pool.price();
+      sum.backlog_ms_sum += static_cast<double>(pool.live_hosts() - resting) * pool.backlog_ms();
+    }
+  }
+
+  // This coordinator may have started since they fell silent. Only those that hold a floor are known by name.
+  void AddUnheardMatchers() {
+    if (!snapshot_.leased()) return;
+    std::set<std::string_view> heard;
+    for (const CellHeard& matcher : view_.matchers) heard.insert(matcher.report->matcher());
+    for (const HeldFloor& floor : HeldFloors(snapshot_.state())) {
+      const std::optional<int> index = snapshot_.FindRegion(floor.region);
+      if (index && floor.lanes > 0 && !heard.contains(floor.matcher))
+        AddSilentMatcher(*index, floor.matcher, 0);
+    }
+    for (RegionSurvey& region : regions_) {
+      if (!region.heard || view_.listened < kReportLife / 2)
+        region.in_force = std::min(region.in_force, oldest_gateway_);
+    }
+  }
+
+  void AddHost(const FleetView::Host& host) {
+    const std::vector<std::string> parts = absl::StrSplit(host.report->name(), '/');
+    const std::optional<int> index = snapshot_.FindRegion(parts[0]);
+    const std::optional<int> hardware = parts.size() == 3 ? snapshot_.FindClass(parts[1]) : std::nullopt;
+    if (!index || !hardware) return;
+    RegionSurvey& region = regions_[*index];
+    RegionSurvey::Class& sum = region.classes[*hardware];
+    const wire::HostReport::State state = host.report->state();
+    const auto name = [&] { return host.report->name(); };
+    if (state == wire::HostReport::SILENT) {
+      // One that has been replaced is not missed.
+      const uint32_t expected = ExpectedHosts(policy_, *index, *hardware);
+      if (expected == 0) ++sum.hosts;
+      if (expected == 0 || sum.live_hosts < expected) AddLaggard(*index, name, true, host.report->version());
+    } else if (silent_matchers_.contains(host.matcher->matcher())) {
+      ++sum.unknown_hosts;
+    } else if (state == wire::HostReport::DRAINED) {
+      region.drained_lanes += policy_.classes(*hardware).lanes();
+    } else if (state == wire::HostReport::BEHIND || state == wire::HostReport::AHEAD) {
+      if (state == wire::HostReport::AHEAD) region.in_force = 0;
+      if (auto* named = AddLaggard(*index, name, false, host.report->version()))
+        named->set_ahead(state == wire::HostReport::AHEAD);
+    }
+  }
+
+  void AddHosts() {
+    if (!snapshot_.leased()) return;
+    for (const FleetView::Host& host : view_.hosts) {
+      if (host.report->state() > wire::HostReport::RESTING ||
+          silent_matchers_.contains(host.matcher->matcher()))
+        AddHost(host);
+    }
+    for (int index = 0; index < policy_.regions_size(); ++index) {
+      for (int hardware = 0; hardware < policy_.classes_size(); ++hardware) {
+        RegionSurvey::Class& sum = regions_[index].classes[hardware];
+        const uint32_t expected = ExpectedHosts(policy_, index, hardware);
+        sum.hosts = std::max(expected, sum.hosts + sum.live_hosts + sum.unknown_hosts);
+        if (!regions_[index].heard) sum.unknown_hosts = sum.hosts;
+      }
     }
   }
 
@@ -379,6 +480,7 @@ class Surveyor {
   std::vector<RegionSurvey> regions_;
   // Those that are not yet named.
   std::map<std::string, const FleetView::Router*> ahead_;
+  std::set<std::string> silent_matchers_;
   uint64_t oldest_gateway_ = UINT64_MAX;
 };
 
@@ -399,7 +501,7 @@ std::map<std::string, double> Arriving(const FleetView& view) {
   const auto serves = [](const CellHeard& heard) {
     return IsFresh(&heard) && std::ranges::any_of(heard.report->answers(), std::identity());
   };
-  if (std::ranges::any_of(view.cells, serves))
+  if (std::ranges::any_of(view.cells, serves) || std::ranges::any_of(view.matchers, serves))
     std::erase_if(rates, [](const auto& rate) { return rate.second == 0; });
   return rates;
 }

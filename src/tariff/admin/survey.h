@@ -43,7 +43,10 @@ struct RegionSurvey {
 
   // Some matcher has reported lately.
   bool heard = false;
+  int live_matchers = 0;
   int silent_matchers = 0;
+  // Of the live hosts, if there are no cells.
+  double drained_lanes = 0;
   std::vector<Class> classes;
   std::vector<double> answers_by_depth;
   std::vector<Errors> errors_by_scorer;

@@ -158,8 +158,9 @@ std::string Heading(const Status& status) {
           {"Unknown", absl::StrCat("the traffic at ", region.silent_gateways(), " of the gateways in ",
                                    region.name(), ": they do not report")});
     if (region.stranded() > 0)
-      rows.push_back({"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " +
-                                      region.name() + " may be spending"});
+      rows.push_back(
+          {"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " + region.name() +
+                           " may be spending; if they have stopped for good, `tariff retire` frees that"});
   }
   if (const auto& cells = status.restore_awaits(); !cells.empty()) {
     rows.push_back({"Restore", "NOT YET CONFIRMED by " + FirstFew({cells.begin(), cells.end()}) +

@@ -8,9 +8,11 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/metrics.h"
+#include "tariff/admin/nodes.h"
 #include "tariff/admin/permission.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/election.h"
+#include "tariff/control/ended_drains.h"
 #include "tariff/control/gateway_lists.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/leasing.h"
@@ -250,6 +252,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   std::map<std::string, std::string> met_;
   DemandTracker demand_;
   Planner planner_;
+  EndedDrains drains_;
   ReportBatch unshared_;
   wire::Control only_planner_has_;
   absl::flat_hash_set<size_t> filed_;
@@ -461,6 +464,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
     wire::AdminResponse response;
     *response.mutable_status() = Status(now);
+    if (request.status().with_nodes()) {
+      FleetView view;
+      reports_.Fill(now, view);
+      ListNodes(*snapshot(), view, *response.mutable_status());
+    }
     return desk_.Respond(link, request.tag(), std::move(response));
   }
   const bool was_changing = desk_.changing();
@@ -702,6 +710,11 @@ std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hea
   if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
     if (!next) next = NextVersion();
     *next->mutable_gateway_counts() = *std::move(counts);
+  }
+  for (const std::string& name : drains_.Find(now, *snapshot(), reports_)) {
+    if (!next) next = NextVersion();
+    auto& drained = *next->mutable_policy()->mutable_drained();
+    drained.erase(std::ranges::find(drained, name));
   }
   const auto parted = [&](const std::string& cell) { return reports_.Parted(cell); };
   if (auto unaware = StillUnaware(snapshot()->state(), parted)) {

@@ -20,6 +20,10 @@ class MatcherBook {
 
   // The reports that stand for the fleet's hosts and demand now.
   std::vector<const wire::CellReport*> Current(Time now) const;
+  bool MayRun(const std::string& host) const {
+    const auto found = hosts_.find(host);
+    return found != hosts_.end() && found->second.report.state() != wire::HostReport::SILENT;
+  }
   size_t size() const { return matchers_.size(); }
   void Fill(Time now, FleetView& view) const;
 

@@ -5,11 +5,13 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/history.h"
+#include "tariff/admin/nodes.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/control/leasing.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/departed.h"
+#include "tariff/policy/floors.h"
 
 namespace tariff {
 namespace {
@@ -171,6 +173,10 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     return Finish(now, absl::UnavailableError("other writers kept the change from being stored"));
   }
 
+  FleetView view;
+  reports_.Fill(now, view);
+  if (absl::Status known = CheckMatchers(current->policy(), view, change.request); !known.ok())
+    return Finish(now, known);
   if (!quorum_.CanRelease(now)) {
     return Finish(
         now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
@@ -182,6 +188,11 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
 
   wire::State next = WithPolicy(current->state(), *policy);
   OpenFloors(now, reports_, next);
+  for (const std::string& name : change.request.retire().names()) Retire(name, next);
+  for (const std::string& name : policy->retired()) {
+    if (std::ranges::count(current->policy().retired(), name) == 0 && FindRunning(view, name) == nullptr)
+      Retire(name, next);
+  }
   if (!policy->cells().empty()) PassOnRaises(current->state(), next);
   NoteDepartures(current->state(), next);
   *next.mutable_change() = proposal->change;

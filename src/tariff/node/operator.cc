@@ -150,8 +150,9 @@ absl::StatusOr<wire::Models> Operator::Models(const std::string& product) const 
   return models;
 }
 
-absl::StatusOr<wire::FleetStatus> Operator::Status(const std::string& product) const {
+absl::StatusOr<wire::FleetStatus> Operator::Status(const std::string& product, bool with_nodes) const {
   wire::AdminRequest admin;
+  admin.mutable_status()->set_with_nodes(with_nodes);
   admin.mutable_status()->set_product(product);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();

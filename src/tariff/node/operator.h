@@ -36,7 +36,7 @@ class Operator {
   absl::StatusOr<wire::Models> Models(const std::string& product = "") const;
 
   // The view of a coordinator that reaches the store, if one answers.
-  absl::StatusOr<wire::FleetStatus> Status(const std::string& product = "") const;
+  absl::StatusOr<wire::FleetStatus> Status(const std::string& product = "", bool with_nodes = false) const;
   // DeadlineExceeded names the regions and nodes that still lack the version or, `with_model`, the frozen
   // model.
   absl::Status AwaitInForce(Version version, Duration timeout, bool with_model,

@@ -11,6 +11,7 @@
 #include "absl/strings/str_join.h"
 #include "absl/strings/str_split.h"
 #include "tariff/economy/pipelines.h"
+#include "tariff/policy/budgets.h"
 #include "tariff/policy/fault_finder.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/packing.h"
@@ -338,6 +339,17 @@ std::optional<PolicyFault> FindFault(const Policy& policy, Extent extent) {
   std::vector<ListedProduct> listed;
   for (const auto& product : policy.products()) listed.push_back({&product});
   return Checker(policy, listed, extent).Run();
+}
+
+std::optional<PolicyFault> FindEmptyBudget(const Policy& policy) {
+  const std::vector<std::optional<double>> caps = CapLanes(policy);
+  const auto scope = static_cast<int>(std::ranges::find(caps, std::optional(0.0)) - caps.begin());
+  if (!policy.cells().empty() || scope > policy.regions_size()) return std::nullopt;
+  PolicyFault fault{{"fleet_budget"},
+                    "is a share of the hosts that the policy expects, and it expects none; give each region "
+                    "its `hosts`, or state the budget in lanes"};
+  if (scope < policy.regions_size()) fault.path = {"regions", policy.regions(scope).name(), "budget"};
+  return fault;
 }
 
 absl::Status ValidatePolicy(const Policy& policy, Extent extent) {

@@ -50,6 +50,10 @@ std::optional<PolicyFault> FindFault(const wire::Policy& policy, Extent extent =
 std::optional<PolicyFault> FindProductFault(const wire::Policy::Product& product,
                                             std::vector<std::string> path = {});
 
+// Of a valid policy: a budget that is a share of no hosts, and so would stop all that start. Stored policies
+// may have one.
+std::optional<PolicyFault> FindEmptyBudget(const wire::Policy& policy);
+
 // Ok only if every name resolves and every number is in range.
 absl::Status ValidatePolicy(const wire::Policy& policy, Extent extent = Extent::kWhole);
 // With `listed` in place of the policy's `products`.

@@ -126,6 +126,7 @@ uint32_t LineOf(const toml::table& root, const std::vector<std::string>& path) {
 Policy ReadValidPolicy(const Value& file, Extent extent) {
   Policy policy = ReadPolicy(file);
   if (auto fault = FindFault(policy, extent)) throw PolicyFault(*std::move(fault));
+  if (auto fault = FindEmptyBudget(policy)) throw PolicyFault(*std::move(fault));
   if (auto fault = FindUndialable(policy)) throw PolicyFault(*std::move(fault));
   // One policy has one form, wherever its file puts `default`.
   if (auto table = TableOf(policy, kDefaultProduct)) SetTable(*std::move(table), policy);

@@ -1,0 +1,132 @@
+#include "tariff/admin/nodes.h"
+
+#include <algorithm>
+#include <map>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_format.h"
+#include "tariff/admin/text.h"
+#include "tariff/policy/floors.h"
+#include "tariff/policy/named.h"
+#include "tariff/policy/settings.h"
+
+namespace tariff {
+namespace {
+
+using Status = wire::FleetStatus;
+
+std::string RegionOf(const std::string& host) { return host.substr(0, host.find('/')); }
+
+bool HasOpenHost(const wire::Policy& policy, const std::vector<std::string>& hosts) {
+  const absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
+  return std::ranges::any_of(hosts, [&](const std::string& host) {
+    return Named(policy.regions(), RegionOf(host)) != nullptr && !drained.contains(RegionOf(host)) &&
+           !drained.contains(host);
+  });
+}
+
+}  // namespace
+
+void ListNodes(const Snapshot& snapshot, const FleetView& view, Status& status) {
+  std::map<std::string, Status::Matcher> matchers;
+  for (const HeldFloor& floor : HeldFloors(snapshot.state())) {
+    Status::Matcher& matcher = matchers[floor.matcher];
+    matcher.set_region(floor.region);
+    matcher.set_floor(floor.lanes);
+    matcher.set_silent(true);
+  }
+  for (const auto& [report, age] : view.matchers) {
+    Status::Matcher& matcher = matchers[report->matcher()];
+    matcher.set_region(report->region());
+    matcher.set_silent(age >= kReportLife);
+    matcher.set_version(report->version());
+    for (const wire::CellReport::Pool& pool : report->pools()) {
+      if (matcher.silent()) break;
+      matcher.set_live_hosts(matcher.live_hosts() + pool.live_hosts());
+      if (matcher.has_floor()) matcher.set_allowance(matcher.allowance() + pool.allowance());
+    }
+  }
+  for (const auto& [report, matcher] : view.hosts) {
+    Status::Host& host = *status.add_hosts();
+    host.set_name(report->name());
+    host.set_matcher(matcher->matcher());
+    const auto state = matchers[host.matcher()].silent() ? wire::HostReport::SILENT : report->state();
+    host.set_state(absl::AsciiStrToLower(wire::HostReport::State_Name(state)));
+  }
+  for (auto& [name, matcher] : matchers) {
+    matcher.set_name(name);
+    *status.add_matchers() = std::move(matcher);
+  }
+}
+
+std::string FormatNodes(const Status& status) {
+  if (status.matchers().empty()) return "";
+  const auto lanes = [](bool known, double amount) { return known ? absl::StrFormat("%.2f", amount) : "-"; };
+  std::vector<std::vector<std::string>> matchers = {
+      {"MATCHER", "REGION", "VERSION", "HOSTS", "ALLOWANCE", "FLOOR"}};
+  for (const Status::Matcher& matcher : status.matchers()) {
+    matchers.push_back({matcher.name(), matcher.region(), absl::StrCat(matcher.version()),
+                        matcher.silent() ? "silent" : absl::StrCat(matcher.live_hosts()),
+                        lanes(matcher.has_allowance(), matcher.allowance()),
+                        lanes(matcher.has_floor(), matcher.floor())});
+  }
+  std::vector<std::vector<std::string>> hosts = {{"HOST", "MATCHER", "STATE"}};
+  for (const Status::Host& host : status.hosts())
+    hosts.push_back({host.name(), host.matcher(), host.state()});
+  return absl::StrCat("\n", Table("llrrrr", matchers), "\n", Table("lll", hosts));
+}
+
+const wire::CellReport* FindRunning(const FleetView& view, const std::string& name) {
+  for (const auto& [report, age] : view.matchers) {
+    if (age < kReportLife && Retires(name, report->matcher(), report->region())) return report;
+  }
+  return nullptr;
+}
+
+absl::Status CheckMatchers(const wire::Policy& policy, const FleetView& view,
+                           const wire::ChangeRequest& request) {
+  if (!policy.cells().empty()) return absl::OkStatus();
+  for (const std::string& name : (request.has_drain() ? request.drain() : request.undrain()).names()) {
+    const auto has_label = [&](const auto& heard) { return heard.report->cell() == name; };
+    if (absl::StrContains(name, '/') || Named(policy.regions(), name) != nullptr ||
+        std::ranges::count(policy.drained(), name) > 0 || std::ranges::any_of(view.matchers, has_label))
+      continue;
+    return absl::InvalidArgumentError(
+        absl::StrCat("there is no region, cell or host ", Quote(name), "; a host is REGION/CLASS/NAME"));
+  }
+  for (const std::string& name : request.retire().names()) {
+    if (const wire::CellReport* report = FindRunning(view, name))
+      return absl::FailedPreconditionError(
+          absl::StrCat("the matcher ", report->matcher(), " is still running; stop it first"));
+  }
+  return absl::OkStatus();
+}
+
+std::vector<std::string> RunningHosts(const Status& status) {
+  std::vector<std::string> names;
+  for (const Status::Host& host : status.hosts()) {
+    if (host.state() != "silent" && host.state() != "unable") names.push_back(host.name());
+  }
+  return names;
+}
+
+absl::Status CheckHosts(const Status& status, const wire::ChangeRequest& request, const wire::Policy& before,
+                        const wire::Policy& after) {
+  absl::flat_hash_set<std::string> known(before.drained().begin(), before.drained().end());
+  for (const Status::Host& host : status.hosts()) known.insert(host.name());
+  for (const std::string& name : request.drain().names()) {
+    if (absl::StrContains(name, '/') && !known.contains(name))
+      return absl::InvalidArgumentError(absl::StrCat("there is no region, cell or host ", Quote(name),
+                                                     "; `tariff status --hosts` lists the hosts"));
+  }
+  const std::vector<std::string> running = RunningHosts(status);
+  if (!HasOpenHost(before, running) || HasOpenHost(after, running)) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrCat(
+      "no host would be left to serve",
+      std::ssize(running) < status.hosts_size() ? ": the others are not running, or are cut off" : ""));
+}
+
+}  // namespace tariff

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tariff/control/report_book.h"
+
+namespace tariff {
+
+// Finds the drains whose hosts have gone, so that a fleet whose machines come and go gathers none. A number
+// names a place that the next host will take, so its drain stays.
+class EndedDrains {
+ public:
+  // Long enough for a host to restart and load its models.
+  static constexpr Duration kAbsence = std::chrono::minutes(5);
+
+  // Call it every second or more often. Time in which it is not called, or a region is not heard, does not
+  // count.
+  std::vector<std::string> Find(Time now, const Snapshot& snapshot, const ReportBook& reports);
+
+ private:
+  std::map<std::string, Time> absent_since_;
+  Time called_at_ = kLongAgo;
+};
+
+}  // namespace tariff

@@ -81,13 +81,16 @@ void AddRun(CLI::App& family, const FlagsPtr& flags) {
 nlohmann::json Describe(const store::MemberStatus& member) {
   const store::Report report = member.report.value_or(store::Report());
   const bool answered = member.report.ok();
+  const std::string note = report.note().empty() && report.holds_all()
+                               ? "holds all, so " + report.partner() + " may restart"
+                               : report.note();
   return {{"address", member.address},
           {"phase", answered ? absl::AsciiStrToLower(store::Report::Phase_Name(report.phase())) : "silent"},
           {"quorum", report.quorum()},
           {"leader", report.leader()},
           {"generation", report.has_founding() ? report.founding().generation() : report.newest_generation()},
           {"version", report.version()},
-          {"note", answered ? report.note() : std::string(member.report.status().message())}};
+          {"note", answered ? note : std::string(member.report.status().message())}};
 }
 
 absl::Status Status(const Flags& flags) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <csignal>
 #include <fstream>
 #include <set>
@@ -83,6 +81,51 @@ TEST(Guard, SurvivesRestartsOfAllWithEarlierGenerationsOnSomeDisks) {
     ASSERT_TRUE(Eventually([&] { return members.AllVoting(); }));
   }
   EXPECT_EQ(Client(members.access()).History(9, 9).size(), 3);
+}
+
+bool ArePaired(const Members& members) {
+  return Eventually([&] { return members.ReportOf(0).holds_all() && members.ReportOf(1).holds_all(); });
+}
+
+TEST(Guard, TwoOfThreeRestartInTurnWhileTheThirdIsGone) {
+  Members members(3);
+  members.Create();
+  members.Kill(2);
+  for (const int member : {0, 1}) {
+    ASSERT_TRUE(ArePaired(members));
+    members.SaveDisk(member);
+    const std::string mark = "before " + std::to_string(member);
+    Client(members.access()).Append(mark);
+    members.Kill(member, Members::kOld);
+    members.Start(member);
+    EXPECT_EQ(MarkOf(Client(members.access()).Newest()), mark);
+  }
+  members.Start(2);
+  EXPECT_TRUE(Eventually([&] { return members.AllVoting(); }));
+  EXPECT_EQ(MarkOf(Client(members.Only(2)).Newest()), "before 1");
+}
+
+TEST(Guard, OneOfAPairThatMissedTheThirdsReturnWaitsForIt) {
+  Members members(3);
+  members.Create();
+  members.Kill(2);
+  ASSERT_TRUE(ArePaired(members));
+  members.SaveDisk(1);
+  // Its etcd lets the third back in, unseen by its guard, and then misses a write.
+  const pid_t etcd = members.EtcdPid(0);
+  kill(members.GuardPid(0), SIGSTOP);
+  members.Start(2);
+  ASSERT_TRUE(Eventually([&] { return members.ReportOf(2).phase() == Report::VOTING; }));
+  kill(etcd, SIGKILL);
+  Client(members.Only(2)).Append("acknowledged");
+  members.Kill(2);
+  members.Kill(1, Members::kOld);
+  members.Start(1);
+  kill(members.GuardPid(0), SIGCONT);
+  EXPECT_TRUE(members.Says(0, "waiting for " + members.access().members[2]));
+  EXPECT_FALSE(Client(members.access()).Read().ok());
+  members.Start(2);
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
 }
 
 TEST(Guard, ASurvivorStopsToCompareLogsWhenAMajorityRestarts) {
@@ -236,7 +279,7 @@ TEST(Guard, TwoMembersThatRejoinAtOnceNeverHaveMoreVotesThanTwo) {
   while (!rejoined) ASSERT_LE(std::ranges::count(roster(), false, &Seat::learner), 5);
 }
 
-TEST(KnownBugOfGuards, ANewAuthorityWaitsForAMemberThatIsDown) {
+TEST(Guard, TakesUpANewAuthorityWhileAMemberIsDown) {
   Members members(3);
   members.Create();
   members.Kill(2);
@@ -248,13 +291,9 @@ TEST(KnownBugOfGuards, ANewAuthorityWaitsForAMemberThatIsDown) {
                                          members.access().certs / "store-ca.crt"};
   const std::string both = ReadFile(files[0]).value() + ReadFile(files[1]).value();
   for (const std::filesystem::path& file : files) ASSERT_TRUE(WriteFile(file, both).ok());
-  // Far longer than it takes with all members.
-  std::this_thread::sleep_for(std::chrono::seconds(10));
   Client fresh(access);
-  const bool trusted = fresh.Read().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(trusted), "trusted");
-  members.Start(2);
   ASSERT_TRUE(Eventually([&] { return fresh.Read().ok(); }));
+  members.Start(2);
   EXPECT_EQ(MarkOf(fresh.Newest()), "before");
   fresh.Append("after");
   EXPECT_TRUE(Eventually([&] { return members.AllVoting(); }));

@@ -23,6 +23,8 @@ struct Replica {
   wire::Founding founding;
   Log log;
   uint64_t term = 1;
+  // How long the log was after its last change of membership.
+  uint64_t reconfigured = 0;
 
   wire::LogPosition Position() const { return PositionOf(founding, term, log.size()); }
 };
@@ -37,6 +39,7 @@ struct Node {
   std::optional<std::vector<Report>> unconfirmed;
   std::optional<Report> fetching;
   View at_founding;
+  std::optional<uint64_t> paired_at;
 
   Report& self() { return view.self; }
   const Replica* Best() const {
@@ -47,7 +50,8 @@ struct Node {
 
 class World {
  public:
-  World(int size, uint64_t seed) : random_(seed), nodes_(size) {
+  // With `cuts`, one member at a time is cut off.
+  World(int size, uint64_t seed, bool cuts = false) : random_(seed), cuts_(cuts), nodes_(size) {
     for (Node& node : nodes_) Boot(node);
     for (Node& node : nodes_) node.self().set_may_create(true);
   }
@@ -56,6 +60,8 @@ class World {
     if (!late_.empty() && Draw(200) == 0) return Land();
     Node& node = nodes_[Draw(nodes_.size())];
     if (faults && Draw(fault_gap_) == 0) return Crash(node);
+    if (!faults) cut_ = nullptr;
+    if (faults && cuts_ && Draw(300) == 0) cut_ = Draw(3) == 0 ? nullptr : &node;
     if (!node.up) return Draw(20) == 0 ? Boot(node) : void();
     node.view.in_phase += 20ms;
     node.view.learner_age = node.view.in_phase;
@@ -74,6 +80,7 @@ class World {
   }
   size_t acknowledged() const { return acknowledged_.size(); }
   int foundings() const { return static_cast<int>(rosters_.size()); }
+  int foundings_by_pairs() const { return foundings_by_pairs_; }
 
  private:
   uint64_t Draw(uint64_t bound) { return random_() % bound; }
@@ -90,7 +97,12 @@ class World {
     if (const Replica* best = node.Best()) node.disk = Replica(*best);
     const std::vector<Report> peers = node.view.peers;
     const bool may_create = node.self().may_create() && !node.running;
-    node = {node.up, {}, node.disk, node.old_disk, {}, false, {}, {}, {}, {}};
+    const bool holds_all =
+        node.up && node.self().holds_all() && (!node.running || node.running->reconfigured <= node.paired_at);
+    const std::string partner = holds_all ? node.self().partner() : "";
+    node = {node.up, {}, node.disk, node.old_disk, {}, false, {}, {}, {}, {}, {}};
+    node.self().set_holds_all(holds_all);
+    node.self().set_partner(partner);
     node.view.peers = peers;
     node.self().set_address(Name(node));
     node.self().set_may_create(may_create);
@@ -110,8 +122,8 @@ class World {
 
   // A disk may be lost only while some other still has every acknowledged write.
   void Crash(Node& node) {
-    Stop(node);
     node.up = false;
+    Stop(node);
     const bool spare = std::ranges::any_of(nodes_, [&](const Node& other) {
       return &other != &node && other.Best() != nullptr && Holds(other.Best()->log);
     });
@@ -124,7 +136,13 @@ class World {
   void Hear(Node& node, Node& peer) {
     if (&node == &peer) return;
     std::erase_if(node.view.peers, [&](const Report& report) { return report.address() == Name(peer); });
-    if (peer.up) node.view.peers.push_back(peer.self());
+    // A member that is only cut off may be taken for gone.
+    const bool heard = peer.up && cut_ != &node && cut_ != &peer;
+    if (heard) node.view.peers.push_back(peer.self());
+    if (!heard || node.view.gone == Name(peer)) node.view.gone = heard ? "" : Name(peer);
+    if (const std::optional<uint64_t> paired = PairedAt(node.view)) node.paired_at = paired;
+    if (node.self().phase() == Report::VOTING)
+      node.self().set_holds_all(node.paired_at && !node.self().partner().empty());
   }
 
   // The running voters of a generation, if they are a quorum.
@@ -132,7 +150,8 @@ class World {
     std::vector<Node*> running;
     for (const Seat& seat : rosters_[founding]) {
       Node& node = nodes_[std::stoi(seat.member)];
-      if (!seat.learner && node.running && node.self().member_id() == seat.id) running.push_back(&node);
+      if (!seat.learner && &node != cut_ && node.running && node.self().member_id() == seat.id)
+        running.push_back(&node);
     }
     return std::ssize(running) >= Majority(Voters(founding)) ? running : std::vector<Node*>();
   }
@@ -143,13 +162,16 @@ class World {
     const std::vector<Node*> quorum = Quorum(founding);
     node.self().set_quorum(std::ranges::count(quorum, &node) == 1);
     node.view.had_quorum = node.view.had_quorum || node.self().quorum();
-    if (quorum.empty()) return;
+    if (quorum.empty() || &node == cut_) return;
     Replica leader =
         *(*std::ranges::max_element(quorum, {}, [](Node* voter) { return voter->running->term; }))->running;
     ASSERT_TRUE(Holds(leader.log)) << "an acknowledged write is lost";
     leader.log.push_back(leader.term = ++serial_);
     node.running = leader;
     node.view.caught_up = true;
+    node.self().set_leader(&node == quorum.front());
+    node.self().set_partner(PartnerIn(rosters_[founding], node.self()));
+    node.self().set_paired_at(leader.log.size() - 1);
     int copies = 0;
     for (Node* voter : quorum) {
       if (voter != &node && Draw(4) == 0) continue;
@@ -164,6 +186,8 @@ class World {
   void Run(Node& node, const wire::Founding& founding, const Log& log, uint64_t id, Report::Phase phase) {
     ASSERT_TRUE(identities_.insert(id).second) << "an identity runs twice";
     node.running = Replica{founding, log};
+    node.self().clear_holds_all();
+    node.self().clear_partner();
     node.labelled = phase == Report::VOTING;
     *node.self().mutable_founding() = founding;
     node.self().set_member_id(id);
@@ -186,6 +210,7 @@ class World {
     const wire::Founding founding = NextFounding(node.at_founding, ++serial_);
     for (const Node& member : nodes_) rosters_[founding.id()].push_back({++serial_, Name(member)});
     for (const Report& peer : node.at_founding.peers) node.self().add_invited(peer.ticket());
+    foundings_by_pairs_ += node.at_founding.peers.size() + 1 < nodes_.size() ? 1 : 0;
     node.seed = node.disk ? node.disk->log : Log();
     Vote(node, founding, *node.seed);
   }
@@ -213,6 +238,9 @@ class World {
       Enter(node, Report::FOUNDING);
     } else if (action.kind == Action::kStop) {
       Stop(node);
+    } else if (action.kind == Action::kUnpair) {
+      node.self().clear_holds_all();
+      node.self().set_ticket(++serial_);
     } else if (action.kind == Action::kVote) {
       Enter(node, Report::VOTING);
     } else if (action.kind != Action::kWait && !Quorum(founding.id()).empty()) {
@@ -243,6 +271,7 @@ class World {
   void Commit(uint64_t founding) {
     const std::vector<Node*> quorum = Quorum(founding);
     Replicate(*quorum.front());
+    quorum.front()->running->reconfigured = quorum.front()->running->log.size();
     for (Node* voter : quorum) voter->running = quorum.front()->running;
   }
 
@@ -278,6 +307,9 @@ class World {
   std::mt19937_64 random_;
   uint64_t fault_gap_ = 20 + Draw(400);
   uint64_t serial_ = 1;
+  bool cuts_;
+  const Node* cut_ = nullptr;
+  int foundings_by_pairs_ = 0;
   std::vector<Node> nodes_;
   std::map<uint64_t, std::vector<Seat>> rosters_;
   // Changes of membership that are on their way, each with its founding.
@@ -304,6 +336,19 @@ TEST(Rules, LoseNoAcknowledgedWriteAndRecoverOnceFaultsEnd) {
   }
   EXPECT_GT(writes, 10000);
   EXPECT_GT(foundings, 600);
+}
+
+TEST(Rules, TwoOfThreeThatFoundWithoutTheThirdLoseNothing) {
+  int foundings = 0;
+  for (uint64_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    World world(3, seed, /*cuts=*/true);
+    for (int step = 0; step < 20000 && !HasFailure(); ++step) world.Step(/*faults=*/world.acknowledged() > 0);
+    for (int step = 0; step < 50000 && !world.AllVote(); ++step) world.Step(/*faults=*/false);
+    EXPECT_TRUE(world.AllVote());
+    foundings += world.foundings_by_pairs();
+  }
+  EXPECT_GT(foundings, 100);
 }
 
 TEST(Rules, AQuorumOfAnEvenNumberOfMembersIsAMajorityOfThem) {
@@ -432,6 +477,30 @@ TEST(Rules, RecoveryWaitsUntilEveryMemberHasTakenTheOrder) {
   view.peers[0].add_excused("lost");
   view.peers[0].set_accepts_loss(true);
   EXPECT_EQ(Decide(view).kind, Action::kFound);
+}
+
+TEST(Rules, OnlyItsPairFoundsBesideAMemberThatHoldsAll) {
+  std::vector<Report> reports(3);
+  for (const int member : {0, 1, 2}) {
+    for (Report& report : reports) report.add_members(std::to_string(member));
+    reports[member].set_address(std::to_string(member));
+    reports[member].set_phase(Report::WAITING);
+    reports[member].mutable_position()->set_generation(4);
+  }
+  reports[2].set_holds_all(true);
+  reports[2].set_partner("1");
+  const auto next = [&](int member, std::vector<Report> peers) {
+    View view;
+    view.self = reports[member];
+    view.peers = std::move(peers);
+    return Decide(view).kind;
+  };
+  EXPECT_EQ(next(1, {reports[2]}), Action::kFound);
+  EXPECT_EQ(next(0, {reports[2]}), Action::kWait);
+  EXPECT_EQ(next(0, {reports[1], reports[2]}), Action::kWait);
+  EXPECT_EQ(next(2, {reports[0], reports[1]}), Action::kUnpair);
+  reports[1].mutable_position()->set_generation(5);
+  EXPECT_EQ(next(1, {reports[2]}), Action::kWait);
 }
 
 // Member "b" of three, which all vote in a quorum.

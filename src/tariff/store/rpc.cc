@@ -19,6 +19,8 @@
 namespace tariff::store {
 namespace {
 
+constexpr char kRefused[] = "refused";
+
 // Before each message: a compression flag, and a big-endian length.
 constexpr size_t kPrefix = 5;
 constexpr size_t kMaxUndelivered = size_t{1} << 30;
@@ -116,8 +118,12 @@ struct Rpc::Transfer {
   absl::Status Outcome(CURLcode result) const {
     if (grpc_status) return {static_cast<absl::StatusCode>(*grpc_status), grpc_message};
     if (result == CURLE_OK) return absl::UnavailableError(call.url + " did not answer in gRPC");
-    return absl::UnavailableError(
+    absl::Status failure = absl::UnavailableError(
         absl::StrCat(call.url, ": ", error[0] != 0 ? error.data() : curl_easy_strerror(result)));
+    long cause = 0;
+    curl_easy_getinfo(easy.get(), CURLINFO_OS_ERRNO, &cause);
+    if (cause == ECONNREFUSED) failure.SetPayload(kRefused, {});
+    return failure;
   }
 
   bool WasSent() const {
@@ -310,6 +316,8 @@ absl::Status Rpc::Await(Call call) {
   while (!result) Poll(silence);
   return *result;
 }
+
+bool WasRefused(const absl::Status& failure) { return failure.GetPayload(kRefused).has_value(); }
 
 absl::Status Rpc::Parse(const std::string& bytes, google::protobuf::MessageLite& message) {
   if (message.ParseFromString(bytes)) return absl::OkStatus();

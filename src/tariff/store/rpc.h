@@ -101,4 +101,7 @@ class Rpc {
   std::map<std::string, Endpoint> in_use_;
 };
 
+// Whether a call failed because its machine is there, and nothing listens on the port.
+bool WasRefused(const absl::Status& failure);
+
 }  // namespace tariff::store

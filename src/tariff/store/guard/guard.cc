@@ -89,6 +89,8 @@ class Guard {
     const Duration age = stall_.Of(stalled, now);
     view_.stalled = stalled ? age : Duration(0);
     view_.had_quorum = view_.had_quorum || self_.quorum();
+    if (const std::optional<uint64_t> paired = PairedAt(view_)) paired_at_ = paired;
+    if (self_.phase() == Report::VOTING) self_.set_holds_all(paired_at_ && !self_.partner().empty());
     if (view_.in_phase > kOfferLasts) EndOffer();
     if (auto order = desk_.TakeOrder()) SetOrder(*std::move(order), now + kOrderLasts);
     if (now > order_ends_) SetOrder({}, kNever);
@@ -166,6 +168,10 @@ class Guard {
       case Action::kStop:
         if (self_.leader() && IsUnfit(self_)) etcd_->Terminate(kGrace);
         Stop();
+        break;
+      case Action::kUnpair:
+        Unpair();
+        DrawTicket();
         break;
       case Action::kRetire:
         // An invitation that is still on its way would be for the seat that is now retired.
@@ -250,6 +256,7 @@ class Guard {
     absl::StatusOr<Copy> copy = PlantSeed(options_, self_.founding(), seed, lock_);
     if (!copy.ok()) return copy.status();
     running_ = *std::move(copy);
+    Unpair();
     SetOrder({}, kNever);
     Enter(Report::VOTING);
     return StartEtcd();
@@ -267,6 +274,7 @@ class Guard {
     absl::StatusOr<Copy> copy = MakeCopy(added->member().id(), Sponsor(view_)->founding());
     if (!copy.ok()) return absl::ResourceExhaustedError(copy.status().message());
     running_ = *std::move(copy);
+    Unpair();
     *self_.mutable_founding() = running_->founding;
     self_.set_member_id(added->member().id());
     joined_at_ = Sponsor(view_)->version();
@@ -310,7 +318,7 @@ class Guard {
   // Ends etcd, and only then reports what is on the disk.
   void Stop() {
     etcd_.reset();
-    running_.reset();
+    const std::optional<Copy> stopped = std::exchange(running_, std::nullopt);
     view_.had_quorum = false;
     view_.caught_up = false;
     caught_up_at_.reset();
@@ -326,9 +334,22 @@ class Guard {
     if (!copies.ok()) return;
     copies_ = *std::move(copies);
     if (doubt_ends_ == kNever) DeleteOutdone(copies_);
+    if (stopped && self_.holds_all() && !HoldsAll(*stopped)) Unpair();
     self_.clear_founding();
     self_.clear_member_id();
     Describe();
+  }
+
+  bool HoldsAll(const Copy& stopped) const {
+    return paired_at_ && !copies_.empty() && copies_.back().folder == stopped.folder &&
+           copies_.back().sound() && KeepsMembershipAfter(stopped.data(), *paired_at_);
+  }
+
+  void Unpair() {
+    paired_at_.reset();
+    self_.clear_holds_all();
+    self_.clear_partner();
+    self_.clear_paired_at();
   }
 
   void Describe() {
@@ -399,6 +420,8 @@ class Guard {
   uint64_t joined_at_ = 0;
   // Of a learner that may still be restarted.
   std::optional<Time> caught_up_at_;
+  // The last PairedAt of this identity.
+  std::optional<uint64_t> paired_at_;
   // store-ca.crt as etcd started.
   std::string trusted_;
   Time act_at_ = kLongAgo;

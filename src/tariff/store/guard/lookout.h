@@ -14,7 +14,7 @@ class Lookout {
  public:
   Lookout(const GuardOptions& options, Rpc& rpc) : options_(options), rpc_(rpc) {}
 
-  // Sends the questions that are due. A fit member that votes in a quorum has no need of its peers.
+  // Sends the questions that are due. A fit member that votes in a quorum needs its peers only to pair.
   void Ask(const Report& self);
   // Fills in the peers, and what is known of this member's etcd.
   void Describe(View& view) const;
@@ -40,6 +40,8 @@ class Lookout {
   void Repeat(Probe<Answer>& probe, const std::string& url, Method<Request, Answer> method,
               const Request& request, Duration pause);
   bool Agrees(const Report& peer) const;
+  void AskForPartner(Duration pause);
+  std::string Gone() const;
 
   const GuardOptions& options_;
   Rpc& rpc_;
@@ -47,6 +49,14 @@ class Lookout {
   std::map<std::string, Probe<Report>> peers_;
   Probe<wire::etcd::RangeResponse> read_;
   Probe<wire::etcd::StatusResponse> status_;
+  Probe<wire::etcd::MemberListResponse> roster_;
+  // What etcd had applied before the open question for the roster, and before the one that `roster_` answers.
+  uint64_t applied_at_question_ = 0;
+  uint64_t applied_at_answer_ = 0;
+  // Since when the roster has had just two seats.
+  Time two_since_ = kNever;
+  // By member, since when its guard has not answered. This outlasts Forget.
+  std::map<std::string, Time> absent_since_;
 };
 
 }  // namespace tariff::store

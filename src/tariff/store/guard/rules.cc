@@ -21,17 +21,34 @@ constexpr Duration kSlowLearner = 60s;
 constexpr Duration kCompareUnfit = 1500ms;
 constexpr Duration kLongestStale = 15s;
 
-bool IsExcused(const View& view, const std::string& member) {
-  return absl::c_linear_search(view.self.excused(), member);
-}
-
 const Report* FindPeer(const View& view, const std::string& member) {
   const auto found = std::ranges::find(view.peers, member, &Report::address);
   return found == view.peers.end() ? nullptr : &*found;
 }
 
+uint64_t GenerationOf(const Report& report) {
+  return report.phase() == Report::WAITING ? report.position().generation() : report.founding().generation();
+}
+
+// Whether it and the only peer that it hears can found by rule 5. A partner of another generation may have
+// been in a recovery, of which the one that holds all knows nothing.
+bool IsPair(const View& view) {
+  if (view.peers.size() != 1) return false;
+  const Report& peer = view.peers.front();
+  const auto vouches = [](const Report& one, const Report& other) {
+    return one.holds_all() && one.partner() == other.address();
+  };
+  return (vouches(view.self, peer) || vouches(peer, view.self)) &&
+         GenerationOf(peer) == GenerationOf(view.self);
+}
+
+bool IsExcused(const View& view, const std::string& member) {
+  return absl::c_linear_search(view.self.excused(), member);
+}
+
 std::vector<std::string> Missing(const View& view) {
   std::vector<std::string> missing;
+  if (IsPair(view)) return missing;
   for (const std::string& member : view.self.members()) {
     if (member == view.self.address() || IsExcused(view, member)) continue;
     if (FindPeer(view, member) == nullptr) missing.push_back(member);
@@ -85,11 +102,17 @@ std::string Objection(const std::vector<const Report*>& all) {
 
 Action DecideFounding(const View& view) {
   if (const auto missing = Missing(view); !missing.empty()) {
-    return {.note = "no quorum; waiting for " + absl::StrJoin(missing, ", ")};
+    const bool stuck = view.self.has_position() && view.in_phase > kTurn;
+    return {.note = absl::StrCat(
+                "no quorum; waiting for ", absl::StrJoin(missing, ", "),
+                stuck ? ", which may hold a change that the others lack; see `tariff store recover`" : "")};
   }
+  const bool by_pair = IsPair(view) && !view.self.accepts_loss();
+  if (view.self.holds_all() && !by_pair) return {Action::kUnpair, "comparing logs with all members"};
   const std::vector<const Report*> all = Participants(view);
   for (const Report* report : all) {
-    if (report->phase() != Report::WAITING) return {.note = "no quorum; waiting for " + report->address()};
+    if (report->phase() != Report::WAITING || (report->holds_all() && !by_pair))
+      return {.note = "no quorum; waiting for " + report->address()};
     // Taking the order draws a new ticket, so an invitation sent before that would be lost.
     if (view.self.accepts_loss() && !report->accepts_loss()) {
       return {.note = "waiting for " + report->address() + " to take the order to recover"};
@@ -245,6 +268,21 @@ Action DecideUnfit(const View& view) {
   return {.note = why + "; restarting once the others can spare it"};
 }
 
+bool MustUnseat(const View& view) {
+  return MayPair(view.self) && view.self.phase() == Report::VOTING && view.self.leader() &&
+         !view.gone.empty() && view.self.partner().empty() && view.peers.size() == 1 &&
+         view.peers.front().phase() == Report::VOTING && view.peers.front().quorum();
+}
+
+Action Unseat(const std::vector<Seat>& roster, const View& view) {
+  const std::string note = "taking the seat of " + view.gone + ", which is gone";
+  if (const auto former = Removable(roster, view.self.members_size()))
+    return {Action::kRemove, note, *former};
+  const auto seat = std::ranges::find(roster, view.gone, &Seat::member);
+  if (seat == roster.end() || std::ranges::any_of(roster, &Seat::retired)) return {};
+  return {Action::kRetire, note, *seat, nullptr, !seat->learner};
+}
+
 Action DecideRunning(const View& view) {
   if (!view.self.quorum()) {
     const Report* sponsor = Sponsor(view);
@@ -252,12 +290,19 @@ Action DecideRunning(const View& view) {
         view.in_phase > kSettle) {
       return {Action::kStop, "the others have gone on to another generation"};
     }
+    if (sponsor != nullptr && !sponsor->partner().empty() && sponsor->partner() != view.self.address() &&
+        view.in_phase > kUnclaimedLearner) {
+      return {Action::kStop, "the others have taken this member's seat"};
+    }
     if (view.stalled > TimeToElect(view)) {
       return {Action::kStop, "every guard is here and there is no quorum; stopping to compare logs"};
     }
     if (sponsor == nullptr) return {.note = "no quorum"};
   }
   if (view.self.phase() == Report::JOINING) return DecideJoining(view);
+  if (view.roster && MustUnseat(view) && view.self.harm() == wire::Holdings::NONE) {
+    if (Action unseat = Unseat(*view.roster, view); unseat.kind != Action::kWait) return unseat;
+  }
   if (IsUnfit(view.self)) return DecideUnfit(view);
   return {.note = view.self.quorum() ? "" : "not serving yet, or cut off from the quorum"};
 }
@@ -286,7 +331,7 @@ const Report* Sponsor(const View& view) {
 
 bool NeedsRoster(const View& view) {
   if (Sponsor(view) == nullptr) return false;
-  if (view.self.phase() == Report::JOINING) return true;
+  if (view.self.phase() == Report::JOINING || MustUnseat(view)) return true;
   return view.self.phase() == Report::WAITING && Ahead(view) == nullptr &&
          Inviter(view, view.self) == nullptr;
 }
@@ -294,6 +339,24 @@ bool NeedsRoster(const View& view) {
 bool IsStalled(const View& view) {
   const auto founding = [](const Report& peer) { return peer.phase() == Report::FOUNDING; };
   return Sponsor(view) == nullptr && Missing(view).empty() && std::ranges::none_of(view.peers, founding);
+}
+
+std::string PartnerIn(const std::vector<Seat>& roster, const Report& self) {
+  const auto votes = [](const Seat& seat) { return !seat.retired && !seat.learner; };
+  if (!MayPair(self) || roster.size() != 2 || !std::ranges::all_of(roster, votes) ||
+      std::ranges::count(roster, self.address(), &Seat::member) != 1)
+    return "";
+  return roster[roster.front().member == self.address() ? 1 : 0].member;
+}
+
+// etcd counts votes by the membership that it has applied, so a partner that lags could still go on with the
+// third.
+std::optional<uint64_t> PairedAt(const View& view) {
+  const Report* partner = FindPeer(view, view.self.partner());
+  if (view.self.phase() != Report::VOTING || partner == nullptr || partner->phase() != Report::VOTING ||
+      partner->partner() != view.self.address() || partner->founding().id() != view.self.founding().id())
+    return std::nullopt;
+  return std::min(view.self.paired_at(), partner->paired_at());
 }
 
 std::vector<const Report*> Participants(const View& view) {

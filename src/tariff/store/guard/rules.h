@@ -10,12 +10,14 @@
 
 // What a guard does next, as a pure function of what it sees. Safety rests on three rules.
 //  1. No etcd identity starts again once it has asked for a vote, or its guard has stopped. So no voter can
-//  have
-//     forgotten a vote or an entry.
+//     have forgotten a vote or an entry.
 //  2. A former identity is removed only if a quorum will still be a majority of all members.
 //  3. A new generation starts only from the best log of all members, seen while all were stopped at once. A
 //     damaged log counts for all that it held, and only an operator may go on from less.
 //  4. A database is checked whole before it founds or votes, and before another is deleted in its favour.
+//  5. Two of three members take the seat of the third once it is gone. Every write then needs both, so rule 3
+//  may
+//     leave out the third while the guard of either has run ever since. That one `holds_all`.
 // Seats retire one at a time where they can, so that a quorum is also never more than a majority of all
 // members. Stopping etcd is always safe. Every duration here affects only how soon the store is back.
 namespace tariff::store {
@@ -56,6 +58,8 @@ struct View {
   bool had_quorum = false;
   // For how long the roster has shown its present learner, and that has received nothing more.
   Duration learner_age{};
+  // A member whose guard has ended, or has long been silent. May be empty.
+  std::string gone;
   Duration election_timeout = std::chrono::seconds(1);
 };
 
@@ -67,6 +71,8 @@ struct Action {
     // Fetch the seed that `founder` offers, and vote from it.
     kAdopt,
     kStop,
+    // Give up `holds_all`, so that all members can found.
+    kUnpair,
     // Ask for `seat` to lead, and stop.
     kRefuse,
     kRetire,
@@ -97,6 +103,13 @@ bool IsStalled(const View& view);
 inline bool IsUnfit(const Report& report) {
   return report.harm() != wire::Holdings::NONE || report.stale_trust();
 }
+// Whether rule 5 applies. With more members, a quorum outlasts a restart beside a loss.
+inline bool MayPair(const Report& self) { return self.members_size() == 3; }
+// For `GuardReport.partner`.
+std::string PartnerIn(const std::vector<Seat>& roster, const Report& self);
+// An entry by which both of a pair, as they now report, had applied the removal of the third seat. This
+// member holds all if its log has no later change of membership.
+std::optional<uint64_t> PairedAt(const View& view);
 // This guard and its peers, but those excused.
 std::vector<const Report*> Participants(const View& view);
 // Of these waiting members, one whose damaged log may be the last to hold an acknowledged write, or null.

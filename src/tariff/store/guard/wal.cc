@@ -98,6 +98,13 @@ bool Writes(const etcd::LoggedRequest& request) {
   return std::ranges::any_of(request.txn().success(), &etcd::TxnRequest::Op::has_put);
 }
 
+// A retirement changes only an address.
+bool ChangesSeats(const etcd::WalEntry& entry) {
+  etcd::ConfChange change;
+  return entry.type() != etcd::WalEntry::NORMAL &&
+         !(change.ParseFromString(entry.data()) && change.type() == etcd::ConfChange::UPDATE);
+}
+
 struct Log {
   uint64_t member_id = 0;
   etcd::WalState state;
@@ -274,6 +281,17 @@ std::vector<etcd::TxnRequest> WritesAfter(const fs::path& data, std::string_view
   });
   if (stored != writes.end()) writes.erase(writes.begin(), std::next(stored));
   return writes;
+}
+
+bool KeepsMembershipAfter(const fs::path& data, uint64_t index) {
+  uint64_t next = index + 1;
+  bool kept = true;
+  const Log log = ReadReplayable(data, [&](const etcd::WalEntry& entry) {
+    if (entry.index() <= index) return;
+    kept = kept && entry.index() <= next && !ChangesSeats(entry);
+    next = entry.index() + 1;
+  });
+  return kept && log.End().index + 1 == next;
 }
 
 bool LogHasEntries(const fs::path& data) { return ReadReplayable(data).End().index > 0; }

@@ -28,6 +28,9 @@ LogEnd ReadLogEnd(const std::filesystem::path& data);
 // no such one. Those that etcd refused because of an alarm are left out.
 std::vector<wire::etcd::TxnRequest> WritesAfter(const std::filesystem::path& data, std::string_view value);
 
+// Whether an intact log has every entry after `index`, and none of those adds, promotes or removes a seat.
+bool KeepsMembershipAfter(const std::filesystem::path& data, uint64_t index);
+
 // Whether a running etcd has logged any entry, or a snapshot in their place.
 bool LogHasEntries(const std::filesystem::path& data);
 

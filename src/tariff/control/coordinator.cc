@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -20,6 +19,7 @@
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
+#include "tariff/control/refill.h"
 #include "tariff/control/report_batch.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/routers_ahead.h"
@@ -97,6 +97,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         learning_(*this, store, config_.name, config_.learning),
         desk_(network, store, store_, quorum_, learning_, reports_),
         ahead_(store_),
+        refill_(config_, *this, store_, quorum_, reports_),
         tenure_(*this, store_, quorum_),
         post_(*this),
         leasing_(*this, tenure_, post_) {}
@@ -193,24 +194,17 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void TakeOffer(Time now);
   void NoteCurrency(Time now);
   bool WasCurrent(Time now) const { return now - current_at_ <= kStall; }
-  // The highest number that it has seen in the store or at a colleague.
-  Version Highest() const {
-    const SnapshotPtr& rival = store_.rival();
-    return std::max({version(), store_.Behind().value_or(Version{}), rival ? rival->version() : Version{}});
-  }
   // Only the planner is in a hurry for reports. The others have them with their next beat.
   enum class Audience { kPlanner, kAll };
   void Share(Time now, Audience audience);
-  bool MayStartFleet() const;
-  // The address of one that is not heard, or null.
-  const std::string* SilentColleague() const;
-  bool MayRefill(Time now) const;
-  wire::State Refilled(Time now, Version stored);
-  void Refill(Time now, Version stored);
   wire::State NextVersion() const {
     wire::State next = snapshot()->state();
     next.set_version(next.version() + 1);
     return next;
+  }
+  void Write(Time now, Version expected, wire::State next) {
+    writing_ = true;
+    store_.Swap(now, expected, std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
   }
   void Govern(Time now);
   std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
@@ -241,6 +235,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   ReportBook reports_;
   OperatorDesk desk_;
   RoutersAhead ahead_;
+  Refill refill_;
   Tenure tenure_;
   LeasePost post_;
   Leasing leasing_;
@@ -448,18 +443,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   const auto fail = [&](const absl::Status& why) { desk_.Respond(link, request.tag(), FailedResponse(why)); };
   if (absl::Status allowed = MayAsk(caller, request); !allowed.ok()) return fail(allowed);
   if (draining_) return fail(absl::UnavailableError("the coordinator is shutting down"));
-  if (const std::string* silent = !snapshot() && store_.Behind() ? SilentColleague() : nullptr) {
-    // Only a link to itself leaves an address silent.
-    const bool own =
-        std::ranges::any_of(coordinators(), [&](const Peer* peer) { return peer->address == *silent; });
-    return fail(absl::UnavailableError(
-        own ? absl::StrCat("the store is empty, and ", *silent,
-                           " leads to this coordinator itself, but may be meant for another that holds the "
-                           "policy; take it out of --peers, or give all coordinators the same list")
-            : absl::StrCat("the store is empty, and the coordinator at ", *silent,
-                           " may hold the policy but does not answer; start it, reach it, or take it out of "
-                           "--peers")));
-  }
+  if (absl::Status started = refill_.CheckCanStart(); !started.ok()) return fail(started);
   if (request.has_status()) {
     if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
     wire::AdminResponse response;
@@ -519,8 +503,11 @@ void MeshCoordinator::DoRound(Time now) {
   if (!ChangeUnderWay(now)) unopposed_at_ = now;
   if (writing_ || draining_) return;
   if (const std::optional<Version> stored = store_.Behind()) {
-    if (MayRefill(now)) Refill(now, *stored);
-    return;
+    // A colleague's state that is on offer may be newer.
+    std::optional<wire::State> next = offered_ ? std::nullopt : refill_.Propose(now);
+    if (!next) return;
+    tenure_.Claim(*next);
+    return Write(now, *stored, *std::move(next));
   }
   // A version that cannot be released would only hold up the nodes that catch up from the store.
   if (snapshot() && CanWrite(now)) Govern(now);
@@ -590,88 +577,8 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   }
 }
 
-// The store may only have lost its disks, and any colleague may be the last to hold the policy. One that has
-// yet to start looks just like one behind a firewall.
-bool MeshCoordinator::MayStartFleet() const {
-  // Only what makes a whole fleet at once, and so knows it to be new, leaves the identity as it is.
-  if (config_.new_fleet == CoordinatorConfig().new_fleet) return true;
-  std::set<std::string_view> others;
-  for (const Peer* peer : coordinators()) {
-    if (peer->version != Version{}) return false;
-    if (peer->hello.name() != config_.name) others.insert(peer->hello.name());
-  }
-  return others.size() >= quorum_.others();
-}
-
-const std::string* MeshCoordinator::SilentColleague() const {
-  const auto silent = std::ranges::find_if(config_.peers, [&](const std::string& address) {
-    return std::ranges::none_of(coordinators(), [&](const Peer* peer) {
-      return peer->address == address && (peer->hello.name() != config_.name || quorum_.lists_itself());
-    });
-  });
-  return silent == config_.peers.end() ? nullptr : &*silent;
-}
-
-// Whatever is written now replaces what the others hold, so it must be the newest that they have.
-bool MeshCoordinator::MayRefill(Time now) const {
-  if (!snapshot()) return MayStartFleet();
-  // The store's own version is weighed too, so this replaces no more than an operator's change would.
-  if (store_.LacksOnlyRival()) return quorum_.CanRelease(now);
-  using Assent = Quorum::Assent;
-  const Time since = store_.behind_since();
-  const Assent assent = quorum_.HoldsNewest(now, since, Highest());
-  if (assent == Assent::kContradicted || offered_) return false;
-  if (assent == Assent::kAll) return true;
-  // The rest may only be slow to link, and those that answer may have restarted.
-  return assent == Assent::kMajority && now - since >= kWarmUp;
-}
-
-// Of all that the store has had, this keeps what was changed last.
-wire::State MeshCoordinator::Refilled(Time now, Version stored) {
-  SnapshotPtr kept = snapshot();
-  const SnapshotPtr& rival = store_.rival();
-  const SnapshotPtr& read = store_.last_read();
-  if (rival && HasLaterChange(*rival, *kept, false)) kept = rival;
-  if (read && HasLaterChange(*read, *kept, true)) kept = read;
-  std::vector<SnapshotPtr> lost = {snapshot(), rival, read};
-  std::erase_if(lost, [&](const SnapshotPtr& other) { return !other || AccountsFor(*kept, *other); });
-  wire::State state = RestoredState(kept->state(), Version{Number(Highest()) + kLostVersions});
-  EnterRefill(*kept, lost, store_.Draw(now), state);
-  EnterInHistory(
-      state, config_.name,
-      lost.empty()
-          ? absl::StrCat("refilled from the coordinator's version ", Number(kept->version()),
-                         "; the store had ", stored == Version{} ? "none" : absl::StrCat(Number(stored)))
-          : absl::StrCat("kept version ", Number(kept->version()),
-                         ", which was changed after the store had lost version ",
-                         Number(lost.front()->version()), "; any changes that only that one had are lost"));
-  return state;
-}
-
-// The store is new, or has lost versions that it once gave to the coordinators.
-void MeshCoordinator::Refill(Time now, Version stored) {
-  wire::State state;
-  if (snapshot()) {
-    state = Refilled(now, stored);
-  } else if (const std::optional<wire::Policy>& policy = config_.first_policy) {
-    state = FirstState(*policy);
-    state.set_fleet(config_.new_fleet);
-    EnterInHistory(state, config_.name, "the first policy");
-  } else {
-    if (config_.on_no_policy) config_.on_no_policy();
-    return;
-  }
-  tenure_.Claim(state);
-  writing_ = true;
-  store_.Swap(now, stored, std::move(state), [this](Time /*at*/, const absl::Status&) { writing_ = false; });
-}
-
 void MeshCoordinator::Govern(Time now) {
   const Election::Hearing hearing = Listen(now);
-  const auto write = [&](wire::State next) {
-    writing_ = true;
-    store_.Swap(now, version(), std::move(next), [this](Time, const absl::Status&) { writing_ = false; });
-  };
   // Matchers that have restarted take the next version to hold all that is recalled.
   if (Number(version()) == snapshot()->plan().restored_version() && !lost_.known() &&
       !config_.peers.empty() && now < changed_at_ + kRecallFirst)
@@ -684,12 +591,12 @@ void MeshCoordinator::Govern(Time now) {
     wire::State next = NextVersion();
     if (move == Election::Move::kStand) return Publish(now, std::move(next), hearing);
     next.set_challenge(next.version());
-    return write(std::move(next));
+    return Write(now, version(), std::move(next));
   }
   if (lost_.IsNews()) {
     wire::State next = NextVersion();
     lost_.EnterIn(next);
-    return write(std::move(next));
+    return Write(now, version(), std::move(next));
   }
   // After a restore, a plan on rough counts of demand is better than none.
   if (now < warm_at_ && ShareHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;

@@ -38,6 +38,9 @@ wire::Model ParseModel(const std::string& bytes) {
 
 absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPtr>& read) const {
   if (!read.ok()) return Unavailable(read.status());
+  if (link_.BareRestore())
+    return absl::UnavailableError(
+        "the store has been restored, and half of the coordinators must hear each other to take that up");
   if (link_.Behind() && link_.known()) return StoreIsBehind();
   if (!*read) return absl::UnavailableError("the store is empty: start a coordinator with a first policy");
   return read;

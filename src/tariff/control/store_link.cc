@@ -50,6 +50,7 @@ bool Covers(const Snapshot& next, const Snapshot& held) {
 }  // namespace
 
 bool StoreLink::IsFork(const Snapshot& next) const {
+  if (IsBareRestore(next.state())) return true;
   return known_ && next.version() > known_->version() && next.state().fleet() == known_->state().fleet() &&
          !AccountsFor(next, *known_);
 }
@@ -59,6 +60,12 @@ void StoreLink::Weigh(Time now, const SnapshotPtr& offered) {
   // Any other is offered again after the refill.
   if (rival_ && rival_->version() >= offered->version()) return;
   if (!std::exchange(rival_, offered)) Read(now, [](Time, const absl::StatusOr<SnapshotPtr>&) {});
+}
+
+SnapshotPtr StoreLink::BareRestore() const {
+  const bool is = behind_ && last_read_ && IsBareRestore(last_read_->state()) &&
+                  (!known_ || known_->version() < last_read_->version());
+  return is ? last_read_ : nullptr;
 }
 
 void StoreLink::Know(SnapshotPtr newest) {
@@ -178,7 +185,7 @@ void StoreLink::Swap(Time now, Version expected, wire::State next, Store::Callba
     return done(now, absl::AbortedError("the store is not known to be this fleet's"));
   }
   // The swap compares only numbers. A refill follows the read that found the store behind.
-  const bool refills = behind_ && next.version() != Number(expected) + 1;
+  const bool refills = behind_ && (next.version() != Number(expected) + 1 || BareRestore());
   if (expected != Version{} && !refills && matched_at_ < now - kMatchLasts)
     return done(now, absl::AbortedError("the store is not known to have this version"));
   next.set_mark(Draw(now));

@@ -37,7 +37,7 @@ class StoreLink {
   bool Disowns(Version version, uint64_t mark);
 
   // Whether a version has a higher number than the newest and yet does not account for it, as when a store
-  // that lost that has counted on. Such a version is not handed over.
+  // that lost that has counted on. Such a version is not handed over, and nor is a bare restore.
   bool IsFork(const Snapshot& next) const;
   // A colleague's version that cannot be adopted. Unless the newest is above it and accounts for it, it
   // becomes the rival, and the store must do that too.
@@ -50,6 +50,8 @@ class StoreLink {
   // that number, or a fork, or else did not cover the rival: the store has lost versions, or has never had
   // any.
   std::optional<Version> Behind() const { return behind_; }
+  // What it holds, if it is behind only because nobody has taken up an operator's restore. Otherwise null.
+  SnapshotPtr BareRestore() const;
   // Whether it is behind the rival alone.
   bool LacksOnlyRival() const { return behind_ && lacks_only_rival_; }
   // The version that it found, or null.

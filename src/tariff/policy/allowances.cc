@@ -612,7 +612,7 @@ void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state) {
   Raise(wanted, state);
 }
 
-wire::State RestoredState(const wire::State& backup, Version version) {
+wire::State RestoredStateOfCells(const wire::State& backup, Version version) {
   wire::State state = backup;
   state.set_version(Number(version));
   const wire::Policy& policy = state.policy();

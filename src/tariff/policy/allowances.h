@@ -55,6 +55,6 @@ void Grant(const std::vector<wire::Plan::Cell>& wanted, wire::State& state);
 
 // A backup as `version`, which is above any that was lost. Those may have divided the budgets in any way, so
 // where a budget may bind, allowances start from 0 and rise as cells return what they had.
-wire::State RestoredState(const wire::State& backup, Version version);
+wire::State RestoredStateOfCells(const wire::State& backup, Version version);
 
 }  // namespace tariff

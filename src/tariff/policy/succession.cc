@@ -81,4 +81,38 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   return after;
 }
 
+wire::State RestoredState(const wire::State& backup, Version version) {
+  if (!backup.policy().cells().empty()) return RestoredStateOfCells(backup, version);
+  wire::State state = backup;
+  state.set_version(Number(version));
+  state.mutable_plan()->clear_planner();
+  state.mutable_plan()->set_restored_version(state.version());
+  return state;
+}
+
+bool IsBareRestore(const wire::State& state) {
+  return state.policy().cells().empty() && state.plan().restored_version() == state.version() &&
+         state.plan().planner().empty();
+}
+
+wire::State TakeUpRestore(const wire::State& restored, wire::State present) {
+  present.set_version(restored.version());
+  wire::State next = WithPolicy(present, restored.policy());
+  *next.mutable_change() = restored.change();
+  *next.mutable_lineage() = restored.lineage();
+  next.mutable_lineage()->set_restored_version(restored.version());
+  next.mutable_plan()->clear_planner();
+  return next;
+}
+
+void DoubtFloors(wire::State& state) {
+  for (wire::Cap& cap : *state.mutable_caps()) {
+    // No matcher has the empty name, which comes first.
+    auto& entries = *cap.mutable_floors()->mutable_entries();
+    if (!entries.empty() && entries[0].matcher().empty()) continue;
+    entries.Add();
+    std::rotate(entries.begin(), entries.end() - 1, entries.end());
+  }
+}
+
 }  // namespace tariff

@@ -1,11 +1,16 @@
 #include "tariff/budget/apportion.h"
 
+#include <cmath>
+#include <numeric>
 #include <vector>
 
 #include "tariff/budget/divide.h"
 
 namespace tariff::budget {
 namespace {
+
+// Baselines need this much more than their mean, to fit in every second.
+constexpr double kHeadroom = 1.3;
 
 struct RegionDemand {
   std::vector<Giver::Bidder> bidders;
@@ -17,7 +22,8 @@ struct RegionDemand {
 // What live matchers may have. To make up for a cut that others have missed takes nothing from their
 // baselines.
 double Pool(Time now, const Giver& giver, double need) {
-  return std::max(giver.lanes() - giver.Stranded(now), std::min(need, giver.lanes()));
+  const double left = std::max(giver.lanes() - giver.Withheld(now), std::min(need, giver.lanes()));
+  return std::min(left, std::max(giver.lanes() - giver.Stranded(now), kHeadroom * need));
 }
 
 RegionDemand DemandOf(Time now, const RegionBudget& region, std::span<const Giver::Bidder> of_fleet) {
@@ -79,12 +85,16 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
   const std::vector<double> leased = Divide(pool, claims);
   for (Claim& claim : claims) claim.least = 0;
   const std::vector<double> settled = Divide(pool, claims);
+  const double all_settled = std::accumulate(settled.begin(), settled.end(), 0.0);
 
   for (size_t r = 0; r < regions.size(); ++r) {
     const RegionDemand& demand = demands[r];
     const std::vector<double> leases = DivideAmong(leased[r], demand.bidders, true);
+    double least =
+        fleet != nullptr && all_settled > 0 ? settled[r] / all_settled * std::max(pool, 0.0) : HUGE_VAL;
+    least = kLeastFloors * (regions[r].giver != nullptr ? std::min(least, regions[r].giver->lanes()) : least);
     const std::vector<double> kept =
-        DivideAmong(std::min(settled[r], kFloorMargin * demand.need), demand.bidders, false);
+        DivideAmong(std::min(settled[r], std::max(kFloorMargin * demand.need, least)), demand.bidders, false);
     for (size_t m = 0; m < leases.size(); ++m) {
       for (Giver* giver : {fleet, regions[r].giver}) {
         if (giver != nullptr) giver->Aim(demand.bidders[m].matcher, leases[m], kept[m]);

@@ -130,25 +130,27 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   return bidders;
 }
 
-double Giver::Stranded(Time now, const std::string& region) const {
-  double stranded = 0;
-  for (const auto& [matcher, account] : accounts_) {
-    if (!account.Live(now) && (region.empty() || account.region == region))
-      stranded += account.Count(now) * std::max(lanes_, account.last.cap_lanes());
-  }
-  return stranded;
+double Giver::Withheld(Time now) const {
+  double withheld = 0;
+  for (const auto& [matcher, account] : accounts_) withheld += account.Live(now) ? 0 : account.Count(now);
+  return withheld * lanes_;
 }
 
-double Giver::Idle(Time now, const std::string& region) const {
-  double idle = 0;
+double Giver::Stranded(Time now, const std::string& region) const {
+  double stranded = 0;
   for (const auto& [matcher, account] : accounts_) {
     if (now < std::max(opened_at_, account.echo.heard_at) + kSilence ||
         (!region.empty() && account.region != region))
       continue;
-    idle += (account.inherited ? account.floor.At(now) : account.Count(now)) *
-            std::max(lanes_, account.last.cap_lanes());
+    stranded += account.inherited ? std::max(account.floor.At(now) * lanes_, account.unaware_lanes)
+                                  : account.Count(now) * std::max(lanes_, account.last.cap_lanes());
   }
-  return idle;
+  return stranded;
+}
+
+void Giver::NoteUnaware(const std::string& matcher, double lanes) {
+  if (const auto account = accounts_.find(matcher); account != accounts_.end())
+    account->second.unaware_lanes = lanes;
 }
 
 bool Giver::AwaitsEntry(Time now) const {

@@ -46,12 +46,13 @@ class Giver {
   const wire::CapId& cap() const { return cap_; }
   double lanes() const { return lanes_; }
   std::vector<Bidder> Bidders(Time now) const;
-  // In lanes: what silent matchers may be spending, by the cap as they last knew it if that is more. Of one
-  // region, or of all if that is empty.
+  // In lanes: what cannot be given to them, since the others count for it.
+  double Withheld(Time now) const;
+  // In lanes: what matchers that have fallen silent are known to hold, or may be spending if they have missed
+  // a cut. Of one region, or of all if that is empty.
   double Stranded(Time now, const std::string& region = {}) const;
-  // The same, but only of matchers that have had time to be heard, and as far as it is known and not just
-  // feared.
-  double Idle(Time now, const std::string& region = {}) const;
+  // A listed matcher that has yet to show a holding may not know of the cap, and be spending so many lanes.
+  void NoteUnaware(const std::string& matcher, double lanes);
   // Whether a matcher that is heard can get nothing until its name is stored.
   bool AwaitsEntry(Time now) const;
   // In lanes. The lease includes the floor.
@@ -96,6 +97,7 @@ class Giver {
     std::optional<double> stored;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
+    double unaware_lanes = 0;
 
     double aimed_lease = 0;
     double aimed_floor = 0;

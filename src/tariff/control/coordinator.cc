@@ -100,7 +100,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
         refill_(config_, *this, store_, quorum_, reports_),
         tenure_(*this, store_, quorum_),
         post_(*this),
-        leasing_(*this, tenure_, post_) {}
+        leasing_(*this, tenure_, post_, reports_) {}
 
   void Start(Time now) override {
     started_at_ = ticked_at_ = tick_at_ = now;

@@ -15,6 +15,10 @@ constexpr Duration kGrantGap = FromMillis(10);
 // Each write is a version, which goes to every router. A floor takes as long as an escrow to move anyway.
 constexpr Duration kFloorsGap = budget::kEscrowTerm / 2;
 
+// In lanes. A silent matcher may be dead, so it is opened no real floor. But it may also be spending as
+// before, which the others make up for while it is listed.
+constexpr double kToken = 1e-6;
+
 double UsableLanes(const wire::Policy& policy, const wire::CellReport& report) {
   double lanes = 0;
   for (const wire::CellReport::Pool& pool : report.pools()) {
@@ -66,11 +70,30 @@ void Leasing::OnHolding(Time now, const wire::Holding& holding) {
   wake_at_ = std::min(wake_at_, std::max(now, granted_at_ + kGrantGap));
 }
 
+void Leasing::NoteUnaware(Time now) {
+  noted_at_ = now;
+  const Snapshot& snapshot = *mesh_.snapshot();
+  std::map<std::string_view, const wire::CellReport*> missing;
+  for (const wire::CellReport* report : reports_.MissingMatchers(now)) missing[report->matcher()] = report;
+  for (const wire::Cap& cap : snapshot.state().caps()) {
+    budget::Giver* giver = Find(cap.region());
+    if (giver == nullptr) continue;
+    for (const wire::Floors::Entry& entry : cap.floors().entries()) {
+      const auto last = missing.find(entry.matcher());
+      const bool unaware = last != missing.end() && last->second->version() < cap.since();
+      giver->NoteUnaware(
+          entry.matcher(),
+          unaware ? snapshot.policy().host_budget() * UsableLanes(snapshot.policy(), *last->second) : 0);
+    }
+  }
+}
+
 void Leasing::Tick(Time now) {
   wake_at_ = kNever;
   Follow(now);
   if (givers_.empty()) return;
   granted_at_ = now;
+  if (now >= noted_at_ + budget::kHoldingPeriod) NoteUnaware(now);
   const Time read_at = tenure_.Renew(now);
   const Snapshot& snapshot = *mesh_.snapshot();
   std::vector<budget::RegionBudget> regions;
@@ -93,9 +116,9 @@ LaneTotals Leasing::Stranded(Time now) const {
   for (const wire::Policy::Region& region : mesh_.snapshot()->policy().regions()) {
     const auto own = givers_.find(region.name());
     const auto giver = own != givers_.end() ? own : fleet;
-    stranded.regions.push_back(giver != givers_.end() ? giver->second.Idle(now, region.name()) : 0);
+    stranded.regions.push_back(giver != givers_.end() ? giver->second.Stranded(now, region.name()) : 0);
   }
-  if (fleet != givers_.end()) stranded.fleet = fleet->second.Idle(now);
+  if (fleet != givers_.end()) stranded.fleet = fleet->second.Stranded(now);
   return stranded;
 }
 
@@ -127,10 +150,12 @@ void OpenFloors(Time now, const ReportBook& reports, wire::State& state) {
     if (cap.since() != state.version()) continue;
     std::vector<budget::OpeningClaim> claims;
     std::map<std::string, double> lanes;
+    const auto is_under = [&](const wire::CellReport& report) {
+      return Named(policy.regions(), report.region()) != nullptr &&
+             (cap.region().empty() || cap.region() == report.region());
+    };
     for (const wire::CellReport* report : reports.Matchers(now)) {
-      if (Named(policy.regions(), report->region()) == nullptr ||
-          (!cap.region().empty() && cap.region() != report->region()))
-        continue;
+      if (!is_under(*report)) continue;
       claims.push_back({report->matcher(), UsableLanes(policy, *report), report->region()});
       lanes[report->region()] += claims.back().weight;
     }
@@ -142,6 +167,9 @@ void OpenFloors(Time now, const ReportBook& reports, wire::State& state) {
             lanes, [&](const auto& region) { return region.second == 0 || wish(region.first) > 0; })) {
       for (budget::OpeningClaim& claim : claims)
         claim.weight *= claim.weight > 0 ? wish(claim.region) / lanes[claim.region] : 0;
+    }
+    for (const wire::CellReport* report : reports.MissingMatchers(now)) {
+      if (is_under(*report)) claims.push_back({report->matcher(), kToken, report->region()});
     }
     *cap.mutable_floors() = budget::OpeningFloors(claims);
   }

@@ -14,8 +14,8 @@ namespace tariff {
 // The planner's side of leased budgets: a giver for each cap, while this coordinator is in office.
 class Leasing {
  public:
-  Leasing(const MeshRole& mesh, Tenure& tenure, LeasePost& post)
-      : mesh_(mesh), tenure_(tenure), post_(post) {}
+  Leasing(const MeshRole& mesh, Tenure& tenure, LeasePost& post, const ReportBook& reports)
+      : mesh_(mesh), tenure_(tenure), post_(post), reports_(reports) {}
 
   void OnHolding(Time now, const wire::Holding& holding);
   Time NextWake() const { return wake_at_; }
@@ -32,17 +32,20 @@ class Leasing {
 
  private:
   void Follow(Time now);
+  void NoteUnaware(Time now);
   budget::Giver* Find(const std::string& region);
 
   const MeshRole& mesh_;
   Tenure& tenure_;
   LeasePost& post_;
+  const ReportBook& reports_;
   // By the region of their cap. All are of the office `epoch_`, and have seen the version `followed_`.
   std::map<std::string, budget::Giver> givers_;
   Version epoch_{};
   Version followed_{};
   Time wake_at_ = kNever;
   Time granted_at_ = kLongAgo;
+  Time noted_at_ = kLongAgo;
   Time proposed_at_ = kLongAgo;
 };
 

@@ -92,6 +92,19 @@ std::vector<const wire::CellReport*> MatcherBook::Current(Time now) const {
   return current;
 }
 
+std::vector<const wire::CellReport*> MatcherBook::Missing(Time now) const {
+  const std::vector<const wire::CellReport*> current = Current(now);
+  std::vector<const wire::CellReport*> missing;
+  for (auto next = current.begin(); const auto& [name, matcher] : matchers_) {
+    if (next != current.end() && *next == &matcher.report) {
+      ++next;
+    } else if (2 * matcher.taken < matcher.LiveHosts() && !matcher.report.leaving()) {
+      missing.push_back(&matcher.report);
+    }
+  }
+  return missing;
+}
+
 void MatcherBook::Fill(Time now, FleetView& view) const {
   for (const auto& [name, matcher] : matchers_) view.matchers.push_back({&matcher.report, now - matcher.at});
   for (const auto& [name, host] : hosts_)

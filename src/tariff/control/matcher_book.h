@@ -20,6 +20,8 @@ class MatcherBook {
 
   // The reports that stand for the fleet's hosts and demand now.
   std::vector<const wire::CellReport*> Current(Time now) const;
+  // The last reports of the others, unless most of their hosts have gone elsewhere.
+  std::vector<const wire::CellReport*> Missing(Time now) const;
   bool MayRun(const std::string& host) const {
     const auto found = hosts_.find(host);
     return found != hosts_.end() && found->second.report.state() != wire::HostReport::SILENT;

@@ -27,6 +27,7 @@ class ReportBook {
 
   // Of a fleet without cells: the reports that stand for its hosts and demand now.
   std::vector<const wire::CellReport*> Matchers(Time now) const { return matchers_.Current(now); }
+  std::vector<const wire::CellReport*> MissingMatchers(Time now) const { return matchers_.Missing(now); }
   bool MayRun(const std::string& host) const { return matchers_.MayRun(host); }
   int CountMatchers(const Snapshot& snapshot) const {
     return static_cast<int>(matchers_.size()) + 2 * snapshot.policy().cells_size();

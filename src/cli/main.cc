@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "cli/scenario_flags.h"
 #include "tariff/node/exit_code.h"
 #include "tariff/node/shortage.h"
 
@@ -59,6 +60,8 @@ int main(int argc, char** argv) {
   tariff::cli::AddSimulate(lab);
   tariff::cli::AddRival(lab);
   tariff::cli::AddLabRanker(lab);
+  for (const char* name : {"run", "simulate", "check", "merge"})
+    tariff::cli::AddNoCellsFlag(*lab.get_subcommand(name));
   tariff::cli::ReadVariablesOnlyIfCalled(app);
 
   // Last, because subcommands inherit a footer.

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 
 #include "lab/random_faults.h"
 #include "lab/scaling.h"
@@ -23,6 +24,12 @@ absl::StatusOr<std::filesystem::path> ScenarioFlags::Pick() const {
 
 void AddCellHostsFlag(CLI::App& command, std::optional<int>& cell_hosts) {
   command.add_option("--cell-hosts", cell_hosts, "The most hosts in a cell")->check(CLI::Range(1, 10'000));
+}
+
+void AddNoCellsFlag(CLI::App& command) {
+  command.add_flag_callback(
+      "--no-cells", [] { setenv(lab::kNoCellsVariable, "1", 1); },
+      "The policy lists no cells: hosts find their matchers, and budgets are leased");
 }
 
 void ScenarioFlags::AddTo(CLI::App& command) {

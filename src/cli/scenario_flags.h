@@ -32,5 +32,6 @@ struct ScenarioFlags {
 };
 
 void AddCellHostsFlag(CLI::App& command, std::optional<int>& cell_hosts);
+void AddNoCellsFlag(CLI::App& command);
 
 }  // namespace tariff::cli

@@ -145,7 +145,8 @@ std::vector<std::string> Layout::PeersOf(NodeId coordinator) const {
 std::vector<std::string> Layout::UplinksOf(NodeId id) const {
   const Node& node = nodes[id];
   const std::vector<NodeId> relays = Find(Node::Kind::kRelay, node.region);
-  if (relays.empty() || !node.IsRouter()) return Addresses(Find(Node::Kind::kCoordinator, node.region));
+  if (relays.empty() || node.kind == Node::Kind::kRelay)
+    return Addresses(Find(Node::Kind::kCoordinator, node.region));
   const size_t first = 2 * static_cast<size_t>(node.cell >= 0 ? node.cell : node.number) % relays.size();
   return Addresses({relays[first], relays[first + 1]});
 }

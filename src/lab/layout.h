@@ -57,7 +57,7 @@ struct Layout {
   std::vector<std::string> Addresses(const std::vector<NodeId>& ids) const;
   // The other coordinators of the fleet.
   std::vector<std::string> PeersOf(NodeId coordinator) const;
-  // What a router or a relay is given as its coordinators.
+  // What a router, a host or a relay is given as its coordinators.
   std::vector<std::string> UplinksOf(NodeId id) const;
   // A few matchers from which a gateway can learn its first version.
   std::vector<std::string> SeedsOf(NodeId gateway) const;

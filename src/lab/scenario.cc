@@ -1,6 +1,7 @@
 #include "lab/scenario.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace tariff::lab {
 namespace {
@@ -13,6 +14,8 @@ std::optional<int> FindByName(const std::vector<Named>& all, std::string_view na
 }
 
 }  // namespace
+
+bool CellsByDefault() { return std::getenv(kNoCellsVariable) == nullptr; }
 
 double Region::RateAt(double second) const {
   const auto next = std::ranges::upper_bound(rate, second, {}, &RatePoint::second);

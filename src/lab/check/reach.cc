@@ -32,10 +32,24 @@ Scenario SparingRouters(const Scenario& scenario) {
   return spared;
 }
 
+// Hosts, with the matchers that could feed them.
+std::vector<Cell> Feeders(const Scenario& scenario, const Layout& layout) {
+  if (scenario.cells) return layout.cells;
+  std::vector<Cell> regions;
+  regions.reserve(scenario.regions.size());
+  for (int r = 0; r < scenario.region_count(); ++r)
+    regions.push_back({"", r, layout.Find(Node::Kind::kMatcher, r), layout.Find(Node::Kind::kHost, r)});
+  return regions;
+}
+
 class Surveyor {
  public:
   Surveyor(const Fleet& fleet, const Layout& layout, const Faults& faults)
-      : fleet_(fleet), layout_(layout), faults_(faults), gateways_(layout.Find(Node::Kind::kGateway)) {}
+      : fleet_(fleet),
+        layout_(layout),
+        faults_(faults),
+        gateways_(layout.Find(Node::Kind::kGateway)),
+        cells_(Feeders(fleet.scenario(), layout)) {}
 
   void OnKill(NodeId node) {
     const Node& it = layout_.nodes[node];
@@ -47,7 +61,7 @@ class Surveyor {
     const std::vector<Duration> none(fleet_.regions(), kNoWay);
     Reach::Stretch stretch{from, std::vector<Reach::Pool>(fleet_.pools(), {.round_trip = none}), {}};
     ways_.assign(fleet_.regions(), {});
-    for (const Cell& cell : layout_.cells) {
+    for (const Cell& cell : cells_) {
       std::vector<std::vector<Duration>> trips;
       trips.reserve(cell.matchers.size());
       for (const NodeId matcher : cell.matchers) trips.push_back(TripsTo(matcher));
@@ -123,7 +137,7 @@ class Surveyor {
   void CatchUp() {
     if (std::ranges::none_of(amnesic_, [&](NodeId node) { return Runs(node); })) return;
     for (const NodeId reader : Readers()) amnesic_.erase(reader);
-    for (const Cell& cell : layout_.cells) {
+    for (const Cell& cell : cells_) {
       for (const std::vector<NodeId>* nodes : {&cell.matchers, &cell.hosts}) {
         for (const NodeId node : *nodes) {
           const auto tells = [&](NodeId matcher) {
@@ -179,6 +193,7 @@ class Surveyor {
   const Layout& layout_;
   const Faults& faults_;
   std::vector<NodeId> gateways_;
+  std::vector<Cell> cells_;
   std::vector<std::set<Way>> ways_;  // by origin
   // Coordinators, matchers and hosts that have been killed, and cannot have caught up since.
   std::set<NodeId> amnesic_;

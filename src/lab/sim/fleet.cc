@@ -121,8 +121,14 @@ std::shared_ptr<Role> Fleet::BootRelay(NodeId id, Machine& machine) {
 std::shared_ptr<Role> Fleet::BootMatcher(NodeId id, Machine& machine) {
   const Node& node = layout_.nodes[id];
   MatcherConfig config;
-  config.cell = layout_.cells[node.cell].name;
-  config.seat = node.number;
+  if (scenario_.cells) {
+    config.cell = layout_.cells[node.cell].name;
+    config.seat = node.number;
+  } else {
+    config.region = scenario_.regions[node.region].name;
+    config.name = node.name;
+    config.advertise = node.address;
+  }
   config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
   return parts().matcher(std::move(config), machine.network());
@@ -157,6 +163,7 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   config.hardware = hardware.name;
   config.number = node.number;
   config.matchers = layout_.Addresses(layout_.cells[node.cell].matchers);
+  if (!scenario_.cells) config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
   Ranker& own = rankers_[node.hardware];
   std::unique_ptr<Ranker> ranker = options_.wrap_ranker ? options_.wrap_ranker(node, own) : nullptr;

@@ -8,19 +8,19 @@
 
 namespace fennel {
 
-void FillCatalog(tariff::wire::Policy& policy, const Product& product) {
-  policy.clear_scorers();
-  policy.clear_depths();
+tariff::wire::Policy::Product MakeTable(std::string_view name, const Product& product) {
+  tariff::wire::Policy::Product table;
+  table.set_name(std::string(name));
   for (int index = 0; index < kScorerCount; ++index) {
     if (product.cost[index] == 0) continue;
-    auto& scorer = *policy.add_scorers();
+    auto& scorer = *table.add_scorers();
     scorer.set_name(std::string(kScorerNames[index]));
     scorer.set_item_cost_us(kItemCostUs[index] * product.cost[index]);
   }
   const Qualities mean = MeanQuality();
   for (int index = 0; index < kDepthCount; ++index) {
     if (!product.Has(Depths()[index])) continue;
-    auto& depth = *policy.add_depths();
+    auto& depth = *table.add_depths();
     depth.set_name(Depths()[index].name);
     // People read these in policy files.
     depth.set_quality(std::round(mean[index] * 1e4) / 1e4);
@@ -30,6 +30,13 @@ void FillCatalog(tariff::wire::Policy& policy, const Product& product) {
       stage.set_items(own.items);
     }
   }
+  return table;
+}
+
+void FillCatalog(tariff::wire::Policy& policy, const Product& product) {
+  const tariff::wire::Policy::Product table = MakeTable(tariff::kDefaultProduct, product);
+  *policy.mutable_scorers() = table.scorers();
+  *policy.mutable_depths() = table.depths();
 }
 
 std::optional<int> MatchDepth(const tariff::Catalog& catalog, const tariff::Depth& depth) {

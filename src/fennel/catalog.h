@@ -8,7 +8,9 @@
 
 namespace fennel {
 
-// Sets the policy's scorers and depths to the product's, in the order of world.h, with their mean qualities.
+// The product's scorers and depths, in the order of world.h, with their mean qualities.
+tariff::wire::Policy::Product MakeTable(std::string_view name, const Product& product);
+// Makes those the policy's top-level ones.
 void FillCatalog(tariff::wire::Policy& policy, const Product& product = {});
 
 // The place in Depths() of the depth with the same stages, whatever its name and the catalog's numbering.

@@ -11,9 +11,10 @@ bool Product::Has(const Depth& depth) const {
 
 absl::StatusOr<Product> ProductOf(const Products& held, const tariff::v1::RankRequest& request) {
   if (held.empty()) return Product{};
-  const auto found = held.find(request.surface());
+  const std::string name(request.product().empty() ? tariff::kDefaultProduct : request.product());
+  const auto found = held.find(name);
   if (found != held.end()) return found->second;
-  return absl::UnimplementedError("this host holds no product for the surface " + request.surface());
+  return absl::UnimplementedError("this host does not hold the product " + name);
 }
 
 }  // namespace fennel

@@ -21,8 +21,7 @@ struct Product {
   bool Has(const Depth& depth) const;
 };
 
-// The products whose models a host holds, by the surfaces that ask for them. Without any, every request is
-// for the plain Product{}.
+// The products whose models a host holds, by name. Without any, it holds `default`, the plain Product{}.
 using Products = std::map<std::string, Product>;
 
 // Unimplemented if the host does not hold the request's product.

@@ -135,9 +135,17 @@ std::string ProofOf(std::string_view payload) {
 
 std::vector<std::string> ScorersOf(const Hardware& hardware) {
   std::vector<std::string> names;
-  for (int scorer = 0; scorer < kScorerCount; ++scorer) {
-    if (hardware.speed[scorer] > 0) names.emplace_back(kScorerNames[scorer]);
-  }
+  const auto add = [&](const std::string& prefix, const Product& product) {
+    for (int scorer = 0; scorer < kScorerCount; ++scorer) {
+      if (hardware.speed[scorer] > 0 && product.cost[scorer] > 0)
+        names.push_back(prefix + std::string(kScorerNames[scorer]));
+    }
+  };
+  if (hardware.products.empty()) add("", {});
+  for (const auto& [name, product] : hardware.products)
+    add(name == tariff::kDefaultProduct ? "" : name + "/", product);
+  // An empty list would claim all of `default`.
+  if (names.empty()) names.emplace_back("none");
   return names;
 }
 

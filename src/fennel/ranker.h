@@ -66,7 +66,7 @@ class Ranker : public tariff::Ranker {
   Hardware hardware_;
 };
 
-// The names of those that it can run.
+// Its inventory: the scorers that it can run.
 std::vector<std::string> ScorersOf(const Hardware& hardware);
 
 // The right answer at a depth, in one call. `seed` is Product::Seed.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "fennel/world.h"
@@ -27,11 +28,15 @@ class ValueModel final : public tariff::ValueModel {
   // `noise` is the sigma of a log-normal error, with mean 1, on what each scorer adds to each request.
   explicit ValueModel(double noise = 0) : noise_(noise) {}
 
-  void SetBias(const Bias& bias) { bias_ = bias; }
+  // It holds for the models of all products.
+  void SetBias(const Bias& bias) { *bias_ = bias; }
 
   void Adopt(const tariff::Catalog& catalog) override;
   absl::Status Estimate(const tariff::v1::RankRequest& request, std::span<float> quality,
                         std::span<float> item_cost_us) override;
+  std::unique_ptr<tariff::ValueModel> ForProduct(std::string_view /*name*/) override {
+    return std::make_unique<ValueModel>(*this);
+  }
 
  private:
   struct KnownDepth {
@@ -46,7 +51,7 @@ class ValueModel final : public tariff::ValueModel {
   };
 
   double noise_;
-  Bias bias_;
+  std::shared_ptr<Bias> bias_ = std::make_shared<Bias>();
   std::vector<KnownDepth> depths_;  // parents first
   std::vector<KnownScorer> scorers_;
 };

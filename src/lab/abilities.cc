@@ -15,8 +15,6 @@ absl::Status CheckPlayable(const Scenario& scenario, const Abilities& abilities)
     if (!scenario.HasHosts(index)) continue;
     if (scenario.HardwareOf(index).speed == fennel::ByScorer{} && !abilities.products)
       return cannot("a class that holds no model, such as " + hardware.name);
-    if (scenario.product_count() > 1 && hardware.batch_items > 0 && !abilities.products_in_shared_calls)
-      return cannot("several products where requests share calls, as they do on " + hardware.name);
   }
   return absl::OkStatus();
 }

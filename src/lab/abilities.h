@@ -11,9 +11,7 @@ namespace tariff::lab {
 // What an allocator makes of a scenario's optional features. The defaults are Tariff's.
 struct Abilities {
   // It keeps several products apart, and sends each only to the classes that hold it.
-  bool products = false;
-  // It does so also where requests share calls.
-  bool products_in_shared_calls = false;
+  bool products = true;
   bool handoffs = false;
   // It sends a user to the same host again.
   bool affinity = false;

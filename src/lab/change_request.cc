@@ -1,7 +1,6 @@
 #include "lab/change_request.h"
 
-#include <algorithm>
-
+#include "lab/product_tables.h"
 #include "tariff/economy/random.h"
 
 namespace tariff::lab {
@@ -19,12 +18,10 @@ wire::ChangeRequest ToChangeRequest(const Scenario& scenario, int event) {
     request.mutable_floor()->set_hardware(change.hardware ? scenario.classes[*change.hardware].name : "");
     request.mutable_floor()->set_price(change.value);
   } else {
+    if (scenario.product_count() > 1) request.set_product("*");
     auto& disabled = *request.mutable_disabled();
     for (const std::string& name : change.disabled) {
-      const auto has = [&](const Product& it) {
-        return it.models.cost[fennel::FindScorer(name).value()] > 0;
-      };
-      if (std::ranges::any_of(scenario.products, has)) disabled.add_names(name);
+      if (AnyProductHas(scenario, fennel::FindScorer(name).value())) disabled.add_names(name);
     }
   }
   return request;

@@ -2,26 +2,12 @@
 
 #include <algorithm>
 
-#include "fennel/catalog.h"
 #include "lab/layout.h"
+#include "lab/product_tables.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff::lab {
 namespace {
-
-void Disable(const std::vector<std::string>& names, wire::Policy& policy) {
-  for (wire::Policy::Scorer& scorer : *policy.mutable_scorers()) {
-    scorer.set_disabled(std::ranges::find(names, scorer.name()) != names.end());
-  }
-}
-
-// A policy has one ladder of depths, so that is the product's where there is only one, and else Fennel's own.
-void FillLadder(const Scenario& scenario, wire::Policy& policy) {
-  const bool alone = scenario.product_count() == 1;
-  policy.set_deadline_ms(static_cast<double>((alone ? scenario.Deadline(0) : scenario.deadline).count()) /
-                         1e3);
-  fennel::FillCatalog(policy, alone ? scenario.products.front().models : fennel::Product{});
-}
 
 void AddCell(const Scenario& scenario, const Layout& layout, const Cell& cell, wire::Policy::Cell& out) {
   out.set_name(cell.name);
@@ -67,16 +53,16 @@ wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout) {
   policy.set_host_budget(scenario.host_budget);
   policy.set_fleet_budget(scenario.fleet_budget);
   policy.set_sample_share(kDefaultSampleShare);
-  FillLadder(scenario, policy);
-  Disable(scenario.disabled, policy);
+  FillProducts(scenario, policy);
+  DisableScorers(scenario.disabled, policy);
   for (const HardwareClass& hardware : scenario.classes) {
     wire::Policy::HardwareClass& out = *policy.add_classes();
     out.set_name(hardware.name);
     out.set_lanes(hardware.lanes);
     // Hosts say themselves which scorers they lack.
-    for (const wire::Policy::Scorer& scorer : policy.scorers()) {
-      const double speed = hardware.speed[fennel::FindScorer(scorer.name()).value()];
-      if (speed > 0) (*out.mutable_speed())[scorer.name()] = speed;
+    for (int scorer = 0; scorer < fennel::kScorerCount; ++scorer) {
+      if (hardware.speed[scorer] > 0 && AnyProductHas(scenario, scorer))
+        (*out.mutable_speed())[std::string(kScorerNames[scorer])] = hardware.speed[scorer];
     }
   }
   for (int r = 0; r < scenario.region_count(); ++r) {
@@ -98,7 +84,7 @@ wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout) {
 }
 
 void ApplyChange(const Scenario& scenario, const Event& event, wire::Policy& policy) {
-  if (event.kind == Event::Kind::kPolicy) Disable(event.disabled, policy);
+  if (event.kind == Event::Kind::kPolicy) DisableScorers(event.disabled, policy);
   if (event.kind == Event::Kind::kFloor) SetFloor(FloorOf(scenario, event), policy);
   if (event.kind != Event::Kind::kBudget) return;
   if (!event.region) return policy.set_fleet_budget(event.value);

@@ -26,9 +26,7 @@ struct Parts {
   std::function<std::unique_ptr<Caller>(CallerConfig, Network&)> caller = MakeCaller;
   Abilities abilities{};
 
-  // The rest is for the simulator alone. This stands between a gateway and Fennel's value model.
-  std::function<std::unique_ptr<ValueModel>(ValueModel& fennel)> wrap_value_model{};
-  // An allocator without roles plays the whole scenario by itself.
+  // An allocator without roles plays the whole scenario by itself, in the simulator alone.
   std::function<absl::StatusOr<Series>(const Scenario&, bool score, const std::vector<RunSink*>&)> play{};
 };
 

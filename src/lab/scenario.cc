@@ -36,6 +36,10 @@ std::optional<int> Scenario::FindRegion(std::string_view name) const { return Fi
 std::optional<int> Scenario::FindClass(std::string_view name) const { return FindByName(classes, name); }
 std::optional<int> Scenario::FindSurface(std::string_view name) const { return FindByName(surfaces, name); }
 
+std::string_view Scenario::NameInPolicy(int product) const {
+  return product_count() == 1 ? kDefaultProduct : products[product].name;
+}
+
 Duration Scenario::ShortestDeadline() const {
   Duration shortest = deadline;
   for (int product = 0; product < product_count(); ++product)
@@ -50,8 +54,8 @@ bool Scenario::HasHosts(int hardware) const {
 fennel::Hardware Scenario::HardwareOf(int hardware) const {
   const HardwareClass& it = classes[hardware];
   fennel::Hardware machine{it.lanes, it.speed, cost_jitter, it.call_us, it.batch_items, {}, cache};
-  for (const Surface& surface : surfaces) {
-    if (it.Holds(surface.product)) machine.products[surface.name] = products[surface.product].models;
+  for (int product = 0; product < product_count(); ++product) {
+    if (it.Holds(product)) machine.products[std::string(NameInPolicy(product))] = products[product].models;
   }
   if (machine.products.empty()) machine.speed = {};
   if (!NamesProducts()) machine.products.clear();

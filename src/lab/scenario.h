@@ -184,6 +184,8 @@ struct Scenario {
   int class_count() const { return static_cast<int>(classes.size()); }
   int product_count() const { return static_cast<int>(products.size()); }
   bool NamesProducts() const { return !products.front().name.empty(); }
+  // The only product is `default`, so that an allocator which knows no products can play it.
+  std::string_view NameInPolicy(int product) const;
   int ProductOf(int surface) const { return surfaces[surface].product; }
   Duration Deadline(int product) const { return products[product].deadline.value_or(deadline); }
   Duration ShortestDeadline() const;

@@ -52,6 +52,7 @@ v1::RankRequest ToRankRequest(const Scenario& scenario, const Request& request) 
   message.set_request_id(request.id);
   message.set_user_id(request.user);
   message.set_surface(scenario.surfaces[request.surface].name);
+  if (scenario.product_count() > 1) message.set_product(scenario.products[ProductOf(scenario, request)].name);
   message.set_value(request.value);
   message.set_receipt(scenario.outcomes.has_value());
   fennel::WriteFeatures({request.breadth, request.ambiguity, request.history}, message);

@@ -29,18 +29,18 @@ class Bench {
   explicit Bench(const Hardware& hardware = TwoProducts())
       : ranker_(Ranker::Mode::kScore, hardware), lanes_(hardware) {}
 
-  std::shared_ptr<Ranking> Begin(const std::string& surface, uint64_t user) {
+  std::shared_ptr<Ranking> Begin(const std::string& product, uint64_t user) {
     tariff::v1::RankRequest request = Request(7, kFeatures);
-    request.set_surface(surface);
+    request.set_product(product);
     request.set_user_id(user);
     auto ranking = ranker_.Begin(request, OwnCatalog());
     return std::shared_ptr<Ranking>(ranking.ok() ? static_cast<Ranking*>(ranking->release()) : nullptr);
   }
   // The first `items` of a depth's last stage, as after a handoff.
-  tariff::Batch Last(std::string_view depth, const std::string& surface, uint64_t user, int items = 100) {
+  tariff::Batch Last(std::string_view depth, const std::string& product, uint64_t user, int items = 100) {
     const std::vector<tariff::Stage>& stages = Named(depth).stages;
     const int stage = static_cast<int>(stages.size()) - 1;
-    const std::shared_ptr<Ranking> ranking = Begin(surface, user);
+    const std::shared_ptr<Ranking> ranking = Begin(product, user);
     std::vector<uint64_t> kept(100);
     std::iota(kept.begin(), kept.end(), 0);
     if (stage == 0) ranking->Open(Named(depth), 0);
@@ -86,7 +86,8 @@ TEST(Products, AHostRunsOnlyWhatItHolds) {
   Hardware hardware = TwoProducts();
   hardware.speed[kLarge] = 0;
   Bench bench(hardware);
-  EXPECT_THAT(ScorersOf(hardware), ::testing::ElementsAre("light", "medium", "rerank"));
+  EXPECT_THAT(ScorersOf(hardware),
+              ::testing::ElementsAre("ads/light", "ads/medium", "feed/light", "feed/medium", "feed/rerank"));
   EXPECT_EQ(bench.Begin("video", 1), nullptr);
   EXPECT_EQ(bench.Run({bench.Last("200_large", "feed", 1)}), 0ms);
   EXPECT_EQ(bench.Run({bench.Last("200_medium_rerank", "ads", 1, 25)}), 0ms);

@@ -9,6 +9,7 @@
 #include "lab/layout.h"
 #include "lab/small_scenario.h"
 #include "lab/traffic.h"
+#include "tariff/economy/pipelines.h"
 
 namespace tariff::lab {
 namespace {
@@ -84,14 +85,26 @@ TEST(Platform, TheOnlyProductIsThePolicysLadder) {
   EXPECT_EQ(policy.scorers(1).item_cost_us(), 150);
 }
 
+TEST(Platform, SeveralProductsEachHaveATableAndRequestsNameThem) {
+  Scenario scenario = PublicScenario("platform/everything");
+  scenario.disabled = {"large"};
+  const Pipelines pipelines(FirstPolicy(scenario, Layout(scenario)), nullptr);
+  ASSERT_EQ(pipelines.all().size(), 5);
+  const Pipeline& ads = *pipelines.Named("sponsored");
+  EXPECT_EQ(ads.deadline(), 70ms);
+  EXPECT_EQ(ads.catalog().scorer_count(), 3);
+  EXPECT_EQ(ads.catalog().enabled() & ads.catalog().Using(2), 0);
+  const Request request{.surface = scenario.FindSurface("sponsored").value()};
+  EXPECT_EQ(ToRankRequest(scenario, request).product(), "sponsored");
+}
+
 TEST(Platform, TheLabSaysWhatAnAllocatorCannotPlayOrLeavesUnused) {
   const Scenario everything = PublicScenario("platform/everything");
   const auto why_not = [&](Abilities abilities) {
     return std::string(CheckPlayable(everything, abilities).message());
   };
   EXPECT_THAT(why_not({.products = false}), HasSubstr("several products, and the scenario has 5"));
-  EXPECT_THAT(why_not({.products = true}), HasSubstr("share calls"));
-  EXPECT_EQ(why_not({.products = true, .products_in_shared_calls = true}), "");
+  EXPECT_EQ(why_not({}), "");
   EXPECT_THAT(UnusedFeatures(everything, {.handoffs = false, .affinity = true}), ElementsAre("handoffs"));
   EXPECT_THAT(UnusedFeatures(Small(), {}), ElementsAre());
 }

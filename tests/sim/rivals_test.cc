@@ -74,13 +74,6 @@ TEST(Rivals, HashingUsersToHostsKeepsThemWarm) {
   EXPECT_GT(hashed.Figure("share_of_optimum"), plain.Figure("share_of_optimum") + 0.01);
 }
 
-TEST(Rivals, SimpleKeepsEachProductToItsHostsAndDepths) {
-  const Trial trial(Public("platform/products", 8s), "simple");
-  EXPECT_EQ(trial.Figure("stages_on_hosts_without_the_model"), 0);
-  EXPECT_EQ(trial.Figure("answers_at_disabled_depth"), 0);
-  EXPECT_GT(trial.Figure("share_of_optimum"), 0.8);
-}
-
 TEST(Rivals, AWrongNameOrSettingIsExplained) {
   EXPECT_THAT(std::string(MakeParts("best").status().message()), ::testing::HasSubstr("brownout"));
   for (const char* spec : {"", "fixed:nan", "fixed:0", "fixed:1:1", "tariff:1", "reference"})

@@ -8,17 +8,17 @@ namespace {
 CLI::Option* AddProductFlag(CLI::App& command, Products& products) {
   using Stated = std::tuple<std::string, uint64_t, double, double, double, double>;
   const auto hold = [&products](const std::vector<Stated>& all) {
-    for (const auto& [surface, salt, light, medium, large, rerank] : all) {
-      const Product& product = products[surface] = {salt, {light, medium, large, rerank}};
+    for (const auto& [name, salt, light, medium, large, rerank] : all) {
+      const Product& product = products[name] = {salt, {light, medium, large, rerank}};
       if (light == 0 ||
           !std::ranges::all_of(product.cost, [](double cost) { return cost >= 0 && cost <= 1e6; }))
-        throw CLI::ValidationError("--product", "a cost is from 0 to 1e6, and that of light is above 0");
+        throw CLI::ValidationError("--holds", "a cost is from 0 to 1e6, and that of light is above 0");
     }
   };
   return command
       .add_option_function<std::vector<Stated>>(
-          "--product", hold,
-          "SURFACE,SALT,LIGHT,MEDIUM,LARGE,RERANK: holds that surface's product, whose scorers take so many "
+          "--holds", hold,
+          "PRODUCT,SALT,LIGHT,MEDIUM,LARGE,RERANK: holds that product, whose scorers take so many "
           "times as long (0 for one that it lacks). May be repeated")
       ->delimiter(',');
 }

@@ -36,8 +36,8 @@ void AddHardware(const Launch& launch, NodeId host, Words& words) {
   words.Add("--cost-jitter", hardware.cost_jitter);
   words.Add("--call-us", hardware.call_us);
   words.Add("--batch-items", hardware.batch_items);
-  for (const auto& [surface, product] : hardware.products)
-    words.Add(fmt::format("--product={},{},{}", surface, product.salt, fmt::join(product.cost, ",")));
+  for (const auto& [name, product] : hardware.products)
+    words.Add(fmt::format("--holds={},{},{}", name, product.salt, fmt::join(product.cost, ",")));
   if (const auto& cache = hardware.cache)
     words.Add("--cache", fmt::format("{},{}", cache->warm, Seconds(cache->keep)));
   words.Add("--world", launch.World(host));

@@ -15,7 +15,6 @@ namespace {
 
 struct Settings {
   std::vector<double> numbers;
-  const Scenario* simulated = nullptr;
 
   double operator[](size_t index) const { return numbers[index]; }
 };
@@ -85,18 +84,12 @@ Parts Simple(const Settings& s) {
   rivals::SimpleSettings settings{s[0], s[1], s[2], s.numbers.size() > 3 ? s[3] : 0};
   Parts parts = AtHome();
   parts.abilities.affinity = settings.spill > 0;
-  if (s.simulated != nullptr && s.simulated->product_count() > 1) {
-    settings.ladder = std::make_shared<rivals::SharedLadder>(*s.simulated);
-    parts.wrap_value_model = [ladder = settings.ladder](ValueModel& plain) { return ladder->Wrap(plain); };
-    parts.abilities.products = true;
-  }
   return WithMarket([settings](uint64_t /*seed*/) { return rivals::MakeSimple(settings); }, parts);
 }
 template <bool kHandoffs, bool kAffinity>
 Parts Reference(const Settings& s) {
   Parts parts;
-  parts.abilities = {
-      .products = true, .products_in_shared_calls = true, .handoffs = kHandoffs, .affinity = kAffinity};
+  parts.abilities = {.handoffs = kHandoffs, .affinity = kAffinity};
   parts.play = [abilities = parts.abilities, backlog = s[0]](const Scenario& scenario, bool score,
                                                              const std::vector<RunSink*>& sinks) {
     return rivals::PlayReference(scenario, abilities, backlog, score, sinks);
@@ -162,7 +155,9 @@ absl::StatusOr<Parts> MakeParts(std::string_view spec, const Scenario* simulated
           fmt::format("allocator {}: '{}' is not a number above 0 and at most {}", allocator.name, words[i],
                       kHighestSetting));
     }
-    Parts parts = allocator.make({allocator.defaults, simulated});
+    Parts parts = allocator.make({allocator.defaults});
+    parts.abilities.products =
+        allocator.name == kOwnAllocator || allocator.name == "no-routing" || parts.play;
     if (!parts.play || simulated != nullptr) return parts;
     return absl::InvalidArgumentError(
         fmt::format("allocator {} has no processes; only `lab simulate` runs it", allocator.name));

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <memory>
 
-#include "lab/rivals/shared_ladder.h"
 #include "tariff/matcher/market.h"
 #include "tariff/policy/routing.h"
 
@@ -33,8 +32,6 @@ struct SimpleSettings {
   // If above 0, users are hashed to hosts, and go to the least busy one where theirs has this much more
   // backlog.
   double spill = 0;
-  // Set where there are several products.
-  std::shared_ptr<const SharedLadder> ladder{};
 };
 
 // One price for each class, moved by exp(gain x time x (mean backlog - target)). Each class offers its least

@@ -27,9 +27,7 @@ class Simple final : public Market {
     Worth most;
     for (int pool = 0; pool < std::ssize(pools); ++pool) {
       const int least_busy = MovePrice(now, elapsed, pool, pools[pool], work, time_left);
-      const DepthSet held =
-          settings_.ladder ? settings_.ladder->DepthsOn(pools[pool].hardware, work.request()) : ~DepthSet{0};
-      if (least_busy < 0 || held == 0) continue;
+      if (least_busy < 0) continue;
       const int chosen =
           settings_.spill > 0 ? Hashed(now, pools[pool], work, time_left, least_busy) : least_busy;
       const HostView& host = pools[pool].hosts[chosen];
@@ -38,7 +36,7 @@ class Simple final : public Market {
       const Price price =
           PriceOf(pool) * std::exp(static_cast<float>(settings_.slope) * Excess(host.BacklogMs(now)));
       const Compute room{(Millis(time_left) - host.BacklogMs(now)) * host.rate};
-      const int depth = BestDepth(GainsOf(work), work.value(), costs, host.depths & held, price, room);
+      const int depth = BestDepth(GainsOf(work), work.value(), costs, host.depths, price, room);
       const Worth surplus = Worth{work.value() * work.gain(depth)} - price * costs[depth];
       if (best && surplus <= most) continue;
       most = surplus;

@@ -149,7 +149,6 @@ std::shared_ptr<Role> Fleet::BootGateway(NodeId id, Machine& machine) {
   ValueModel& own = models_.at(id);
   std::unique_ptr<ValueModel> model =
       options_.wrap_value_model ? options_.wrap_value_model(node, own) : nullptr;
-  if (!model && parts().wrap_value_model) model = parts().wrap_value_model(own);
   std::unique_ptr<Role> role =
       parts().gateway(std::move(config), machine.network(), model ? model.get() : &own);
   return Owning(std::move(role), std::move(model));

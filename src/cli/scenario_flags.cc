@@ -48,6 +48,10 @@ void ScenarioFlags::AddTo(CLI::App& command) {
       ->check(seeds);
   command.add_option("--random-pressure", random_pressure, "Add stalls and squeezes drawn from this seed")
       ->check(seeds);
+  command
+      .add_option("--random-churn", random_churn,
+                  "Add replaced nodes, unexpected hosts and spells without a planner, drawn from this seed")
+      ->check(seeds);
   command.add_option("--gateways", gateways, "At least this many in the fleet")
       ->check(CLI::Range(1, 100'000));
   command.add_option("--gateway-rate", gateway_rate, "A gateway for each so many requests a second")
@@ -93,6 +97,7 @@ absl::StatusOr<lab::Scenario> ScenarioFlags::Read() const {
   }
   if (random_faults) lab::AddRandomFaults(scenario, *random_faults);
   if (random_pressure) lab::AddRandomPressure(scenario, *random_pressure);
+  if (random_churn) lab::AddRandomChurn(scenario, *random_churn);
   // Scaling can leave what no file may say.
   return lab::ParseScenario(lab::FormatScenario(scenario), "the adjusted scenario");
 }

@@ -41,6 +41,7 @@ struct Flags {
   std::string allocator{lab::kOwnAllocator};
   std::optional<int> threads;
   bool check = false;
+  bool churn = false;
   bool explain = false;
   bool no_scoring = false;
   bool metrics = false;
@@ -51,6 +52,7 @@ struct Flags {
 struct Played {
   lab::Series series;
   Json figures = Json::object();
+  bool leases_fit = true;
 };
 
 Played PlayRoles(const Scenario& scenario, const Flags& flags, std::vector<lab::RunSink*> sinks,
@@ -85,7 +87,14 @@ Played PlayRoles(const Scenario& scenario, const Flags& flags, std::vector<lab::
   }
   if (control) figures["control"] = control->ToJson();
   if (flags.metrics) figures["metrics"] = run.fleet().Scrape().all();
-  return {run.series().For(scenario), figures};
+  const lab::sim::LeaseWatch::Peak& leased = run.fleet().leased_peak();
+  if (leased.share > 0) figures["leased_peak"] = leased.share;
+  if (!leased.Fits()) {
+    figures["leased_peak_in"] =
+        fmt::format("{} at {:.3f} s", leased.region ? scenario.regions[*leased.region].name : "the fleet",
+                    Seconds(leased.at - run.fleet().start()));
+  }
+  return {run.series().For(scenario), figures, leased.Fits()};
 }
 
 // The run's figures, with the checker's verdict if it was asked for.
@@ -125,6 +134,7 @@ absl::StatusOr<Json> Simulate(const Scenario& scenario, Flags flags, lab::sim::P
     if (!verdict.ok()) return verdict.status();
     if (flags.explain) std::cerr << lab::check::Explain(scenario, summary, *verdict);
     result = Json::parse(lab::check::ToJson(*verdict));
+    if (!played->leases_fit) result["broken"].push_back("leased_peak");
   }
   if (const auto unused = lab::UnusedFeatures(scenario, parts->abilities); !unused.empty())
     result["unused_features"] = unused;
@@ -166,6 +176,7 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
     own.check = true;
     const uint64_t seed = first + index;
     own.scenario.seed = own.scenario.random_faults = seed;
+    if (flags.churn) own.scenario.random_churn = seed;
     if (presses) own.scenario.random_pressure = seed;
     const absl::StatusOr<Scenario> scenario = own.scenario.Read();
     const absl::StatusOr<Json> result =
@@ -181,9 +192,10 @@ absl::Status RunSeeds(const Scenario& base, const Flags& flags) {
   });
   for (const auto& [figure, total] : totals) std::cerr << fmt::format("total {}: {:.12g}\n", figure, total);
   if (broken.empty()) return absl::OkStatus();
-  return absl::InternalError(
-      fmt::format("{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N{} --check.",
-                  broken.size(), count, fmt::join(broken, " "), presses ? " --random-pressure N" : ""));
+  return absl::InternalError(fmt::format(
+      "{} of {} seeds broke a promise: {}\nReplay one with --seed N --random-faults N{}{} --check.",
+      broken.size(), count, fmt::join(broken, " "), presses ? " --random-pressure N" : "",
+      flags.churn ? " --random-churn N" : ""));
 }
 
 absl::Status Run(Flags flags) {
@@ -215,7 +227,9 @@ void AddSimulate(CLI::App& lab) {
   command
       .add_option("--seeds", flags->seeds,
                   "FIRST..LAST: check a run with random faults for each seed, a line each")
-      ->excludes("--out", "--series", "--seed", "--random-faults", "--random-pressure", "--explain");
+      ->excludes("--out", "--series", "--seed", "--random-faults", "--random-pressure", "--random-churn",
+                 "--explain");
+  command.add_flag("--churn", flags->churn, "Each of those seeds adds random churn too")->needs("--seeds");
   command.add_option("--allocator", flags->allocator, lab::DescribeAllocators())->capture_default_str();
   command
       .add_option("--stalls", flags->options.noise.stalls_per_second,

@@ -83,6 +83,11 @@ void AddHosts(const Scenario& scenario, int region, Layout& layout) {
 
 }  // namespace
 
+std::string Node::OwnName() const {
+  const std::string first = kind == Kind::kHost ? std::to_string(number) : name;
+  return replacements > 0 ? fmt::format("{}-{}", first, replacements) : first;
+}
+
 std::string_view KindName(Node::Kind kind) {
   constexpr std::array<std::string_view, 8> kNames = {"store",   "coordinator", "relay", "matcher",
                                                       "gateway", "host",        "users", "operators"};

@@ -33,7 +33,11 @@ struct Node {
   std::string address;
   // Which machine a process runs on. Likewise theirs to set.
   int machine = 0;
+  // How often it has come back under a new name. Likewise.
+  int replacements = 0;
 
+  // What a matcher calls itself, or a host within its region and class: 3, and once it is replaced, 3-1.
+  std::string OwnName() const;
   bool IsProcess() const { return kind <= Kind::kHost; }
   bool IsRouter() const { return kind == Kind::kMatcher || kind == Kind::kGateway; }
   bool IsControlOrStore() const { return kind <= Kind::kRelay; }

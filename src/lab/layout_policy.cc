@@ -72,7 +72,7 @@ wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout) {
     out.set_budget(region.budget);
     out.set_gateways(layout.Find(Node::Kind::kGateway, r).size());
     for (int c = 0; !scenario.cells && c < scenario.class_count(); ++c) {
-      if (region.hosts[c] > 0) (*out.mutable_hosts())[scenario.classes[c].name] = region.hosts[c];
+      if (region.Expected(c) > 0) (*out.mutable_hosts())[scenario.classes[c].name] = region.Expected(c);
     }
     for (int other = 0; other < scenario.region_count(); ++other) {
       if (other != r) (*out.mutable_rtt_ms())[scenario.regions[other].name] = region.rtt_ms[other];

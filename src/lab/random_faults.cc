@@ -20,6 +20,10 @@ constexpr double kShortestFaultS = 0.1;
 constexpr double kLongestFaultS = 12;
 // Of the faults and changes, these begin within moments of the one before.
 constexpr double kPileUpShare = 0.35;
+// Each of the five kinds of churn is in this share of the runs.
+constexpr double kChurnShare = 0.3;
+// Longer than a planner's tenure and a matcher's lease together.
+constexpr Duration kShortestDarkSpell = 8s;
 
 class Dice {
  public:
@@ -82,9 +86,79 @@ class Dice {
     return event;
   }
 
+  // Adds hosts that the policy does not expect, to one region or to all.
+  void Surplus(std::vector<Region>& regions, std::vector<Event>& events) {
+    const double factor = OneOf({1.2, 1.5, 2.0});
+    Event absence;
+    if (Chance(0.7)) absence.region = Below(scenario_.region_count());
+    for (int r = 0; r < scenario_.region_count(); ++r) {
+      if (absence.region.value_or(r) != r || !regions[r].expected.empty()) continue;
+      regions[r].expected = regions[r].hosts;
+      for (int& hosts : regions[r].hosts) hosts = static_cast<int>(std::ceil(hosts * factor));
+    }
+    // In half of the runs, about as many are absent at first, and then start together.
+    absence.fraction = 1 - 1 / factor;
+    absence.end = When();
+    if (Chance(0.5)) events.push_back(absence);
+  }
+
+  // The planner still has the store and its routers, and the other coordinators take it for dead.
+  Event RivalPlanners() {
+    Event event;
+    event.kind = Event::Kind::kIsolate;
+    event.role = Event::Role::kControl;
+    event.fraction = 0.5;
+    event.from = Event::From::kCoordinators;
+    event.direction = OneOf({Event::Direction::kBoth, Event::Direction::kOut});
+    Schedule(event);
+    return event;
+  }
+
+  // All of a region's, or all but one.
+  Event MatchersLost() {
+    Event event;
+    event.kind = OneOf({Event::Kind::kKill, Event::Kind::kKill, Event::Kind::kPause, Event::Kind::kIsolate});
+    event.role = Event::Role::kRouter;
+    event.only_matchers = true;
+    event.region = Below(scenario_.region_count());
+    const auto matchers =
+        static_cast<double>(Layout(scenario_).Find(Node::Kind::kMatcher, event.region).size());
+    if (Chance(0.75) && matchers > 1) event.fraction = (matchers - 1.5) / matchers;
+    event.pick = random_.Next() >> 32;
+    Schedule(event);
+    return event;
+  }
+
+  // Of hosts, of matchers, or of both at once.
+  void Replacements(std::vector<Event>& events) {
+    Event event;
+    event.replace = true;
+    if (Chance(0.7)) event.region = Below(scenario_.region_count());
+    event.fraction = event.region ? OneOf({0.2, 0.5, 1.0}) : OneOf({0.1, 0.3});
+    event.pick = random_.Next() >> 32;
+    Schedule(event);
+    const int which = Below(3);
+    if (which != 0) events.push_back(event);
+    event.role = Event::Role::kRouter;
+    event.only_matchers = true;
+    if (which != 1) events.push_back(event);
+  }
+
+  void DarkSpell(std::vector<Event>& events) {
+    Event event;
+    event.at = std::min(When(), calm_ / 2);
+    event.end =
+        std::min(event.at + kShortestDarkSpell + 1ms * Below(static_cast<int>(Millis(calm_) / 3) + 1), calm_);
+    event.role = Event::Role::kControl;
+    events.push_back(event);
+    event.role = Event::Role::kStore;
+    if (Chance(0.5)) events.push_back(event);
+  }
+
+  bool Chance(double share) { return random_.Uniform() < share; }
+
  private:
   int Below(int limit) { return static_cast<int>(random_.Next() % static_cast<uint64_t>(limit)); }
-  bool Chance(double share) { return random_.Uniform() < share; }
   template <class T>
   T OneOf(std::initializer_list<T> choices) {
     return choices.begin()[Below(static_cast<int>(choices.size()))];
@@ -165,6 +239,17 @@ void AddRandomPressure(Scenario& scenario, uint64_t seed) {
   Dice dice(scenario, ~seed);
   for (int left = dice.Count(kSecondsPerPressure); left > 0; --left)
     scenario.events.push_back(dice.Pressure());
+}
+
+void AddRandomChurn(Scenario& scenario, uint64_t seed) {
+  Dice dice(scenario, Random::Mix(seed));
+  std::vector<Event>& events = scenario.events;
+  if (dice.Chance(kChurnShare)) dice.Surplus(scenario.regions, events);
+  if (dice.Chance(kChurnShare)) events.push_back(dice.RivalPlanners());
+  if (dice.Chance(kChurnShare)) events.push_back(dice.MatchersLost());
+  if (dice.Chance(kChurnShare)) dice.Replacements(events);
+  if (dice.Chance(kChurnShare)) dice.DarkSpell(events);
+  scenario.excuse_outages = true;
 }
 
 }  // namespace tariff::lab

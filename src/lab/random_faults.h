@@ -11,5 +11,8 @@ namespace tariff::lab {
 void AddRandomFaults(Scenario& scenario, uint64_t seed);
 // Likewise, machines that stall or run short of cores.
 void AddRandomPressure(Scenario& scenario, uint64_t seed);
+// Likewise, what tries leases and membership: more hosts than the policy expects, two planners at once, a
+// region's matchers lost, hosts and matchers replaced under new names, and long spells with no control plane.
+void AddRandomChurn(Scenario& scenario, uint64_t seed);
 
 }  // namespace tariff::lab

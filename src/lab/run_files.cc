@@ -28,7 +28,9 @@ bool ReadAnswer(const Scenario& scenario, const v1::Answer& answer, RecordRow& r
   std::string_view host = answer.host();
   row.host.region = scenario.FindRegion(Take(host, '/')).value_or(-1);
   row.host.hardware = scenario.FindClass(Take(host, '/')).value_or(-1);
-  if (row.host.region < 0 || row.host.hardware < 0 || !ParseInt(host, row.host.number)) return false;
+  // A replacement's name begins with the number of its place.
+  if (row.host.region < 0 || row.host.hardware < 0 || !ParseInt(Take(host, '-'), row.host.number))
+    return false;
 
   std::string_view depth = answer.depth();
   if (!ParseInt(Take(depth, '_'), row.candidates)) return false;

@@ -29,6 +29,10 @@ void ScaleHosts(Scenario& scenario, double factor, std::optional<int> hardware, 
     for (int c = 0; c < scenario.class_count(); ++c) {
       if (hardware.value_or(c) == c) hosts[c] = static_cast<int>(std::lround(hosts[c] * factor));
     }
+    for (int c = 0; int& expected : scenario.regions[r].expected) {
+      if (hardware.value_or(c) == c) expected = static_cast<int>(std::ceil(expected * factor));
+      ++c;
+    }
     if (std::ranges::max(hosts) == 0) *most = 1;
   }
 }

@@ -13,6 +13,16 @@ std::optional<int> FindByName(const std::vector<Named>& all, std::string_view na
   return static_cast<int>(found - all.begin());
 }
 
+int64_t SumLanes(const Scenario& scenario, std::optional<int> region, const auto& hosts) {
+  int64_t lanes = 0;
+  for (int r = 0; r < scenario.region_count(); ++r) {
+    if (region.value_or(r) != r) continue;
+    for (int c = 0; c < scenario.class_count(); ++c)
+      lanes += int64_t{hosts(scenario.regions[r], c)} * scenario.classes[c].lanes;
+  }
+  return lanes;
+}
+
 }  // namespace
 
 bool CellsByDefault() { return std::getenv(kNoCellsVariable) == nullptr; }
@@ -28,7 +38,7 @@ double Region::RateAt(double second) const {
 double Region::PeakRate() const { return std::ranges::max(rate, {}, &RatePoint::rate).rate; }
 
 bool Event::MakesIsland() const {
-  return kind == Kind::kIsolate && from == From::kOtherRegions && fraction == 1 &&
+  return kind == Kind::kIsolate && from == From::kOtherRegions && fraction == 1 && !only_matchers &&
          (role == Role::kRouter || role == Role::kAll);
 }
 
@@ -63,12 +73,11 @@ fennel::Hardware Scenario::HardwareOf(int hardware) const {
 }
 
 int64_t Scenario::Lanes(std::optional<int> region) const {
-  int64_t lanes = 0;
-  for (int r = 0; r < region_count(); ++r) {
-    if (region.value_or(r) != r) continue;
-    for (int c = 0; c < class_count(); ++c) lanes += int64_t{regions[r].hosts[c]} * classes[c].lanes;
-  }
-  return lanes;
+  return SumLanes(*this, region, [](const Region& it, int hardware) { return it.hosts[hardware]; });
+}
+
+int64_t Scenario::ExpectedLanes(std::optional<int> region) const {
+  return SumLanes(*this, region, [](const Region& it, int hardware) { return it.Expected(hardware); });
 }
 
 }  // namespace tariff::lab

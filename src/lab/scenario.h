@@ -57,7 +57,10 @@ struct Region {
   std::vector<RatePoint> rate;  // never empty, in order of time
   double budget = 0;
   std::vector<double> rtt_ms;  // by region
+  // By class, how many hosts the policy expects. Empty if that is `hosts`.
+  std::vector<int> expected{};
 
+  int Expected(int hardware) const { return (expected.empty() ? hosts : expected)[hardware]; }
   double RateAt(double second) const;
   double PeakRate() const;
 };
@@ -79,7 +82,7 @@ struct Event {
   };
   enum class Role { kHost, kRouter, kControl, kStore, kAll, kMachine };
   enum class Disk { kKept, kEmpty, kOld };
-  enum class From { kEveryone, kControl, kOtherRegions };
+  enum class From { kEveryone, kControl, kOtherRegions, kCoordinators };
   // Which of a victim's packets vanish.
   enum class Direction { kBoth, kIn, kOut };
   enum class Of { kGain, kCost };
@@ -89,6 +92,7 @@ struct Event {
   Duration end = Duration::max();  // when it is undone
 
   Role role = Role::kHost;
+  bool only_matchers = false;  // of the routers
   std::optional<int> region;
   std::optional<int> hardware;
   double fraction = 1;
@@ -96,6 +100,7 @@ struct Event {
   std::optional<uint64_t> pick;
 
   Disk disk = Disk::kKept;
+  bool replace = false;  // killed hosts and matchers come back under new names
   From from = From::kEveryone;
   Direction direction = Direction::kBoth;
   double loss = 1;  // the share of packets that vanish
@@ -199,6 +204,8 @@ struct Scenario {
   Duration RoundTrip(int from, int to) const { return FromMillis(regions[from].rtt_ms[to]); }
   // A region's lanes, or the fleet's.
   int64_t Lanes(std::optional<int> region) const;
+  // Those of the hosts that the policy expects.
+  int64_t ExpectedLanes(std::optional<int> region) const;
 };
 
 // An error starts with SOURCE:LINE.

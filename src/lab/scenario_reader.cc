@@ -186,6 +186,15 @@ void ReadRoundTrips(const toml::node& node, int from, std::vector<Region>& regio
   table.RejectTheRest();
 }
 
+std::vector<int> ReadHosts(Table table, const Scenario& scenario) {
+  std::vector<int> hosts;
+  hosts.reserve(scenario.classes.size());
+  for (const HardwareClass& hardware : scenario.classes)
+    hosts.push_back(static_cast<int>(table.Integer(hardware.name, 0, 1'000'000, 0)));
+  table.RejectTheRest();
+  return hosts;
+}
+
 void ReadRegions(const toml::node& node, Scenario& scenario) {
   auto tables = Table(node, "regions").Children();
   if (tables.size() > kMaxRegions) Fail(node, fmt::format("there are more than {} regions", kMaxRegions));
@@ -196,11 +205,9 @@ void ReadRegions(const toml::node& node, Scenario& scenario) {
                   .budget = table.Number("budget", kShare, scenario.host_budget),
                   .rtt_ms = std::vector<double>(tables.size(), -1)};
     region.rtt_ms[scenario.regions.size()] = 0;
-    Table hosts(table.Need("hosts"), "hosts");
-    for (const HardwareClass& hardware : scenario.classes) {
-      region.hosts.push_back(static_cast<int>(hosts.Integer(hardware.name, 0, 1'000'000, 0)));
-    }
-    hosts.RejectTheRest();
+    region.hosts = ReadHosts(Table(table.Need("hosts"), "hosts"), scenario);
+    if (const toml::node* expected = table.Find("expected"))
+      region.expected = ReadHosts(Table(*expected, "expected"), scenario);
     scenario.regions.push_back(std::move(region));
   }
   for (int r = 0; r < scenario.region_count(); ++r) {
@@ -225,6 +232,8 @@ void ReadSelection(Table& table, const Scenario& scenario, Event& event) {
                    : static_cast<Event::Role>(table.ChoiceIfAny("role", roles).value_or(0));
   if (event.role != Event::Role::kMachine)
     event.hardware = table.ChoiceIfAny("class", Names(scenario.classes));
+  if (event.role == Event::Role::kRouter && event.kind != Event::Kind::kSlow)
+    event.only_matchers = table.Flag("only_matchers");
   event.fraction = table.Number("fraction", kShare, 1);
   if (table.Find("pick") != nullptr) event.pick = table.Integer("pick", 0, kLargest, 0);
 }
@@ -242,6 +251,7 @@ void ReadParticulars(Table& table, const Scenario& scenario, Event& event) {
   switch (event.kind) {
     case Event::Kind::kKill:
       event.disk = static_cast<Event::Disk>(table.ChoiceIfAny("disk", kDiskWords).value_or(0));
+      event.replace = table.Flag("replace");
       return;
     case Event::Kind::kPause:
       return;

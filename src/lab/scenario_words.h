@@ -12,7 +12,8 @@ inline constexpr std::array<std::string_view, 11> kKindWords = {
 inline constexpr std::array<std::string_view, 6> kRoleWords = {"host",  "router", "control",
                                                                "store", "all",    "machine"};
 inline constexpr std::array<std::string_view, 3> kDiskWords = {"kept", "empty", "old"};
-inline constexpr std::array<std::string_view, 3> kFromWords = {"everyone", "control", "other_regions"};
+inline constexpr std::array<std::string_view, 4> kFromWords = {"everyone", "control", "other_regions",
+                                                               "coordinators"};
 inline constexpr std::array<std::string_view, 3> kDirectionWords = {"both", "in", "out"};
 inline constexpr std::array<std::string_view, 2> kOfWords = {"gain", "cost"};
 inline constexpr std::array<std::string_view, 2> kValueModelWords = {"exact", "none"};

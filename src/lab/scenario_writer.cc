@@ -67,18 +67,21 @@ void AddClass(const Scenario& scenario, const HardwareClass& hardware, Lines& li
 void AddRegion(const Scenario& scenario, int index, Lines& lines) {
   const Region& region = scenario.regions[index];
   std::vector<std::string> hosts;
+  std::vector<std::string> expected;
   std::vector<std::string> rate;
   std::vector<std::string> rtt;
   hosts.reserve(scenario.classes.size());
   rate.reserve(region.rate.size());
   for (int c = 0; c < scenario.class_count(); ++c) {
     hosts.push_back(fmt::format("{} = {}", scenario.classes[c].name, region.hosts[c]));
+    expected.push_back(fmt::format("{} = {}", scenario.classes[c].name, region.Expected(c)));
   }
   for (const auto& point : region.rate) rate.push_back(fmt::format("[{}, {}]", point.second, point.rate));
   for (int r = index + 1; r < scenario.region_count(); ++r) {
     rtt.push_back(fmt::format("{} = {}", scenario.regions[r].name, region.rtt_ms[r]));
   }
   lines.Add("\n[regions.{}]\nhosts = {{ {} }}", region.name, fmt::join(hosts, ", "));
+  if (expected != hosts) lines.Add("expected = {{ {} }}", fmt::join(expected, ", "));
   lines.Add("rate = [{}]\nbudget = {}", fmt::join(rate, ", "), region.budget);
   if (!rtt.empty()) lines.Add("rtt_ms = {{ {} }}", fmt::join(rtt, ", "));
 }
@@ -89,6 +92,8 @@ void AddEvent(const Scenario& scenario, const Event& event, Lines& lines) {
   lines.Time("at_s", event.at);
   lines.Word("do", kKindWords, event.kind);
   if (event.HasVictims() && event.kind != kSqueeze) lines.Word("role", kRoleWords, event.role);
+  if (event.only_matchers) lines.Add("only_matchers = true");
+  if (event.replace) lines.Add("replace = true");
   if (event.region) lines.Word("region", scenario.regions[*event.region].name);
   if (event.hardware) lines.Word("class", scenario.classes[*event.hardware].name);
   if (event.surface) lines.Word("surface", scenario.surfaces[*event.surface].name);

@@ -31,6 +31,7 @@ bool HasRole(const Node& node, Event::Role role) {
 
 bool IsCandidate(const Node& node, const Event& event) {
   if (!HasRole(node, event.role) || event.region.value_or(node.region) != node.region) return false;
+  if (event.only_matchers) return node.kind == Node::Kind::kMatcher;
   if (node.kind != Node::Kind::kHost) return event.kind != Event::Kind::kSlow;
   return event.hardware.value_or(node.hardware) == node.hardware;
 }
@@ -38,6 +39,7 @@ bool IsCandidate(const Node& node, const Event& event) {
 // Whether an isolation parts `node` from its victims in `region`.
 bool IsBeyond(const Node& node, const Event& event, int region) {
   if (event.from == Event::From::kControl) return node.IsControlOrStore();
+  if (event.from == Event::From::kCoordinators) return node.kind == Node::Kind::kCoordinator;
   if (event.from == Event::From::kEveryone) return true;
   return node.region != region || node.kind == Node::Kind::kOperators;
 }
@@ -156,9 +158,11 @@ void Faults::Strike(const Event& event, bool undo, NodeId node, std::vector<Acti
   } else {
     counts.kills += step;
     if (!undo && event.disk != Event::Disk::kKept) counts.disk = event.disk;
+    if (!undo && event.replace && !scenario_.cells) counts.replaced = true;
     if (counts.kills != edge) return;
     if (!undo) return actions.push_back({Action::Kind::kKill, node});
-    actions.push_back({Action::Kind::kStart, node, std::exchange(counts.disk, Event::Disk::kKept)});
+    actions.push_back({Action::Kind::kStart, node, std::exchange(counts.disk, Event::Disk::kKept),
+                       std::exchange(counts.replaced, false)});
     if (counts.pauses > 0) actions.push_back({Action::Kind::kPause, node});
   }
 }

@@ -21,7 +21,7 @@ std::vector<Moment> Timeline(const Scenario& scenario);
 struct Action {
   enum class Kind {
     kKill,
-    kStart,  // with `disk`
+    kStart,  // with `disk`, and perhaps `replaced`
     kPause,
     kResume,
     kSetSpeed,  // to Faults::Speed(node); also for a host that is down
@@ -34,6 +34,7 @@ struct Action {
   Kind kind = Kind::kKill;
   NodeId node = -1;
   Event::Disk disk = Event::Disk::kKept;
+  bool replaced = false;
 };
 
 // Packets from a sender to a receiver other than itself vanish with probability `loss`.
@@ -78,6 +79,7 @@ class Faults {
     int pauses = 0;
     int isolations = 0;  // from everyone
     Event::Disk disk = Event::Disk::kKept;
+    bool replaced = false;
   };
 
   std::vector<NodeId> Select(const Event& event, const Leads& leads) const;

@@ -31,13 +31,13 @@ class Editor {
         return Figures();
       case 6:
       case 7:
-        return Hosts();
+        return policy_.cells().empty() ? Hosts() : HostsOfCells();
       case 8:
         return Override();
       case 9:
         return Depths();
       case 10:
-        return Places();
+        return policy_.cells().empty() ? Places() : PlacesOfCells();
       default:
         return Undo();
     }
@@ -76,6 +76,12 @@ class Editor {
     if (!policy_.drained().empty() && Below(2) == 0) {
       policy_.mutable_drained()->RemoveLast();
       return "undrain the last";
+    }
+    if (policy_.cells().empty()) {
+      const std::string region = OneOf(policy_.mutable_regions()).name();
+      const std::string host = StrCat(region, "/", OneOf(policy_.mutable_classes()).name(), "/0");
+      policy_.add_drained(OneOf({region, host}));
+      return "drain " + *policy_.drained().rbegin();
     }
     const Policy::Cell& cell = OneOf(policy_.mutable_cells());
     const Policy::Pool& pool = cell.pools(Below(cell.pools_size()));
@@ -153,6 +159,25 @@ class Editor {
   }
 
   std::string Hosts() {
+    Policy::Region& region = OneOf(policy_.mutable_regions());
+    const std::string& hardware = OneOf(policy_.mutable_classes()).name();
+    const uint32_t expected = (*region.mutable_hosts())[hardware] = OneOf({1, 2, 40});
+    return StrCat(expected, " of ", hardware, " in ", region.name());
+  }
+
+  std::string Places() {
+    auto& regions = *policy_.mutable_regions();
+    regions.SwapElements(regions.size() - 1, Below(regions.size()));
+    policy_.mutable_classes()->SwapElements(0, Below(policy_.classes_size()));
+    if (regions.size() == 1 || Below(2) == 0) return "reorder regions and classes";
+    const std::string region = regions.rbegin()->name();
+    regions.RemoveLast();
+    for (Policy::Region& other : regions) other.mutable_rtt_ms()->erase(region);
+    ClearOverrides(policy_);
+    return "remove " + region;
+  }
+
+  std::string HostsOfCells() {
     Policy::Cell& cell = OneOf(policy_.mutable_cells());
     Policy::Pool& pool = OneOf(cell.mutable_pools());
     if (Below(3) == 0 || pool.count() < 2) {
@@ -173,7 +198,7 @@ class Editor {
     return "nothing";
   }
 
-  std::string Places() {
+  std::string PlacesOfCells() {
     auto& cells = *policy_.mutable_cells();
     auto& regions = *policy_.mutable_regions();
     const int cell = Below(cells.size());

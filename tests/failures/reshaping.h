@@ -4,6 +4,7 @@
 #include <set>
 
 #include "failures/trial.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab {
 
@@ -21,15 +22,33 @@ class Reshaping : public Trial {
 
   // Applies the newest policy, so edited, and lets that be stored.
   void Edit(const PolicyEdit& edit) {
-    wire::AdminRequest request;
-    wire::ChangeRequest& change = *request.mutable_change();
-    change.set_id(++changes_);
+    wire::ChangeRequest change;
     change.mutable_apply()->set_exact(true);
     edit(*change.mutable_apply()->mutable_policy() = newest().policy());
+    Make(change);
+  }
+  void Retire(const std::string& name) {
+    wire::ChangeRequest change;
+    change.mutable_retire()->add_names(name);
+    Make(change);
+  }
+  void Make(const wire::ChangeRequest& change) {
+    wire::AdminRequest request;
+    *request.mutable_change() = change;
+    request.mutable_change()->set_id(++changes_);
     const auto response = std::make_shared<std::optional<wire::AdminResponse>>();
     run().Ask(request, [response](Time, const wire::AdminResponse& given) { *response = given; });
     for (int wait = 0; wait < 500 && !*response; ++wait) Until(run().now() + 10ms);
     ASSERT_TRUE(*response && (*response)->has_changed()) << (*response ? (*response)->DebugString() : "");
+  }
+
+  // The store is down for a second.
+  void Restore(const wire::State& backup, Version version) {
+    const std::vector<NodeId> members = run().fleet().layout().Find(Kind::kStore);
+    for (const NodeId member : members) engine().Kill(member);
+    run().fleet().store().Restore(Snapshot::Make(RestoredState(backup, version)).value());
+    Until(run().now() + 1s);
+    for (const NodeId member : members) engine().Start(member);
   }
 
   // Cuts the region off, with its users and its coordinators. With none, all can talk again.

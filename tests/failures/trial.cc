@@ -31,6 +31,7 @@ Trial::Trial(Scenario scenario, sim::Options options)
 
 void Trial::Finish() {
   run_.Finish();
+  EXPECT_TRUE(run_.fleet().leased_peak().Fits()) << run_.fleet().leased_peak().share;
   verdict_ = check::Judge(scenario_, audit_.Finish()).value();
 }
 

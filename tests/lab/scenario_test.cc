@@ -78,6 +78,7 @@ TEST(Scenario, PublicOnesWithRandomFaultsSurviveBeingWritten) {
     if (file.path().extension() != ".toml") continue;
     Scenario scenario = ReadScenario(file.path()).value();
     AddRandomFaults(scenario, ++seed);
+    AddRandomChurn(scenario, seed);
     const absl::StatusOr<Scenario> again = ParseScenario(FormatScenario(scenario));
     ASSERT_TRUE(again.ok()) << again.status();
     EXPECT_EQ(FormatScenario(*again), FormatScenario(scenario));
@@ -91,6 +92,7 @@ TEST(RandomFaults, AreValidAndOverBeforeTheEnd) {
     Scenario scenario = Small();
     AddRandomFaults(scenario, seed);
     AddRandomPressure(scenario, seed);
+    AddRandomChurn(scenario, seed);
     ASSERT_TRUE(ParseScenario(FormatScenario(scenario)).ok()) << seed;
     for (const Event& event : scenario.events) EXPECT_LE(event.HasVictims() ? event.end : event.at, 30s);
   }

@@ -148,11 +148,11 @@ bool NearLimit(const Evidence& evidence, const SpendSeries& spend, Scope scope, 
     if (scope.value_or(evidence.fleet.RegionOf(pool)) != evidence.fleet.RegionOf(pool)) continue;
     lanes += evidence.outages.reach().At(from).pools[pool].hosts * evidence.fleet.LanesOf(pool);
   }
-  const double share =
-      evidence.settings.BudgetsAt(scope, from).lowest /
-      static_cast<double>(std::max<int64_t>(1, evidence.scenario.Lanes(scope)) * kWindow.count());
+  const auto expected = static_cast<double>(std::max<int64_t>(1, evidence.scenario.ExpectedLanes(scope)));
+  const double share = evidence.settings.BudgetsAt(scope, from).lowest / (expected * Micros(kWindow));
   if (!scope && share >= evidence.scenario.host_budget) return false;
-  const double near = kNearLimit * lanes * std::min(share, evidence.scenario.host_budget);
+  const double near =
+      kNearLimit * std::min(std::min(lanes, expected) * share, lanes * evidence.scenario.host_budget);
   const auto reaches = [&](Duration start, Duration end) {
     end = std::min(end, evidence.scenario.duration);
     return spend.Between(start, end) >= near * static_cast<double>((end - start).count());

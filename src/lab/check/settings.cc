@@ -101,15 +101,18 @@ void Settings::EachInPlay(Scope scope, Event::Kind kind, Duration from, Duration
 Settings::Budgets Settings::BudgetsAt(Scope scope, Duration start) const {
   const Scenario& scenario = fleet_.scenario();
   const double first = scope ? scenario.regions[*scope].budget : scenario.fleet_budget;
-  Budgets shares{1, 0};
+  Budgets budgets{static_cast<double>(scenario.Lanes(scope) * kWindow.count()), 0};
   EachInPlay(scope, Event::Kind::kBudget, start, start + kWindow, [&](const Change* change) {
     const double share = change != nullptr ? change->event->value : first;
-    shares.highest = std::max(shares.highest, share);
+    // Only a budget that need not be divided grows with hosts that the policy does not expect.
+    const int64_t lanes =
+        share < scenario.host_budget ? scenario.ExpectedLanes(scope) : scenario.Lanes(scope);
+    const double budget = share * static_cast<double>(lanes * kWindow.count());
+    budgets.highest = std::max(budgets.highest, budget);
     if (change == nullptr || change->arrived < start + kWindow)
-      shares.lowest = std::min(shares.lowest, share);
+      budgets.lowest = std::min(budgets.lowest, budget);
   });
-  const auto lane_time = static_cast<double>(scenario.Lanes(scope) * kWindow.count());
-  return {shares.lowest * lane_time, shares.highest * lane_time};
+  return budgets;
 }
 
 bool Settings::Changing(Duration start) const {

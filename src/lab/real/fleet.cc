@@ -196,6 +196,7 @@ absl::Status Fleet::Do(const Action& action, const Faults& faults) {
   if (action.kind == Action::Kind::kSetSpeed) return Tell(action.node, faults);
   if (action.kind == Action::Kind::kStart) {
     killed_.clear();
+    if (action.replaced) ++launch_.layout.nodes[action.node].replacements;
     LAB_TRY(SwapDisk(action.node, action.disk));
     return Spawn(action.node, false);
   }

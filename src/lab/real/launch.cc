@@ -47,7 +47,7 @@ void AddHost(const Launch& launch, NodeId id, Words& words) {
   const Node& node = launch.layout.nodes[id];
   const HardwareClass& hardware = launch.scenario.classes[node.hardware];
   words.Add("--class", hardware.name);
-  words.Add("--number", node.number);
+  words.Add(node.replacements > 0 ? "--name" : "--number", node.OwnName());
   words.Add("--matchers", launch.layout.Addresses(launch.layout.cells[node.cell].matchers));
   if (!launch.scenario.cells) words.Add("--coordinators", launch.layout.UplinksOf(id));
   words.Add("--lanes", hardware.lanes);
@@ -69,7 +69,7 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   if (node.kind == Node::Kind::kHost) {
     AddHost(launch, id, words);
   } else if (node.kind == Node::Kind::kMatcher && !launch.scenario.cells) {
-    words.Add("--name", node.name);
+    words.Add("--name", node.OwnName());
     words.Add("--advertise", node.address);
   } else if (node.kind == Node::Kind::kMatcher) {
     words.Add("--cell", layout.cells[node.cell].name);

@@ -27,7 +27,7 @@ struct FleetOptions {
 // A fleet's files and command lines.
 struct Launch {
   const Scenario& scenario;
-  const Layout& layout;
+  Layout layout;
   const Placement& placement;
   FleetOptions options;
 

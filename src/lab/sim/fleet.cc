@@ -46,6 +46,8 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
     if (const Node& it = layout_.nodes[node]; options_.meter_control && it.kind < Node::Kind::kHost)
       spec.meter = std::make_shared<ControlMeter>(/*timed=*/!it.IsRouter());
     AddBeside(node, std::move(spec));
+    if (layout_.nodes[node].kind == Node::Kind::kHost)
+      leases_.Watch(layout_.nodes[node], engine_.machine(node));
     const std::optional<Stalls> stolen = room_.StolenFrom(layout_.nodes[node], scenario.seed);
     if (stolen && options_.noise.stalls_per_second > 0) engine_.machine(node).Add(*stolen);
   }
@@ -126,7 +128,7 @@ std::shared_ptr<Role> Fleet::BootMatcher(NodeId id, Machine& machine) {
     config.seat = node.number;
   } else {
     config.region = scenario_.regions[node.region].name;
-    config.name = node.name;
+    config.name = node.OwnName();
     config.advertise = node.address;
   }
   config.coordinators = layout_.UplinksOf(id);
@@ -161,6 +163,8 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   config.region = scenario_.regions[node.region].name;
   config.hardware = hardware.name;
   config.number = node.number;
+  config.any_number = node.replacements > 0;
+  if (config.any_number) config.name = node.OwnName();
   config.matchers = layout_.Addresses(layout_.cells[node.cell].matchers);
   if (!scenario_.cells) config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
@@ -190,6 +194,7 @@ void Fleet::Carry(const Moment& moment, const Action& action) {
       if (layout_.nodes[action.node].kind == Node::Kind::kStore && action.disk != Event::Disk::kKept) {
         store_->LoseDisk(action.node);
       }
+      if (action.replaced) Replace(layout_.nodes[action.node]);
       return engine_.Start(action.node);
     case Action::Kind::kPause:
       return engine_.Pause(action.node);
@@ -216,6 +221,13 @@ void Fleet::Carry(const Moment& moment, const Action& action) {
   }
 }
 
+void Fleet::Replace(Node& node) {
+  ++node.replacements;
+  if (node.kind != Node::Kind::kMatcher) return;
+  const std::string old = std::exchange(node.address, node.OwnName() + ":1");
+  engine_.paths().Readdress(old, node.address);
+}
+
 fennel::Bias Fleet::Bias() const {
   fennel::Bias bias;
   for (int scorer = 0; scorer < fennel::kScorerCount; ++scorer) {
@@ -237,6 +249,7 @@ void Fleet::StartAt(Instant start) {
 
 void Fleet::MoveRowsTo(const std::vector<RunSink*>& sinks) {
   for (RowBuffer& rows : rows_) rows.MoveTo(sinks);
+  leases_.Settle();
 }
 
 std::vector<const Machine*> Fleet::MachinesOf(Node::Kind kind) const {

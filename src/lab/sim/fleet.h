@@ -10,6 +10,7 @@
 #include "lab/layout.h"
 #include "lab/parts.h"
 #include "lab/sim/engine.h"
+#include "lab/sim/lease_watch.h"
 #include "lab/sim/machine_room.h"
 #include "lab/sim/metrics.h"
 #include "lab/sim/row_buffer.h"
@@ -57,6 +58,8 @@ class Fleet {
   const Parts& parts() const { return options_.parts; }
   StoreCluster& store() { return *store_; }
   Instant start() const { return start_; }
+  // As far as rows have been moved.
+  const LeaseWatch::Peak& leased_peak() const { return leases_.peak(); }
   RunSink& rows(MachineId machine) { return rows_[machine]; }
   // Null while the node is dead.
   Role* role(NodeId node) const { return engine_.machine(node).role(); }
@@ -75,6 +78,7 @@ class Fleet {
   std::shared_ptr<Role> BootGateway(NodeId id, Machine& machine);
   std::shared_ptr<Role> BootHost(NodeId id, Machine& machine);
   void Carry(const Moment& moment, const Action& action);
+  void Replace(Node& node);
   fennel::Bias Bias() const;
 
   const Scenario& scenario_;
@@ -88,6 +92,7 @@ class Fleet {
   std::deque<RowBuffer> rows_;  // by machine
   std::vector<NodeId> places_;  // by machine; -1 for none
   Instant start_{0};
+  LeaseWatch leases_;
   Engine engine_;
   std::unique_ptr<StoreCluster> store_;
 };

@@ -91,6 +91,7 @@ class Machine final : private Cpu::Process {
   void Resume(Instant now);
   // Unlike a pause, these are no business of the store's model.
   void Add(const Stalls& stalls) { stalls_.push_back(stalls); }
+  void Tap(std::function<void(const wire::Message&)> tap) { tcp_.Tap(std::move(tap)); }
   // Runs `task` in the process as soon as it can run.
   void Call(Instant now, Task task);
 

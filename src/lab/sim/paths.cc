@@ -8,6 +8,11 @@ void Paths::Place(MachineId node, int site, int rack, const std::string& address
   if (!address.empty()) addresses_[address] = node;
 }
 
+void Paths::Readdress(const std::string& old, const std::string& address) {
+  const MachineId node = addresses_.extract(old).mapped();
+  addresses_[address] = node;
+}
+
 void Paths::SetRoundTrip(int site, int other_site, Duration round_trip) {
   one_way_[site][other_site] = one_way_[other_site][site] = round_trip / 2;
 }

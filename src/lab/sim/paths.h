@@ -24,6 +24,8 @@ class Paths {
 
   // `address` is empty for a node that listens on nothing.
   void Place(MachineId node, int site, int rack, const std::string& address);
+  // Nothing listens on the old one any more.
+  void Readdress(const std::string& old, const std::string& address);
   void SetRoundTrip(int site, int other_site, Duration round_trip);
 
   // The share of packets that vanish on each path. None do if it is empty.

@@ -45,6 +45,7 @@ void Tcp::Send(LinkId link, wire::Message&& message) {
   if (found == ends_.end() || !found->second.open) return;
   PacketPtr packet = MakePacket(Kind::kMessage);
   turns_.CountSent(message);
+  if (tap_) tap_(message);
   if (found->second.metered) {
     meter_->Count(message, /*received=*/false);
     packet->cells = meter_->own_cells();
@@ -155,6 +156,7 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
     case Kind::kMessage:
       if (end.metered) meter_->Count(packet.message, /*received=*/true);
       if (packet.message.has_hello()) end.peer_cells = packet.cells;
+      if (tap_) tap_(packet.message);
       return role.OnMessage(now, link, std::move(packet.message));
     case Kind::kState:
       if (end.metered) meter_->Count(packet.state, packet.cells);

@@ -72,6 +72,9 @@ class Tcp final : public Network {
   // The process died.
   void CloseAll();
 
+  // `tap` sees every message that the process sends or is given.
+  void Tap(std::function<void(const wire::Message&)> tap) { tap_ = std::move(tap); }
+
  private:
   struct End {
     MachineId peer = 0;
@@ -114,6 +117,7 @@ class Tcp final : public Network {
 
   Port& port_;
   Duration jitter_;
+  std::function<void(const wire::Message&)> tap_;
   ControlMeter* meter_;
   KeylessNotary notary_;
   absl::flat_hash_map<LinkId, End> ends_;

@@ -137,6 +137,10 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerState(Time now, SnapshotPtr state) override;
+  // A router's key must not choose between two histories, so it may only add to the store's.
+  void OnHandedBack(Time now, const SnapshotPtr& state) override {
+    if (AccountsFor(*state, *snapshot())) OnPeerState(now, state);
+  }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) override;
   void OnCallerGone(Time /*now*/, LinkId link) override {
@@ -256,6 +260,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   // A colleague's state, until it may be adopted.
   SnapshotPtr offered_;
   Time started_at_;
+  // When it first had a version, unless that began the fleet.
+  Time first_version_at_ = kLongAgo;
   // When it last knew that routers have no later version than its own.
   Time current_at_ = kLongAgo;
   Time warm_at_;
@@ -309,6 +315,8 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
   if (IsAhead(now, peer)) {
+    if (snapshot() && snapshot()->leased() && peer.recalled_at == kNever) Recall(now, peer);
+    if (peer.recalled_at != kNever && now < peer.recalled_at + kHeardWithin) return;
     return Refuse(now, peer.link,
                   absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
   }
@@ -455,6 +463,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     }
     return desk_.Respond(link, request.tag(), std::move(response));
   }
+  // The store may have lost a change that only routers still hold. To make another first would fork the
+  // history.
+  if (request.has_change() && snapshot() && snapshot()->leased() && now < first_version_at_ + kWarmUp &&
+      ShareHeard(now) < 1)
+    return fail(absl::UnavailableError("the coordinator has just started, and has yet to hear every region"));
   const bool was_changing = desk_.changing();
   desk_.OnRequest(now, link, caller.name, request);
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
@@ -463,6 +476,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 void MeshCoordinator::OnVersion(Time now) {
   const SnapshotPtr rival = store_.rival();
   const bool rival_led = rival && rival->version() > store_.known()->version();
+  if (!store_.known() && version() > Version{1}) first_version_at_ = now;
   store_.Know(snapshot());
   // Its holder may be unable to tell the store what cells had under it.
   if (rival_led && !store_.rival()) lost_.Adopt(rival, false);

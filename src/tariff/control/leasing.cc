@@ -63,6 +63,7 @@ void Leasing::Follow(Time now) {
 }
 
 void Leasing::OnHolding(Time now, const wire::Holding& holding) {
+  tenure_.NoteEpoch(Version{holding.epoch()});
   Follow(now);
   budget::Giver* giver = Find(holding.cap().fleet() ? "" : holding.region());
   if (giver == nullptr) return;

@@ -39,7 +39,8 @@ bool RoutersAhead::Check(Time now, const std::string& name, const std::string& r
     if (found == routers_.end() || found->second.version != version || found->second.stored) return;
     if (read.ok() && *read && !store_.Behind() && Lacks(**read, version, found->second.tip)) {
       found->second.stored = (*read)->version();
-      found->second.awaits_restore = found->second.tip.version() == 0 || (*read)->DividesBudgets();
+      found->second.awaits_restore =
+          found->second.tip.version() == 0 || ((*read)->DividesBudgets() && !(*read)->leased());
     } else {
       routers_.erase(found);
     }

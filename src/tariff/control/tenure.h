@@ -17,6 +17,11 @@ class Tenure {
 
   // Names this process in `next`, which is about to be stored.
   void Claim(wire::State& next);
+  // A matcher has taken a grant of this epoch. If that is later than its own, and yet the store has gone past
+  // it without naming anybody else, then the store has lost that claim. The matcher will heed only a new one.
+  void NoteEpoch(Version epoch) {
+    if (held() && claimed_ < epoch && epoch <= mesh_.version()) claimed_.reset();
+  }
   // Whether the coordinator's version names this process.
   bool held() const { return mesh_.snapshot() && Names(*mesh_.snapshot()); }
   // The same, once that claim has been released, so that every read finds it.

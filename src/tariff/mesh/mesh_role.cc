@@ -161,6 +161,11 @@ void MeshRole::OnMessage(Time now, LinkId link, wire::Message&& message) {
   if (!from.up) return OnHello(now, from, std::move(*message.mutable_hello()));
   if (doubts_.contains(link)) return WaitBehind(now, link, std::move(message));
 
+  if (message.has_read_request() && peer.Is(wire::Hello::COORDINATOR) &&
+      self_.kind() != wire::Hello::COORDINATOR) {
+    if (snapshot_ && !snapshot_->state().slice()) network_.SendState(link, signatures_.Signed(snapshot_));
+    return;
+  }
   if (message.has_work()) ++peer.received;
   if (message.has_work() && snapshot_) PipelineFor(*message.mutable_work());
   if (message.has_reply() || message.has_beat()) peer.loss = network_.Loss(link);
@@ -240,6 +245,12 @@ bool MeshRole::KeepsComing(Time now, const std::string& name) {
 void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   NoticeStop(now);
   Peer* peer = FindPeer(link);
+  if (peer != nullptr && peer->recalled_at != kNever) {
+    if (snapshot->state().slice() || snapshot->state().fleet() != self_.fleet() ||
+        !signatures_.Verify(*snapshot, snapshot->signature()).ok())
+      return Refuse(now, link, "no coordinator of this fleet vouches for the version that it handed back");
+    return OnHandedBack(now, snapshot->With({}));
+  }
   // Only a host can live on a slice.
   if (peer == nullptr || !PassesVersions(peer->hello.kind(), self_.kind()) ||
       snapshot->state().slice() != (self_.kind() == wire::Hello::HOST)) {
@@ -258,6 +269,13 @@ void MeshRole::OnState(Time now, LinkId link, SnapshotPtr snapshot) {
   }
   TakeState(now, *peer, std::move(snapshot));
   SettleDoubts(now);
+}
+
+void MeshRole::Recall(Time now, Peer& router) {
+  router.recalled_at = now;
+  wire::Message message;
+  message.mutable_read_request();
+  Send(router, std::move(message));
 }
 
 void MeshRole::WaitBehind(Time now, LinkId link, wire::Message&& message) {

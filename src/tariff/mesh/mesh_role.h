@@ -44,6 +44,8 @@ struct Peer : Upstream {
   uint64_t received = 0;
   Pulser pulser;
   Signatures::Crossed signatures;
+  // When it was asked to hand its version back.
+  Time recalled_at = kNever;
 
   bool Is(wire::Hello::Kind kind) const { return hello.kind() == kind; }
   // Of a host: the latest that it has stated.
@@ -130,6 +132,9 @@ class MeshRole : public virtual Role {
   virtual void OnVersion(Time now) = 0;
   // A peer of this fleet has sent a state. Coordinators are sent none by routers.
   virtual void OnPeerState(Time now, SnapshotPtr snapshot) { Adopt(now, std::move(snapshot)); }
+  // A coordinator asks a router for its version, and is handed it if a coordinator has signed it.
+  void Recall(Time now, Peer& router);
+  virtual void OnHandedBack(Time /*now*/, const SnapshotPtr& /*snapshot*/) {}
   // What to send a peer that is behind, or null. By default, the whole state to all but hosts.
   virtual SnapshotPtr StateFor(const Peer& peer) const;
   // Sends that now.

@@ -34,7 +34,7 @@ bool Signatures::Crossed::Add(Version version, const wire::Signature& signature)
 }
 
 absl::Status Signatures::Verify(const Snapshot& state, const wire::Signature& signature) const {
-  if (signature.value().empty())
+  if (notary_ == nullptr || signature.value().empty())
     return absl::UnauthenticatedError("it has no signature; the changelog gives the order of an upgrade");
   return notary_->Verify(signature.signer(), StatementOf(state, signature), signature.value());
 }

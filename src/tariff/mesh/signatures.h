@@ -37,6 +37,7 @@ class Signatures {
 
   // Whether this node may take it.
   absl::Status Check(const Snapshot& offered) const;
+  absl::Status Verify(const Snapshot& state, const wire::Signature& signature) const;
   // Whether an offer that failed the check may wait for another signer's signature.
   bool MayWait(const Snapshot& offered) const;
   // The node's own version has risen.
@@ -58,7 +59,6 @@ class Signatures {
   int64_t Issued(const wire::Signature& signature) const {
     return notary_->Issued(signature.signer()).value_or(0);
   }
-  absl::Status Verify(const Snapshot& state, const wire::Signature& signature) const;
   SnapshotPtr Sign(const SnapshotPtr& whole);
   SnapshotPtr Prove(const SnapshotPtr& slice);
 

@@ -1,7 +1,6 @@
 #include "tariff/control/coordinator.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "absl/strings/str_cat.h"
@@ -10,6 +9,7 @@
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/permission.h"
 #include "tariff/admin/response.h"
+#include "tariff/control/colleagues.h"
 #include "tariff/control/election.h"
 #include "tariff/control/ended_drains.h"
 #include "tariff/control/gateway_lists.h"
@@ -42,8 +42,7 @@ constexpr Duration kSpareLinkPeriod = 2000ms;
 constexpr Duration kHurry = 30ms;
 // And at least this long for that of the cell's other matcher, which counts the rest of the same requests.
 constexpr Duration kPartnersReport = 5ms;
-// Beats and shared reports come every 250 ms.
-constexpr Duration kHeardWithin = 700ms;
+constexpr Duration kHeardWithin = Colleagues::kHeardWithin;
 // A gap between ticks that means that the process was stopped.
 constexpr Duration kStall = 700ms;
 // Plans wait for operators' changes, but a stream of changes must not stop them for good.
@@ -121,16 +120,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Collect(MetricSink& sink) const override;
 
  private:
-  // Another coordinator, over either of the two links to it.
-  struct Colleague {
-    std::string region;
-    Version version{};
-    Time heard_at = kLongAgo;
-    bool able = false;
-    std::string heard_planner;
-    bool changing = false;
-  };
-
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
     gateway_lists_.OnPeerUpOrDown(peer);
     return !peer.Is(wire::Hello::HOST);
@@ -213,8 +202,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void Govern(Time now);
   std::optional<wire::State> Replan(Time now, const Election::Hearing& hearing);
   void Publish(Time now, wire::State next, const Election::Hearing& hearing);
-  Election::Hearing Listen(Time now) const;
-  bool HearsPlanner(Time now) const;
+  bool HearsPlanner(Time now) const { return colleagues_.HearsPlanner(now); }
   double ShareHeard(Time now) const { return snapshot() ? reports_.ShareHeard(now, *snapshot()) : 0; }
   bool IsPlanner() const { return tenure_.held(); }
   bool CanWrite(Time now) const {
@@ -225,7 +213,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     const bool releases = quorum_.released() == snapshot() || quorum_.CanRelease(now);
     return (store_.Reachable(now) && releases) || quorum_.CanPoll(now);
   }
-  bool ChangeUnderWay(Time now) const;
+  bool ChangeUnderWay(Time now) const { return desk_.changing() || colleagues_.AreChanging(now); }
   // What a drain leaves of a divided budget is idle until the next plan.
   bool ChangeMayIdleLanes(Time now) const {
     return now - changed_at_ < kTick && !snapshot()->policy().drained().empty() &&
@@ -246,9 +234,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   GatewayLists gateway_lists_;
   Election election_;
   LostVersion lost_;
-  std::map<std::string, Colleague> colleagues_;
-  // Those of `config_.peers` that have answered, and the name under which each last did.
-  std::map<std::string, std::string> met_;
+  Colleagues colleagues_{*this};
   DemandTracker demand_;
   Planner planner_;
   EndedDrains drains_;
@@ -303,11 +289,7 @@ void MeshCoordinator::OnPeerDown(Time now, Peer& peer) {
     if (same(&peer) && same(other) && other->beat_period > kBeatPeriod)
       SendBeat(now, *other, /*urgent=*/true);
   }
-  const auto colleague = colleagues_.find(peer.hello.name());
-  if (colleague != colleagues_.end() && same(&peer) && std::ranges::none_of(peers(), same)) {
-    colleague->second.able = false;
-    colleague->second.heard_planner.clear();
-  }
+  if (same(&peer) && std::ranges::none_of(peers(), same)) colleagues_.OnLost(peer.hello.name());
 }
 
 void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
@@ -337,24 +319,10 @@ bool MeshCoordinator::IsAhead(Time now, const Peer& router) {
   return ahead_.Check(now, name, router.hello.region(), router.version, router.hello.tip());
 }
 
-// It goes to the planner or, across a cut, to a colleague that hears the planner.
 void MeshCoordinator::OnHolding(Time now, const Peer& from, wire::Message& message) {
   if (!snapshot() || !post_.OnHolding(now, from.link, message.holding())) return;
   if (IsPlanner()) return leasing_.OnHolding(now, message.holding());
-  const std::string& planner = snapshot()->plan().planner();
-  const auto leads_there = [&, direct = HearsPlanner(now)](const Peer* peer) {
-    if (IsSpare(now, *peer) || now - peer->heard_at >= kHeardWithin) return false;
-    if (direct) return peer->hello.name() == planner;
-    const auto colleague = colleagues_.find(peer->hello.name());
-    return colleague != colleagues_.end() && colleague->second.heard_planner == planner;
-  };
-  auto way = std::ranges::find_if(coordinators(), leads_there);
-  // One that has lost the store is not heard as the planner, but still leases.
-  if (way == coordinators().end()) {
-    way =
-        std::ranges::find_if(coordinators(), [&](const Peer* peer) { return peer->hello.name() == planner; });
-  }
-  if (way != coordinators().end()) SendCopy(**way, message);
+  if (const Peer* way = colleagues_.WayToPlanner(now)) SendCopy(*way, message);
 }
 
 void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
@@ -374,20 +342,9 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
   if (message.has_holding()) return OnHolding(now, peer, message);
   if (message.has_grant()) return post_.PassDown(message);
   quorum_.OnColleagueMessage(now, peer, message);
-  if (!peer.address.empty()) {
-    const std::string former = std::exchange(met_[peer.address], peer.hello.name());
-    if (former != peer.hello.name()) colleagues_.erase(former);
-  }
-  if (peer.hello.name() == config_.name) return;
-  Colleague& colleague = colleagues_[peer.hello.name()];
-  colleague.region = peer.hello.region();
-  colleague.version = peer.version;
-  colleague.heard_at = now;
-  colleague.able = peer.beat.serving() && peer.beat.reaches_control();
-  if (!message.has_control()) return;
+  colleagues_.OnMessage(now, peer, message);
+  if (peer.hello.name() == config_.name || !message.has_control()) return;
   const wire::Control& control = message.control();
-  colleague.heard_planner = control.heard_planner();
-  colleague.changing = control.changing();
   for (const wire::GatewayReport& report : control.gateways()) File(now, report);
   for (const std::string& report : control.cells()) FileEncoded(now, report);
   if (!snapshot()) return;
@@ -592,7 +549,8 @@ void MeshCoordinator::Share(Time now, Audience audience) {
 }
 
 void MeshCoordinator::Govern(Time now) {
-  const Election::Hearing hearing = Listen(now);
+  Election::Hearing hearing = colleagues_.Listen(now);
+  hearing.planner = hearing.planner || IsPlanner();
   // Matchers that have restarted take the next version to hold all that is recalled.
   if (Number(version()) == snapshot()->plan().restored_version() && !lost_.known() &&
       !config_.peers.empty() && now < changed_at_ + kRecallFirst)
@@ -661,34 +619,6 @@ void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearin
   });
 }
 
-bool MeshCoordinator::HearsPlanner(Time now) const {
-  if (!snapshot()) return false;
-  const auto planner = colleagues_.find(snapshot()->plan().planner());
-  return planner != colleagues_.end() && planner->second.able &&
-         now - planner->second.heard_at < kHeardWithin;
-}
-
-Election::Hearing MeshCoordinator::Listen(Time now) const {
-  Election::Hearing hearing;
-  hearing.planner = IsPlanner() || HearsPlanner(now);
-  hearing.all_peers = static_cast<int>(config_.peers.size());
-  for (const auto& [name, colleague] : colleagues_) {
-    if (now - colleague.heard_at >= kHeardWithin) continue;
-    ++hearing.peers;
-    if (!colleague.heard_planner.empty() && colleague.heard_planner == snapshot()->plan().planner()) {
-      hearing.planner = true;
-    }
-    if (colleague.able && name < config_.name) ++hearing.ahead;
-  }
-  return hearing;
-}
-
-bool MeshCoordinator::ChangeUnderWay(Time now) const {
-  return desk_.changing() || std::ranges::any_of(colleagues_, [&](const auto& named) {
-           return named.second.changing && now - named.second.heard_at < kHeardWithin;
-         });
-}
-
 wire::FleetStatus MeshCoordinator::Status(Time now) const {
   if (!snapshot()) {
     wire::FleetStatus status;
@@ -700,13 +630,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now) const {
   view.reaches_store = store_.Reachable(now);
   view.change_age = now - changed_at_;
   reports_.Fill(now, view);
-  for (const auto& [name, colleague] : colleagues_) {
-    view.coordinators.push_back({name, colleague.region, colleague.version, now - colleague.heard_at});
-  }
-  for (const std::string& address : config_.peers) {
-    if (view.coordinators.size() < quorum_.others() && !met_.contains(address))
-      view.coordinators.push_back({address, config_.region, Version{}, Duration::max()});
-  }
+  colleagues_.Fill(now, quorum_.others(), view);
   ahead_.Fill(view);
   wire::FleetStatus status = MakeStatus(*snapshot(), view);
   status.set_hears_too_few(!quorum_.CanRelease(now));

@@ -20,7 +20,7 @@ TEST(AbleHosts, ACellThatListsFarMoreHostsThanRunOutlivesEitherMatcher) {
     Reshaping trial(Script(16s, "regions.east = { hosts = { gen2 = 4 }, rate = 100 }"),
                     WithFirstPolicy([](wire::Policy& policy) {
                       policy.set_fleet_budget_lanes(1.6);
-                      FirstPool(policy, 0).set_count(40);
+                      ExpectHosts(policy, kEast, 40);
                     }));
     trial.Until(11s);
     trial.engine().Kill(trial.cell(0).matchers[seat]);
@@ -73,7 +73,7 @@ TEST(AbleHosts, AnUndrainedRegionGetsItsPartBackInABusyFleet) {
 TEST(AbleHosts, DrainedHostsAmongAbsentOnesKeepNothing) {
   Reshaping trial(Script(12s, kTwoRegions), WithFirstPolicy([](wire::Policy& policy) {
                     CapAt3Lanes(policy);
-                    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(12);
+                    for (const int region : {kEast, kWest}) ExpectHosts(policy, region, 12);
                   }));
   trial.Until(3s);
   trial.Edit([](wire::Policy& policy) {
@@ -87,7 +87,7 @@ TEST(AbleHosts, DrainedHostsAmongAbsentOnesKeepNothing) {
 TEST(AbleHosts, PlansSettleOnceARegionWithoutAbleHostsHasNothing) {
   Reshaping trial(Script(12s, kTwoRegions), WithFirstPolicy([](wire::Policy& policy) {
                     CapAt3Lanes(policy);
-                    for (const int cell : {0, 1}) FirstPool(policy, cell).set_count(12);
+                    for (const int region : {kEast, kWest}) ExpectHosts(policy, region, 12);
                   }));
   trial.Until(3s);
   trial.Edit([](wire::Policy& policy) {
@@ -96,7 +96,8 @@ TEST(AbleHosts, PlansSettleOnceARegionWithoutAbleHostsHasNothing) {
   trial.Until(8s);
   const uint64_t version = trial.newest().version();
   trial.run().Finish();
-  EXPECT_EQ(trial.newest().plan().cells(1).pools(0).allowance(), 0);
+  const wire::Plan& plan = trial.newest().plan();
+  EXPECT_EQ(plan.cells().empty() ? plan.regions(kWest).wish() : plan.cells(1).pools(0).allowance(), 0);
   EXPECT_LT(trial.newest().version(), version + 10);
 }
 

@@ -62,7 +62,9 @@ class Adversary {
       trial_.run().RunUntil(trial_.run().now() + 10ms);
       Sample& sample = samples_[trial_.run().now()];
       const SnapshotPtr stored = trial_.run().fleet().store().newest();
-      sample.counted = stored ? Ceilings(stored->policy(), stored->plan()).fleet : kHosts;
+      // Leases are held to their cap at every instant, when the trial finishes.
+      sample.counted =
+          stored && !stored->leased() ? Ceilings(stored->policy(), stored->plan()).fleet : kHosts;
       for (int number = 0; number < kHosts; ++number) {
         const NodeId host = trial_.Find(Kind::kHost, number);
         if (trial_.run().fleet().role(host) != nullptr)
@@ -239,8 +241,9 @@ Adversary::Harm ConfirmInTurn(const std::optional<Lie>& lie) {
   return adversary.Finish();
 }
 
-TEST(ConfirmingInTurn, ReleasesNothing) {
-  EXPECT_FALSE(ConfirmInTurn({}).any());
+TEST(ConfirmingInTurn, ReleasesNothing) { EXPECT_FALSE(ConfirmInTurn({}).any()); }
+
+TEST(ConfirmingInTurn, IsUnsafeIfAMatcherConfirmsAlone) {
   EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, ConfirmAlone}).on_lent, 0);
 }
 
@@ -274,8 +277,9 @@ Adversary::Harm RestartAmongHalf(const std::optional<Lie>& lie) {
   return adversary.Finish();
 }
 
-TEST(PartialRead, SpendsNothingThatWasGivenAway) {
-  EXPECT_FALSE(RestartAmongHalf({}).any());
+TEST(PartialRead, SpendsNothingThatWasGivenAway) { EXPECT_FALSE(RestartAmongHalf({}).any()); }
+
+TEST(PartialRead, IsUnsafeIfAllVersionsAreCalledFirm) {
   EXPECT_GT(RestartAmongHalf(Lie{"", Kind::kCoordinator, CallAllFirm}).on_lent, 0);
 }
 

@@ -100,6 +100,12 @@ inline wire::Policy::Pool& FirstPool(wire::Policy& policy, int cell) {
   return *policy.mutable_cells(cell)->mutable_pools(0);
 }
 
+// In a region with one cell at most, and hosts of one class.
+inline void ExpectHosts(wire::Policy& policy, int region, uint32_t count) {
+  if (!policy.cells().empty()) return FirstPool(policy, region).set_count(count);
+  policy.mutable_regions(region)->mutable_hosts()->begin()->second = count;
+}
+
 inline sim::Options WithFirstPolicy(PolicyEdit edit) {
   sim::Options options;
   options.edit_policy = std::move(edit);

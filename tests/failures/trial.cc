@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
+#include "failures/cells_only.h"
 #include "failures/machines.h"
 
 namespace tariff::lab {
@@ -17,11 +18,12 @@ sim::Options ForThisTest(sim::Options options) {
 }  // namespace
 
 Scenario Script(Duration duration, std::string_view fleet, std::string_view events) {
-  const absl::StatusOr<Scenario> scenario =
+  absl::StatusOr<Scenario> scenario =
       ParseScenario(absl::StrFormat("seed = 1\nwarmup_s = 2\nduration_s = %f\n%s\nevents = [%s]\n",
                                     Seconds(duration), std::string(fleet), std::string(events)));
   EXPECT_TRUE(scenario.ok()) << scenario.status();
-  return scenario.value();
+  scenario.value().cells |= ThisTestNeedsCells();
+  return *scenario;
 }
 
 Trial::Trial(Scenario scenario, sim::Options options)

@@ -69,6 +69,7 @@ void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   if (node.kind == Node::Kind::kHost) {
     AddHost(launch, id, words);
   } else if (node.kind == Node::Kind::kMatcher && !launch.scenario.cells) {
+    words.Add("--cell", layout.cells[node.cell].name);
     words.Add("--name", node.OwnName());
     words.Add("--advertise", node.address);
   } else if (node.kind == Node::Kind::kMatcher) {

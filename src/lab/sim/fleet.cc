@@ -123,8 +123,8 @@ std::shared_ptr<Role> Fleet::BootRelay(NodeId id, Machine& machine) {
 std::shared_ptr<Role> Fleet::BootMatcher(NodeId id, Machine& machine) {
   const Node& node = layout_.nodes[id];
   MatcherConfig config;
+  config.cell = layout_.cells[node.cell].name;
   if (scenario_.cells) {
-    config.cell = layout_.cells[node.cell].name;
     config.seat = node.number;
   } else {
     config.region = scenario_.regions[node.region].name;

@@ -1,6 +1,7 @@
 #include <benchmark/benchmark.h>
 
 #include "control/paper_fleet.h"
+#include "control/paper_platform.h"
 #include "tariff/control/allotment.h"
 #include "tariff/control/routes.h"
 
@@ -25,8 +26,8 @@ void Plan(benchmark::State& state) {
     SetMinimums(fleet.snapshot(), bids, census.supply);
     const Equilibrium equilibrium = Solve(fleet.snapshot(), census.supply, bids);
     const std::vector<double>& allowances = equilibrium.division.allowances;
-    RouteStep step =
-        StepRoutes(fleet.snapshot(), bids, equilibrium, census.Capacities(allowances), census.heard);
+    RouteStep step = StepRoutes(fleet.snapshot(), census.supply, bids, equilibrium,
+                                census.Capacities(allowances), census.heard);
     wire::State next = fleet.snapshot().state();
     Allot(census, allowances, 1, next);
     benchmark::DoNotOptimize(step);
@@ -36,6 +37,38 @@ void Plan(benchmark::State& state) {
   state.counters["state_bytes"] = static_cast<double>(fleet.snapshot().bytes().size());
 }
 BENCHMARK(Plan)->Args({1, 20})->Args({300, 2})->Unit(benchmark::kMillisecond);
+
+// A whole plan for 150 products with 500 scorers on 30,000 hosts in 12 regions, just after the second largest
+// has grown by the argument's factor. The counters are the control plane's bytes and other work.
+void PlanPlatform(benchmark::State& state) {
+  PaperPlatform platform({});
+  platform.Run(16);
+  const PaperPlatform::Costs costs = platform.costs();
+  std::chrono::duration<double, std::milli> counting{};
+  for ([[maybe_unused]] auto round : state) {
+    const auto start = std::chrono::steady_clock::now();
+    Headcount count = platform.Count();
+    std::vector<Bid> bids = platform.Bids();
+    for (Bid& bid : bids) bid.rate *= bid.product == 1 ? static_cast<double>(state.range(0)) : 1;
+    SetMinimums(platform.snapshot(), bids, count.supply);
+    counting = std::chrono::steady_clock::now() - start;
+    state.counters["evaluations"] = MakeDraft(platform.snapshot(), count, bids, 1, true).evaluations;
+    state.counters["bids"] = static_cast<double>(bids.size());
+    state.counters["sellers"] = static_cast<double>(count.supply.sellers.size());
+  }
+  const auto each_second = [](size_t bytes) {
+    return static_cast<double>(bytes) / Seconds(PaperPlatform::kStep);
+  };
+  state.counters["counting_ms"] = counting.count();
+  state.counters["tracking_cores"] = costs.tracking.count() / Seconds(PaperPlatform::kStep);
+  state.counters["versions"] = static_cast<double>(Number(platform.snapshot().version()));
+  state.counters["plan_bytes"] = static_cast<double>(platform.snapshot().plan().ByteSizeLong());
+  state.counters["largest_report"] = static_cast<double>(costs.largest_report);
+  state.counters["reports/s"] = each_second(costs.reports);
+  state.counters["shared/s"] = each_second(costs.shared);
+  state.counters["sums/s"] = each_second(costs.sums);
+}
+BENCHMARK(PlanPlatform)->Arg(1)->Arg(4)->Iterations(3)->Unit(benchmark::kMillisecond);
 
 std::vector<wire::Work> SomeWork(PaperFleet& fleet) {
   std::vector<wire::Work> requests;
@@ -65,9 +98,10 @@ void RecordDemand(benchmark::State& state) {
   PaperFleet fleet = UnevenFleet(1);
   const std::vector<wire::Work> requests = SomeWork(fleet);
   DemandRecorder recorder;
+  recorder.Adopt(fleet.snapshot());
   size_t next = 0;
   for ([[maybe_unused]] auto round : state) {
-    recorder.Add(fleet.snapshot().catalog(), requests[next++ % requests.size()]);
+    recorder.Add(fleet.pipeline(), requests[next++ % requests.size()]);
   }
 }
 BENCHMARK(RecordDemand);

@@ -24,10 +24,11 @@ class Demand : public testing::Test {
   const Catalog& catalog() const { return fleet_.snapshot().catalog(); }
   wire::Demand Record(std::span<const wire::Work> requests) const {
     DemandRecorder recorder;
-    for (const wire::Work& work : requests) recorder.Add(catalog(), work);
-    wire::Demand demand;
-    recorder.Flush(PaperFleet::kStep, demand);
-    return demand;
+    recorder.Adopt(fleet_.snapshot());
+    for (const wire::Work& work : requests) recorder.Add(fleet_.pipeline(), work);
+    wire::CellReport report;
+    recorder.Flush(PaperFleet::kStep, report);
+    return report.products(0).demand();
   }
   // What a request gains over its baseline at the best depth for this price.
   double Surplus(std::span<const float> item_cost_us, std::span<const float> gain, float value, float price) {
@@ -84,22 +85,23 @@ TEST_F(Demand, ACallersMarginLeavesTheSegmentAloneAndATripFromAbroadDoesNot) {
 
 TEST_F(Demand, AJumpIsToldFromNoise) {
   DemandRecorder recorder;
+  recorder.Adopt(fleet_.snapshot());
   const auto add = [&](int count) {
-    for (const wire::Work& work : std::span(requests_).first(count)) recorder.Add(catalog(), work);
+    for (const wire::Work& work : std::span(requests_).first(count)) recorder.Add(fleet_.pipeline(), work);
   };
-  wire::Demand demand;
+  wire::CellReport report;
   add(500);
-  recorder.Flush(FromMillis(500), demand);
+  recorder.Flush(FromMillis(500), report);
   add(150);
   EXPECT_FALSE(recorder.HasJumped(FromMillis(125)));
   EXPECT_TRUE(recorder.HasJumped(FromMillis(400))) << "a fall";
   add(150);
   EXPECT_TRUE(recorder.HasJumped(FromMillis(125))) << "a rise";
-  recorder.Flush(FromMillis(125), demand);
+  recorder.Flush(FromMillis(125), report);
   for (const bool early : {true, true, true, false}) {
     add(960);
     EXPECT_EQ(recorder.HasJumped(FromMillis(400)), early) << "the reports that follow a jump";
-    recorder.Flush(FromMillis(400), demand);
+    recorder.Flush(FromMillis(400), report);
   }
 }
 

@@ -30,9 +30,9 @@ class Tracker : public testing::Test {
   void Report(int index, int seat, int requests) {
     const wire::Policy::Cell& cell = fleet_.snapshot().policy().cells(index);
     DemandRecorder recorder;
-    recorder.FollowRegions(RegionNames(fleet_.snapshot().policy()));
+    recorder.Adopt(fleet_.snapshot());
     work_.set_segment((age_ << 14) + 1 + index);
-    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.snapshot().catalog(), work_);
+    for (int request = 0; request < requests; ++request) recorder.Add(fleet_.pipeline(), work_);
     wire::CellReport report;
     report.set_cell(cell.name());
     report.set_seat(seat);
@@ -42,9 +42,9 @@ class Tracker : public testing::Test {
     wire::CellReport::Pool& pool = *report.add_pools();
     pool.set_hardware(cell.pools(0).hardware());
     pool.set_live_hosts(cell.pools(0).count());
-    recorder.Flush(PaperFleet::kStep, *report.mutable_demand());
+    recorder.Flush(PaperFleet::kStep, report);
     reports_.Add(now_, report);
-    tracker_.AddCurves(fleet_.snapshot(), cell.region(), report.demand());
+    tracker_.AddCurves(fleet_.snapshot(), DemandOf(cell.region(), report));
   }
 
   PaperFleet fleet_;
@@ -99,7 +99,7 @@ SnapshotPtr Edited(const Snapshot& before, const std::function<void(wire::Policy
 TEST_F(Tracker, DemandStaysWithItsRegionWhenRegionsChangePlaces) {
   const SnapshotPtr next =
       Edited(fleet_.snapshot(), [](wire::Policy& policy) { policy.mutable_regions()->SwapElements(0, 3); });
-  const wire::Plan plan = Planner().Replan(now_, *next, reports_, tracker_, true).value().plan();
+  const wire::Plan plan = Planner().Replan(now_, next, reports_, tracker_, true).value().plan();
   EXPECT_EQ(plan.regions(0).demand(), 0);
   EXPECT_NEAR(plan.regions(3).demand(), 2000, 20);
   // The reports are still those of matchers on the older version.
@@ -120,7 +120,7 @@ TEST_F(Tracker, APlanJustAfterARegionIsRemovedKnowsNoDemandThere) {
     policy.mutable_cells()->RemoveLast();
     for (wire::Policy::Region& region : *policy.mutable_regions()) region.mutable_rtt_ms()->erase(gone);
   });
-  const wire::Plan plan = Planner().Replan(now_, *next, reports_, tracker_, true).value().plan();
+  const wire::Plan plan = Planner().Replan(now_, next, reports_, tracker_, true).value().plan();
   for (const wire::Plan::Region& region : plan.regions()) EXPECT_LT(region.demand(), 30);
   EXPECT_GT(plan.regions(0).demand(), 0);
 }

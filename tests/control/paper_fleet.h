@@ -14,9 +14,25 @@
 #include "tariff/control/census.h"
 #include "tariff/control/planner.h"
 #include "tariff/gateway/estimator.h"
+#include "tariff/policy/demand_recorder.h"
+#include "tariff/policy/planned_routes.h"
 #include "tariff/policy/routing.h"
 
 namespace tariff {
+
+inline wire::Control::RegionDemand DemandOf(const std::string& region, const wire::CellReport& report) {
+  wire::Control::RegionDemand demand;
+  demand.set_region(region);
+  *demand.mutable_products() = report.products();
+  return demand;
+}
+
+// Adds a run to the routes of the product `default`.
+inline void AddRun(DemandKey first, std::initializer_list<uint32_t> shares, wire::Plan& plan) {
+  if (plan.products().empty()) plan.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
+  plan.mutable_products(0)->add_keys(first.bits);
+  plan.mutable_products(0)->mutable_shares()->Add(shares.begin(), shares.end());
+}
 
 // A planner with real traffic, routers and recorders, and no hosts or network. Matchers report twice a second
 // that all is well, and confirm a version one report later.
@@ -61,6 +77,8 @@ class PaperFleet {
   }
 
   const Snapshot& snapshot() const { return *snapshot_; }
+  const SnapshotPtr& version() const { return snapshot_; }
+  const Pipeline& pipeline() const { return *snapshot_->pipelines().all().front(); }
   const wire::Plan& plan() const { return snapshot_->plan(); }
   std::vector<Bid> Bids() const { return demand_.Bids(*snapshot_); }
   Census Count() const { return TakeCensus(now_, *snapshot_, plan(), reports_, true); }
@@ -87,6 +105,7 @@ class PaperFleet {
     estimator_.Adopt(snapshot_);
     now_ += kStep;
     std::vector<DemandRecorder> recorders(snapshot_->policy().cells_size());
+    for (DemandRecorder& recorder : recorders) recorder.Adopt(*snapshot_);
     flows_.emplace_back(routers_.size(), std::vector<double>(routers_.size()));
     for (int region = 0; region < scenario_.region_count(); ++region) {
       for (auto& router : routers_[region]) router->Adopt(now_, seen, region);
@@ -96,7 +115,7 @@ class PaperFleet {
       for (const uint32_t seat : {0, 1}) Report(cell, seat, recorders[cell]);
     }
     demand_.Update(now_, *snapshot_, reports_);
-    if (auto next = planner_.Replan(now_, *snapshot_, reports_, demand_, false)) {
+    if (auto next = planner_.Replan(now_, snapshot_, reports_, demand_, false)) {
       snapshot_ = Snapshot::Make(*next).value();
       ++plans_;
     }
@@ -113,7 +132,7 @@ class PaperFleet {
       const int to = router.Route(Time(next->due), work, ~RegionSet{0}, 0);
       ++flows_.back()[region][to];
       const std::vector<int>& cells = snapshot_->CellsOf(to);
-      recorders[cells[random_.Next() % cells.size()]].Add(snapshot_->catalog(), work);
+      recorders[cells[random_.Next() % cells.size()]].Add(*snapshot_->pipelines().all().front(), work);
       observer(work);
     }
   }
@@ -145,9 +164,9 @@ class PaperFleet {
       report.clear_paired();
       report.set_former_protocol(true);
     }
-    recorder.Flush(kStep, *report.mutable_demand());
+    recorder.Flush(kStep, report);
     reports_.Add(now_, report);
-    demand_.AddCurves(*snapshot_, cell.region(), report.demand());
+    demand_.AddCurves(*snapshot_, DemandOf(cell.region(), report));
   }
 
   lab::Scenario scenario_;

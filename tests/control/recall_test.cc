@@ -110,10 +110,8 @@ TEST_F(CheapRegion, APlanWithMisshapenQuantitiesIsRejected) {
 // Otherwise a recall would feed back on itself.
 TEST_F(CheapRegion, RecalledWorkCountsInNoTurnout) {
   wire::State state = fleet_.snapshot().state();
-  wire::Routes& routes = *state.mutable_plan()->mutable_regions(kEast)->mutable_routes();
-  routes.clear_segments();
-  const std::array<float, 4> halves = {0.5F, 0.5F, 0, 0};
-  routes.mutable_otherwise()->mutable_to()->Assign(halves.begin(), halves.end());
+  state.mutable_plan()->clear_products();
+  AddRun(DemandKey::Of(kEast, kAnySegment), {500, 500, 0, 0}, *state.mutable_plan());
   const std::unique_ptr<RegionRouter> router = MakeShareRouter(1);
   router->Adopt(Time{}, Snapshot::Make(state).value(), kEast);
   turnouts_[kCentral].rate = 6000;

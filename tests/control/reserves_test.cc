@@ -4,6 +4,7 @@
 
 #include "control/paper_fleet.h"
 #include "tariff/control/budget_division.h"
+#include "tariff/control/sellers.h"
 
 namespace tariff {
 namespace {
@@ -18,8 +19,8 @@ double EastsReserve(double time_left_ms, std::optional<double> max_abroad_share 
   const SnapshotPtr snapshot = Snapshot::Make(FirstState(policy)).value();
   Supply supply{.budgets = Budgets(policy)};
   for (int region = 0; region < 4; ++region) {
-    supply.sellers.push_back({.region = region, .live_lanes = 10});
-    supply.sellers.back().pace.fill(1);
+    supply.sellers.push_back({.region = region, .hardware = scenario.FindClass("gen2").value()});
+    AddLanes(*snapshot, nullptr, 10, supply.sellers.back());
     supply.lots.push_back(
         {.seller = region, .live_lanes = 10, .charged_lanes = 10, .allowance = 0.3, .most = 0.9});
   }

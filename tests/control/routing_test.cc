@@ -18,12 +18,13 @@ class Routers : public testing::Test {
     fleet.observer = [&](const wire::Work& work) { work_ = work; };
     fleet.RunUntil(0.5);
     state_ = fleet.snapshot().state();
+    state_.mutable_plan()->clear_products();
     routes() = PlainRoutes(fleet.snapshot(), std::vector<double>(4, 1), std::vector<bool>(4, true))[0];
   }
 
   wire::Routes& routes() { return *state_.mutable_plan()->mutable_regions(0)->mutable_routes(); }
-  void ShareOut(std::initializer_list<float> shares) {
-    routes().mutable_otherwise()->mutable_to()->Assign(shares.begin(), shares.end());
+  void ShareOut(std::initializer_list<uint32_t> shares) {
+    AddRun({kAnySegment}, shares, *state_.mutable_plan());
   }
   std::unique_ptr<RegionRouter> Router(uint64_t seed, const SnapshotPtr& snapshot = nullptr) {
     std::unique_ptr<RegionRouter> router = MakeShareRouter(seed);
@@ -46,7 +47,7 @@ class Routers : public testing::Test {
 };
 
 TEST_F(Routers, FourThousandThatEachPickOnceFollowTheSharesInSum) {
-  ShareOut({0.7F, 0.2F, 0.1F, 0});
+  ShareOut({700, 200, 100, 0});
   const SnapshotPtr snapshot = Snapshot::Make(state_).value();
   std::array<int, 4> sent{};
   for (uint64_t seed = 0; seed < 4000; ++seed) ++sent[Router(seed, snapshot)->Route(now_, work_, kAll, 0)];
@@ -57,12 +58,12 @@ TEST_F(Routers, FourThousandThatEachPickOnceFollowTheSharesInSum) {
 }
 
 TEST_F(Routers, ARequestWithTooLittleTimeStaysAtHome) {
-  ShareOut({0.5F, 0, 0, 0.5F});
+  ShareOut({500, 0, 0, 500});
   EXPECT_EQ(Send(*Router(1), 100, 0b0111, 0)[0], 100);
 }
 
 TEST_F(Routers, ALostRegionsShareIsSpreadOverTheRest) {
-  ShareOut({0, 1, 0, 0});
+  ShareOut({0, 1000, 0, 0});
   const std::array<int, 4> sent = Send(*Router(1), 3000, 0b1101, 0b0010);
   EXPECT_EQ(sent[1], 0);
   for (const int region : {0, 2, 3}) EXPECT_NEAR(sent[region], 3000 * routes().if_lost(1).to(region), 90);
@@ -78,15 +79,13 @@ TEST_F(Routers, ALostRegionsUsersAreSpreadOnlyIfTheyCome) {
 }
 
 TEST_F(Routers, AnUnseenSegmentFollowsItsNeighbour) {
-  ShareOut({1, 0, 0, 0});
-  for (const uint32_t region : {1, 2, 3}) {
-    routes().add_segments(100 * region);
-    routes().add_by_segment()->mutable_to()->Resize(4, 0);
-    routes().mutable_by_segment()->rbegin()->set_to(static_cast<int>(region), 1);
-  }
+  AddRun({100}, {0, 1000, 0, 0}, *state_.mutable_plan());
+  AddRun({200}, {0, 0, 1000, 0}, *state_.mutable_plan());
+  AddRun({300}, {0, 0, 0, 1000}, *state_.mutable_plan());
+  ShareOut({1000, 0, 0, 0});
   for (const auto& [segment, region] :
        {std::pair(7, 1), {100, 1}, {200, 2}, {250, 2}, {999, 3}, {1 << 14, 0}}) {
-    EXPECT_EQ(SharesOf(routes(), segment)[region], 1) << segment;
+    EXPECT_EQ(SharesOf(state_.plan().products(0), DemandKey::Of(0, segment))[region], 1000) << segment;
   }
 }
 

@@ -1,6 +1,9 @@
 // What a fleet spends on itself: beats, reports and versions.
+#include <map>
+
 #include "absl/strings/str_cat.h"
 #include "failures/trial.h"
+#include "tariff/economy/demand.h"
 
 namespace tariff::lab {
 namespace {
@@ -57,8 +60,9 @@ TEST(FixedCosts, APlanIsSmallAndReachesARouterByFewLinks) {
   ASSERT_GT(version(), first);
   // It has 16 gateways, of which those that send it work may bring one too.
   EXPECT_LT((Mean(trial, Kind::kMatcher, sim::kState) - before) / (version() - first), 8);
-  for (const wire::Plan::Region& region : trial.run().fleet().store().newest()->plan().regions())
-    EXPECT_LT(region.routes().segments_size(), 150);
+  std::map<int, int> runs;
+  for (const uint32_t key : trial.run().fleet().store().newest()->plan().products(0).keys())
+    EXPECT_LT(++runs[DemandKey{key}.entry_region()], 150);
 }
 
 TEST(FixedCosts, AWideFleetReplacesASilentPlannerWithinTwoSeconds) {

@@ -1,6 +1,7 @@
 // Regions that are out of each other's reach, or nearly so.
 #include "absl/strings/str_cat.h"
 #include "failures/trial.h"
+#include "tariff/policy/planned_routes.h"
 
 namespace tariff::lab {
 namespace {
@@ -27,10 +28,10 @@ TEST(Reach, ThePlanExportsOnlyWhereGatewaysSend) {
         Script(8s, absl::StrCat("regions.east = { hosts = { gen2 = 4 }, rate = 600, rtt_ms = { west = ",
                                 round_trip_ms, " } }\nregions.west = { hosts = { gen2 = 4 }, rate = 1 }")));
     trial.run().RunUntil(7s);
-    const wire::Routes routes = trial.run().fleet().store().newest()->plan().regions(kEast).routes();
+    const wire::ProductRoutes routes = trial.run().fleet().store().newest()->plan().products(0);
     trial.Finish();
-    const bool exports = std::ranges::any_of(routes.by_segment(), [](const wire::Routes::Shares& shares) {
-      return shares.to_size() > kWest && shares.to(kWest) > 0.2;
+    const bool exports = std::ranges::any_of(routes.keys(), [&](uint32_t key) {
+      return DemandKey{key}.entry_region() == kEast && SharesOf(routes, {key})[kWest] > 0.2 * kWholeShare;
     });
     const auto abroad = std::ranges::count_if(trial.records(), [](const RecordRow& row) {
       return row.request.due >= 6s && row.request.origin == kEast && row.host.region == kWest;

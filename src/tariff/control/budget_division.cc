@@ -6,8 +6,9 @@
 #include <numeric>
 #include <utility>
 
+#include "tariff/control/distances.h"
 #include "tariff/control/reserves.h"
-#include "tariff/policy/callers_deadline.h"
+#include "tariff/control/sellers.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
@@ -34,21 +35,37 @@ struct Need {
   double lanes = 0;
   double calls = 0;
 };
-using ByScorer = std::array<Need, kMaxScorers>;
 
-void AddBaselines(const Snapshot& snapshot, const Bid& bid, ByScorer& needs) {
-  for (const Stage& stage : snapshot.catalog().depths()[kBaseline].stages) {
-    needs[stage.scorer].calls += bid.rate * 1e-3;
-    needs[stage.scorer].lanes += bid.rate * stage.items * bid.item_cost_us[stage.scorer] * 1e-6;
+struct Baselines {
+  // By product and scorer, as far as the last product that has any.
+  std::vector<std::array<Need, kMaxScorers>> needs;
+  // The sum of their lanes.
+  double lanes = 0;
+};
+
+void AddBaselines(const Snapshot& snapshot, const Bid& bid, Baselines& work) {
+  if (bid.product >= std::ssize(work.needs)) work.needs.resize(bid.product + 1);
+  for (const Stage& stage : snapshot.pipelines().all()[bid.product]->catalog().depths()[kBaseline].stages) {
+    const double lanes = bid.rate * stage.items * bid.item_cost_us[stage.scorer] * 1e-6;
+    work.needs[bid.product][stage.scorer].calls += bid.rate * 1e-3;
+    work.needs[bid.product][stage.scorer].lanes += lanes;
+    work.lanes += lanes;
   }
 }
 
-double LanesOn(const Seller& seller, const ByScorer& work) {
+// What all of `work` would take at the seller's pace for the part that it holds, or 0 if it holds none.
+double LanesOn(const Seller& seller, const Baselines& work) {
   double lanes = 0;
-  for (size_t scorer = 0; scorer < work.size(); ++scorer) {
-    lanes += work[scorer].lanes * seller.pace[scorer] + work[scorer].calls * seller.call[scorer].amount;
+  double held = 0;
+  for (const Wares& wares : seller.wares) {
+    if (wares.product >= std::ssize(work.needs)) break;
+    for (int scorer = 0; const Need& need : work.needs[wares.product]) {
+      lanes += need.lanes * wares.pace[scorer] + need.calls * wares.call[scorer].amount;
+      held += need.lanes;
+      ++scorer;
+    }
   }
-  return lanes;
+  return held > 0 ? lanes * (work.lanes / held) : lanes;
 }
 
 // A minimum, when baselines take `load` of the budget.
@@ -80,7 +97,7 @@ double SharedLanes(const Lot& lot) { return lot.shared_lanes; }
 
 // By region and then for the fleet: the share of `budgets` that `baselines` take, on hardware mixed as
 // `lanes_of` says.
-std::vector<double> Loads(const Supply& supply, std::span<const ByScorer> baselines,
+std::vector<double> Loads(const Supply& supply, std::span<const Baselines> baselines,
                           std::vector<double> budgets, double (*lanes_of)(const Lot&)) {
   const size_t fleet = budgets.size();
   budgets.push_back(std::accumulate(budgets.begin(), budgets.end(), 0.0));
@@ -104,12 +121,11 @@ std::vector<double> Loads(const Supply& supply, std::span<const ByScorer> baseli
 }
 
 // The allowance at which `lanes` of the seller's class, at its stated speed, have room for `baselines`.
-double Enough(const Snapshot& snapshot, const Seller& seller, const ByScorer& baselines, double lanes) {
-  double need = 0;
-  for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
-    need += baselines[scorer].lanes / snapshot.Speed(seller.hardware, scorer) +
-            baselines[scorer].calls * seller.call[scorer].amount;
-  }
+double Enough(const Snapshot& snapshot, const Seller& seller, const Baselines& baselines, double lanes) {
+  Seller stated{.hardware = seller.hardware};
+  AddLanes(snapshot, nullptr, 1, stated);
+  for (const Wares& wares : seller.wares) stated.wares[wares.product].call = wares.call;
+  const double need = LanesOn(stated, baselines);
   const LaneTotals& shares = snapshot.budget_shares();
   return std::min({kLeastHeadroom * need / lanes, shares.regions[seller.region], shares.fleet,
                    snapshot.policy().host_budget()});
@@ -117,7 +133,7 @@ double Enough(const Snapshot& snapshot, const Seller& seller, const ByScorer& ba
 
 // Dark lots keep enough for their region's baselines. Those may go uncounted while it is dark, so they also
 // keep what the live lanes need on average. `baselines` is by region, and then for the fleet.
-void KeepForReturn(const Snapshot& snapshot, std::span<const ByScorer> baselines, Supply& supply) {
+void KeepForReturn(const Snapshot& snapshot, std::span<const Baselines> baselines, Supply& supply) {
   std::vector<double> charged(baselines.size());
   double live = 0;
   for (const Lot& lot : supply.lots) {
@@ -161,15 +177,16 @@ void PutBaselinesFirst(std::span<const double> needs, Supply& supply) {
 std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids, const Supply& supply,
                             std::span<const double> live) {
   // By entry region, and how many regions are within either reach.
-  std::map<std::pair<int, int>, std::pair<Duration, ByScorer>> groups;
+  std::map<std::pair<int, int>, std::pair<Duration, Baselines>> groups;
+  const Distances distances(snapshot);
   for (const Bid& bid : bids) {
     const int home = bid.key.entry_region();
     const Duration left = FromMillis(bid.time_left_ms);
-    const Duration deadline = CallersDeadline(snapshot.policy(), home, left);
+    const Duration deadline = distances.Deadline(home, left);
     int reached = 0;
-    for (int region = 0; region < std::ssize(live); ++region) {
+    for (const Distances::Trip& trip : distances.From(home)) {
       for (const Duration reach : {PlannedReach(deadline, left), StrainedReach(deadline, left)})
-        reached += snapshot.RoundTrip(home, region) <= reach ? 1 : 0;
+        reached += trip.round_trip <= reach ? 1 : 0;
     }
     auto& [time_left, work] = groups[{home, reached}];
     time_left = left;
@@ -255,8 +272,8 @@ std::vector<Duration> TimesLeft(std::span<const Bid> bids, int regions) {
 
 void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& supply) {
   const size_t regions = supply.budgets.regions.size();
-  // By entry region: lanes of speed 1, by scorer.
-  std::vector<ByScorer> baselines(regions + 1);
+  // By entry region, and then for the fleet.
+  std::vector<Baselines> baselines(regions + 1);
   double rate = 0;
   for (const Bid& bid : bids) {
     rate += bid.rate;
@@ -308,7 +325,7 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
 
 std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supply& supply,
                                             std::span<const Bid> bids) {
-  ByScorer work{};
+  Baselines work{};
   double rate = 0;
   for (const Bid& bid : bids) {
     rate += bid.rate;
@@ -408,8 +425,10 @@ void AddResponse(const Supply& supply, const Division& division, double usual_pr
   }
   for (size_t budget = 0; budget <= fleet; ++budget) {
     if (totals[budget] == 0) continue;
-    for (size_t cell = 0; cell < matrix.size(); ++cell) {
-      matrix[cell] -= pulls[budget][cell / sellers] * pulls[budget][cell % sellers] / totals[budget];
+    for (size_t row = 0; row < sellers; ++row) {
+      const double part = pulls[budget][row] / totals[budget];
+      for (size_t column = 0; part != 0 && column < sellers; ++column)
+        matrix[row * sellers + column] -= part * pulls[budget][column];
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "tariff/control/sellers.h"
 #include "tariff/control/sighting.h"
 #include "tariff/policy/confirmation.h"
 #include "tariff/policy/former_budgets.h"

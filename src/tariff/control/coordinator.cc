@@ -236,7 +236,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   LostVersion lost_;
   Colleagues colleagues_{*this};
   DemandTracker demand_;
-  Planner planner_;
+  Planner planner_{config_.learning};
   EndedDrains drains_;
   ReportBatch unshared_;
   wire::Control only_planner_has_;
@@ -331,7 +331,7 @@ void MeshCoordinator::OnRelayed(Time now, wire::Control& batch) {
   }
   for (wire::GatewayReport& report : *batch.mutable_gateways()) OnGatewayReport(now, report);
   if (!snapshot()) return;
-  for (const auto& part : batch.demand()) unshared_.Sum(*snapshot(), part.region(), part.demand());
+  for (const auto& part : batch.demand()) unshared_.Sum(*snapshot(), part);
 }
 
 void MeshCoordinator::OnGatewayReport(Time now, wire::GatewayReport& report) {
@@ -348,7 +348,7 @@ void MeshCoordinator::OnColleagueMessage(Time now, const Peer& peer, wire::Messa
   for (const wire::GatewayReport& report : control.gateways()) File(now, report);
   for (const std::string& report : control.cells()) FileEncoded(now, report);
   if (!snapshot()) return;
-  for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part.region(), part.demand());
+  for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part);
 }
 
 bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
@@ -518,7 +518,7 @@ void MeshCoordinator::Share(Time now, Audience audience) {
   }
   wire::Message message;
   wire::Control& control = *message.mutable_control() = unshared_.Take();
-  for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part.region(), part.demand());
+  for (const auto& part : control.demand()) demand_.AddCurves(*snapshot(), part);
   google::protobuf::RepeatedPtrField<wire::Control::RegionDemand> sums;
   sums.Swap(control.mutable_demand());
   const std::string planner = HearsPlanner(now) ? snapshot()->plan().planner() : "";
@@ -585,7 +585,7 @@ std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hea
   const Duration period = hearing.peers < hearing.all_peers ? Election::kSignOfLife : Planner::kPeriod;
   const bool due = now - published_at_ >= period || election_.challenged();
   std::optional<wire::State> next =
-      planner_.Replan(now, *snapshot(), reports_, demand_, due, leasing_.Stranded(now));
+      planner_.Replan(now, snapshot(), reports_, demand_, due, leasing_.Stranded(now));
   if (auto counts = reports_.RecountGateways(*snapshot(), now - kReportLife)) {
     if (!next) next = NextVersion();
     *next->mutable_gateway_counts() = *std::move(counts);

@@ -25,7 +25,7 @@ struct CoordinatorConfig {
   // Becomes the fleet's identity if the store has none. Not 0, and random wherever two fleets could meet.
   uint64_t new_fleet = 1;
   uint64_t seed = 0;
-  // How the learner's rounds run. A daemon gives them a thread.
+  // How the learner's rounds and the planner's large solutions run. A daemon gives them threads.
   std::launch learning = std::launch::deferred;
 };
 

@@ -1,13 +1,13 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <vector>
 
 #include "tariff/control/rate_filter.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/supply_and_demand.h"
+#include "tariff/wire/control.pb.h"
 
 namespace tariff {
 
@@ -16,7 +16,7 @@ namespace tariff {
 class DemandTracker {
  public:
   // Curves that one region's cells reported. Several coordinators may pass on the same ones.
-  void AddCurves(const Snapshot& snapshot, const std::string& region, const wire::Demand& demand);
+  void AddCurves(const Snapshot& snapshot, const wire::Control::RegionDemand& demand);
   // Called a few times a second.
   void Update(Time now, const Snapshot& snapshot, const ReportBook& reports);
 
@@ -27,7 +27,7 @@ class DemandTracker {
   std::vector<double> Rates() const;
   // Their mean `DemandKey::level`.
   std::vector<double> MeanLevels() const;
-  // In order of key.
+  // In order of product and key. The products that take the most lane time have fine segments.
   std::vector<Bid> Bids(const Snapshot& snapshot) const;
 
  private:
@@ -47,15 +47,34 @@ class DemandTracker {
     Mean kept;
   };
 
-  void Fade(double seconds);
+  // One product's demand. Its lists are by region unless they say otherwise.
+  struct Product {
+    std::vector<Served> served;
+    std::vector<Levels> levels;
+    std::vector<RateFilter> filters;
+    std::vector<double> rates;  // by source
+    // The time in which the curves fade.
+    double curve_seconds = 0;
+    // What the reports of one Update say.
+    std::vector<double> counted;  // by source
+    std::vector<RateFilter::Reading> readings;
+
+    void Fade(double seconds);
+    // Each region's weight is at least its `least`.
+    void Filter(double seconds, const std::vector<double>& least);
+    void AddBids(const Catalog& catalog, int place, bool coarse, std::vector<Bid>& bids) const;
+  };
+
+  void Count(const wire::CellReport& report, int region, double seconds,
+             std::vector<RateFilter::Reading>& readings);
+  // By product.
+  std::vector<bool> ChooseCoarse(const Snapshot& snapshot) const;
 
   std::vector<std::string> regions_;
-  std::vector<Served> served_;
-  std::vector<Levels> levels_;
+  std::vector<PipelinePtr> pipelines_;
+  ByProduct<Product> products_;
+  // Of all products together, which show a jump that each alone is too small to tell from chance.
   std::vector<RateFilter> filters_;
-  std::map<uint32_t, double> rates_;  // by source
-  // The time in which the curves fade.
-  double curve_seconds_ = 0;
   Time updated_at_ = kLongAgo;
 };
 

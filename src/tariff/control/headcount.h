@@ -21,12 +21,9 @@ struct Headcount {
   std::vector<double> Capacities(const std::vector<double>& allowances) const;
 };
 
-// Counts the hosts that matchers report, whatever the policy expects. `stranded` may have no regions. A class
+// Counts the hosts that matchers report, whatever the policy expects. `stranded` may have no regions. A pool
 // can be closed only while the fleet is `busy`.
 Headcount CountHeads(Time now, const Snapshot& snapshot, const ReportBook& reports,
                      const LaneTotals& stranded, bool busy);
-
-// Adds lanes to a seller. `pool` is their report, or null if there is none in the snapshot's layout.
-void AddLanes(const Snapshot& snapshot, const wire::CellReport::Pool* pool, double lanes, Seller& seller);
 
 }  // namespace tariff

@@ -3,53 +3,73 @@
 #include <algorithm>
 #include <bit>
 
-#include "tariff/policy/callers_deadline.h"
+#include "tariff/control/distances.h"
 #include "tariff/policy/reach.h"
 
 namespace tariff {
 namespace {
 
-// The share of its time at a host that a request can spend on the lanes. The rest is spent waiting.
-constexpr double kUsable = 0.75;
 // A segment's requests differ, so a step's worth per cost is spread evenly this far around its mean.
 constexpr double kSpread = 0.25;
+// A coarse bid is offered only so many of the nearest regions that have its product.
+constexpr int kNearestRegions = 4;
+
+struct Holder {
+  int seller = 0;
+  const Wares* wares = nullptr;
+  double lanes_of_host = 0;
+};
 
 }  // namespace
 
-Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids) {
-  const Catalog& catalog = snapshot.catalog();
-  const double deadline_ms = snapshot.policy().deadline_ms();
-  const int regions = snapshot.policy().regions_size();
-  std::vector<double> round_trips_ms;
-  round_trips_ms.reserve(static_cast<size_t>(regions) * regions);
-  for (int pair = 0; pair < regions * regions; ++pair) {
-    round_trips_ms.push_back(Millis(snapshot.RoundTrip(pair / regions, pair % regions)));
-  }
+void CostsOf(const Catalog& catalog, const Bid& bid, const Wares& wares, std::span<Compute> costs) {
   std::array<Compute, kMaxScorers> item_costs{};
-  std::array<Compute, kMaxDepths> costs{};
+  for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
+    item_costs[scorer] = {bid.item_cost_us[scorer] * wares.pace[scorer] * 1e-3F};
+  catalog.Costs(item_costs, wares.call, costs);
+}
+
+Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids) {
+  const std::span<const PipelinePtr> pipelines = snapshot.pipelines().all();
+  const Distances distances(snapshot);
+  // By product and region.
+  std::vector holders(pipelines.size(), std::vector<std::vector<Holder>>(snapshot.policy().regions_size()));
+  for (int index = 0; const Seller& seller : sellers) {
+    const double lanes = snapshot.policy().classes(seller.hardware).lanes();
+    for (const Wares& wares : seller.wares)
+      holders[wares.product][seller.region].push_back({index, &wares, lanes});
+    ++index;
+  }
   for (const Bid& bid : bids) {
     first_offers_.push_back(offers_.size());
+    const Pipeline& pipeline = *pipelines[bid.product];
+    const int home = bid.key.entry_region();
     const Duration left = FromMillis(bid.time_left_ms);
-    const Duration deadline = CallersDeadline(snapshot.policy(), bid.key.entry_region(), left);
-    const double reach_ms = Millis(PlannedReach(deadline, left));
-    for (int index = 0; index < std::ssize(sellers); ++index) {
-      const Seller& seller = sellers[index];
-      const bool abroad = seller.region != bid.key.entry_region();
-      const double round_trip_ms =
-          abroad ? round_trips_ms[bid.key.entry_region() * regions + seller.region] : 0;
-      const double left_ms = bid.time_left_ms - round_trip_ms;
-      if (seller.live_lanes == 0 || (abroad && round_trip_ms > reach_ms)) continue;
-      for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
-        item_costs[scorer] = {bid.item_cost_us[scorer] * seller.pace[scorer] * 1e-3F};
+    const Duration reach = PlannedReach(distances.Deadline(home, left), left);
+    int regions = 0;
+    for (const auto& [region, round_trip] : distances.From(home)) {
+      // Gateways go beyond the usual reach for the nearest region that has the product.
+      const bool only_way = regions == 0 && pipelines.size() > 1 && round_trip < left;
+      if ((region != home && round_trip > reach && !only_way) || (bid.coarse && regions == kNearestRegions))
+        break;
+      const double round_trip_ms = Millis(round_trip);
+      for (const Holder& holder : holders[bid.product][region]) {
+        Add(pipeline.catalog(), bid, *holder.wares,
+            kUsableTime * (bid.time_left_ms - round_trip_ms) * holder.lanes_of_host,
+            {holder.seller, round_trip_ms / Millis(pipeline.deadline())});
       }
-      catalog.Costs(item_costs, seller.call, costs);
-      Offer offer{index, round_trip_ms / deadline_ms, costs[kBaseline].amount};
-      AddSteps(catalog.enabled() & ~seller.lacking, bid, costs,
-               kUsable * left_ms * snapshot.policy().classes(seller.hardware).lanes(), offer);
-      offers_.push_back(offer);
+      regions += holders[bid.product][region].empty() ? 0 : 1;
     }
   }
   first_offers_.push_back(offers_.size());
+}
+
+void Offers::Add(const Catalog& catalog, const Bid& bid, const Wares& wares, double longest_ms, Offer offer) {
+  std::array<Compute, kMaxDepths> costs;
+  CostsOf(catalog, bid, wares, costs);
+  offer.baseline_ms = costs[kBaseline].amount;
+  AddSteps(wares.depths, bid, costs, longest_ms, offer);
+  offers_.push_back(offer);
 }
 
 void Offers::AddSteps(DepthSet depths, const Bid& bid, std::span<const Compute> costs, double longest_ms,

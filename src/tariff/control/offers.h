@@ -8,8 +8,14 @@
 
 namespace tariff {
 
-// What each bid could buy from each live seller within its reach: the baseline, and then the steps of the
-// concave hull of the depths that the seller has, and that fit the time left there.
+// The share of its time at a host that a request can spend on the lanes. The rest is spent waiting.
+inline constexpr double kUsableTime = 0.75;
+
+// What each depth of the bid's mean request takes of a seller's lane time.
+void CostsOf(const Catalog& catalog, const Bid& bid, const Wares& wares, std::span<Compute> costs);
+
+// What each bid could buy from each live seller that has its product, within its reach: the baseline, and
+// then the steps of the concave hull of the depths that the seller has, and that fit the time left there.
 class Offers {
  public:
   struct Offer {
@@ -43,6 +49,7 @@ class Offers {
     double cost_ms = 0;
   };
 
+  void Add(const Catalog& catalog, const Bid& bid, const Wares& wares, double longest_ms, Offer offer);
   void AddSteps(DepthSet depths, const Bid& bid, std::span<const Compute> costs, double longest_ms,
                 Offer& offer);
 

@@ -2,7 +2,7 @@
 
 #include <map>
 #include <string>
-#include <utility>
+#include <tuple>
 
 #include "tariff/control/supply_and_demand.h"
 #include "tariff/policy/snapshot.h"
@@ -24,9 +24,10 @@ class PaceMemory {
     Time confirmed_at = kLongAgo;
   };
 
-  // By the names of region and class.
-  std::map<std::pair<std::string, std::string>, Belief> beliefs_;
-  uint64_t layout_ = 0;
+  static void Temper(Time now, const Catalog& catalog, const Belief& before, float kept, Belief& belief);
+
+  // By the names of region and class, the seller's first pool, and the product's layout.
+  std::map<std::tuple<std::string, std::string, PoolKey, uint64_t>, Belief> beliefs_;
   Time tempered_at_ = kLongAgo;
 };
 

@@ -1,10 +1,12 @@
 #include "tariff/control/planner.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
-#include "tariff/control/routes.h"
+#include "tariff/control/sellers.h"
 
 namespace tariff {
 namespace {
@@ -29,15 +31,17 @@ constexpr Duration kFirstCounts = 1000ms;
 constexpr double kRecentSeconds = 4;
 constexpr double kCalmPlans = 3;
 constexpr double kInputMoved = 0.04;
-constexpr double kPriceMoved = 0.2;
+constexpr Duration kModelsGap = std::chrono::seconds(10);
+// More take over 50 ms, for which leases and operators should not wait.
+constexpr size_t kMostBidsAtOnce = 4096;
 
-std::vector<double> InputsOf(const Headcount& census, const DemandTracker& demand) {
+std::vector<double> InputsOf(const Snapshot& snapshot, const Headcount& census, const DemandTracker& demand) {
   std::vector<double> inputs = demand.Rates();
   // Levels are noisier than rates, so they count as moved at about a sixth more worth.
   for (const double level : demand.MeanLevels()) inputs.push_back(std::exp2(level / 8));
   for (const Seller& seller : census.supply.sellers) {
     inputs.push_back(seller.live_lanes);
-    inputs.push_back(seller.pace[0]);
+    inputs.push_back(Slowness(snapshot, seller));
   }
   for (const Lot& lot : census.supply.lots) inputs.push_back(lot.charged_lanes * lot.most);
   inputs.insert(inputs.end(), census.inputs.begin(), census.inputs.end());
@@ -46,71 +50,17 @@ std::vector<double> InputsOf(const Headcount& census, const DemandTracker& deman
   return inputs;
 }
 
-// Returns whether any moved far.
-bool SetPrices(const Supply& supply, const Equilibrium& equilibrium, double reluctance, wire::Plan& plan) {
-  bool moved = false;
-  std::vector<double> worth(plan.regions_size() + 1);
-  std::vector<double> lanes(plan.regions_size() + 1);
-  for (size_t index = 0; index < supply.sellers.size(); ++index) {
-    const Seller& seller = supply.sellers[index];
-    if (seller.live_lanes == 0) continue;
-    const double price = equilibrium.prices[index];
-    const double old = plan.regions(seller.region).class_prices(seller.hardware);
-    moved = moved || old == 0 ||
-            std::abs(price - old) >
-                kPriceMoved * reluctance * std::min(price, old) + equilibrium.negligible_price;
-    plan.mutable_regions(seller.region)->set_class_prices(seller.hardware, price);
-    for (const int scope : {seller.region, plan.regions_size()}) {
-      worth[scope] += price * seller.live_lanes;
-      lanes[scope] += seller.live_lanes;
-    }
-  }
-  // What one more lane-millisecond of the budget would buy or, if there is no room for more, of the hosts.
-  const auto price_of = [&](int scope, double of_budget) {
-    return of_budget > 0 ? of_budget : worth[scope] / lanes[scope];
-  };
-  const Division& division = equilibrium.division;
-  for (int region = 0; region < plan.regions_size(); ++region) {
-    if (lanes[region] == 0) continue;
-    plan.mutable_regions(region)->set_price(price_of(region, division.region_prices[region]));
-  }
-  plan.set_fleet_price(price_of(plan.regions_size(), division.fleet_price));
-  return moved;
+wire::State After(const Snapshot& snapshot) {
+  wire::State next = snapshot.state();
+  next.set_version(next.version() + 1);
+  return next;
 }
 
-// What an operator's cut needs to know.
-void NoteBaselines(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids,
-                   wire::Plan& plan) {
-  for (wire::Plan::Region& region : *plan.mutable_regions()) {
-    region.clear_demand();
-    region.mutable_baseline_yields()->Resize(snapshot.policy().classes_size(), 0);
-  }
-  for (const Bid& bid : bids) {
-    wire::Plan::Region& region = *plan.mutable_regions(bid.key.entry_region());
-    region.set_demand(region.demand() + bid.rate);
-  }
-  for (int index = 0; const Duration left : TimesLeft(bids, plan.regions_size()))
-    plan.mutable_regions(index++)->set_time_left_ms(Millis(left));
-  const std::vector<BaselineSource> sources = BaselineSources(snapshot, supply, bids);
-  for (size_t index = 0; index < sources.size(); ++index) {
-    plan.mutable_regions(sources[index].region)
-        ->set_baseline_yields(supply.sellers[index].hardware, sources[index].yield);
-  }
-}
-
-// Returns whether a region was lost or regained, or its budget stranded or freed.
-bool SetRegions(const Headcount& census, const std::vector<double>& capacities,
-                std::vector<wire::Routes> routes, wire::Plan& plan) {
-  bool changed = false;
-  for (int index = 0; index < plan.regions_size(); ++index) {
-    wire::Plan::Region& region = *plan.mutable_regions(index);
-    changed = changed || region.lost() != (capacities[index] == 0) || !region.has_routes() ||
-              (region.stranded() > 0) != (census.stranded[index] > 0);
-    region.set_lost(capacities[index] == 0);
-    region.set_stranded(census.stranded[index]);
-    *region.mutable_routes() = std::move(routes[index]);
-  }
-  return changed;
+// A draft names products by their ids, so that teams' edits, however many, cannot keep every one from use.
+bool DiffersOnlyInProducts(const wire::Policy& one, const wire::Policy& other) {
+  google::protobuf::util::MessageDifferencer differencer;
+  differencer.IgnoreField(wire::Policy::descriptor()->FindFieldByNumber(wire::Policy::kProductsFieldNumber));
+  return differencer.Compare(one, other);
 }
 
 }  // namespace
@@ -119,13 +69,17 @@ double Planner::RecentPlans(Time now) const {
   return recent_plans_ * std::exp(-Seconds(now - planned_at_) / kRecentSeconds);
 }
 
+double Planner::Reluctance(Time now) const { return std::max(1.0, RecentPlans(now) - kCalmPlans); }
+
 bool Planner::HasMoved(const std::vector<double>& inputs) const {
   return !std::ranges::equal(
       inputs, inputs_, [](double a, double b) { return std::abs(a - b) <= kInputMoved * std::max(a, b); });
 }
 
-std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
+std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version, const ReportBook& reports,
                                            DemandTracker& demand, bool due, const LaneTotals& stranded) {
+  const Snapshot& snapshot = *version;
+  if (drafting_) return Collect(now, snapshot, due);
   if (std::exchange(leased_, snapshot.leased()) != snapshot.leased())
     budgeting_ = snapshot.leased() ? MakeLeasedBudgeting() : MakeCellBudgeting();
   demand.Follow(snapshot);
@@ -145,42 +99,47 @@ std::optional<wire::State> Planner::Replan(Time now, const Snapshot& snapshot, c
   paces_.Temper(now, snapshot, census.supply);
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
-  std::vector<double> inputs = InputsOf(census, demand);
+  std::vector<double> inputs = InputsOf(snapshot, census, demand);
   const Duration gap = snapshot.version() == version_ ? kLongestGap : kStepGap;
   if (!urgent && !census.pressing && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
   inputs_ = std::move(inputs);
   version_ = snapshot.version();
   solved_at_ = now;
 
-  wire::State next = snapshot.state();
-  next.set_version(next.version() + 1);
-  *next.mutable_plan() = std::move(plan);
-  const Supply& supply = census.supply;
-  const std::vector<Bid> bids = demand.Bids(snapshot);
+  std::vector<Bid> bids = demand.Bids(snapshot);
   SetMinimums(snapshot, bids, census.supply);
   KeepProbes(snapshot, census.supply);
-  bool changed = false;
-  const double reluctance = std::max(1.0, RecentPlans(now) - kCalmPlans);
-  std::vector<double> allowances;
-  std::vector<wire::Routes> routes;
-  if (bids.empty() ||
-      std::ranges::none_of(supply.sellers, [](const Seller& s) { return s.live_lanes > 0; })) {
-    allowances = Divide(supply, std::vector<double>(supply.sellers.size()), 1).allowances;
-    routes = PlainRoutes(snapshot, census.Capacities(allowances), census.heard);
-  } else {
-    ++solves_;
-    const Equilibrium equilibrium = Solve(snapshot, supply, bids);
-    allowances = equilibrium.division.allowances;
-    NoteBaselines(snapshot, supply, bids, *next.mutable_plan());
-    RouteStep step =
-        StepRoutes(snapshot, bids, equilibrium, census.Capacities(allowances), census.heard, reluctance);
-    routes = std::move(step.routes);
-    changed = SetPrices(supply, equilibrium, reluctance, *next.mutable_plan()) || step.needed || changed;
+  const bool seeks_models = census.supply.loads_settled && now - sought_models_at_ >= kModelsGap;
+  if (seeks_models) sought_models_at_ = now;
+  // A ledger of cells is reviewed and allotted in one version.
+  if (bids.size() <= kMostBidsAtOnce || !snapshot.leased())
+    return Conclude(now, snapshot, std::move(plan),
+                    MakeDraft(snapshot, census, bids, Reluctance(now), seeks_models), due);
+  auto draft = [version, census, bids = std::move(bids), reluctance = Reluctance(now), seeks_models] {
+    return MakeDraft(*version, census, bids, reluctance, seeks_models);
+  };
+  drafting_ = {std::async(launch_, std::move(draft)), version, now};
+  return Collect(now, snapshot, due);
+}
+
+std::optional<wire::State> Planner::Collect(Time now, const Snapshot& snapshot, bool due) {
+  // After a break, another may have planned meanwhile.
+  if (now - std::exchange(drafting_->asked_at, now) > kLongestGap) drafting_->basis = nullptr;
+  if (drafting_->draft.wait_for(Duration::zero()) != std::future_status::timeout) {
+    Drafting done = *std::exchange(drafting_, std::nullopt);
+    if (done.basis && DiffersOnlyInProducts(done.basis->policy(), snapshot.policy()))
+      return Conclude(now, snapshot, snapshot.plan(), done.draft.get(), due);
   }
-  changed =
-      SetRegions(census, census.Capacities(allowances), std::move(routes), *next.mutable_plan()) || changed;
-  changed = budgeting_->Allot(now, allowances, reluctance, next) || changed;
-  if (!changed && !due) return std::nullopt;
+  return due ? std::optional(After(snapshot)) : std::nullopt;
+}
+
+std::optional<wire::State> Planner::Conclude(Time now, const Snapshot& snapshot, wire::Plan plan, Draft draft,
+                                             bool due) {
+  solves_ += draft.evaluations > 0 ? 1 : 0;
+  wire::State next = After(snapshot);
+  draft.MoveTo(*next.mutable_plan() = std::move(plan));
+  if (!budgeting_->Allot(now, draft.allowances, Reluctance(now), next) && !draft.changed && !due)
+    return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;
   planned_at_ = now;
   return next;

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <future>
 #include <memory>
 #include <optional>
 #include <vector>
 
 #include "tariff/control/budgeting.h"
 #include "tariff/control/demand_tracker.h"
+#include "tariff/control/draft.h"
 #include "tariff/control/pace_memory.h"
 #include "tariff/control/solver.h"
 
@@ -18,17 +20,34 @@ class Planner {
   // A plan is published at least this often.
   static constexpr Duration kPeriod = std::chrono::minutes(2);
 
-  // The version after `snapshot`, if the plan should change or one is `due`. Called a few times a second;
+  // `launch` says how large solutions run. On a thread, one is returned by a later call.
+  explicit Planner(std::launch launch = std::launch::deferred) : launch_(launch) {}
+
+  // The one after `version`, if the plan should change or one is `due`. Called a few times a second;
   // it solves only when its inputs have moved. `stranded` is what silent matchers hold of the caps.
-  std::optional<wire::State> Replan(Time now, const Snapshot& snapshot, const ReportBook& reports,
+  std::optional<wire::State> Replan(Time now, const SnapshotPtr& version, const ReportBook& reports,
                                     DemandTracker& demand, bool due, const LaneTotals& stranded = {});
 
   uint64_t solves() const { return solves_; }
 
  private:
+  // While there is one, `budgeting_` keeps the count that it is for.
+  struct Drafting {
+    std::future<Draft> draft;
+    // Null once it is too old to use.
+    SnapshotPtr basis;
+    Time asked_at;
+  };
+
+  std::optional<wire::State> Collect(Time now, const Snapshot& snapshot, bool due);
+  std::optional<wire::State> Conclude(Time now, const Snapshot& snapshot, wire::Plan plan, Draft draft,
+                                      bool due);
+  double Reluctance(Time now) const;
   bool HasMoved(const std::vector<double>& inputs) const;
   double RecentPlans(Time now) const;
 
+  std::launch launch_;
+  std::optional<Drafting> drafting_;
   PaceMemory paces_;
   std::optional<bool> leased_;
   std::unique_ptr<Budgeting> budgeting_;
@@ -37,6 +56,7 @@ class Planner {
   Version version_{};
   Time solved_at_ = kLongAgo;
   Time counted_at_ = kLongAgo;
+  Time sought_models_at_ = kLongAgo;
   Time busy_since_ = kNever;
   // A fading count, as of the last plan.
   double recent_plans_ = 0;

@@ -15,21 +15,33 @@ bool ReportBatch::IsUrgent(const wire::CellReport& report) {
 }
 
 void ReportBatch::Sum(const Snapshot* snapshot, wire::CellReport& report) {
-  if (report.demand().keys().empty()) return;
   if (const std::optional<int> cell = snapshot != nullptr ? snapshot->FindCell(report.cell()) : std::nullopt)
-    Sum(*snapshot, snapshot->policy().cells(*cell).region(), report.demand());
+    Sum(*snapshot, snapshot->policy().cells(*cell).region(), report.products());
   else if (snapshot != nullptr)
-    Sum(*snapshot, report.region(), report.demand());
-  report.mutable_demand()->clear_keys();
-  report.mutable_demand()->clear_rows();
+    Sum(*snapshot, report.region(), report.products());
+  for (wire::ProductReport& product : *report.mutable_products()) {
+    const uint64_t layout = product.demand().layout();
+    product.clear_demand();
+    product.mutable_demand()->set_layout(layout);
+  }
 }
 
-void ReportBatch::Sum(const Snapshot& snapshot, const std::string& region, const wire::Demand& demand) {
+void ReportBatch::Sum(const Snapshot& snapshot, const wire::Control::RegionDemand& demand) {
+  Sum(snapshot, demand.region(), demand.products());
+}
+
+void ReportBatch::Sum(const Snapshot& snapshot, const std::string& region,
+                      const google::protobuf::RepeatedPtrField<wire::ProductReport>& products) {
   if (!snapshot.FindRegion(region)) return;
-  DemandCurves& curves = curves_[region];
-  curves.Follow(snapshot.catalog());
-  curves.FollowRegions(RegionNames(snapshot.policy()));
-  curves.Add(demand);
+  const std::vector<std::string> regions = RegionNames(snapshot.policy());
+  for (const wire::ProductReport& product : products) {
+    const PipelinePtr& pipeline = snapshot.pipelines().WithLayout(product.demand().layout());
+    if (!pipeline || product.demand().keys().empty()) continue;
+    DemandCurves& curves = curves_[region][pipeline->id()];
+    curves.Follow(pipeline->catalog());
+    curves.FollowRegions(regions);
+    curves.Add(product.demand());
+  }
 }
 
 void ReportBatch::AddEncoded(std::string cell_report) {
@@ -41,11 +53,10 @@ void ReportBatch::Add(wire::GatewayReport&& report) {
 }
 
 wire::Control ReportBatch::Take() {
-  for (auto& [region, curves] : curves_) {
-    if (curves.size() == 0) continue;
+  for (auto& [region, products] : std::exchange(curves_, {})) {
     wire::Control::RegionDemand& part = *reports_.add_demand();
     part.set_region(region);
-    curves.MoveTo(*part.mutable_demand());
+    for (auto& [layout, curves] : products) curves.MoveTo(*part.add_products()->mutable_demand());
   }
   return std::exchange(reports_, {});
 }

@@ -17,7 +17,7 @@ class ReportBatch {
 
   // Moves the report's rows of demand into the sums. `snapshot` may be null.
   void Sum(const Snapshot* snapshot, wire::CellReport& report);
-  void Sum(const Snapshot& snapshot, const std::string& region, const wire::Demand& demand);
+  void Sum(const Snapshot& snapshot, const wire::Control::RegionDemand& demand);
   void Add(const wire::CellReport& report) { AddEncoded(SerializeInOrder(report)); }
   void AddEncoded(std::string cell_report);
   void Add(wire::GatewayReport&& report);
@@ -26,8 +26,12 @@ class ReportBatch {
   wire::Control Take();
 
  private:
+  void Sum(const Snapshot& snapshot, const std::string& region,
+           const google::protobuf::RepeatedPtrField<wire::ProductReport>& products);
+
   wire::Control reports_;
-  std::map<std::string, DemandCurves> curves_;
+  // By region and layout.
+  std::map<std::string, std::map<uint64_t, DemandCurves>> curves_;
 };
 
 }  // namespace tariff

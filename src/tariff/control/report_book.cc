@@ -40,7 +40,13 @@ void ReportBook::NoteReport(Time now) {
 
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
   NoteReport(now);
-  if (!report.matcher().empty()) return report.period_us() > 0 && matchers_.Add(now, report);
+  const bool added = report.matcher().empty() ? AddOfCell(now, report)
+                                              : report.period_us() > 0 && matchers_.Add(now, report);
+  if (added) pools_.Add(now, report);
+  return added;
+}
+
+bool ReportBook::AddOfCell(Time now, const wire::CellReport& report) {
   if (report.seat() > 1 || (cells_.size() >= kMaxEntries && !cells_.contains(report.cell()))) return false;
   Entry<wire::CellReport>& entry = cells_[report.cell()][report.seat()];
   const bool recent = now - entry.at < kClockTrusted;

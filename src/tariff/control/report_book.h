@@ -9,6 +9,7 @@
 #include "absl/container/node_hash_map.h"
 #include "tariff/admin/status.h"
 #include "tariff/control/matcher_book.h"
+#include "tariff/control/pool_book.h"
 #include "tariff/wire/report.pb.h"
 
 namespace tariff {
@@ -28,6 +29,7 @@ class ReportBook {
   // Of a fleet without cells: the reports that stand for its hosts and demand now.
   std::vector<const wire::CellReport*> Matchers(Time now) const { return matchers_.Current(now); }
   std::vector<const wire::CellReport*> MissingMatchers(Time now) const { return matchers_.Missing(now); }
+  const PoolBook& pools() const { return pools_; }
   bool MayRun(const std::string& host) const { return matchers_.MayRun(host); }
   int CountMatchers(const Snapshot& snapshot) const {
     return static_cast<int>(matchers_.size()) + 2 * snapshot.policy().cells_size();
@@ -60,10 +62,12 @@ class ReportBook {
     int64_t full_sent_us = 0;
   };
 
+  bool AddOfCell(Time now, const wire::CellReport& report);
   void NoteReport(Time now);
   void DropRetiredGateways(Time now, const wire::Policy::Region& region);
 
   MatcherBook matchers_;
+  PoolBook pools_;
   // By cell, and then by seat.
   absl::node_hash_map<std::string, std::array<Entry<wire::CellReport>, 2>> cells_;
   std::map<std::pair<std::string, std::string>, Entry<wire::GatewayReport>> gateways_;

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "tariff/policy/fleet_size.h"
-#include "tariff/policy/routing.h"
+#include "tariff/policy/planned_routes.h"
 
 namespace tariff {
 namespace {
@@ -29,6 +29,7 @@ constexpr double kImbalance = 0.03;
 constexpr double kRegret = 0.008;
 // About how long the estimates of demand have averaged.
 constexpr double kEvidenceSeconds = 5;
+constexpr double kDeviations = 3;
 
 // Returns false if there is nothing to share.
 bool Normalise(Shares& shares) {
@@ -81,10 +82,13 @@ struct Move {
   Shares to;
 };
 
-Move MoveOf(const Snapshot& snapshot, const Bid& bid, const std::vector<Equilibrium::Trade>& trades) {
+Move MoveOf(const wire::ProductRoutes& routes, const Bid& bid,
+            const std::vector<Equilibrium::Trade>& trades) {
   const int home = bid.key.entry_region();
-  const std::span<const float> planned = SharesOf(snapshot.plan().regions(home).routes(), bid.key.segment());
-  Move move{planned.empty() ? AllTo(home, trades.size()) : Shares(planned.begin(), planned.end()), {}};
+  const std::span<const uint32_t> planned = SharesOf(routes, bid.key);
+  Move move{Shares(planned.begin(), planned.end()), {}};
+  if (!Normalise(move.from)) move.from = AllTo(home, trades.size());
+  move.to.reserve(trades.size());
   for (const Equilibrium::Trade& trade : trades) move.to.push_back(trade.share);
   if (!Normalise(move.to)) move.to = AllTo(home, trades.size());
   // What can no longer be served where it was sent moves at once.
@@ -121,12 +125,29 @@ struct Effect {
   double gain = 0;
 };
 
-Effect EffectOf(std::span<const Bid> bids, const Equilibrium& equilibrium, const std::vector<Move>& moves,
-                size_t regions) {
+// Neighbouring bids, with their trades and moves.
+struct Stretch {
+  std::span<const Bid> bids;
+  std::span<const std::vector<Equilibrium::Trade>> trades;
+  std::span<const Move> moves;
+
+  // Splits off the first bid, and those after it that have the same `key`.
+  template <class Key>
+  Stretch TakeAlike(Key key) {
+    const auto differs = [&](const Bid& bid) { return key(bid) != key(bids.front()); };
+    const size_t count = std::ranges::find_if(bids, differs) - bids.begin();
+    const Stretch taken{bids.first(count), trades.first(count), moves.first(count)};
+    *this = {bids.subspan(count), trades.subspan(count), moves.subspan(count)};
+    return taken;
+  }
+};
+
+Effect EffectOf(const Stretch& stretch, size_t regions) {
+  const auto& [bids, trades, moves] = stretch;
   Effect effect{std::vector<double>(regions), std::vector<double>(regions), std::vector<double>(regions)};
   for (size_t bid = 0; bid < bids.size(); ++bid) {
     for (size_t region = 0; region < regions; ++region) {
-      const Equilibrium::Trade& trade = equilibrium.trades[bid][region];
+      const Equilibrium::Trade& trade = trades[bid][region];
       const double moved = bids[bid].rate * (moves[bid].to[region] - moves[bid].from[region]) / 1000;
       effect.rise[region] += moved * trade.cost_ms;
       effect.inflow[region] += bids[bid].rate * moves[bid].to[region];
@@ -135,6 +156,47 @@ Effect EffectOf(std::span<const Bid> bids, const Equilibrium& equilibrium, const
     }
   }
   return effect;
+}
+
+// What an effect calls for.
+struct Urge {
+  bool needed = false;
+  // The largest share of its capacity that a region must shed.
+  double shed = 0;
+  bool cold = false;
+
+  // Whatever lies within `deviations` of chance is passed over.
+  void Weigh(const Effect& effect, std::span<const double> capacities, double reluctance, double deviations) {
+    for (size_t region = 0; region < capacities.size(); ++region) {
+      if (capacities[region] == 0) continue;
+      const double rise = effect.rise[region] / capacities[region];
+      const double chance = deviations / std::sqrt(1 + effect.inflow[region] * kEvidenceSeconds);
+      if (std::abs(rise) > std::max(kImbalance * reluctance, chance)) needed = true;
+      if (rise < -chance) shed = std::max(shed, -rise);
+      cold = cold || (rise > kCold && effect.present[region] < kCold / 2 * effect.inflow[region]);
+    }
+  }
+  double Stride() const {
+    if (shed > (cold ? kSwamped : kStrained)) return 1;
+    return cold ? kCold : kStride;
+  }
+};
+
+// By product and region: the lanes that can work for it.
+std::vector<std::vector<double>> CapacitiesByProduct(const Snapshot& snapshot, const Supply& supply,
+                                                     const Division& division) {
+  std::vector capacities(snapshot.pipelines().all().size(),
+                         std::vector<double>(snapshot.policy().regions_size()));
+  for (size_t lot = 0; lot < supply.lots.size(); ++lot) {
+    const Seller& seller = supply.sellers[supply.lots[lot].seller];
+    for (const Wares& wares : seller.wares)
+      capacities[wares.product][seller.region] += supply.lots[lot].live_lanes * division.allowances[lot];
+  }
+  return capacities;
+}
+
+double WeightOf(const Bid& bid, const std::vector<Equilibrium::Trade>& trades) {
+  return std::max(bid.rate * std::ranges::max(trades, {}, &Equilibrium::Trade::cost_ms).cost_ms, 1e-12);
 }
 
 // Neighbouring segments that go by the same shares.
@@ -147,9 +209,7 @@ struct Run {
 
 // A segment without shares of its own follows the one before. Most are so rare, or so like that one, that the
 // two can have their mean, which keeps each region's load and makes a version many times smaller.
-std::vector<Run> Merged(std::vector<Run> segments) {
-  double total = 0;
-  for (const Run& segment : segments) total += segment.weight;
+std::vector<Run> Merged(std::vector<Run> segments, double most_misplaced) {
   std::vector<Run> runs;
   double misplaced = 0;
   for (Run& next : segments) {
@@ -158,7 +218,7 @@ std::vector<Run> Merged(std::vector<Run> segments) {
       const double part = next.weight / (run.weight + next.weight);
       for (size_t region = 0; region < run.shares.size(); ++region)
         misplaced += run.weight * part * std::abs(next.shares[region] - run.shares[region]);
-      if (misplaced <= kMostMisplaced * total) {
+      if (misplaced <= most_misplaced) {
         for (size_t region = 0; region < run.shares.size(); ++region)
           run.shares[region] = std::lerp(run.shares[region], next.shares[region], part);
         run.weight += next.weight;
@@ -171,18 +231,23 @@ std::vector<Run> Merged(std::vector<Run> segments) {
   return runs;
 }
 
-// Writes one entry region's shares.
-void WriteSegments(std::span<const Bid> bids, const Equilibrium& equilibrium, const std::vector<Move>& moves,
-                   int home, double stride, bool merges, wire::Routes& routes) {
+void WriteRun(DemandKey first, const Shares& shares, wire::ProductRoutes& routes) {
+  routes.add_keys(first.bits);
+  for (const double share : shares)
+    routes.add_shares(static_cast<uint32_t>(std::lround(share * kWholeShare)));
+}
+
+// Writes the shares of one product's bids from one entry region.
+void WriteSegments(const Stretch& stretch, double stride, double most_misplaced,
+                   wire::ProductRoutes& routes) {
+  const auto& [bids, trades, moves] = stretch;
+  const int home = bids.front().key.entry_region();
   std::vector<Run> segments;
   Shares mean;
   double rate = 0;
   double levels = 0;
   for (size_t bid = 0; bid < bids.size(); ++bid) {
-    if (bids[bid].key.entry_region() != home) continue;
-    const double cost_ms =
-        std::ranges::max(equilibrium.trades[bid], {}, &Equilibrium::Trade::cost_ms).cost_ms;
-    segments.push_back({bids[bid].key.segment(), std::max(bids[bid].rate * cost_ms, 1e-12), moves[bid].from});
+    segments.push_back({bids[bid].key.bits, WeightOf(bids[bid], trades[bid]), moves[bid].from});
     Shares& shares = segments.back().shares;
     mean.resize(shares.size());
     rate += bids[bid].rate;
@@ -194,51 +259,74 @@ void WriteSegments(std::span<const Bid> bids, const Equilibrium& equilibrium, co
     Normalise(shares);
     for (size_t region = 0; region < shares.size(); ++region) mean[region] += bids[bid].rate * shares[region];
   }
-  if (!Normalise(mean)) return;
-  routes.clear_otherwise();
-  if (mean[home] == 1) return;
-  routes.set_mean_level(static_cast<float>(levels / rate));
-  Write(mean, *routes.mutable_otherwise());
-  std::ranges::sort(segments, {}, &Run::first);
-  for (const Run& run : merges ? Merged(std::move(segments)) : segments) {
-    routes.add_segments(run.first);
-    Write(run.shares, *routes.add_by_segment());
-  }
+  if (!Normalise(mean) || mean[home] == 1) return;
+  routes.mutable_mean_levels()->Resize(static_cast<int>(mean.size()), 0);
+  routes.set_mean_levels(home, static_cast<float>(levels / rate - (routes.coarse() ? kCoarseLevelBias : 0)));
+  const std::vector<Run> runs = Merged(std::move(segments), most_misplaced);
+  // A lone run is the mean.
+  for (const Run& run : std::span(runs).first(runs.size() > 1 ? runs.size() : 0))
+    WriteRun({run.first}, run.shares, routes);
+  WriteRun(DemandKey::Of(home, kAnySegment), mean, routes);
 }
 
-// What the requests that enter at `home` would load each region with, under its new `routes`.
-wire::Quantities QuantitiesOf(std::span<const Bid> bids, const Equilibrium& equilibrium,
-                              std::span<const double> capacities, int home, const wire::Routes& routes) {
-  Shares loads(capacities.size());
-  Shares loads_at_home(capacities.size());
-  double turnout = 0;
-  // Stands in for a region that has no users yet.
-  double anyones_load = 0;
-  double anyones_rate = 0;
-  for (size_t bid = 0; bid < bids.size(); ++bid) {
-    const std::vector<Equilibrium::Trade>& trades = equilibrium.trades[bid];
+// What the requests that enter at each region would load the regions with, under the new routes.
+class Loads {
+ public:
+  explicit Loads(std::span<const double> capacities)
+      : capacities_(capacities),
+        entries_(capacities.size(), {Shares(capacities.size()), Shares(capacities.size())}) {}
+
+  void Add(const Bid& bid, const std::vector<Equilibrium::Trade>& trades, std::span<const uint32_t> shares) {
+    const int home = bid.key.entry_region();
     const auto load_in = [&](int region) {
-      return capacities[region] > 0 ? bids[bid].rate * trades[region].cost_ms / 1000 / capacities[region] : 0;
+      return capacities_[region] > 0 ? bid.rate * trades[region].cost_ms / 1000 / capacities_[region] : 0;
     };
-    anyones_load += load_in(home);
-    anyones_rate += trades[home].reachable ? bids[bid].rate : 0;
-    if (bids[bid].key.entry_region() != home) continue;
-    const std::span<const float> shares = SharesOf(routes, bids[bid].key.segment());
-    for (int region = 0; region < std::ssize(capacities); ++region) {
-      const double share = shares.empty() ? static_cast<double>(region == home) : shares[region];
-      loads[region] += share * load_in(region);
-      loads_at_home[region] += share * load_in(home);
-      if (region == home) turnout += share * bids[bid].rate;
+    const double load_at_home = load_in(home);
+    for (int region = 0; region < std::ssize(capacities_); ++region) {
+      const double load = load_in(region);
+      entries_[region].anyones_load += load;
+      entries_[region].anyones_rate += trades[region].reachable ? bid.rate : 0;
+      const double share =
+          shares.empty() ? static_cast<double>(region == home) : shares[region] / kWholeShare;
+      entries_[home].loads[region] += share * load;
+      entries_[home].loads_at_home[region] += share * load_at_home;
+      if (region == home) entries_[home].turnout += share * bid.rate;
     }
   }
-  wire::Quantities quantities;
-  for (const double load : loads) quantities.add_loads(static_cast<float>(load));
-  for (const double load : loads_at_home) quantities.add_loads_at_home(static_cast<float>(load));
-  quantities.set_turnout(static_cast<float>(turnout));
-  quantities.set_load_of_one(
-      static_cast<float>(turnout >= 1 ? loads[home] / turnout : anyones_load / std::max(anyones_rate, 1.0)));
-  quantities.set_capacity(static_cast<float>(equilibrium.capacities[home]));
-  return quantities;
+
+  void Write(int home, wire::Quantities& quantities) const {
+    const Entry& entry = entries_[home];
+    for (const double load : entry.loads) quantities.add_loads(static_cast<float>(load));
+    for (const double load : entry.loads_at_home) quantities.add_loads_at_home(static_cast<float>(load));
+    quantities.set_turnout(static_cast<float>(entry.turnout));
+    quantities.set_load_of_one(
+        static_cast<float>(entry.turnout >= 1 ? entry.loads[home] / entry.turnout
+                                              : entry.anyones_load / std::max(entry.anyones_rate, 1.0)));
+  }
+
+ private:
+  struct Entry {
+    Shares loads;
+    Shares loads_at_home;
+    double turnout = 0;
+    // Stands in for a region that has no users yet.
+    double anyones_load = 0;
+    double anyones_rate = 0;
+  };
+
+  std::span<const double> capacities_;
+  std::vector<Entry> entries_;
+};
+
+// By entry region: the weight that a run may misplace. Only a small version can afford to merge nothing that
+// differs.
+std::vector<double> MostMisplaced(const Snapshot& snapshot, const Stretch& all) {
+  std::vector<double> most(snapshot.policy().regions_size());
+  const auto products = static_cast<double>(snapshot.pipelines().all().size());
+  if (!IsWide(snapshot.policy()) && products == 1) return most;
+  for (size_t bid = 0; bid < all.bids.size(); ++bid)
+    most[all.bids[bid].key.entry_region()] += kMostMisplaced * WeightOf(all.bids[bid], all.trades[bid]);
+  return most;
 }
 
 }  // namespace
@@ -256,37 +344,55 @@ std::vector<wire::Routes> PlainRoutes(const Snapshot& snapshot, std::span<const 
   return routes;
 }
 
-RouteStep StepRoutes(const Snapshot& snapshot, std::span<const Bid> bids, const Equilibrium& equilibrium,
-                     std::span<const double> capacities, const std::vector<bool>& heard, double reluctance) {
+RouteStep StepRoutes(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> bids,
+                     const Equilibrium& equilibrium, std::span<const double> capacities,
+                     const std::vector<bool>& heard, double reluctance) {
+  const std::span<const PipelinePtr> pipelines = snapshot.pipelines().all();
+  const PlannedRoutes planned(snapshot);
   std::vector<Move> moves;
+  moves.reserve(bids.size());
   for (size_t bid = 0; bid < bids.size(); ++bid) {
-    Move& move = moves.emplace_back(MoveOf(snapshot, bids[bid], equilibrium.trades[bid]));
+    Move& move = moves.emplace_back(
+        MoveOf(planned.Of(pipelines[bids[bid].product]->product()), bids[bid], equilibrium.trades[bid]));
     if (!heard[bids[bid].key.entry_region()]) move.from = move.to;
   }
   CapAbroad(snapshot, bids, capacities, &Move::from, moves);
   CapAbroad(snapshot, bids, capacities, &Move::to, moves);
 
   RouteStep step{PlainRoutes(snapshot, capacities, heard)};
-  const Effect effect = EffectOf(bids, equilibrium, moves, capacities.size());
-  double shed = 0;
-  bool cold = false;
-  for (size_t region = 0; region < capacities.size(); ++region) {
-    if (capacities[region] == 0) continue;
-    const double rise = effect.rise[region] / capacities[region];
-    const double noise = 1 / std::sqrt(1 + effect.inflow[region] * kEvidenceSeconds);
-    if (std::abs(rise) > std::max(kImbalance * reluctance, 3 * noise)) step.needed = true;
-    if (rise < -3 * noise) shed = std::max(shed, -rise);
-    cold = cold || (rise > kCold && effect.present[region] < kCold / 2 * effect.inflow[region]);
+  Stretch rest{bids, equilibrium.trades, moves};
+  const Effect effect = EffectOf(rest, capacities.size());
+  Urge of_all;
+  of_all.Weigh(effect, capacities, reluctance, kDeviations);
+  step.needed = effect.gain > kRegret * reluctance * equilibrium.turnover;
+  // So that chance passes for news in any of the products as seldom as it would in one.
+  const double deviations =
+      std::sqrt(kDeviations * kDeviations + 2 * std::log(static_cast<double>(pipelines.size())));
+  const auto own_capacities = CapacitiesByProduct(snapshot, supply, equilibrium.division);
+  const std::vector<double> most_misplaced = MostMisplaced(snapshot, rest);
+  Loads loads(capacities);
+  while (!rest.bids.empty()) {
+    const Stretch own = rest.TakeAlike([](const Bid& bid) { return bid.product; });
+    const int product = own.bids.front().product;
+    Urge urge = of_all;
+    urge.Weigh(EffectOf(own, capacities.size()), own_capacities[product], reluctance, deviations);
+    step.needed = step.needed || urge.needed;
+    wire::ProductRoutes& routes = step.products.emplace_back();
+    routes.set_product(static_cast<uint64_t>(pipelines[product]->product()));
+    routes.set_layout(pipelines[product]->id());
+    routes.set_coarse(own.bids.front().coarse);
+    for (Stretch unwritten = own; !unwritten.bids.empty();) {
+      const int home = unwritten.bids.front().key.entry_region();
+      const Stretch entering = unwritten.TakeAlike([](const Bid& bid) { return bid.key.entry_region(); });
+      if (heard[home]) WriteSegments(entering, urge.Stride(), most_misplaced[home], routes);
+    }
+    for (size_t bid = 0; bid < own.bids.size(); ++bid)
+      loads.Add(own.bids[bid], own.trades[bid], SharesOf(routes, own.bids[bid].key));
   }
-  double stride = cold ? kCold : kStride;
-  if (shed > (cold ? kSwamped : kStrained)) stride = 1;
-  if (effect.gain > kRegret * reluctance * equilibrium.turnover) step.needed = true;
   for (int home = 0; home < std::ssize(capacities); ++home) {
-    if (!heard[home]) continue;
-    wire::Routes& routes = step.routes[home];
-    WriteSegments(bids, equilibrium, moves, home, stride, IsWide(snapshot.policy()), routes);
-    if (capacities[home] > 0)
-      *routes.mutable_quantities() = QuantitiesOf(bids, equilibrium, capacities, home, routes);
+    if (!heard[home] || capacities[home] == 0) continue;
+    loads.Write(home, *step.routes[home].mutable_quantities());
+    step.routes[home].mutable_quantities()->set_capacity(static_cast<float>(equilibrium.capacities[home]));
   }
   return step;
 }

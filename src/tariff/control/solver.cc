@@ -6,7 +6,8 @@
 #include <cmath>
 
 #include "tariff/control/offers.h"
-#include "tariff/policy/routing.h"
+#include "tariff/control/sellers.h"
+#include "tariff/policy/planned_routes.h"
 
 namespace tariff {
 namespace {
@@ -76,7 +77,9 @@ class Dual {
   Offers offers_;
   Vector lanes_;
   Vector lowest_;
+  // The highest and the lowest of the products' top prices.
   double top_price_ = 1;
+  double least_top_price_ = 1;
   double middle_price_ = 1;
   double usual_price_ = 1;
   double softness_ = kSoftness;
@@ -99,17 +102,22 @@ Dual::Dual(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> 
   std::vector<double> region_lanes(snapshot.policy().regions_size());
   for (int index = 0; index < lanes_.size(); ++index) {
     const Seller& seller = supply.sellers[index];
-    region_lanes[seller.region] += seller.live_lanes;
     lanes_[index] = std::max(seller.live_lanes * snapshot.policy().host_budget(), 1e-9);
-    lowest_[index] = std::max(seller.floor, kLowest * top_price_);
+    lowest_[index] = std::max(seller.floor, kLowest * least_top_price_);
   }
+  const PlannedRoutes planned(snapshot);
   for (size_t bid = 0; bid < bids.size(); ++bid) {
     const int home = bids[bid].key.entry_region();
-    const std::span<const float> before =
-        SharesOf(snapshot.plan().regions(home).routes(), bids[bid].key.segment());
+    const std::span<const uint32_t> before =
+        SharesOf(planned.Of(snapshot.pipelines().all()[bids[bid].product]->product()), bids[bid].key);
+    std::ranges::fill(region_lanes, 0);
+    for (const Offers::Offer& offer : offers_.For(bid))
+      region_lanes[supply.sellers[offer.seller].region] += supply.sellers[offer.seller].live_lanes;
+    leanings_[bid].reserve(offers_.For(bid).size());
     for (const Offers::Offer& offer : offers_.For(bid)) {
       const Seller& seller = supply.sellers[offer.seller];
-      const double share = seller.region < std::ssize(before) ? before[seller.region] : seller.region == home;
+      const double share =
+          before.empty() ? static_cast<double>(seller.region == home) : before[seller.region] / kWholeShare;
       const double weight = (share + kUnused) * seller.live_lanes / region_lanes[seller.region];
       leanings_[bid].push_back(kSoftness * std::log(weight) - Toll(bid, offer));
     }
@@ -122,29 +130,41 @@ double Dual::Toll(size_t bid, const Offers::Offer& offer) const {
 }
 
 void Dual::FindTopPrice() {
-  std::vector<std::pair<double, double>> tops;
-  double total = 0;
+  // Prices, each with a rate.
+  using Tops = std::vector<std::pair<double, double>>;
+  const auto quantile = [](Tops& tops, double share) {
+    std::ranges::sort(tops);
+    double left = 0;
+    for (const auto& [top, rate] : tops) left += share * rate;
+    for (const auto& [top, rate] : tops) {
+      left -= rate;
+      if (left < 0) return top;
+    }
+    return tops.back().first;
+  };
+  Tops all;
+  std::vector<Tops> by_product(snapshot_.pipelines().all().size());
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     double top = 0;
     for (const Offers::Offer& offer : offers_.For(bid)) top = std::max(top, offers_.TopPrice(offer));
-    if (top == 0) continue;
-    tops.emplace_back(top, bids_[bid].rate);
-    total += bids_[bid].rate;
+    if (top > 0) by_product[bids_[bid].product].push_back(all.emplace_back(top, bids_[bid].rate));
   }
-  std::ranges::sort(tops);
-  double below = 0;
-  for (const auto& [top, rate] : tops) {
-    if (below <= 0.5 * total) middle_price_ = top;
-    if (below <= 0.995 * total) top_price_ = top;
-    below += rate;
+  if (all.empty()) return;
+  middle_price_ = quantile(all, 0.5);
+  top_price_ = 0;
+  least_top_price_ = all.back().first;
+  for (Tops& tops : by_product) {
+    if (tops.empty()) continue;
+    const double top = quantile(tops, 0.995);
+    top_price_ = std::max(top_price_, top);
+    least_top_price_ = std::min(least_top_price_, top);
   }
 }
 
 Vector Dual::FirstPrices() const {
   Vector prices(lanes_.size());
   for (int index = 0; index < prices.size(); ++index) {
-    const Seller& seller = supply_.sellers[index];
-    const double published = snapshot_.plan().regions(seller.region).class_prices(seller.hardware);
+    const double published = PlannedPrice(snapshot_, supply_.sellers[index]);
     prices[index] =
         std::max(lowest_[index], std::min(published > 0 ? published : middle_price_ / 4, top_price_));
   }
@@ -154,6 +174,15 @@ Vector Dual::FirstPrices() const {
 void Dual::Calibrate(const Vector& prices, double softness) {
   softness_ = softness;
   usual_price_ = MeanPrice(prices);
+  // A product whose hosts are scarce has more at stake.
+  std::vector<double> worth(snapshot_.pipelines().all().size());
+  std::vector<double> lanes(worth.size(), 1e-18);
+  for (int seller = 0; seller < prices.size(); ++seller) {
+    for (const Wares& wares : supply_.sellers[seller].wares) {
+      worth[wares.product] += prices[seller] * lanes_[seller];
+      lanes[wares.product] += lanes_[seller];
+    }
+  }
   double paid = 0;
   double rate = 0;
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
@@ -161,7 +190,9 @@ void Dual::Calibrate(const Vector& prices, double softness) {
     for (const Offers::Offer& offer : offers_.For(bid)) {
       cost_ms += offers_.Buy(offer, prices[offer.seller]).cost_ms;
     }
-    stakes_[bid] = usual_price_ * cost_ms / static_cast<double>(std::max<size_t>(offers_.For(bid).size(), 1));
+    const int product = bids_[bid].product;
+    const double price = std::max(worth[product] / lanes[product], kNegligible * middle_price_);
+    stakes_[bid] = price * cost_ms / static_cast<double>(std::max<size_t>(offers_.For(bid).size(), 1));
     paid += bids_[bid].rate * stakes_[bid];
     rate += bids_[bid].rate;
   }
@@ -256,13 +287,15 @@ Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
 }
 
 Equilibrium Dual::Describe(const Point& point) {
-  Equilibrium result{{point.prices.begin(), point.prices.end()},
-                     point.division,
-                     {},
-                     kNegligible * middle_price_,
-                     MeanPrice(point.prices) * lanes_.sum(),
-                     evaluations_,
-                     std::vector<double>(snapshot_.policy().regions_size())};
+  Equilibrium result{
+      {point.prices.begin(), point.prices.end()},
+      std::vector(snapshot_.pipelines().all().size(), std::vector<double>(supply_.sellers.size())),
+      point.division,
+      {},
+      kNegligible * middle_price_,
+      MeanPrice(point.prices) * lanes_.sum(),
+      evaluations_,
+      std::vector<double>(snapshot_.policy().regions_size())};
   for (size_t lot = 0; lot < supply_.lots.size(); ++lot) {
     const Seller& seller = supply_.sellers[supply_.lots[lot].seller];
     result.capacities[seller.region] +=
@@ -275,6 +308,7 @@ Equilibrium Dual::Describe(const Point& point) {
       const Choice& choice = choices_[index];
       Equilibrium::Trade& trade = trades[supply_.sellers[choice.seller].region];
       const double surplus = choice.purchase.surplus - stakes_[bid] * Toll(bid, offers_.For(bid)[index]);
+      result.sales[bids_[bid].product][choice.seller] += bids_[bid].rate * choice.share;
       // A region that gets no share is described by its best offer.
       if (choice.share > 0) {
         trade.share += choice.share;

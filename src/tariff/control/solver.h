@@ -21,6 +21,8 @@ struct Equilibrium {
   };
 
   std::vector<double> prices;  // by seller
+  // By product and seller: requests a second.
+  std::vector<std::vector<double>> sales;
   Division division;
   std::vector<std::vector<Trade>> trades;  // by bid and region
   // Prices far below this one all buy about the same.

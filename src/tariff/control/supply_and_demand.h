@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "tariff/economy/demand.h"
+#include "tariff/economy/inventory.h"
 #include "tariff/policy/allowances.h"
 
 // The fleet as the solver sees it. Compute is in lanes kept busy, and prices in worth per lane-millisecond.
@@ -18,20 +19,44 @@ struct Bid {
   double time_left_ms = 0;
   std::array<float, kMaxScorers> item_cost_us{};
   std::array<float, kMaxDepths> worth{};
+  // Its place among the snapshot's pipelines.
+  int product = 0;
+  bool coarse = false;
 };
 
-// One class's hosts in one region. Each has a price.
-struct Seller {
-  int region = 0;
-  int hardware = 0;
-  double live_lanes = 0;
-  double floor = 0;
+// What a seller has of one product.
+struct Wares {
+  int product = 0;
+  // Those that any of its live hosts has the scorers for. The baseline is one.
+  DepthSet depths = 0;
   // By scorer: lane time for each unit of estimated cost.
   std::array<float, kMaxScorers> pace{};
   // By scorer: what a request pays for a call, beyond its items.
   std::array<Compute, kMaxScorers> call{};
-  // The depths that none of its live hosts has the scorers for.
-  DepthSet lacking = 0;
+  // Those that the figures are a mean over.
+  double lanes = 0;
+};
+
+// A pool in one region, or several small ones of one class. Each has a price.
+struct Seller {
+  struct Pool {
+    PoolKey key{};
+    double hosts = 0;
+  };
+
+  int region = 0;
+  int hardware = 0;
+  double live_lanes = 0;
+  double floor = 0;
+  // In order of product.
+  std::vector<Wares> wares{};
+  std::vector<Pool> pools{};
+
+  // Null if it does not hold the product.
+  const Wares* Find(int product) const {
+    const auto found = std::ranges::lower_bound(wares, product, {}, &Wares::product);
+    return found != wares.end() && found->product == product ? &*found : nullptr;
+  }
 };
 
 // Hosts of one seller that get the same allowance, on average over those that work and those that rest.

@@ -17,13 +17,6 @@ constexpr float kVanished = 0.02F;
 // region's users, who cannot go as far, are not taken for local ones. It is late enough that the margin which
 // a caller keeps after a stall does not move all of its requests to other segments.
 constexpr std::array kAges = {1.0F / 9, 1.0F / 4, 9.0F / 16};
-// A jump in demand is at least this share, and this far beyond Poisson noise.
-constexpr double kJump = 0.2;
-constexpr double kDeviations = 4;
-constexpr Duration kShortestPeriod = FromMillis(120);
-// A jump is seldom over when it is first seen, and the routes that answer it hide the rest from this count.
-constexpr int kFollowUps = 3;
-constexpr Duration kFollowUpPeriod = FromMillis(200);
 
 // Half-octaves from 2^-64 up: a float's exponent and the first bit of its mantissa.
 uint32_t Level(float worth_per_cost) {
@@ -66,6 +59,16 @@ uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration dead
   const auto age =
       static_cast<uint32_t>(std::ranges::count_if(kAges, [&](float at) { return passed >= at; }));
   return (age << 14) | ((Level(work.value() * chord) & 0xFF) << 6) | knee;
+}
+
+uint32_t Coarsened(const Catalog& catalog, uint32_t segment) {
+  const auto last_scorer = [](const Depth& depth) { return depth.stages.back().scorer; };
+  const std::vector<Depth>& depths = catalog.depths();
+  // Work that was carried over an edit may name a knee that has gone.
+  const size_t knee = std::min<size_t>(segment % kMaxDepths, depths.size() - 1);
+  const auto first = std::ranges::find(depths, last_scorer(depths[knee]), last_scorer) - depths.begin();
+  const DemandKey key{segment - segment % kMaxDepths + static_cast<uint32_t>(first)};
+  return key.AtLevel(key.level() / 4 * 4 + 2).bits;
 }
 
 std::vector<std::string> RegionNames(const wire::Policy& policy) {
@@ -159,6 +162,14 @@ void DemandCurves::Add(const DemandCurves& other, float weight) {
   }
 }
 
+void DemandCurves::Coarsen(const Catalog& catalog) {
+  const std::vector<uint32_t> keys = std::exchange(keys_, {});
+  const std::vector<float> sums = std::exchange(sums_, {});
+  places_.clear();
+  for (size_t index = 0; index < keys.size(); ++index)
+    AddRow(Coarsened(catalog, keys[index]), std::span(sums).subspan(index * width(), width()), 1);
+}
+
 void DemandCurves::Fade(float factor) {
   size_t kept = 0;
   for (size_t index = 0; index < keys_.size(); ++index) {
@@ -189,41 +200,6 @@ void DemandCurves::MoveTo(wire::Demand& demand) {
 DemandCurves::Row DemandCurves::row(int index) const {
   const std::span<const float> sums = std::span(sums_).subspan(index * width(), width());
   return {{keys_[index]}, sums[0], sums[1], sums.subspan(2, scorers_), sums.subspan(2 + scorers_)};
-}
-
-void DemandRecorder::Add(const Catalog& catalog, const wire::Work& work) {
-  curves_.Follow(catalog);
-  curves_.Add(DemandKey::Of(work.entry_region(), work.segment()), catalog, work);
-  ++count_;
-}
-
-void DemandRecorder::TakeBack(const Catalog& catalog, const wire::Work& work) {
-  curves_.Add(DemandKey::Of(work.entry_region(), work.segment()), catalog, work, -1);
-  --count_;
-}
-
-bool DemandRecorder::HasJumped(Duration period) const {
-  return (follow_ups_ > 0 && period >= kFollowUpPeriod) || IsJump(period);
-}
-
-bool DemandRecorder::IsJump(Duration period) const {
-  if (period < kShortestPeriod || last_period_ <= Duration::zero()) return false;
-  const double ratio = Seconds(period) / Seconds(last_period_);
-  const double expected = last_count_ * ratio;
-  const double larger = std::max(count_, expected);
-  const double gap = std::abs(count_ - expected);
-  return gap > kJump * larger && gap * gap > kDeviations * kDeviations * larger * (1 + ratio);
-}
-
-void DemandRecorder::Flush(Duration period, wire::Demand& demand) {
-  follow_ups_ = IsJump(period) ? kFollowUps : std::max(0, follow_ups_ - 1);
-  last_count_ = std::exchange(count_, 0);
-  last_period_ = period;
-  for (int index = 0; index < curves_.size(); ++index) {
-    const DemandCurves::Row row = curves_.row(index);
-    (*demand.mutable_requests())[row.key.source()] += static_cast<uint32_t>(row.count);
-  }
-  curves_.MoveTo(demand);
 }
 
 }  // namespace tariff

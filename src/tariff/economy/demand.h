@@ -19,6 +19,12 @@ namespace tariff {
 // of the deadline had passed when they arrived. `work` follows `catalog`'s layout.
 uint32_t SegmentOf(const Catalog& catalog, const wire::Work& work, Duration deadline);
 
+// The wider segment that holds this one: two octaves of worth per cost, and the knee's last scorer. It is
+// named by the level above its middle, and by the first depth that ends in that scorer.
+uint32_t Coarsened(const Catalog& catalog, uint32_t segment);
+// What that adds to a mean of levels.
+inline constexpr double kCoarseLevelBias = 0.5;
+
 // About how far single requests' levels stray from their mean.
 inline constexpr double kLevelDeviation = 3.5;
 
@@ -40,6 +46,7 @@ struct DemandKey {
   uint32_t source() const { return bits >> 14; }
   static DemandKey OfSource(uint32_t source) { return {source << 14}; }
   static int EntryOf(uint32_t source) { return static_cast<int>(source >> 2); }
+  static size_t SourcesOf(size_t regions) { return regions << 2; }
 };
 
 // Keys number regions by their place in a policy, which another policy may change.
@@ -88,6 +95,8 @@ class DemandCurves {
   void Add(const wire::Demand& demand);
   // `other` numbers the regions alike.
   void Add(const DemandCurves& other, float weight);
+  // Merges its rows into those of coarse segments.
+  void Coarsen(const Catalog& catalog);
   // Scales every sum, and drops the rows that have all but vanished.
   void Fade(float factor);
   // Leaves no rows here.
@@ -95,6 +104,8 @@ class DemandCurves {
 
   int size() const { return static_cast<int>(keys_.size()); }
   Row row(int index) const;
+  // On the wire.
+  size_t bytes() const { return sizeof(float) * (keys_.size() + sums_.size()); }
 
  private:
   size_t width() const { return 2 + scorers_ + depths_; }
@@ -110,30 +121,6 @@ class DemandCurves {
   std::vector<uint32_t> keys_;
   std::vector<float> sums_;
   absl::flat_hash_map<uint32_t, size_t> places_;
-};
-
-// Gathers a matcher's demand curves between reports.
-class DemandRecorder {
- public:
-  void FollowRegions(const std::vector<std::string>& regions) { curves_.FollowRegions(regions); }
-  // `work` follows `catalog`'s layout, and its gains are already corrected.
-  void Add(const Catalog& catalog, const wire::Work& work);
-  // Undoes an Add since the last Flush.
-  void TakeBack(const Catalog& catalog, const wire::Work& work);
-  // Whether requests have come so much faster or slower over this `period` than over the last that the
-  // planner should hear of it now, or did so only a few short periods ago.
-  bool HasJumped(Duration period) const;
-  // Moves what was gathered over `period` into `demand`.
-  void Flush(Duration period, wire::Demand& demand);
-
- private:
-  bool IsJump(Duration period) const;
-
-  DemandCurves curves_;
-  int follow_ups_ = 0;
-  double count_ = 0;
-  double last_count_ = 0;
-  Duration last_period_{};
 };
 
 }  // namespace tariff

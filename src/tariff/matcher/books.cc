@@ -31,24 +31,27 @@ void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
   snapshot_ = snapshot;
   cell_ = cell;
   ++page_;
-  demand_.FollowRegions(RegionNames(snapshot->policy()));
-  if (std::exchange(layout_, catalog().layout()) == layout_) return;
-  real_gains_ = {};
-  wire::Demand outdated;
-  demand_.Flush({}, outdated);
-  answers_by_depth_.assign(catalog().depth_count(), 0);
+  demand_.Adopt(*snapshot);
+  const auto open = [](const PipelinePtr& pipeline) {
+    return Account{.pipeline = pipeline,
+                   .answers_by_depth = std::vector<uint32_t>(pipeline->catalog().depth_count())};
+  };
+  accounts_.Adopt(snapshot->pipelines(), open, [&](Account& account, const PipelinePtr& pipeline) {
+    if (std::exchange(account.pipeline, pipeline)->id() != pipeline->id()) account = open(pipeline);
+  });
 }
 
 bool Books::Brief(const Order& order) const {
   return Duration(order.message.work().entry_time_left_us()) < rhythm().patience;
 }
 
-bool Books::Hopeless(Time now, const Order& order, std::span<const PoolView> pools) const {
+bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order,
+                     std::span<const PoolView> pools) const {
   const wire::Work& work = order.message.work();
   if (pools.empty() || !Brief(order)) return false;
   std::array<Compute, kMaxDepths> costs{};
   return std::ranges::none_of(pools, [&](const PoolView& pool) {
-    pool.Costs(catalog(), work, costs);
+    pool.Costs(catalog, work, costs);
     return std::ranges::any_of(pool.hosts, [&](const HostView& host) {
       const HostView idle{.lanes = host.lanes, .speed = host.speed, .usable = true};
       return idle.FitsBaseline(now, costs[kBaseline], order.due - now);
@@ -58,8 +61,13 @@ bool Books::Hopeless(Time now, const Order& order, std::span<const PoolView> poo
 
 void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
   wire::Work& work = *order.message.mutable_work();
-  Conform(catalog(), work);
-  if (!catalog().states_quality()) KeepToOneUnit(now, work);
+  const PipelinePtr& known = snapshot_->pipelines().WithLayout(work.layout());
+  order.product = known ? known->product() : IdOfProduct(work.request().product());
+  Account* account = accounts_.Find(order.product);
+  if (account == nullptr) return;
+  const Catalog& catalog = account->pipeline->catalog();
+  Conform(catalog, work);
+  if (!catalog.states_quality()) KeepToOneUnit(now, *account, work);
   if (config_.on_decision && sampling_.Next() < snapshot_->policy().sample_share()) {
     wire::Study& study = *work.mutable_study();
     study.set_logged(true);
@@ -69,8 +77,8 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
   }
   order.layout = work.layout();
   order.logged = work.study().logged();
-  if (!work.retry() && !Hopeless(now, order, pools)) {
-    demand_.Add(catalog(), work);
+  if (!work.retry() && !Hopeless(now, catalog, order, pools)) {
+    demand_.Add(*account->pipeline, work);
     order.page = page_;
   }
   if (work.turnout() && !work.retry() && cell_ &&
@@ -79,20 +87,21 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
   }
 }
 
-void Books::KeepToOneUnit(Time now, wire::Work& work) {
+void Books::KeepToOneUnit(Time now, Account& account, wire::Work& work) {
   const wire::Study& study = work.study();
   if (study.holdout() || study.has_explored_depth()) return;
-  real_gains_.Update(now, catalog());
+  account.real_gains.Update(now, account.pipeline->catalog());
   if (!work.blind() || study.model() != 0) {
-    if (!study.partial()) real_gains_.Add(work.gain(), ~DepthSet{0});
+    if (!study.partial()) account.real_gains.Add(work.gain(), ~DepthSet{0});
     return;
   }
-  std::ranges::copy(real_gains_.Mean(), work.mutable_gain()->begin());
+  std::ranges::copy(account.real_gains.Mean(), work.mutable_gain()->begin());
 }
 
 // The host knows neither the pin nor the shares.
 v1::Explanation::Stop Books::WhyOnlyTheBaseline(const Order& order) const {
-  if (snapshot_->pinned_depth() == kBaseline) return v1::Explanation::PINNED;
+  const PipelinePtr& pipeline = snapshot_->pipelines().WithId(order.product);
+  if (pipeline && pipeline->pinned_depth() == kBaseline) return v1::Explanation::PINNED;
   if (order.over_share) return v1::Explanation::SHARE;
   return order.message.work().baseline_only() ? v1::Explanation::PRESSURE : v1::Explanation::DEADLINE;
 }
@@ -117,17 +126,21 @@ void Books::Explain(const Order& order, v1::Answer& answer) const {
 void Books::OnAnswer(Time now, Order& order, wire::Reply& reply) {
   v1::Answer& answer = *reply.mutable_answer();
   const wire::Work& work = order.message.work();
-  if (const std::optional<int> shadow = order.trade.shadow_depth; shadow && order.layout == layout_) {
-    answer.set_shadow_depth(catalog().depths()[*shadow].name);
-  }
+  Account* account = accounts_.Find(order.product);
+  const Catalog* catalog =
+      account != nullptr && account->pipeline->id() == order.layout ? &account->pipeline->catalog() : nullptr;
+  if (order.trade.shadow_depth && catalog != nullptr)
+    answer.set_shadow_depth(catalog->depths()[*order.trade.shadow_depth].name);
   if (answer.has_explanation()) Explain(order, answer);
   answered_at_ = now;
   if (!reply.provisional()) ++answers_;
-  if (const std::optional<int> depth = DepthOf(catalog(), reply);
-      depth && !reply.provisional() && order.layout == layout_) {
-    ++answers_by_depth_[*depth];
+  if (const auto depth =
+          catalog != nullptr && !reply.provisional() ? DepthOf(*catalog, reply) : std::nullopt) {
+    ++account->answers_by_depth[*depth];
+    if (*depth < work.gain_size()) account->worth += work.value() * work.gain(*depth);
+    account->lane_time += Duration(reply.lane_us());
     market_.OnAnswer(now, order.trade.match, *depth, now - order.matched_at);
-    if (order.logged && config_.on_decision) config_.on_decision({catalog(), work, answer});
+    if (order.logged && config_.on_decision) config_.on_decision({*catalog, work, answer});
   }
   // The host may have joined this copy with one that another matcher logs.
   if (answer.has_explanation() && (work.study().explained_for_log() || !work.request().explain()))
@@ -140,9 +153,9 @@ void Books::TakeBackDemand(Order& order) {
   if (page == page_) {
     // As it was counted.
     work.set_margin_us(order.margin.count());
-    demand_.TakeBack(catalog(), work);
+    demand_.TakeBack(*snapshot_->pipelines().WithId(order.product), work);
   } else if (page != 0) {
-    ++overcounted_[DemandKey::Of(work.entry_region(), work.segment()).source()];
+    demand_.Discount(order.product, work);
   }
 }
 
@@ -194,20 +207,23 @@ void Books::OnUnanswered(Time now, Order& order, std::span<const PoolView> pools
 void Books::OnRefusal(const Order& order, v1::Refusal::Reason reason) {
   ++refusals_;
   const wire::Work& work = order.message.work();
-  if (work.study().logged() && config_.on_decision) {
-    config_.on_decision({catalog(), work, v1::Answer::default_instance(), reason});
-  }
+  if (!work.study().logged() || !config_.on_decision) return;
+  if (const PipelinePtr& pipeline = snapshot_->pipelines().WithId(order.product))
+    config_.on_decision({pipeline->catalog(), work, v1::Answer::default_instance(), reason});
 }
 
 void Books::Flush(Duration period, wire::CellReport& report) {
-  report.set_layout(layout_);
+  report.set_layout(snapshot_->pipelines().all().front()->id());
   report.set_refusals(static_cast<uint32_t>(refusals_ - std::exchange(refusals_reported_, refusals_)));
-  for (uint32_t& count : answers_by_depth_) report.add_answers(std::exchange(count, 0));
   ++page_;
-  demand_.Flush(period, *report.mutable_demand());
-  for (auto& [source, count] : *report.mutable_demand()->mutable_requests())
-    count -= std::min(count, overcounted_[source]);
-  overcounted_.clear();
+  demand_.Flush(period, report);
+  for (wire::ProductReport& turn : *report.mutable_products()) {
+    Account& account = *accounts_.Find(ProductId{turn.product()});
+    for (uint32_t& count : account.answers_by_depth) turn.add_answers(std::exchange(count, 0));
+    turn.set_worth(static_cast<float>(std::exchange(account.worth, 0)));
+    turn.set_lane_ms(Millis(std::exchange(account.lane_time, {})));
+    if (accounts_.size() == 1) *report.mutable_answers() = turn.answers();
+  }
 }
 
 void Books::Collect(MetricSink& sink) const {

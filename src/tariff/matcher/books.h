@@ -3,13 +3,12 @@
 #include <optional>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
-#include "tariff/economy/demand.h"
 #include "tariff/economy/random.h"
 #include "tariff/learn/mean_gains.h"
 #include "tariff/matcher/matcher.h"
 #include "tariff/matcher/order.h"
 #include "tariff/mesh/silence.h"
+#include "tariff/policy/demand_recorder.h"
 #include "tariff/policy/recall.h"
 
 namespace tariff {
@@ -46,39 +45,43 @@ class Books {
   void Collect(MetricSink& sink) const;
 
  private:
+  // One product's, in the layout of its pipeline. The sums are since its last turn in a report.
+  struct Account {
+    PipelinePtr pipeline;
+    MeanGains real_gains{};
+    std::vector<uint32_t> answers_by_depth{};
+    double worth = 0;
+    Duration lane_time{};
+  };
+
   v1::Explanation::Stop WhyOnlyTheBaseline(const Order& order) const;
   void Explain(const Order& order, v1::Answer& answer) const;
   // Given too little time for a trial, or for a trip to another region.
   bool Brief(const Order& order) const;
-  bool Hopeless(Time now, const Order& order, std::span<const PoolView> pools) const;
+  bool Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools) const;
   Rhythm rhythm() const { return Rhythm::For(snapshot_->deadline()); }
   // For an order that no allowance would have let run.
   void TakeBackDemand(Order& order);
   // The same, as far as it has not taken lane time.
   void TakeBackUnrun(Order& order);
   void TakeOutOfPrices(Order& order);
-  const Catalog& catalog() const { return snapshot_->catalog(); }
   // A gateway that has not heard from the learner can only guess, and its work would compete with the
   // others'.
-  void KeepToOneUnit(Time now, wire::Work& work);
+  static void KeepToOneUnit(Time now, Account& account, wire::Work& work);
 
   const MatcherConfig& config_;
   Market& market_;
   SnapshotPtr snapshot_;
   std::optional<int> cell_;
-  uint64_t layout_ = 0;
-  MeanGains real_gains_;
+  ByProduct<Account> accounts_;
   DemandRecorder demand_;
   // It turns with each report and version, after which an order stays in the curves.
   uint64_t page_ = 1;
-  // By source: orders that were taken back after that. They come off the next report's count.
-  absl::flat_hash_map<uint32_t, uint32_t> overcounted_;
   // Parts of baselines that have run, and do not yet add up to a request that stays counted.
   float ran_ = 0;
   TurnoutMeter turnout_;
   EvenSequence sampling_;
 
-  std::vector<uint32_t> answers_by_depth_;
   uint64_t answers_ = 0;
   Time answered_at_ = kLongAgo;
   uint64_t refusals_ = 0;

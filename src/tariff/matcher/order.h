@@ -19,6 +19,7 @@ struct Order : OpenRequest {
   bool over_share = false;
   // As in its work, which has left the processor's cache by the time of an answer.
   uint64_t layout = 0;
+  ProductId product{};
   bool logged = false;
   // The page of the books on which it counts as demand, or 0.
   uint64_t page = 0;

@@ -8,6 +8,7 @@
 
 #include "tariff/economy/demand.h"
 #include "tariff/economy/random.h"
+#include "tariff/policy/planned_routes.h"
 
 namespace tariff {
 namespace {
@@ -78,13 +79,22 @@ class Revaluation {
 
 class ShareRouter final : public RegionRouter {
  public:
-  explicit ShareRouter(uint64_t seed) : picks_(seed), random_(seed) {}
+  explicit ShareRouter(uint64_t seed) : seed_(seed), random_(seed) {}
 
   void Adopt(Time /*now*/, const SnapshotPtr& snapshot, int home) override {
     snapshot_ = snapshot;
     home_ = home;
     observed_at_ = kLongAgo;
     recalls_.clear();
+    products_.Adopt(
+        snapshot->pipelines(), [&](const PipelinePtr&) { return Product{EvenSequence(seed_++)}; },
+        [](Product&, const PipelinePtr&) {});
+    const PlannedRoutes planned(*snapshot);
+    exports_ = snapshot->plan().regions(home).routes().has_otherwise();
+    products_.ForEach([&](Product& product, const Pipeline& pipeline) {
+      product.routes = &planned.Of(pipeline.product());
+      exports_ = exports_ || !SharesOf(*product.routes, DemandKey::Of(home, kAnySegment)).empty();
+    });
     planned_lost_ = 0;
     for (int region = 0; region < snapshot->plan().regions_size(); ++region) {
       if (snapshot->plan().regions(region).lost()) planned_lost_ |= RegionSet{1} << region;
@@ -94,19 +104,18 @@ class ShareRouter final : public RegionRouter {
   void Observe(Time now, std::span<const Turnout> turnouts) override {
     if (now - observed_at_ < kRecallPeriod) return;
     observed_at_ = now;
-    if (snapshot_->plan().regions(home_).routes().has_otherwise()) {
-      recalls_ = Recalls(*snapshot_, home_, turnouts);
-    }
+    if (exports_) recalls_ = Recalls(*snapshot_, home_, turnouts);
   }
 
   int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) override {
-    work.set_segment(SegmentOf(snapshot_->catalog(), work, snapshot_->deadline()));
+    const PipelinePtr& pipeline = snapshot_->pipelines().WithLayout(work.layout());
+    if (!pipeline) return Nearest(usable);
+    work.set_segment(SegmentOf(pipeline->catalog(), work, pipeline->deadline()));
     const wire::Routes& routes = snapshot_->plan().regions(home_).routes();
     const RegionSet surprises = lost & ~planned_lost_;
     surge_.Count(now, surprises != 0);
 
-    const uint32_t segment = revaluation_.AsPlanned(now, work.segment(), routes.mean_level());
-    int region = Pick(SharesOf(routes, segment), ~RegionSet{0}).value_or(home_);
+    int region = Planned(now, *pipeline, work.segment(), routes);
     if (In(lost, region)) return Displace(routes, region, usable);
     if (surprises != 0 && random_.Uniform() < surge_.share()) {
       return Displace(routes, std::countr_zero(surprises), usable);
@@ -117,6 +126,25 @@ class ShareRouter final : public RegionRouter {
   }
 
  private:
+  struct Product {
+    EvenSequence picks;
+    Revaluation revaluation{};
+    const wire::ProductRoutes* routes = nullptr;
+  };
+
+  int Planned(Time now, const Pipeline& pipeline, uint32_t segment, const wire::Routes& of_region) {
+    Product& product = *products_.Find(pipeline.product());
+    const wire::ProductRoutes& routes = *product.routes;
+    segment = product.revaluation.AsPlanned(
+        now, segment, home_ < routes.mean_levels_size() ? routes.mean_levels(home_) : 0);
+    if (routes.coarse()) segment = Coarsened(pipeline.catalog(), segment);
+    const auto pick = [&](auto shares) {
+      return shares.empty() ? home_ : Pick(shares, ~RegionSet{0}, product.picks.Next()).value_or(home_);
+    };
+    const std::span<const uint32_t> shares = SharesOf(routes, DemandKey::Of(home_, segment));
+    return shares.empty() ? pick(View(of_region.otherwise())) : pick(shares);
+  }
+
   int Recalled(int region) {
     if (recalls_.empty()) return region;
     double point = random_.Uniform();
@@ -134,11 +162,8 @@ class ShareRouter final : public RegionRouter {
     return region ? *region : Nearest(usable);
   }
 
-  std::optional<int> Pick(std::span<const float> shares, RegionSet among) {
-    return shares.empty() ? std::nullopt : Pick(shares, among, picks_.Next());
-  }
-
-  static std::optional<int> Pick(std::span<const float> shares, RegionSet among, double point) {
+  template <class Share>
+  static std::optional<int> Pick(std::span<const Share> shares, RegionSet among, double point) {
     double total = 0;
     for (int region = 0; region < std::ssize(shares); ++region)
       total += In(among, region) ? shares[region] : 0;
@@ -168,11 +193,13 @@ class ShareRouter final : public RegionRouter {
   RegionSet planned_lost_ = 0;
   Time observed_at_ = kLongAgo;
   std::vector<Recall> recalls_;
-  EvenSequence picks_;
+  bool exports_ = false;
+  // For the next product's picks.
+  uint64_t seed_;
+  ByProduct<Product> products_;
   // For the draws that follow a pick, which the same sequence would skew.
   Random random_;
   Surge surge_;
-  Revaluation revaluation_;
 };
 
 }  // namespace

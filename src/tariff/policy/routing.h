@@ -25,13 +25,10 @@ class RegionRouter {
   virtual void Observe(Time /*now*/, std::span<const Turnout> /*turnouts*/) {}
 
   // Returns a member of `usable`, which is not empty, and sets the work's segment and turnout. `lost` holds
-  // the regions where no matcher serves; the others outside `usable` are too far for this request.
+  // the regions where no matcher serves; the others outside `usable` are too far for this request, or lack
+  // its product. The work's layout says which that is.
   virtual int Route(Time now, wire::Work& work, RegionSet usable, RegionSet lost) = 0;
 };
-
-// A segment's shares by region; empty if it is served at home. One that the plan has not seen follows the
-// nearest in worth per cost that had as much time left.
-std::span<const float> SharesOf(const wire::Routes& routes, uint32_t segment);
 
 // Follows the plan's shares, and never a price. While a region is lost and the plan does not know, the
 // requests meant for it, and the arrivals above this gateway's earlier rate, follow the plan's shares for

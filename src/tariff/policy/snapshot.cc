@@ -22,9 +22,22 @@ bool QuantitiesFit(const wire::Quantities& quantities, int regions) {
          are_amounts(std::array{quantities.turnout(), quantities.load_of_one(), quantities.capacity()});
 }
 
+bool RoutesFit(const wire::ProductRoutes& routes, const wire::Plan& plan) {
+  const auto is_pool = [&](uint32_t pool) {
+    const int region = static_cast<int>(pool >> 16);
+    return region < plan.regions_size() &&
+           static_cast<int>(pool & 0xFFFF) < plan.regions(region).pools_size();
+  };
+  return routes.shares_size() == int64_t{routes.keys_size()} * plan.regions_size() &&
+         std::ranges::all_of(routes.mean_levels(), IsAmount) &&
+         routes.pools_size() == routes.pool_shares_size() && std::ranges::all_of(routes.pools(), is_pool);
+}
+
 bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
   if (plan.regions_size() != policy.regions_size() || plan.cells_size() != policy.cells_size()) return false;
   if (!(plan.former_deadline_ms() >= 0 && plan.former_deadline_ms() < 1e9)) return false;
+  if (!std::ranges::all_of(plan.products(), [&](const auto& routes) { return RoutesFit(routes, plan); }))
+    return false;
   const auto are_shares = [&](const wire::Routes::Shares& shares) {
     return shares.to_size() == policy.regions_size() &&
            std::ranges::all_of(shares.to(), [](float share) { return share >= 0 && share <= 1.001F; });
@@ -33,7 +46,8 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
     if (region.class_prices_size() != policy.classes_size() ||
         !std::ranges::all_of(region.class_prices(), IsAmount) || !IsAmount(region.wish()) ||
         !std::ranges::all_of(region.class_wishes(), IsAmount) ||
-        !std::ranges::all_of(region.routes().by_segment(), are_shares) ||
+        !std::ranges::all_of(region.pools(), IsAmount, &wire::PlannedPool::price) ||
+        !std::ranges::all_of(region.pools(), IsAmount, &wire::PlannedPool::allowance) ||
         (region.routes().has_otherwise() && !are_shares(region.routes().otherwise())) ||
         !std::ranges::all_of(region.routes().if_lost(), are_shares) ||
         (region.routes().has_quantities() &&

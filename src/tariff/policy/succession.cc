@@ -37,15 +37,15 @@ void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
   plan.set_planner_peers(before.plan().planner_peers());
   plan.set_epoch(before.plan().epoch());
   plan.set_fleet_price(before.plan().fleet_price());
+  const bool routes_hold = same_regions && policy.max_abroad_share() == before.policy().max_abroad_share() &&
+                           policy.has_max_abroad_share() == before.policy().has_max_abroad_share();
+  if (routes_hold) *plan.mutable_products() = before.plan().products();
   for (int index = 0; index < policy.regions_size(); ++index) {
     const std::optional<int> old_index = PlaceOf(before.policy().regions(), policy.regions(index).name());
     if (!old_index) continue;
     const wire::Plan::Region& old = before.plan().regions(*old_index);
     wire::Plan::Region& region = *plan.mutable_regions(index) = old;
-    if (!same_regions || policy.max_abroad_share() != before.policy().max_abroad_share() ||
-        policy.has_max_abroad_share() != before.policy().has_max_abroad_share()) {
-      region.clear_routes();
-    }
+    if (!routes_hold) region.clear_routes();
     region.clear_class_prices();
     region.clear_baseline_yields();
     region.clear_class_wishes();

@@ -1,0 +1,73 @@
+#include "tariff/control/pool_book.h"
+
+#include <algorithm>
+
+#include "absl/hash/hash.h"
+#include "tariff/economy/rota.h"
+
+namespace tariff {
+namespace {
+
+// A product's longest wait for a turn, and a quarter more for the way.
+constexpr Duration kPaceLife = Rota::kLongestWait * 5 / 4;
+constexpr Duration kInventoryLife = std::chrono::minutes(1);
+
+}  // namespace
+
+void PoolBook::Add(Time now, const wire::CellReport& report) {
+  if (now - pruned_at_ > kPaceLife) Prune(now);
+  for (const wire::PoolInventory& said : report.inventories()) {
+    if (pools_.contains(PoolKey{said.pool()})) continue;
+    const std::vector<std::string> names(said.scorers().begin(), said.scorers().end());
+    if (absl::StatusOr<Inventory> inventory = Inventory::Parse(names); inventory.ok())
+      pools_.emplace(PoolKey{said.pool()}, Pool{said.hardware(), *std::move(inventory), now});
+  }
+  for (const wire::PoolReport& pool : report.pool_reports()) {
+    if (const auto known = pools_.find(PoolKey{pool.pool()}); known != pools_.end())
+      known->second.heard_at = now;
+  }
+  const size_t matcher = absl::HashOf(report.matcher(), report.cell(), report.seat());
+  auto& of_region = paces_[report.region()];
+  for (const wire::ProductReport& product : report.products()) {
+    for (const wire::ProductReport::Pace& said : product.paces()) {
+      std::vector<Pace>& all = of_region[{PoolKey{said.pool()}, product.demand().layout()}];
+      const auto known = std::ranges::find(all, matcher, &Pace::matcher);
+      Pace& pace = known == all.end() ? all.emplace_back() : *known;
+      pace = {matcher, now, said.weight()};
+      std::copy_n(said.pace().begin(), std::min(said.pace_size(), kMaxScorers), pace.pace.begin());
+      for (int scorer = 0; scorer < std::min(said.call_ms_size(), kMaxScorers); ++scorer)
+        pace.call[scorer] = {said.call_ms(scorer)};
+    }
+  }
+}
+
+void PoolBook::Prune(Time now) {
+  pruned_at_ = now;
+  absl::erase_if(pools_, [&](const auto& pool) { return now - pool.second.heard_at > kInventoryLife; });
+  for (auto& [region, of_region] : paces_) {
+    for (auto& [key, all] : of_region)
+      std::erase_if(all, [&](const Pace& pace) { return now - pace.at > kPaceLife; });
+    absl::erase_if(of_region, [](const auto& entry) { return entry.second.empty(); });
+  }
+  absl::erase_if(paces_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+const PoolBook::Pool* PoolBook::Find(PoolKey pool) const {
+  const auto found = pools_.find(pool);
+  return found == pools_.end() ? nullptr : &found->second;
+}
+
+std::vector<const PoolBook::Pace*> PoolBook::Paces(Time now, const std::string& region, PoolKey pool,
+                                                   const Pipeline& pipeline) const {
+  const auto of_region = paces_.find(region);
+  if (of_region == paces_.end()) return {};
+  const auto all = of_region->second.find({pool, pipeline.id()});
+  if (all == of_region->second.end()) return {};
+  std::vector<const Pace*> recent;
+  for (const Pace& pace : all->second) {
+    if (now - pace.at <= kPaceLife && pace.weight > 0 && pace.weight < 1e9F) recent.push_back(&pace);
+  }
+  return recent;
+}
+
+}  // namespace tariff

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "tariff/economy/inventory.h"
+#include "tariff/economy/pipeline.h"
+#include "tariff/wire/report.pb.h"
+
+namespace tariff {
+
+// What matchers say of their pools only in some reports: inventories, and each product's paces.
+class PoolBook {
+ public:
+  struct Pool {
+    std::string hardware;
+    Inventory inventory;
+    Time heard_at;
+  };
+  // One matcher's latest, as in `Wares`. A pace is 0 if none was measured.
+  struct Pace {
+    size_t matcher = 0;
+    Time at;
+    float weight = 0;
+    std::array<float, kMaxScorers> pace{};
+    std::array<Compute, kMaxScorers> call{};
+  };
+
+  void Add(Time now, const wire::CellReport& report);
+
+  // Null until a matcher has said what the pool holds.
+  const Pool* Find(PoolKey pool) const;
+  std::vector<const Pace*> Paces(Time now, const std::string& region, PoolKey pool,
+                                 const Pipeline& pipeline) const;
+
+ private:
+  void Prune(Time now);
+
+  absl::flat_hash_map<PoolKey, Pool> pools_;
+  // By region, and then by pool and layout.
+  absl::flat_hash_map<std::string, absl::flat_hash_map<std::pair<PoolKey, uint64_t>, std::vector<Pace>>>
+      paces_;
+  Time pruned_at_ = kLongAgo;
+};
+
+}  // namespace tariff

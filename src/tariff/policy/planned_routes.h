@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "absl/container/flat_hash_map.h"
+#include "tariff/economy/demand.h"
+#include "tariff/policy/snapshot.h"
+
+namespace tariff {
+
+// A plan's shares are in these parts of one.
+inline constexpr double kWholeShare = 1000;
+// The last segment of an entry region. Its shares are the mean, for requests unlike any that were planned.
+inline constexpr uint32_t kAnySegment = 0xFFFF;
+
+// How many products are planned by fine segments. They make as many bids as Fennel would in 48 regions.
+constexpr int FineProducts(int regions) { return std::max(1, 48 / regions); }
+
+// Finds each product's routes in a version's plan.
+class PlannedRoutes {
+ public:
+  // The snapshot outlives this, and whatever it returns.
+  explicit PlannedRoutes(const Snapshot& snapshot);
+
+  // A product that the plan lacks has no shares, and is coarse unless all products can be fine.
+  const wire::ProductRoutes& Of(ProductId product) const;
+
+ private:
+  absl::flat_hash_map<ProductId, const wire::ProductRoutes*> routes_;
+  bool all_fine_;
+};
+
+// A key's shares by region; empty if it is served at home. One that the plan has not seen follows the nearest
+// in worth per cost that had as much time left.
+std::span<const uint32_t> SharesOf(const wire::ProductRoutes& routes, DemandKey key);
+
+}  // namespace tariff

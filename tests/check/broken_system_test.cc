@@ -92,8 +92,8 @@ class BrokenStore final : public Store {
   void History(Version at_most, int limit, Callback<absl::StatusOr<std::vector<SnapshotPtr>>> done) override {
     store_.History(at_most, limit, std::move(done));
   }
-  void SaveModel(uint64_t, std::string, Callback<absl::Status>) override {}
-  void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>>) override {}
+  void SaveModel(const std::string&, uint64_t, std::string, Callback<absl::Status>) override {}
+  void ReadModels(const std::string&, Callback<absl::StatusOr<std::vector<std::string>>>) override {}
   void Watch(Callback<SnapshotPtr> on_version) override { store_.Watch(std::move(on_version)); }
 
  private:

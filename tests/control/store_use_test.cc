@@ -43,8 +43,8 @@ class LoneCoordinator : public testing::Test, public Network, public Store {
     writes_.push_back({expected, std::move(next), std::move(done)});
   }
   void History(Version, int, Callback<absl::StatusOr<std::vector<SnapshotPtr>>>) override {}
-  void SaveModel(uint64_t, std::string, Callback<absl::Status>) override {}
-  void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>>) override {}
+  void SaveModel(const std::string&, uint64_t, std::string, Callback<absl::Status>) override {}
+  void ReadModels(const std::string&, Callback<absl::StatusOr<std::vector<std::string>>>) override {}
   void Watch(Callback<SnapshotPtr> on_version) override { watcher_ = std::move(on_version); }
 
   SnapshotPtr At(uint64_t version, uint64_t fleet = kFleet) const {

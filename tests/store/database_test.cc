@@ -34,10 +34,12 @@ void Fill(Members& members) {
   members.Create();
   Client client(members.access());
   for (int change = 1; change <= kChanges; ++change) {
-    if (change % 10 == 0) {
+    if (change % 5 == 0) {
+      const std::string product = change % 10 == 0 ? "default" : "ads";
       client.Newest();
       ASSERT_TRUE(Eventually([&] {
-        const absl::Status saved = client.SaveModel(change, absl::StrCat("model ", change, Noise(3000)));
+        const absl::Status saved =
+            client.SaveModel(change, absl::StrCat("model ", change, Noise(3000)), product);
         return saved.ok() || absl::IsAlreadyExists(saved);
       }));
     }
@@ -50,7 +52,9 @@ std::string Everything(const StoreAccess& access) {
   Client client(access);
   std::string all = MarkOf(client.Newest());
   for (const SnapshotPtr& entry : client.History(UINT64_MAX, kHistoryLength)) all += MarkOf(entry);
-  for (const std::string& model : client.Models()) all += model;
+  for (const char* product : {"default", "ads"}) {
+    for (const std::string& model : client.Models(product)) all += model;
+  }
   return all;
 }
 
@@ -184,6 +188,21 @@ TEST(Database, WritesInTheLogAreKeptThoughTheDatabaseClaimsToHaveAppliedThem) {
 TEST(Database, AModelThatTheReplayPassesOverIsKept) {
   ExpectKeptThoughPassedOver(
       [](Members&, Client& client) { ASSERT_TRUE(client.SaveModel(kChanges + 1, "skipped").ok()); });
+  ExpectKeptThoughPassedOver(
+      [](Members&, Client& client) { ASSERT_TRUE(client.SaveModel(kChanges + 1, "skipped", "ads").ok()); });
+}
+
+TEST(Database, AProductsModelThatIsLostOrLiesUnderAnotherNameIsNoticed) {
+  const etcd::PutRequest put = WriteModel({"ads", 1}, "model").success(0).put();
+  const auto under = [&](const std::string& key) {
+    Keyspace keys;
+    keys.whole = true;
+    keys.values[key] = put.value();
+    return TakeStock(keys);
+  };
+  EXPECT_EQ(under(put.key()).harm(), Holdings::NONE);
+  EXPECT_EQ(under(ModelKey({"adr", 1})).harm(), Holdings::DAMAGED);
+  EXPECT_FALSE(Covers({}, under(put.key())));
 }
 
 TEST(Database, AWriteThatTheReplayPassesOverIsKeptBesideAQuotaAlarmAndARefusedOneIsNot) {

@@ -98,8 +98,20 @@ TEST(EtcdStore, KeepsTheLatestModelsAndNeverReplacesOne) {
   EXPECT_TRUE(client.SaveModel(1, "a").ok());
   EXPECT_TRUE(client.SaveModel(2, "b").ok());
   EXPECT_TRUE(absl::IsAlreadyExists(client.SaveModel(2, "other")));
-  EXPECT_TRUE(client.SaveModel(1 + kKeptModels, "c").ok());
+  EXPECT_TRUE(client.SaveModel(1 + KeptModels(kDefaultProduct), "c").ok());
   EXPECT_THAT(client.Models(), testing::ElementsAre("c", "b"));
+}
+
+TEST(EtcdStore, EachProductNumbersAndKeepsItsOwnModels) {
+  Members members(1);
+  members.Create();
+  Client client(members.access());
+  for (const char* product : {"default", "ads", "ads-2"})
+    EXPECT_TRUE(client.SaveModel(1, product, product).ok());
+  EXPECT_TRUE(client.SaveModel(1 + KeptModels("ads"), "newer", "ads").ok());
+  EXPECT_THAT(client.Models("ads"), testing::ElementsAre("newer"));
+  EXPECT_THAT(client.Models("ads-2"), testing::ElementsAre("ads-2"));
+  EXPECT_THAT(client.Models(), testing::ElementsAre("default"));
 }
 
 TEST(EtcdStore, ARepeatedWriteKnowsItsOwnSuccessAfterLaterWrites) {

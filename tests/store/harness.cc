@@ -93,14 +93,14 @@ std::vector<SnapshotPtr> Client::History(uint64_t at_most, int limit) {
   return history.value_or(std::vector<SnapshotPtr>());
 }
 
-absl::Status Client::SaveModel(uint64_t number, const std::string& bytes) {
-  return Await<absl::Status>([&](auto done) { store_->SaveModel(number, bytes, done); });
+absl::Status Client::SaveModel(uint64_t number, const std::string& bytes, const std::string& product) {
+  return Await<absl::Status>([&](auto done) { store_->SaveModel(product, number, bytes, done); });
 }
 
-std::vector<std::string> Client::Models() {
+std::vector<std::string> Client::Models(const std::string& product) {
   absl::StatusOr<std::vector<std::string>> models;
   EXPECT_TRUE(Eventually([&] {
-    return (models = Await<decltype(models)>([&](auto done) { store_->ReadModels(done); })).ok();
+    return (models = Await<decltype(models)>([&](auto done) { store_->ReadModels(product, done); })).ok();
   })) << models.status();
   return models.value_or(std::vector<std::string>());
 }

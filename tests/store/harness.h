@@ -37,13 +37,13 @@ class Client {
 
   absl::StatusOr<SnapshotPtr> Read();
   absl::Status Swap(uint64_t expected, const SnapshotPtr& next);
-  absl::Status SaveModel(uint64_t number, const std::string& bytes);
+  absl::Status SaveModel(uint64_t number, const std::string& bytes, const std::string& product = "default");
   Store& store() { return *store_; }
 
   // These retry until the store is available.
   SnapshotPtr Newest();
   std::vector<SnapshotPtr> History(uint64_t at_most, int limit);
-  std::vector<std::string> Models();
+  std::vector<std::string> Models(const std::string& product = "default");
   void Append(const std::string& mark, bool by_operator = true);
 
  private:

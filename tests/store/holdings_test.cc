@@ -79,7 +79,7 @@ TEST_P(EarlierStore, DoesNotRefuteOthersByAnUnsealedModelUnderADamagedKey) {
   wire::Model model;
   model.set_number(1);
   model.set_origin(1);
-  const std::string key = kModelPrefix + Digits(1);
+  const std::string key = ModelKey({"default", 1});
   Keyspace sound = keys_;
   sound.values[key] = model.SerializeAsString();
   ASSERT_EQ(TakeStock(sound).harm(), Holdings::NONE);

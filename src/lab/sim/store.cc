@@ -43,19 +43,22 @@ class StoreCluster::Client final : public Store {
                   [&cluster = cluster_, watcher](Time) { cluster.watchers_.push_back(watcher); });
   }
 
-  void SaveModel(uint64_t number, std::string bytes, Callback<absl::Status> done) override {
-    const auto save = [&models = cluster_.models_, number, bytes = std::move(bytes)] {
+  void SaveModel(const std::string& product, uint64_t number, std::string bytes,
+                 Callback<absl::Status> done) override {
+    const auto save = [&all = cluster_.models_, product, number, bytes = std::move(bytes)] {
+      auto& models = all[product];
       if (!models.emplace(number, bytes).second) return absl::AlreadyExistsError("the number is taken");
-      std::erase_if(models, [&](const auto& model) { return model.first + kKeptModels <= number; });
+      std::erase_if(models, [&](const auto& model) { return model.first + KeptModels(product) <= number; });
       return absl::OkStatus();
     };
     Call<absl::Status>(save, std::move(done));
   }
 
-  void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>> done) override {
-    const auto read = [&models = cluster_.models_] {
+  void ReadModels(const std::string& product,
+                  Callback<absl::StatusOr<std::vector<std::string>>> done) override {
+    const auto read = [&all = cluster_.models_, product] {
       std::vector<std::string> list;
-      for (const auto& [number, bytes] : models) list.insert(list.begin(), bytes);
+      for (const auto& [number, bytes] : all[product]) list.insert(list.begin(), bytes);
       return list;
     };
     Call<absl::StatusOr<std::vector<std::string>>>(read, std::move(done));

@@ -79,7 +79,7 @@ class StoreCluster {
   Instant election_at_ = kEndOfTime;
   std::vector<Write> in_doubt_;  // taken by a leader that had lost its majority
   std::vector<SnapshotPtr> versions_;
-  std::map<uint64_t, std::string> models_;
+  std::map<std::string, std::map<uint64_t, std::string>> models_;  // by product and number
   std::vector<Watcher> watchers_;
 };
 

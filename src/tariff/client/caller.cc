@@ -80,7 +80,8 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Cancel(uint64_t request) override {
     if (OpenRequest* open = dispatcher_.requests().Find(request)) dispatcher_.Close(*open);
   }
-  Duration LongestWait() const override;
+  Duration LongestWait(const std::string& product) const override;
+  std::optional<Duration> DeadlineOf(const std::string& product) const override;
   std::optional<Duration> PolicyDeadline() const override { return policy_deadline_; }
 
  private:
@@ -116,6 +117,8 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   HandOver hand_over_;
   OwnRefusals own_refusals_;
   std::optional<Duration> policy_deadline_;
+  // Only those that are shorter, by the name in the request.
+  absl::flat_hash_map<std::string, Duration> product_deadlines_;
   // Of recent requests. Pings state it, since a gateway sees only what the way there has left.
   Duration shortest_timeout_ = Duration::max();
   Time shortest_at_ = kLongAgo;
@@ -170,21 +173,28 @@ void CallerRole::Cancel(const OpenRequest& request, const Upstream& at) {
   network_.Send(at.link, std::move(message));
 }
 
-Duration CallerRole::LongestWait() const {
-  if (!policy_deadline_) return Duration::max();
+std::optional<Duration> CallerRole::DeadlineOf(const std::string& product) const {
+  const auto found = product_deadlines_.find(product);
+  return found != product_deadlines_.end() && found->second < policy_deadline_ ? found->second
+                                                                               : policy_deadline_;
+}
+
+Duration CallerRole::LongestWait(const std::string& product) const {
+  const std::optional<Duration> deadline = DeadlineOf(product);
+  if (!deadline) return Duration::max();
   Duration nearest = Duration::max();
   for (const auto& gateway : gateways_.all()) {
     if (gateway->clock.round_trip().known()) nearest = std::min(nearest, gateway->round_trip());
-    if (nearest < rhythm().pulse) return *policy_deadline_;
+    if (nearest < rhythm().pulse) return *deadline;
   }
-  return *policy_deadline_ + (nearest != Duration::max() ? nearest : Duration{});
+  return *deadline + (nearest != Duration::max() ? nearest : Duration{});
 }
 
 uint64_t CallerRole::Rank(Time now, v1::RankRequest request, Time deadline, Done done) {
   const Duration stated = request.has_time_left_us()
                               ? std::max(Duration(request.time_left_us()), Duration::zero())
                               : Duration::max();
-  const Duration longest = request.has_report() ? Duration::max() : LongestWait();
+  const Duration longest = request.has_report() ? Duration::max() : LongestWait(request.product());
   const Duration allowed = std::min({deadline - now, stated, longest});
   deadline = now + allowed;
   auto& open = dispatcher_.Open<Request>(deadline - hand_over_.For(now, allowed));
@@ -339,6 +349,11 @@ void CallerRole::OnResponse(Time now, Gateway& gateway, v1::RankResponse& respon
   const Attempt* attempt = request != nullptr ? request->On(gateway.link) : nullptr;
   if (request == nullptr && response.has_refusal()) own_refusals_.OnLateRefusal(response.tag());
   if (attempt == nullptr) return;
+  if (const std::string& product = request->message.call().product(); response.product_deadline_us() != 0) {
+    product_deadlines_[product] = Duration(response.product_deadline_us());
+  } else if (response.has_answer() || response.has_refusal()) {
+    product_deadlines_.erase(product);
+  }
   if (response.has_refusal() && attempt < request->attempts.data() + request->countable_copies)
     request->counted = true;
   if (!attempt->open()) {

@@ -29,8 +29,10 @@ class Caller : public Role {
   virtual uint64_t Rank(Time now, v1::RankRequest request, Time deadline, Done done) = 0;
   // Stops a request that is still open, whose `done` is then dropped.
   virtual void Cancel(uint64_t request) = 0;
-  // The policy's deadline, which runs at the gateway. A distant caller has its round trip there as well.
-  virtual Duration LongestWait() const = 0;
+  // The product's deadline, which runs at the gateway. A distant caller has its round trip there as well.
+  virtual Duration LongestWait(const std::string& product = {}) const = 0;
+  // The policy's, until a response has told it the product's own.
+  virtual std::optional<Duration> DeadlineOf(const std::string& product) const = 0;
   // Once a gateway has stated it.
   virtual std::optional<Duration> PolicyDeadline() const = 0;
 };

@@ -1,18 +1,16 @@
 #pragma once
 
 #include <future>
-#include <optional>
+#include <memory>
+#include <string>
 #include <vector>
 
-#include "tariff/learn/learner.h"
-#include "tariff/learn/outbox.h"
-#include "tariff/mesh/store.h"
+#include "tariff/control/product_desk.h"
 
 namespace tariff {
 
-// A coordinator's part in learning. The planner learns, and stores each better model before anyone hears of
-// it. The others pass observations up to it, and its guidance down. Every node keeps the highest-numbered
-// model.
+// A coordinator's part in learning: a desk for each product, and what they share. One round runs at a time,
+// and the product that has waited longest goes first.
 class LearningDesk {
  public:
   // The references outlive it.
@@ -27,38 +25,28 @@ class LearningDesk {
   void Tick(Time now, bool reaches_store);
   // `to` may be null.
   void PassUp(Time now, const Peer* to);
-  // The number of the newest model that it has, which a store has held.
-  uint64_t model_number() const { return model_.number(); }
+  // The number of the product's newest model that it has, which a store has held.
+  uint64_t ModelNumber(std::string_view product) const;
+  // That of `status.product()`.
   void Describe(Time now, wire::FleetStatus& status) const;
 
  private:
+  // Follows the mesh's version.
+  void Follow();
+  // Lets go of the desks of former products, and holds the outboxes to their memory.
+  void Tidy();
   void Lead(Time now, bool reaches_store);
-  void Load();
-  // Returns whether answers may still come.
-  bool AskColleagues(Time now);
-  void Publish(wire::Model model);
-  void TakeUp(const wire::Model& model);
+  ProductDesk* Find(std::string_view product) const;
 
   MeshRole& mesh_;
   Store* store_ = nullptr;
   std::string name_;
   std::launch launch_{};
-  wire::Model model_;
-  wire::Guidance guidance_;
-  Time guided_at_ = kLongAgo;
-  Outbox outbox_;
-
-  // The rest is the planner's.
-  std::optional<Learner> learner_;
-  // Absent until it has read the store, and again whenever that may have been replaced or a write has failed.
-  std::optional<std::vector<wire::Model>> stored_;
-  Version last_version_{};
-  // The number that it last asked colleagues for.
-  uint64_t asked_for_ = 0;
-  Time asked_at_ = kLongAgo;
-  // After a restore, nodes may hold higher numbers than the store.
-  uint64_t highest_ = 0;
-  Time store_free_at_ = kLongAgo;
+  SnapshotPtr followed_;
+  ByProduct<std::unique_ptr<ProductDesk>> by_product_;
+  std::vector<ProductDesk*> desks_;
+  // Of products that have gone, until they are idle.
+  std::vector<std::unique_ptr<ProductDesk>> former_;
 };
 
 }  // namespace tariff

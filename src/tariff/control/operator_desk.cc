@@ -12,6 +12,7 @@
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/departed.h"
 #include "tariff/policy/floors.h"
+#include "tariff/policy/products.h"
 
 namespace tariff {
 namespace {
@@ -67,7 +68,9 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const std::string& author,
     --queries_;
     Respond(caller, tag, answer.ok() ? *std::move(answer) : FailedResponse(answer.status()));
   };
-  if (request.has_models()) return Models([done](Time /*at*/, Answer answer) { done(std::move(answer)); });
+  if (request.has_models())
+    return Models(ProductName(request.models().product()),
+                  [done](Time /*at*/, Answer answer) { done(std::move(answer)); });
   request.has_read() ? Read(now, request.read().with_absent_hosts(), done) : History(request.history(), done);
 }
 
@@ -147,9 +150,9 @@ void OperatorDesk::History(const wire::AdminRequest::History& request, std::func
                  });
 }
 
-void OperatorDesk::Models(Store::Callback<Answer> done) {
-  store_.ReadModels([in_force = learning_.model_number(), done = std::move(done)](
-                        Time at, const absl::StatusOr<std::vector<std::string>>& read) {
+void OperatorDesk::Models(const std::string& product, Store::Callback<Answer> done) {
+  store_.ReadModels(product, [in_force = learning_.ModelNumber(product), done = std::move(done)](
+                                 Time at, const absl::StatusOr<std::vector<std::string>>& read) {
     if (!read.ok()) return done(at, Unavailable(read.status()));
     // Commands take the newest for the one in force.
     if ((read->empty() ? 0 : ParseModel(read->front()).number()) < in_force)
@@ -185,9 +188,13 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
         now, absl::UnavailableError("the coordinator hears too few others: a change needs half of them"));
   }
 
-  const uint64_t frozen = policy->learning().frozen_model();
-  if (frozen != 0 && frozen != current->policy().learning().frozen_model() && frozen != change.found_model)
-    return FindModelAndAttempt(frozen);
+  for (const wire::Policy::Product& table : Tables(*policy)) {
+    const uint64_t frozen = table.learning().frozen_model();
+    const PipelinePtr& before = current->pipelines().Named(table.name());
+    const bool stands = before && before->learning().frozen_model() == frozen;
+    if (frozen != 0 && !stands && frozen != change.found_models[table.name()])
+      return FindModelAndAttempt(table.name(), frozen);
+  }
 
   wire::State next = WithPolicy(current->state(), *policy);
   OpenFloors(now, reports_, next);
@@ -221,16 +228,17 @@ void OperatorDesk::ReadAndAttempt(Time now) {
   });
 }
 
-void OperatorDesk::FindModelAndAttempt(uint64_t origin) {
-  Models([this, origin](Time at, const Answer& stored) {
+void OperatorDesk::FindModelAndAttempt(const std::string& product, uint64_t origin) {
+  Models(product, [this, product, origin](Time at, const Answer& stored) {
     if (!stored.ok()) return Finish(at, stored.status());
     const auto is_it = [&](const std::string& bytes) { return ParseModel(bytes).origin() == origin; };
     if (std::ranges::none_of(stored->models().models(), is_it)) {
       return Finish(
           at, absl::InvalidArgumentError(absl::StrCat("frozen_model: the store holds no model ", origin,
+                                                      product == kDefaultProduct ? "" : " of " + product,
                                                       "; `tariff model list` shows those that it does")));
     }
-    changes_.front().found_model = origin;
+    changes_.front().found_models[product] = origin;
     Begin(at);
   });
 }

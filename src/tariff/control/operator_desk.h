@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 
@@ -43,20 +44,20 @@ class OperatorDesk {
     Time give_up_at;
     // The version that its write under way is to replace.
     std::optional<Version> replacing{};
-    // A model that the store was seen to hold, or 0.
-    uint64_t found_model = 0;
+    // By product, a model that the store was seen to hold.
+    std::map<std::string, uint64_t> found_models{};
   };
   using Answer = absl::StatusOr<wire::AdminResponse>;
 
   absl::StatusOr<SnapshotPtr> Stored(const absl::StatusOr<SnapshotPtr>& read) const;
   void Read(Time now, bool with_absent_hosts, std::function<void(Answer)> done);
-  void Models(Store::Callback<Answer> done);
+  void Models(const std::string& product, Store::Callback<Answer> done);
   void History(const wire::AdminRequest::History& request, std::function<void(Answer)> done);
   // These work on the first change. `fresh` means that `current` was read after the request arrived.
   void Begin(Time now);
   void Attempt(Time now, const SnapshotPtr& current, bool fresh);
   void ReadAndAttempt(Time now);
-  void FindModelAndAttempt(uint64_t origin);
+  void FindModelAndAttempt(const std::string& product, uint64_t origin);
   void Finish(Time now, const absl::StatusOr<wire::ChangeResult>& result);
 
   Network& network_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "tariff/economy/product_salt.h"
 #include "tariff/learn/sample.h"
 
 namespace tariff {

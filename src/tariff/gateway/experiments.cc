@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "tariff/economy/estimate.h"
+#include "tariff/economy/product_salt.h"
 #include "tariff/learn/sample.h"
 
 namespace tariff {

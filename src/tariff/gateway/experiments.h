@@ -7,11 +7,6 @@
 
 namespace tariff {
 
-// Keeps one product's draws apart from another's. It is 0 for `default`.
-inline uint64_t SaltOf(ProductId product) {
-  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(IdOfProduct(kDefaultProduct));
-}
-
 // Takes a few requests' depth out of the market's hands: the holdout's, those that explore and those to be
 // judged. It does so by rewriting their estimate, so prices still count their cost, and budgets and deadlines
 // bind them as any other.

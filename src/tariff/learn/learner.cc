@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "tariff/economy/random.h"
+#include "tariff/learn/fair_level.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff {
@@ -13,9 +14,10 @@ namespace {
 // many.
 constexpr double kWantedOutcomes = 2000;
 constexpr double kWantedCosts = 200;
-constexpr double kWantedBytes = 4 << 20;
 constexpr size_t kMostOutcomes = 100'000;
 constexpr size_t kMostCosts = 10'000;
+// In the windows of all products.
+constexpr double kMostHeldBytes = 512 << 20;
 
 // A round is due when this share of a window's samples is new.
 constexpr double kNewOutcomes = 1.0 / 32;
@@ -95,14 +97,14 @@ void Learner::Add(Time now, wire::Observations observations) {
   }
 }
 
-std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent) {
+std::optional<wire::Model> Learner::Tick(Time now, const wire::Model& incumbent, bool may_start) {
   const Duration elapsed = now - std::min(now, std::exchange(ticked_at_, now));
   supplied_.Update(now, pipeline_->catalog());
   for (double* rate : {&rates_.requests, &rates_.blind, &rates_.reported, &rates_.outcomes, &rates_.ranked}) {
     *rate *= std::exp(-Seconds(elapsed) / kRateSeconds);
   }
   if (!round_.valid()) {
-    if (now >= rest_until_) StartRound(now, incumbent);
+    if (may_start && now >= rest_until_) StartRound(now, incumbent);
     return std::nullopt;
   }
   if (Busy()) return std::nullopt;
@@ -140,6 +142,29 @@ void Learner::StartRound(Time now, const wire::Model& incumbent) {
   }
 }
 
+double Learner::WantedAnswers() const { return rates_.ranked > 1 ? kWantedOutcomes : kWantedCosts; }
+
+void Learner::Share(Time now, std::span<Learner* const> learners) {
+  std::vector<Window*> windows;
+  std::vector<double> held;
+  std::vector<double> wanted;
+  for (Learner* learner : learners) {
+    for (auto* kind : {&learner->outcomes_, &learner->costs_}) {
+      for (Window& window : *kind)
+        held.push_back(static_cast<double>(windows.emplace_back(&window)->bytes()));
+    }
+    const Rates& rates = learner->rates_;
+    wanted.push_back(learner->sample_bytes_ * std::max(std::min(learner->WantedAnswers(), rates.requests),
+                                                       std::min(kWantedOutcomes, rates.reported)));
+  }
+  const auto most_held = static_cast<size_t>(FairLevel(kMostHeldBytes, held));
+  for (Window* window : windows) {
+    if (window->bytes() > most_held) window->MakeRoom(now, most_held);
+  }
+  const double allowed = FairLevel(kWantedBytes, wanted);
+  for (Learner* learner : learners) learner->allowed_bytes_ = allowed;
+}
+
 wire::Guidance Learner::Guide(Time now) const {
   const wire::Policy::Learning& settings = pipeline_->learning();
   wire::Guidance guidance;
@@ -149,9 +174,9 @@ wire::Guidance Learner::Guide(Time now) const {
   if (!settings.off()) {
     const auto share = [&](double wanted, double offered) {
       return static_cast<float>(
-          std::min(1.0, std::min(wanted, kWantedBytes / (sample_bytes_ + 1)) / (offered + 1)));
+          std::min(1.0, std::min(wanted, allowed_bytes_ / (sample_bytes_ + 1)) / (offered + 1)));
     };
-    guidance.set_answer_share(share(rates_.ranked > 1 ? kWantedOutcomes : kWantedCosts, rates_.requests));
+    guidance.set_answer_share(share(WantedAnswers(), rates_.requests));
     guidance.set_outcome_share(share(kWantedOutcomes, rates_.reported));
     guidance.set_least_gain(last_.least_gain);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <future>
+#include <span>
 
 #include "tariff/learn/mean_gains.h"
 #include "tariff/learn/round.h"
@@ -8,7 +9,8 @@
 
 namespace tariff {
 
-// Holds the fleet's latest samples, has rounds run on them, and says what gateways should sample and explore.
+// Holds one product's latest samples, has rounds run on them, and says what gateways should sample and
+// explore.
 class Learner {
  public:
   // With `deferred`, a round runs inside the Tick after the one that starts it, so that a simulation repeats.
@@ -19,7 +21,11 @@ class Learner {
   void Adopt(const PipelinePtr& pipeline);
   void Add(Time now, wire::Observations observations);
   // Returns a model that has beaten `incumbent`, when a round has found one. It has no number.
-  std::optional<wire::Model> Tick(Time now, const wire::Model& incumbent);
+  std::optional<wire::Model> Tick(Time now, const wire::Model& incumbent, bool may_start = true);
+  // When its last round started.
+  Time round_at() const { return round_at_; }
+  // Divides the memory for samples, and the rate at which they may come, among the learners of all products.
+  static void Share(Time now, std::span<Learner* const> learners);
   bool Busy() const {
     return round_.valid() && round_.wait_for(Duration::zero()) == std::future_status::timeout;
   }
@@ -27,6 +33,9 @@ class Learner {
   wire::Guidance Guide(Time now) const;
 
  private:
+  // Of samples, a second, for all products.
+  static constexpr double kWantedBytes = 4 << 20;
+
   // Events a second, over the last few.
   struct Rates {
     double requests = 0;
@@ -36,6 +45,8 @@ class Learner {
     double ranked = 0;  // outcomes that the ranker gave
   };
 
+  // Samples a second, whatever their size.
+  double WantedAnswers() const;
   uint64_t Clock(Time now) const;
   // Just before the start if another learner's clock stamped the receipt, and nothing if none did.
   std::optional<Time> AnsweredAt(Time now, const wire::Sample& sample) const;
@@ -53,6 +64,8 @@ class Learner {
   MeanGains supplied_;
   Rates rates_;
   double sample_bytes_ = 0;
+  // Its part of `kWantedBytes`.
+  double allowed_bytes_ = kWantedBytes;
   Time outcome_at_ = kLongAgo;
   std::string unknown_name_;
   Time unknown_at_ = kLongAgo;

@@ -66,7 +66,7 @@ void Window::Add(Time now, std::optional<Time> answered_at, const SamplePtr& sam
   entries_[key] = std::move(entry);
   ++added_;
   bytes_ += Footprint(*sample);
-  MakeRoom(now);
+  MakeRoom(now, kMostBytes);
 }
 
 void Window::Watch(const Delays::Report& report) {
@@ -89,11 +89,11 @@ bool Window::Wants(const Key& key) const {
   return key > dropped_ && (share == shares_.end() || Draw(For::kThinning, key.second) < share->second);
 }
 
-void Window::MakeRoom(Time now) {
-  while (size() > most_ || bytes_ > kMostBytes) {
+void Window::MakeRoom(Time now, size_t most_bytes) {
+  while (size() > most_ || bytes_ > most_bytes) {
     if (entries_.begin()->first.first <= now - kReach * KnownDelay(now)) {
       DropOldest();
-    } else if (size() > kRoom * most_ || bytes_ > kMostBytes) {
+    } else if (size() > kRoom * most_ || bytes_ > most_bytes) {
       Thin(now);
     } else {
       return;

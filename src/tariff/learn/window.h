@@ -32,6 +32,9 @@ class Window {
   // Whether it is mostly one run of equal reports, beside which others may still come.
   bool AwaitsOthers(Time now) const { return 2 * run_.length > size() && now < run_.since + kLongestDelay; }
   size_t size() const { return entries_.size(); }
+  size_t bytes() const { return bytes_; }
+  // Drops or thins samples until it is within that, and within its own limit.
+  void MakeRoom(Time now, size_t most_bytes);
   // Places in what the last Take returned, as in `GainFit`.
   std::vector<size_t> changes() const;
   void SetChanges(const std::vector<size_t>& changes);
@@ -50,7 +53,6 @@ class Window {
   // The longest delay that has lately followed the outcomes, or 0.
   Duration KnownDelay(Time now) const;
   bool Wants(const Key& key) const;
-  void MakeRoom(Time now);
   void Thin(Time now);
   Entries::iterator Drop(Entries::iterator entry);
   void DropOldest();

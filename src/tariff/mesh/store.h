@@ -9,7 +9,8 @@
 
 namespace tariff {
 
-inline constexpr uint64_t kKeptModels = 64;
+// So many of a product's latest learned models are stored.
+constexpr uint64_t KeptModels(std::string_view product) { return product == kDefaultProduct ? 64 : 16; }
 
 // The replicated sequence of versions, as a coordinator sees it. Each callback runs later, on the role's
 // thread, and those of single calls run exactly once, within a few seconds.
@@ -47,11 +48,14 @@ class Store {
   // Reports newer versions from now on, through any failure. It may skip some, and never goes back.
   virtual void Watch(Callback<SnapshotPtr> on_version) = 0;
 
-  // Learned models lie beside the versions, so that none rides in them. This stores one under a number that
-  // is still free, and drops those that are `kKeptModels` or more behind it. After an error it may have.
-  virtual void SaveModel(uint64_t number, std::string bytes, Callback<absl::Status> done) = 0;
+  // Learned models lie beside the versions, so that none rides in them. Each product numbers its own. This
+  // stores one under a number that is still free, and drops those that are `KeptModels` or more behind it.
+  // After an error it may have.
+  virtual void SaveModel(const std::string& product, uint64_t number, std::string bytes,
+                         Callback<absl::Status> done) = 0;
   // Newest first. Linearizable.
-  virtual void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>> done) = 0;
+  virtual void ReadModels(const std::string& product,
+                          Callback<absl::StatusOr<std::vector<std::string>>> done) = 0;
 };
 
 }  // namespace tariff

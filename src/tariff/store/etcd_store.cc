@@ -99,8 +99,9 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
-  void SaveModel(uint64_t number, std::string bytes, Callback<absl::Status> done) override {
-    Call(std::move(done), [this, write = WriteModel(number, bytes)](const auto& finish) {
+  void SaveModel(const std::string& product, uint64_t number, std::string bytes,
+                 Callback<absl::Status> done) override {
+    Call(std::move(done), [this, write = WriteModel({product, number}, bytes)](const auto& finish) {
       pool_.Ask(kTxn, write, [finish](const auto& response) {
         if (!response.ok()) return finish(response.status());
         finish(response->succeeded() ? absl::OkStatus() : absl::AlreadyExistsError("the number is taken"));
@@ -108,9 +109,10 @@ class EtcdStore final : public MeteredStore {
     });
   }
 
-  void ReadModels(Callback<absl::StatusOr<std::vector<std::string>>> done) override {
-    Call(std::move(done), [this](const auto& finish) {
-      ReadLogged<CheckModels>(ListModels(), [finish](const auto& response) {
+  void ReadModels(const std::string& product,
+                  Callback<absl::StatusOr<std::vector<std::string>>> done) override {
+    Call(std::move(done), [this, product](const auto& finish) {
+      ReadLogged<CheckModels>(ListModels(product), [finish](const auto& response) {
         response.ok() ? finish(ModelsIn(*response)) : finish(response.status());
       });
     });

@@ -6,6 +6,7 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/product_salt.h"
 #include "tariff/mesh/store.h"
 #include "tariff/store/seal.h"
 #include "tariff/wire/learning.pb.h"
@@ -14,6 +15,7 @@ namespace tariff::store {
 namespace {
 
 constexpr const char* kAbsentKey = "tariff/1/absent";
+constexpr std::string_view kProductPrefix = "tariff/1/product/";
 // A write's last copy is answered within seconds, long before this many more versions are made.
 constexpr uint64_t kReceipts = 1024;
 // A sealed model also begins with an unknown field, so that one whose whole seal is lost does not pass for an
@@ -22,7 +24,11 @@ constexpr std::string_view kModelMark = "\xF0\x01\x01";
 constexpr Version kLast{std::numeric_limits<uint64_t>::max()};
 
 std::string HistoryKey(Version version) { return kHistoryPrefix + Digits(Number(version)); }
-std::string ModelKey(uint64_t number) { return kModelPrefix + Digits(number); }
+std::string ModelPrefix(const std::string& product) {
+  return product == kDefaultProduct ? "tariff/1/model/" : std::string(kProductPrefix) + product + "/model/";
+}
+// So that a model whose key is damaged does not pass for another product's.
+uint64_t SealNumber(const ModelName& name) { return name.number + SaltOf(IdOfProduct(name.product)); }
 std::string ReceiptKey(Version version) {
   return absl::StrCat("tariff/1/receipt/", Number(version) % kReceipts);
 }
@@ -83,6 +89,16 @@ std::optional<uint64_t> NumberIn(std::string_view key, std::string_view prefix) 
   const std::string digits(key.substr(prefix.size()));
   uint64_t number = 0;
   return absl::SimpleAtoi(digits, &number) && Digits(number) == digits ? std::optional(number) : std::nullopt;
+}
+
+std::string ModelKey(const ModelName& name) { return ModelPrefix(name.product) + Digits(name.number); }
+
+std::optional<ModelName> ModelAt(std::string_view key) {
+  const size_t start = kProductPrefix.size();
+  std::string product(key.starts_with(kProductPrefix) ? key.substr(start, key.find('/', start) - start)
+                                                      : kDefaultProduct);
+  const std::optional<uint64_t> number = NumberIn(key, ModelPrefix(product));
+  return number ? std::optional(ModelName{std::move(product), *number}) : std::nullopt;
 }
 
 etcd::TxnRequest Logged(const etcd::RangeRequest& read) {
@@ -228,26 +244,26 @@ absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Vers
   return absl::AbortedError(where);
 }
 
-etcd::RangeRequest ListModels() {
-  etcd::RangeRequest request = Read(ModelKey(0));
-  request.set_range_end(After(ModelKey(Number(kLast))));
+etcd::RangeRequest ListModels(const std::string& product) {
+  etcd::RangeRequest request = Read(ModelKey({product, 0}));
+  request.set_range_end(After(ModelKey({product, Number(kLast)})));
   request.set_order(etcd::RangeRequest::DESCEND);
   return request;
 }
 
-bool IsModel(std::string_view value, uint64_t number) {
-  const Seal seal = SealOn(value, number);
+bool IsModel(std::string_view value, const ModelName& name) {
+  const Seal seal = SealOn(value, SealNumber(name));
   if (seal != Seal::kAbsent) return seal == Seal::kIntact;
   // One of release 0.2.0 has no seal, but begins with its number.
   wire::Model head;
-  head.set_number(number);
-  return number != 0 && value.starts_with(head.SerializeAsString());
+  head.set_number(name.number);
+  return name.product == kDefaultProduct && name.number != 0 && value.starts_with(head.SerializeAsString());
 }
 
 absl::Status CheckModels(const etcd::RangeResponse& response) {
   for (const etcd::KeyValue& entry : response.kvs()) {
-    const std::optional<uint64_t> number = NumberIn(entry.key(), kModelPrefix);
-    if (!number || !IsModel(entry.value(), *number)) return Damaged("a model");
+    const std::optional<ModelName> name = ModelAt(entry.key());
+    if (!name || !IsModel(entry.value(), *name)) return Damaged("a model");
   }
   return absl::OkStatus();
 }
@@ -267,15 +283,16 @@ etcd::TxnRequest WriteValue(const std::string& key, const std::string& value) {
   return txn;
 }
 
-etcd::TxnRequest WriteModel(uint64_t number, const std::string& bytes) {
+etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes) {
   etcd::TxnRequest txn;
   etcd::TxnRequest::Compare& compare = *txn.add_compare();
-  compare.set_key(ModelKey(number));
+  compare.set_key(ModelKey(name));
   compare.set_times_written(0);
-  Put(txn, ModelKey(number), Sealed(std::string(kModelMark) + bytes, number));
+  Put(txn, ModelKey(name), Sealed(std::string(kModelMark) + bytes, SealNumber(name)));
   etcd::DeleteRangeRequest& old = *txn.add_success()->mutable_delete_range();
-  old.set_key(ModelKey(0));
-  old.set_range_end(After(ModelKey(number - std::min(number, kKeptModels))));
+  old.set_key(ModelKey({name.product, 0}));
+  old.set_range_end(
+      After(ModelKey({name.product, name.number - std::min(name.number, KeptModels(name.product))})));
   return txn;
 }
 

@@ -10,15 +10,23 @@
 //   tariff/1/state         the newest version
 //   tariff/1/history/N     each version that an operator made
 //   tariff/1/receipt/SLOT  the number of a recent version, and its writer's token
-//   tariff/1/model/N       each of the latest learned models
+//   tariff/1/model/N       each of the latest learned models of the product `default`
+//   tariff/1/product/NAME/model/N    those of any other
 namespace tariff::store {
 
 inline constexpr const char* kVersionKey = "tariff/1/version";
 inline constexpr const char* kStateKey = "tariff/1/state";
 inline constexpr const char* kHistoryPrefix = "tariff/1/history/";
-inline constexpr const char* kModelPrefix = "tariff/1/model/";
 // The N of such a key, or nothing for another key.
 std::optional<uint64_t> NumberIn(std::string_view key, std::string_view prefix);
+
+struct ModelName {
+  std::string product;
+  uint64_t number = 0;
+};
+std::string ModelKey(const ModelName& name);
+// Nothing for another key.
+std::optional<ModelName> ModelAt(std::string_view key);
 
 inline constexpr int kHistoryLength = 256;
 inline constexpr size_t kMaxStateBytes = size_t{1} << 20;
@@ -43,9 +51,9 @@ absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPt
 bool Stores(std::string_view value, const Snapshot& snapshot);
 // The same without its cells and holds, if that is quicker, and not validated.
 absl::StatusOr<wire::State> OutlineOf(std::string_view value);
-// Whether `value` is the undamaged version, or model, of this number.
+// Whether `value` is the undamaged version, or model, of this number or name.
 bool IsVersion(std::string_view value, std::string_view number);
-bool IsModel(std::string_view value, uint64_t number);
+bool IsModel(std::string_view value, const ModelName& name);
 
 // Each Check finds damage in the reply to the read above it.
 
@@ -69,11 +77,11 @@ absl::Status CheckOutcome(const etcd::TxnResponse& response);
 // Aborted if no copy was or will be written, and FailedPrecondition if the store has not reached `expected`.
 absl::Status OutcomeIn(const etcd::TxnResponse& response, Version expected, Version next, uint64_t token);
 
-etcd::RangeRequest ListModels();
+etcd::RangeRequest ListModels(const std::string& product);
 absl::Status CheckModels(const etcd::RangeResponse& response);
 std::vector<std::string> ModelsIn(const etcd::RangeResponse& response);
 // Fails if the number is taken.
-etcd::TxnRequest WriteModel(uint64_t number, const std::string& bytes);
+etcd::TxnRequest WriteModel(const ModelName& name, const std::string& bytes);
 
 etcd::TxnRequest WriteValue(const std::string& key, const std::string& value);
 

@@ -97,12 +97,13 @@ void Proxy::OnMessage(Time now, LinkId link, wire::Message&& message) {
   };
   if (now - kLinger > drain_at_) return refuse(v1::Refusal::DRAINING);
   // No gateway serves, and no wait for one is known to be short enough.
-  if (!client_.caller().PolicyDeadline()) return refuse(v1::Refusal::UNREACHABLE);
+  const std::optional<Duration> deadline = client_.caller().DeadlineOf(request.product());
+  if (!deadline) return refuse(v1::Refusal::UNREACHABLE);
   const Duration given = request.has_time_left_us()
-                             ? std::clamp(Duration(request.time_left_us()), Duration::zero(), Deadline())
-                             : Deadline();
+                             ? std::clamp(Duration(request.time_left_us()), Duration::zero(), *deadline)
+                             : *deadline;
   // What a gateway leaves a plain caller for the way back.
-  const Duration margin = std::min(Rhythm::For(Deadline()).pulse, given / 8);
+  const Duration margin = std::min(Rhythm::For(*deadline).pulse, given / 8);
   const Time due = now + given - margin - Duration(message.waited_us());
   if (given > Duration::zero() && due <= now) return refuse(v1::Refusal::NO_TIME);
   const uint64_t place = call.received;

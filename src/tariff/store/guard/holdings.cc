@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include <ranges>
+#include "absl/functional/function_ref.h"
 #include "tariff/disk/files.h"
 #include "tariff/mesh/store.h"
 #include "tariff/store/checksum.h"
@@ -34,6 +35,24 @@ std::pair<uint64_t, uint64_t> Span(const Sums& sums) {
   return span;
 }
 
+const Sums& ModelsOf(const Holdings& holdings, const std::string& product) {
+  if (product == kDefaultProduct) return holdings.models();
+  const auto found = holdings.products().find(product);
+  return (found != holdings.products().end() ? found->second : Holdings::Models::default_instance()).models();
+}
+
+void AddModel(const ModelName& name, uint32_t sum, Holdings& holdings) {
+  Sums& sums = name.product == kDefaultProduct
+                   ? *holdings.mutable_models()
+                   : *(*holdings.mutable_products())[name.product].mutable_models();
+  sums[name.number] = sum;
+}
+
+bool AnyProduct(const Holdings& holdings, absl::FunctionRef<bool(const std::string&)> holds) {
+  return holds(std::string(kDefaultProduct)) ||
+         std::ranges::any_of(holdings.products(), [&](const auto& one) { return holds(one.first); });
+}
+
 // Each change names the one before it, back to a break such as a restore, or to the oldest that is kept.
 bool IsChained(const wire::State& newest, const std::map<uint64_t, uint64_t>& previous) {
   std::pair<uint64_t, uint64_t> link(newest.version(), newest.change().version());
@@ -50,11 +69,15 @@ bool Lacks(const Holdings& later, const Holdings& earlier) {
     return std::ranges::any_of(
         before, [&](const auto& one) { return one.first >= from && !kept.contains(one.first); });
   };
-  const uint64_t model = Span(later.models()).second;
+  const auto lacks_model = [&](const std::string& product) {
+    const uint64_t newest = Span(ModelsOf(later, product)).second;
+    return lacks(ModelsOf(later, product), ModelsOf(earlier, product),
+                 newest + 1 - std::min(newest, KeptModels(product)));
+  };
   return later.version() < earlier.version() ||
          lacks(later.history(), earlier.history(),
                later.history().empty() ? 0 : Span(later.history()).first) ||
-         lacks(later.models(), earlier.models(), model + 1 - std::min(model, kKeptModels));
+         AnyProduct(earlier, lacks_model);
 }
 
 // Only entries without a seal can differ and yet pass for sound.
@@ -64,7 +87,9 @@ bool Differ(const Holdings& a, const Holdings& b) {
       return others.contains(one.first) && others.at(one.first) != one.second;
     });
   };
-  return differ(a.history(), b.history()) || differ(a.models(), b.models());
+  return differ(a.history(), b.history()) || AnyProduct(a, [&](const std::string& product) {
+           return differ(ModelsOf(a, product), ModelsOf(b, product));
+         });
 }
 
 }  // namespace
@@ -84,9 +109,9 @@ Holdings TakeStock(const Keyspace& keys) {
       (*holdings.mutable_history())[*version] = Checksum(value);
       previous[*version] = entry->change().previous_version();
       holdings.set_version(*version);
-    } else if (const std::optional<uint64_t> model = NumberIn(key, kModelPrefix)) {
+    } else if (const std::optional<ModelName> model = ModelAt(key)) {
       const bool broken = !IsModel(value, *model);
-      if (!broken) (*holdings.mutable_models())[*model] = Checksum(value);
+      if (!broken) AddModel(*model, Checksum(value), holdings);
       sound &= !broken;
     } else if (key != kStateKey && IsSealed(value)) {
       // It is its key that is damaged.
@@ -136,9 +161,12 @@ bool Refute(const std::vector<Holdings>& witnesses, const Holdings& own) {
 std::map<std::string, std::string> Salvage(const Keyspace& keys) {
   const Holdings holdings = TakeStock(keys);
   std::map<std::string, std::string> values;
-  for (const auto& [prefix, sums] :
-       {std::pair(kHistoryPrefix, &holdings.history()), std::pair(kModelPrefix, &holdings.models())}) {
-    for (const auto& [number, sum] : *sums) values.insert(*keys.values.find(prefix + Digits(number)));
+  for (const auto& [key, value] : keys.values) {
+    const std::optional<uint64_t> version = NumberIn(key, kHistoryPrefix);
+    const std::optional<ModelName> model = ModelAt(key);
+    if ((version && holdings.history().contains(*version)) ||
+        (model && ModelsOf(holdings, model->product).contains(model->number)))
+      values[key] = value;
   }
   if (holdings.version() == 0) return values;
   const std::string number = values[kVersionKey] = Digits(holdings.version());

@@ -90,11 +90,11 @@ absl::StatusOr<std::unique_ptr<Child>> Launch(const GuardOptions& options, Rpc& 
   return serves.ok() ? std::move(etcd) : serves;
 }
 
-// The key of the newest model, or nothing.
-std::string NewestModel(const Keyspace& keys) {
-  std::string newest;
+// The key of each product's newest model.
+std::map<std::string, std::string> NewestModels(const Keyspace& keys) {
+  std::map<std::string, std::string> newest;
   for (const auto& [key, value] : keys.values) {
-    if (key.starts_with(kModelPrefix)) newest = key;
+    if (const std::optional<ModelName> model = ModelAt(key)) newest[model->product] = key;
   }
   return newest;
 }
@@ -109,15 +109,15 @@ absl::StatusOr<std::vector<etcd::TxnRequest>> WritesToRepeat(Rpc& rpc, const Cop
   std::vector<etcd::TxnRequest> writes;
   std::map<std::string, std::string> due = {{kVersionKey, before.values[kVersionKey]}};
   // Each write of a model drops old ones, so only the newest is sure to be there.
-  std::string model = NewestModel(before);
+  std::map<std::string, std::string> models = NewestModels(before);
   for (etcd::TxnRequest& write : WritesAfter(copy.data(), before.values[kStateKey])) {
     if (write.compare().empty()) continue;
     const etcd::TxnRequest::Compare& compare = write.compare(0);
     if (compare.key() == kVersionKey && compare.value() == due[kVersionKey]) {
       for (const etcd::TxnRequest::Op& op : write.success()) due[op.put().key()] = op.put().value();
-    } else if (compare.key().starts_with(kModelPrefix) && compare.key() > model) {
-      due.erase(std::exchange(model, compare.key()));
-      due[model] = write.success(0).put().value();
+    } else if (const auto model = ModelAt(compare.key()); model && compare.key() > models[model->product]) {
+      due.erase(std::exchange(models[model->product], compare.key()));
+      due[compare.key()] = write.success(0).put().value();
     } else {
       continue;
     }
@@ -127,7 +127,9 @@ absl::StatusOr<std::vector<etcd::TxnRequest>> WritesToRepeat(Rpc& rpc, const Cop
   if (!replayed.ok()) return replayed.status();
   Keyspace after = ReadKeyspace(*replayed);
   // A snapshot from the leader may have taken it further.
-  const bool further = after.values[kVersionKey] > due[kVersionKey] || NewestModel(after) > model;
+  const bool further = after.values[kVersionKey] > due[kVersionKey] ||
+                       std::ranges::any_of(NewestModels(after),
+                                           [&](const auto& one) { return one.second > models[one.first]; });
   const auto is_there = [&](const auto& put) { return after.values[put.first] == put.second; };
   if (further || std::ranges::all_of(due, is_there)) writes.clear();
   return writes;

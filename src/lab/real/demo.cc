@@ -56,6 +56,7 @@ struct Loopback {
     status = options.address.starts_with("127.")
                  ? AssignPorts(options.first_port, /*host_metrics=*/true, placement, layout)
                  : absl::InvalidArgumentError("the demo's address must start with 127.");
+    launch.layout.nodes = layout.nodes;
   }
 
   Layout layout;

@@ -50,7 +50,8 @@ class LeaseRules : public testing::Test {
   uint64_t Beat(Spender& host, Lender& matcher) {
     const wire::Session session = host.Show(now_).value();
     matcher.OnSession(now_, session);
-    host.OnDeposit(matcher.Deposit(now_, session.id()));
+    const wire::Deposit deposit = matcher.Deposit(now_, session.id());
+    if (deposits_arrive_) host.OnDeposit(deposit);
     matcher.Aim(now_, session.id(), 1, kCap);
     return session.id();
   }
@@ -91,6 +92,7 @@ class LeaseRules : public testing::Test {
 
   Time now_{1h};
   uint64_t processes_ = 0;
+  bool deposits_arrive_ = true;
   Giver giver_{now_, {Version{1}, kLongAgo}, CapId(), kCap, {}};
   Lender a_ = Matcher("a");
   Lender b_ = Matcher("b");
@@ -230,7 +232,22 @@ TEST_F(LeaseRules, AnEscrowThatHasEndedGivesNothing) {
   EXPECT_EQ(a_.Pool(now_ + 2s), 0);
 }
 
+TEST_F(LeaseRules, AFloorIsFreeOnceEveryHostHasTakenALowerEscrow) {
+  Settle(2 * kHoldingPeriod, 0, 0);
+  EXPECT_EQ(b_.Pool(now_), kCap);
+}
+
+TEST_F(LeaseRules, ADepositThatWasOvertakenBringsNoEscrowBack) {
+  const wire::Deposit overtaken = a_.Deposit(now_, session_);
+  Settle(2 * kHoldingPeriod, 0, 0);
+  host_.OnDeposit(overtaken);
+  a_ = Matcher("a");
+  Beat(host_, a_);
+  EXPECT_EQ(a_.Pool(now_ + 2s), 0);
+}
+
 TEST_F(LeaseRules, AFloorIsNotFreeWhileAnEscrowMayHaveIt) {
+  deposits_arrive_ = false;
   Settle(kEscrowTerm - 100ms, 0, 0);
   EXPECT_EQ(b_.Pool(now_), kCap / 2);
   Settle(1s, 0, 0);
@@ -293,6 +310,7 @@ TEST_F(LeaseRules, AFloorIsLowerFromWhenThatIsProposed) {
 }
 
 TEST_F(LeaseRules, NoHostIsAdmittedToAFloorThatIsNotStored) {
+  deposits_arrive_ = false;
   giver_.OnVersion(now_, kCap, Listing({{"a", 0.1}, {"b", 0}}));
   other_host_.MoveTo("a");
   const uint64_t other = Beat(other_host_, a_);

@@ -14,13 +14,13 @@ Time Holder::NextFall(Time at) const {
 }
 
 Time Holder::NextRelease(Time now) const {
-  // Floors fall so slowly that the next regular holding will do.
-  return former_lease_.NextFall(now, Lease(now) * (1 + kWorthSending));
+  return std::min(former_lease_.NextFall(now, Lease(now) * (1 + kWorthSending)),
+                  former_floor_.NextFall(now, Share(now) * (1 + kWorthSending)));
 }
 
 void Holder::Take(Time now, const wire::Terms& terms, bool only_lower, Time leased_until) {
   former_lease_.Add(now, Lease(now), leased_until);
-  former_floor_.Add(now, Floor(now), now + kEscrowTerm);
+  former_floor_.Add(now, Floor(now), leased_until);
   former_per_lane_.Add(now, terms_.per_lane(), now + kEscrowTerm);
   terms_.set_lease(Within(terms.lease(), only_lower ? Lease(now) : 1));
   terms_.set_floor(Within(terms.floor(), only_lower ? Floor(now) : 1));

@@ -26,6 +26,7 @@ class Holder {
   uint64_t epoch() const { return taken_.first; }
   // Its lease, or its floor once that has ended.
   double Share(Time at) const { return std::max(Lease(at), Floor(at)); }
+  double Floor(Time at) const { return at < floor_until_ ? terms_.floor() : 0; }
   double per_lane() const { return terms_.per_lane(); }
   // The next time after `at` at which Share falls.
   Time NextFall(Time at) const;
@@ -41,7 +42,7 @@ class Holder {
   // `started` is when this process did.
   bool OnEscrow(Time now, const wire::Escrow& escrow, Time started, Time leased_until);
 
-  // Fills in the last grant, and what is held.
+  // Fills in the last grant, and what is held apart from escrows.
   void Show(Time now, wire::Holding& holding) const;
   void Deposit(const Echo& host, wire::Escrow& escrow) const;
 
@@ -50,7 +51,6 @@ class Holder {
   using Order = std::pair<uint64_t, uint64_t>;
 
   double Lease(Time at) const { return at < lease_until_ ? terms_.lease() : 0; }
-  double Floor(Time at) const { return at < floor_until_ ? terms_.floor() : 0; }
   // With `only_lower`, no term rises.
   void Take(Time now, const wire::Terms& terms, bool only_lower, Time leased_until);
 

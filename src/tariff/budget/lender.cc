@@ -4,8 +4,15 @@
 #include <utility>
 
 #include "tariff/budget/divide.h"
+#include "tariff/economy/random.h"
 
 namespace tariff::budget {
+namespace {
+
+// Hosts answer a round of deposits within this of each other.
+constexpr Duration kAnswersGather = FromMillis(20);
+
+}  // namespace
 
 Lender::Lender(Time now, Identity identity)
     : identity_(std::move(identity)), started_(now), rises_(identity_.process) {}
@@ -30,7 +37,11 @@ void Lender::OnVersion(Time now, const Caps& caps, Duration longest) {
     scope.lanes = cap->lanes;
     if (scope.holder && scope.holder->since() == cap->since) continue;
     scope.holder.emplace(cap->since, cap->opening);
-    for (auto& [id, session] : sessions_) session.admitted[s] = scope.holder->AdmitsAll();
+    for (auto& [id, session] : sessions_) {
+      session.admitted[s] = scope.holder->AdmitsAll();
+      session.escrowed[s] = {};
+      session.deposited[s] = 0;
+    }
     holdings_at_ = now;
   }
   update_at_ = now;
@@ -202,6 +213,14 @@ void Lender::OnSession(Time now, const wire::Session& message) {
   const Echo echo{FromStamp(message.sent_us()), now};
   if (now >= session.echo.heard_at + kSilence || echo.Translate(now) >= session.echo.Translate(now))
     session.echo = echo;
+  const uint64_t kept = message.deposit() - Random::Mix(identity_.process);
+  for (size_t s = 0; s < kScopes && kept - 1 < deposits_; ++s) {
+    const double before = session.escrowed[s].At(now);
+    session.escrowed[s].DropThrough(kept - 1);
+    const double left =
+        std::max(session.escrowed[s].At(now), scopes_[s].holder ? scopes_[s].holder->Share(now) : 1);
+    if (before > left * (1 + kWorthSending)) holdings_at_ = std::min(holdings_at_, now + kAnswersGather);
+  }
   for (const wire::Escrow& escrow : message.escrows()) {
     const std::optional<size_t> s = Find(escrow.cap());
     if (!s || session.admitted[*s] || !scopes_[*s].holder->OnEscrow(now, escrow, started_, leased_until_))
@@ -212,22 +231,36 @@ void Lender::OnSession(Time now, const wire::Session& message) {
   }
 }
 
-wire::Deposit Lender::Deposit(Time now, uint64_t session) const {
+wire::Deposit Lender::Deposit(Time now, uint64_t session) {
   wire::Deposit deposit;
   const auto known = sessions_.find(session);
   if (known == sessions_.end()) return deposit;
-  const Session& host = known->second;
+  Session& host = known->second;
   deposit.set_session(session);
+  deposit.set_number(Random::Mix(identity_.process) + ++deposits_);
   deposit.set_until_us(host.echo.Translate(host.escrow_until()));
   for (size_t s = 0; s < kScopes; ++s) {
     if (!scopes_[s].holder || !host.admitted[s]) continue;
     wire::Escrow& escrow = *deposit.add_escrows();
     *escrow.mutable_cap() = IdOf(s);
     scopes_[s].holder->Deposit(host.echo, escrow);
+    host.deposited[s] = escrow.terms().floor();
+    host.escrowed[s].Add(now, host.deposited[s], host.escrow_until(), deposits_);
     escrow.set_usual_subleases(longest_ <= kUsualSublease &&
                                now >= std::max(opens_at(), unusual_changed_at_ + kLongestSublease));
   }
   return deposit;
+}
+
+bool Lender::OwesDeposit(Time now, uint64_t session) const {
+  const auto known = sessions_.find(session);
+  for (size_t s = 0; s < kScopes && known != sessions_.end(); ++s) {
+    const std::optional<Holder>& holder = scopes_[s].holder;
+    if (holder && holder->Connected(now) &&
+        known->second.deposited[s] > holder->Share(now) * (1 + kWorthSending))
+      return true;
+  }
+  return false;
 }
 
 void Lender::OnGrant(Time now, const wire::Grant& grant) {
@@ -263,6 +296,7 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_cap_lanes(scopes_[scope].lanes);
   holding.set_need(need_);
   for (const auto& [id, session] : sessions_) {
+    holding.mutable_held()->set_floor(std::max(holding.held().floor(), session.escrowed[scope].At(now)));
     holding.add_sessions(id);
     holding.add_lanes(session.lanes);
     holding.add_admitted(session.admitted[scope]);

@@ -56,7 +56,9 @@ class Lender {
 
   void OnSession(Time now, const wire::Session& message);
   // What the host is to keep in escrow.
-  wire::Deposit Deposit(Time now, uint64_t session) const;
+  wire::Deposit Deposit(Time now, uint64_t session);
+  // Whether its last one keeps budget from the planner, so that the next should not wait.
+  bool OwesDeposit(Time now, uint64_t session) const;
   // For the message of a host that has left.
   void OnEnded(Time now, const wire::Session& message);
   // The pool is divided by weight, and `most` is in lanes. A resting host has no weight. A silent one has
@@ -97,6 +99,9 @@ class Lender {
     // By scope: the planner counts it, or counts this matcher without regard to sessions.
     std::array<bool, kScopes> admitted{};
     std::vector<wire::EndedSession> ended;
+    // By scope: the floors of the deposits that the host may still keep, and of the last.
+    std::array<Outstanding, kScopes> escrowed;
+    std::array<double, kScopes> deposited{};
 
     double weight = 0;
     double most = 0;
@@ -134,6 +139,7 @@ class Lender {
   std::map<uint64_t, Session> sessions_;
   double need_ = 0;
   uint64_t holdings_ = 0;
+  uint64_t deposits_ = 0;
   uint64_t rises_;
   Time leased_until_ = kLongAgo;
   // The parts fit the pool until then.

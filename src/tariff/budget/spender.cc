@@ -5,6 +5,8 @@ namespace {
 
 // A host may try a few matchers before one passes its news on.
 constexpr size_t kEndedKept = 4;
+// A number that is further than this behind is another process's, and not one that was overtaken.
+constexpr uint64_t kMostDeposits = uint64_t{1} << 32;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ std::optional<wire::Session> Spender::Show(Time now) {
   message.set_id(session_);
   message.set_lanes(host_lanes_);
   message.set_sent_us(Stamp(now));
+  message.set_deposit(deposit_.number());
   message.mutable_ended()->Add(ended_.begin(), ended_.end());
   if (now >= FromStamp(deposit_.until_us())) return message;
   for (const wire::Escrow& kept : deposit_.escrows()) {
@@ -37,6 +40,7 @@ std::optional<wire::Session> Spender::Show(Time now) {
 }
 
 void Spender::OnDeposit(const wire::Deposit& deposit) {
+  if (deposit_.number() - deposit.number() - 1 < kMostDeposits) return;
   // A successor deposits nothing until it has taken the escrows up.
   if (deposit.session() == session_ && deposit.escrows_size() > 0) deposit_ = deposit;
 }

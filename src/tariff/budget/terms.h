@@ -30,7 +30,7 @@ inline constexpr Duration kEscrowTerm = std::chrono::seconds(5);
 inline constexpr Duration kUsualSublease = LongestLease(FromMillis(200));
 inline constexpr Duration kLongestSublease = LongestLease(kWindow);
 
-static_assert(kEscrowTerm > kLongestSublease, "a former floor must also cover the subleases that rest on it");
+static_assert(kEscrowTerm > kLongestSublease, "a session must outlast its subleases");
 static_assert(kLeaseTerm > kElection + 2 * kTenure + 2 * kHoldingPeriod, "a lease must outlast a takeover");
 static_assert(kElection + kLeaseTerm + kHoldingPeriod < std::chrono::seconds(10),
               "a silent region's lease must be in use within 10 s, also if the planner was there");

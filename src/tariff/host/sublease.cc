@@ -12,6 +12,8 @@ namespace {
 
 // For a sublease to be granted, and for the next few batches.
 constexpr Duration kLeaseSlack = FromMillis(50);
+// A move takes one sublease, and a trip to the planner. A host that has had no answer for so long gives up.
+constexpr Duration kUnanswered = 2 * kShortLease;
 // Unlike kNever, it leaves room for arithmetic.
 constexpr Time kNoLapse = Time(-kLongAgo.time_since_epoch());
 
@@ -28,6 +30,10 @@ class Sublease final : public Allowance {
   void MoveTo(Time now, const std::string& matcher) override;
   bool CanBeFedBy(const Peer& matcher) const override { return matcher.offered >= capped_since_; }
   bool OnMessage(Time now, Peer& matcher, const wire::Message& message) override {
+    if (message.beat().has_deposit()) {
+      spender_.OnDeposit(message.beat().deposit());
+      if (message.beat().urgent()) Show(now, {});
+    }
     if (message.has_sublease() && Take(now, matcher, message.sublease())) scheduler_.Advance(now);
     return false;
   }
@@ -37,12 +43,14 @@ class Sublease final : public Allowance {
   void OnGone(const Peer& /*matcher*/) override {}
   void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) override;
   void AskForLonger(Time now) override {
+    if (lanes().Lapsed(now)) give_up_at_ = std::min(give_up_at_, now + kUnanswered);
     Show(now, std::clamp(lanes().TakeWish() - now + kLeaseSlack, kShortLease, budget::kLongestSublease));
   }
-  Time NextWake() const override { return std::min(show_at_, record_at_); }
+  Time NextWake() const override { return std::min({show_at_, give_up_at_, record_at_}); }
   void OnWake(Time now) override {
     if (now >= record_at_) Record(now);
     if (now >= show_at_) Show(now, {});
+    if (now >= give_up_at_) GiveUp(now);
   }
 
  private:
@@ -50,6 +58,8 @@ class Sublease final : public Allowance {
   bool capped() const { return capped_since_ != Version{}; }
   bool Warm(Time now) const { return now >= lanes().usable_from(); }
   void Show(Time now, Duration wish);
+  // Says that it can run nothing, until its next sublease.
+  void GiveUp(Time now);
   // Returns whether the meters have taken it.
   bool Take(Time now, const Peer& matcher, const wire::Sublease& lease);
   // The share of each lane that so many lanes of the last sublease come to under the host's own version.
@@ -72,6 +82,7 @@ class Sublease final : public Allowance {
   wire::Sublease lease_;
   LinkId giver_{};
   Version giver_version_{};
+  Time give_up_at_ = kNever;
 
   // The rest follows from the host's version, and is zero until that is current.
   Version version_{};
@@ -107,10 +118,9 @@ bool Sublease::Adopt(Time now, const Snapshot& snapshot) {
   // Baselines may overdraw a sublease outside overload, while budget is stranded elsewhere.
   lanes().KeepDebts(capped());
   if (!Warm(now)) {
-    // A predecessor may have run ahead of the host budget, as far as a window allows. What it did under a
-    // sublease, its matcher has counted.
-    const Duration lead =
-        FromSeconds(Seconds(kWindow) * std::max(0.0, 1 - kWindowLimit * highest_allowance_));
+    // A predecessor may have run ahead of the host budget as far as a window allows, or of a sublease.
+    const Duration lead = std::max(FromSeconds(Seconds(kWindow) * (1 - kWindowLimit * highest_allowance_)),
+                                   capped() ? kShortLease : Duration{});
     lanes().Open(started_ + std::min(kLongestLead, lead));
   }
   if (const Peer* giver = host_.FindPeer(giver_)) giver_version_ = giver->offered;
@@ -126,9 +136,11 @@ void Sublease::MoveTo(Time now, const std::string& matcher) {
   if (show_at_ == kNever) left_ = spender_.matcher();
   spender_.MoveTo(matcher);
   show_at_ = std::max(now, spender_.until());
+  give_up_at_ = std::min(give_up_at_, show_at_ + kUnanswered);
 }
 
 void Sublease::FillBeat(Time now, const Peer& matcher, wire::Beat& beat) {
+  if (capped()) beat.mutable_sublease()->set_lanes(lanes().allowance() * lanes().count());
   // Pulses are beats too, and need not carry it.
   const bool due = matcher.link != shown_on_ || now >= shown_at_ + kBeatPeriod;
   if (!due || show_at_ != kNever || matcher.hello.name() != spender_.matcher()) return;
@@ -142,10 +154,6 @@ void Sublease::Show(Time now, Duration wish) {
   if (show_at_ != kNever) show_at_ = now < spender_.until() ? spender_.until() : kNever;
   std::optional<wire::Session> session = spender_.Show(now);
   if (!session) return;
-  if (session->id() != lease_.session()) {
-    lease_.Clear();
-    if (capped() && lanes().allowance() > 0) Set(now, 0);
-  }
   wire::Message message;
   *message.mutable_session() = *std::move(session);
   message.mutable_session()->set_wish_us(wish.count());
@@ -159,10 +167,20 @@ void Sublease::Show(Time now, Duration wish) {
   left_.clear();
 }
 
+void Sublease::GiveUp(Time now) {
+  give_up_at_ = kNever;
+  lease_.Clear();
+  if (!capped() || lanes().allowance() == 0) return;
+  Set(now, 0);
+  host_.SendBeats(now);
+  scheduler_.HandBackLateBaselines(now);
+}
+
 bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) {
   const std::optional<budget::Spender::Step> step = spender_.OnSublease(now, lease);
   if (!step) return false;
   lease_ = lease;
+  give_up_at_ = kNever;
   giver_ = matcher.link;
   giver_version_ = matcher.offered;
   if (!capped()) return false;
@@ -171,6 +189,7 @@ bool Sublease::Take(Time now, const Peer& matcher, const wire::Sublease& lease) 
     if (allowance != lanes().allowance()) Set(now, allowance);
   }
   lanes().Lease(spender_.until());
+  if ((before > 0) != (lanes().allowance() > 0)) host_.SendBeats(now);
   if (lanes().allowance() < before) scheduler_.HandBackLateBaselines(now);
   return true;
 }

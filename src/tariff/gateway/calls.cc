@@ -53,20 +53,21 @@ void Calls::Start(Time now, Inquiry& call, const Pipeline& pipeline, const std::
   if (!tenant.empty()) work.set_tenant(std::move(tenant));
   // A matcher cannot tell a short request from one that a long way has left as little time.
   if (dispatcher_.IsShort(call)) work.mutable_request()->set_time_left_us(call.timeout.count());
-  call.waits = call.waits && !cells(now).LongEmpty(now);
+  call.waits = call.waits && !cells(now).LongEmpty(now, cells(now).HoldersOf(call.product));
   dispatcher_.Start(now, call);
 }
 
-Peer* Calls::ByPlan(Time now, Inquiry& call) {
+Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
   CellMap& map = cells(now);
-  const Duration time_left = call.due - now;
+  const Duration nearest = map.Nearest(time.product);
   const auto reach = map.Strained(now) ? StrainedReach : PlannedReach;
   const RegionSet usable =
-      map.Within(std::max(reach(dispatcher_.DeadlineOf(call), time_left - call.margin), map.Nearest()));
-  if (usable == 0 || map.Nearest() >= time_left) return nullptr;
+      map.Within(std::max(reach(dispatcher_.DeadlineOf(call), time.left - call.margin), nearest)) &
+      map.serving(time.product);
+  if (usable == 0 || nearest >= time.left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
   const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());
-  return map.Pick(region, {time_left, dispatcher_.RhythmOf(call)}, call.rank);
+  return map.Pick(region, time, call.rank);
 }
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {
@@ -76,12 +77,13 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   call.message.mutable_work()->set_entry_region(*home_);
   const Duration time_left = call.due - now;
   const Duration deadline = dispatcher_.DeadlineOf(call);
-  const CellMap::Timing time{time_left, dispatcher_.RhythmOf(call)};
   CellMap& map = cells(now);
-  Peer* planned = call.attempts.empty() ? ByPlan(now, call) : nullptr;
+  const CellMap::Timing time{time_left, dispatcher_.RhythmOf(call), map.HoldersOf(call.product)};
+  Peer* planned = call.attempts.empty() ? ByPlan(now, call, time) : nullptr;
   if (planned != nullptr && !Admits(now, call, planned->region)) planned = nullptr;
   // A copy has met one fault already, and would not survive another far away.
-  const bool stays_near = call.message.work().retry() && map.Nearest() > PlannedReach(deadline, time_left);
+  const bool stays_near =
+      call.message.work().retry() && map.Nearest(time.product) > PlannedReach(deadline, time_left);
   if (planned != nullptr && !stays_near && map.Roomy(*planned, time)) return planned;
 
   bool shed = false;
@@ -91,7 +93,7 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
     return Admits(now, call, matcher.region);
   };
   const auto nearer = [&](const Peer& matcher) {
-    return matcher.round_trip() + time.rhythm.pulse < map.Nearest() && eligible(matcher);
+    return matcher.round_trip() + time.rhythm.pulse < map.Nearest(time.product) && eligible(matcher);
   };
   if (Peer* returning = stays_near ? map.Returning(time, nearer) : nullptr) return returning;
   Peer* best = map.Best(time, eligible);
@@ -102,19 +104,19 @@ Upstream* Calls::Choose(Time now, OpenRequest& request) {
   if (best == nullptr && shed) call.reason = v1::Refusal::OVERLOADED;
   // What is left is crowded or far. Once a queue is about to overflow, a bounce from it would put that out of
   // reach.
-  const bool overflows = best != nullptr && CellMap::Wait(*best) > deadline / 3;
+  const bool overflows = best != nullptr && map.LoadAt(*best, time).wait > deadline / 3;
   if (overflows && call.attempts.empty() && map.TimeToRoom() > Duration::zero()) {
-    Peer* far = map.Best(time, [&](const Peer& matcher) {
-      return CellMap::JustInReach(matcher, time_left) && eligible(matcher);
-    });
+    Peer* far = map.Best(
+        time, [&](const Peer& matcher) { return map.JustInReach(matcher, time) && eligible(matcher); });
     if (far != nullptr) return far;
   }
-  if (best != nullptr && best->beat.cell().crowded() && dispatcher_.IsQueued(call)) return nullptr;
+  if (best != nullptr && map.LoadAt(*best, time).crowded && dispatcher_.IsQueued(call)) return nullptr;
   if (call.Has(Attempt::State::kBounced) && MayBounceToCaller(now, call)) {
     call.reason = v1::Refusal::OVER_HARD_LIMIT;
     return nullptr;
   }
-  return planned != nullptr && planned->beat.cell().crowded() && planned->round_trip() <= map.Nearest()
+  return planned != nullptr && map.LoadAt(*planned, time).crowded &&
+                 planned->round_trip() <= map.Nearest(time.product)
              ? planned
              : best;
 }
@@ -133,9 +135,10 @@ bool Calls::Send(Time now, OpenRequest& request, Upstream& to) {
     return &other != &matcher && call.On(other.link) == nullptr;
   };
   const Rhythm rhythm = dispatcher_.RhythmOf(call);
-  const bool may_bounce = Dispatcher::MayBounce(call) && call.On(matcher.link) == nullptr &&
-                          (cells(now).AnyRoom({time_left, rhythm}, untried) ||
-                           (matcher.round_trip() < rhythm.pulse && MayBounceToCaller(now, call)));
+  const bool may_bounce =
+      Dispatcher::MayBounce(call) && call.On(matcher.link) == nullptr &&
+      (cells(now).AnyRoom({time_left, rhythm, cells(now).HoldersOf(call.product)}, untried) ||
+       (matcher.round_trip() < rhythm.pulse && MayBounceToCaller(now, call)));
   call.region = matcher.region;
   if (call.attempts.empty()) parts_.tally.OnRouted(matcher.region);
   wire::Work& work = *call.message.mutable_work();
@@ -226,7 +229,8 @@ void Calls::Finish(Time now, OpenRequest& request) {
     return Respond(now, call, std::move(message));
   }
   CellMap& map = cells(now);
-  if (call.reason == v1::Refusal::NO_TIME && map.serving() == 0) call.reason = v1::Refusal::NO_HOST;
+  if (call.reason == v1::Refusal::NO_TIME && map.serving(map.HoldersOf(call.product)) == 0)
+    call.reason = v1::Refusal::NO_HOST;
   const bool starved = call.waited > deadline() / 3 || pressures_.at(map.home()).Level(now) >= 1;
   if (call.reason == v1::Refusal::NO_TIME && starved) call.reason = v1::Refusal::OVERLOADED;
   v1::Refusal& refusal = *message.mutable_response()->mutable_refusal();

@@ -97,7 +97,7 @@ class Calls final : private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& request) override;
 
   // The cell that the plan's shares name, or null if no region is near enough.
-  Peer* ByPlan(Time now, Inquiry& call);
+  Peer* ByPlan(Time now, Inquiry& call, const CellMap::Timing& time);
   bool Admits(Time now, const Inquiry& call, int region) const {
     return call.rank >= pressures_.at(region).Shed(now);
   }

@@ -10,6 +10,8 @@ constexpr int kHomeCells = 6;
 constexpr int kCellsAbroad = 2;
 // A spare that replaces no cell gets next to nothing but what the others have no room for.
 constexpr float kOverflowPart = 1e-4F;
+// Any other gets a first attempt only if none of those has its pool.
+constexpr float kUnfedPart = 1e-6F;
 
 bool IsWhollyDrained(const Snapshot& snapshot, int index) {
   if (snapshot.policy().drained().empty()) return false;
@@ -46,6 +48,7 @@ std::map<std::string, float> Parts(const Aperture& aperture, const Subset& subse
 void CellLinks::Adopt(const SnapshotPtr& snapshot, int home, RingPlace place) {
   const SnapshotPtr before = std::exchange(snapshot_, snapshot);
   adopted_ = true;
+  home_ = home;
   if (std::exchange(place_, place) == place && before && before->packing().HasPolicyOf(snapshot->packing()))
     return;
   const wire::Policy& policy = snapshot->policy();
@@ -92,9 +95,15 @@ bool CellLinks::Update(Time now, Subset::Works cell_works,
 std::vector<CellLinks::Link> CellLinks::links() const {
   std::vector<Link> links;
   for (const auto& [region_name, region] : regions_) {
-    for (const auto& [name, part] : Parts(region.aperture, region.subset)) {
+    std::map<std::string, float> parts = Parts(region.aperture, region.subset);
+    const int index = snapshot_->FindRegion(region_name).value_or(0);
+    if (snapshot_->pipelines().all().size() > 1 &&
+        snapshot_->RoundTrip(home_, index) < snapshot_->deadline()) {
+      for (const std::string& name : region.aperture.order) parts.try_emplace(name, kUnfedPart);
+    }
+    for (const auto& [name, part] : parts) {
       if (const std::optional<int> cell = snapshot_->FindCell(name))
-        links.push_back({*cell, drained_.contains(name) ? 0 : part});
+        links.push_back({*cell, drained_.contains(name) ? 0 : part, part != kUnfedPart});
     }
   }
   std::ranges::sort(links, {}, &Link::cell);

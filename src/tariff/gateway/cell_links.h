@@ -13,12 +13,14 @@
 namespace tariff {
 
 // Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost,
-// drained or crowded.
+// drained or crowded. With several products, it links to all the others within the deadline too.
 class CellLinks {
  public:
   struct Link {
     int cell = 0;    // in the policy
     float part = 0;  // of that cell, which this gateway feeds
+    // It is of the aperture, or a spare. The others are linked only for products that those lack.
+    bool fed = true;
   };
 
   explicit CellLinks(uint64_t seed) : seed_(seed) {}
@@ -41,6 +43,7 @@ class CellLinks {
 
   uint64_t seed_;
   SnapshotPtr snapshot_;
+  int home_ = 0;
   RingPlace place_;
   std::map<std::string, Region> regions_;
   // By itself, with its region, or host by host.

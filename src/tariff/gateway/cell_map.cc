@@ -19,7 +19,8 @@ constexpr float kFewestBaselines = 1.5F;
 // lanes.
 constexpr float kNeedsSteadyCell = 0.85F;
 constexpr float kMostForSecond = 0.9F;
-constexpr float kMostlySteady = 0.6F;
+// A matcher that its cell leaves idle gets a first attempt only if no other has the pool.
+constexpr float kIdleShare = 1e-9F;
 constexpr Duration kStrainedFor = FromMillis(3000);
 
 }  // namespace
@@ -36,12 +37,13 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
   turnouts_.assign(regions_.size(), {});
   const auto names_before = std::exchange(by_name_, {});
   OnLinks();
+  holders_.Adopt(snapshot);
   std::vector<std::string> addresses;
-  for (const auto [index, part] : links) {
+  for (const auto [index, part, fed] : links) {
     const wire::Policy::Cell& cell = policy.cells(index);
     const int region = snapshot->RegionOf(index);
     by_name_[cell.name()] = {region, regions_[region].cells.size()};
-    regions_[region].cells.push_back({part});
+    regions_[region].cells.push_back({part, fed});
     if (const auto known = names_before.find(cell.name()); known != names_before.end()) {
       const Cell& old = before[known->second.first].cells[known->second.second];
       regions_[region].cells.back().lean = old.lean;
@@ -78,7 +80,12 @@ Crowding CellMap::CrowdingOf(const std::string& cell) const {
                                  : regions_[found->second.first].cells[found->second.second].crowding;
 }
 
+void CellMap::OnBeat(Time now, Peer& matcher) {
+  if (holders_.OnBeat(now, matcher) || !holders_.needed()) Invalidate();
+}
+
 void CellMap::Seat() {
+  holders_.Regroup();
   for (Region& region : regions_) {
     for (Cell& cell : region.cells) cell.matchers = {};
   }
@@ -140,6 +147,7 @@ CellMap& CellMap::Refreshed(Time now) {
   serving_ = Weigh(false);
   desperate_ = serving_ == 0;
   if (desperate_) serving_ = Weigh(true);
+  if (holders_.needed()) PlaceHolders();
   cut_off_ = false;
   nearest_ = calm_ = Duration::max();
   for (int index = 0; index < std::ssize(regions_); ++index) {
@@ -152,6 +160,55 @@ CellMap& CellMap::Refreshed(Time now) {
   }
   time_to_room_ = Strained(now) ? FindRoom() : Duration{};
   return *this;
+}
+
+void CellMap::PlaceHolders() {
+  holders_.Unplace(now_);
+  for (int region = 0; region < std::ssize(regions_); ++region) {
+    for (int place = 0; place < std::ssize(regions_[region].cells); ++place) {
+      const Cell& cell = regions_[region].cells[place];
+      for (const Peer* matcher : cell.matchers) {
+        if (matcher == nullptr) continue;
+        Holders::Standing standing{region, place, cell.part, cell.fed};
+        if (matcher == cell.active) {
+          standing.share = 1 - cell.second_share;
+        } else if (cell.active != nullptr && Takes(matcher, desperate_)) {
+          standing.share = std::max(cell.second_share, kIdleShare);
+        }
+        standing.steady = cell.steady;
+        holders_.Place(*matcher, standing);
+      }
+    }
+  }
+}
+
+bool CellMap::AnyCell(const Timing& time, absl::FunctionRef<bool(const Cell&)> test) {
+  if (time.product == nullptr)
+    return std::ranges::any_of(regions_,
+                               [&](const Region& region) { return std::ranges::any_of(region.cells, test); });
+  ++searches_;
+  // Most searches end at home.
+  for (int step = 0; step < std::ssize(regions_); ++step) {
+    const int index = (home_ + step) % static_cast<int>(regions_.size());
+    Region& region = regions_[index];
+    if (region.best != nullptr && region.round_trip >= time.left) continue;
+    const auto passes = [&](int place) {
+      Cell& cell = region.cells[place];
+      return std::exchange(cell.searched, searches_) != searches_ && test(cell);
+    };
+    if (holders_.AnyCell(*time.product, index, passes)) return true;
+  }
+  return false;
+}
+
+Duration CellMap::Nearest(const Holders::Product* product) const {
+  const RegionSet among = serving(product);
+  if (among == serving_) return nearest_;
+  Duration nearest = Duration::max();
+  for (size_t region = 0; region < regions_.size(); ++region) {
+    if (((among >> region) & 1) != 0) nearest = std::min(nearest, regions_[region].round_trip);
+  }
+  return nearest;
 }
 
 Duration CellMap::FindRoom() const {
@@ -234,7 +291,8 @@ void CellMap::Weigh(Region& region) {
       total += bounded;
       // The hosts often share their owner's machine.
       const Peer* owner = cell.matchers[0] != nullptr ? cell.matchers[0] : cell.active;
-      if (!owner->Unsteady(now_) && !cell.active->Unsteady(now_)) steady += bounded;
+      cell.steady = !owner->Unsteady(now_) && !cell.active->Unsteady(now_);
+      if (cell.steady) steady += bounded;
     }
     cell.cumulative_weight = total;
     cell.steady_weight = steady;
@@ -250,71 +308,75 @@ RegionSet CellMap::Within(Duration round_trip) const {
   return near & serving_;
 }
 
-Peer* CellMap::Pick(int region, const Timing& time, float rank) {
+Peer* CellMap::PickByCapacity(int region, bool wants_steady) {
   const std::vector<Cell>& cells = regions_[region].cells;
-  const auto weight = regions_[region].few_unsteady && rank > kNeedsSteadyCell ? &Cell::steady_weight
-                                                                               : &Cell::cumulative_weight;
+  const auto weight =
+      regions_[region].few_unsteady && wants_steady ? &Cell::steady_weight : &Cell::cumulative_weight;
   const auto point = static_cast<float>(picks_.Next()) * cells.back().*weight;
   const Cell& cell = *std::ranges::find_if(
       cells, [&](const Cell& one) { return one.active != nullptr && one.*weight >= point; });
-  Peer* picked = cell.second_share > 0 && random_.Uniform() < cell.second_share ? cell.second : cell.active;
-  if (!picked->IsOutlier(now_, *regions_[region].best, time.left, random_.Uniform(), time.rhythm))
+  return cell.second_share > 0 && random_.Uniform() < cell.second_share ? cell.second : cell.active;
+}
+
+Peer* CellMap::Pick(int region, const Timing& time, float rank) {
+  const bool wants_steady = rank > kNeedsSteadyCell;
+  Peer* picked = time.product != nullptr ? holders_.Pick(*time.product, region, wants_steady && AnyUnsteady())
+                                         : PickByCapacity(region, wants_steady);
+  if (picked == nullptr ||
+      !picked->IsOutlier(now_, *regions_[region].best, time.left, random_.Uniform(), time.rhythm))
     return picked;
   Peer* better = Best(time, [&](const Peer& matcher) { return matcher.region == region; });
   return better != nullptr ? better : picked;
 }
 
-Duration CellMap::Wait(const Peer& matcher) {
-  const float wait_ms = matcher.beat.cell().wait_ms();
-  return FromMillis(wait_ms > 0 ? std::min(wait_ms, 1e6F) : 0);
-}
-
-Peer* CellMap::Best(const Timing& time, Filter eligible) {
+Peer* CellMap::Best(const Timing& time, Filter allowed) {
+  const auto eligible = [&](const Peer& matcher) { return LoadAt(matcher, time).held && allowed(matcher); };
   Peer* best = nullptr;
   std::tuple<bool, bool, Duration> best_rank;
   const auto consider = [&](Peer& matcher, Duration extra) {
     if (matcher.round_trip() >= time.left) return;
-    const std::tuple rank(!Roomy(matcher, time), matcher.round_trip() + Wait(matcher) >= time.left,
-                          matcher.Score(now_, time.rhythm) + Wait(matcher) + extra);
+    const Duration wait = LoadAt(matcher, time).wait;
+    const std::tuple rank(!Roomy(matcher, time), matcher.round_trip() + wait >= time.left,
+                          matcher.Score(now_, time.rhythm) + wait + extra);
     if (best != nullptr && rank >= best_rank) return;
     best = &matcher;
     best_rank = rank;
   };
-  for (const Region& region : regions_) {
-    for (const Cell& cell : region.cells) {
-      if (cell.active == nullptr) continue;
-      // Chance spreads the work of a peer that has failed over those that are as good.
-      Duration extra = FromMillis(Millis(time.rhythm.pulse) * random_.Uniform() / 2);
-      if (cell.second != nullptr && eligible(*cell.second))
-        consider(*cell.second, extra + (cell.second_share > 0 ? Duration{} : 2 * time.rhythm.patience));
-      Peer* matcher = cell.active;
-      Peer* partner = cell.matchers[matcher == cell.matchers[0] ? 1 : 0];
-      if (!eligible(*matcher)) {
-        if (matcher->beat.cell().crowded() || !Takes(partner, false) || !eligible(*partner)) continue;
-        std::swap(matcher, partner);
-      }
-      // Where both have the same hosts, the second helps only if the first was itself at fault.
-      if (partner != nullptr && !partner->Ejected(now_) && !eligible(*partner))
-        extra += 2 * time.rhythm.patience;
-      consider(*matcher, extra);
+  AnyCell(time, [&](const Cell& cell) {
+    if (cell.active == nullptr) return false;
+    // Chance spreads the work of a peer that has failed over those that are as good.
+    Duration extra = FromMillis(Millis(time.rhythm.pulse) * random_.Uniform() / 2);
+    if (cell.second != nullptr && eligible(*cell.second))
+      consider(*cell.second, extra + (cell.second_share > 0 ? Duration{} : 2 * time.rhythm.patience));
+    Peer* matcher = cell.active;
+    Peer* partner = cell.matchers[matcher == cell.matchers[0] ? 1 : 0];
+    if (!eligible(*matcher)) {
+      if ((LoadAt(*matcher, time).held && LoadAt(*matcher, time).crowded) || !Takes(partner, false) ||
+          !eligible(*partner))
+        return false;
+      std::swap(matcher, partner);
     }
-  }
+    // Where both have the same hosts, the second helps only if the first was itself at fault.
+    if (partner != nullptr && !partner->Ejected(now_) && !eligible(*partner))
+      extra += 2 * time.rhythm.patience;
+    consider(*matcher, extra);
+    return false;
+  });
   return best;
 }
 
 Peer* CellMap::Returning(const Timing& time, Filter eligible) {
   Peer* picked = nullptr;
   float capacity = 0;
-  for (const Region& region : regions_) {
-    for (const Cell& cell : region.cells) {
-      Peer* matcher = cell.returning;
-      if (matcher == nullptr || !eligible(*matcher)) continue;
-      // A request that has waited for a silent region has little time left, and needs no trip here.
-      if (!Roomy(*matcher, time) && !(matcher->region == home_ && JustInReach(*matcher, time.left))) continue;
-      capacity += matcher->beat.cell().capacity();
-      if (random_.Uniform() * capacity <= matcher->beat.cell().capacity()) picked = matcher;
-    }
-  }
+  AnyCell(time, [&](const Cell& cell) {
+    Peer* matcher = cell.returning;
+    if (matcher == nullptr || !eligible(*matcher)) return false;
+    // A request that has waited for a silent region has little time left, and needs no trip here.
+    if (!Roomy(*matcher, time) && !(matcher->region == home_ && JustInReach(*matcher, time))) return false;
+    capacity += matcher->beat.cell().capacity();
+    if (random_.Uniform() * capacity <= matcher->beat.cell().capacity()) picked = matcher;
+    return false;
+  });
   return picked;
 }
 
@@ -323,16 +385,15 @@ Duration CellMap::Ample(const Peer& matcher, const Rhythm& rhythm) {
   return FromMillis(std::min(std::max(Millis(rhythm.patience) / 2, baselines_ms), 1e6F));
 }
 
-bool CellMap::JustInReach(const Peer& matcher, Duration time_left) {
+bool CellMap::JustInReach(const Peer& matcher, const Timing& time) const {
   const wire::CellLoad& load = matcher.beat.cell();
-  const Duration left = time_left - matcher.round_trip() - matcher.lag();
-  return !load.crowded() && kFewestBaselines * load.baseline_ms() <= Millis(left);
+  const Duration left = time.left - matcher.round_trip() - matcher.lag();
+  return !LoadAt(matcher, time).crowded && kFewestBaselines * load.baseline_ms() <= Millis(left);
 }
 
 bool CellMap::Roomy(const Peer& matcher, const Timing& time) const {
-  const wire::CellLoad& load = matcher.beat.cell();
   const Duration longest_trip = time.left - matcher.lag() - Ample(matcher, time.rhythm);
-  if (load.crowded() || matcher.round_trip() > longest_trip) return false;
+  if (matcher.round_trip() > longest_trip || LoadAt(matcher, time).crowded) return false;
   // Room that comes and goes may be gone on arrival, so the trip must not put lasting room out of reach.
   const bool gamble = now_ < strained_until_[matcher.region] && calm_ <= longest_trip &&
                       calm_ > longest_trip - matcher.round_trip();
@@ -340,14 +401,11 @@ bool CellMap::Roomy(const Peer& matcher, const Timing& time) const {
   return matcher.region == home_ || (!gamble && !matcher.Doubtful(now_, time.rhythm));
 }
 
-bool CellMap::AnyRoom(const Timing& time, Filter eligible) const {
+bool CellMap::AnyRoom(const Timing& time, Filter eligible) {
   const auto has_room = [&](const Peer* matcher) {
     return matcher != nullptr && Roomy(*matcher, time) && eligible(*matcher);
   };
-  return std::ranges::any_of(regions_, [&](const Region& region) {
-    return std::ranges::any_of(
-        region.cells, [&](const Cell& cell) { return has_room(cell.active) || has_room(cell.second); });
-  });
+  return AnyCell(time, [&](const Cell& cell) { return has_room(cell.active) || has_room(cell.second); });
 }
 
 }  // namespace tariff

@@ -7,6 +7,7 @@
 #include "absl/functional/function_ref.h"
 #include "tariff/economy/random.h"
 #include "tariff/gateway/cell_links.h"
+#include "tariff/gateway/holders.h"
 #include "tariff/gateway/lean.h"
 #include "tariff/gateway/reopening.h"
 #include "tariff/mesh/mesh_role.h"
@@ -22,20 +23,28 @@ class CellMap {
   struct Timing {
     Duration left;
     Rhythm rhythm;
+    // As HoldersOf gives it.
+    Holders::Product* product = nullptr;
   };
 
   // `peers` are the gateway's, and outlive it.
-  CellMap(const std::vector<Peer*>& peers, uint64_t seed) : peers_(peers), picks_(seed), random_(seed) {}
+  CellMap(const std::vector<Peer*>& peers, uint64_t seed)
+      : peers_(peers), picks_(seed), random_(seed), holders_(seed + Random::kGolden) {}
 
   // Returns the addresses of the matchers to link to.
   std::vector<std::string> Adopt(const SnapshotPtr& snapshot, int home,
                                  std::span<const CellLinks::Link> links);
-  // A matcher has beaten, or its health has changed.
+  // A matcher's health has changed.
   void Invalidate() { stale_ = true; }
   // The same, when one came or went.
   void OnLinks() {
     seated_ = false;
     Invalidate();
+  }
+  void OnBeat(Time now, Peer& matcher);
+  void OnGone(Time now, const Peer& peer) {
+    holders_.OnGone(now, peer);
+    OnLinks();
   }
   // Must come before the queries.
   CellMap& Refreshed(Time now);
@@ -46,10 +55,20 @@ class CellMap {
   // Whether all its matchers that are linked, at least one, say that they do neither.
   bool Declines(const std::string& cell) const;
   Crowding CrowdingOf(const std::string& cell) const;
-  RegionSet serving() const { return serving_; }
+  // Whether the matcher gets this gateway's work for products that all matchers have.
+  bool Feeds(const Peer& matcher) const { return !holders_.needed() || holders_.Feeds(matcher); }
+  // It narrows the queries that take it to the matchers that have the product, until the map next changes.
+  // Null narrows nothing.
+  Holders::Product* HoldersOf(ProductId product) { return holders_.Of(product); }
+  RegionSet serving(const Holders::Product* product = nullptr) const {
+    return product != nullptr ? Holders::Serving(*product) : serving_;
+  }
   RegionSet lost() const { return static_cast<RegionSet>((uint64_t{1} << regions_.size()) - 1) & ~serving_; }
   // Whether none has for longer than its links take to return, as after a pause of this gateway.
-  bool LongEmpty(Time now) const { return serving_ == 0 && now >= none_since_ + kDeadAfter; }
+  bool LongEmpty(Time now, const Holders::Product* product) const {
+    return (serving_ == 0 && now >= none_since_ + kDeadAfter) ||
+           (product != nullptr && holders_.LongUnheld(now, *product));
+  }
   // Whether those are only regions and cells that are still returning.
   bool desperate() const { return desperate_; }
   // Whether a cell of its own region could take work already, though it gets no share yet.
@@ -57,7 +76,7 @@ class CellMap {
   // The regions with a serving cell within this round trip.
   RegionSet Within(Duration round_trip) const;
   // The round trip to the nearest region that serves, or Duration::max().
-  Duration Nearest() const { return nearest_; }
+  Duration Nearest(const Holders::Product* product = nullptr) const;
   // The least time in which a request reaches a cell with room, or 0 if that is among the nearest or there is
   // none.
   Duration TimeToRoom() const { return time_to_room_; }
@@ -82,14 +101,16 @@ class CellMap {
   // It is neither crowded nor in doubt, and near enough to leave a baseline ample time.
   bool Roomy(const Peer& matcher, const Timing& time) const;
   // It is not crowded, and leaves a baseline little more than its own time.
-  static bool JustInReach(const Peer& matcher, Duration time_left);
-  bool AnyRoom(const Timing& time, Filter eligible) const;
-  // How long a baseline would queue there.
-  static Duration Wait(const Peer& matcher);
+  bool JustInReach(const Peer& matcher, const Timing& time) const;
+  bool AnyRoom(const Timing& time, Filter eligible);
+  Holders::Load LoadAt(const Peer& matcher, const Timing& time) const {
+    return holders_.LoadAt(matcher, time.product);
+  }
 
  private:
   struct Cell {
     float part = 0;
+    bool fed = true;
     std::array<Peer*, 2> matchers{};
     Peer* active = nullptr;
     // Without one, a matcher that could take work already.
@@ -101,8 +122,11 @@ class CellMap {
     // Up to this cell: of all that serve, and of the steady ones.
     float cumulative_weight = 0;
     float steady_weight = 0;
+    bool steady = true;
     Lean lean{};
     Crowding crowding{};
+    // The last search that came by.
+    uint64_t searched = 0;
 
     float capacity() const { return active->beat.cell().capacity() / (1 - second_share); }
   };
@@ -122,6 +146,10 @@ class CellMap {
   Peer* Active(const std::array<Peer*, 2>& matchers, bool desperate) const;
   void FindSecond(Cell& cell, bool desperate) const;
   void NoteCrowding(Cell& cell) const;
+  void PlaceHolders();
+  Peer* PickByCapacity(int region, bool wants_steady);
+  // Whether `test` holds for any cell that may have the request's product.
+  bool AnyCell(const Timing& time, absl::FunctionRef<bool(const Cell&)> test);
   // What a trip there must leave of a request's time.
   static Duration Ample(const Peer& matcher, const Rhythm& rhythm);
   Duration FindRoom() const;
@@ -155,6 +183,8 @@ class CellMap {
   bool stale_ = true;
   EvenSequence picks_;
   Random random_;
+  Holders holders_;
+  uint64_t searches_ = 0;
 };
 
 }  // namespace tariff

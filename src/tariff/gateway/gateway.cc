@@ -16,6 +16,8 @@ constexpr Duration kReportPeriod = std::chrono::seconds(1);
 constexpr Duration kUpkeepPeriod = FromMillis(250);
 // A gateway waits this long for its own region's cells before it serves from others alone.
 constexpr Duration kHomeWait = FromMillis(500);
+// Of a matcher that is linked only in case it has a scarce product. News does not wait for a beat.
+constexpr Duration kUnfedBeatPeriod = 4 * kBeatPeriod;
 
 wire::Hello HelloOf(const GatewayConfig& config) {
   wire::Hello hello;
@@ -73,7 +75,7 @@ class Gateway final : public RouterRole {
     return true;
   }
   void OnPeerDown(Time now, Peer& peer) override {
-    cells_.OnLinks();
+    cells_.OnGone(now, peer);
     calls_.dispatcher().Remove(now, peer);
     Announce(now);
   }
@@ -143,6 +145,7 @@ void Gateway::OnVersion(Time now) {
 
 // A cell that is a deadline away gets no request. All such regions together cost no more than a near one.
 Duration Gateway::WishedPeriod(Time /*now*/, const Peer& peer) const {
+  if (!cells_.Feeds(peer)) return kUnfedBeatPeriod;
   const bool beyond_reach = wide() && home_ && peer.Is(wire::Hello::MATCHER) &&
                             peer.clock.round_trip().known() &&
                             peer.region < snapshot()->policy().regions_size() &&
@@ -285,7 +288,7 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_reply()) return calls_.OnReply(now, peer, *message.mutable_reply());
   peer.stated_lag = StatedLag(peer.beat.cell().lag_ms());
   calls_.dispatcher().OnHeard(now, peer, peer.beat.received(), peer.stated_lag);
-  cells_.Invalidate();
+  cells_.OnBeat(now, peer);
   const Streams::News& told = streams_.news();
   const bool all_well = told.serving && told.onward + told.room == Duration::zero();
   if (!all_well || !peer.beat.serving() || peer.beat.cell().crowded()) Announce(now);

@@ -490,6 +490,17 @@ TEST_F(Doctored, RegionsAndTheFleetPastTheirBudgets) {
   EXPECT_THAT(Broken(), ElementsAre("region_spend_peak", "fleet_spend_peak", "spend_peak_over_10s"));
 }
 
+TEST_F(Doctored, HostsThatThePolicyDoesNotExpectAddToABudgetOnlyIfItIsNotDivided) {
+  Region& region = run_.scenario.regions[0];
+  region.budget = 0.999 * run_.scenario.host_budget;
+  EXPECT_THAT(Broken(), IsEmpty());
+  region.expected = region.hosts;
+  for (int& hosts : region.expected) hosts /= 2;
+  EXPECT_THAT(Broken(), Contains("region_spend_peak"));
+  region.budget = run_.scenario.host_budget;
+  EXPECT_THAT(Broken(), IsEmpty());
+}
+
 TEST_F(Doctored, AHostThatRefusesUnderItsHardLimit) {
   run_.refusals = {{kHost, 5s, {1, v1::Refusal::NO_TIME, 20ms, {25}, {20}}}};
   EXPECT_THAT(Broken(), IsEmpty());

@@ -87,6 +87,15 @@ TEST(Faults, UsersStayWithAnIslandButNotWithASilentRegion) {
   EXPECT_EQ(play.Loss("east-users", "west-gateway-0"), 0);
 }
 
+TEST(Faults, MatchersCanBeStruckAloneAndAPlannerPartedOnlyFromItsColleagues) {
+  Play play(R"({at_s = 1, do = 'kill', role = 'router', region = 'east', only_matchers = true},
+      {at_s = 1, do = 'isolate', role = 'control', region = 'east', fraction = 0.5, from = 'coordinators'})");
+  EXPECT_THAT(play.Until(2), ElementsAre("kill east-0-matcher-0", "kill east-0-matcher-1"));
+  EXPECT_EQ(play.Loss("east-coordinator-1", "west-coordinator-0"), 1);
+  EXPECT_EQ(play.Loss("east-coordinator-1", "west-store-0"), 0);
+  EXPECT_EQ(play.Loss("east-coordinator-1", "east-gateway-0"), 0);
+}
+
 TEST(Faults, ACutCanBeOneWayAndLossy) {
   Play play("{at_s = 1, do = 'isolate', role = 'router', from = 'control', direction = 'out', loss = 0.25}");
   play.Until(2);

@@ -20,6 +20,7 @@
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
 #include "tariff/control/refill.h"
+#include "tariff/control/registrar.h"
 #include "tariff/control/report_batch.h"
 #include "tariff/control/report_book.h"
 #include "tariff/control/routers_ahead.h"
@@ -122,7 +123,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
  private:
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
     gateway_lists_.OnPeerUpOrDown(peer);
-    return !peer.Is(wire::Hello::HOST);
+    matchers_.OnPeerUp(peer);
+    return true;
   }
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerState(Time now, SnapshotPtr state) override;
@@ -232,6 +234,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   LeasePost post_;
   Leasing leasing_;
   GatewayLists gateway_lists_;
+  MatcherDirectory matchers_{*this};
+  Registrar registrar_;
   Election election_;
   LostVersion lost_;
   Colleagues colleagues_{*this};
@@ -281,6 +285,7 @@ bool MeshCoordinator::IsSpare(Time now, const Peer& link) const {
 
 void MeshCoordinator::OnPeerDown(Time now, Peer& peer) {
   gateway_lists_.OnPeerUpOrDown(peer);
+  matchers_.OnPeerDown(peer);
   quorum_.OnLinkGone(peer.link);
   const auto same = [&](const Peer* other) {
     return other->Is(wire::Hello::COORDINATOR) && other->hello.name() == peer.hello.name();
@@ -293,6 +298,8 @@ void MeshCoordinator::OnPeerDown(Time now, Peer& peer) {
 }
 
 void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  // A host is here only for the list of matchers.
+  if (peer.Is(wire::Hello::HOST)) return;
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
@@ -370,6 +377,7 @@ bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
   };
   const bool counted = standby_counts();
   if (!reports_.Add(now, report)) return false;
+  registrar_.OnReport(now, report);
   if (ReportBatch::IsUrgent(report)) {
     share_at_ = std::min(share_at_, now + kHurry);
     tick_at_ = std::min(tick_at_,
@@ -464,6 +472,7 @@ void MeshCoordinator::DoRound(Time now) {
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
+  registrar_.Tick(now, matchers_);
   learning_.Tick(now, reaches_store && !store_.Behind());
   const bool all_are_due = !FollowsPlanner(now) || now - told_all_at_ > kFollowersPeriod - kTick;
   if ((swept && all_are_due) || (shared_changing_ && !desk_.changing() && ChangeMayIdleLanes(now))) {

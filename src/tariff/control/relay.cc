@@ -7,6 +7,7 @@
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/lease_post.h"
 #include "tariff/control/report_batch.h"
+#include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/router_role.h"
 
 namespace tariff {
@@ -43,9 +44,13 @@ class Relay final : public RouterRole {
  private:
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
     gateway_lists_.OnPeerUpOrDown(peer);
-    return !peer.Is(wire::Hello::HOST) && !peer.Is(wire::Hello::RELAY);
+    matchers_.OnPeerUp(peer);
+    return !peer.Is(wire::Hello::RELAY);
   }
-  void OnPeerDown(Time /*now*/, Peer& peer) override { gateway_lists_.OnPeerUpOrDown(peer); }
+  void OnPeerDown(Time /*now*/, Peer& peer) override {
+    gateway_lists_.OnPeerUpOrDown(peer);
+    matchers_.OnPeerDown(peer);
+  }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time /*now*/) override {}
   // Those who asked will ask again.
@@ -65,6 +70,7 @@ class Relay final : public RouterRole {
   LearningDesk learning_;
   GatewayLists gateway_lists_;
   LeasePost post_{*this};
+  MatcherDirectory matchers_{*this};
   ReportBatch batch_;
   uint64_t firm_ = 0;
   bool reached_control_ = false;
@@ -73,11 +79,14 @@ class Relay final : public RouterRole {
 };
 
 void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
+  // A host is here only for the list of matchers.
+  if (peer.Is(wire::Hello::HOST)) return;
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) {
     if (message.has_beat()) OnCoordinatorBeat(now, peer.beat);
     if (message.has_gateway_list()) gateway_lists_.PassDown(*this, peer, message);
     if (message.has_grant()) post_.PassDown(message);
+    if (message.has_matcher_lists()) matchers_.OnLists(peer, message.matcher_lists());
     if (message.has_read_reply()) OnUplinkMessage(now, peer, message);
     return;
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tariff/membership/groups.h"
+
 namespace tariff {
 namespace {
 
@@ -45,38 +47,73 @@ std::map<std::string, float> Parts(const Aperture& aperture, const Subset& subse
 
 }  // namespace
 
-void CellLinks::Adopt(const SnapshotPtr& snapshot, int home, RingPlace place) {
+bool CellLinks::PlaceMatchers(const Snapshot& snapshot, int index, const MatcherDirectory& directory,
+                              Region& region) {
+  std::vector<membership::Member> matchers = directory.Of(snapshot.policy().regions(index).name());
+  std::vector<membership::Group> groups = membership::GroupsOf(snapshot, index);
+  if (matchers == region.matchers && groups == region.groups) return false;
+  region.cells.clear();
+  for (const membership::Member& matcher : matchers) region.cells[matcher.name].addresses = {matcher.address};
+  const membership::Placement placement = membership::PlacementOf(matchers, groups);
+  for (const auto& [key, shard] : placement.shards())
+    region.cells[matchers[shard.home].name].hosts += static_cast<float>(std::max(shard.hosts, 1.0));
+  for (const auto& [key, shard] : placement.shards()) {
+    const std::vector<size_t> order = placement.Order(key);
+    if (order.size() > 1 && region.cells[matchers[order[1]].name].hosts == 0)
+      region.cells[matchers[shard.home].name].heirs.push_back(matchers[order[1]].name);
+  }
+  region.matchers = std::move(matchers);
+  region.groups = std::move(groups);
+  return true;
+}
+
+void CellLinks::Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& directory, int home,
+                      RingPlace place) {
   const SnapshotPtr before = std::exchange(snapshot_, snapshot);
   adopted_ = true;
   home_ = home;
-  if (std::exchange(place_, place) == place && before && before->packing().HasPolicyOf(snapshot->packing()))
-    return;
+  const bool same =
+      std::exchange(place_, place) == place && before && before->packing().HasPolicyOf(snapshot->packing());
   const wire::Policy& policy = snapshot->policy();
   std::erase_if(regions_, [&](const auto& region) { return !snapshot->FindRegion(region.first); });
-  drained_.clear();
-  for (int region = 0; region < policy.regions_size(); ++region) {
+  for (int index = 0; index < policy.regions_size(); ++index) {
+    Region& region = regions_[policy.regions(index).name()];
+    const bool moved = snapshot->leased() && PlaceMatchers(*snapshot, index, directory, region);
+    if (same && !moved) continue;
+    for (auto& [name, cell] : region.cells) cell.drained = snapshot->IsDrained(policy.regions(index).name());
+    if (!snapshot->leased()) region.cells.clear();
+    for (const int number : snapshot->CellsOf(index)) {
+      const wire::Policy::Cell& stated = policy.cells(number);
+      Cell& cell =
+          region.cells[stated.name()] = {.addresses = {stated.matchers().begin(), stated.matchers().end()},
+                                         .drained = IsWhollyDrained(*snapshot, number),
+                                         .rank = number};
+      for (const auto& pool : stated.pools()) cell.hosts += static_cast<float>(pool.count());
+    }
     // A drained cell keeps its place on the ring, so that draining moves no other link.
     std::vector<CellSize> cells;
-    for (const int index : snapshot->CellsOf(region)) {
-      if (IsWhollyDrained(*snapshot, index)) drained_.insert(policy.cells(index).name());
-      CellSize& cell = cells.emplace_back(CellSize{policy.cells(index).name()});
-      for (const auto& pool : policy.cells(index).pools()) cell.hosts += static_cast<float>(pool.count());
+    for (const auto& [name, cell] : region.cells) {
+      if (cell.hosts > 0) cells.push_back({name, cell.hosts});
     }
-    Aperture& aperture = regions_[policy.regions(region).name()].aperture =
-        ApertureOf(cells, place, region == home ? kHomeCells : kCellsAbroad, seed_);
+    Aperture& aperture = region.aperture =
+        ApertureOf(cells, place, index == home ? kHomeCells : kCellsAbroad, seed_);
     const auto spares = aperture.order.begin() + std::ssize(aperture.parts);
     aperture.order.erase(std::remove_if(spares, aperture.order.end(),
-                                        [&](const std::string& cell) { return drained_.contains(cell); }),
+                                        [&](const std::string& cell) { return region.cells[cell].drained; }),
                          aperture.order.end());
   }
 }
 
 bool CellLinks::Update(Time now, Subset::Works cell_works,
-                       absl::FunctionRef<Crowding(const std::string& cell)> crowding) {
+                       absl::FunctionRef<Crowding(const std::string& cell)> crowding,
+                       Subset::Works has_own_hosts) {
   bool changed = std::exchange(adopted_, false);
-  const auto is_drained = [&](const std::string& cell) { return drained_.contains(cell); };
-  const auto works = [&](const std::string& cell) { return !is_drained(cell) && cell_works(cell); };
   for (auto& [name, region] : regions_) {
+    const auto is_drained = [&known = region.cells](const std::string& cell) {
+      const auto found = known.find(cell);
+      return found != known.end() && found->second.drained;
+    };
+    const auto works = [&](const std::string& cell) { return !is_drained(cell) && cell_works(cell); };
     const Aperture& aperture = region.aperture;
     const size_t candidates = aperture.order.size() - aperture.parts.size();
     std::vector<Widening::Cell> cells;
@@ -88,25 +125,54 @@ bool CellLinks::Update(Time now, Subset::Works cell_works,
     region.subset.GiveUp(is_drained);
     changed |=
         region.subset.Update(now, aperture.order, aperture.parts.size(), snapshot_->deadline(), works, extra);
+    if (snapshot_->leased()) changed |= FindHeirs(now, has_own_hosts, region);
   }
   return changed;
 }
 
+bool CellLinks::FindHeirs(Time now, Subset::Works has_own_hosts, Region& region) const {
+  const std::map<std::string, float> parts = Parts(region.aperture, region.subset);
+  bool changed = false;
+  for (const auto& [name, cell] : region.cells) {
+    if (cell.hosts > 0) continue;
+    float part = 0;
+    for (const auto& [owner, of_owner] : parts) {
+      const auto placed = region.cells.find(owner);
+      if (placed == region.cells.end() || placed->second.hosts == 0) continue;
+      // The next may have failed with it, so its hosts may be anywhere.
+      if (!has_own_hosts(owner) || std::ranges::count(placed->second.heirs, name) > 0)
+        part = std::max(part, of_owner);
+    }
+    if (part == 0 && !has_own_hosts(name)) continue;
+    Heir& heir = region.heirs[name];
+    if (part == 0) part = heir.part > 0 ? heir.part : 1;
+    changed |= heir.part != part;
+    heir = {part, now + kDeadAfter + snapshot_->deadline()};
+  }
+  return std::erase_if(region.heirs, [&](const auto& heir) { return now >= heir.second.kept_until; }) > 0 ||
+         changed;
+}
+
 std::vector<CellLinks::Link> CellLinks::links() const {
-  std::vector<Link> links;
+  std::multimap<int, Link> ranked;
   for (const auto& [region_name, region] : regions_) {
     std::map<std::string, float> parts = Parts(region.aperture, region.subset);
+    for (const auto& [name, heir] : region.heirs) parts[name] = std::max(parts[name], heir.part);
     const int index = snapshot_->FindRegion(region_name).value_or(0);
     if (snapshot_->pipelines().all().size() > 1 &&
         snapshot_->RoundTrip(home_, index) < snapshot_->deadline()) {
-      for (const std::string& name : region.aperture.order) parts.try_emplace(name, kUnfedPart);
+      for (const auto& [name, cell] : region.cells) parts.try_emplace(name, kUnfedPart);
     }
     for (const auto& [name, part] : parts) {
-      if (const std::optional<int> cell = snapshot_->FindCell(name))
-        links.push_back({*cell, drained_.contains(name) ? 0 : part, part != kUnfedPart});
+      const auto found = region.cells.find(name);
+      if (found == region.cells.end()) continue;
+      const Cell& cell = found->second;
+      ranked.emplace(cell.rank, Link{name, index, cell.addresses, cell.drained ? 0 : part, part != kUnfedPart,
+                                     cell.hosts > 0});
     }
   }
-  std::ranges::sort(links, {}, &Link::cell);
+  std::vector<Link> links;
+  for (auto& [rank, link] : ranked) links.push_back(std::move(link));
   return links;
 }
 

@@ -1,53 +1,82 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "tariff/gateway/aperture.h"
 #include "tariff/gateway/widening.h"
+#include "tariff/membership/placement.h"
+#include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/subset.h"
 #include "tariff/policy/snapshot.h"
 
 namespace tariff {
 
 // Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost,
-// drained or crowded. With several products, it links to all the others within the deadline too.
+// drained or crowded. If the policy lists none, each matcher is a cell, as large as the hosts that are placed
+// there. One that has none is linked beside those whose hosts would move to it.
+// With several products, it links to all the others within the deadline too.
 class CellLinks {
  public:
   struct Link {
-    int cell = 0;    // in the policy
+    std::string name;
+    int region = 0;
+    std::vector<std::string> addresses;
     float part = 0;  // of that cell, which this gateway feeds
     // It is of the aperture, or a spare. The others are linked only for products that those lack.
     bool fed = true;
+    // Hosts are placed there.
+    bool expected = true;
   };
 
   explicit CellLinks(uint64_t seed) : seed_(seed) {}
 
-  void Adopt(const SnapshotPtr& snapshot, int home, RingPlace place);
+  void Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& directory, int home, RingPlace place);
   // Call it after Adopt, and a few times a second. Returns whether links() may have changed.
   bool Update(Time now, Subset::Works cell_works,
-              absl::FunctionRef<Crowding(const std::string& cell)> crowding);
+              absl::FunctionRef<Crowding(const std::string& cell)> crowding, Subset::Works has_own_hosts);
   void GiveUp(Subset::Works is_lost) {
     for (auto& [name, region] : regions_) region.subset.GiveUp(is_lost);
   }
   std::vector<Link> links() const;
 
  private:
+  struct Cell {
+    std::vector<std::string> addresses;
+    float hosts = 0;
+    // By itself, with its region, or host by host.
+    bool drained = false;
+    // The matchers without hosts that are next for some of its own.
+    std::vector<std::string> heirs{};
+    // Links are listed in this order.
+    int rank = 0;
+  };
+  struct Heir {
+    float part = 0;
+    Time kept_until;
+  };
   struct Region {
+    std::vector<membership::Member> matchers;
+    std::vector<membership::Group> groups;
+    std::map<std::string, Cell> cells;
     Aperture aperture;
     Subset subset;
     Widening widening;
+    std::map<std::string, Heir> heirs;
   };
+
+  // Returns whether its cells have changed.
+  static bool PlaceMatchers(const Snapshot& snapshot, int index, const MatcherDirectory& directory,
+                            Region& region);
+  // Returns whether any has changed.
+  bool FindHeirs(Time now, Subset::Works has_own_hosts, Region& region) const;
 
   uint64_t seed_;
   SnapshotPtr snapshot_;
   int home_ = 0;
   RingPlace place_;
   std::map<std::string, Region> regions_;
-  // By itself, with its region, or host by host.
-  std::set<std::string> drained_;
   bool adopted_ = false;
 };
 

@@ -39,17 +39,15 @@ std::vector<std::string> CellMap::Adopt(const SnapshotPtr& snapshot, int home,
   OnLinks();
   holders_.Adopt(snapshot);
   std::vector<std::string> addresses;
-  for (const auto [index, part, fed] : links) {
-    const wire::Policy::Cell& cell = policy.cells(index);
-    const int region = snapshot->RegionOf(index);
-    by_name_[cell.name()] = {region, regions_[region].cells.size()};
-    regions_[region].cells.push_back({part, fed});
-    if (const auto known = names_before.find(cell.name()); known != names_before.end()) {
+  for (const auto& [name, region, matchers, part, fed, expected] : links) {
+    by_name_[name] = {region, regions_[region].cells.size()};
+    regions_[region].cells.push_back({part, fed, expected});
+    if (const auto known = names_before.find(name); known != names_before.end()) {
       const Cell& old = before[known->second.first].cells[known->second.second];
       regions_[region].cells.back().lean = old.lean;
       regions_[region].cells.back().crowding = old.crowding;
     }
-    addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
+    addresses.insert(addresses.end(), matchers.begin(), matchers.end());
   }
   return addresses;
 }
@@ -60,6 +58,12 @@ bool CellMap::Works(const std::string& cell) const {
   const auto [region, place] = found->second;
   return std::ranges::any_of(regions_[region].cells[place].matchers,
                              [this](const Peer* matcher) { return Takes(matcher, /*desperate=*/true); });
+}
+
+bool CellMap::HasOwnHosts(const std::string& cell) const {
+  const auto found = by_name_.find(cell);
+  return found != by_name_.end() &&
+         Takes(regions_[found->second.first].cells[found->second.second].matchers[0], /*desperate=*/true);
 }
 
 bool CellMap::Declines(const std::string& cell) const {
@@ -81,22 +85,36 @@ Crowding CellMap::CrowdingOf(const std::string& cell) const {
 }
 
 void CellMap::OnBeat(Time now, Peer& matcher) {
-  if (holders_.OnBeat(now, matcher) || !holders_.needed()) Invalidate();
+  const auto seated = standbys_.find(matcher.link);
+  const std::string& cell = matcher.beat.cell().stands_by_for();
+  if (seated == standbys_.end() ? !cell.empty() : seated->second != cell) seated_ = false;
+  if (holders_.OnBeat(now, matcher) || !holders_.needed() || !seated_) Invalidate();
 }
 
 void CellMap::Seat() {
+  standbys_.clear();
+  const bool leased = snapshot_ && snapshot_->leased();
   holders_.Regroup();
   for (Region& region : regions_) {
     for (Cell& cell : region.cells) cell.matchers = {};
   }
   for (Peer* peer : peers_) {
-    const auto found = peer->Is(wire::Hello::MATCHER) ? by_name_.find(peer->hello.cell()) : by_name_.end();
+    if (!peer->Is(wire::Hello::MATCHER)) continue;
+    const auto found = by_name_.find(leased ? peer->hello.name() : peer->hello.cell());
     if (found == by_name_.end()) continue;
     const auto [region, place] = found->second;
-    regions_[region].cells[place].matchers[peer->hello.seat() == 0 ? 0 : 1] = peer;
     peer->region = region;
     // A silence abroad may be a cut on this side.
     peer->zone = region == home_ ? 0 : 1;
+    const wire::CellLoad& load = peer->beat.cell();
+    if (load.stands_by_for().empty()) {
+      regions_[region].cells[place].matchers[leased || peer->hello.seat() == 0 ? 0 : 1] = peer;
+      continue;
+    }
+    const auto owner = by_name_.find(standbys_[peer->link] = load.stands_by_for());
+    if (owner == by_name_.end() || owner->second.first != region) continue;
+    Peer*& standby = regions_[region].cells[owner->second.second].matchers[1];
+    if (standby == nullptr || load.capacity() > standby->beat.cell().capacity()) standby = peer;
   }
 }
 
@@ -243,10 +261,10 @@ float CellMap::Present(const Region& region) const {
   float present = 0;
   float all = 0;
   for (const Cell& cell : region.cells) {
-    all += cell.part;
+    all += cell.expected ? cell.part : 0;
     if (Takes(cell.matchers[0], false) || Takes(cell.matchers[1], false)) present += cell.part;
   }
-  return present > 0 ? present / all : 0;
+  return present > 0 ? present / std::max(all, present) : 0;
 }
 
 RegionSet CellMap::Weigh(bool desperate) {

@@ -52,6 +52,8 @@ class CellMap {
   int home() const { return home_; }
   // Whether a matcher of the cell of that name takes work, or is gathering its hosts.
   bool Works(const std::string& cell) const;
+  // Whether that is not merely its standby.
+  bool HasOwnHosts(const std::string& cell) const;
   // Whether all its matchers that are linked, at least one, say that they do neither.
   bool Declines(const std::string& cell) const;
   Crowding CrowdingOf(const std::string& cell) const;
@@ -111,6 +113,8 @@ class CellMap {
   struct Cell {
     float part = 0;
     bool fed = true;
+    bool expected = true;
+    // Its own, and the one that stands by for that.
     std::array<Peer*, 2> matchers{};
     Peer* active = nullptr;
     // Without one, a matcher that could take work already.
@@ -168,6 +172,8 @@ class CellMap {
   std::vector<Turnout> turnouts_;      // likewise
   std::vector<Time> strained_until_;   // likewise
   absl::flat_hash_map<std::string, std::pair<int, int>> by_name_;
+  // The cells that standbys were last seated in.
+  absl::flat_hash_map<LinkId, std::string> standbys_;
   int home_ = 0;
   RegionSet serving_ = 0;
   Duration nearest_ = Duration::max();

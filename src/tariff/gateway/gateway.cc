@@ -70,6 +70,7 @@ class Gateway final : public RouterRole {
  private:
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
     if (peer.Is(wire::Hello::HOST) || peer.address.empty()) return false;
+    directory_.OnPeerUp(peer);
     cells_.OnLinks();
     if (peer.Is(wire::Hello::MATCHER)) calls_.dispatcher().Add(peer);
     return true;
@@ -77,6 +78,7 @@ class Gateway final : public RouterRole {
   void OnPeerDown(Time now, Peer& peer) override {
     cells_.OnGone(now, peer);
     calls_.dispatcher().Remove(now, peer);
+    directory_.OnPeerDown(peer);
     Announce(now);
   }
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
@@ -112,6 +114,8 @@ class Gateway final : public RouterRole {
   std::unique_ptr<RegionRouter> router_;
   Siblings siblings_;
   LinkId list_from_{};
+  MatcherDirectory directory_{*this};
+  uint64_t listed_ = 0;  // its revision that `links_` has
   CellLinks links_;
   CellMap cells_;
   Streams streams_;
@@ -139,7 +143,7 @@ void Gateway::OnVersion(Time now) {
   router_->Adopt(now, snapshot(), *home_);
   OfferVersion();
   siblings_.Expect(snapshot()->policy().regions(*home_).gateways());
-  links_.Adopt(snapshot(), *home_, siblings_.place());
+  links_.Adopt(snapshot(), directory_, *home_, siblings_.place());
   Relink(now);
 }
 
@@ -163,18 +167,22 @@ void Gateway::OnGatewayList(Time now, const Peer& coordinator, const wire::Gatew
   const RingPlace before = siblings_.place();
   siblings_.Adopt(list);
   if (!home_ || siblings_.place() == before) return;
-  links_.Adopt(snapshot(), *home_, siblings_.place());
+  links_.Adopt(snapshot(), directory_, *home_, siblings_.place());
   Relink(now);
 }
 
 void Gateway::Relink(Time now) {
+  if (std::exchange(listed_, directory_.revision()) != directory_.revision())
+    links_.Adopt(snapshot(), directory_, *home_, siblings_.place());
   // Silence may come of a lack of processor time, which new links would worsen. A cell's own word does not.
   if (cells(now).Strained(now) || cells(now).desperate())
     links_.GiveUp([this, now](const std::string& cell) { return cells(now).Declines(cell); });
   const auto works = [this, now](const std::string& cell) { return cells(now).Works(cell); };
   const auto crowding = [this, now](const std::string& cell) { return cells(now).CrowdingOf(cell); };
-  if (!links_.Update(now, works, crowding)) return;
+  const auto owns = [this, now](const std::string& cell) { return cells(now).HasOwnHosts(cell); };
+  if (!links_.Update(now, works, crowding, owns)) return;
   std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, links_.links());
+  if (addresses.empty()) addresses = config_.seeds;
   addresses.insert(addresses.end(), config_.coordinators.begin(), config_.coordinators.end());
   KeepLinks(now, addresses);
   Announce(now);
@@ -282,6 +290,11 @@ void Gateway::OnRequest(Time now, LinkId link, const std::string& caller, wire::
 void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_gateway_list() && peer.IsControl()) return OnGatewayList(now, peer, message.gateway_list());
   if (message.has_learning()) return estimators_.OnLearning(now, peer, message.learning());
+  if (message.has_matcher_lists()) {
+    directory_.OnLists(peer, message.matcher_lists());
+    if (home_ && listed_ != directory_.revision()) Relink(now);
+    return;
+  }
   if (!peer.Is(wire::Hello::MATCHER) || !(message.has_reply() || message.has_beat())) {
     return OnUplinkMessage(now, peer, message);
   }

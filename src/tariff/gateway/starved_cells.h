@@ -12,7 +12,7 @@ class StarvedCells {
  public:
   void Note(Time now, const Peer& matcher) {
     absl::erase_if(until_, [&](const auto& entry) { return entry.second <= now; });
-    until_[matcher.hello.cell()] = now + kWindow;
+    until_[CellOf(matcher)] = now + kWindow;
   }
 
   // Whether the matcher's cell is full because they stand still: they are half of its region, not counting
@@ -22,14 +22,20 @@ class StarvedCells {
     int balance = 0;
     for (const Peer* peer : peers) {
       if (!peer->Is(wire::Hello::MATCHER) || peer->region != matcher.region) continue;
-      const auto found = until_.find(peer->hello.cell());
-      const bool other = peer->hello.cell() != matcher.hello.cell();
+      const auto found = until_.find(CellOf(*peer));
+      const bool other = CellOf(*peer) != CellOf(matcher);
       balance += other && found != until_.end() && now < found->second ? 1 : -1;
     }
     return balance >= 0;
   }
 
  private:
+  static const std::string& CellOf(const Peer& matcher) {
+    if (!matcher.hello.cell().empty()) return matcher.hello.cell();
+    const std::string& owner = matcher.beat.cell().stands_by_for();
+    return owner.empty() ? matcher.hello.name() : owner;
+  }
+
   absl::flat_hash_map<std::string, Time> until_;
 };
 

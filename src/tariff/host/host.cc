@@ -8,6 +8,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/host/cell_allowance.h"
 #include "tariff/host/contain.h"
+#include "tariff/host/matcher_links.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
@@ -23,9 +24,10 @@ namespace {
 constexpr Duration kDrainNotice = FromMillis(200);
 constexpr Duration kErrorShown = std::chrono::seconds(10);
 
-wire::Hello WithNumber(wire::Hello hello, std::optional<uint32_t> number, uint64_t seed) {
+wire::Hello WithNumber(wire::Hello hello, std::optional<uint32_t> number, const HostConfig& config) {
+  const std::string name = config.name.empty() ? absl::StrCat("new-", absl::Hex(config.seed)) : config.name;
   hello.set_name(number ? HostName(hello.region(), hello.hardware(), *number)
-                        : absl::StrCat(hello.region(), "/", hello.hardware(), "/new-", absl::Hex(seed)));
+                        : HostName(hello.region(), hello.hardware(), name));
   hello.set_number(number.value_or(0));
   hello.set_unnumbered(!number);
   return hello;
@@ -41,7 +43,13 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   if (config.any_number) hello.set_origin(config.origin);
   for (const std::string& scorer : ranker.Scorers()) hello.add_scorers(scorer);
   return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
-                    config.seed);
+                    config);
+}
+
+std::vector<std::string> ContactsOf(const HostConfig& config) {
+  std::vector<std::string> contacts = config.matchers;
+  contacts.insert(contacts.end(), config.coordinators.begin(), config.coordinators.end());
+  return contacts;
 }
 
 uint32_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }
@@ -86,7 +94,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     };
     allowance_ = MakeCellAllowance(now, *this, scheduler_, ledger_,
                                    {std::bind_front(&HostRole::Renumber, this), reopen});
-    KeepLinks(now, config_.matchers);
+    matchers_.Start(now);
   }
 
   void OnCallDone(Time now, int lane, const CallResult& result) override {
@@ -104,8 +112,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 
  private:
   bool OnPeerUp(Time /*now*/, Peer& peer) override {
+    if (peer.IsControl()) return true;
     if (!peer.Is(wire::Hello::MATCHER) || peer.address.empty()) return false;
-    if (!current_ && !self().unnumbered()) {
+    if (!current_) {
       wire::Message message;
       message.mutable_read_request();
       Send(peer, std::move(message));
@@ -116,6 +125,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
+    if (peer.IsControl()) return;
+    beat.set_matcher(matchers_.matcher());
     allowance_->FillBeat(now, peer, beat);
     beat.set_vouches(current_);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
@@ -181,6 +192,11 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Time started_;
   bool leased_ = false;
   std::unique_ptr<Allowance> allowance_;
+  MatcherLinks matchers_{
+      *this,
+      ContactsOf(config_),
+      {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
+       [this](Time now, const std::string& matcher) { allowance_->MoveTo(now, matcher); }}};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -205,6 +221,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 };
 
 void HostRole::OnPeerDown(Time now, Peer& peer) {
+  matchers_.OnPeerDown(now, peer);
+  if (peer.IsControl()) return;
   allowance_->OnGone(peer);
   for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
 }
@@ -226,7 +244,8 @@ void HostRole::Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_
 }
 
 void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
-  if (allowance_->OnMessage(now, peer, message)) return;
+  matchers_.OnMessage(now, peer, message);
+  if (peer.IsControl() || allowance_->OnMessage(now, peer, message)) return;
   if (message.has_work()) return OnWork(now, peer, *message.mutable_work());
   if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
   if (current_ || !snapshot()) return;
@@ -239,7 +258,7 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
 void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
   // Another process may have had a newer version under that number.
   current_ = seated_ = false;
-  wire::Hello hello = WithNumber(self(), number, config_.seed);
+  wire::Hello hello = WithNumber(self(), number, config_);
   if (!self().unnumbered()) hello.set_former_number(self().number());
   Reintroduce(now, std::move(hello));
   Announce(now);
@@ -248,6 +267,7 @@ void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
 void HostRole::OnVersion(Time now) {
   if (snapshot()->leased() && !std::exchange(leased_, true))
     allowance_ = MakeSublease(started_, *this, scheduler_, ledger_, config_.seed);
+  matchers_.OnVersion(now);
   if (current_) Apply(now);
 }
 
@@ -418,11 +438,13 @@ Time HostRole::NextTick() const {
   if (std::ranges::any_of(peers(), [&](const Peer* peer) { return scheduler_.HasOverages(SeatOf(*peer)); }))
     return kLongAgo;
   return std::min({scheduler_.NextWake(), warm_ ? kNever : scheduler_.lanes().usable_from(),
-                   notice_given_ ? kNever : drained_at_, allowance_->NextWake(), NextPulse()});
+                   notice_given_ ? kNever : drained_at_, allowance_->NextWake(), matchers_.NextWake(),
+                   NextPulse()});
 }
 
 void HostRole::OnTick(Time now) {
   if (ranker_.Revision() != revision_) FollowRanker(now);
+  matchers_.OnWake(now);
   allowance_->OnWake(now);
   // An answer that is ready does for a pulse.
   if (now >= std::min(scheduler_.NextWake(), NextPulse())) scheduler_.Advance(now);
@@ -437,7 +459,9 @@ void HostRole::OnTick(Time now) {
 }
 
 std::string HostRole::Trouble() const {
-  if (self().unnumbered())
+  if (std::ranges::all_of(peers(), &Peer::IsControl))
+    return "takes no work: it has found no matcher that takes its region and class";
+  if (self().unnumbered() && !(snapshot() && snapshot()->leased()))
     return "takes no work: it needs both matchers, and a vacant number of its class in their cell";
   if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
   if (!seated_) return "takes no work: the policy does not list it";

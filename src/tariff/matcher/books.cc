@@ -27,9 +27,9 @@ bool AnyOverdrawn(std::span<const PoolView> pools) {
 
 }  // namespace
 
-void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> cell) {
+void Books::Adopt(const SnapshotPtr& snapshot, std::optional<int> region) {
   snapshot_ = snapshot;
-  cell_ = cell;
+  region_ = region;
   ++page_;
   demand_.Adopt(*snapshot);
   const auto open = [](const PipelinePtr& pipeline) {
@@ -81,8 +81,7 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
     demand_.Add(*account->pipeline, work);
     order.page = page_;
   }
-  if (work.turnout() && !work.retry() && cell_ &&
-      std::cmp_equal(work.entry_region(), snapshot_->RegionOf(*cell_))) {
+  if (work.turnout() && !work.retry() && region_ && std::cmp_equal(work.entry_region(), *region_)) {
     turnout_.Add(now);
   }
 }
@@ -113,12 +112,12 @@ void Books::Explain(const Order& order, v1::Answer& answer) const {
     explanation.set_stop(WhyOnlyTheBaseline(order));
   if (order.trade.match.lacks_the_best && explanation.stop() == v1::Explanation::DEEPEST)
     explanation.set_stop(v1::Explanation::PLACEMENT);
-  if (!cell_) return;
+  if (!region_) return;
   const std::string& name = answer.host();
   const std::string_view hardware =
       std::string_view(name).substr(name.find('/') + 1, name.rfind('/') - name.find('/') - 1);
-  const wire::Plan::Region& plan = snapshot_->plan().regions(snapshot_->RegionOf(*cell_));
-  explanation.set_cell(config_.cell);
+  const wire::Plan::Region& plan = snapshot_->plan().regions(*region_);
+  explanation.set_cell(config_.cell.empty() ? config_.name : config_.cell);
   explanation.set_plan_price(
       static_cast<float>(plan.class_prices(snapshot_->FindClass(hardware).value_or(0))));
 }

@@ -20,7 +20,7 @@ class Books {
   Books(const MatcherConfig& config, Market& market)
       : config_(config), market_(market), sampling_(config.seed + 3) {}
 
-  void Adopt(const SnapshotPtr& snapshot, std::optional<int> cell);
+  void Adopt(const SnapshotPtr& snapshot, std::optional<int> region);
 
   // Counts the work as demand, unless it was given too little time for any host of `pools`. May sample it for
   // the decision log.
@@ -72,7 +72,7 @@ class Books {
   const MatcherConfig& config_;
   Market& market_;
   SnapshotPtr snapshot_;
-  std::optional<int> cell_;
+  std::optional<int> region_;
   ByProduct<Account> accounts_;
   DemandRecorder demand_;
   // It turns with each report and version, after which an order stays in the curves.

@@ -19,7 +19,7 @@ class HostsAhead {
     absl::flat_hash_map<LinkId, Lead> leads;
     bool asks = false;
     for (const Peer* peer : peers) {
-      if (!peer->Is(wire::Hello::HOST) || peer->hello.unnumbered()) continue;
+      if (!peer->Is(wire::Hello::HOST) || (peer->hello.unnumbered() && !own.leased())) continue;
       const auto known = leads_.find(peer->link);
       Lead lead = known != leads_.end() && known->second.version == peer->version ? known->second
                                                                                   : Lead{peer->version, now};

@@ -1,8 +1,12 @@
 #include "tariff/matcher/matcher.h"
 
+#include "tariff/matcher/host_links.h"
 #include "tariff/matcher/hosts_ahead.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/seat.h"
+#include "tariff/membership/attachment.h"
+#include "tariff/membership/groups.h"
+#include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/reach.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/policy/handovers.h"
@@ -18,6 +22,8 @@ constexpr Duration kReportPeriod = FromMillis(500);
 constexpr Duration kGathering = kRedialPeriod * 8 / 5;
 // Beats with this many gateways take about a tenth of the thread's time. With more, each has fewer.
 constexpr int kGatewaysAPeriod = 250;
+// A matcher that is told to stop goes on serving until its hosts have moved, which takes at most this.
+constexpr Duration kHandOver = membership::kMoveHold + membership::kMoveSpread + kReportPeriod;
 
 wire::Hello HelloOf(const MatcherConfig& config) {
   wire::Hello hello;
@@ -42,6 +48,7 @@ class Matcher final : public MatcherRole {
         orders_(*this, roster_, trader_, books_, config_.seed + 4) {}
 
   void Start(Time now) override {
+    config_.name = self().name();
     budget_ = MakeSeat(now, *this, config_, roster_, orders_);
     orders_.SetBudget(*budget_);
     KeepLinks(now, config_.coordinators);
@@ -49,10 +56,7 @@ class Matcher final : public MatcherRole {
     surveyed_at_ = reported_at_ = now;
   }
   bool Serving() const override { return serving_; }
-  void Drain(Time now) override {
-    drain_at_ = std::min(drain_at_, now);
-    Announce(now);
-  }
+  void Drain(Time now) override;
   void Expect(std::span<const uint64_t> ids) const override {
     orders_.dispatcher().requests().Prefetch(ids, sizeof(Order));
   }
@@ -64,20 +68,15 @@ class Matcher final : public MatcherRole {
  private:
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
   bool HasNoPlaceFor(const wire::Hello& peer) const override {
-    if (peer.kind() != wire::Hello::HOST || peer.unnumbered()) return false;
+    if (peer.kind() != wire::Hello::HOST) return false;
+    if (leased())
+      return !region_ || peer.region() != self().region() || !snapshot()->FindClass(peer.hardware());
+    if (peer.unnumbered()) return false;
     const auto seat = snapshot()->FindHost(peer.region(), peer.hardware(), peer.number());
     return !seat || seat->cell != cell_ ||
            HandoverOf(snapshot()->plan(), peer.region(), peer.hardware(), peer.number()) != nullptr;
   }
-  bool OnPeerUp(Time now, Peer& peer) override {
-    if (!budget_->OnPeerUp(now, peer)) return false;
-    if (peer.Is(wire::Hello::GATEWAY)) ++gateways_;
-    if (!peer.Is(wire::Hello::HOST) || peer.hello.unnumbered()) return true;
-    if (!roster_.Join(now, peer)) return false;
-    budget_->OnJoin(peer);
-    orders_.dispatcher().Add(peer);
-    return true;
-  }
+  bool OnPeerUp(Time now, Peer& peer) override;
   void OnPeerDown(Time now, Peer& peer) override;
   void OnPeerMessage(Time now, Peer& peer, wire::Message&& message) override;
   void OnVersion(Time now) override;
@@ -86,6 +85,10 @@ class Matcher final : public MatcherRole {
   void OnPartialRead(Time now) override { budget_->OnRead(now, /*partial=*/true); }
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (!peer.Is(wire::Hello::HOST)) return snapshot();
+    // A first cap from another matcher than its own would leave a working host without a sublease.
+    if (capped_ && peer.version != Version{} && peer.beat.matcher() != self().name() &&
+        (peer.beat.vouches() || peer.beat.version() == 0))
+      return nullptr;
     return slice_ && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
   }
   bool CanWait(const Peer& peer) const override {
@@ -97,11 +100,21 @@ class Matcher final : public MatcherRole {
   }
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   Time NextTick() const override {
-    return std::min(
-        {orders_.NextWake(), NextUplinkTick(), budget_->NextUpdate(), surveyed_at_ + kSurveyPeriod});
+    return std::min({orders_.NextWake(), NextUplinkTick(), budget_->NextUpdate(), hosts_.NextWake(),
+                     surveyed_at_ + kSurveyPeriod});
   }
   void OnTick(Time now) override;
 
+  bool leased() const { return snapshot() && snapshot()->leased(); }
+  // Its hosts are to go to other matchers.
+  bool leaving() const { return told_to_stop_at_ != kNever || label_drained_; }
+  bool IsAlone() const {
+    return std::ranges::count(listed_, self().name(), &membership::Member::name) == std::ssize(listed_);
+  }
+  // Works out how many hosts each of the region's matchers should have.
+  void Place();
+  // How many hosts it would wait for.
+  double Placed() const;
   void DescribeReach(wire::CellLoad& load);
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void Announce(Time now) override;
@@ -114,12 +127,21 @@ class Matcher final : public MatcherRole {
 
   MatcherConfig config_;
   Roster roster_;
+  MatcherDirectory directory_{*this};
+  HostLinks hosts_{self().name(), roster_};
   HostsAhead hosts_ahead_;
   Trader trader_;
   Books books_;
   Orders orders_;
   std::unique_ptr<HostsBudget> budget_;
   std::optional<int> cell_;
+  std::optional<int> region_;
+  bool capped_ = false;
+  bool label_drained_ = false;
+  // The hosts that are placed at each listed matcher of its region, and what that follows from.
+  std::map<std::string, double> placed_;
+  std::vector<membership::Member> listed_;
+  std::vector<membership::Group> groups_;
   SnapshotPtr slice_;
   int gateways_ = 0;
   // The last version that hosts had to have at once.
@@ -128,33 +150,91 @@ class Matcher final : public MatcherRole {
   // As the gateways were last told.
   bool serving_ = false;
   bool gathering_ = false;
+  std::string stands_by_for_;
+  int hosts_told_ = 0;
   Duration wait_{};
   Duration lag_{};
   // When the most hosts that it has had since it had none were there.
   Time hosts_since_ = kNever;
   int most_hosts_ = 0;
+  Time told_to_stop_at_ = kNever;
   Time drain_at_ = kNever;
-  Time started_at_;
   Time surveyed_at_;
   Time reported_at_;
-  // The standby has lately had requests too.
-  Time both_count_until_ = kLongAgo;
 };
+
+bool Matcher::OnPeerUp(Time now, Peer& peer) {
+  if (peer.IsControl() && self().region().empty()) {
+    RestateRegion(peer.hello.region());
+    if (leased()) OnVersion(now);
+  }
+  const bool host = peer.Is(wire::Hello::HOST);
+  if (host && leased() && HasNoPlaceFor(peer.hello)) {
+    network().Refuse(peer.link, "this matcher feeds the hosts of " + self().region() +
+                                    ", if the policy has that region and their class");
+    return false;
+  }
+  if (!budget_->OnPeerUp(now, peer)) return false;
+  directory_.OnPeerUp(peer);
+  if (peer.Is(wire::Hello::GATEWAY) && ++gateways_ == 1 && leased()) SendBeats(now);
+  if (!host || (peer.hello.unnumbered() && !leased())) return true;
+  if (!leased()) {
+    if (!roster_.Join(now, peer)) return false;
+    budget_->OnJoin(peer);
+  }
+  orders_.dispatcher().Add(peer);
+  return true;
+}
+
+void Matcher::Drain(Time now) {
+  told_to_stop_at_ = std::min(told_to_stop_at_, now);
+  Announce(now);
+  if (!leased()) return;
+  SendBeats(now);
+  SendReport(now, Duration(1));
+}
+
+void Matcher::Place() {
+  if (!leased() || !region_) return;
+  std::vector<membership::Member> listed = directory_.Of(self().region());
+  std::vector<membership::Group> groups = membership::GroupsOf(*snapshot(), *region_);
+  if (listed == listed_ && groups == groups_) return;
+  listed_ = std::move(listed);
+  groups_ = std::move(groups);
+  placed_.clear();
+  const membership::Placement placement = membership::PlacementOf(listed_, groups_);
+  for (const auto& [key, shard] : placement.shards()) placed_[listed_[shard.home].name] += shard.hosts;
+}
+
+double Matcher::Placed() const {
+  const auto found = placed_.find(hosts_.stands_by_for().empty() ? self().name() : hosts_.stands_by_for());
+  return found == placed_.end() ? 0 : found->second;
+}
 
 void Matcher::OnVersion(Time now) {
   const Snapshot& state = *snapshot();
   cell_ = state.FindCell(config_.cell);
-  const SnapshotPtr before = std::exchange(slice_, cell_ ? state.SliceFor(*cell_) : nullptr);
+  region_ = cell_ ? state.RegionOf(*cell_) : leased() ? state.FindRegion(self().region()) : std::nullopt;
+  capped_ = leased() && region_ && (state.RegionCap(*region_) || state.FleetCap());
+  label_drained_ = leased() && state.IsDrained(config_.cell);
+  const std::optional<int> place = leased() ? region_ : cell_;
+  const SnapshotPtr before = std::exchange(slice_, place ? state.SliceFor(*place) : nullptr);
   if (!before || !slice_ || budget_->MattersToHosts(now, *before, *slice_)) matters_ = version();
-  orders_.Adopt(state, cell_);
-  books_.Adopt(snapshot(), cell_);
-  std::vector<LinkId> gone = roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
+  orders_.Adopt(state, place);
+  books_.Adopt(snapshot(), region_);
+  std::vector<LinkId> gone =
+      leased() ? roster_.AdoptRegion(now, snapshot(), region_, state.IsDrained(self().region()))
+               : roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
+  hosts_.SetMayStandBy(now, !capped_);
   std::ranges::copy(budget_->OnVersion(now), std::back_inserter(gone));
   trader_.Adopt(now, snapshot(), roster_.views());
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
   budget_->OnVersionOffered(now);
   for (const LinkId link : gone) Drop(now, link);
+  Place();
+  // That is its registration.
+  if (!before && leased()) SendReport(now, Duration(1));
 }
 
 void Matcher::OnRead(Time now) {
@@ -170,6 +250,9 @@ void Matcher::OnResume(Time now) {
 }
 
 void Matcher::Announce(Time now) {
+  if (told_to_stop_at_ != kNever &&
+      (hosts_.attached() == 0 || IsAlone() || now >= told_to_stop_at_ + kHandOver))
+    drain_at_ = std::min(drain_at_, now);
   if (roster_.usable() == 0 || roster_.usable() > most_hosts_) {
     most_hosts_ = roster_.usable();
     hosts_since_ = most_hosts_ == 0 ? kNever : now;
@@ -177,19 +260,25 @@ void Matcher::Announce(Time now) {
   // Hosts that only short requests gave up on were never away for the others.
   const bool stalled = now < orders_.dispatcher().hasty_until();
   const bool gathered =
-      hosts_since_ != kNever && (serving_ || stalled || 10 * roster_.usable() >= 9 * roster_.expected() ||
-                                 now >= hosts_since_ + kGathering);
+      hosts_since_ != kNever &&
+      (serving_ || stalled ||
+       (10 * roster_.usable() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
+       now >= hosts_since_ + kGathering);
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
   // Once crowded, a cell stays so until its queues have halved.
   const Duration patience = PatienceFor(orders_.queue_deadline());
   const bool crowded = serving && roster_.Crowded(now, orders_.crowded() ? patience / 2 : patience);
   const bool gathering = budget_->trusted() && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
   const Duration wait = crowded ? roster_.ShortestWait(now) : Duration{};
-  if (serving == serving_ && gathering == gathering_ && crowded == orders_.crowded() &&
+  const bool same_hosts = !leased() || (stands_by_for_ == hosts_.stands_by_for() &&
+                                        8 * std::abs(roster_.expected() - hosts_told_) <= hosts_told_);
+  if (same_hosts && serving == serving_ && gathering == gathering_ && crowded == orders_.crowded() &&
       std::chrono::abs(wait - wait_) < patience / 2 && !LagHasMoved(lag_, orders_.lag(), orders_.rhythm())) {
     return;
   }
   gathering_ = gathering;
+  stands_by_for_ = hosts_.stands_by_for();
+  hosts_told_ = roster_.expected();
   wait_ = wait;
   lag_ = orders_.lag();
   serving_ = serving;
@@ -204,13 +293,16 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   beat.set_trusted(budget_->trusted());
   budget_->FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
-    if (beat.share() > 0 && hosts_ahead_.Has(peer, *snapshot())) beat.mutable_tip()->Clear();
+    beat.set_leaving(leaving());
+    beat.set_takes_hosts(beat.takes_hosts() && gateways_ > 0 && !leaving());
+    if ((leased() || beat.share() > 0) && hosts_ahead_.Has(peer, *snapshot())) beat.mutable_tip()->Clear();
     return;
   }
   beat.set_reaches_control(ReachesControl(now));
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.Describe(trader_.market(), *beat.mutable_cell());
-  DescribeReach(*beat.mutable_cell());
+  if (!leased()) DescribeReach(*beat.mutable_cell());
+  beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
   beat.mutable_cell()->set_crowded(orders_.crowded());
   beat.mutable_cell()->set_wait_ms(Millis(wait_));
   beat.mutable_cell()->set_gathering(gathering_);
@@ -233,8 +325,10 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
     --gateways_;
     orders_.OnGatewayGone(now, peer);
   }
-  const bool host = peer.Is(wire::Hello::HOST) && !peer.hello.unnumbered();
+  const bool host = peer.Is(wire::Hello::HOST) && (leased() || !peer.hello.unnumbered());
   if (host) roster_.Leave(now, peer);
+  hosts_.OnGone(now, peer);
+  directory_.OnPeerDown(peer);
   budget_->OnPeerDown(now, peer);
   if (!host) return;
   Announce(now);
@@ -242,14 +336,19 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
 }
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
-  if (budget_->OnMessage(now, peer, message)) return;
   const bool from_host = peer.Is(wire::Hello::HOST);
+  if (from_host && message.has_beat() && leased()) hosts_.OnBeat(now, peer);
+  if (budget_->OnMessage(now, peer, message)) return;
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
   if (message.has_reply() && from_host) {
     roster_.OnReply(now, peer, message.reply());
     return orders_.OnReply(now, peer, std::move(message));
   }
   if (message.has_cancel()) return orders_.OnCancel(now, peer, message.cancel().id());
+  if (message.has_matcher_lists()) {
+    directory_.OnLists(peer, message.matcher_lists());
+    return Place();
+  }
   if (!message.has_beat()) return OnUplinkMessage(now, peer, message);
   if (from_host || peer.Is(wire::Hello::GATEWAY)) orders_.OnBeat(now, peer);
   if (from_host) Announce(now);
@@ -266,6 +365,7 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
 
 void Matcher::OnTick(Time now) {
   const Duration late = now - NextTick();
+  if (now >= hosts_.NextWake()) hosts_.Update(now);
   budget_->Update(now);
   orders_.OnWake(now, late);
   OnUplinkTick(now);
@@ -288,6 +388,12 @@ wire::Message Matcher::CountHeads(Time now) {
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_cell(config_.cell);
+  if (leased()) {
+    report.set_matcher(self().name());
+    report.set_region(self().region());
+    report.set_address(self().address());
+    report.set_leaving(leaving());
+  }
   report.set_version(Number(version()));
   report.set_serving(serving_ || (budget_->trusted() && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
@@ -306,6 +412,9 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
   budget_->Describe(now, report);
+  if (leased())
+    roster_.NameHosts(
+        now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
   Report(now, message);
 }
 

@@ -6,7 +6,6 @@
 namespace tariff {
 namespace {
 
-constexpr Duration kBehind = std::chrono::seconds(1);
 // An overdrawn host counts as busy for no longer than this, or it would idle and overdraw the others.
 constexpr Duration kDebtRepaid = FromMillis(90);
 // Reported spend covers four usual periods, or more of the short ones that follow a leap in demand.
@@ -31,6 +30,7 @@ std::vector<LinkId> Roster::Adopt(Time now, const SnapshotPtr& snapshot, std::op
   const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_ = cell;
+  if (cell) region_ = snapshot->RegionOf(*cell);
   lending_.Adopt(now, *snapshot, cell);
   std::vector<Pool> old_pools = std::exchange(pools_, {});
   std::vector<PoolView> old_views = std::exchange(views_, {});
@@ -107,12 +107,18 @@ void Roster::TakeShare(Place place) {
   if (member.peer != nullptr && member.peer->hello.lanes() > 0)
     lanes = std::min(lanes, member.peer->hello.lanes());
   const double most = lanes * snapshot_->policy().host_budget();
-  lending_.SetReach(place, most);
+  member.most = most;
+  if (cell_) {
+    lending_.SetReach(place, most);
+    member.share = lending_.Share(place);
+    views_[place.first].leaving += static_cast<int>(lending_.Leaving(place)) - static_cast<int>(host.leaving);
+    host.leaving = lending_.Leaving(place);
+  } else if (!capped_ && member.peer != nullptr) {
+    member.share = most;
+  }
   host.lanes = static_cast<float>(lanes);
-  host.rate = static_cast<float>(std::min(lending_.Share(place), most));
+  host.rate = static_cast<float>(std::min(member.share, most));
   expected_ -= member.permitted ? 1 : 0;
-  views_[place.first].leaving += static_cast<int>(lending_.Leaving(place)) - static_cast<int>(host.leaving);
-  host.leaving = lending_.Leaving(place);
   member.permitted = host.rate > 0 && (!member.drained || host.leaving);
   expected_ += member.permitted ? 1 : 0;
 }
@@ -129,6 +135,7 @@ std::vector<Peer*> Roster::Reshare(Time now) {
 }
 
 void Roster::StateTerms(Time now, const Peer& peer, wire::Beat& beat) const {
+  if (snapshot_->leased()) return;
   const auto place = places_.find(peer.link);
   if (place == places_.end()) return beat.set_share(0);
   if (lending_.divided()) beat.set_share(lending_.Share(place->second));
@@ -165,6 +172,13 @@ void Roster::Leave(Time now, const Peer& peer) {
   member.peer = nullptr;
   member.attendance.OnLeft(now);
   member.unread = {};
+  if (!cell_) {
+    member.own = false;
+    member.share = 0;
+    TakeShare(place.mapped());
+    ++revision_;
+    rolled_at_ = kLongAgo;
+  }
   Refresh(now, place.mapped());
 }
 
@@ -189,12 +203,17 @@ void Roster::OnReply(Time now, const Peer& peer, const wire::Reply& reply) {
 
 // A standby may get only requests that have failed before, so it needs more than its own record.
 bool Roster::TrustsRecord(Time now, const Member& member) const {
-  return owner_ || now < member.reported_out_at + kWindow ||
+  return (cell_ ? owner_ : member.own) || now < member.reported_out_at + kWindow ||
          (member.peer != nullptr && member.peer->suspect_until == kNever);
 }
 
+bool Roster::Unable(Time now, const Member& member) const {
+  return member.attendance.Gone(now) || member.attendance.Stopped(now) ||
+         (member.ranker.Lasting(now) && TrustsRecord(now, member));
+}
+
 bool Roster::Benched(Time now, const Member& member) const {
-  if (!member.ranker.Benched(now) || !lending_.divided() || !lending_.paired(now)) return false;
+  if (!member.ranker.Benched(now) || !(capped_ || (lending_.divided() && lending_.paired(now)))) return false;
   if (!TrustsRecord(now, member)) return false;
   return std::ranges::any_of(pools_, [&](const Pool& pool) {
     return std::ranges::any_of(pool.hosts, [&](const Member& other) {
@@ -215,7 +234,9 @@ void Roster::Refresh(Time now, Place place) {
                    member.peer->beat.serving() && !member.peer->silent() && !member.attendance.Silent(now) &&
                    Has(host.depths, kBaseline);
   const Fitness speed = member.slowness.slow() ? Fitness::kSlow : Fitness::kFit;
-  lending_.SetFitness(now, place, fit ? speed : Fitness::kOut);
+  const Fitness fitness = fit ? speed : Fitness::kOut;
+  if (std::exchange(member.fitness, fitness) != fitness) ++revision_;
+  if (cell_) lending_.SetFitness(now, place, fitness);
   usable_ += static_cast<int>(usable) - static_cast<int>(host.usable);
   host.usable = usable;
 }
@@ -237,7 +258,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
   member.version = std::max(member.version, peer.version);
   if (peer.version >= snapshot_->version()) member.up_to_date_at = now;
   const uint64_t spent_us = load.spent_us() - std::min(load.spent_us(), member.spent_us.value_or(UINT64_MAX));
-  pools_[pool].spent_us += spent_us;
+  if (member.own) pools_[pool].spent_us += spent_us;
   busy_.Add(now, {static_cast<float>(spent_us) * 1e-3F});
   member.spent_us = load.spent_us();
   host.depths = member.depths & ~load.failing_depths();
@@ -265,7 +286,7 @@ void Roster::OnLoad(Time now, const Peer& peer, uint64_t received, const wire::H
 void Roster::Charge(Time now, const Match& match, uint64_t ticket) {
   Member& member = At({match.pool, match.host});
   member.unread.Add(ticket, match.cost, match.baseline_cost);
-  lending_.OnWork(now, {match.pool, match.host});
+  if (cell_) lending_.OnWork(now, {match.pool, match.host});
   baselines_.Add(now, match.baseline_cost);
   views_[match.pool].hosts[match.host].Charge(now, match.cost, match.baseline_cost);
 }
@@ -322,7 +343,7 @@ void Roster::Survey(Pool& pool, PoolView& view) const {
                            1 / snapshot_->Speed(pool.hardware, scorer) / stated_base);
     view.call[scorer] = {median([&](const Member& member) { return member.call_ms[scorer]; }, 0)};
   }
-  const wire::Plan::Region& plan = snapshot_->plan().regions(snapshot_->RegionOf(cell_.value_or(0)));
+  const wire::Plan::Region& plan = snapshot_->plan().regions(region_.value_or(0));
   view.published = {median([](const Member& member) { return member.cell_price.amount; },
                            static_cast<float>(plan.class_prices(pool.hardware)))};
   for (size_t offset = 0; offset < pool.hosts.size(); ++offset) {
@@ -445,9 +466,8 @@ void Roster::Describe(Time now, Duration period, int index, wire::CellReport::Po
     Member& member = pool.hosts[offset];
     member.slowness.Observe(period, view.hosts[offset], speeds);
     Refresh(now, {index, offset});
-    if (member.attendance.Gone(now) || member.attendance.Stopped(now) ||
-        (member.ranker.Lasting(now) && TrustsRecord(now, member)))
-      report.add_unable(member.number);
+    if (!member.own) continue;
+    if (Unable(now, member)) report.add_unable(member.number);
     if (member.attendance.Silent(now) || member.peer == nullptr) continue;
     if (now - member.up_to_date_at >= kBehind) report.add_behind(member.number);
     oldest_live = std::min(oldest_live, InForce({index, offset}, member.version));
@@ -482,6 +502,7 @@ void Roster::CountHeads(Time now, wire::CellReport& report) const {
     pool.set_hardware(views_[index].hardware);
     Version acknowledged = snapshot_->version();
     for (int offset = 0; const Member& member : pools_[index].hosts) {
+      if (!member.own) continue;
       acknowledged = std::min(acknowledged, InForce({index, offset++}, member.attendance.Acknowledged(now)));
       if (member.attendance.Silent(now)) {
         pool.add_silent(member.number);

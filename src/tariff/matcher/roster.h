@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,7 +23,38 @@ namespace tariff {
 // The cell's hosts as one matcher knows them: who is there, how busy, how fast, and at which version.
 class Roster {
  public:
+  // A pool, and a slot in it. Without cells, a slot that a host has left goes to the next one.
+  using Place = std::pair<int, int>;
+
   explicit Roster(bool owner) : owner_(owner), lending_(owner) {}
+
+  // Takes a pool for each class from a version without cells; none if it lacks the matcher's region. Returns
+  // the links of the hosts that no longer belong.
+  std::vector<LinkId> AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
+                                  bool drained);
+  // Adds the host, unless it is there. Only those that are the matcher's `own` count in its reports.
+  void Enrol(Time now, Peer& peer, bool own);
+  // One of its own went without notice; a host of that name is there.
+  void OnLost(Time now, const std::string& host);
+  void OnSeen(const std::string& host) { lost_.erase(host); }
+  // The last step of a report, which also leaves out the pools without hosts.
+  void NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report);
+
+  // Under a cap a host has the share that it was last set, at first none. Otherwise it has its most.
+  void SetCapped(Time now, bool capped);
+  void SetShare(Time now, Place place, double lanes);
+  std::optional<Place> PlaceOf(LinkId link) const {
+    const auto found = places_.find(link);
+    return found == places_.end() ? std::nullopt : std::optional(found->second);
+  }
+  Fitness FitnessAt(Place place) const { return At(place).fitness; }
+  // In lanes, by the host budget.
+  double MostAt(Place place) const { return At(place).most; }
+  // Rises whenever a host comes or goes, or either of those may have changed.
+  uint64_t revision() const { return revision_; }
+  // The lanes that this matcher's baselines have lately taken.
+  double Baselines(Time now) const { return baselines_.At(now); }
+  int size() const { return static_cast<int>(places_.size()); }
 
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
   // hosts that no longer belong. Drained hosts stop at once unless it is `heard`, since an operator who waits
@@ -86,8 +118,14 @@ class Roster {
   void ExcuseSilence(Time from, Time to);
 
  private:
+  static constexpr Duration kBehind = std::chrono::seconds(1);
+
   struct Member {
     Peer* peer = nullptr;
+    bool own = true;
+    double share = 0;
+    double most = 0;
+    Fitness fitness = Fitness::kOut;
     uint32_t number = 0;
     bool drained = false;
     // The last version under which it was not.
@@ -114,15 +152,18 @@ class Roster {
     // Spend and length of the last few reports' periods: one alone is shorter than the budget's window.
     std::deque<std::pair<uint64_t, Duration>> periods;
   };
-  using Place = std::pair<int, int>;
 
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   void AdoptPool(Time now, int index, Pool* old, PoolView* old_view, bool heard);
+  // Applies the version to a host that is there.
+  void Settle(Time now, Place place);
+  bool Unable(Time now, const Member& member) const;
+  wire::HostReport::State StateOf(Time now, const Member& member) const;
   void TakeShare(Place place);
   // A drain is not in force for a host that is still leaving.
   Version InForce(Place place, Version version) const {
-    return lending_.Leaving(place) ? std::min(version, At(place).undrained) : version;
+    return cell_ && lending_.Leaving(place) ? std::min(version, At(place).undrained) : version;
   }
   bool TrustsRecord(Time now, const Member& member) const;
   // Whether its share is better spent by another host, since its ranker fails.
@@ -136,6 +177,14 @@ class Roster {
   Lending lending_;
   SnapshotPtr snapshot_;
   std::optional<int> cell_;
+  std::optional<int> region_;
+  bool capped_ = false;
+  bool all_drained_ = false;
+  uint64_t revision_ = 0;
+  // When each went.
+  std::map<std::string, Time> lost_;
+  // When a report last named all hosts, unless they have changed since.
+  Time rolled_at_ = kLongAgo;
   std::vector<Pool> pools_;
   std::vector<PoolView> views_;
   absl::flat_hash_map<LinkId, Place> places_;

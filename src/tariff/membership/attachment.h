@@ -27,8 +27,10 @@ class Attachment {
   };
 
   // `key` is the host's in the Placement, so that a shard moves together.
-  explicit Attachment(uint64_t key)
-      : wait_(kMoveHold + FromSeconds(Seconds(kMoveSpread) * Random::ToUnit(Random::Mix(key)))) {}
+  explicit Attachment(uint64_t key) { SetKey(key); }
+  void SetKey(uint64_t key) {
+    wait_ = kMoveHold + FromSeconds(Seconds(kMoveSpread) * Random::ToUnit(Random::Mix(key)));
+  }
 
   // `candidates` are in the Placement's order. Call it when one changes, and at NextWake. Returns whether it
   // has moved.

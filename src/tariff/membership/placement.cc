@@ -49,7 +49,7 @@ Placement::Placement(std::span<const std::string> matchers, std::span<const Grou
     };
     const size_t home = std::ranges::min(order, {}, load_with);
     loads[home] += size;
-    homes_[key] = home;
+    homes_[key] = {home, size};
   }
 }
 
@@ -65,7 +65,7 @@ std::vector<size_t> Placement::Order(uint64_t key) const {
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, std::greater(), [&](size_t matcher) { return Score(key, matchers_[matcher]); });
   if (const auto home = homes_.find(key); home != homes_.end()) {
-    const auto place = std::ranges::find(order, home->second);
+    const auto place = std::ranges::find(order, home->second.home);
     std::rotate(order.begin(), place, place + 1);
   }
   return order;

@@ -16,6 +16,8 @@ struct Group {
   // As the policy expects them in the region: all of its hosts, and those of its scarcest class.
   uint32_t hosts = 0;
   uint32_t scarcest = 0;
+
+  bool operator==(const Group&) const = default;
 };
 
 // A shard has this many of the scarcest class on average, or more. The chance that it has none is e^-8.
@@ -30,19 +32,26 @@ inline constexpr double kLoadBound = 1.2;
 // lists get the same answers.
 class Placement {
  public:
+  struct Shard {
+    // Its first matcher, and how many hosts it is expected to have.
+    size_t home = 0;
+    double hosts = 0;
+  };
+
   Placement(std::span<const std::string> matchers, std::span<const Group> groups);
 
   // What stands for the host: its shard, or itself if `group` is none of the groups.
   uint64_t Key(std::string_view host, std::string_view group) const;
   // All the matchers, by index, best first.
   std::vector<size_t> Order(uint64_t key) const;
+  // By key. None without a matcher.
+  const std::map<uint64_t, Shard>& shards() const { return homes_; }
 
  private:
   std::vector<uint64_t> matchers_;
   // By group.
   std::map<std::string, std::vector<uint64_t>, std::less<>> shards_;
-  // By shard: its first matcher.
-  std::map<uint64_t, size_t> homes_;
+  std::map<uint64_t, Shard> homes_;
 };
 
 }  // namespace tariff::membership

@@ -48,6 +48,7 @@ bool MayActAs(Credential::Kind credential, wire::Hello::Kind kind) {
 
 // Hosts do not speak for the store, and routers' word must not reach it through a coordinator.
 bool PassesVersions(wire::Hello::Kind from, wire::Hello::Kind to) {
+  if (to == wire::Hello::HOST) return from == wire::Hello::MATCHER;
   const bool upwards = to == wire::Hello::COORDINATOR || to == wire::Hello::RELAY;
   return upwards ? from == wire::Hello::COORDINATOR : from != wire::Hello::HOST;
 }

@@ -31,10 +31,10 @@ void RaiseFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Hosts dial only matchers, and coordinators only each other.
+// Coordinators dial only each other.
 std::vector<Kind> DialledBy(Kind kind) {
-  if (kind == Kind::kRouter) return {Kind::kRouter, Kind::kCoordinator};
-  return {kind == Kind::kHost ? Kind::kRouter : Kind::kCoordinator};
+  if (kind == Kind::kRouter || kind == Kind::kHost) return {Kind::kRouter, Kind::kCoordinator};
+  return {Kind::kCoordinator};
 }
 
 }  // namespace

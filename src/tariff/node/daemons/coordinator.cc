@@ -25,8 +25,8 @@ absl::Status RunCoordinator(Node& node, CoordinatorOptions options) {
     }
   }
   using Kind = Credential::Kind;
-  absl::Status listening =
-      node.Listen(options.listen, {Kind::kRouter, Kind::kCoordinator, Kind::kOperator, Kind::kTeam});
+  absl::Status listening = node.Listen(
+      options.listen, {Kind::kHost, Kind::kRouter, Kind::kCoordinator, Kind::kOperator, Kind::kTeam});
   if (!listening.ok()) return listening;
   const auto store = MakeEtcdStore(options.store, node.loop().Poster());
   if (!store.ok()) return store.status();

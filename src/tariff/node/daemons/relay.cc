@@ -3,7 +3,7 @@
 namespace tariff {
 
 absl::Status RunRelay(Node& node, RelayOptions options) {
-  absl::Status listening = node.Listen(options.listen, {Credential::Kind::kRouter});
+  absl::Status listening = node.Listen(options.listen, {Credential::Kind::kHost, Credential::Kind::kRouter});
   if (!listening.ok()) return listening;
   options.role.seed = node.seed();
   node.Run(*MakeRelay(std::move(options.role), node.network()));

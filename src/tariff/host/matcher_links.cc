@@ -1,0 +1,173 @@
+#include "tariff/host/matcher_links.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "tariff/membership/groups.h"
+
+namespace tariff {
+namespace {
+
+using membership::Vigil;
+
+// Its own matcher, and the one that would take over.
+constexpr int kLinks = 2;
+// A matcher beats to a host at least this often.
+constexpr Duration kMissedBeat = FromMillis(800);
+// How long a new link may take before the next matcher is dialled too. A whole fleet that starts is slow, and
+// more handshakes would only make it slower.
+constexpr Duration kHandshake = FromMillis(100);
+constexpr Duration kFirstHandshake = FromMillis(500);
+
+}  // namespace
+
+void MatcherLinks::OnVersion(Time now) {
+  const Snapshot& state = *mesh_.snapshot();
+  const std::optional<int> region = state.FindRegion(mesh_.self().region());
+  if (!state.leased() || !region) return;
+  capped_ = state.RegionCap(*region) || state.FleetCap();
+  std::vector<membership::Group> groups = membership::GroupsOf(state, *region);
+  if (groups == groups_) return;
+  groups_ = std::move(groups);
+  Reorder();
+  wake_at_ = now;
+}
+
+void MatcherLinks::OnPeerDown(Time now, const Peer& peer) {
+  directory_.OnPeerDown(peer);
+  if (&peer == attached_) attached_ = nullptr;
+  if (!order_.empty()) wake_at_ = now;
+}
+
+void MatcherLinks::OnMessage(Time now, const Peer& peer, const wire::Message& message) {
+  if (&peer == attached_) {
+    asked_at_ = kNever;
+    if (message.has_work()) vigil_.OnWork(now);
+  }
+  if (message.has_matcher_lists()) directory_.OnLists(peer, message.matcher_lists());
+  if (directory_.revision() != ordered_ || (message.has_beat() && !order_.empty())) wake_at_ = now;
+}
+
+Time MatcherLinks::NextWake() const {
+  const bool may_ask = attached_ != nullptr && asked_at_ == kNever && order_.size() > 1;
+  return may_ask ? std::min(wake_at_, vigil_.AskAt(attached_->heard_at)) : wake_at_;
+}
+
+void MatcherLinks::OnWake(Time now) {
+  if (now < NextWake()) return;
+  wake_at_ = kNever;
+  if (directory_.revision() != ordered_) Reorder();
+  Watch(now);
+  Relink(now);
+  Attach(now);
+}
+
+Peer* MatcherLinks::Find(const std::string& name) const {
+  const auto found = std::ranges::find_if(mesh_.peers(), [&](const Peer* peer) {
+    return peer->Is(wire::Hello::MATCHER) && peer->hello.name() == name;
+  });
+  return found == mesh_.peers().end() ? nullptr : *found;
+}
+
+bool MatcherLinks::Answers(Time now, const Peer* peer) const {
+  if (peer == nullptr || now - peer->heard_at > kMissedBeat) return false;
+  return now - Vigil::kTimeout < asked_at_ || peer->heard_at > asked_at_;
+}
+
+void MatcherLinks::Reorder() {
+  ordered_ = directory_.revision();
+  const wire::Hello& self = mesh_.self();
+  const std::vector<membership::Member> matchers = directory_.Of(self.region());
+  const membership::Placement placement = membership::PlacementOf(matchers, groups_);
+  shard_key_ = placement.Key(self.name(), self.region());
+  own_key_ = placement.Key(self.name(), "");
+  order_.clear();
+  for (const size_t index : placement.Order(shard_key_)) order_.push_back(matchers[index]);
+}
+
+// The others are asked too, so that it moves only to one that runs, and not at all if everything has stalled.
+void MatcherLinks::Watch(Time now) {
+  if (attached_ == nullptr) {
+    attached_ = Find(matcher());
+    asked_at_ = kNever;
+  }
+  if (attached_ == nullptr) return;
+  if (asked_at_ == kNever) {
+    if (order_.size() < 2 || now < vigil_.AskAt(attached_->heard_at)) return;
+    asked_at_ = now;
+    asked_others_ = false;
+    mesh_.SendBeat(now, *attached_, /*urgent=*/true);
+  }
+  if (now >= asked_at_ + Vigil::kTimeout / 2 && !std::exchange(asked_others_, true)) {
+    for (Peer* peer : mesh_.peers()) {
+      if (peer != attached_) mesh_.SendBeat(now, *peer, /*urgent=*/true);
+    }
+  }
+  const Time next = asked_at_ + (asked_others_ ? Vigil::kTimeout : Vigil::kTimeout / 2);
+  if (next > now) wake_at_ = std::min(wake_at_, next);
+}
+
+void MatcherLinks::Relink(Time now) {
+  int answering = 0;
+  int awaited = 0;
+  int failed = 0;
+  for (const membership::Member& member : order_) {
+    // While none answers, each round dials as many more as have failed.
+    const bool enough = answering + awaited >= std::max(kLinks, answering == 0 ? failed : 0);
+    if (enough && member.name != matcher()) continue;
+    const auto [entry, is_new] = wanted_.try_emplace(member.name);
+    Wanted& wanted = entry->second;
+    if (is_new) wanted.awaited_until = now + (matcher().empty() ? kFirstHandshake : kHandshake);
+    const Peer* peer = Find(member.name);
+    // A first contact may have been dialled by another of its addresses.
+    wanted.address = peer != nullptr ? peer->address : member.address;
+    wanted.kept_until = now + kDeadAfter + mesh_.LongestRequest();
+    if (Answers(now, peer)) {
+      ++answering;
+      wanted.awaited_until = kLongAgo;
+    } else if (now < wanted.awaited_until) {
+      ++awaited;
+      wake_at_ = std::min(wake_at_, wanted.awaited_until);
+    } else {
+      ++failed;
+    }
+  }
+  std::erase_if(wanted_, [&](const auto& entry) { return now >= entry.second.kept_until; });
+  std::vector<std::string> addresses =
+      answering == 0 || groups_.empty() ? contacts_ : std::vector<std::string>();
+  for (const auto& [name, wanted] : wanted_) addresses.push_back(wanted.address);
+  mesh_.KeepLinks(now, addresses);
+}
+
+void MatcherLinks::Attach(Time now) {
+  // Without a version, it does not know where it belongs.
+  if (groups_.empty()) return;
+  const bool fed = Answers(now, attached_);
+  std::vector<membership::Attachment::Candidate> candidates;
+  for (const membership::Member& member : order_) {
+    const auto wanted = wanted_.find(member.name);
+    if (wanted == wanted_.end()) continue;
+    if (matcher().empty() && now < wanted->second.awaited_until) break;
+    const Peer* peer = Find(member.name);
+    if (!Answers(now, peer) || (peer->beat.leaving() && !capped_)) continue;
+    // One that has stalled may well again.
+    const bool shunned = fed && attached_->beat.takes_hosts() && member.name == stalled_ &&
+                         now < stalled_at_ + membership::kRegistration;
+    candidates.push_back({member.name, true, peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
+  }
+  // Under a cap a host idles while it moves, so those of a shard take turns.
+  attachment_.SetKey(capped_ ? own_key_ : shard_key_);
+  const bool moved = attachment_.Update(now, candidates);
+  wake_at_ = std::min(wake_at_, attachment_.NextWake());
+  if (!moved) return;
+  if (attached_ != nullptr && !fed) std::tie(stalled_, stalled_at_) = std::pair(attached_->hello.name(), now);
+  attached_ = Find(matcher());
+  hooks_.on_move(now, matcher());
+  // Matchers fail together, so the new one must show at once that it runs.
+  asked_at_ = now;
+  asked_others_ = false;
+  wake_at_ = std::min(wake_at_, now + Vigil::kTimeout / 2);
+  for (Peer* peer : mesh_.peers()) mesh_.SendBeat(now, *peer, /*urgent=*/peer == attached_);
+}
+
+}  // namespace tariff

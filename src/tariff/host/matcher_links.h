@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tariff/membership/attachment.h"
+#include "tariff/membership/placement.h"
+#include "tariff/membership/vigil.h"
+#include "tariff/mesh/matcher_directory.h"
+
+namespace tariff {
+
+// The matchers that a host links to, and the one that it is attached to. See membership/README.md.
+class MatcherLinks {
+ public:
+  struct Hooks {
+    // Whether the host could spend anything under that matcher.
+    std::function<bool(const Peer&)> can_feed;
+    std::function<void(Time, const std::string& matcher)> on_move;
+  };
+
+  // `contacts` can tell it of its region's matchers. They are dialled only while none of those answers.
+  MatcherLinks(MeshRole& mesh, std::vector<std::string> contacts, Hooks hooks)
+      : mesh_(mesh), contacts_(std::move(contacts)), hooks_(std::move(hooks)), directory_(mesh) {}
+
+  void Start(Time now) { mesh_.KeepLinks(now, contacts_); }
+  void OnVersion(Time now);
+  void OnPeerDown(Time now, const Peer& peer);
+  // Sees every message.
+  void OnMessage(Time now, const Peer& peer, const wire::Message& message);
+  Time NextWake() const;
+  void OnWake(Time now);
+
+  // Empty until one has answered.
+  const std::string& matcher() const { return attachment_.matcher(); }
+
+ private:
+  // A matcher that is linked or being dialled.
+  struct Wanted {
+    std::string address;
+    // Until then it is waited for, and takes a link's place though it does not answer.
+    Time awaited_until;
+    // Until then its link is kept for work that may be open.
+    Time kept_until;
+  };
+
+  Peer* Find(const std::string& name) const;
+  bool Answers(Time now, const Peer* peer) const;
+  void Reorder();
+  void Watch(Time now);
+  void Relink(Time now);
+  void Attach(Time now);
+
+  MeshRole& mesh_;
+  std::vector<std::string> contacts_;
+  Hooks hooks_;
+  MatcherDirectory directory_;
+  std::vector<membership::Group> groups_;
+  // The region's matchers, best first, by that revision of the directory.
+  std::vector<membership::Member> order_;
+  uint64_t ordered_ = 0;
+  uint64_t shard_key_ = 0;
+  uint64_t own_key_ = 0;
+  bool capped_ = false;
+  std::map<std::string, Wanted> wanted_;
+  membership::Attachment attachment_{0};
+  membership::Vigil vigil_;
+  // The link to matcher(), or null.
+  Peer* attached_ = nullptr;
+  // When that was sent a question that it has yet to answer, and whether the others have been asked since.
+  Time asked_at_ = kNever;
+  bool asked_others_ = false;
+  // The last one that it left for its silence, and when.
+  std::string stalled_;
+  Time stalled_at_ = kLongAgo;
+  Time wake_at_ = kNever;
+};
+
+}  // namespace tariff

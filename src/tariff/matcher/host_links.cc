@@ -1,0 +1,59 @@
+#include "tariff/matcher/host_links.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+namespace tariff {
+namespace {
+
+// A shard's hosts move within this of each other. Neither the first to come nor the last to go must get the
+// work that is meant for all.
+constexpr Duration kLinger = FromMillis(100);
+
+}  // namespace
+
+void HostLinks::SetMayStandBy(Time now, bool may) {
+  if (std::exchange(may_stand_by_, may) != may) Update(now);
+}
+
+void HostLinks::OnBeat(Time now, Peer& host) {
+  Host& known = hosts_[host.link];
+  if (std::exchange(known.peer, &host) != nullptr && known.matcher == host.beat.matcher()) return;
+  known.matcher = host.beat.matcher();
+  roster_.OnSeen(host.hello.name());
+  Update(now);
+}
+
+void HostLinks::OnGone(Time now, const Peer& host) {
+  if (hosts_.erase(host.link) == 0) return;
+  if (host.beat.matcher() == name_ && !host.beat.leaving()) roster_.OnLost(now, host.hello.name());
+  Update(now);
+}
+
+void HostLinks::Update(Time now) {
+  std::map<std::string_view, int> counts;
+  for (const auto& [link, host] : hosts_) ++counts[host.matcher];
+  attached_ = std::exchange(counts[name_], 0);
+  counts[""] = 0;
+  const std::string_view other =
+      std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })->first;
+  const bool stands_by = may_stand_by_ && attached_ == 0 && !other.empty();
+  int guests = 0;
+  wake_at_ = kNever;
+  for (auto& [link, host] : hosts_) {
+    const bool own = host.matcher == name_;
+    const bool belongs = own || (stands_by && host.matcher == other);
+    host.until = belongs ? kNever : std::min(host.until, may_stand_by_ ? now + kLinger : now);
+    if (now >= host.until) {
+      roster_.Leave(now, *host.peer);
+      continue;
+    }
+    roster_.Enrol(now, *host.peer, own);
+    guests += host.matcher == other ? 1 : 0;
+    wake_at_ = std::min(wake_at_, host.until);
+  }
+  stands_by_for_ = guests > attached_ ? other : "";
+}
+
+}  // namespace tariff

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "tariff/matcher/roster.h"
+
+namespace tariff {
+
+// Decides which of the hosts that link to a matcher are on its roster: those that are attached to it. A
+// matcher that has none stands by with the hosts of one other, so that a gateway which loses that one need
+// not wait for them to move.
+class HostLinks {
+ public:
+  HostLinks(std::string matcher, Roster& roster) : name_(std::move(matcher)), roster_(roster) {}
+
+  // Under a cap it may not, since a host's lease comes from its own matcher.
+  void SetMayStandBy(Time now, bool may);
+  void OnBeat(Time now, Peer& host);
+  void OnGone(Time now, const Peer& host);
+  Time NextWake() const { return wake_at_; }
+  void Update(Time now);
+
+  int attached() const { return attached_; }
+  // The matcher whose hosts most of the roster's are. Empty if they are its own.
+  const std::string& stands_by_for() const { return stands_by_for_; }
+
+ private:
+  struct Host {
+    Peer* peer = nullptr;
+    std::string matcher;
+    // It is on the roster until then.
+    Time until = kLongAgo;
+  };
+
+  std::string name_;
+  Roster& roster_;
+  std::map<LinkId, Host> hosts_;
+  bool may_stand_by_ = false;
+  int attached_ = 0;
+  std::string stands_by_for_;
+  Time wake_at_ = kNever;
+};
+
+}  // namespace tariff

@@ -1,0 +1,145 @@
+// How hosts come onto a roster, get their shares and are reported by name.
+#include <algorithm>
+#include <utility>
+
+#include "tariff/matcher/roster.h"
+
+namespace tariff {
+namespace {
+
+constexpr Duration kRollPeriod = std::chrono::seconds(5);
+constexpr Duration kLostMemory = std::chrono::minutes(10);
+constexpr size_t kMostLost = 256;
+
+}  // namespace
+
+std::vector<LinkId> Roster::AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
+                                        bool drained) {
+  const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
+  snapshot_ = snapshot;
+  cell_.reset();
+  region_ = region;
+  all_drained_ = drained;
+  std::vector<Pool> old_pools = std::exchange(pools_, {});
+  std::vector<PoolView> old_views = std::exchange(views_, {});
+  const auto old_places = std::exchange(places_, {});
+  usable_ = expected_ = 0;
+  ++revision_;
+  for (int index = 0; region && index < snapshot->policy().classes_size(); ++index) {
+    const std::string& hardware = snapshot->policy().classes(index).name();
+    const auto old = std::ranges::find(old_views, hardware, &PoolView::hardware);
+    Pool& pool = pools_.emplace_back();
+    PoolView& view = views_.emplace_back();
+    if (old != old_views.end()) {
+      std::swap(pool, old_pools[old - old_views.begin()]);
+      std::swap(view, *old);
+    }
+    pool.hardware = index;
+    view.hardware = hardware;
+    view.floor = snapshot->Floor(snapshot->policy().regions(*region).name(), hardware);
+    for (int offset = 0; offset < std::ssize(pool.hosts); ++offset) {
+      pool.hosts[offset].permitted = view.hosts[offset].usable = false;
+      if (!same_layout) pool.hosts[offset].pace.clear();
+      if (pool.hosts[offset].peer != nullptr) Settle(now, {index, offset});
+    }
+  }
+  Survey();
+  std::vector<LinkId> gone;
+  for (const auto& [link, place] : old_places) {
+    if (!places_.contains(link)) gone.push_back(link);
+  }
+  std::ranges::sort(gone);
+  return gone;
+}
+
+void Roster::Enrol(Time now, Peer& peer, bool own) {
+  if (const auto known = places_.find(peer.link); known != places_.end()) {
+    if (std::exchange(At(known->second).own, own) != own) rolled_at_ = kLongAgo;
+    return;
+  }
+  const auto view = std::ranges::find(views_, peer.hello.hardware(), &PoolView::hardware);
+  if (view == views_.end()) return;
+  const auto index = static_cast<int>(view - views_.begin());
+  std::vector<Member>& members = pools_[index].hosts;
+  const auto offset = static_cast<int>(std::ranges::find(members, nullptr, &Member::peer) - members.begin());
+  members.resize(std::max<size_t>(members.size(), offset + 1));
+  view->hosts.resize(members.size());
+  Member& member = members[offset] = {};
+  member.peer = &peer;
+  member.own = own;
+  member.up_to_date_at = now;
+  member.attendance.Excuse(now);
+  view->hosts[offset] = {.free_at = now, .baselines_done_at = now};
+  ++revision_;
+  rolled_at_ = kLongAgo;
+  Settle(now, {index, offset});
+  OnLoad(now, peer, peer.beat.received(), peer.beat.host());
+}
+
+void Roster::Settle(Time now, Place place) {
+  Member& member = At(place);
+  const wire::Hello& hello = member.peer->hello;
+  places_[member.peer->link] = place;
+  member.drained = all_drained_ || snapshot_->IsDrained(hello.name());
+  views_[place.first].hosts[place.second].depths = member.depths =
+      snapshot_->catalog().Servable({hello.scorers().begin(), hello.scorers().end()});
+  TakeShare(place);
+  Refresh(now, place);
+}
+
+void Roster::SetShare(Time now, Place place, double lanes) {
+  At(place).share = lanes;
+  TakeShare(place);
+  Refresh(now, place);
+}
+
+void Roster::SetCapped(Time now, bool capped) {
+  if (std::exchange(capped_, capped) == capped) return;
+  for (const auto& [link, place] : places_) SetShare(now, place, 0);
+}
+
+void Roster::OnLost(Time now, const std::string& host) {
+  if (lost_.size() >= kMostLost)
+    lost_.erase(std::ranges::min_element(lost_, {}, [](const auto& entry) { return entry.second; }));
+  lost_[host] = now;
+}
+
+wire::HostReport::State Roster::StateOf(Time now, const Member& member) const {
+  if (member.attendance.Silent(now)) return wire::HostReport::SILENT;
+  if (now - member.up_to_date_at >= kBehind) return wire::HostReport::BEHIND;
+  if (member.drained || member.peer->beat.leaving()) return wire::HostReport::DRAINED;
+  if (Unable(now, member)) return wire::HostReport::UNABLE;
+  return member.permitted ? wire::HostReport::SERVING : wire::HostReport::RESTING;
+}
+
+void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, wire::CellReport& report) {
+  report.set_all_hosts(now >= rolled_at_ + kRollPeriod);
+  if (report.all_hosts()) rolled_at_ = now;
+  const auto name = [&](const std::string& host, wire::HostReport::State state, Version version) {
+    if (!report.all_hosts() && (state == wire::HostReport::SERVING || state == wire::HostReport::RESTING))
+      return;
+    wire::HostReport& entry = *report.add_hosts();
+    entry.set_name(host);
+    entry.set_state(state);
+    entry.set_version(Number(version));
+  };
+  for (int index = static_cast<int>(pools_.size()) - 1; index >= 0; --index) {
+    wire::CellReport::Pool& pool = *report.mutable_pools(index);
+    for (const Member& member : pools_[index].hosts) {
+      if (!member.own) continue;
+      name(member.peer->hello.name(), is_ahead(*member.peer) ? wire::HostReport::AHEAD : StateOf(now, member),
+           member.peer->version);
+      const bool usable = !member.attendance.Silent(now) && !member.drained && !Unable(now, member);
+      pool.set_usable_hosts(pool.usable_hosts() + (usable ? 1 : 0));
+    }
+    pool.clear_silent();
+    pool.clear_behind();
+    pool.clear_unable();
+    pool.clear_ahead();
+    if (pool.live_hosts() == 0) report.mutable_pools()->DeleteSubrange(index, 1);
+  }
+  std::erase_if(lost_, [&](const auto& entry) { return now > entry.second + kLostMemory; });
+  for (const auto& [host, at] : lost_) name(host, wire::HostReport::SILENT, {});
+}
+
+}  // namespace tariff

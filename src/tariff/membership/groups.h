@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "tariff/membership/placement.h"
+#include "tariff/membership/registry.h"
+#include "tariff/policy/snapshot.h"
+
+namespace tariff::membership {
+
+// How a version would have a region's hosts meet. A slice gives the same as the whole state.
+std::vector<Group> GroupsOf(const Snapshot& snapshot, int region);
+
+Placement PlacementOf(std::span<const Member> matchers, std::span<const Group> groups);
+
+}  // namespace tariff::membership

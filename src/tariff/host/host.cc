@@ -52,8 +52,6 @@ std::vector<std::string> ContactsOf(const HostConfig& config) {
   return contacts;
 }
 
-uint32_t SeatOf(const Peer& matcher) { return matcher.hello.seat() == 0 ? 0 : 1; }
-
 // The matcher may have chosen under an older version than the one that the answer will state.
 void Pin(const Snapshot& snapshot, wire::Work& work) {
   const std::optional<int> pinned = snapshot.pinned_depth();
@@ -164,6 +162,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return RefusalFor(reason);
   }
 
+  // 0 for its own matcher, and 1 for any that stands by.
+  uint32_t SeatOf(const Peer& matcher) const {
+    return (leased_ ? matcher.hello.name() == matchers_.matcher() : matcher.hello.seat() == 0) ? 0 : 1;
+  }
   Time NextPulse() const;
   DepthSet Withdrawn(Time now) const {
     return current_ ? scheduler_.failing().Withdrawn(now, snapshot()->catalog(), scheduler_.pace().keys())

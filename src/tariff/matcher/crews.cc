@@ -58,13 +58,13 @@ double CrewSize(const Bench& bench, double members, double best) {
   return std::max(members, at_most(std::min(most, kCrewTolerance * best)));
 }
 
-// The present crew comes first. The others are spread evenly over the pool, since neighbours often fail
-// together. One that has just returned waits, unless the rest cannot spend the lanes.
+// The present crew comes first. The others are spread evenly over the pool. One that has just returned waits,
+// unless the rest cannot spend the lanes.
 void Fill(Bench& bench, double best, std::span<const CrewHost> hosts, std::span<double> shares) {
   if (bench.lanes < kRounding) return;
   std::ranges::sort(bench.hosts, {}, [&](size_t index) {
     return std::tuple(Waits(hosts[index]), !hosts[index].member,
-                      std::fmod(static_cast<double>(index) * std::numbers::phi, 1.0));
+                      std::fmod(static_cast<double>(hosts[index].number) * std::numbers::phi, 1.0));
   });
   const auto members = std::ranges::count_if(bench.hosts, [&](size_t index) { return hosts[index].member; });
   const double size = CrewSize(bench, static_cast<double>(members), best);

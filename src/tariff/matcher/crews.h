@@ -29,6 +29,8 @@ struct CrewHost {
   bool leased = false;
   // It was in the last crew.
   bool member = false;
+  // Neighbours, which often fail together, have numbers in a row.
+  uint64_t number = 0;
 };
 
 // The shares to head for. Moving a share idles it, so a crew stands until it is far from the best size. Slow

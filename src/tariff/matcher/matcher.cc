@@ -2,6 +2,7 @@
 
 #include "tariff/matcher/host_links.h"
 #include "tariff/matcher/hosts_ahead.h"
+#include "tariff/matcher/leased_budget.h"
 #include "tariff/matcher/orders.h"
 #include "tariff/matcher/seat.h"
 #include "tariff/membership/attachment.h"
@@ -53,7 +54,7 @@ class Matcher final : public MatcherRole {
     orders_.SetBudget(*budget_);
     KeepLinks(now, config_.coordinators);
     Read(now);
-    surveyed_at_ = reported_at_ = now;
+    started_at_ = surveyed_at_ = reported_at_ = now;
   }
   bool Serving() const override { return serving_; }
   void Drain(Time now) override;
@@ -134,6 +135,7 @@ class Matcher final : public MatcherRole {
   Books books_;
   Orders orders_;
   std::unique_ptr<HostsBudget> budget_;
+  bool has_leases_ = false;
   std::optional<int> cell_;
   std::optional<int> region_;
   bool capped_ = false;
@@ -159,6 +161,7 @@ class Matcher final : public MatcherRole {
   int most_hosts_ = 0;
   Time told_to_stop_at_ = kNever;
   Time drain_at_ = kNever;
+  Time started_at_;
   Time surveyed_at_;
   Time reported_at_;
 };
@@ -217,6 +220,10 @@ void Matcher::OnVersion(Time now) {
   region_ = cell_ ? state.RegionOf(*cell_) : leased() ? state.FindRegion(self().region()) : std::nullopt;
   capped_ = leased() && region_ && (state.RegionCap(*region_) || state.FleetCap());
   label_drained_ = leased() && state.IsDrained(config_.cell);
+  if (leased() && region_ && !std::exchange(has_leases_, true)) {
+    budget_ = MakeLeasedBudget(started_at_, *this, roster_, config_.seed);
+    orders_.SetBudget(*budget_);
+  }
   const std::optional<int> place = leased() ? region_ : cell_;
   const SnapshotPtr before = std::exchange(slice_, place ? state.SliceFor(*place) : nullptr);
   if (!before || !slice_ || budget_->MattersToHosts(now, *before, *slice_)) matters_ = version();
@@ -225,7 +232,7 @@ void Matcher::OnVersion(Time now) {
   std::vector<LinkId> gone =
       leased() ? roster_.AdoptRegion(now, snapshot(), region_, state.IsDrained(self().region()))
                : roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
-  hosts_.SetMayStandBy(now, !capped_);
+  hosts_.SetMayStandBy(now, true);
   std::ranges::copy(budget_->OnVersion(now), std::back_inserter(gone));
   trader_.Adopt(now, snapshot(), roster_.views());
   // Dropping a host may move its work to another, which must have this version first.

@@ -99,6 +99,11 @@ void Roster::AdoptPool(Time now, int index, Pool* old, PoolView* old_view, bool 
   }
 }
 
+void Roster::SetLeaving(Place place, bool leaving) {
+  views_[place.first].leaving += static_cast<int>(leaving) - static_cast<int>(LeavingAt(place));
+  views_[place.first].hosts[place.second].leaving = leaving;
+}
+
 void Roster::TakeShare(Place place) {
   Member& member = At(place);
   HostView& host = views_[place.first].hosts[place.second];
@@ -111,8 +116,7 @@ void Roster::TakeShare(Place place) {
   if (cell_) {
     lending_.SetReach(place, most);
     member.share = lending_.Share(place);
-    views_[place.first].leaving += static_cast<int>(lending_.Leaving(place)) - static_cast<int>(host.leaving);
-    host.leaving = lending_.Leaving(place);
+    SetLeaving(place, lending_.Leaving(place));
   } else if (!capped_ && member.peer != nullptr) {
     member.share = most;
   }
@@ -172,6 +176,7 @@ void Roster::Leave(Time now, const Peer& peer) {
   member.peer = nullptr;
   member.attendance.OnLeft(now);
   member.unread = {};
+  if (!cell_) SetLeaving(place.mapped(), false);
   if (!cell_) {
     member.own = false;
     member.share = 0;

@@ -50,6 +50,9 @@ class Roster {
   Fitness FitnessAt(Place place) const { return At(place).fitness; }
   // In lanes, by the host budget.
   double MostAt(Place place) const { return At(place).most; }
+  // Under a cap, a drained host that has a share goes on working until it is seen off.
+  bool LeavingAt(Place place) const { return views_[place.first].hosts[place.second].leaving; }
+  void SeeOff(Time now, Place place);
   // Rises whenever a host comes or goes, or either of those may have changed.
   uint64_t revision() const { return revision_; }
   // The lanes that this matcher's baselines have lately taken.
@@ -161,9 +164,10 @@ class Roster {
   bool Unable(Time now, const Member& member) const;
   wire::HostReport::State StateOf(Time now, const Member& member) const;
   void TakeShare(Place place);
+  void SetLeaving(Place place, bool leaving);
   // A drain is not in force for a host that is still leaving.
   Version InForce(Place place, Version version) const {
-    return cell_ && lending_.Leaving(place) ? std::min(version, At(place).undrained) : version;
+    return LeavingAt(place) ? std::min(version, At(place).undrained) : version;
   }
   bool TrustsRecord(Time now, const Member& member) const;
   // Whether its share is better spent by another host, since its ranker fails.

@@ -80,7 +80,11 @@ void Roster::Settle(Time now, Place place) {
   Member& member = At(place);
   const wire::Hello& hello = member.peer->hello;
   places_[member.peer->link] = place;
+  const bool worked = !member.drained || LeavingAt(place);
   member.drained = all_drained_ || snapshot_->IsDrained(hello.name());
+  if (!member.drained) member.undrained = snapshot_->version();
+  // Gateways leave a drained region at once.
+  SetLeaving(place, member.drained && worked && capped_ && member.own && member.share > 0 && !all_drained_);
   views_[place.first].hosts[place.second].depths = member.depths =
       snapshot_->catalog().Servable({hello.scorers().begin(), hello.scorers().end()});
   TakeShare(place);
@@ -93,9 +97,14 @@ void Roster::SetShare(Time now, Place place, double lanes) {
   Refresh(now, place);
 }
 
+void Roster::SeeOff(Time now, Place place) {
+  SetLeaving(place, false);
+  SetShare(now, place, 0);
+}
+
 void Roster::SetCapped(Time now, bool capped) {
   if (std::exchange(capped_, capped) == capped) return;
-  for (const auto& [link, place] : places_) SetShare(now, place, 0);
+  for (const auto& [link, place] : places_) SeeOff(now, place);
 }
 
 void Roster::OnLost(Time now, const std::string& host) {

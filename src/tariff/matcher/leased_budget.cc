@@ -1,0 +1,386 @@
+#include "tariff/matcher/leased_budget.h"
+
+#include <algorithm>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "tariff/budget/lender.h"
+#include "tariff/matcher/crews.h"
+#include "tariff/policy/crew_size.h"
+
+namespace tariff {
+namespace {
+
+// Every peer that runs has dialled again by then.
+constexpr Duration kRelinking = 2 * kRedialPeriod;
+// An opening floor is timed from the last read, and must still outlast ten minutes.
+constexpr Duration kReadPeriod = budget::kFloorTerm / 15;
+// Each move idles a share for a sublease, so a host that returns rests this long unless it is needed.
+constexpr Duration kProbation = std::chrono::seconds(5);
+// The most of the budget that is idle because it moves between hosts that could spend it, and that while
+// baselines take nearly all.
+constexpr double kMostIdle = 0.15;
+constexpr double kLeastIdle = 0.05;
+// A drain, like any change, is in force within a second.
+constexpr Duration kLongestLeaving = FromMillis(850);
+// The baselines' lanes are a mean over the first of these, or over the second if that is more.
+constexpr Duration kNeedRises = FromMillis(500);
+constexpr Duration kNeedFalls = std::chrono::seconds(5);
+// In lanes. However few the requests, a floor must let one host finish a baseline soon.
+constexpr double kLeastNeed = 0.5;
+
+class LeasedBudget final : public HostsBudget {
+ public:
+  LeasedBudget(Time started, MatcherRole& matcher, Roster& roster, uint64_t seed)
+      : matcher_(matcher),
+        roster_(roster),
+        lender_(started, {matcher.self().name(), matcher.self().region(), Random::Mix(seed)}),
+        relinked_at_(started + kRelinking),
+        asked_at_(started) {}
+
+  bool trusted() const override { return relinked_at_ == kNever; }
+  void OnRead(Time now, bool partial) override;
+  // Gateways and hosts that were stopped with it know no more than it does.
+  void OnResume(Time now) override { relinked_at_ = now + kRelinking; }
+  // Most plans change only prices and routes. Waking every host at once for that would stall a machine that
+  // they share, and the stall would bring the next plan.
+  bool MattersToHosts(Time /*now*/, const Snapshot& slice_before, const Snapshot& /*slice*/) const override {
+    return Version{snapshot().state().change().version()} > slice_before.version();
+  }
+  std::vector<LinkId> OnVersion(Time now) override;
+  void OnPeerDown(Time now, Peer& peer) override;
+  bool OnMessage(Time now, Peer& peer, wire::Message& message) override;
+  void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
+  void FillWork(Time now, const Peer& host, wire::Work& work) override;
+  void Describe(Time /*now*/, wire::CellReport& /*report*/) override {}
+  Time NextUpdate() const override {
+    if (!lender_.capped()) return kNever;
+    return roster_.revision() != revision_ ? ran_at_ : std::min(aim_at_, lender_.NextWake());
+  }
+  void Update(Time now) override;
+  void OnTick(Time now) override;
+  void Survey(Time now) override;
+
+ private:
+  // A link that has shown a session.
+  struct Lessee {
+    uint64_t session = 0;
+    bool member = false;
+    // When it was last out, or kNever while it is.
+    Time out_at = kNever;
+    // When it must stop, if it is drained.
+    Time leaves_by = kNever;
+    // The lanes of the last sublease.
+    std::optional<double> told;
+    // The last Aim that found it in the roster.
+    uint64_t round = 0;
+  };
+  struct Read {
+    Version version{};
+    Time began;
+  };
+
+  const Snapshot& snapshot() const { return *matcher_.snapshot(); }
+  double Need() const { return std::max(need_, lasting_need_); }
+  // Visits each host of the roster that has a session.
+  template <class Visit>
+  void ForEachLessee(Visit visit);
+  void OnSession(Time now, const Peer& host, const wire::Session& session);
+  void OnStatedLanes(Time now, const Peer& host);
+  std::vector<CrewPool> Pools(Time now, double lanes) const;
+  // Ends the drains that have little left to move. Returns whether any goes on.
+  bool SeeOff(Time now);
+  void Aim(Time now);
+  // Tells the roster how much work the host can take.
+  void Rate(Time now, const Peer& host);
+  wire::Sublease Lease(Time now, const Peer& host, Lessee& lessee, Duration length);
+  void Tell(Time now, const Peer& host, Lessee& lessee, Duration length);
+
+  MatcherRole& matcher_;
+  Roster& roster_;
+  budget::Lender lender_;
+  absl::flat_hash_map<LinkId, Lessee> lessees_;
+  // From then on its peers can show whether it has missed a version. kNever once it has caught up.
+  Time relinked_at_;
+  // When it last asked for a read, and the last that has ended.
+  Time asked_at_;
+  std::optional<Read> read_;
+  // The aims are of this revision of the roster, and stand until then.
+  uint64_t revision_ = 0;
+  Time aim_at_ = kNever;
+  // The last event. A wake that was due any earlier would pass for a stall.
+  Time ran_at_;
+  uint64_t round_ = 0;
+  // The last step's shares are on their way until then.
+  Time moving_until_ = kLongAgo;
+  // As if each baseline took a millisecond.
+  BusyLanes works_;
+  double need_ = 0;
+  double lasting_need_ = 0;
+  Time surveyed_at_ = kLongAgo;
+  // When it had fed hosts for long enough to know their load.
+  Time need_known_at_ = kNever;
+};
+
+template <class Visit>
+void LeasedBudget::ForEachLessee(Visit visit) {
+  for (int pool = 0; pool < std::ssize(roster_.views()); ++pool) {
+    for (int offset = 0; offset < std::ssize(roster_.views()[pool].hosts); ++offset) {
+      Peer* host = roster_.HostAt({pool, offset});
+      const auto lessee = host != nullptr ? lessees_.find(host->link) : lessees_.end();
+      if (lessee != lessees_.end()) visit(std::pair(pool, offset), *host, lessee->second);
+    }
+  }
+}
+
+void LeasedBudget::OnRead(Time now, bool partial) {
+  if (!partial) {
+    read_ = {matcher_.version(), asked_at_};
+    lender_.OnRead(now, LongestLease(snapshot().longest_deadline()));
+  }
+  relinked_at_ = kNever;
+  matcher_.Announce(now);
+}
+
+// Without a read it goes on with the newest version that a router has, unless a host shows a later change.
+void LeasedBudget::OnTick(Time now) {
+  const auto is_ahead = [&](const Peer* peer) {
+    return peer->version > matcher_.version() &&
+           (!peer->Is(wire::Hello::HOST) || peer->tip().change() > matcher_.tip().change());
+  };
+  if (now >= relinked_at_ && std::ranges::none_of(matcher_.peers(), is_ahead)) relinked_at_ = kNever;
+}
+
+void LeasedBudget::Survey(Time now) {
+  if (now >= asked_at_ + kReadPeriod) matcher_.Read(asked_at_ = now);
+  const double baselines = roster_.Baselines(now);
+  const double since = Seconds(now - std::exchange(surveyed_at_, now));
+  need_ = std::lerp(baselines, need_, std::exp(-since / Seconds(kNeedRises)));
+  lasting_need_ = std::lerp(baselines, lasting_need_, std::exp(-since / Seconds(kNeedFalls)));
+  if (baselines > 0) need_known_at_ = std::min(need_known_at_, now + 2 * kNeedRises);
+  if (now < need_known_at_) lasting_need_ = need_ = baselines;
+  lender_.SetNeed(std::max(Need(), kLeastNeed));
+  aim_at_ = now;
+  Update(now);
+}
+
+std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
+  const auto terms = [&](const std::optional<Snapshot::Cap>& stated) -> std::optional<budget::Cap> {
+    if (!stated) return std::nullopt;
+    budget::Cap cap{stated->since, stated->lanes, std::nullopt};
+    const std::optional<double> floor = stated->FloorOf(matcher_.self().name());
+    if (floor && read_ && read_->version < cap.since) cap.opening = {*floor, read_->began};
+    return cap;
+  };
+  const std::optional<int> region = snapshot().FindRegion(matcher_.self().region());
+  lender_.OnVersion(
+      now, {region ? terms(snapshot().RegionCap(*region)) : std::nullopt, terms(snapshot().FleetCap())},
+      LongestLease(snapshot().deadline()));
+  roster_.SetCapped(now, lender_.capped());
+  if (!lender_.capped()) {
+    for (auto& [link, lessee] : lessees_) lessee = {.session = lessee.session};
+  }
+  // A host that had a first cap before its sublease would hand all its work back.
+  aim_at_ = now;
+  Update(now);
+  return {};
+}
+
+void LeasedBudget::OnPeerDown(Time now, Peer& peer) {
+  if (const auto lessee = lessees_.extract(peer.link)) lender_.Aim(now, lessee.mapped().session, 0, 0);
+  Update(now);
+}
+
+bool LeasedBudget::OnMessage(Time now, Peer& peer, wire::Message& message) {
+  Update(now);
+  if (!peer.Is(wire::Hello::HOST)) {
+    if (!message.has_grant()) return false;
+    lender_.OnGrant(now, message.grant());
+    aim_at_ = now;
+    return true;
+  }
+  if (message.beat().has_session()) OnSession(now, peer, message.beat().session());
+  if (message.has_session()) OnSession(now, peer, message.session());
+  if (message.beat().has_sublease() && lender_.capped()) OnStatedLanes(now, peer);
+  return message.has_session();
+}
+
+void LeasedBudget::OnSession(Time now, const Peer& host, const wire::Session& session) {
+  if (session.id() == 0) {
+    lessees_.erase(host.link);
+    return lender_.OnEnded(now, session);
+  }
+  Lessee& lessee = lessees_[host.link];
+  if (lessee.session != session.id()) {
+    lender_.Aim(now, lessee.session, 0, 0);
+    // One that comes with its work from another matcher stays in the crew.
+    lessee = {.session = session.id(), .member = host.beat.sublease().lanes() > 0};
+    aim_at_ = now;
+  }
+  lender_.OnSession(now, session);
+  if (session.wish_us() <= 0 || !lender_.capped()) return;
+  Update(now);
+  if (lender_.Part(lessee.session) > 0)
+    Tell(now, host, lessee, std::min(Duration(session.wish_us()), budget::kLongestSublease));
+}
+
+void LeasedBudget::OnStatedLanes(Time now, const Peer& host) {
+  const auto lessee = lessees_.find(host.link);
+  // One that has given up seems too busy for the work that would bring its next sublease.
+  if (lessee != lessees_.end() && lessee->second.told > 0 && host.beat.sublease().lanes() == 0) {
+    lessee->second.told = 0;
+    aim_at_ = now;
+  }
+  Rate(now, host);
+}
+
+void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
+  if (!peer.Is(wire::Hello::HOST)) return;
+  beat.set_takes_hosts(trusted() && lender_.TakesHosts(now));
+  const auto lessee = lender_.capped() ? lessees_.find(peer.link) : lessees_.end();
+  if (lessee != lessees_.end()) *beat.mutable_deposit() = lender_.Deposit(now, lessee->second.session);
+}
+
+void LeasedBudget::FillWork(Time now, const Peer& host, wire::Work& work) {
+  works_.Add(now, {1});
+  const auto lessee = lender_.capped() ? lessees_.find(host.link) : lessees_.end();
+  if (lessee == lessees_.end()) return work.clear_sublease();
+  *work.mutable_sublease() = Lease(now, host, lessee->second, kShortLease);
+}
+
+wire::Sublease LeasedBudget::Lease(Time now, const Peer& host, Lessee& lessee, Duration length) {
+  wire::Sublease lease = lender_.Lease(now, lessee.session, std::max(length, 2 * host.round_trip()));
+  lessee.told = lease.lanes();
+  return lease;
+}
+
+void LeasedBudget::Tell(Time now, const Peer& host, Lessee& lessee, Duration length) {
+  wire::Message message;
+  *message.mutable_sublease() = Lease(now, host, lessee, length);
+  matcher_.Send(host, std::move(message));
+}
+
+std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
+  const std::optional<int> region = snapshot().FindRegion(matcher_.self().region());
+  const wire::Plan::Region& plan =
+      region ? snapshot().plan().regions(*region) : wire::Plan::Region::default_instance();
+  const bool planned = std::ranges::any_of(plan.class_wishes(), [](float wish) { return wish > 0; });
+  const double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(Need() / lanes, lanes);
+  const double baseline_s = 1e-3 * roster_.Baselines(now) / std::max(works_.At(now), 1e-9F);
+  std::vector<CrewPool> pools;
+  for (const PoolView& view : roster_.views()) {
+    const int hardware = snapshot().FindClass(view.hardware).value_or(0);
+    const double host_lanes = snapshot().policy().classes(hardware).lanes();
+    CrewPool& pool = pools.emplace_back();
+    pool.wish = planned && hardware < plan.class_wishes_size()
+                    ? plan.class_wishes(hardware)
+                    : host_lanes * static_cast<double>(view.hosts.size());
+    pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) : 0;
+    pool.best = std::max(exposed, kUsefulBaselines * baseline_s * host_lanes);
+  }
+  return pools;
+}
+
+// The last step is to send them no more. They finish their work on what is left of their subleases.
+bool LeasedBudget::SeeOff(Time now) {
+  double leaving = 0;
+  ForEachLessee([&](Roster::Place place, const Peer& /*host*/, Lessee& lessee) {
+    lessee.leaves_by = roster_.LeavingAt(place) ? std::min(lessee.leaves_by, now + kLongestLeaving) : kNever;
+    leaving += roster_.LeavingAt(place) ? lender_.Part(lessee.session) : 0;
+  });
+  const bool last = now >= moving_until_ && leaving <= 2 * kLeastIdle * lender_.Pool(now);
+  ForEachLessee([&](Roster::Place place, const Peer& /*host*/, const Lessee& lessee) {
+    if (roster_.LeavingAt(place) && (last || now >= lessee.leaves_by)) roster_.SeeOff(now, place);
+    if (roster_.LeavingAt(place)) aim_at_ = std::min(aim_at_, lessee.leaves_by);
+  });
+  return leaving > 0 && !last;
+}
+
+void LeasedBudget::Aim(Time now) {
+  aim_at_ = kNever;
+  const bool drains = SeeOff(now);
+  ++round_;
+  std::vector<CrewHost> hosts;
+  ForEachLessee([&](Roster::Place place, const Peer& host, Lessee& lessee) {
+    const Fitness fitness = roster_.FitnessAt(place);
+    const Time leased_until = lender_.LeasedUntil(lessee.session);
+    lessee.out_at = fitness == Fitness::kOut ? kNever : std::min(lessee.out_at, now);
+    if (fitness == Fitness::kOut && now < leased_until) aim_at_ = std::min(aim_at_, leased_until);
+    hosts.push_back({.pool = place.first,
+                     .share = lender_.Part(lessee.session),
+                     .most = roster_.LeavingAt(place)
+                                 ? 0
+                                 : std::min(roster_.MostAt(place), lender_.Reach(now, lessee.session)),
+                     .fitness = fitness,
+                     .returned = lessee.out_at > std::max(now - kProbation, need_known_at_),
+                     .leased = now < leased_until,
+                     .member = lessee.member,
+                     .number = host.hello.unnumbered() ? hosts.size() : host.hello.number()});
+  });
+  const double lanes = lender_.Pool(now);
+  const std::vector<double> wanted = FormCrews(lanes, hosts, Pools(now, lanes));
+  std::vector<double> step = wanted;
+  const double most_idle =
+      std::clamp(drains ? lanes : (lanes - need_) / 2, kLeastIdle * lanes, kMostIdle * lanes);
+  if (LimitStep(lanes, now < moving_until_ ? 0 : most_idle, hosts, step) > most_idle / 2)
+    moving_until_ = now + kShortLease;
+  if (step != wanted) aim_at_ = std::min(aim_at_, std::max(moving_until_, now + kShortLease / 8));
+
+  size_t index = 0;
+  ForEachLessee([&](Roster::Place place, const Peer& /*host*/, Lessee& lessee) {
+    const bool counts = hosts[index].fitness != Fitness::kOut || step[index] > 0;
+    lessee.member = wanted[index] > 0;
+    lessee.round = round_;
+    lender_.Aim(now, lessee.session, step[index++], counts ? roster_.MostAt(place) : 0);
+  });
+  for (const auto& [link, lessee] : lessees_) {
+    if (lessee.round != round_) lender_.Aim(now, lessee.session, 0, 0);
+  }
+}
+
+// Work is metered against a host's one sublease, whoever sends it. So a matcher that stands by, or is about
+// to have the host admitted, goes by what the host says that it has.
+void LeasedBudget::Rate(Time now, const Peer& host) {
+  const std::optional<Roster::Place> place = roster_.PlaceOf(host.link);
+  if (!place) return;
+  const auto lessee = lessees_.find(host.link);
+  if (lessee != lessees_.end() && lessee->second.told)
+    return roster_.SetShare(now, *place, lender_.Part(lessee->second.session));
+  const bool has_lessor = host.beat.matcher() != matcher_.self().name() || lender_.TakesHosts(now);
+  roster_.SetShare(now, *place,
+                   has_lessor ? budget::Within(host.beat.sublease().lanes(), roster_.MostAt(*place)) : 0);
+}
+
+void LeasedBudget::Update(Time now) {
+  ran_at_ = now;
+  if (now < NextUpdate()) return;
+  revision_ = roster_.revision();
+  Aim(now);
+  lender_.Update(now);
+  ForEachLessee([&](Roster::Place /*place*/, Peer& host, Lessee& lessee) {
+    const double part = lender_.Part(lessee.session);
+    const bool rests = !lessee.member && lender_.Reach(now, lessee.session) > 0 && lender_.Pool(now) > 0;
+    // A lesser change can wait for the host's next work.
+    if (lessee.told ? std::abs(part - *lessee.told) > budget::kWorthSending * part : part > 0 || rests)
+      Tell(now, host, lessee, kShortLease);
+    Rate(now, host);
+    if (lender_.OwesDeposit(now, lessee.session)) matcher_.SendBeat(now, host, /*urgent=*/true);
+  });
+  for (wire::Holding& holding : lender_.Holdings(now)) {
+    wire::Message message;
+    *message.mutable_holding() = std::move(holding);
+    matcher_.SendUp(now, message);
+  }
+  matcher_.Announce(now);
+}
+
+}  // namespace
+
+std::unique_ptr<HostsBudget> MakeLeasedBudget(Time started, MatcherRole& matcher, Roster& roster,
+                                              uint64_t seed) {
+  return std::make_unique<LeasedBudget>(started, matcher, roster, seed);
+}
+
+}  // namespace tariff

@@ -43,14 +43,22 @@ void MatcherLinks::OnMessage(Time now, const Peer& peer, const wire::Message& me
   if (&peer == attached_) {
     asked_at_ = kNever;
     if (message.has_work()) vigil_.OnWork(now);
+  } else if (message.has_work() || message.beat().urgent()) {
+    doubted_at_ = now;
   }
   if (message.has_matcher_lists()) directory_.OnLists(peer, message.matcher_lists());
   if (directory_.revision() != ordered_ || (message.has_beat() && !order_.empty())) wake_at_ = now;
 }
 
+// Under a cap, a stopped matcher's share is idle until the last of its hosts have left it.
+Time MatcherLinks::AskAt() const {
+  const Time usual = vigil_.AskAt(attached_->heard_at);
+  return capped_ && doubted_at_ > attached_->heard_at ? std::min(usual, doubted_at_) : usual;
+}
+
 Time MatcherLinks::NextWake() const {
   const bool may_ask = attached_ != nullptr && asked_at_ == kNever && order_.size() > 1;
-  return may_ask ? std::min(wake_at_, vigil_.AskAt(attached_->heard_at)) : wake_at_;
+  return may_ask ? std::min(wake_at_, AskAt()) : wake_at_;
 }
 
 void MatcherLinks::OnWake(Time now) {
@@ -93,7 +101,7 @@ void MatcherLinks::Watch(Time now) {
   }
   if (attached_ == nullptr) return;
   if (asked_at_ == kNever) {
-    if (order_.size() < 2 || now < vigil_.AskAt(attached_->heard_at)) return;
+    if (order_.size() < 2 || now < AskAt()) return;
     asked_at_ = now;
     asked_others_ = false;
     mesh_.SendBeat(now, *attached_, /*urgent=*/true);

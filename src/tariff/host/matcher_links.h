@@ -48,6 +48,7 @@ class MatcherLinks {
 
   Peer* Find(const std::string& name) const;
   bool Answers(Time now, const Peer* peer) const;
+  Time AskAt() const;
   void Reorder();
   void Watch(Time now);
   void Relink(Time now);
@@ -71,6 +72,8 @@ class MatcherLinks {
   Peer* attached_ = nullptr;
   // When that was sent a question that it has yet to answer, and whether the others have been asked since.
   Time asked_at_ = kNever;
+  // When another matcher last gave a sign that its own has failed.
+  Time doubted_at_ = kLongAgo;
   bool asked_others_ = false;
   // The last one that it left for its silence, and when.
   std::string stalled_;

@@ -13,8 +13,11 @@ constexpr Duration kLinger = FromMillis(100);
 
 }  // namespace
 
-void HostLinks::SetMayStandBy(Time now, bool may) {
-  if (std::exchange(may_stand_by_, may) != may) Update(now);
+bool HostLinks::OthersWork() const {
+  return std::ranges::any_of(hosts_, [&](const auto& linked) {
+    const Host& host = linked.second;
+    return host.matcher != name_ && host.peer->beat.serving() && host.peer->beat.sublease().lanes() > 0;
+  });
 }
 
 void HostLinks::OnBeat(Time now, Peer& host) {
@@ -38,13 +41,13 @@ void HostLinks::Update(Time now) {
   counts[""] = 0;
   const std::string_view other =
       std::ranges::max_element(counts, {}, [](const auto& count) { return count.second; })->first;
-  const bool stands_by = may_stand_by_ && attached_ == 0 && !other.empty();
+  const bool stands_by = attached_ == 0 && !other.empty();
   int guests = 0;
   wake_at_ = kNever;
   for (auto& [link, host] : hosts_) {
     const bool own = host.matcher == name_;
     const bool belongs = own || (stands_by && host.matcher == other);
-    host.until = belongs ? kNever : std::min(host.until, may_stand_by_ ? now + kLinger : now);
+    host.until = belongs ? kNever : std::min(host.until, now + kLinger);
     if (now >= host.until) {
       roster_.Leave(now, *host.peer);
       continue;

@@ -14,14 +14,14 @@ class HostLinks {
  public:
   HostLinks(std::string matcher, Roster& roster) : name_(std::move(matcher)), roster_(roster) {}
 
-  // Under a cap it may not, since a host's lease comes from its own matcher.
-  void SetMayStandBy(Time now, bool may);
   void OnBeat(Time now, Peer& host);
   void OnGone(Time now, const Peer& host);
   Time NextWake() const { return wake_at_; }
   void Update(Time now);
 
   int attached() const { return attached_; }
+  // Whether some of the hosts that it sees work under a cap for another matcher.
+  bool OthersWork() const;
   // The matcher whose hosts most of the roster's are. Empty if they are its own.
   const std::string& stands_by_for() const { return stands_by_for_; }
 
@@ -36,7 +36,6 @@ class HostLinks {
   std::string name_;
   Roster& roster_;
   std::map<LinkId, Host> hosts_;
-  bool may_stand_by_ = false;
   int attached_ = 0;
   std::string stands_by_for_;
   Time wake_at_ = kNever;

@@ -89,6 +89,8 @@ class LeasedBudget final : public HostsBudget {
   void ForEachLessee(Visit visit);
   void OnSession(Time now, const Peer& host, const wire::Session& session);
   void OnStatedLanes(Time now, const Peer& host);
+  // Has that matcher's hosts find out whether it still runs, also those that rest.
+  void Alert(Time now, const std::string& matcher);
   std::vector<CrewPool> Pools(Time now, double lanes) const;
   // Ends the drains that have little left to move. Returns whether any goes on.
   bool SeeOff(Time now);
@@ -107,6 +109,8 @@ class LeasedBudget final : public HostsBudget {
   // When it last asked for a read, and the last that has ended.
   Time asked_at_;
   std::optional<Read> read_;
+  // The start of the latest cap.
+  Version capped_since_{};
   // The aims are of this revision of the roster, and stand until then.
   uint64_t revision_ = 0;
   Time aim_at_ = kNever;
@@ -115,6 +119,8 @@ class LeasedBudget final : public HostsBudget {
   uint64_t round_ = 0;
   // The last step's shares are on their way until then.
   Time moving_until_ = kLongAgo;
+  // When it last sent work to another matcher's host.
+  Time stood_in_at_ = kLongAgo;
   // As if each baseline took a millisecond.
   BusyLanes works_;
   double need_ = 0;
@@ -169,6 +175,7 @@ void LeasedBudget::Survey(Time now) {
 std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
   const auto terms = [&](const std::optional<Snapshot::Cap>& stated) -> std::optional<budget::Cap> {
     if (!stated) return std::nullopt;
+    capped_since_ = std::max(capped_since_, stated->since);
     budget::Cap cap{stated->since, stated->lanes, std::nullopt};
     const std::optional<double> floor = stated->FloorOf(matcher_.self().name());
     if (floor && read_ && read_->version < cap.since) cap.opening = {*floor, read_->began};
@@ -181,6 +188,9 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
   roster_.SetCapped(now, lender_.capped());
   if (!lender_.capped()) {
     for (auto& [link, lessee] : lessees_) lessee = {.session = lessee.session};
+  }
+  for (const Peer* peer : matcher_.peers()) {
+    if (lender_.capped()) Rate(now, *peer);
   }
   // A host that had a first cap before its sublease would hand all its work back.
   aim_at_ = now;
@@ -246,8 +256,18 @@ void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
 void LeasedBudget::FillWork(Time now, const Peer& host, wire::Work& work) {
   works_.Add(now, {1});
   const auto lessee = lender_.capped() ? lessees_.find(host.link) : lessees_.end();
-  if (lessee == lessees_.end()) return work.clear_sublease();
+  if (lessee == lessees_.end() || !lessee->second.told) {
+    if (lender_.capped() && std::exchange(stood_in_at_, now) < now - kWindow) Alert(now, host.beat.matcher());
+    return work.clear_sublease();
+  }
   *work.mutable_sublease() = Lease(now, host, lessee->second, kShortLease);
+}
+
+void LeasedBudget::Alert(Time now, const std::string& matcher) {
+  for (Peer* peer : matcher_.peers()) {
+    if (peer->Is(wire::Hello::HOST) && peer->beat.matcher() == matcher)
+      matcher_.SendBeat(now, *peer, /*urgent=*/true);
+  }
 }
 
 wire::Sublease LeasedBudget::Lease(Time now, const Peer& host, Lessee& lessee, Duration length) {
@@ -348,7 +368,8 @@ void LeasedBudget::Rate(Time now, const Peer& host) {
   const auto lessee = lessees_.find(host.link);
   if (lessee != lessees_.end() && lessee->second.told)
     return roster_.SetShare(now, *place, lender_.Part(lessee->second.session));
-  const bool has_lessor = host.beat.matcher() != matcher_.self().name() || lender_.TakesHosts(now);
+  const bool has_lessor =
+      host.beat.matcher() == matcher_.self().name() ? lender_.TakesHosts(now) : host.offered >= capped_since_;
   roster_.SetShare(now, *place,
                    has_lessor ? budget::Within(host.beat.sublease().lanes(), roster_.MostAt(*place)) : 0);
 }

@@ -87,7 +87,7 @@ class Matcher final : public MatcherRole {
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (!peer.Is(wire::Hello::HOST)) return snapshot();
     // A first cap from another matcher than its own would leave a working host without a sublease.
-    if (capped_ && peer.version != Version{} && peer.beat.matcher() != self().name() &&
+    if (peer.version < capped_since_ && peer.version != Version{} && peer.beat.matcher() != self().name() &&
         (peer.beat.vouches() || peer.beat.version() == 0))
       return nullptr;
     return slice_ && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
@@ -138,7 +138,8 @@ class Matcher final : public MatcherRole {
   bool has_leases_ = false;
   std::optional<int> cell_;
   std::optional<int> region_;
-  bool capped_ = false;
+  // The later start of its two caps.
+  Version capped_since_{};
   bool label_drained_ = false;
   // The hosts that are placed at each listed matcher of its region, and what that follows from.
   std::map<std::string, double> placed_;
@@ -218,7 +219,9 @@ void Matcher::OnVersion(Time now) {
   const Snapshot& state = *snapshot();
   cell_ = state.FindCell(config_.cell);
   region_ = cell_ ? state.RegionOf(*cell_) : leased() ? state.FindRegion(self().region()) : std::nullopt;
-  capped_ = leased() && region_ && (state.RegionCap(*region_) || state.FleetCap());
+  const auto since = [](const std::optional<Snapshot::Cap>& cap) { return cap ? cap->since : Version{}; };
+  capped_since_ =
+      leased() && region_ ? std::max(since(state.RegionCap(*region_)), since(state.FleetCap())) : Version{};
   label_drained_ = leased() && state.IsDrained(config_.cell);
   if (leased() && region_ && !std::exchange(has_leases_, true)) {
     budget_ = MakeLeasedBudget(started_at_, *this, roster_, config_.seed);
@@ -232,7 +235,6 @@ void Matcher::OnVersion(Time now) {
   std::vector<LinkId> gone =
       leased() ? roster_.AdoptRegion(now, snapshot(), region_, state.IsDrained(self().region()))
                : roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
-  hosts_.SetMayStandBy(now, true);
   std::ranges::copy(budget_->OnVersion(now), std::back_inserter(gone));
   trader_.Adopt(now, snapshot(), roster_.views());
   // Dropping a host may move its work to another, which must have this version first.
@@ -268,7 +270,7 @@ void Matcher::Announce(Time now) {
   const bool stalled = now < orders_.dispatcher().hasty_until();
   const bool gathered =
       hosts_since_ != kNever &&
-      (serving_ || stalled ||
+      (serving_ || stalled || hosts_.OthersWork() ||
        (10 * roster_.usable() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
        now >= hosts_since_ + kGathering);
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;

@@ -1,0 +1,78 @@
+// A matcher lends its part of a cap to its hosts, while it, they or the planner come and go.
+#include <gtest/gtest-spi.h>
+
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+// The baselines take 1.5 lanes of a cap of 4.
+constexpr std::string_view kCapped = "regions.east = { hosts = { gen2 = 10 }, budget = 0.4, rate = 500 }";
+// A quarter of its hosts work.
+constexpr std::string_view kTight = "regions.east = { hosts = { gen2 = 48 }, budget = 0.1, rate = 400 }";
+
+NodeId BusiestMatcher(Trial& trial) {
+  const auto answers = [&](NodeId matcher) { return trial.Metric(matcher, "tariff_matcher_answers_total"); };
+  return std::ranges::max(trial.run().fleet().layout().Find(Kind::kMatcher), {}, answers);
+}
+
+TEST(Subleases, EveryBaselineIsServedForTenMinutesWithoutCoordinatorsOrTheStore) {
+  Trial trial(
+      WithoutCells(Script(610s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.3, rate = 100 }", R"(
+      { at_s = 4, do = "kill", role = "store" }, { at_s = 4, do = "kill", role = "control" },
+      { at_s = 100, for_s = 20, do = "pause", fraction = 0.5, pick = 1 },
+      { at_s = 300, do = "kill", fraction = 0.3, pick = 2 })")));
+  trial.run().RunUntil(400s);
+  const std::vector<NodeId> matchers = trial.run().fleet().layout().Find(Kind::kMatcher);
+  for (const NodeId matcher : matchers) trial.engine().Kill(matcher);
+  trial.run().RunUntil(403s);
+  for (const NodeId matcher : matchers) trial.engine().Start(matcher);
+  trial.Finish();
+  EXPECT_EQ(trial.Unanswered(0s, 399500ms), 0);
+  EXPECT_EQ(trial.Unanswered(404s), 0);
+  EXPECT_LE(trial.Figure("region_spend_peak"), 1.05);
+}
+
+TEST(Subleases, AMatcherThatDiesOrStopsCostsNoBaseline) {
+  for (const std::string_view fleet : {kCapped, kTight}) {
+    for (uint64_t seed = 1; seed <= 6; ++seed) {
+      Scenario scenario = WithoutCells(Script(7s, fleet));
+      scenario.seed = seed;
+      Trial trial(scenario);
+      trial.run().RunUntil(4s);
+      seed % 2 == 0 ? trial.engine().Kill(BusiestMatcher(trial))
+                    : trial.engine().Pause(BusiestMatcher(trial));
+      trial.Finish();
+      EXPECT_EQ(trial.Unanswered(), 0) << fleet << seed;
+      EXPECT_GT(Seconds(trial.Sum(5s, 7s).spend), 2 * 0.95 * 4) << fleet << seed;
+      EXPECT_LE(trial.Figure("region_spend_peak"), 1.05);
+    }
+  }
+}
+
+TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
+  Trial trial(WithoutCells(Script(11s, kCapped)));
+  trial.run().RunUntil(3s);
+  const NodeId matcher = BusiestMatcher(trial);
+  trial.engine().Kill(matcher);
+  trial.run().RunUntil(5s);
+  trial.engine().Start(matcher);
+  trial.Finish();
+  EXPECT_GT(trial.Metric(matcher, "tariff_matcher_answers_total"), 0);
+  EXPECT_EQ(trial.Unanswered(), 0);
+  for (Duration from = 5s; from < 10s; from += 250ms)
+    EXPECT_GT(Seconds(trial.Sum(from, from + 1s).spend), 0.85 * 4) << Seconds(from);
+}
+
+// Nobody can tell it from one that is cut off, and has had new hosts admitted.
+TEST(KnownBug, UnderACapAMatcherThatDiesWhileNoPlannerRunsTakesItsShareAlong) {
+  Trial trial(WithoutCells(Script(7s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.2, rate = 500 }",
+                                  R"({ at_s = 3, do = "kill", role = "control" })")));
+  trial.run().RunUntil(4s);
+  trial.engine().Kill(BusiestMatcher(trial));
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s), 0), "Unanswered");
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -268,6 +268,18 @@ TEST_F(LeaseRules, NorOnTheWordOfASuccessorThatHasNotSeenTheEscrow) {
   EXPECT_EQ(a_.Pool(now_), 0);
 }
 
+TEST_F(LeaseRules, ASuccessorWhoseHostsHaveAllLeftHasNoFloorToWaitOut) {
+  host_.MoveTo("b");
+  Beat(host_, b_);
+  Report(b_, giver_);
+  giver_.OnVersion(now_, kCap, Listing({{"a", 0}, {"b", 0.5}}));
+  a_ = Matcher("a");
+  a_.OnRead(now_, kLongest);
+  host_.MoveTo("a");
+  Settle(2s, kCap, 0);
+  EXPECT_EQ(a_.Part(session_), kCap);
+}
+
 TEST_F(LeaseRules, ASuccessorKeepsToTheLeastOfTheEscrows) {
   other_host_.MoveTo("a");
   Beat(other_host_, a_);

@@ -97,7 +97,8 @@ void Giver::Acknowledge(Time now, Account& account) const {
   account.acknowledged = serial;
   account.inherited = false;
   account.lease.DropThrough(serial);
-  if (!holding.young()) {
+  // Only a session that is counted can have an escrow.
+  if (!holding.young() || (account.complete && account.sessions.empty())) {
     account.floor.DropThrough(serial);
     account.per_lane.DropThrough(serial);
     absl::erase_if(account.sessions, [&](const auto& session) {

@@ -9,7 +9,7 @@
 #include "tariff/admin/shortfall.h"
 #include "tariff/control/ended_drains.h"
 #include "tariff/control/headcount.h"
-#include "tariff/control/leasing.h"
+#include "tariff/control/openings.h"
 #include "tariff/policy/floors.h"
 
 namespace tariff {

@@ -44,7 +44,7 @@ std::vector<Shortfall> Change(Trial& trial, Duration at, const wire::ChangeReque
   EXPECT_TRUE(Edit(change, policy).ok());
   *request.mutable_change() = change;
   trial.run().Ask(request, [](Time, const wire::AdminResponse&) {});
-  return Shortfalls(state, policy);
+  return Shortfalls(state, policy, {}, {}, RunningHosts(trial));
 }
 
 double RefusedShare(const Trial& trial, Duration from, Duration to, std::optional<int> region = {}) {

@@ -106,6 +106,16 @@ inline void ExpectHosts(wire::Policy& policy, int region, uint32_t count) {
   policy.mutable_regions(region)->mutable_hosts()->begin()->second = count;
 }
 
+// What the commands would learn from status, if the policy lists no hosts.
+inline std::vector<std::string> RunningHosts(Trial& trial) {
+  std::vector<std::string> names;
+  for (const Node& node : trial.run().fleet().layout().nodes) {
+    if (node.kind == Kind::kHost && trial.run().fleet().store().newest()->leased())
+      names.push_back(node.name);
+  }
+  return names;
+}
+
 inline sim::Options WithFirstPolicy(PolicyEdit edit) {
   sim::Options options;
   options.edit_policy = std::move(edit);

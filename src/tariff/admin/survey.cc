@@ -282,7 +282,7 @@ class Surveyor {
     if (state == wire::HostReport::SILENT) {
       // One that has been replaced is not missed.
       const uint32_t expected = ExpectedHosts(policy_, *index, *hardware);
-      if (expected == 0) ++sum.hosts;
+      ++sum.hosts;
       if (expected == 0 || sum.live_hosts < expected) AddLaggard(*index, name, true, host.report->version());
     } else if (silent_matchers_.contains(host.matcher->matcher())) {
       ++sum.unknown_hosts;
@@ -306,7 +306,11 @@ class Surveyor {
       for (int hardware = 0; hardware < policy_.classes_size(); ++hardware) {
         RegionSurvey::Class& sum = regions_[index].classes[hardware];
         const uint32_t expected = ExpectedHosts(policy_, index, hardware);
-        sum.hosts = std::max(expected, sum.hosts + sum.live_hosts + sum.unknown_hosts);
+        const uint32_t running = sum.live_hosts + sum.unknown_hosts;
+        // The rest may work for a matcher that this coordinator has never heard.
+        if (sum.hosts + running < expected)
+          regions_[index].in_force = std::min(regions_[index].in_force, oldest_gateway_);
+        sum.hosts = expected == 0 ? sum.hosts + running : std::max(expected, running);
         if (!regions_[index].heard) sum.unknown_hosts = sum.hosts;
       }
     }

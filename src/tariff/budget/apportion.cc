@@ -9,9 +9,6 @@
 namespace tariff::budget {
 namespace {
 
-// Baselines need this much more than their mean, to fit in every second.
-constexpr double kHeadroom = 1.3;
-
 struct RegionDemand {
   std::vector<Giver::Bidder> bidders;
   double need = 0;
@@ -22,7 +19,7 @@ struct RegionDemand {
 // What live matchers may have. To make up for a cut that others have missed takes nothing from their
 // baselines.
 double Pool(Time now, const Giver& giver, double need) {
-  const double left = std::max(giver.lanes() - giver.Withheld(now), std::min(need, giver.lanes()));
+  const double left = giver.lanes() - giver.Withheld(now);
   return std::min(left, std::max(giver.lanes() - giver.Stranded(now), kHeadroom * need));
 }
 
@@ -87,8 +84,12 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
   const std::vector<double> settled = Divide(pool, claims);
   const double all_settled = std::accumulate(settled.begin(), settled.end(), 0.0);
 
+  double fleet_spare =
+      fleet != nullptr ? pool - std::accumulate(leased.begin(), leased.end(), 0.0) : HUGE_VAL;
   for (size_t r = 0; r < regions.size(); ++r) {
     const RegionDemand& demand = demands[r];
+    double spare =
+        regions[r].giver != nullptr ? Pool(now, *regions[r].giver, demand.need) - leased[r] : HUGE_VAL;
     const std::vector<double> leases = DivideAmong(leased[r], demand.bidders, true);
     double least =
         fleet != nullptr && all_settled > 0 ? settled[r] / all_settled * std::max(pool, 0.0) : HUGE_VAL;
@@ -96,8 +97,14 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
     const std::vector<double> kept =
         DivideAmong(std::min(settled[r], std::max(kFloorMargin * demand.need, least)), demand.bidders, false);
     for (size_t m = 0; m < leases.size(); ++m) {
+      // Silent hosts may return when no planner runs, so their matcher keeps what nobody else can spend.
+      const Giver::Bidder& bidder = demand.bidders[m];
+      const double left = Within(bidder.held - leases[m], std::max(0.0, std::min(spare, fleet_spare)));
+      spare -= left;
+      fleet_spare -= left;
       for (Giver* giver : {fleet, regions[r].giver}) {
-        if (giver != nullptr) giver->Aim(demand.bidders[m].matcher, leases[m], kept[m]);
+        if (giver != nullptr)
+          giver->Aim(bidder.matcher, leases[m] + left, kept[m] + Within(bidder.floor - kept[m], left));
       }
     }
   }

@@ -125,28 +125,35 @@ std::vector<Giver::Bidder> Giver::Bidders(Time now) const {
   for (const auto& [matcher, account] : accounts_) {
     if (!account.Live(now)) continue;
     const double most = Within(account.last.most(), account.lanes + account.waiting);
-    bidders.push_back(
-        {matcher, account.region, Within(account.last.need(), most), most, account.floor.At(now) * lanes_});
+    bidders.push_back({matcher, account.region, Within(account.last.need(), account.lanes + account.waiting),
+                       most, account.floor.At(now) * lanes_, account.Count(now) * lanes_});
   }
   return bidders;
 }
 
 double Giver::Withheld(Time now) const {
-  double withheld = 0;
-  for (const auto& [matcher, account] : accounts_) withheld += account.Live(now) ? 0 : account.Count(now);
-  return withheld * lanes_;
+  double silent = 0;
+  double live = 0;
+  for (const auto& [matcher, account] : accounts_) (account.Live(now) ? live : silent) += account.Count(now);
+  return Within(silent, std::max(0.0, 1 - live)) * lanes_;
+}
+
+Giver::Silent Giver::SumSilent(Time now, const std::string& region) const {
+  Silent sum;
+  for (const auto& [matcher, account] : accounts_) {
+    if (now < std::max(opened_at_, account.echo.heard_at) + kSilence && account.unaware_lanes == 0) continue;
+    if (account.Live(now) || (!region.empty() && account.region != region)) continue;
+    const double share = account.inherited ? account.floor.At(now) : account.Count(now);
+    sum.held += share * lanes_;
+    sum.beyond += std::max(
+        0.0, (account.inherited ? account.unaware_lanes : share * account.last.cap_lanes()) - share * lanes_);
+  }
+  return sum;
 }
 
 double Giver::Stranded(Time now, const std::string& region) const {
-  double stranded = 0;
-  for (const auto& [matcher, account] : accounts_) {
-    if (now < std::max(opened_at_, account.echo.heard_at) + kSilence ||
-        (!region.empty() && account.region != region))
-      continue;
-    stranded += account.inherited ? std::max(account.floor.At(now) * lanes_, account.unaware_lanes)
-                                  : account.Count(now) * std::max(lanes_, account.last.cap_lanes());
-  }
-  return stranded;
+  const Silent sum = SumSilent(now, region);
+  return std::min(sum.held, Withheld(now)) + sum.beyond;
 }
 
 void Giver::NoteUnaware(const std::string& matcher, double lanes) {
@@ -156,7 +163,10 @@ void Giver::NoteUnaware(const std::string& matcher, double lanes) {
 
 bool Giver::AwaitsEntry(Time now) const {
   return std::ranges::any_of(accounts_, [&](const auto& named) {
-    return !named.second.entry && now < named.second.echo.heard_at + kSilence;
+    const Account& account = named.second;
+    return now < account.echo.heard_at + kSilence &&
+           (!account.entry ||
+            (account.Live(now) && account.waiting > 0 && account.floor.At(now) > *account.entry));
   });
 }
 
@@ -183,14 +193,14 @@ std::optional<wire::Terms> Giver::Fit(Time now, const Account& account, double r
   return terms;
 }
 
-wire::Terms Giver::Renewal(Time now, const Account& account, bool recovering) const {
+wire::Terms Giver::Renewal(Time now, const Account& account, double least) const {
   // The next planner would not know of it.
   if (!account.stored) return {};
-  const bool aimed = account.Live(now) && !recovering;
+  if (!account.Live(now)) least = 1;
   const wire::Terms& held = account.last.held();
   wire::Terms terms;
-  terms.set_lease(Within(held.lease(), aimed ? account.aimed_lease : 1));
-  terms.set_floor(Within(held.floor(), std::min(*account.stored, aimed ? account.aimed_floor : 1)));
+  terms.set_lease(Within(held.lease(), std::max(account.aimed_lease, least)));
+  terms.set_floor(Within(held.floor(), std::min(*account.stored, std::max(account.aimed_floor, least))));
   terms.set_per_lane(Within(held.per_lane(), 1));
   return terms;
 }
@@ -201,7 +211,14 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
   if (now >= read_at_ + kTenure || now < office_.since + NoShorter(kTenure)) return grants;
   const bool recovering = Recovering(now);
   double free = 1;
-  for (const auto& [matcher, account] : accounts_) free -= account.Count(now);
+  double silent = 0;
+  for (const auto& [matcher, account] : accounts_) {
+    free -= account.Count(now);
+    silent += account.Live(now) ? 0 : account.Count(now);
+  }
+  // What is taken then cannot be given back. So only depth is, and only to make up for a missed cut.
+  const bool stuck = recovering || silent >= 1;
+  const bool overdrawn = stuck && SumSilent(now, {}).beyond > 0;
   for (auto& [matcher, account] : accounts_) {
     const auto moves = [&granted = account.granted](double lease) {
       return std::abs(lease - granted) > kWorthSending * std::max(lease, granted);
@@ -210,7 +227,8 @@ std::vector<wire::Grant> Giver::Grants(Time now) {
       continue;
     const double room = free + account.Count(now);
     const std::optional<wire::Terms> fit = recovering ? std::nullopt : Fit(now, account, room);
-    const wire::Terms terms = fit ? *fit : Renewal(now, account, recovering);
+    const double least = overdrawn ? kHeadroom * account.last.need() / lanes_ : stuck ? 1 : 0;
+    const wire::Terms terms = fit ? *fit : Renewal(now, account, least);
     if (account.answered && !moves(terms.lease()) && (account.admitted || !fit)) continue;
     grants.push_back(Give(now, account, terms, fit.has_value()));
     free = room - account.Count(now);

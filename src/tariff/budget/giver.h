@@ -32,6 +32,8 @@ class Giver {
     double most = 0;
     // The part of its floor that it cannot give up yet.
     double floor = 0;
+    // What it has now, as far as all its hosts could spend that, silent or not.
+    double held = 0;
   };
 
   // `floors` and `lanes` are the cap's in the planner's version.
@@ -53,7 +55,7 @@ class Giver {
   double Stranded(Time now, const std::string& region = {}) const;
   // A listed matcher that has yet to show a holding may not know of the cap, and be spending so many lanes.
   void NoteUnaware(const std::string& matcher, double lanes);
-  // Whether a matcher that is heard can get nothing until its name is stored.
+  // Whether a matcher that is heard waits for its name or its floor to be stored.
   bool AwaitsEntry(Time now) const;
   // In lanes. The lease includes the floor.
   void Aim(const std::string& matcher, double lease, double floor);
@@ -113,6 +115,12 @@ class Giver {
     void Admit(uint64_t serial, bool only_admitted);
   };
 
+  struct Silent {
+    double held = 0;
+    double beyond = 0;
+  };
+
+  Silent SumSilent(Time now, const std::string& region) const;
   Account& Open(const std::string& matcher);
   void Acknowledge(Time now, Account& account) const;
   // Whether a predecessor's leases may still be held by matchers that this planner has not heard.
@@ -120,7 +128,8 @@ class Giver {
   // The terms nearest to its aim that keep the account within `room` with all its sessions admitted, if any
   // do.
   std::optional<wire::Terms> Fit(Time now, const Account& account, double room) const;
-  wire::Terms Renewal(Time now, const Account& account, bool recovering) const;
+  // What it holds, lowered towards its aim but not below `least`.
+  wire::Terms Renewal(Time now, const Account& account, double least) const;
   wire::Grant Give(Time now, Account& account, const wire::Terms& terms, bool admits);
 
   Office office_;

@@ -35,6 +35,8 @@ static_assert(kLeaseTerm > kElection + 2 * kTenure + 2 * kHoldingPeriod, "a leas
 static_assert(kElection + kLeaseTerm + kHoldingPeriod < std::chrono::seconds(10),
               "a silent region's lease must be in use within 10 s, also if the planner was there");
 
+// Baselines need this much more than their mean, to fit in every second.
+inline constexpr double kHeadroom = 1.3;
 // A lease that moves by less than this part of itself waits for the next regular message.
 inline constexpr double kWorthSending = 0.02;
 // Sums of shares are off by this much at most.

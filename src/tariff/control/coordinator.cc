@@ -428,11 +428,12 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
     }
     return desk_.Respond(link, request.tag(), std::move(response));
   }
-  // The store may have lost a change that only routers still hold. To make another first would fork the
-  // history.
-  if (request.has_change() && snapshot() && snapshot()->leased() && now < first_version_at_ + kWarmUp &&
-      ShareHeard(now) < 1)
-    return fail(absl::UnavailableError("the coordinator has just started, and has yet to hear every region"));
+  // Routers may hold a change that the store has lost, and to make another first would fork the history. A
+  // cut would also leave nothing to the matchers that have yet to report.
+  if (request.has_change() && snapshot() && snapshot()->leased() &&
+      now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
+      (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
+    return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   const bool was_changing = desk_.changing();
   desk_.OnRequest(now, link, caller.name, request);
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);

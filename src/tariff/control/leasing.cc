@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "tariff/budget/apportion.h"
-#include "tariff/policy/named.h"
+#include "tariff/control/openings.h"
 
 namespace tariff {
 namespace {
@@ -14,19 +14,6 @@ namespace {
 constexpr Duration kGrantGap = FromMillis(10);
 // Each write is a version, which goes to every router. A floor takes as long as an escrow to move anyway.
 constexpr Duration kFloorsGap = budget::kEscrowTerm / 2;
-
-// In lanes. A silent matcher may be dead, so it is opened no real floor. But it may also be spending as
-// before, which the others make up for while it is listed.
-constexpr double kToken = 1e-6;
-
-double UsableLanes(const wire::Policy& policy, const wire::CellReport& report) {
-  double lanes = 0;
-  for (const wire::CellReport::Pool& pool : report.pools()) {
-    if (const auto* hardware = Named(policy.classes(), pool.hardware()))
-      lanes += 1.0 * pool.usable_hosts() * hardware->lanes();
-  }
-  return lanes;
-}
 
 }  // namespace
 
@@ -74,18 +61,12 @@ void Leasing::OnHolding(Time now, const wire::Holding& holding) {
 void Leasing::NoteUnaware(Time now) {
   noted_at_ = now;
   const Snapshot& snapshot = *mesh_.snapshot();
-  std::map<std::string_view, const wire::CellReport*> missing;
-  for (const wire::CellReport* report : reports_.MissingMatchers(now)) missing[report->matcher()] = report;
+  const Unaware unaware(now, snapshot.policy(), reports_);
   for (const wire::Cap& cap : snapshot.state().caps()) {
     budget::Giver* giver = Find(cap.region());
     if (giver == nullptr) continue;
-    for (const wire::Floors::Entry& entry : cap.floors().entries()) {
-      const auto last = missing.find(entry.matcher());
-      const bool unaware = last != missing.end() && last->second->version() < cap.since();
-      giver->NoteUnaware(
-          entry.matcher(),
-          unaware ? snapshot.policy().host_budget() * UsableLanes(snapshot.policy(), *last->second) : 0);
-    }
+    for (const wire::Floors::Entry& entry : cap.floors().entries())
+      giver->NoteUnaware(entry.matcher(), unaware.Lanes(cap, entry));
   }
 }
 
@@ -143,37 +124,6 @@ std::optional<google::protobuf::RepeatedPtrField<wire::Cap>> Leasing::ProposeFlo
   if (!changed) return std::nullopt;
   proposed_at_ = now;
   return caps;
-}
-
-void OpenFloors(Time now, const ReportBook& reports, wire::State& state) {
-  const wire::Policy& policy = state.policy();
-  for (wire::Cap& cap : *state.mutable_caps()) {
-    if (cap.since() != state.version()) continue;
-    std::vector<budget::OpeningClaim> claims;
-    std::map<std::string, double> lanes;
-    const auto is_under = [&](const wire::CellReport& report) {
-      return Named(policy.regions(), report.region()) != nullptr &&
-             (cap.region().empty() || cap.region() == report.region());
-    };
-    for (const wire::CellReport* report : reports.Matchers(now)) {
-      if (!is_under(*report)) continue;
-      claims.push_back({report->matcher(), UsableLanes(policy, *report), report->region()});
-      lanes[report->region()] += claims.back().weight;
-    }
-    const auto wish = [&](const std::string& region) {
-      return state.plan().regions(*PlaceOf(policy.regions(), region)).wish();
-    };
-    // A plan that has not seen every region that works is no guide.
-    if (std::ranges::all_of(
-            lanes, [&](const auto& region) { return region.second == 0 || wish(region.first) > 0; })) {
-      for (budget::OpeningClaim& claim : claims)
-        claim.weight *= claim.weight > 0 ? wish(claim.region) / lanes[claim.region] : 0;
-    }
-    for (const wire::CellReport* report : reports.MissingMatchers(now)) {
-      if (is_under(*report)) claims.push_back({report->matcher(), kToken, report->region()});
-    }
-    *cap.mutable_floors() = budget::OpeningFloors(claims);
-  }
 }
 
 }  // namespace tariff

@@ -49,8 +49,4 @@ class Leasing {
   Time proposed_at_ = kLongAgo;
 };
 
-// Gives each cap that `state` opens its floors: the wishes of its plan, divided among the matchers that
-// report.
-void OpenFloors(Time now, const ReportBook& reports, wire::State& state);
-
 }  // namespace tariff

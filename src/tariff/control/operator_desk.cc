@@ -8,7 +8,7 @@
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
-#include "tariff/control/leasing.h"
+#include "tariff/control/openings.h"
 #include "tariff/policy/allowances.h"
 #include "tariff/policy/departed.h"
 #include "tariff/policy/floors.h"

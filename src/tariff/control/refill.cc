@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/control/leasing.h"
+#include "tariff/control/openings.h"
 #include "tariff/policy/succession.h"
 
 namespace tariff {
@@ -102,6 +102,12 @@ std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) c
   const SnapshotPtr& present = mesh_.snapshot();
   wire::State state = TakeUpRestore(restored.state(), (present ? *present : restored).state());
   OpenFloors(now, reports_, state);
+  // Nothing then bounds what a silent matcher holds, until it is heard or retired or its floor has ended.
+  for (wire::Cap& cap : *state.mutable_caps()) {
+    for (wire::Floors::Entry& entry : *cap.mutable_floors()->mutable_entries()) {
+      if (!present) entry.set_floor(1);
+    }
+  }
   if (!present || assent != Assent::kAll) DoubtFloors(state);
   return state;
 }

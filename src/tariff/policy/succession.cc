@@ -75,6 +75,7 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
   for (int region = 0; region < policy.regions_size(); ++region)
     plan.add_regions()->mutable_class_prices()->Resize(policy.classes_size(), 0);
   plan.set_former_deadline_ms(std::max(before.plan().former_deadline_ms(), before.policy().deadline_ms()));
+  plan.set_restored_version(before.plan().restored_version());
   CarryPricesAndRoutes(before, after);
   CarryCaps(before, after);
   FitWishes(after);
@@ -100,7 +101,7 @@ wire::State TakeUpRestore(const wire::State& restored, wire::State present) {
   wire::State next = WithPolicy(present, restored.policy());
   *next.mutable_change() = restored.change();
   *next.mutable_lineage() = restored.lineage();
-  next.mutable_lineage()->set_restored_version(restored.version());
+  next.mutable_plan()->set_restored_version(restored.version());
   next.mutable_plan()->clear_planner();
   return next;
 }

@@ -73,7 +73,8 @@ TEST_F(Leases, ASilentRegionKeepsOnlyItsFloorAfterTenSecondsAndACommandFreesThat
   ASSERT_EQ(std::ranges::count(lost, fleet.planner()), 1);
   fleet.Isolate(lost);
   fleet.Run(10s);
-  const double floor = kFloorMargin * 4;
+  // Its own baselines, and half of another region's.
+  const double floor = kHeadroom * (4 + 2);
   EXPECT_NEAR(fleet.Leased(0), floor, 0.01);
   EXPECT_GT(fleet.Leased(1) + fleet.Leased(2), 36 - 1.35 * floor);
   fleet.Kill(lost);
@@ -86,7 +87,7 @@ TEST_F(Leases, TheFloorOfASilentRegionIsFreeOnceItHasExpiredThere) {
   Fleet& fleet = Settled({.regions = 2, .matchers = 1, .hosts = 4, .fleet_cap = 3, .need = 0.5});
   fleet.Isolate(fleet.Region(1));
   fleet.Run(kFloorTerm - 10s);
-  EXPECT_NEAR(fleet.Leased(1), 0.75, 0.01);
+  EXPECT_NEAR(fleet.Leased(1), kHeadroom * (0.5 + 0.5), 0.01);
   fleet.Run(20s);
   EXPECT_EQ(fleet.Leased(1), 0);
   EXPECT_NEAR(fleet.Leased(0), 3, 0.01);

@@ -93,7 +93,7 @@ TEST(Leasing, ALostRegionsLeaseMovesWithinTenSecondsAndItsFloorWhenItIsRetired) 
     Leased trial(23s, R"({ at_s = 5, do = "kill", role = "all", region = ")" + region + R"(" })");
     trial.Until(18s);
     const double floor = trial.Status().regions(region == "east" ? kEast : kNorth).stranded();
-    EXPECT_THAT(floor, testing::AllOf(testing::Gt(0.9), testing::Lt(2.2)));
+    EXPECT_THAT(floor, testing::AllOf(testing::Gt(0.9), testing::Lt(2.5)));
     wire::AdminRequest request;
     request.mutable_change()->mutable_retire()->add_names(region);
     trial.run().Ask(request,
@@ -104,6 +104,16 @@ TEST(Leasing, ALostRegionsLeaseMovesWithinTenSecondsAndItsFloorWhenItIsRetired) 
     EXPECT_LE(trial.Figure("fleet_spend_peak"), 1.05);
     EXPECT_EQ(trial.Unanswered(6s), 0);
   }
+}
+
+TEST(Leasing, AFloorHasRoomForTheUsersOfARegionThatTakesTheStoreWithIt) {
+  Trial trial(WithoutCells(Script(18s, R"(
+      fleet_budget = 0.6
+      regions.east = { hosts = { gen2 = 6 }, rate = 250, rtt_ms = { west = 30 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 250 })",
+                                  R"({ at_s = 8, do = "kill", role = "all", region = "east" })")));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(9s), 0);
 }
 
 TEST(Leasing, AFirstCutLeavesAStandbyTheBaselinesOfAMatcherThatHasJustDied) {

@@ -181,7 +181,10 @@ double WestsLanesSoonAfterASurgeThatGives(Duration timeout) {
     };
     Reshaping trial(scenario, options);
     trial.Until(8s);
-    lanes += Granted(trial.newest().policy(), trial.newest().plan()).regions[kWest] / kSeeds;
+    const wire::Plan& plan = trial.newest().plan();
+    lanes += (scenario.cells ? Granted(trial.newest().policy(), plan).regions[kWest]
+                             : plan.regions(kWest).wish()) /
+             kSeeds;
   }
   return lanes;
 }

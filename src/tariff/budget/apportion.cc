@@ -53,6 +53,17 @@ void WeighTheUnplanned(std::vector<Claim>& claims) {
   }
 }
 
+// The region's part of the hosts that are left, if the largest other region is lost, and the planner with it.
+double PartAfterALoss(std::span<const Claim> regions, size_t own) {
+  double all = 0;
+  double largest = 0;
+  for (size_t r = 0; r < regions.size(); ++r) {
+    all += regions[r].most;
+    if (r != own) largest = std::max(largest, regions[r].most);
+  }
+  return regions[own].most > 0 ? regions[own].most / (all - largest) : 0;
+}
+
 std::vector<double> DivideAmong(double pool, std::span<const Giver::Bidder> bidders, bool above_floors) {
   std::vector<Claim> claims;
   claims.reserve(bidders.size());
@@ -91,11 +102,12 @@ void Apportion(Time now, Giver* fleet, std::span<const RegionBudget> regions) {
     double spare =
         regions[r].giver != nullptr ? Pool(now, *regions[r].giver, demand.need) - leased[r] : HUGE_VAL;
     const std::vector<double> leases = DivideAmong(leased[r], demand.bidders, true);
-    double least =
-        fleet != nullptr && all_settled > 0 ? settled[r] / all_settled * std::max(pool, 0.0) : HUGE_VAL;
-    least = kLeastFloors * (regions[r].giver != nullptr ? std::min(least, regions[r].giver->lanes()) : least);
-    const std::vector<double> kept =
-        DivideAmong(std::min(settled[r], std::max(kFloorMargin * demand.need, least)), demand.bidders, false);
+    const double part = all_settled > 0 ? settled[r] / all_settled : 0;
+    const double cap = std::min(fleet != nullptr ? part * pool : HUGE_VAL,
+                                regions[r].giver != nullptr ? regions[r].giver->lanes() : HUGE_VAL);
+    const double floor = std::max(
+        {kFloorMargin * demand.need, kLeastFloors * cap, kHeadroom * need * PartAfterALoss(claims, r)});
+    const std::vector<double> kept = DivideAmong(std::min(settled[r], floor), demand.bidders, false);
     for (size_t m = 0; m < leases.size(); ++m) {
       // Silent hosts may return when no planner runs, so their matcher keeps what nobody else can spend.
       const Giver::Bidder& bidder = demand.bidders[m];

@@ -7,8 +7,8 @@
 
 namespace tariff::budget {
 
-// A floor is this many times what baselines take, as far as the lease allows: enough for the users of a lost
-// region, where there are three or more.
+// As far as the lease allows, a floor is at least this many times what baselines take, and has room for its
+// part of a lost region's.
 inline constexpr double kFloorMargin = 1.5;
 // And floors take at least this part of a cap, since traffic may begin or grow while no planner runs.
 inline constexpr double kLeastFloors = 1.0 / 3;

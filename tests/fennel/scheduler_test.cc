@@ -42,9 +42,9 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
 
   explicit Rig(double allowance, const Hardware& hardware = {})
       : lanes_(hardware), scheduler_(lanes_, *this, this) {
-    scheduler_.pace().Adopt(kStart, OwnCatalog(),
-                            std::vector<float>(hardware.speed.begin(), hardware.speed.end()));
-    scheduler_.SetTerms(kStart, kDeadline, {});
+    scheduler_.pace(*state_->pipelines().all().front())
+        .Adopt(kStart, OwnCatalog(), std::vector<float>(hardware.speed.begin(), hardware.speed.end()));
+    scheduler_.SetTerms(kStart, kDeadline, kDeadline, {});
     scheduler_.SetCellPrice({0.03F}, 1);
     scheduler_.lanes().Open(kStart - tariff::kWindow);
     scheduler_.lanes().SetAllowance(kStart - tariff::kWindow, allowance);
@@ -55,9 +55,10 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
     tariff::MakeBlind(state_->catalog(), work);
     work.set_value(value);
     if (fixed_depth) work.set_fixed_depth(*fixed_depth);
-    auto job = std::make_shared<Job>(Job::Origin{.id = id, .request_id = id}, now + kDeadline, state_,
-                                     *Ranker().Begin(Request(id, {}), state_->catalog()), work,
-                                     state_->catalog().enabled(), scheduler_.pace());
+    auto job = std::make_shared<Job>(
+        Job::Origin{.id = id, .request_id = id}, now + kDeadline, state_, *state_->pipelines().all().front(),
+        *Ranker().Begin(Request(id, {}), state_->catalog()), work, state_->catalog().enabled(),
+        scheduler_.pace(*state_->pipelines().all().front()));
     scheduler_.lanes().Lease(job->due() + tariff::kLease);
     scheduler_.Admit(now, std::move(job), false, false);
   }

@@ -105,7 +105,7 @@ TEST_F(SchedulerRig, AnItemThatIsLongerThanTheDeadlineIsNotTriedOnALoneLaneInUse
 TEST_P(Forecasts, ATrialThatIsNotBoughtIsExplainedByItsForecast) {
   Start(1, Policy(false, 5000));
   RunFor(seconds(16));
-  scheduler_->SetTerms(now_, snapshot_->deadline(), {1000});
+  scheduler_->SetTerms(now_, snapshot_->deadline(), snapshot_->deadline(), {1000});
   EXPECT_EQ(Serve(), "base");
   EXPECT_EQ(explanation_.stop(), v1::Explanation::DEADLINE);
   ASSERT_EQ(explanation_.steps_size(), 1);

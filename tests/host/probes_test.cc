@@ -200,7 +200,7 @@ TEST_P(HostProbes, ATrulyDearBaselineCostsOneItemAndLeavesThePaceAlone) {
   item_us_["light"] = 10'000;
   for (int request = 0; request < 10; ++request) EXPECT_EQ(ServeStated(10'000, 500), "NO_TIME");
   EXPECT_LE(spent_, FromMillis(10 * 11));
-  EXPECT_NEAR(scheduler_->pace().Of(kLight), 1, 0.1);
+  EXPECT_NEAR(pace().Of(kLight), 1, 0.1);
 }
 
 TEST_P(HostProbes, ATrulyDearDepthCostsOneItemAndIsReported) {

@@ -60,7 +60,7 @@ TEST_F(RankerFaults, AFailingScorerStaysWithdrawnByNameThroughAChangeOfOrder) {
       depths.other = { stages = [{ light = 100 }, { first = 40 }], quality = 2 }
       depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
   const auto withdrawn = [&] {
-    return scheduler_->failing().Withdrawn(now_, snapshot_->catalog(), scheduler_->pace().keys());
+    return scheduler_->failing().Withdrawn(now_, snapshot_->catalog(), pace().keys());
   };
   EXPECT_EQ(withdrawn(), 0b100U);
   Adopt(R"(scorers.heavy.item_cost_us = 500
@@ -184,7 +184,7 @@ TEST_F(RankerFaults, EmptyListsDoNotMakeFullOnesSeemCheap) {
     result.took = Duration(50);
   };
   for (int request = 0; request < 20; ++request) Serve(WantNoDepth);
-  EXPECT_NEAR(scheduler_->pace().Of(scheduler_->pace().keys()[0]), 1, 0.2);
+  EXPECT_NEAR(pace().Of(pace().keys()[0]), 1, 0.2);
 }
 
 TEST_F(RankerFaults, AHungLaneMakesItsHostSitOnNoBaselineThatItHasNoAllowanceFor) {

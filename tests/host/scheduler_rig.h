@@ -60,8 +60,8 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
                                             "rig")
                                     .value();
     snapshot_ = Snapshot::Make(FirstState(policy)).value();
-    scheduler_->pace().Adopt(now_, snapshot_->catalog(), std::vector<float>(policy.scorers_size(), 1));
-    scheduler_->SetTerms(now_, snapshot_->deadline(), {});
+    pace().Adopt(now_, snapshot_->catalog(), std::vector<float>(policy.scorers_size(), 1));
+    scheduler_->SetTerms(now_, snapshot_->deadline(), snapshot_->deadline(), {});
   }
 
   // Returns the request's id.
@@ -80,7 +80,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     scheduler_->Admit(
         now_,
         std::make_shared<Job>(Job::Origin{admitted_, admitted_}, now_ + snapshot_->deadline(), snapshot_,
-                              std::move(ranking), work, snapshot_->catalog().enabled(), scheduler_->pace()),
+                              pipeline(), std::move(ranking), work, snapshot_->catalog().enabled(), pace()),
         false, work.trial());
     return admitted_;
   }
@@ -91,7 +91,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
         if (lanes_[lane].ends > now_) continue;
         scheduler_->OnCallDone(now_, lane, std::exchange(lanes_[lane], {}).result);
       }
-      scheduler_->AgePace(now_);
+      scheduler_->AgePace(now_, pace());
       if (now_ >= scheduler_->NextWake()) scheduler_->Advance(now_);
     }
   }
@@ -179,6 +179,9 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   std::function<Ranked(const Depth&)> on_conclude_ = [](const Depth&) { return Ranked{}; };
 
   Time now_{std::chrono::seconds(100)};
+  const Pipeline& pipeline() const { return *snapshot_->pipelines().all().front(); }
+  Pace& pace() { return scheduler_->pace(pipeline()); }
+
   SnapshotPtr snapshot_;
   // The scorer of the stage that was last opened.
   std::string opened_;

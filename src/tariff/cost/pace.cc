@@ -130,7 +130,7 @@ void Pace::Adopt(Time now, const Catalog& catalog, std::span<const float> speeds
   for (int index = 0; index < catalog.scorer_count(); ++index) {
     const Scorer& scorer = catalog.scorers()[index];
     const auto found = std::ranges::find(known_, scorer.name, &Known::name);
-    keys_.push_back(static_cast<ScorerKey>(found - known_.begin()));
+    keys_.push_back(first_key_ + (found - known_.begin()));
     if (found == known_.end())
       known_.push_back({scorer.name, scorer.item_cost_us, 1 / speeds[index], Tracker(now)});
   }

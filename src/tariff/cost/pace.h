@@ -10,10 +10,10 @@
 #include "tariff/cost/unit_costs.h"
 namespace tariff {
 
-// Learns what a host's calls cost: a fixed part, and lane time for each unit of their items' estimated cost.
-// Baselines, which every request has, measure the host as a whole; each scorer's calls measure that scorer
-// against it. So a host that turns slow is known to be slow for every scorer at once. Only finished work
-// counts, never waiting, so load cannot make it drift.
+// Learns what one product's calls cost on a host: a fixed part, and lane time for each unit of their items'
+// estimated cost. Baselines, which every request has, measure the host as a whole; each scorer's calls
+// measure that scorer against it. So a host that turns slow is known to be slow for every scorer at once.
+// Only finished work counts, never waiting, so load cannot make it drift.
 //
 // Work that is thought slow is not run, and so could never prove otherwise. A figure that nothing has
 // confirmed for a while is therefore stale. Work is then chosen by the policy's figure, if that is lower,
@@ -50,9 +50,10 @@ class Pace {
     Compute of_full_list;
   };
 
-  // Unless `calls_cost`, the fixed part is known to be 0.
-  explicit Pace(bool calls_cost = false, ShortLists lists = ShortLists::kHarmless)
-      : calls_cost_(calls_cost), lists_(lists) {}
+  // Unless `calls_cost`, the fixed part is known to be 0. Paces with different `number`s share no key.
+  explicit Pace(bool calls_cost = false, ShortLists lists = ShortLists::kHarmless, size_t number = 0)
+      : calls_cost_(calls_cost), lists_(lists), first_key_(static_cast<ScorerKey>(number) << 32) {}
+  static size_t NumberOf(ScorerKey key) { return static_cast<size_t>(key >> 32); }
 
   // Carries what it has learned over to a policy. `speeds` are the class's, by the catalog's scorers.
   void Adopt(Time now, const Catalog& catalog, std::span<const float> speeds);
@@ -150,8 +151,8 @@ class Pace {
     float max_item_cost_us = 0;
   };
 
-  Known& At(ScorerKey key) { return known_[static_cast<size_t>(key)]; }
-  const Known& At(ScorerKey key) const { return known_[static_cast<size_t>(key)]; }
+  Known& At(ScorerKey key) { return known_[key - first_key_]; }
+  const Known& At(ScorerKey key) const { return known_[key - first_key_]; }
   void Rebase();
   void Restate(ScorerKey key, float item_cost_us, float stated);
   // The cost of the items that the call scored, unless it says nothing new.
@@ -164,13 +165,14 @@ class Pace {
 
   bool calls_cost_;
   ShortLists lists_;
+  ScorerKey first_key_;
   // By key. It grows only with new names.
   std::vector<Known> known_;
   std::vector<ScorerKey> keys_;
   Tracker host_;
   // The scorer that `host_` follows, and the policy's.
-  ScorerKey baseline_{};
-  ScorerKey next_baseline_{};
+  ScorerKey baseline_ = first_key_;
+  ScorerKey next_baseline_ = first_key_;
   int next_baselines_calls_ = 0;
 };
 

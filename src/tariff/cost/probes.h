@@ -19,7 +19,7 @@ class Probes {
     // Its upper half names the caller, as in `Study.cost_source`.
     uint64_t source;
     // A host's key, or kWholeBaseline.
-    int scorer;
+    int64_t scorer;
 
     bool operator==(const Figure&) const = default;
   };

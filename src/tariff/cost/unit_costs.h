@@ -6,8 +6,8 @@
 
 namespace tariff {
 
-// A host's own number for a scorer's name. Unlike a place in a catalog, it holds through every policy.
-using ScorerKey = int;
+// A host's own number for one product's scorer. Unlike a place in a catalog, it holds through every policy.
+using ScorerKey = int64_t;
 
 // How many calls so many items fill before their last, if a call holds `batch_items`, or any number for 0.
 constexpr int CallsFilled(int items, int batch_items) {

@@ -59,7 +59,7 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
   for (; *other != &job; ++other) needed += (*other)->BaselineLeft();
   Compute room;
   const float duty = 1 / (1 + (1 / lanes_.Duty(now) - 1) * (1 + kQueueOverrun));
-  const Duration prompt = Rhythm::For(deadline_).patience + FromMillis(needed.amount);
+  const Duration prompt = Rhythm::For(job.pipeline().deadline()).patience + FromMillis(needed.amount);
   const Time by = may_bounce ? std::min(job.due(), now + prompt) : job.due();
   std::optional<Ledger::Refusal> why = Shortfall(now, job, by, needed, room, duty);
   for (++other; other != jobs_.baselines().end() && !why; ++other) {
@@ -71,11 +71,11 @@ std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool 
 
 // This request may be a sound one among failing ones, so it tries them anyway if that costs nobody anything.
 void Scheduler::WithdrawFailing(Time now, Job& job) {
-  const Catalog& catalog = job.snapshot().catalog();
-  const DepthSet failing = failing_.WithdrawnFrom(now, job.kind(), catalog, pace_.keys());
+  const Catalog& catalog = job.pipeline().catalog();
+  const DepthSet failing = failing_.WithdrawnFrom(now, job.kind(), catalog, PaceOf(job).keys());
   if (failing == 0) return;
   const bool spare = std::ssize(jobs_) < lanes_.Width(now);
-  if (!spare || (failing & failing_.Costly(catalog, pace_.keys())) != 0 || !job.CanRisk(failing))
+  if (!spare || (failing & failing_.Costly(catalog, PaceOf(job).keys())) != 0 || !job.CanRisk(failing))
     job.Withdraw(failing);
 }
 
@@ -89,7 +89,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   }
   WithdrawFailing(now, *job);
   if (!knows_places_) job->SplitAtDepths();
-  if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), pace_);
+  if (lanes_.batch_items() > 0) job->LimitCalls(lanes_.batch_items(), PaceOf(*job));
   MeterStatements(now, job);
   if (trial) ProbeBaseline(now, *job);
   ProbeStaleScorers(now, *job);

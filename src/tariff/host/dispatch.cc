@@ -30,7 +30,7 @@ constexpr float kOverrun = 1.1F;
 constexpr float kHeldAnswersLeave = 0.375F;
 
 int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready& ready) {
-  const Compute fixed = work.pace.Fixed(ready.scorer);
+  const Compute fixed = work.paces.Fixed(ready.scorer);
   const Compute least = kLeastShare + fixed * kSharesOfFixed;
   const Compute time_left{Millis(job.due() - now) * work.lanes.Duty(now)};
   float items = std::max(static_cast<float>(ready.stage_items) / static_cast<float>(work.lanes.count()),
@@ -40,10 +40,10 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
     items = (work.lanes.interruptible() ? kFirstShare : least) / ready.item_cost;
   if (!work.lanes.interruptible()) {
     // A few items show whether the plan was right.
-    if (ready.optimistic && ready.cost().amount > Millis(work.deadline) * kLongestCall)
+    if (ready.optimistic && ready.cost().amount > Millis(work.shortest) * kLongestCall)
       items = least / ready.item_cost;
     // Baselines wait for the call.
-    const Compute longest = std::min(std::max(Compute{Millis(work.deadline) * kLongestCall}, least),
+    const Compute longest = std::min(std::max(Compute{Millis(work.shortest) * kLongestCall}, least),
                                      Compute{Millis(work.lanes.headroom().longest_call())});
     const float calls = job.has_baseline() ? std::ceil(ready.cost() / longest) : 1;
     items = std::min(items, static_cast<float>(ready.items) / calls);
@@ -52,11 +52,11 @@ int ItemsToTake(Time now, const Workload& work, const Job& job, const Job::Ready
 }
 
 // Until when the host will have nothing to send for a job whose call `ends` then.
-Time QuietUntil(Time ends, const Workload& work, const Job& job) {
-  const Time latest = job.has_baseline() ? job.due() - 2 * Rhythm::For(work.deadline).pulse
-                                         : BaselineMayWaitUntil(job, work.deadline);
+Time QuietUntil(Time ends, const Job& job) {
+  const Time latest = job.has_baseline() ? job.due() - 2 * Rhythm::For(job.pipeline().deadline()).pulse
+                                         : BaselineMayWaitUntil(job);
   const Time ready = ends + FromMillis(job.Left().amount * kOverrun);
-  return std::max(ends, std::min(AnswerMayWaitUntil(ready, job, work.deadline), latest));
+  return std::max(ends, std::min(AnswerMayWaitUntil(ready, job), latest));
 }
 
 // Returns `now` if it has started a call or ended the job's work, and otherwise when to try again.
@@ -64,7 +64,7 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   const Job::Ready ready = job.ready().value_or(Job::Ready{});
   const bool optional = job.has_baseline();
   int items = ItemsToTake(now, work, job, ready);
-  const MeteredLanes::Wish wish{FromMillis(work.pace.Fixed(ready.scorer).amount),
+  const MeteredLanes::Wish wish{FromMillis(work.paces.Fixed(ready.scorer).amount),
                                 FromMillis(ready.item_cost.amount * static_cast<float>(items)) + Duration(1),
                                 FromMillis(ready.item_cost.amount) + Duration(1), optional,
                                 ready.item_bound / ready.item_cost};
@@ -74,7 +74,7 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   if (!optional && work.lanes.interruptible()) {
     // A slow baseline shows what it costs while there is still time to serve it elsewhere.
     const Duration longest = ready.optimistic && ready.untried ? FromMillis(RequestCosts::ShortCall().amount)
-                                                               : Rhythm::For(work.deadline).patience;
+                                                               : Rhythm::For(work.shortest).patience;
     permit.items = std::min(permit.items, longest);
     permit.limit = std::min(permit.limit, longest);
   }
@@ -97,13 +97,13 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   running.bound = wish.fixed + FromMillis(ready.item_bound.amount * static_cast<float>(items));
   const Time ends = permit.start + expected;
   work.lanes.Run(now, permit.lane, std::move(running));
-  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, work, job) - ends);
+  work.lanes.ExpectQuiet(permit.lane, QuietUntil(ends, job) - ends);
   return now;
 }
 
 // A call that is nearly done is let finish, unless a baseline could then be late.
 Time BaselinesWaitUntil(Time now, const Workload& work) {
-  Time until = now + Rhythm::For(work.deadline).pulse * 3 / 8;
+  Time until = now + Rhythm::For(work.shortest).pulse * 3 / 8;
   Compute needed;
   for (const Job* job : work.jobs.baselines()) {
     needed += job->BaselineLeft();
@@ -149,15 +149,17 @@ bool Workload::Open(Job& job) const {
   return opened.ok();
 }
 
-Time BaselineMayWaitUntil(const Job& job, Duration deadline) {
+Time BaselineMayWaitUntil(const Job& job) {
+  const Duration deadline = job.pipeline().deadline();
   // With less time it came from afar or is a retry, and someone may be about to give up on it.
   const bool young = job.due() - job.arrived() >= deadline * 3 / 5;
   return job.arrived() + (young ? Rhythm::For(deadline).pulse : Duration::zero());
 }
 
-Time AnswerMayWaitUntil(Time ready, const Job& job, Duration deadline) {
+Time AnswerMayWaitUntil(Time ready, const Job& job) {
   if (!job.hold_after() || ready - job.arrived() < *job.hold_after()) return ready;
-  const Time baseline_by = BaselineMayWaitUntil(job, deadline);
+  const Time baseline_by = BaselineMayWaitUntil(job);
+  const Duration deadline = job.pipeline().deadline();
   // Will it be the request's first answer?
   const bool first = !job.answered() && (ready <= baseline_by || job.done());
   return std::max(ready, first ? baseline_by : job.due() - FromMillis(Millis(deadline) * kHeldAnswersLeave));
@@ -175,7 +177,7 @@ Time StartCalls(Time now, const Workload& work) {
     while (ready == now && lanes.AnyIdle() && job->MayRun()) ready = TryRun(now, work, *job);
     if (job->MayRun() && ready != kNever) {
       ++waiting;
-      quiet_until = std::min(quiet_until, QuietUntil(now, work, *job));
+      quiet_until = std::min(quiet_until, QuietUntil(now, *job));
     }
     if (ready == kNever) ready = now;
     if (ready > now) break;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "absl/functional/function_ref.h"
+#include "tariff/cost/paces.h"
 #include "tariff/host/job_queue.h"
 #include "tariff/host/metered_lanes.h"
 
@@ -9,9 +10,11 @@ namespace tariff {
 // The requests on a host, as the knapsack last aimed them, and what they can run on.
 struct Workload {
   MeteredLanes& lanes;
-  const Pace& pace;
+  const Paces& paces;
   JobQueue& jobs;
+  // The fleet's, and the shortest among the host's products.
   Duration deadline{};
+  Duration shortest{};
   // Hears of a ranking that failed to open a stage.
   absl::FunctionRef<void(const Job& job, ScorerKey scorer, const absl::Status& status)> on_failure;
 
@@ -33,8 +36,8 @@ Time StartSharedCalls(Time now, const Workload& work);
 
 // Until then a request's baseline need not be sent: its final answer may be ready by then, or another answer
 // whose write it can share.
-Time BaselineMayWaitUntil(const Job& job, Duration deadline);
+Time BaselineMayWaitUntil(const Job& job);
 // The same for a final answer that is `ready` then, if the matcher lets it wait.
-Time AnswerMayWaitUntil(Time ready, const Job& job, Duration deadline);
+Time AnswerMayWaitUntil(Time ready, const Job& job);
 
 }  // namespace tariff

@@ -1,7 +1,6 @@
 #include "tariff/host/host.h"
 
 #include <algorithm>
-#include <limits>
 
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
@@ -10,6 +9,7 @@
 #include "tariff/host/contain.h"
 #include "tariff/host/matcher_links.h"
 #include "tariff/host/misfit.h"
+#include "tariff/host/product_shelf.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/host/sublease.h"
@@ -53,21 +53,10 @@ std::vector<std::string> ContactsOf(const HostConfig& config) {
 }
 
 // The matcher may have chosen under an older version than the one that the answer will state.
-void Pin(const Snapshot& snapshot, wire::Work& work) {
-  const std::optional<int> pinned = snapshot.pinned_depth();
+void Pin(const Pipeline& pipeline, wire::Work& work) {
+  const std::optional<int> pinned = pipeline.pinned_depth();
   if (work.baseline_only()) work.set_fixed_depth(kBaseline);
   if (pinned && !(work.has_fixed_depth() && work.fixed_depth() == kBaseline)) work.set_fixed_depth(*pinned);
-}
-
-// By scorer. A matcher counts one call a stage, so it is told the cost of all those of the smallest.
-std::vector<int> FewestCallsFilled(const Catalog& catalog, int batch_items) {
-  std::vector<int> fewest(catalog.scorer_count(), std::numeric_limits<int>::max());
-  for (const Depth& depth : catalog.depths()) {
-    for (const Stage& stage : depth.stages)
-      fewest[stage.scorer] = std::min(fewest[stage.scorer], CallsFilled(stage.items, batch_items));
-  }
-  std::ranges::replace(fewest, std::numeric_limits<int>::max(), 0);
-  return fewest;
 }
 
 wire::Message RefusalFor(v1::Refusal::Reason reason) {
@@ -129,7 +118,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     beat.set_vouches(current_);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();
     beat.set_leaving(drained_at_ != kNever);
-    scheduler_.AgePace(now);
+    shelf_.DescribeInTurn(now, *beat.mutable_host());
     if (now >= error_at_ + kErrorShown) error_.clear();
     Describe(now, *beat.mutable_host());
   }
@@ -143,7 +132,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     if (reason == v1::Refusal::RANKER_FAILED) message.mutable_reply()->set_lane_us(job.spent().count());
     if (job.lost_a_call() || scheduler_.lanes().Hangs(now, job, rhythm_.pulse))
       message.mutable_reply()->set_casualties(1);
-    Reply(now, job.origin(), std::move(message));
+    Reply(now, job, std::move(message));
   }
   void OnMalformed(Time now, const Job::Origin& origin, std::string cause, Duration spent) override {
     wire::Message message;
@@ -167,20 +156,22 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     return (leased_ ? matcher.hello.name() == matchers_.matcher() : matcher.hello.seat() == 0) ? 0 : 1;
   }
   Time NextPulse() const;
-  DepthSet Withdrawn(Time now) const {
-    return current_ ? scheduler_.failing().Withdrawn(now, snapshot()->catalog(), scheduler_.pace().keys())
-                    : 0;
-  }
   void Apply(Time now);
   void FollowRanker(Time now);
   // Takes a number, or gives its own up.
   void Renumber(Time now, std::optional<uint32_t> number);
   void OnWork(Time now, Peer& peer, wire::Work& work);
-  void Begin(Time now, const Peer& matcher, wire::Work& work, Duration time_left);
+  void Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, wire::Work& work,
+             Duration time_left);
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
   // To every copy of the request.
   void Reply(Time now, const Job::Origin& origin, wire::Message&& message);
+  // Likewise, with what the host knows of the job's product.
+  void Reply(Time now, const Job& job, wire::Message&& message) {
+    shelf_.Describe(now, job.pipeline().product(), *message.mutable_reply()->mutable_load());
+    Reply(now, job.origin(), std::move(message));
+  }
   void ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message);
   void Describe(Time now, wire::HostLoad& load);
   // Tells the matchers at once when the host starts or stops taking work.
@@ -190,6 +181,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ranker& ranker_;
   Ledger* ledger_;
   Scheduler scheduler_;
+  ProductShelf shelf_{scheduler_};
   Runs runs_;
   Time started_;
   bool leased_ = false;
@@ -209,11 +201,9 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Time drained_at_ = kNever;
   bool notice_given_ = false;
   Rhythm rhythm_ = Rhythm::For({});
-  DepthSet depths_ = 0;
   // The ranker's, when it last named its scorers. Once those have changed, every beat repeats them.
   uint64_t revision_ = 0;
   bool scorers_changed_ = false;
-  std::vector<int> calls_filled_;
   // The first of the ranker's recent errors outside scoring, and when the last came.
   std::string error_;
   Time error_at_ = kLongAgo;
@@ -275,16 +265,11 @@ void HostRole::OnVersion(Time now) {
 
 void HostRole::Apply(Time now) {
   const Snapshot& state = *snapshot();
-  const Catalog& catalog = state.catalog();
-  const std::optional<int> hardware = state.FindClass(config_.hardware);
-  std::vector<float> speeds(catalog.scorer_count(), 1);
-  for (int scorer = 0; hardware && scorer < catalog.scorer_count(); ++scorer)
-    speeds[scorer] = state.Speed(*hardware, scorer);
-  scheduler_.pace().Adopt(now, catalog, speeds);
-  calls_filled_ = FewestCallsFilled(catalog, scheduler_.lanes().batch_items());
-  depths_ = catalog.Servable({self().scorers().begin(), self().scorers().end()});
+  const std::vector<std::string> scorers(self().scorers().begin(), self().scorers().end());
+  shelf_.Adopt(now, state, config_.hardware, Inventory::Parse(scorers).value_or(Inventory()));
   rhythm_ = Rhythm::For(state.deadline());
-  scheduler_.SetTerms(now, state.deadline(), state.Floor(config_.region, config_.hardware));
+  scheduler_.SetTerms(now, state.deadline(), shelf_.shortest_deadline(),
+                      state.Floor(config_.region, config_.hardware));
   seated_ = allowance_->Adopt(now, state);
   scheduler_.Advance(now);
   const bool was_serving = serving_;
@@ -307,7 +292,10 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
   peer.pulser.Owe(now - copy.waited);
   allowance_->OnWork(now, peer, work, now - copy.waited - peer.round_trip());
-  const bool able = current_ && scheduler_.lanes().allowance() > 0 && Has(depths_, kBaseline);
+  const Pipeline* pipeline = current_ ? PipelineFor(work).get() : nullptr;
+  const ProductShelf::Product* product = pipeline != nullptr ? &shelf_.Of(*pipeline) : nullptr;
+  const bool able =
+      current_ && scheduler_.lanes().allowance() > 0 && (product == nullptr || product->served());
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
   if (time_left <= Duration::zero())
@@ -315,7 +303,9 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   Runs::Run* run = runs_.Find(work.key());
   if (run == nullptr) {
     runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
-    return Begin(now, peer, work, time_left);
+    if (product == nullptr)
+      return OnMalformed(now, {work.key()}, UnknownProduct(work.request().product()), {});
+    return Begin(now, peer, *product, work, time_left);
   }
   if (!run->finished) run->copies.push_back(copy);
   if (run->answered()) {
@@ -328,13 +318,14 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   scheduler_.Advance(now);
 }
 
-void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration time_left) {
+void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, wire::Work& work,
+                     Duration time_left) {
+  const Pipeline& pipeline = *product.pipeline;
   const Job::Origin origin{work.key(), work.request().request_id(), SeatOf(matcher)};
   if (const absl::Status unpacked = UnpackCandidates(work); !unpacked.ok())
     return OnMalformed(now, origin, std::string(unpacked.message()), {});
   absl::StatusOr<std::unique_ptr<Ranking>> ranking;
-  const absl::Status called =
-      Contain([&] { ranking = ranker_.Begin(work.request(), snapshot()->catalog()); });
+  const absl::Status called = Contain([&] { ranking = ranker_.Begin(work.request(), pipeline.catalog()); });
   if (!called.ok()) ranking = called;
   if (absl::IsInvalidArgument(ranking.status())) {
     return OnMalformed(now, origin, std::string(ranking.status().message()), {});
@@ -346,8 +337,8 @@ void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration t
     return Reply(now, origin, std::move(message));
   }
 
-  Conform(snapshot()->catalog(), work);
-  Pin(*snapshot(), work);
+  Conform(pipeline.catalog(), work);
+  Pin(pipeline, work);
   if (work.price() >= 0 && work.horizon() > 0 && !work.has_fixed_depth()) {
     scheduler_.SetCellPrice({work.price()}, work.horizon());
   }
@@ -355,9 +346,9 @@ void HostRole::Begin(Time now, const Peer& matcher, wire::Work& work, Duration t
   const Duration delay = std::max(Duration(work.margin_us()) - FromMillis(5), Duration::zero());
   // With so little time, a baseline that may be late is better than a refusal.
   const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
-  const DepthSet allowed = depths_ & ~(*ranking)->Excluded();
-  auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), *std::move(ranking), work,
-                                   allowed, scheduler_.pace());
+  const DepthSet allowed = product.depths & ~(*ranking)->Excluded();
+  auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), pipeline,
+                                   *std::move(ranking), work, allowed, *product.pace);
   if (v1::Explanation* explanation = job->explanation()) {
     explanation->set_cell_price(work.price());
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
@@ -378,7 +369,7 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);
   if (answer.has_explanation()) answer.mutable_explanation()->set_host_price(answer.price());
   answers_ += provisional ? 0 : 1;
-  Reply(now, job.origin(), std::move(message));
+  Reply(now, job, std::move(message));
 }
 
 void HostRole::Reply(Time now, const Job::Origin& origin, wire::Message&& message) {
@@ -407,24 +398,13 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
 void HostRole::Describe(Time now, wire::HostLoad& load) {
   scheduler_.Describe(now, load);
   allowance_->Describe(now, load);
-  load.set_failing_depths(Withdrawn(now));
-  const Pace& pace = scheduler_.pace();
-  load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
-  if (!scheduler_.lanes().interruptible()) load.mutable_call_ms()->Reserve(load.pace().Capacity());
-  for (size_t index = 0; index < pace.keys().size(); ++index) {
-    const ScorerKey scorer = pace.keys()[index];
-    load.add_pace(pace.PlannedOf(scorer));
-    if (scheduler_.lanes().interruptible()) continue;
-    const Compute full_calls = pace.PlannedFullCall(scorer) * static_cast<float>(calls_filled_[index]);
-    load.add_call_ms((pace.PlannedShareOfFixed(scorer) + full_calls).amount);
-  }
 }
 
 void HostRole::Announce(Time now) {
   warm_ = now >= scheduler_.lanes().usable_from();
   connected_ = scheduler_.lanes().connected();
-  const bool serving = warm_ && seated_ && connected_ && Has(depths_, kBaseline) && !scheduler_.hung() &&
-                       drained_at_ == kNever;
+  const bool serving =
+      warm_ && seated_ && connected_ && shelf_.serves_any() && !scheduler_.hung() && drained_at_ == kNever;
   if (std::exchange(serving_, serving) != serving) SendBeats(now);
 }
 

@@ -14,8 +14,8 @@ namespace {
 constexpr float kJudgeBid = 100;
 
 // Why a depth was fixed. A matcher also fixes the baseline for a request that has little time left.
-v1::Explanation::Stop WhyFixed(const Snapshot& snapshot, const wire::Work& work) {
-  const bool pinned = snapshot.pinned_depth() == static_cast<int>(work.fixed_depth());
+v1::Explanation::Stop WhyFixed(const Pipeline& pipeline, const wire::Work& work) {
+  const bool pinned = pipeline.pinned_depth() == static_cast<int>(work.fixed_depth());
   if (pinned || work.fixed_depth() != kBaseline) return v1::Explanation::PINNED;
   return work.baseline_only() ? v1::Explanation::PRICE : v1::Explanation::DEADLINE;
 }
@@ -28,11 +28,12 @@ v1::Explanation::Stop StopFor(Ledger::Step::Fate fate) {
 
 }  // namespace
 
-Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking,
-         const wire::Work& work, DepthSet allowed, const Pace& pace)
+Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
+         std::unique_ptr<Ranking> ranking, const wire::Work& work, DepthSet allowed, const Pace& pace)
     : origin_(origin),
       due_(due),
       snapshot_(std::move(snapshot)),
+      pipeline_(pipeline),
       ranking_(ranking.release(), [catalog = snapshot_](Ranking* done) { delete done; }),
       servable_(allowed),
       allowed_(allowed),
@@ -41,7 +42,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
       candidates_(work.request().candidates().ids_size()),
       sampled_(work.study().measure()),
       spend_(work.tenant()),
-      costs_(*snapshot_->pipeline(), work, pace),
+      costs_(pipeline, work, pace),
       steps_(catalog().depth_count()) {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
     if (ranking_->Listwise(scorer)) progress_.SetListwise(scorer);
@@ -54,7 +55,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking>
   for (int depth = 1; depth < catalog().depth_count(); ++depth)
     steps_.set_worth(depth, {work.value() * work.gain(depth)});
   if (work.has_fixed_depth() && work.fixed_depth() < steps_.worths().size())
-    FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(*snapshot_, work));
+    FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(pipeline, work));
   if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
   if (!fixed_) DropLeftOut(work);
   if (!fixed_ && work.study().holdout()) steered_ = v1::Explanation::HOLDOUT;
@@ -187,7 +188,7 @@ void Job::DropLeftOut(const wire::Work& work) {
 }
 
 void Job::AddJudge(const wire::Work& work) {
-  const wire::Policy::Learning& settings = snapshot_->policy().learning();
+  const wire::Policy::Learning& settings = pipeline_.learning();
   const std::optional<int> judge = catalog().FindScorer(settings.judge());
   if (!judge || (catalog().Using(*judge) & allowed_) == 0 ||
       work.study().explored_depth() >= steps_.worths().size())

@@ -67,9 +67,10 @@ class Job : public std::enable_shared_from_this<Job> {
     Compute cost() const { return item_cost * static_cast<float>(items); }
   };
 
-  // `work` and `pace` follow the snapshot's catalog. `allowed` are the depths that this host may serve.
-  Job(Origin origin, Time due, SnapshotPtr snapshot, std::unique_ptr<Ranking> ranking, const wire::Work& work,
-      DepthSet allowed, const Pace& pace);
+  // `work` and `pace` follow the `pipeline`, which is one of the snapshot's. `allowed` are the depths that
+  // this host may serve.
+  Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
+      std::unique_ptr<Ranking> ranking, const wire::Work& work, DepthSet allowed, const Pace& pace);
 
   const Origin& origin() const { return origin_; }
   Time due() const { return due_; }
@@ -84,7 +85,8 @@ class Job : public std::enable_shared_from_this<Job> {
   const RequestCosts& costs() const { return costs_; }
   // The version that it is ranked under, whatever comes meanwhile.
   const Snapshot& snapshot() const { return *snapshot_; }
-  const Catalog& catalog() const { return with_judge_ ? *with_judge_ : snapshot_->catalog(); }
+  const Pipeline& pipeline() const { return pipeline_; }
+  const Catalog& catalog() const { return with_judge_ ? *with_judge_ : pipeline_.catalog(); }
 
   // Requests of one kind are likely to fail alike.
   RequestKind kind() const { return kind_; }
@@ -219,6 +221,7 @@ class Job : public std::enable_shared_from_this<Job> {
   Time due_;
   std::optional<Duration> hold_after_;
   SnapshotPtr snapshot_;
+  const Pipeline& pipeline_;
   // For a request that is to be judged: the catalog with the judge's stage as a last depth.
   std::unique_ptr<const Catalog> with_judge_;
   std::shared_ptr<Ranking> ranking_;

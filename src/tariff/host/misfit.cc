@@ -6,23 +6,50 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "tariff/economy/inventory.h"
 
 namespace tariff {
+namespace {
+
+constexpr size_t kMostNames = 12;
+
+std::string Listed(std::vector<std::string> names) {
+  const size_t more = names.size() - std::min(names.size(), kMostNames);
+  names.resize(names.size() - more);
+  return absl::StrCat(absl::CHexEscape(absl::StrJoin(names, ", ")),
+                      more > 0 ? absl::StrCat(" and ", more, " more") : "");
+}
+
+// To hold nothing of a product is no fault, unless the host serves no other.
+std::string Lacks(const Pipelines& pipelines, std::vector<std::string> scorers) {
+  const absl::StatusOr<Inventory> inventory = Inventory::Parse(scorers);
+  if (!inventory.ok()) return std::string(inventory.status().message());
+  const bool serves = std::ranges::any_of(pipelines.all(), [&](const PipelinePtr& pipeline) {
+    return Has(pipeline->catalog().DepthsWith(inventory->Of(pipeline->catalog())), kBaseline);
+  });
+  std::vector<std::string> lacking;
+  for (const PipelinePtr& pipeline : pipelines.all()) {
+    const Catalog& catalog = pipeline->catalog();
+    const ScorerSet held = inventory->Of(catalog);
+    if ((held == 0 && serves) || catalog.DepthsWith(held) == catalog.enabled()) continue;
+    const std::string prefix = pipeline->name() == kDefaultProduct ? "" : pipeline->name() + "/";
+    for (int index = 0; const auto& scorer : pipeline->table().scorers()) {
+      if (!Has(held, index++) && !scorer.disabled()) lacking.push_back(prefix + scorer.name());
+    }
+  }
+  if (lacking.empty()) return "";
+  if (scorers.empty()) scorers.emplace_back("default/*");
+  return absl::StrCat(serves ? "serves only some depths" : "takes no work", ": the ranker lacks ",
+                      Listed(std::move(lacking)), ", and has ", Listed(std::move(scorers)));
+}
+
+}  // namespace
 
 std::string Misfit(const Snapshot& state, const wire::Hello& host) {
-  const Catalog& catalog = state.catalog();
-  const std::vector<std::string> scorers(host.scorers().begin(), host.scorers().end());
   std::vector<std::string> faults;
-  if (const DepthSet servable = catalog.Servable(scorers); servable != catalog.enabled()) {
-    std::vector<std::string> lacking;
-    for (const auto& scorer : state.policy().scorers()) {
-      if (!scorer.disabled() && std::ranges::count(scorers, scorer.name()) == 0)
-        lacking.push_back(scorer.name());
-    }
-    faults.push_back(absl::StrCat(Has(servable, kBaseline) ? "serves only some depths" : "takes no work",
-                                  ": the ranker lacks ", absl::StrJoin(lacking, ", "), ", and has ",
-                                  absl::CHexEscape(absl::StrJoin(scorers, ", "))));
-  }
+  if (std::string lacks = Lacks(state.pipelines(), {host.scorers().begin(), host.scorers().end()});
+      !lacks.empty())
+    faults.push_back(std::move(lacks));
   if (const auto stated = state.policy().classes(*state.FindClass(host.hardware())).lanes();
       stated != host.lanes()) {
     faults.push_back(

@@ -51,7 +51,7 @@ bool Scheduler::ProbePriors(Time now, Job& job) {
     }
     const bool confirmed = prior && probes_.Confirmed(now, costs.PriorOf(scorer));
     if (prior && !confirmed && !costs.StatesThePrior(scorer)) continue;
-    const Compute its_fixed = pace_.Fixed(costs.key(scorer));
+    const Compute its_fixed = paces_.Fixed(costs.key(scorer));
     const bool turn = its_fixed == Compute{} || probes_.MayRun(now, Probes::kOwnCalls);
     if (turn) fixed = std::max(fixed, its_fixed);
     if (confirmed || !turn) job.Trust(scorer, turn);
@@ -83,7 +83,7 @@ RequestCosts::Room Scheduler::FindRoom(Time now, const JobPtr& job, int scorer, 
 
 void Scheduler::MeterStatements(Time now, const JobPtr& job) {
   if (!job->costs().probes()) return;
-  job->MeterStatements(pace_, [&](int scorer, Compute item) {
+  job->MeterStatements(PaceOf(*job), [&](int scorer, Compute item) {
     // It may have held up another host already.
     if (job->casualties() > 0 && item.amount > Millis(job->due() - now)) return RequestCosts::Room::kNone;
     return FindRoom(now, job, scorer, FromMillis((item * kItemOverrun).amount));
@@ -95,7 +95,7 @@ void Scheduler::ProbeBaseline(Time now, Job& job) {
   const std::vector<Stage>& stages = job.catalog().depths()[kBaseline].stages;
   const auto too_long = [&](const Stage& stage) {
     const Compute item = costs.ItemCost(stage.scorer, false);
-    return item > RequestCosts::ShortCall() && (item.amount > kLongestItem * Millis(deadline_) ||
+    return item > RequestCosts::ShortCall() && (item.amount > kLongestItem * Millis(shortest_) ||
                                                 !HasRoomFor(now, item, Rhythm::For(deadline_).patience));
   };
   // Such a statement may be true. If it is only a new unit, its gateway soon sends the prior instead.
@@ -107,26 +107,26 @@ void Scheduler::ProbeBaseline(Time now, Job& job) {
     Compute by_policy;
     for (const Stage& stage : stages) {
       const Compute item{job.catalog().scorers()[stage.scorer].item_cost_us * 1e-3F};
-      by_policy += item * pace_.PlannedOf(costs.key(stage.scorer)) * static_cast<float>(stage.items);
+      by_policy += item * PaceOf(job).PlannedOf(costs.key(stage.scorer)) * static_cast<float>(stage.items);
     }
-    plan = std::min(plan, by_policy + RequestCosts::ShortCall(pace_.Fixed(costs.key(costs.first_scorer()))));
+    plan = std::min(plan, by_policy + RequestCosts::ShortCall(paces_.Fixed(costs.key(costs.first_scorer()))));
   }
-  job.PlanBaselineAt(plan, pace_);
+  job.PlanBaselineAt(plan, PaceOf(job));
 }
 
 void Scheduler::ProbeStaleScorers(Time now, Job& job) {
   if (!jobs_.empty() || lanes_.Committed(now) > Compute{}) return;
   const RequestCosts& costs = job.costs();
   for (int scorer = 0; scorer < job.catalog().scorer_count(); ++scorer) {
-    if (!pace_.DueForProbe(now, costs.key(scorer)) || Has(job.catalog().Using(scorer), kBaseline) ||
+    if (!PaceOf(job).DueForProbe(now, costs.key(scorer)) || Has(job.catalog().Using(scorer), kBaseline) ||
         !probes_.MayRun(now, costs.DebtorOf(scorer))) {
       continue;
     }
     // A longer item needs another lane for the baselines, or a time when they hardly come.
     const Compute item = costs.ItemCost(scorer, true);
     const bool spared = lanes_.Width(now) > 1 || Millis(now - baseline_at_) > kQuietItems * item.amount;
-    if ((item.amount <= kLongestItem * Millis(deadline_) || spared) && HasRoomFor(now, item, {}))
-      job.PlanScorerAt(scorer, OutlookAt(now).Room(job.due() - now) * kDepthShare, pace_);
+    if ((item.amount <= kLongestItem * Millis(shortest_) || spared) && HasRoomFor(now, item, {}))
+      job.PlanScorerAt(scorer, OutlookAt(now).Room(job.due() - now) * kDepthShare, PaceOf(job));
   }
 }
 

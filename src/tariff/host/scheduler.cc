@@ -35,28 +35,30 @@ Pace::ShortLists Scheduler::ShortListsOn(const Lanes& lanes) {
   return lanes.knows_places() ? Pace::ShortLists::kUnseen : Pace::ShortLists::kLikeDrops;
 }
 
-void Scheduler::SetTerms(Time now, Duration deadline, Price floor) {
+void Scheduler::SetTerms(Time now, Duration deadline, Duration shortest, Price floor) {
   if (floor < floor_ && !jobs_.empty()) {
     former_floor_ = std::max(floor_, now < former_until_ ? former_floor_ : Price{});
     former_until_ = jobs_.all().back()->due();
   }
   deadline_ = deadline;
+  shortest_ = shortest;
   lanes_.SetDeadline(deadline);
   floor_ = floor;
   stands_until_ = kLongAgo;
 }
 
 // The meter wants room for half as much again, beside what has run.
-void Scheduler::AgePace(Time now) {
+void Scheduler::AgePace(Time now, Pace& pace) {
   if (now >= saves_until_) lanes_.Save(now, 0);
   const double allowance = lanes_.allowance() > 0 ? lanes_.allowance() : 1;
-  pace_.Age(now, FromSeconds(Seconds(kWindow) * allowance / 2));
+  pace.Age(now, FromSeconds(Seconds(kWindow) * allowance / 2));
 }
 
 void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallResult& result) {
+  Pace& pace = paces_.Of(call.scorer);
   Pace::Observation seen{.requests = call.requests, .suspect = true};
   bool telling = true;
-  const bool first = !lanes_.interruptible() && pace_.Unmeasured(call.scorer);
+  const bool first = !lanes_.interruptible() && pace.Unmeasured(call.scorer);
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
@@ -72,7 +74,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     // statement.
     const Duration stated =
         costs.Doubted(batch.scorer)
-            ? FromMillis((costs.Estimate(batch.scorer, part.scored) * pace_.PlannedOf(call.scorer)).amount)
+            ? FromMillis((costs.Estimate(batch.scorer, part.scored) * pace.PlannedOf(call.scorer)).amount)
             : Duration{};
     const Duration expected = std::max(batch.expected * part.scored / batch.size(), stated);
     if (costs.callers_costs() && part.took * kOverstated < expected) telling = false;
@@ -89,20 +91,20 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
   const bool unclear = result.size() > 1 && std::ranges::all_of(result, [](const BatchResult& part) {
                          return part.failed && !part.lost && part.malformed.empty();
                        });
-  const Compute fixed_before = pace_.Fixed(call.scorer);
-  const bool news = telling && pace_.Observe(now, call.scorer, seen);
+  const Compute fixed_before = pace.Fixed(call.scorer);
+  const bool news = telling && pace.Observe(now, call.scorer, seen);
   const bool guessed = first && call.parts.front().job->costs().Unproved(call.parts.front().batch.scorer);
-  const Compute fixed = news || guessed ? pace_.Fixed(call.scorer) : fixed_before;
+  const Compute fixed = news || guessed ? pace.Fixed(call.scorer) : fixed_before;
   for (size_t index = 0; (news || guessed) && index < jobs_.size(); ++index)
-    jobs_.all()[index]->Reprice(pace_);
+    jobs_.all()[index]->Reprice(PaceOf(*jobs_.all()[index]));
   for (size_t index = 0; index < call.parts.size(); ++index) {
     const auto& [job, batch, optional] = call.parts[index];
     const BatchResult& part = result[index];
     // A call that found no items says nothing of their cost.
     const RequestCosts::Timing own{
         .items_took = std::max(Compute{Millis(part.took)} - fixed, Compute{}),
-        .fewest_items = pace_.FewestScored(call.scorer, static_cast<float>(part.scored),
-                                           static_cast<float>(part.returned.value_or(part.scored)))};
+        .fewest_items = pace.FewestScored(call.scorer, static_cast<float>(part.scored),
+                                          static_cast<float>(part.returned.value_or(part.scored)))};
     const bool borne_out = job->Return(
         batch, part, call.parts.size() == 1 && part.returned != 0 ? std::optional(own) : std::nullopt);
     Settle(now, *job);
@@ -121,7 +123,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     if (call.start < revived_at_ && absl::IsInternal(job->status()) && job->queued())
       Refuse(now, job, {.reason = v1::Refusal::NO_TIME});
   }
-  if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace_.Fixed(call.scorer).amount));
+  if (!call.optional()) lanes_.SetFixed(now, FromMillis(pace.Fixed(call.scorer).amount));
   ++totals_.calls;
   const MeteredLanes::Part& front = call.parts.front();
   const bool slow = result.front().scored < front.batch.size() || overran || front.job->costs().probes() ||
@@ -178,7 +180,7 @@ void Scheduler::Decide(Time now) {
     if (job.has_baseline()) failing_.OnBatch(now, scorer, job.kind(), job.origin().id, true);
     OnRankerError(now, error);
   };
-  const Workload work{lanes_, pace_, jobs_, deadline_, on_failure};
+  const Workload work{lanes_, paces_, jobs_, deadline_, shortest_, on_failure};
   retry_at_ = lanes_.batch_items() > 0 ? StartSharedCalls(now, work) : StartCalls(now, work);
   Retire(now);
 }
@@ -288,7 +290,7 @@ void Scheduler::Retire(Time now) {
     if (job->done() || !job->status().ok()) {
       Leave(now, {std::move(job)});
     } else if (job->has_baseline() && !job->answered()) {
-      send_at_ = std::min(send_at_, BaselineMayWaitUntil(*job, deadline_));
+      send_at_ = std::min(send_at_, BaselineMayWaitUntil(*job));
       unanswered_.push_back(std::move(job));
     }
   }
@@ -299,7 +301,7 @@ void Scheduler::Leave(Time now, Leaving leaving) {
   lanes_.Interrupt(now, *leaving.job);
   jobs_.Remove(*leaving.job);
   const bool answer = !leaving.refusal && leaving.job->status().ok();
-  send_at_ = std::min(send_at_, answer ? AnswerMayWaitUntil(now, *leaving.job, deadline_) : now);
+  send_at_ = std::min(send_at_, answer ? AnswerMayWaitUntil(now, *leaving.job) : now);
   leaving_.push_back(std::move(leaving));
 }
 

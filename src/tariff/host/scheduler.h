@@ -42,12 +42,13 @@ class Scheduler {
       : lanes_(lanes),
         listener_(listener),
         ledger_(ledger),
-        pace_(!lanes.interruptible(), ShortListsOn(lanes)),
+        paces_(!lanes.interruptible(), ShortListsOn(lanes)),
         knows_places_(lanes.knows_places()) {}
 
-  void SetTerms(Time now, Duration deadline, Price floor);
+  // The fleet's deadline, and the shortest among the host's products, for which all work must leave room.
+  void SetTerms(Time now, Duration deadline, Duration shortest, Price floor);
   // A few times a second.
-  void AgePace(Time now);
+  void AgePace(Time now, Pace& pace);
   void SetCellPrice(Price price, float horizon) {
     cell_price_ = price;
     horizon_ = horizon;
@@ -77,8 +78,7 @@ class Scheduler {
   MeteredLanes& lanes() { return lanes_; }
   const MeteredLanes& lanes() const { return lanes_; }
   const FailingScorers& failing() const { return failing_; }
-  Pace& pace() { return pace_; }
-  const Pace& pace() const { return pace_; }
+  Pace& pace(const Pipeline& pipeline) { return paces_.For(pipeline.product()); }
 
  private:
   // Up to this many jobs, it solves and plans on every event.
@@ -104,6 +104,7 @@ class Scheduler {
   };
 
   static Pace::ShortLists ShortListsOn(const Lanes& lanes);
+  const Pace& PaceOf(const Job& job) { return paces_.Of(job.costs().key(0)); }
 
   // admission.cc
   void WithdrawFailing(Time now, Job& job);
@@ -158,7 +159,7 @@ class Scheduler {
   MeteredLanes lanes_;
   Listener& listener_;
   Ledger* ledger_;
-  Pace pace_;
+  Paces paces_;
   bool knows_places_;
   FailingScorers failing_;
   Probes probes_;
@@ -175,6 +176,7 @@ class Scheduler {
   std::array<std::vector<wire::Overage>, 2> overages_;
 
   Duration deadline_{1};
+  Duration shortest_{1};
   Price floor_;
   // The highest before it, while jobs that came under that may still run.
   Price former_floor_;

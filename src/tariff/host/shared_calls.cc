@@ -90,7 +90,8 @@ Time StageDue(const Job& job, const Job::Ready& ready) {
 }
 
 // The same on the way to its baseline.
-Time BaselineDue(const Job& job, const Job::Ready& ready, Duration deadline) {
+Time BaselineDue(const Job& job, const Job::Ready& ready) {
+  const Duration deadline = job.pipeline().deadline();
   const float within = std::min(Millis(deadline) * kBaselineWithin, Millis(job.due() - job.arrived()) / 2);
   const Compute later = std::max(job.BaselineLeft() - ready.cost(), Compute{});
   return job.arrived() + FromMillis(within / static_cast<float>(ready.later_stages + 1) - later.amount);
@@ -208,7 +209,7 @@ Waitings Planner::Gather(bool alone) const {
   const auto add = [&](Job& job) {
     const std::optional<Job::Ready>& ready = job.ready();
     if (!ready || !job.MayRun() || ready->alone != alone) return;
-    const Time due = job.has_baseline() ? StageDue(job, *ready) : BaselineDue(job, *ready, work_.deadline);
+    const Time due = job.has_baseline() ? StageDue(job, *ready) : BaselineDue(job, *ready);
     jobs.push_back({&job, due});
   };
   work_.jobs.Update();
@@ -219,7 +220,7 @@ Waitings Planner::Gather(bool alone) const {
 
 bool Planner::TakesAlong(const Job::Ready& baseline) const {
   const Compute rest = baseline.item_cost * static_cast<float>(baseline.onward_items);
-  return rest > Compute{} && rest <= work_.pace.Fixed(baseline.scorer) * kTakenAlong;
+  return rest > Compute{} && rest <= work_.paces.Fixed(baseline.scorer) * kTakenAlong;
 }
 
 // The most that a call's items may take, unless they are baselines. Many lanes end their calls in turn, so a
@@ -228,7 +229,7 @@ bool Planner::TakesAlong(const Job::Ready& baseline) const {
 Compute Planner::Longest(const Queue& queue) const {
   const bool small = queue.cost <= queue.fixed * static_cast<float>(queue.requests);
   const auto width = static_cast<float>(small ? Width() : 1);
-  return {std::min(Millis(work_.deadline) * kWaitAndCall * width / (width + 1),
+  return {std::min(Millis(work_.shortest) * kWaitAndCall * width / (width + 1),
                    Millis(lanes_.headroom().longest_call()))};
 }
 
@@ -241,7 +242,7 @@ Survey Planner::SurveyOf(std::span<const Waiting> jobs) const {
     if (ready.alone) lone_item = ready.item_cost;
     auto* queues = std::ranges::find(survey, ready.scorer, &Queues::scorer);
     if (queues == survey.end()) {
-      const Queue empty{ready.scorer, work_.pace.Fixed(ready.scorer)};
+      const Queue empty{ready.scorer, work_.paces.Fixed(ready.scorer)};
       queues = &survey.emplace_back(Queues{empty, empty});
     }
     if (waiting.job->has_baseline()) {

@@ -1,0 +1,112 @@
+#include "tariff/host/product_shelf.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "tariff/mesh/silence.h"
+
+namespace tariff {
+namespace {
+
+constexpr Duration kShortestDeadline = FromMillis(20);
+constexpr Duration kNewsLasts = 4 * kBeatPeriod;
+
+std::vector<int> FewestCallsFilled(const Catalog& catalog, int batch_items) {
+  std::vector<int> fewest(catalog.scorer_count(), std::numeric_limits<int>::max());
+  for (const Depth& depth : catalog.depths()) {
+    for (const Stage& stage : depth.stages)
+      fewest[stage.scorer] = std::min(fewest[stage.scorer], CallsFilled(stage.items, batch_items));
+  }
+  std::ranges::replace(fewest, std::numeric_limits<int>::max(), 0);
+  return fewest;
+}
+
+// Ageing only lowers figures, so their sum shows whether any has moved.
+float SumOfFigures(const Pace& pace) {
+  float sum = 0;
+  for (const ScorerKey key : pace.keys()) sum += pace.PlannedOf(key) + pace.PlannedFullCall(key).amount;
+  return sum;
+}
+
+}  // namespace
+
+void ProductShelf::Adopt(Time now, const Snapshot& state, std::string_view hardware,
+                         const Inventory& inventory) {
+  hardware_ = state.FindClass(hardware);
+  const bool restocked = inventory != inventory_;
+  if (restocked) inventory_ = inventory;
+  products_.Adopt(
+      state.pipelines(), [](const PipelinePtr&) { return Product{}; },
+      [&](Product& product, const PipelinePtr& pipeline) {
+        product.pipeline = pipeline;
+        if (!restocked) Stock(now, product);
+      });
+  held_.clear();
+  serves_any_ = false;
+  shortest_deadline_ = state.deadline();
+  products_.ForEach([&](Product& product, const Pipeline& pipeline) {
+    if (restocked) Stock(now, product);
+    if (product.pace != nullptr) held_.push_back(&product);
+    if (!product.served()) return;
+    serves_any_ = true;
+    shortest_deadline_ = std::min(shortest_deadline_, std::max(pipeline.deadline(), kShortestDeadline));
+  });
+  if (turn_ >= held_.size()) turn_ = 0;
+}
+
+void ProductShelf::Stock(Time now, Product& product) {
+  const Catalog& catalog = product.pipeline->catalog();
+  const ScorerSet scorers = inventory_.Of(catalog);
+  product.depths = catalog.DepthsWith(scorers);
+  product.pace = scorers != 0 ? &scheduler_.pace(*product.pipeline) : nullptr;
+  if (product.pace == nullptr) return;
+  std::vector<float> speeds(catalog.scorer_count(), 1);
+  for (int scorer = 0; hardware_ && scorer < catalog.scorer_count(); ++scorer)
+    speeds[scorer] = product.pipeline->Speed(*hardware_, scorer);
+  product.pace->Adopt(now, catalog, speeds);
+  product.calls_filled = FewestCallsFilled(catalog, scheduler_.lanes().batch_items());
+}
+
+void ProductShelf::Describe(Time now, ProductId id, wire::HostLoad& load) const {
+  const Product* found = products_.Find(id);
+  if (found == nullptr || found->pace == nullptr) return;
+  const Product& product = *found;
+  const Pace& pace = *product.pace;
+  const bool calls_cost = !scheduler_.lanes().interruptible();
+  load.set_layout(product.pipeline->id());
+  load.set_failing_depths(scheduler_.failing().Withdrawn(now, product.pipeline->catalog(), pace.keys()));
+  load.mutable_pace()->Reserve(static_cast<int>(pace.keys().size()));
+  if (calls_cost) load.mutable_call_ms()->Reserve(load.pace().Capacity());
+  for (size_t index = 0; index < pace.keys().size(); ++index) {
+    const ScorerKey scorer = pace.keys()[index];
+    load.add_pace(pace.PlannedOf(scorer));
+    if (!calls_cost) continue;
+    const Compute full_calls = pace.PlannedFullCall(scorer) * static_cast<float>(product.calls_filled[index]);
+    load.add_call_ms((pace.PlannedShareOfFixed(scorer) + full_calls).amount);
+  }
+}
+
+void ProductShelf::NextTurn(Time now) {
+  turn_until_ = now + kBeatPeriod;
+  bool any_news = false;
+  for (Product* product : held_) {
+    const float before = SumOfFigures(*product->pace);
+    scheduler_.AgePace(now, *product->pace);
+    if (SumOfFigures(*product->pace) != before ||
+        scheduler_.failing().Withdrawn(now, product->pipeline->catalog(), product->pace->keys()) != 0) {
+      product->news_until = now + kNewsLasts;
+    }
+    any_news = any_news || now < product->news_until;
+  }
+  turn_ = (turn_ + 1) % held_.size();
+  while (any_news && now >= held_[turn_]->news_until) turn_ = (turn_ + 1) % held_.size();
+}
+
+void ProductShelf::DescribeInTurn(Time now, wire::HostLoad& load) {
+  if (held_.empty()) return;
+  if (now >= turn_until_) NextTurn(now);
+  scheduler_.AgePace(now, *held_[turn_]->pace);
+  Describe(now, held_[turn_]->pipeline->product(), load);
+}
+
+}  // namespace tariff

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "tariff/economy/inventory.h"
+#include "tariff/economy/pipelines.h"
+#include "tariff/host/scheduler.h"
+
+namespace tariff {
+
+// What a host holds of each product, and what it tells its matchers about that. A load describes one product,
+// so its size does not follow their number.
+class ProductShelf {
+ public:
+  struct Product {
+    bool served() const { return Has(depths, kBaseline); }
+
+    PipelinePtr pipeline;
+    // The enabled depths that the ranker has.
+    DepthSet depths = 0;
+    // Null unless the ranker has one of its scorers.
+    Pace* pace = nullptr;
+    // By scorer. A matcher counts one call a stage, so it is told the cost of all those of the smallest.
+    std::vector<int> calls_filled;
+    // Until then it has news that no reply may come to carry: its figures have turned stale, or depths fail.
+    Time news_until = kLongAgo;
+  };
+
+  // `scheduler` outlives it.
+  explicit ProductShelf(Scheduler& scheduler) : scheduler_(scheduler) {}
+
+  void Adopt(Time now, const Snapshot& state, std::string_view hardware, const Inventory& inventory);
+  // `pipeline` is of the state that was last adopted.
+  const Product& Of(const Pipeline& pipeline) const { return *products_.Find(pipeline.product()); }
+  bool serves_any() const { return serves_any_; }
+  // Among the products that it serves, but no less than 20 ms unless the fleet's is. That limits what one
+  // team can do to the others' calls.
+  Duration shortest_deadline() const { return shortest_deadline_; }
+
+  // Says nothing of a product that has gone.
+  void Describe(Time now, ProductId id, wire::HostLoad& load) const;
+  // For a beat. Ages the paces, and describes the product whose turn it is. Those with news go first.
+  void DescribeInTurn(Time now, wire::HostLoad& load);
+
+ private:
+  void Stock(Time now, Product& product);
+  void NextTurn(Time now);
+
+  Scheduler& scheduler_;
+  Inventory inventory_;
+  std::optional<int> hardware_;
+  ByProduct<Product> products_;
+  // Those that have a pace.
+  std::vector<Product*> held_;
+  bool serves_any_ = false;
+  Duration shortest_deadline_{};
+  // A turn lasts long enough for every matcher to get a beat.
+  size_t turn_ = 0;
+  Time turn_until_ = kLongAgo;
+};
+
+}  // namespace tariff

@@ -20,14 +20,17 @@ lab::Scenario OneCell(int64_t hosts) {
   return scenario;
 }
 
-std::vector<PoolView> PoolsOf(const Snapshot& snapshot) {
+std::vector<PoolView> PoolsOf(const Snapshot& snapshot, ProductView& product) {
   std::vector<PoolView> pools;
   for (const auto& stated : snapshot.policy().cells(0).pools()) {
     PoolView& pool = pools.emplace_back();
     pool.hardware = stated.hardware();
-    pool.hosts.assign(stated.count(), {.rate = 0.9F, .depths = snapshot.catalog().enabled(), .usable = true});
-    for (int scorer = 0; scorer < snapshot.catalog().scorer_count(); ++scorer) {
-      pool.pace[scorer] = 1 / snapshot.Speed(static_cast<int>(pools.size()) - 1, scorer);
+    pool.hosts.assign(stated.count(), {.rate = 0.9F, .usable = true});
+    pool.deadline = snapshot.deadline();
+    Stock& stock =
+        product.stocks.emplace_back(Stock{static_cast<int>(pools.size()) - 1, product.catalog().enabled()});
+    for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer) {
+      stock.pace[scorer] = 1 / product.pipeline->Speed(stock.pool, scorer);
     }
   }
   return pools;
@@ -47,10 +50,11 @@ void EstimateAndMatch(benchmark::State& state) {
   fennel::ValueModel model;
   Estimator estimator(&model);
   estimator.Adopt(snapshot);
-  std::vector<PoolView> pools = PoolsOf(*snapshot);
+  ProductView product{snapshot->pipelines().all().front()};
+  std::vector<PoolView> pools = PoolsOf(*snapshot, product);
   const std::unique_ptr<Market> market = MakePricedMarket();
   Time now;
-  market->Adopt(now, snapshot, pools);
+  market->Adopt(now, snapshot, pools, {&product, 1});
 
   size_t next = 0;
   while (state.KeepRunning()) {
@@ -58,7 +62,7 @@ void EstimateAndMatch(benchmark::State& state) {
     wire::Work& work = works[next++ % works.size()];
     work.clear_item_cost_us();
     benchmark::DoNotOptimize(estimator.Estimate(work));
-    if (const std::optional<Match> match = market->Choose(now, pools, work, FromMillis(175))) {
+    if (const std::optional<Match> match = market->Choose(now, pools, product, work, FromMillis(175))) {
       pools[match->pool].hosts[match->host].Charge(now, match->cost, match->baseline_cost);
     }
   }

@@ -2,17 +2,33 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 namespace tariff {
 namespace {
 
+void AdoptAll(PriceLoop& loop, std::span<const PoolView> pools) {
+  std::vector<int> members(pools.size());
+  std::iota(members.begin(), members.end(), 0);
+  loop.Adopt(pools, members, {}, false);
+}
+
 TEST(PriceLoop, ClassesStayInTheRatioOfTheirSpeedsWhileBaselinesSwampTheCell) {
   std::vector<PoolView> pools(2);
-  pools[0] = {
-      .hardware = "slow", .hosts = {{.rate = 1, .usable = true}}, .pace = {2}, .published = {1}, .floor = {}};
-  pools[1] = {
-      .hardware = "fast", .hosts = {{.rate = 1, .usable = true}}, .pace = {1}, .published = {1}, .floor = {}};
+  pools[0] = {.hardware = "slow",
+              .hosts = {{.rate = 1, .usable = true}},
+              .deadline = FromMillis(180),
+              .baseline_pace = 2,
+              .published = {1},
+              .floor = {}};
+  pools[1] = {.hardware = "fast",
+              .hosts = {{.rate = 1, .usable = true}},
+              .deadline = FromMillis(180),
+              .baseline_pace = 1,
+              .published = {1},
+              .floor = {}};
   PriceLoop loop;
-  loop.Adopt(pools, 0, false);
+  AdoptAll(loop, pools);
   loop.Seed(pools, {1});
   for (Time now{}; now < Time(FromSeconds(2)); now += FromMillis(10)) {
     pools[0].hosts[0].free_at = pools[0].hosts[0].baselines_done_at = now + FromMillis(160);
@@ -25,11 +41,12 @@ TEST(PriceLoop, ClassesStayInTheRatioOfTheirSpeedsWhileBaselinesSwampTheCell) {
 TEST(PriceLoop, HalfAShortDeadlineOfBacklogRaisesThePrice) {
   std::vector<PoolView> pools = {{.hardware = "any",
                                   .hosts = {{.rate = 0.9F, .usable = true}},
-                                  .pace = {1},
+                                  .deadline = FromMillis(20),
+                                  .baseline_pace = 1,
                                   .published = {1},
                                   .floor = {}}};
   PriceLoop loop;
-  loop.Adopt(pools, 0, false);
+  AdoptAll(loop, pools);
   loop.Seed(pools, {1});
   for (Time now{}; now < Time(FromSeconds(1)); now += FromMillis(1)) {
     pools[0].hosts[0].free_at = now + FromMillis(10);
@@ -44,13 +61,14 @@ TEST(PriceLoop, ABacklogThatNoWorkFeedsDoesNotWindItsClassUp) {
   for (PoolView& pool : pools) {
     pool = {.hardware = "any",
             .hosts = {{.rate = 1, .usable = true}},
-            .pace = {1},
+            .deadline = FromMillis(180),
+            .baseline_pace = 1,
             .published = {1},
             .floor = {}};
   }
   pools[0].hardware = "stuck";
   PriceLoop loop;
-  loop.Adopt(pools, 0, false);
+  AdoptAll(loop, pools);
   loop.Seed(pools, {1});
   for (Time now{}; now < Time(FromSeconds(1)); now += FromMillis(10)) {
     for (PoolView& pool : pools) pool.hosts[0].free_at = now + FromMillis(180);
@@ -64,11 +82,12 @@ TEST(PriceLoop, ABacklogThatNoWorkFeedsDoesNotWindItsClassUp) {
 TEST(PriceLoop, AnOverloadInWhichNoDepthFitsDoesNotWindThePriceUp) {
   std::vector<PoolView> pools = {{.hardware = "any",
                                   .hosts = {{.rate = 0.1F, .usable = true}},
-                                  .pace = {1},
+                                  .deadline = FromMillis(180),
+                                  .baseline_pace = 1,
                                   .published = {1},
                                   .floor = {}}};
   PriceLoop loop;
-  loop.Adopt(pools, 0, false);
+  AdoptAll(loop, pools);
   loop.Seed(pools, {1});
   for (Time now{}; now < Time(FromSeconds(60)); now += FromMillis(10)) {
     pools[0].hosts[0].free_at = now + FromMillis(400);
@@ -84,7 +103,7 @@ TEST(PriceLoop, AnOverloadInWhichNoDepthFitsDoesNotWindThePriceUp) {
 class OneLane : public ::testing::Test {
  protected:
   OneLane() {
-    loop_.Adopt(pools_, 0, false);
+    AdoptAll(loop_, pools_);
     loop_.Seed(pools_, {1});
   }
   void Requests(int count, Duration gap) {
@@ -96,13 +115,18 @@ class OneLane : public ::testing::Test {
     }
   }
 
-  std::vector<PoolView> pools_{
-      {.hardware = "open",
-       .hosts = {{.rate = 1, .usable = true}},
-       .pace = {1},
-       .published = {1},
-       .floor = {}},
-      {.hardware = "closed", .hosts = {}, .pace = {1}, .published = {2}, .floor = {}}};
+  std::vector<PoolView> pools_{{.hardware = "open",
+                                .hosts = {{.rate = 1, .usable = true}},
+                                .deadline = FromMillis(180),
+                                .baseline_pace = 1,
+                                .published = {1},
+                                .floor = {}},
+                               {.hardware = "closed",
+                                .hosts = {},
+                                .deadline = FromMillis(180),
+                                .baseline_pace = 1,
+                                .published = {2},
+                                .floor = {}}};
   PriceLoop loop_;
   Time now_{};
 };

@@ -7,21 +7,30 @@
 namespace tariff {
 namespace {
 
+ProductView OnOnePool(const Snapshot& snapshot) {
+  const PipelinePtr& pipeline = snapshot.pipelines().all().front();
+  return {pipeline, {{.depths = pipeline->catalog().enabled(), .pace = {1, 1, 1, 1}}}};
+}
+
 TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
   const SnapshotPtr snapshot = SampleSnapshot();
+  ProductView product = OnOnePool(*snapshot);
   const Time now{};
-  const HostView host{.rate = 1, .depths = snapshot->catalog().enabled(), .usable = true};
-  std::vector<PoolView> pools = {
-      {.hardware = "any", .hosts = {host, host}, .pace = {1, 1, 1, 1}, .published = {1}, .floor = {}}};
+  const HostView host{.rate = 1, .usable = true};
+  std::vector<PoolView> pools = {{.hardware = "any",
+                                  .hosts = {host, host},
+                                  .deadline = snapshot->deadline(),
+                                  .published = {1},
+                                  .floor = {}}};
   pools[0].hosts[0].free_at = pools[0].hosts[0].tight_until = now + FromMillis(5);
   pools[0].hosts[1].free_at = now + FromMillis(20);
   wire::Work work;
   MakeBlind(snapshot->catalog(), work);
 
   const std::unique_ptr<Market> market = MakePricedMarket();
-  market->Adopt(now, snapshot, pools);
+  market->Adopt(now, snapshot, pools, {&product, 1});
   const auto host_at = [&](Time at) {
-    return market->Choose(at, pools, work, FromMillis(55)).value_or(Match{.host = -1}).host;
+    return market->Choose(at, pools, product, work, FromMillis(55)).value_or(Match{.host = -1}).host;
   };
   EXPECT_EQ(host_at(now), 1);
   EXPECT_EQ(host_at(now + FromMillis(6)), 0);
@@ -39,18 +48,22 @@ TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
 
 TEST(PricedMarket, TakesARequestThatHostsHandBackForNoMoreDemand) {
   const SnapshotPtr snapshot = SampleSnapshot();
+  ProductView product = OnOnePool(*snapshot);
   const auto price_with = [&](int tries) {
-    const HostView host{.rate = 0.3F, .depths = snapshot->catalog().enabled(), .usable = true};
-    std::vector<PoolView> pools = {
-        {.hardware = "any", .hosts = {host, host}, .pace = {1, 1, 1, 1}, .published = {1}, .floor = {}}};
+    const HostView host{.rate = 0.3F, .usable = true};
+    std::vector<PoolView> pools = {{.hardware = "any",
+                                    .hosts = {host, host},
+                                    .deadline = snapshot->deadline(),
+                                    .published = {1},
+                                    .floor = {}}};
     const std::unique_ptr<Market> market = MakePricedMarket();
-    market->Adopt({}, snapshot, pools);
+    market->Adopt({}, snapshot, pools, {&product, 1});
     for (int request = 0; request < 1000; ++request) {
       wire::Work work;
       MakeBlind(snapshot->catalog(), work);
       work.set_value(static_cast<float>(1 + request % 17));
       for (int tried = 0; tried < tries; ++tried) {
-        market->Choose(Time() + FromMillis(20) * request, pools, work, FromMillis(170));
+        market->Choose(Time() + FromMillis(20) * request, pools, product, work, FromMillis(170));
         work.set_horizon(1);
       }
     }
@@ -61,39 +74,45 @@ TEST(PricedMarket, TakesARequestThatHostsHandBackForNoMoreDemand) {
 
 TEST(PricedMarket, FindsTheHostThatHasADepthThoughEveryHostLacksSome) {
   const SnapshotPtr snapshot = SampleSnapshot();
+  ProductView product = OnOnePool(*snapshot);
   const Time now{};
-  std::vector<PoolView> pools = {{.hardware = "any", .pace = {1, 1}, .published = {1e-3F}, .floor = {}}};
+  std::vector<PoolView> pools = {
+      {.hardware = "any", .deadline = snapshot->deadline(), .published = {1e-3F}, .floor = {}}};
   for (const DepthSet depths : {0b001, 0b101, 0b011}) {
     const Time free_at = now + FromMillis(static_cast<double>(pools[0].hosts.size()));
-    pools[0].hosts.push_back({.free_at = free_at, .rate = 1, .depths = depths, .usable = true});
+    pools[0].hosts.push_back({.free_at = free_at, .rate = 1, .usable = true});
+    product.stocks[0].failing.push_back({static_cast<int>(pools[0].hosts.size()) - 1, ~depths, now});
   }
   const std::unique_ptr<Market> market = MakePricedMarket();
-  market->Adopt(now, snapshot, pools);
+  market->Adopt(now, snapshot, pools, {&product, 1});
   for (const int wanted : {1, 2}) {
     wire::Work work;
     MakeBlind(snapshot->catalog(), work);
     work.set_value(1);
     work.set_gain(wanted, 10);
-    EXPECT_EQ(market->Choose(now, pools, work, FromMillis(100)).value_or(Match{}).depth, wanted);
+    EXPECT_EQ(market->Choose(now, pools, product, work, FromMillis(100)).value_or(Match{}).depth, wanted);
   }
 }
 
 TEST(PricedMarket, SaysWhenTheChosenHostLacksTheDepthThatIsWorthMost) {
   const SnapshotPtr snapshot = SampleSnapshot();
+  ProductView product = OnOnePool(*snapshot);
   const std::vector<PoolView> pools = {{.hardware = "any",
-                                        .hosts = {{.rate = 1, .depths = 0b011, .usable = true}},
-                                        .pace = {1, 1},
+                                        .hosts = {{.rate = 1, .usable = true}},
+                                        .deadline = snapshot->deadline(),
                                         .published = {1},
                                         .floor = {}}};
   const std::unique_ptr<Market> market = MakePricedMarket();
-  market->Adopt({}, snapshot, pools);
+  market->Adopt({}, snapshot, pools, {&product, 1});
+  product.stocks[0].depths = 0b011;
   for (const int best : {1, 2}) {
     wire::Work work;
     MakeBlind(snapshot->catalog(), work);
     work.mutable_request()->set_explain(true);
     work.set_value(1);
     work.set_gain(best, 10);
-    EXPECT_EQ(market->Choose({}, pools, work, FromMillis(100)).value_or(Match{}).lacks_the_best, best == 2);
+    EXPECT_EQ(market->Choose({}, pools, product, work, FromMillis(100)).value_or(Match{}).lacks_the_best,
+              best == 2);
   }
 }
 

@@ -42,8 +42,9 @@ std::unique_ptr<Market> MakeSimple(const SimpleSettings& settings);
 // A base for changes to Tariff's own market.
 class OverPriced : public Market {
  public:
-  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools) override {
-    priced_->Adopt(now, snapshot, pools);
+  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+             std::span<const ProductView> products) override {
+    priced_->Adopt(now, snapshot, pools, products);
   }
   Price PriceOf(int pool) const override { return priced_->PriceOf(pool); }
 

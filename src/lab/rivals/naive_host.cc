@@ -144,7 +144,7 @@ class NaiveHost final : public Host, public NaiveRole {
   Ranker& ranker_;
   Lanes& lanes_;
   Ledger* ledger_;
-  PoolView class_;
+  Stock class_;
   Price price_;
   Duration bought_{};
   std::deque<Job> queue_;

@@ -14,29 +14,31 @@ class Simple final : public Market {
  public:
   explicit Simple(const SimpleSettings& settings) : settings_(settings) {}
 
-  void Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools) override {
+  void Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+             std::span<const ProductView> /*products*/) override {
     snapshot_ = snapshot;
     factors_.resize(pools.size(), 1);
+    moved_at_.resize(pools.size(), kLongAgo);
   }
 
-  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                              Duration time_left) override {
-    const float elapsed = moved_at_ == kLongAgo ? 0 : static_cast<float>(Seconds(now - moved_at_));
-    moved_at_ = now;
+  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                              const wire::Work& work, Duration time_left) override {
     std::optional<Match> best;
     Worth most;
-    for (int pool = 0; pool < std::ssize(pools); ++pool) {
-      const int least_busy = MovePrice(now, elapsed, pool, pools[pool], work, time_left);
+    for (const Stock& stock : product.stocks) {
+      const int pool = stock.pool;
+      const Compute baseline = CostsOf(product.catalog(), work, stock)[kBaseline];
+      const int least_busy = MovePrice(now, pool, pools[pool], baseline, time_left);
       if (least_busy < 0) continue;
       const int chosen =
-          settings_.spill > 0 ? Hashed(now, pools[pool], work, time_left, least_busy) : least_busy;
+          settings_.spill > 0 ? Hashed(now, pools[pool], work, baseline, time_left, least_busy) : least_busy;
       const HostView& host = pools[pool].hosts[chosen];
-      const DepthCosts costs = CostsOf(snapshot_->catalog(), work, pools[pool], host.speed);
+      const DepthCosts costs = CostsOf(product.catalog(), work, stock, host.speed);
       if (scale_ == Price{}) Seed(work, costs);
       const Price price =
           PriceOf(pool) * std::exp(static_cast<float>(settings_.slope) * Excess(host.BacklogMs(now)));
       const Compute room{(Millis(time_left) - host.BacklogMs(now)) * host.rate};
-      const int depth = BestDepth(GainsOf(work), work.value(), costs, host.depths, price, room);
+      const int depth = BestDepth(GainsOf(work), work.value(), costs, stock.DepthsOn(chosen), price, room);
       const Worth surplus = Worth{work.value() * work.gain(depth)} - price * costs[depth];
       if (best && surplus <= most) continue;
       most = surplus;
@@ -58,7 +60,7 @@ class Simple final : public Market {
   }
 
   // Rendezvous hashing, so a host that comes or goes moves only its own users.
-  int Hashed(Time now, const PoolView& pool, const wire::Work& work, Duration time_left,
+  int Hashed(Time now, const PoolView& pool, const wire::Work& work, Compute baseline, Duration time_left,
              int least_busy) const {
     const auto weight = [&](int h) {
       return pool.hosts[h].usable ? Random::Mix(Random::Mix(work.request().user_id()) + h) : 0;
@@ -68,21 +70,19 @@ class Simple final : public Market {
     const HostView& host = pool.hosts[own];
     const bool crowded =
         Excess(host.BacklogMs(now)) - Excess(pool.hosts[least_busy].BacklogMs(now)) > settings_.spill;
-    return crowded || !host.FitsBaseline(now, CostsOf(snapshot_->catalog(), work, pool)[kBaseline], time_left)
-               ? least_busy
-               : own;
+    return crowded || !host.FitsBaseline(now, baseline, time_left) ? least_busy : own;
   }
 
   // Returns the least busy host that has time for the baseline, or -1.
-  int MovePrice(Time now, float elapsed, int index, const PoolView& pool, const wire::Work& work,
-                Duration time_left) {
-    const Compute baseline = CostsOf(snapshot_->catalog(), work, pool)[kBaseline];
+  int MovePrice(Time now, int index, const PoolView& pool, Compute baseline, Duration time_left) {
+    const Time before = std::exchange(moved_at_[index], now);
+    const float elapsed = before == kLongAgo ? 0 : static_cast<float>(Seconds(now - before));
     int least_busy = -1;
     float backlogs = 0;
     float usable = 0;
     for (int h = 0; h < std::ssize(pool.hosts); ++h) {
       const HostView& host = pool.hosts[h];
-      if (!host.usable || !Has(host.depths, kBaseline)) continue;
+      if (!host.usable) continue;
       backlogs += host.BacklogMs(now);
       ++usable;
       if (least_busy >= 0 && host.free_at >= pool.hosts[least_busy].free_at) continue;
@@ -97,7 +97,7 @@ class Simple final : public Market {
 
   SimpleSettings settings_;
   SnapshotPtr snapshot_;
-  Time moved_at_ = kLongAgo;
+  std::vector<Time> moved_at_;  // by pool
   // The first request with any worth gives the unit of all prices.
   Price scale_;
   std::vector<float> factors_;  // by pool

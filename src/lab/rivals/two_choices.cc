@@ -14,9 +14,9 @@ constexpr int kDrawsPerPool = 16;
 
 }  // namespace
 
-DepthCosts CostsOf(const Catalog& catalog, const wire::Work& work, const PoolView& pool, float speed) {
+DepthCosts CostsOf(const Catalog& catalog, const wire::Work& work, const Stock& stock, float speed) {
   DepthCosts costs;
-  pool.Costs(catalog, work, costs);
+  stock.Costs(catalog, work, costs);
   for (Compute& cost : costs) cost = cost / speed;
   return costs;
 }
@@ -31,7 +31,8 @@ int BestDepth(std::span<const float> gain, float value, const DepthCosts& costs,
   return best;
 }
 
-void TwoChoices::Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools) {
+void TwoChoices::Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+                       std::span<const ProductView> /*products*/) {
   if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout() ||
       pools.size() != capacity_.size()) {
     recent_.clear();
@@ -45,17 +46,19 @@ void TwoChoices::Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<cons
   snapshot_ = snapshot;
 }
 
-std::optional<Match> TwoChoices::Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                                        Duration time_left) {
+std::optional<Match> TwoChoices::Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                        const wire::Work& work, Duration time_left) {
   if (now - measured_at_ >= kControlPeriod) Measure(now, pools);
   arrivals_ += work.retry() ? 0 : 1;
-  const std::optional<Place> place = Pick(now, pools, work, time_left);
+  const std::optional<Place> place = Pick(now, pools, product, work, time_left);
   if (!place) return std::nullopt;
   const PoolView& pool = pools[place->pool];
   const HostView& host = pool.hosts[place->host];
-  const DepthCosts costs = CostsOf(state().catalog(), work, pool, host.speed);
-  const int depth = logs_.empty() ? kBaseline : DepthFor(place->pool, work, costs, host.depths);
-  Log(pools, work, place->pool);
+  const DepthCosts costs = CostsOf(state().catalog(), work, *product.On(place->pool), host.speed);
+  const int depth = logs_.empty()
+                        ? kBaseline
+                        : DepthFor(place->pool, work, costs, product.On(place->pool)->DepthsOn(place->host));
+  Log(product, work, place->pool);
   mean_cost_[place->pool] += 0.01 * (costs[depth].amount - mean_cost_[place->pool]);
   return Match{place->pool, place->host, depth, costs[depth], costs[kBaseline], PriceOf(place->pool), true};
 }
@@ -94,14 +97,16 @@ std::optional<TwoChoices::Place> TwoChoices::Draw(std::span<const PoolView> pool
 }
 
 std::optional<TwoChoices::Place> TwoChoices::Pick(Time now, std::span<const PoolView> pools,
-                                                  const wire::Work& work, Duration time_left) {
+                                                  const ProductView& product, const wire::Work& work,
+                                                  Duration time_left) {
   std::optional<Place> best;
   float least_backlog = 0;
   const auto consider = [&](std::optional<Place> place) {
-    if (!place) return;
+    if (!place || product.On(place->pool) == nullptr) return;
     const HostView& host = pools[place->pool].hosts[place->host];
     if (!host.usable || (best && host.BacklogMs(now) >= least_backlog)) return;
-    if (!host.FitsBaseline(now, CostsOf(state().catalog(), work, pools[place->pool])[kBaseline], time_left))
+    if (!host.FitsBaseline(now, CostsOf(state().catalog(), work, *product.On(place->pool))[kBaseline],
+                           time_left))
       return;
     best = place;
     least_backlog = host.BacklogMs(now);
@@ -115,10 +120,13 @@ std::optional<TwoChoices::Place> TwoChoices::Pick(Time now, std::span<const Pool
   return best;
 }
 
-void TwoChoices::Log(std::span<const PoolView> pools, const wire::Work& work, int pool) {
+void TwoChoices::Log(const ProductView& product, const wire::Work& work, int pool) {
   if (recent_.size() == kLogSize) recent_.pop_front();
   recent_.push_back({work.value(), {work.gain().begin(), work.gain().end()}, pool, {}});
-  for (const PoolView& each : pools) recent_.back().costs.push_back(CostsOf(state().catalog(), work, each));
+  // A pool that cannot serve it has no capacity, so any cost does for that.
+  recent_.back().costs.assign(capacity_.size(), CostsOf(product.catalog(), work, *product.On(pool)));
+  for (const Stock& stock : product.stocks)
+    recent_.back().costs[stock.pool] = CostsOf(product.catalog(), work, stock);
 }
 
 TwoChoices::Mean TwoChoices::MeanOfLogs() const {

@@ -12,7 +12,7 @@ namespace tariff::lab::rivals {
 using DepthCosts = std::array<Compute, kMaxDepths>;
 
 // Each depth's lane time on one of the pool's hosts.
-DepthCosts CostsOf(const Catalog& catalog, const wire::Work& work, const PoolView& pool, float speed = 1);
+DepthCosts CostsOf(const Catalog& catalog, const wire::Work& work, const Stock& stock, float speed = 1);
 
 inline std::span<const float> GainsOf(const wire::Work& work) {
   return {work.gain().data(), static_cast<size_t>(work.gain_size())};
@@ -26,9 +26,10 @@ int BestDepth(std::span<const float> gain, float value, const DepthCosts& costs,
 // logs, from which they are tuned at the start, after a change of depths, and every two minutes.
 class TwoChoices : public Market {
  public:
-  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools) final;
-  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                              Duration time_left) final;
+  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+             std::span<const ProductView> /*products*/) final;
+  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                              const wire::Work& work, Duration time_left) final;
   Price PriceOf(int /*pool*/) const override { return {}; }
 
  protected:
@@ -68,9 +69,9 @@ class TwoChoices : public Market {
 
   void Measure(Time now, std::span<const PoolView> pools);
   std::optional<Place> Draw(std::span<const PoolView> pools);
-  std::optional<Place> Pick(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                            Duration time_left);
-  void Log(std::span<const PoolView> pools, const wire::Work& work, int pool);
+  std::optional<Place> Pick(Time now, std::span<const PoolView> pools, const ProductView& product,
+                            const wire::Work& work, Duration time_left);
+  void Log(const ProductView& product, const wire::Work& work, int pool);
 
   Random random_;
   SnapshotPtr snapshot_;

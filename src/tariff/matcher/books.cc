@@ -45,21 +45,21 @@ bool Books::Brief(const Order& order) const {
   return Duration(order.message.work().entry_time_left_us()) < rhythm().patience;
 }
 
-bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order,
-                     std::span<const PoolView> pools) const {
+bool Books::Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,
+                     std::span<const Stock> stocks) const {
   const wire::Work& work = order.message.work();
-  if (pools.empty() || !Brief(order)) return false;
+  if (stocks.empty() || !Brief(order)) return false;
   std::array<Compute, kMaxDepths> costs{};
-  return std::ranges::none_of(pools, [&](const PoolView& pool) {
-    pool.Costs(catalog, work, costs);
-    return std::ranges::any_of(pool.hosts, [&](const HostView& host) {
+  return std::ranges::none_of(stocks, [&](const Stock& stock) {
+    stock.Costs(catalog, work, costs);
+    return std::ranges::any_of(pools[stock.pool].hosts, [&](const HostView& host) {
       const HostView idle{.lanes = host.lanes, .speed = host.speed, .usable = true};
       return idle.FitsBaseline(now, costs[kBaseline], order.due - now);
     });
   });
 }
 
-void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
+void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools, std::span<const Stock> stocks) {
   wire::Work& work = *order.message.mutable_work();
   const PipelinePtr& known = snapshot_->pipelines().WithLayout(work.layout());
   order.product = known ? known->product() : IdOfProduct(work.request().product());
@@ -77,7 +77,7 @@ void Books::OnOrder(Time now, Order& order, std::span<const PoolView> pools) {
   }
   order.layout = work.layout();
   order.logged = work.study().logged();
-  if (!work.retry() && !Hopeless(now, catalog, order, pools)) {
+  if (!work.retry() && !Hopeless(now, catalog, order, pools, stocks)) {
     demand_.Add(*account->pipeline, work);
     order.page = page_;
   }

@@ -24,7 +24,8 @@ class Books {
 
   // Counts the work as demand, unless it was given too little time for any host of `pools`. May sample it for
   // the decision log.
-  void OnOrder(Time now, Order& order, std::span<const PoolView> pools = {});
+  void OnOrder(Time now, Order& order, std::span<const PoolView> pools = {},
+               std::span<const Stock> stocks = {});
   // Also adds what the matcher knows to the answer.
   void OnAnswer(Time now, Order& order, wire::Reply& reply);
   void OnRefusal(const Order& order, v1::Refusal::Reason reason);
@@ -58,7 +59,8 @@ class Books {
   void Explain(const Order& order, v1::Answer& answer) const;
   // Given too little time for a trial, or for a trip to another region.
   bool Brief(const Order& order) const;
-  bool Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools) const;
+  bool Hopeless(Time now, const Catalog& catalog, const Order& order, std::span<const PoolView> pools,
+                std::span<const Stock> stocks) const;
   Rhythm rhythm() const { return Rhythm::For(snapshot_->deadline()); }
   // For an order that no allowance would have let run.
   void TakeBackDemand(Order& order);

@@ -132,8 +132,8 @@ class LeasedBudget final : public HostsBudget {
 
 template <class Visit>
 void LeasedBudget::ForEachLessee(Visit visit) {
-  for (int pool = 0; pool < std::ssize(roster_.views()); ++pool) {
-    for (int offset = 0; offset < std::ssize(roster_.views()[pool].hosts); ++offset) {
+  for (int pool = 0; pool < roster_.class_count(); ++pool) {
+    for (int offset = 0; offset < roster_.SlotsOf(pool); ++offset) {
       Peer* host = roster_.HostAt({pool, offset});
       const auto lessee = host != nullptr ? lessees_.find(host->link) : lessees_.end();
       if (lessee != lessees_.end()) visit(std::pair(pool, offset), *host, lessee->second);
@@ -328,7 +328,7 @@ void LeasedBudget::Aim(Time now) {
     const Time leased_until = lender_.LeasedUntil(lessee.session);
     lessee.out_at = fitness == Fitness::kOut ? kNever : std::min(lessee.out_at, now);
     if (fitness == Fitness::kOut && now < leased_until) aim_at_ = std::min(aim_at_, leased_until);
-    hosts.push_back({.pool = place.first,
+    hosts.push_back({.pool = roster_.PoolAt(place),
                      .share = lender_.Part(lessee.session),
                      .most = roster_.LeavingAt(place)
                                  ? 0

@@ -12,7 +12,7 @@ constexpr float kAiling = 0.5F;
 
 }  // namespace
 
-void PoolView::Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const {
+void Stock::Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const {
   std::array<Compute, kMaxScorers> item_costs{};
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
     item_costs[scorer] = {work.item_cost_us(scorer) * 1e-3F * pace[scorer]};

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "tariff/economy/inventory.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
 
@@ -24,8 +25,6 @@ struct HostView {
   float lanes = 1;
   // Its speed against the rest of its pool.
   float speed = 1;
-  // The depths that are enabled and that its ranker has.
-  DepthSet depths = 0;
   // Baselines alone take it past its allowance. The slack up to the hard limit is not for steady use.
   bool overdrawn = false;
   // Whether it may be given work.
@@ -40,22 +39,62 @@ struct HostView {
   float BaselineWaitMs(Time now) const { return Millis(std::max(baselines_done_at - now, Duration::zero())); }
 };
 
-// The hosts of one class in the cell.
+// A matcher's hosts of one class that have the same inventory. A pool keeps its index while it has hosts, and
+// so does a host within it. A place that has been given up has no rate.
 struct PoolView {
-  std::string hardware;
-  std::vector<HostView> hosts;
+  PoolKey key{};
+  std::string hardware{};
+  std::vector<HostView> hosts{};
   // How many of them are leaving.
   int leaving = 0;
+  // What its backlog is measured against: the mean deadline of its recent work, weighted by lane time. By
+  // Little's law, each product then keeps its own part of the backlog.
+  Duration deadline{};
+  // The geometric mean of its products' paces for their first stage.
+  float baseline_pace = 1;
+  // Where the price starts: what the hosts last heard from any matcher, or else the plan's.
+  Price published{};
+  Price floor{};
+};
+
+// What one pool has of one product.
+struct Stock {
+  struct Failing {
+    int host = 0;
+    DepthSet depths = 0;
+    Time stated_at;
+  };
+
+  int pool = 0;
+  // The enabled depths that its rankers have.
+  DepthSet depths = 0;
   // By scorer: lane time for each unit of estimated cost, on a host of speed 1.
   std::array<float, kMaxScorers> pace{};
   // By scorer: what a request pays for a call, beyond its items.
   std::array<Compute, kMaxScorers> call{};
-  // Where the price starts: what the hosts last heard from either matcher, or else the plan's.
-  Price published;
-  Price floor;
+  // The hosts that will not try some depths for now, in the order of their places.
+  std::vector<Failing> failing{};
 
+  DepthSet DepthsOn(int host) const {
+    const auto found = std::ranges::lower_bound(failing, host, {}, &Failing::host);
+    return found != failing.end() && found->host == host ? depths & ~found->depths : depths;
+  }
   // Each depth's cost on a host of speed 1.
   void Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const;
+};
+
+// Where one product's requests can go.
+struct ProductView {
+  PipelinePtr pipeline;
+  // The pools that have its baseline, in their order.
+  std::vector<Stock> stocks{};
+
+  const Catalog& catalog() const { return pipeline->catalog(); }
+  // Null if that pool cannot serve it.
+  const Stock* On(int pool) const {
+    const auto found = std::ranges::find(stocks, pool, &Stock::pool);
+    return found != stocks.end() ? &*found : nullptr;
+  }
 };
 
 struct Match {
@@ -83,11 +122,12 @@ class Market {
  public:
   virtual ~Market() = default;
 
-  // A new version. The pools may differ from those before.
-  virtual void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools) = 0;
-  // Nothing if no usable host can finish the baseline in `time_left`. `work` follows the current layout.
-  virtual std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                                      Duration time_left) = 0;
+  // A new version, or hosts have changed pools. The pools and products may differ from those before.
+  virtual void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+                     std::span<const ProductView> products) = 0;
+  // Nothing if no usable host can finish the baseline in `time_left`. `work` follows the product's layout.
+  virtual std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                      const wire::Work& work, Duration time_left) = 0;
   // A match ended in a final answer at `depth`, this long after it was made.
   virtual void OnAnswer(Time /*now*/, const Match& /*match*/, int /*depth*/, Duration /*took*/) {}
   // A match took no lane time, since the ranker rejected its request.
@@ -95,7 +135,7 @@ class Market {
   virtual Price PriceOf(int pool) const = 0;
 };
 
-// Picks the class, host and depth with the most worth minus priced cost, and moves each class's price to
+// Picks the pool, host and depth with the most worth minus priced cost, and moves each pool's price to
 // hold its backlog.
 std::unique_ptr<Market> MakePricedMarket();
 

@@ -1,5 +1,7 @@
 #include "tariff/matcher/matcher.h"
 
+#include <set>
+
 #include "tariff/matcher/host_links.h"
 #include "tariff/matcher/hosts_ahead.h"
 #include "tariff/matcher/leased_budget.h"
@@ -8,7 +10,6 @@
 #include "tariff/membership/attachment.h"
 #include "tariff/membership/groups.h"
 #include "tariff/mesh/matcher_directory.h"
-#include "tariff/mesh/reach.h"
 #include "tariff/mesh/router_role.h"
 #include "tariff/policy/handovers.h"
 #include "tariff/policy/lineage.h"
@@ -116,7 +117,6 @@ class Matcher final : public MatcherRole {
   void Place();
   // How many hosts it would wait for.
   double Placed() const;
-  void DescribeReach(wire::CellLoad& load);
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void Announce(Time now) override;
   wire::Message CountHeads(Time now) override;
@@ -147,6 +147,8 @@ class Matcher final : public MatcherRole {
   std::vector<membership::Group> groups_;
   SnapshotPtr slice_;
   int gateways_ = 0;
+  // The revision of the pools whose inventories each gateway's link has carried.
+  absl::flat_hash_map<LinkId, uint64_t> pools_told_;
   // The last version that hosts had to have at once.
   Version matters_{};
 
@@ -155,7 +157,6 @@ class Matcher final : public MatcherRole {
   bool gathering_ = false;
   std::string stands_by_for_;
   int hosts_told_ = 0;
-  Duration wait_{};
   Duration lag_{};
   // When the most hosts that it has had since it had none were there.
   Time hosts_since_ = kNever;
@@ -236,7 +237,6 @@ void Matcher::OnVersion(Time now) {
       leased() ? roster_.AdoptRegion(now, snapshot(), region_, state.IsDrained(self().region()))
                : roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
   std::ranges::copy(budget_->OnVersion(now), std::back_inserter(gone));
-  trader_.Adopt(now, snapshot(), roster_.views());
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
   budget_->OnVersionOffered(now);
@@ -274,24 +274,19 @@ void Matcher::Announce(Time now) {
        (10 * roster_.usable() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
        now >= hosts_since_ + kGathering);
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
-  // Once crowded, a cell stays so until its queues have halved.
-  const Duration patience = PatienceFor(orders_.queue_deadline());
-  const bool crowded = serving && roster_.Crowded(now, orders_.crowded() ? patience / 2 : patience);
+  const bool queues_moved = orders_.queues().Update(now, serving);
   const bool gathering = budget_->trusted() && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
-  const Duration wait = crowded ? roster_.ShortestWait(now) : Duration{};
   const bool same_hosts = !leased() || (stands_by_for_ == hosts_.stands_by_for() &&
                                         8 * std::abs(roster_.expected() - hosts_told_) <= hosts_told_);
-  if (same_hosts && serving == serving_ && gathering == gathering_ && crowded == orders_.crowded() &&
-      std::chrono::abs(wait - wait_) < patience / 2 && !LagHasMoved(lag_, orders_.lag(), orders_.rhythm())) {
+  if (same_hosts && serving == serving_ && gathering == gathering_ && !queues_moved &&
+      !LagHasMoved(lag_, orders_.lag(), orders_.rhythm())) {
     return;
   }
   gathering_ = gathering;
   stands_by_for_ = hosts_.stands_by_for();
   hosts_told_ = roster_.expected();
-  wait_ = wait;
   lag_ = orders_.lag();
   serving_ = serving;
-  orders_.SetCrowded(crowded);
   for (Peer* peer : peers()) {
     if (peer->Is(wire::Hello::GATEWAY)) SendBeatSoon(now, *peer);
     if (peer->Is(wire::Hello::MATCHER)) SendBeat(now, *peer);
@@ -309,29 +304,23 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   }
   beat.set_reaches_control(ReachesControl(now));
   if (!peer.Is(wire::Hello::GATEWAY)) return;
-  roster_.Describe(trader_.market(), *beat.mutable_cell());
-  if (!leased()) DescribeReach(*beat.mutable_cell());
+  roster_.pools().Describe(trader_.market(), *beat.mutable_cell());
+  if (!leased()) roster_.DescribeReach(*beat.mutable_cell());
   beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
-  beat.mutable_cell()->set_crowded(orders_.crowded());
-  beat.mutable_cell()->set_wait_ms(Millis(wait_));
+  orders_.queues().Describe(*beat.mutable_cell());
+  if (roster_.pools().products().size() > 1) {
+    roster_.pools().AddInventories(std::exchange(pools_told_[peer.link], roster_.pools().revision()),
+                                   *beat.mutable_inventories());
+  }
   beat.mutable_cell()->set_gathering(gathering_);
   beat.mutable_cell()->set_lag_ms(Millis(orders_.lag()));
   beat.mutable_cell()->set_turnout(static_cast<float>(books_.Turnout(now)));
 }
 
-void Matcher::DescribeReach(wire::CellLoad& load) {
-  size_t index = 0;
-  for (int pool = 0; pool < std::ssize(roster_.views()); ++pool) {
-    const auto& hosts = roster_.views()[pool].hosts;
-    for (int offset = 0; offset < std::ssize(hosts); ++offset, ++index) {
-      if (hosts[offset].rate > 0) NoteReach(index, roster_.HostAt({pool, offset}) != nullptr, load);
-    }
-  }
-}
-
 void Matcher::OnPeerDown(Time now, Peer& peer) {
   if (peer.Is(wire::Hello::GATEWAY)) {
     --gateways_;
+    pools_told_.erase(peer.link);
     orders_.OnGatewayGone(now, peer);
   }
   const bool host = peer.Is(wire::Hello::HOST) && (leased() || !peer.hello.unnumbered());
@@ -383,7 +372,7 @@ void Matcher::OnTick(Time now) {
   if (now >= surveyed_at_ + kSurveyPeriod) {
     budget_->Survey(now);
     if (snapshot()) {
-      roster_.Survey();
+      roster_.pools().Survey(now);
       trader_.Survey(roster_.views());
       orders_.Survey(now);
       if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_)) ReportNow(now);
@@ -433,10 +422,11 @@ void Matcher::Collect(MetricSink& sink) const {
   sink.Counter("tariff_matcher_retries_total", "Requests sent to another host.",
                static_cast<double>(orders_.dispatcher().resends()));
   books_.Collect(sink);
-  for (size_t pool = 0; pool < roster_.views().size(); ++pool) {
+  std::set<std::string> classes;
+  for (const PoolView& pool : roster_.views()) {
+    if (pool.key == PoolKey{} || !classes.insert(pool.hardware).second) continue;
     sink.Gauge("tariff_matcher_price", "The cell's price, in worth per lane-millisecond.",
-               trader_.market().PriceOf(static_cast<int>(pool)).amount,
-               {{"class", roster_.views()[pool].hardware}});
+               roster_.pools().PriceOf(trader_.market(), pool.hardware).amount, {{"class", pool.hardware}});
   }
 }
 

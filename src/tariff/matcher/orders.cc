@@ -11,19 +11,22 @@ namespace {
 constexpr size_t kMaxOpen = 200'000;
 // With time for fewer baselines than this, an order goes to the host that would finish one first.
 constexpr float kFewBaselines = 5;
-// As shares of the deadline, the longest queues that the least and the most valuable baselines may join.
-constexpr float kShortestQueue = 0.5F;
-constexpr float kLongestQueue = 0.8F;
-// Hosts turn a few short requests away in a burst that the queue can absorb. More than this share, of the
-// last few hundred orders, is an overflow.
-constexpr float kFewTurnedAway = 0.035F;
-constexpr float kStep = 1.F / 256;
 // A hedge ejects its host, so none is sent until a known queue has taken this many times its forecast.
 constexpr float kQueueOverrun = 1.5F;
 // Hosts state the lane time only of work with a tenant. No share can have this name.
 constexpr const char* kOthers = "-";
 // What a probe that its host refuses is taken to have wasted. Hosts keep their own, exact account.
 constexpr Duration kRefusedProbe = FromMillis(10);
+
+bool HasOtherHost(std::span<const PoolView> pools, const ProductView& product) {
+  int usable = 0;
+  for (const Stock& stock : product.stocks) {
+    for (const HostView& host : pools[stock.pool].hosts) {
+      if (host.usable && ++usable > 1) return true;
+    }
+  }
+  return false;
+}
 
 Probes::Figure BaselineOf(const Order& order) {
   return {Probes::SourceOf(order.message.work()), Probes::kWholeBaseline};
@@ -37,8 +40,13 @@ void Orders::Adopt(const Snapshot& snapshot, std::optional<int> cell) {
   longest_deadline_ = std::max(longest_deadline_, snapshot.deadline());
 }
 
+void Orders::OnPoolsChanged(Time now) {
+  trader_.Adopt(now, mesh_.snapshot(), roster_.views(), roster_.pools().products());
+  queues_.Adopt(mesh_.snapshot()->deadline());
+}
+
 void Orders::Survey(Time now) {
-  usual_hosts_ = std::max(roster_.usable(), std::exchange(surveyed_hosts_, roster_.usable()));
+  queues_.Survey();
   lanes_ = 0;
   for (const PoolView& pool : roster_.views()) {
     for (const HostView& host : pool.hosts) lanes_ += host.usable ? host.rate : 0;
@@ -48,7 +56,7 @@ void Orders::Survey(Time now) {
     if (peer->Is(wire::Hello::MATCHER) && now - peer->heard_at < 3 * kBeatPeriod)
       partners = &peer->beat.tenants();
   }
-  shares_.Survey(now, *mesh_.snapshot(), lanes_, crowded_, *partners);
+  shares_.Survey(now, *mesh_.snapshot(), lanes_, crowded(), *partners);
   absl::erase_if(metering_, [&](LinkId link) { return mesh_.FindPeer(link) == nullptr; });
 }
 
@@ -70,15 +78,23 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   order.may_bounce = work.may_bounce();
   order.earlier_casualties = StatedCasualties(work.casualties());
   order.margin = std::min(Duration(work.margin_us()), longest_deadline_);
+  order.layout = work.layout();
   if (size() > kMaxOpen) order.reason = v1::Refusal::TOO_MANY_REQUESTS;
   if (size() > kMaxOpen || !trusted || !in_policy_ || time_left <= Duration::zero()) {
     dispatcher_.Finish(now, order);
     return nullptr;
   }
+  if (ProductOf(order) == nullptr) {
+    wire::Message reply;
+    reply.mutable_reply()->set_error(UnknownProduct(work.request().product()));
+    const std::unique_ptr<OpenRequest> closed = dispatcher_.Close(order);
+    Forward(now, order, std::move(reply));
+    return nullptr;
+  }
   ids_[{order.gateway, order.gateway_id}] = order.id;
   order.message = std::move(message);
   order.message.mutable_work()->set_id(order.id);
-  books_.OnOrder(now, order, roster_.views());
+  books_.OnOrder(now, order, roster_.views(), ProductOf(order)->stocks);
   return &order;
 }
 
@@ -94,36 +110,33 @@ void Orders::Start(Time now, Order& order) {
     return dispatcher_.Finish(now, order);
   }
   if (!order.may_bounce) ranks_.Add(value);
-  turned_away_ *= 1 - kStep;
-  // The price of a place in the queue rises with its length, so an overload refuses the least worth first.
-  const auto outbid = [&] {
-    const float longest = std::lerp(kShortestQueue, kLongestQueue, ranks_.Of(value));
-    return Millis(roster_.ShortestWait(now)) > longest * Millis(queue_deadline()) &&
-           !queue_.Outlasts(TimeoutOf(order));
-  };
-  if (!crowded_ || !(order.may_bounce || (now < full_until_ && AtLimit() && outbid())))
-    return dispatcher_.Start(now, order);
-  if (!order.may_bounce) full_until_ = now + kWindow;
+  const ProductView& product = *ProductOf(order);
+  queues_.OnOrder(product);
+  const bool refused =
+      order.may_bounce
+          ? queues_.Crowded(product)
+          : queues_.Full(now, product) && queues_.Outbid(now, product, ranks_.Of(value), TimeoutOf(order));
+  if (!refused) return dispatcher_.Start(now, order);
   order.reason = v1::Refusal::OVER_HARD_LIMIT;
   dispatcher_.Finish(now, order);
 }
 
-std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::span<const PoolView> pools) {
+std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::span<const PoolView> pools,
+                                           const ProductView& product) {
   const wire::Work& work = order.message.work();
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   // A short request may pass the others, which only its host can tell. So it may join any queue that they
   // may.
   const float longest_wait_ms =
-      std::max(kShortestQueue * Millis(dispatcher_.deadline()),
-               dispatcher_.IsShort(order) ? kLongestQueue * Millis(queue_deadline()) : 0);
+      std::max(Queues::kShortest * Millis(dispatcher_.deadline()),
+               dispatcher_.IsShort(order) ? Queues::kLongest * Millis(queues_.Deadline(product)) : 0);
   const auto soonest = [&]() -> std::optional<Trader::Trade> {
-    const std::optional<Match> match =
-        MatchSoonest(now, *mesh_.snapshot(), pools, work, time_left, longest_wait_ms);
+    const std::optional<Match> match = MatchSoonest(now, pools, product, work, time_left, longest_wait_ms);
     if (!match) return std::nullopt;
     return Trader::Trade{*match};
   };
   if (work.baseline_only()) {
-    const std::optional<Match> match = packer_.Match(now, *mesh_.snapshot(), pools, work, time_left);
+    const std::optional<Match> match = packer_.Match(now, pools, product, work, time_left);
     return match ? Trader::Trade{*match} : soonest();
   }
   if (time_left < 2 * rhythm().patience) {
@@ -132,29 +145,24 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
     const float lanes = pools[first->match.pool].hosts[first->match.host].lanes;
     if (kFewBaselines * first->match.cost.amount > Millis(time_left) * lanes) return first;
   }
-  const std::optional<Trader::Trade> trade = trader_.Choose(now, pools, work, time_left);
+  const std::optional<Trader::Trade> trade = trader_.Choose(now, pools, product, work, time_left);
   return trade ? trade : soonest();
 }
 
-void Orders::MayProbe(Time now, Order& order, std::optional<Trader::Trade>& trade) {
+void Orders::MayProbe(Time now, Order& order, const ProductView& product,
+                      std::optional<Trader::Trade>& trade) {
   const wire::Work& work = order.message.work();
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   if (trade && !IsTight(roster_.views(), trade->match, time_left)) return;
   if (work.retry() || time_left < rhythm().patience || !probes_.MayRun(now, BaselineOf(order))) return;
   const bool ruled_out = !trade;
   if (ruled_out) {
-    const std::optional<Match> match =
-        MatchProbe(now, mesh_.snapshot()->catalog(), roster_.views(), work, time_left);
+    const std::optional<Match> match = MatchProbe(now, roster_.views(), product, work, time_left);
     if (!match) return;
     trade = Trader::Trade{*match};
   }
   order.probe = true;
   order.long_shot = ruled_out && now > probe_answered_at_ + kWindow;
-}
-
-void Orders::OnOverflow(Time now) {
-  if (Millis(roster_.ShortestWait(now)) > kShortestQueue * Millis(queue_deadline()))
-    full_until_ = now + kWindow;
 }
 
 bool Orders::Stranded(const Order& order) const {
@@ -164,45 +172,51 @@ bool Orders::Stranded(const Order& order) const {
 
 Upstream* Orders::Choose(Time now, OpenRequest& request) {
   auto& order = static_cast<Order&>(request);
-  if (!in_policy_ || order.message.work().layout() != mesh_.snapshot()->catalog().layout()) return nullptr;
-  const bool stays = crowded_ || order.message.work().baseline_only() || now < order.queued_until;
+  const ProductView* product = ProductOf(order);
+  if (!in_policy_ || product == nullptr) return nullptr;
+  const bool stays =
+      queues_.Crowded(*product) || order.message.work().baseline_only() || now < order.queued_until;
   if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) {
-    trade = Trade(now, order, roster_.views());
-    MayProbe(now, order, trade);
+    trade = Trade(now, order, roster_.views(), *product);
+    MayProbe(now, order, *product, trade);
   }
   // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
   // idle.
   for (const bool doubtful : {false, true}) {
     if (trade || order.attempts.empty()) break;
-    trade = Trade(now, order, roster_.Only([&](const Peer& host) {
+    const auto eligible = [&](const Peer& host) {
       return dispatcher_.MayTry(now, order, host) &&
              (doubtful || (host.probed_at == kNever && now >= host.suspect_until));
-    }));
+    };
+    trade = Trade(now, order, roster_.pools().Only(*product, eligible), *product);
   }
-  if (!trade && AtLimit() && !order.Has(Attempt::State::kEnded)) {
+  if (!trade && queues_.AtLimit(*product) && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
-    OnOverflow(now);
+    queues_.OnOverflow(now, *product);
   }
   if (!trade) return nullptr;
   order.trade = *trade;
   if (order.attempts.empty()) order.first_match = trade->match;
-  return &roster_.HostOf(trade->match);
+  return &roster_.pools().HostOf(trade->match);
 }
 
 bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   auto& order = static_cast<Order&>(request);
   auto& host = static_cast<Peer&>(to);
   const Match& match = order.trade.match;
+  const ProductView& product = *ProductOf(order);
   order.matched_at = now;
   // What two rankers have failed is likely to fail again, so it counts only once its host says so.
   const bool doomed = std::ranges::count_if(order.attempts, &Attempt::failed) >= 2;
-  roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, host.sent);
-  order.place.emplace(queue_, match.baseline_cost, TimeoutOf(order), dispatcher_.IsShort(order));
+  roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, *product.pipeline,
+                 host.sent);
+  order.place.emplace(queues_.Of(match.pool), match.baseline_cost, TimeoutOf(order),
+                      dispatcher_.IsShort(order));
   const PoolView& pool = roster_.views()[match.pool];
   // Where calls cost time, a baseline also waits for one to end or fill.
-  const bool calls = std::ranges::max(pool.call) > Compute{};
+  const bool calls = std::ranges::max(product.On(match.pool)->call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
                        (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
   ReturnDeposit(order);
@@ -218,7 +232,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_margin_us((order.margin + host.lateness.get()).count());
   work.set_price(match.price.amount);
   work.set_horizon(match.horizon);
-  work.set_may_bounce(!crowded_ && roster_.usable() > 1 && Dispatcher::MayBounce(order));
+  work.set_may_bounce(!queues_.Crowded(product) && HasOtherHost(roster_.views(), product) &&
+                      Dispatcher::MayBounce(order));
   work.set_casualties(order.casualties());
   work.set_trial(order.probe && order.attempts.empty());
   work.clear_fixed_depth();
@@ -264,7 +279,7 @@ void Orders::OnBeat(Time now, Peer& peer) {
   }
   // A cell's hosts are near, so one that seems far has a slow link.
   dispatcher_.OnHeard(now, peer, peer.beat.received(), peer.round_trip());
-  if (!peer.beat.scorers().empty()) roster_.OnScorers(peer);
+  if (!peer.beat.scorers().empty()) roster_.OnScorers(now, peer);
   roster_.OnLoad(now, peer, peer.beat.received(), peer.beat.host());
 }
 
@@ -299,7 +314,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
-  if (order->place) queue_.OnServed(now, now - order->started);
+  if (order->place) queues_.Of(order->trade.match.pool).OnServed(now, now - order->started);
   order->place.reset();
   if (reply.has_answer()) {
     answered_at_ = now;
@@ -325,11 +340,10 @@ void Orders::Refuse(Time now, Order& order, bool still_trying) {
   if (order.reason == v1::Refusal::OVER_HARD_LIMIT &&
       now > answered_at_ + std::max(kWindow / 2, dispatcher_.deadline()))
     order.reason = v1::Refusal::NO_TIME;
-  const bool had_no_room = !still_trying && !order.attempts.empty() && !order.answered() && AtLimit();
-  if (had_no_room && dispatcher_.IsShort(order) && !order.may_bounce) {
-    turned_away_ += kStep;
-    if (turned_away_ > kFewTurnedAway) OnOverflow(now);
-  }
+  const ProductView* product = ProductOf(order);
+  const bool had_no_room = !still_trying && !order.attempts.empty() && !order.answered() &&
+                           product != nullptr && queues_.AtLimit(*product);
+  if (had_no_room && dispatcher_.IsShort(order) && !order.may_bounce) queues_.OnTurnedAway(now, *product);
   if (!order.replied) books_.OnRefusal(order, order.reason);
   if (!still_trying && !order.answered()) books_.OnUnanswered(now, order, roster_.views());
   wire::Message message;

@@ -9,6 +9,7 @@
 #include "tariff/matcher/books.h"
 #include "tariff/matcher/hosts_budget.h"
 #include "tariff/matcher/order.h"
+#include "tariff/matcher/queues.h"
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
 #include "tariff/matcher/tenant_shares.h"
@@ -22,7 +23,9 @@ class Orders final : private Dispatcher::Hop {
  public:
   // The references outlive it.
   Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, uint64_t seed)
-      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), ranks_(seed) {}
+      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), ranks_(seed) {
+    roster.pools().OnChange([this](Time now) { OnPoolsChanged(now); });
+  }
 
   // It adds its terms to all work, and must be set before any.
   void SetBudget(HostsBudget& budget) { budget_ = &budget; }
@@ -37,11 +40,9 @@ class Orders final : private Dispatcher::Hop {
   // Of any version so far.
   Duration longest_deadline() const { return longest_deadline_; }
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
-  // The policy's, or less while requests that were given less are queued.
-  Duration queue_deadline() const { return queue_.Within(dispatcher_.deadline()); }
-  // A crowded cell hands work straight back if the gateway knows of room elsewhere.
-  void SetCrowded(bool crowded) { crowded_ = crowded; }
-  bool crowded() const override { return crowded_; }
+  // Crowded pools hand work straight back if the gateway knows of room elsewhere.
+  Queues& queues() { return queues_; }
+  bool crowded() const override { return queues_.crowded(); }
   // How long messages lie unread, here and on the way to a host and back.
   Duration lag() const { return input_lag_.get() + dispatcher_.lag(); }
   size_t size() const { return dispatcher_.requests().size(); }
@@ -70,19 +71,19 @@ class Orders final : private Dispatcher::Hop {
   void Warn(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), true); }
   void Finish(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), false); }
 
-  std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools);
+  void OnPoolsChanged(Time now);
+  std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools,
+                                     const ProductView& product);
   // For a first attempt, whose `trade` may be none.
-  void MayProbe(Time now, Order& order, std::optional<Trader::Trade>& trade);
+  void MayProbe(Time now, Order& order, const ProductView& product, std::optional<Trader::Trade>& trade);
   // Whether the host that it was last sent to has stopped serving, as one does whose ranker seems to hang.
   bool Stranded(const Order& order) const;
-  // A cell that has just lost most of its hosts is crowded too, but they may be back in a moment.
-  bool AtLimit() const { return crowded_ && 2 * roster_.usable() > usual_hosts_; }
+  // Null once an edit has changed the product's layout. Its gateway then carries it over.
+  const ProductView* ProductOf(const Order& order) const { return roster_.pools().WithLayout(order.layout); }
   // The policy's deadline, unless the order is short.
   Duration TimeoutOf(const Order& order) const {
     return dispatcher_.IsShort(order) ? order.timeout : dispatcher_.deadline();
   }
-  // A baseline has found no place.
-  void OnOverflow(Time now);
   // Passes a reply on, or tries its order elsewhere.
   void Follow(Time now, Peer& host, wire::Message&& message);
   void ReturnDeposit(Order& order);
@@ -95,7 +96,7 @@ class Orders final : private Dispatcher::Hop {
   Books& books_;
   HostsBudget* budget_ = nullptr;
   // It outlives the orders.
-  QueueDeadline queue_;
+  Queues queues_{roster_.pools()};
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
@@ -110,16 +111,8 @@ class Orders final : private Dispatcher::Hop {
   absl::flat_hash_set<LinkId> metering_;
   bool in_policy_ = false;
   Duration longest_deadline_{};
-  bool crowded_ = false;
-  // A queue that may yet drain refuses nobody. This one has overflowed within the last second.
-  Time full_until_ = kLongAgo;
-  // The share of recent orders that were short, and that the hosts had no room for.
-  float turned_away_ = 0;
   // The share of recent replies in which a host said so.
   float short_of_cores_ = 0;
-  // The most that were usable at the last two surveys.
-  int usual_hosts_ = 0;
-  int surveyed_hosts_ = 0;
   Time answered_at_ = kLongAgo;
   Lag input_lag_;
   AnswerHolding holding_;

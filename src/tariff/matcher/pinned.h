@@ -6,7 +6,7 @@ namespace tariff {
 
 // The host that would finish `depth` soonest. It uses no price and no estimate of worth, so it still works
 // when they are what has gone wrong.
-std::optional<Match> MatchAtDepth(Time now, const Catalog& catalog, std::span<const PoolView> pools,
+std::optional<Match> MatchAtDepth(Time now, std::span<const PoolView> pools, const ProductView& product,
                                   const wire::Work& work, Duration time_left, int depth);
 
 }  // namespace tariff

@@ -51,22 +51,25 @@ Load LoadOf(Time now, const PoolView& pool, Duration horizon) {
 
 }  // namespace
 
-void PriceLoop::Adopt(std::span<const PoolView> pools, int baseline_scorer, bool choices_changed) {
-  baseline_scorer_ = baseline_scorer;
-  std::vector<Pool> kept;
-  for (const PoolView& view : pools) {
-    const auto known = std::ranges::find(pools_, view.hardware, &Pool::hardware);
-    kept.push_back(known != pools_.end() ? *known : Pool{view.hardware, {}});
-    seeded_ = seeded_ && kept.back().price > Price{};
+void PriceLoop::Adopt(std::span<const PoolView> pools, std::span<const int> members,
+                      std::span<const Price> former, bool choices_changed) {
+  pools_.resize(pools.size());
+  std::vector<Pool> kept(pools.size());
+  for (const int index : members) {
+    const bool known = pools_[index].key == pools[index].key && pools_[index].price > Price{};
+    kept[index] =
+        known ? pools_[index] : Pool{pools[index].key, index < std::ssize(former) ? former[index] : Price{}};
+    seeded_ = seeded_ && kept[index].price > Price{};
   }
   pools_ = std::move(kept);
+  members_.assign(members.begin(), members.end());
   if (choices_changed) clearing_.Reset();
 }
 
 void PriceLoop::Seed(std::span<const PoolView> pools, Price hint) {
   if (level_ > Price{}) hint = level_;
   seeded_ = true;
-  for (size_t index = 0; index < pools_.size(); ++index) {
+  for (const int index : members_) {
     Price& price = pools_[index].price;
     if (price <= Price{}) price = pools[index].published > Price{} ? pools[index].published : hint;
     seeded_ = seeded_ && price > Price{};
@@ -99,15 +102,16 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   Load cell;
   float income = 0;
   float baseline_speed = 0;
-  for (size_t index = 0; index < pools_.size(); ++index) {
+  for (const int index : members_) {
     Price& price = pools_[index].price;
-    const Load load = LoadOf(now, pools[index], FromMillis(Millis(deadline) * horizon_));
+    const Load load =
+        LoadOf(now, pools[index], FromMillis(Millis(pools[index].deadline) * pools_[index].horizon));
     pools_[index].open = load.lanes > 0;
     if (elapsed > kIdle && pools[index].published > Price{}) {
       // This matcher has been the standby, and others know the price better.
       price = pools[index].published;
     } else if (pools_[index].open) {
-      // A higher price cannot shorten the backlog of a class that already gets no work, as after a deep cut.
+      // A higher price cannot shorten the backlog of a pool that already gets no work, as after a deep cut.
       const bool shunned = now - pools_[index].matched_at > deadline;
       const float excess = Congestion(load.backlog) - 1;
       if (excess < 0 || !shunned)
@@ -116,19 +120,23 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
     cell.lanes += load.lanes;
     cell.baseline_wait_ms += load.baseline_wait_ms;
     cell.bucket_ms += load.bucket_ms;
-    baseline_speed += load.lanes / pools[index].pace[baseline_scorer_];
+    baseline_speed += load.lanes / pools[index].baseline_pace;
     income += load.lanes * price.amount;
     cell.backlog += load.lanes * price.amount * load.backlog;
   }
   if (income <= 0) return;
   const Price before = std::exchange(level_, {income / cell.lanes});
-  // A class without hosts keeps its place among the others, for when it returns.
+  // A pool without hosts keeps its place among the others, for when it returns.
   for (Pool& pool : pools_) {
     if (!pool.open && before > Price{}) pool.price = pool.price * (level_ / before);
   }
   starved_ = cell.backlog < kStarved * income;
-  const float owed = kOwedBuckets * OwedWeight(deadline) * cell.bucket_ms / cell.lanes / Millis(deadline);
-  horizon_ += (Horizon(clearing_.BaselineShare(now, cell.lanes)) + owed - horizon_) * deadlines;
+  const float horizon = Horizon(clearing_.BaselineShare(now, cell.lanes));
+  for (const int index : members_) {
+    const Duration own = pools[index].deadline;
+    const float owed = kOwedBuckets * OwedWeight(deadline) * cell.bucket_ms / cell.lanes / Millis(own);
+    pools_[index].horizon += (horizon + owed - pools_[index].horizon) * deadlines;
+  }
   // Prices move only as requests come, so a new cell that gets few would be slow to find that it is idle.
   const bool quiet = elapsed > deadline && cell.backlog == 0 && !first && !clearing_.Range();
   float move =
@@ -141,12 +149,12 @@ void PriceLoop::Advance(Time now, std::span<const PoolView> pools, Duration dead
   if (deciding_ <= Price{} || clearing_.Range()) deciding_ = level_;
   if (swamped) move = std::min(move, deciding_ * kWidestSpread / level_);
   level_ = std::clamp(level_ * move, Price{1e-20F}, Price{1e25F});
-  // In a swamped cell no price can even out the backlogs, so drift would wind the classes' prices far apart.
+  // In a swamped cell no price can even out the backlogs, so drift would wind the pools' prices far apart.
   // A lane is then worth the baselines that it serves.
   if (swamped) swamped_at_ = now;
-  for (size_t index = 0; index < pools_.size(); ++index) {
+  for (const int index : members_) {
     Price& price = pools_[index].price;
-    price = swamped ? level_ * (cell.lanes / baseline_speed / pools[index].pace[baseline_scorer_])
+    price = swamped ? level_ * (cell.lanes / baseline_speed / pools[index].baseline_pace)
                     : std::clamp(price * move, level_ / kWidestSpread, level_ * kWidestSpread);
   }
 }

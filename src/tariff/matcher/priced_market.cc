@@ -6,7 +6,7 @@
 #include "tariff/economy/congestion.h"
 #include "tariff/economy/meter.h"
 #include "tariff/matcher/market.h"
-#include "tariff/matcher/price_loop.h"
+#include "tariff/matcher/prices.h"
 #include "tariff/matcher/shared_writes.h"
 #include "tariff/mesh/silence.h"
 
@@ -31,21 +31,19 @@ Compute MostCost(const HostView& host, Duration time_left, float backlog_ms) {
 
 class PricedMarket final : public Market {
  public:
-  void Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools) override {
-    const Catalog& catalog = snapshot->catalog();
-    prices_.Adopt(pools, catalog.depths()[kBaseline].stages.front().scorer,
-                  snapshot_ && (catalog.layout() != snapshot_->catalog().layout() ||
-                                catalog.enabled() != snapshot_->catalog().enabled()));
-    snapshot_ = snapshot;
+  void Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+             std::span<const ProductView> products) override {
+    prices_.Adopt(pools, products);
+    deadline_ = snapshot->deadline();
     writes_.Reset(Rhythm::For(snapshot->deadline()).batch / 4);
   }
 
-  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                              Duration time_left) override;
+  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                              const wire::Work& work, Duration time_left) override;
   void OnRejection(const Match& match) override {
-    if (match.counted) prices_.TakeBack(match.sample);
+    if (match.counted && prices_.Has(match.pool)) prices_.SetOf(match.pool).loop.TakeBack(match.sample);
   }
-  Price PriceOf(int pool) const override { return prices_.price(pool); }
+  Price PriceOf(int pool) const override { return prices_.Of(pool); }
 
  private:
   struct Offer {
@@ -53,72 +51,77 @@ class PricedMarket final : public Market {
     float surplus = kNoSurplus;
   };
 
-  void Seed(std::span<const PoolView> pools, const wire::Work& work);
+  void Seed(std::span<const PoolView> pools, const ProductView& product, const wire::Work& work);
   // A baseline runs first, so on a host with a tight plan it would waste the work that is nearly done there.
   // Such a host counts as busy for longer, by a deadline of the one lane that the baseline takes.
-  Time FreeAt(Time now, const HostView& host) const {
+  static Time FreeAt(Time now, const PoolView& pool, const HostView& host) {
     if (now >= host.tight_until) return host.free_at;
-    return std::max(host.free_at, now) + snapshot_->deadline() / std::max(static_cast<int>(host.lanes), 1);
+    return std::max(host.free_at, now) + pool.deadline / std::max(static_cast<int>(host.lanes), 1);
   }
-  // The hosts worth asking: the least busy, and the least busy of those that are neither slow nor lack a
-  // model. If the first lacks one, also the least busy for each other set of models.
+  // The hosts worth asking: the least busy, and the least busy of those that are neither slow nor have a
+  // failing model. If the first has one, also the least busy for each other set of models.
   using Hosts = absl::InlinedVector<int, 4>;
-  Hosts Candidates(Time now, const PoolView& pool, Duration time_left) const;
-  void AddOtherModels(Time now, const PoolView& pool, Duration time_left, Hosts& hosts) const;
+  Hosts Candidates(Time now, const PoolView& pool, const Stock& stock, Duration time_left) const;
+  void AddOtherModels(Time now, const PoolView& pool, const Stock& stock, Duration time_left,
+                      Hosts& hosts) const;
   // Replaces `best` if the host has a better depth to offer, counting `saving` in its favour.
-  void Ask(Time now, const PoolView& pool, int index, int offset, Duration time_left, Compute saving,
+  void Ask(Time now, const PoolView& pool, const Stock& stock, int offset, Duration time_left, Compute saving,
            Offer& best);
 
   Worth MostWorth(DepthSet depths) const;
   // Tells the prices what the request would buy, on any class, as they all move together.
-  uint32_t Sample(Time now, std::span<const PoolView> pools, const Match& match, const wire::Work& work,
-                  Duration time_left);
+  uint32_t Sample(Time now, std::span<const PoolView> pools, const ProductView& product, const Match& match,
+                  const wire::Work& work, Duration time_left);
 
-  SnapshotPtr snapshot_;
-  Time sample_at_ = kLongAgo;
-  PriceLoop prices_;
+  // The fleet's.
+  Duration deadline_{};
+  Prices prices_;
   SharedWrites writes_;
   // Of the request in hand; the costs are on the pool in hand.
+  PriceLoop* loop_ = nullptr;
+  int depth_count_ = 0;
   std::array<Worth, kMaxDepths> worth_{};
   std::array<Compute, kMaxDepths> costs_{};
   std::array<float, kMaxDepths> surplus_{};
 };
 
 // Without a plan, the first request with any worth sets the scale.
-void PricedMarket::Seed(std::span<const PoolView> pools, const wire::Work& work) {
-  pools.front().Costs(snapshot_->catalog(), work, costs_);
+void PricedMarket::Seed(std::span<const PoolView> pools, const ProductView& product, const wire::Work& work) {
+  product.stocks.front().Costs(product.catalog(), work, costs_);
   Price hint;
   for (int depth = 1; depth < work.gain_size(); ++depth) hint = std::max(hint, worth_[depth] / costs_[depth]);
-  prices_.Seed(pools, hint);
+  loop_->Seed(pools, hint);
 }
 
-PricedMarket::Hosts PricedMarket::Candidates(Time now, const PoolView& pool, Duration time_left) const {
+PricedMarket::Hosts PricedMarket::Candidates(Time now, const PoolView& pool, const Stock& stock,
+                                             Duration time_left) const {
   std::array<int, 2> found{-1, -1};
   std::array<Time, 2> free_at{kNever, kNever};
-  const DepthSet enabled = snapshot_->catalog().enabled();
   const auto sooner = [&](const HostView& host) { return host.free_at < free_at[1]; };
   const auto end = pool.hosts.end();
   // Few hosts are sooner than all before them, and the library's search passes the rest four at a time.
   for (auto next = pool.hosts.begin(); (next = std::find_if(next, end, sooner)) != end; ++next) {
     const HostView& host = *next;
     const auto index = static_cast<int>(next - pool.hosts.begin());
-    const Time at = FreeAt(now, host);
+    const Time at = FreeAt(now, pool, host);
     if (at >= free_at[1] || !host.FitsBaseline(now, costs_[kBaseline], time_left)) continue;
     if (at < free_at[0]) std::tie(found[0], free_at[0]) = std::pair(index, at);
-    if (host.depths == enabled && host.speed >= kHealthySpeed) {
+    if (stock.DepthsOn(index) == stock.depths && host.speed >= kHealthySpeed) {
       std::tie(found[1], free_at[1]) = std::pair(index, at);
     }
   }
   if (found[0] < 0) return {};
   Hosts hosts{found[0]};
   if (found[1] >= 0 && found[1] != found[0]) hosts.push_back(found[1]);
-  if (pool.hosts[found[0]].depths != enabled || found[1] < 0) AddOtherModels(now, pool, time_left, hosts);
+  if (stock.DepthsOn(found[0]) != stock.depths || found[1] < 0)
+    AddOtherModels(now, pool, stock, time_left, hosts);
   return hosts;
 }
 
-void PricedMarket::AddOtherModels(Time now, const PoolView& pool, Duration time_left, Hosts& hosts) const {
+void PricedMarket::AddOtherModels(Time now, const PoolView& pool, const Stock& stock, Duration time_left,
+                                  Hosts& hosts) const {
   const auto kind = [&](int index) {
-    return std::pair(pool.hosts[index].depths, pool.hosts[index].speed >= kHealthySpeed);
+    return std::pair(stock.DepthsOn(index), pool.hosts[index].speed >= kHealthySpeed);
   };
   for (int index = 0; index < std::ssize(pool.hosts); ++index) {
     const HostView& host = pool.hosts[index];
@@ -126,26 +129,26 @@ void PricedMarket::AddOtherModels(Time now, const PoolView& pool, Duration time_
     auto* const like = std::ranges::find(hosts, kind(index), kind);
     if (like == hosts.end()) {
       hosts.push_back(index);
-    } else if (FreeAt(now, host) < FreeAt(now, pool.hosts[*like])) {
+    } else if (FreeAt(now, pool, host) < FreeAt(now, pool, pool.hosts[*like])) {
       *like = index;
     }
   }
 }
 
-void PricedMarket::Ask(Time now, const PoolView& pool, int index, int offset, Duration time_left,
+void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int offset, Duration time_left,
                        Compute saving, Offer& best) {
   const HostView& host = pool.hosts[offset];
-  const float horizon_ms = Millis(snapshot_->deadline()) * prices_.horizon();
+  const float horizon_ms = Millis(pool.deadline) * loop_->horizon(stock.pool);
   const float backlog_ms = host.BacklogMs(now);
   // Costs stay those of a host of speed 1: a slow host does less for the same price.
   const float rate = host.rate * host.speed;
   const Compute most = std::max(MostCost(host, time_left, backlog_ms), costs_[kBaseline]);
-  const Price price = prices_.price(index);
+  const Price price = loop_->price(stock.pool);
   const Price floor = pool.floor / host.speed;
-  const float backlog = Millis(std::max(FreeAt(now, host), now) - now) / horizon_ms;
+  const float backlog = Millis(std::max(FreeAt(now, pool, host), now) - now) / horizon_ms;
   const float to_midpoint = 0.5F / (rate * horizon_ms);
 
-  const int count = snapshot_->catalog().depth_count();
+  const int count = depth_count_;
   // Bare numbers and no branches, so that the compiler does several depths at once.
   for (int depth = 0; depth < count; ++depth) {
     const float cost = costs_[depth].amount;
@@ -153,7 +156,7 @@ void PricedMarket::Ask(Time now, const PoolView& pool, int index, int offset, Du
     const float surplus = worth_[depth].amount - (floor.amount < asked ? asked : floor.amount) * cost;
     surplus_[depth] = cost <= most.amount ? surplus : kNoSurplus;
   }
-  DepthSet lacking = ~host.depths << (kMaxDepths - count) >> (kMaxDepths - count);
+  DepthSet lacking = ~stock.DepthsOn(offset) << (kMaxDepths - count) >> (kMaxDepths - count);
   for (; lacking != 0; lacking &= lacking - 1) surplus_[std::countr_zero(lacking)] = kNoSurplus;
   float highest = kNoSurplus;
 #pragma omp simd reduction(max : highest)
@@ -163,13 +166,13 @@ void PricedMarket::Ask(Time now, const PoolView& pool, int index, int offset, Du
   if (std::isnan(counted) || counted <= best.surplus) return;
   const auto chosen = static_cast<int>(std::ranges::find(surplus_, highest) - surplus_.begin());
   best.surplus = counted;
-  best.match = {.pool = index,
+  best.match = {.pool = stock.pool,
                 .host = offset,
                 .depth = chosen,
                 .cost = costs_[chosen] / host.speed,
                 .baseline_cost = costs_[kBaseline] / host.speed,
                 .price = price * host.speed,
-                .horizon = prices_.horizon()};
+                .horizon = horizon_ms / Millis(deadline_)};
 }
 
 Worth PricedMarket::MostWorth(DepthSet depths) const {
@@ -180,32 +183,34 @@ Worth PricedMarket::MostWorth(DepthSet depths) const {
 
 // The winning host alone would hide the steps that only another class has, or is good at. The prices would
 // then see only the demand that already pays them, and rise for ever.
-uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const Match& match,
-                              const wire::Work& work, Duration time_left) {
-  if (!prices_.seeded()) return 0;
-  const Catalog& catalog = snapshot_->catalog();
-  const auto fitting = [&](const HostView& host) {
-    const Compute most = MostCost(host, time_left, kBacklogTarget * Millis(snapshot_->deadline()));
+uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const ProductView& product,
+                              const Match& match, const wire::Work& work, Duration time_left) {
+  if (!loop_->seeded()) return 0;
+  const Catalog& catalog = product.catalog();
+  const auto fitting = [&](const Stock& stock, int host) {
+    const PoolView& pool = pools[stock.pool];
+    const Compute most = MostCost(pool.hosts[host], time_left, kBacklogTarget * Millis(pool.deadline));
     DepthSet depths = 0;
     for (int depth = 0; depth < catalog.depth_count(); ++depth) {
       if (costs_[depth] <= most) depths |= DepthSet{1} << depth;
     }
-    return depths & host.depths;
+    return depths & stock.DepthsOn(host);
   };
-  const HostView& winner = pools[match.pool].hosts[match.host];
-  pools[match.pool].Costs(catalog, work, costs_);
+  const Stock& winner = *product.On(match.pool);
+  winner.Costs(catalog, work, costs_);
   // In lane time of the winner's class. Other classes' counts by its price.
   std::array<Compute, kMaxDepths> costs = costs_;
-  const DepthSet own = fitting(winner) | DepthSet{1} << kBaseline;
+  const DepthSet own = fitting(winner, match.host) | DepthSet{1} << kBaseline;
   DepthSet elsewhere = 0;
-  for (int pool = 0; pool < std::ssize(pools); ++pool) {
-    if (pool == match.pool && winner.depths == catalog.enabled()) continue;
-    pools[pool].Costs(catalog, work, costs_);
+  for (const Stock& stock : product.stocks) {
+    const int pool = stock.pool;
+    if (pool == match.pool && stock.DepthsOn(match.host) == stock.depths) continue;
+    stock.Costs(catalog, work, costs_);
     DepthSet depths = 0;
-    for (const int host : Candidates(now, pools[pool], time_left)) depths |= fitting(pools[pool].hosts[host]);
+    for (const int host : Candidates(now, pools[pool], stock, time_left)) depths |= fitting(stock, host);
     for (; depths != 0; depths &= depths - 1) {
       const int depth = std::countr_zero(depths);
-      const Compute cost = costs_[depth] * (prices_.price(pool) / prices_.price(match.pool));
+      const Compute cost = costs_[depth] * (loop_->price(pool) / loop_->price(match.pool));
       const float margin = Has(elsewhere, depth) ? 1 : kFarCheaper;
       if (Has(own | elsewhere, depth) && cost * margin >= costs[depth]) continue;
       costs[depth] = cost;
@@ -219,43 +224,48 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const M
   }
   const Compute least = costs[cheapest];
   for (Compute& cost : costs) cost -= least;
-  return prices_.OnSample(match.pool, least, ConcaveHull(worth_, costs, own | elsewhere, worth_[cheapest]));
+  return loop_->OnSample(match.pool, least, ConcaveHull(worth_, costs, own | elsewhere, worth_[cheapest]));
 }
 
-std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
+std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools,
+                                          const ProductView& product, const wire::Work& work,
                                           Duration time_left) {
-  const Catalog& catalog = snapshot_->catalog();
+  if (product.stocks.empty()) return std::nullopt;
+  Prices::Set& set = prices_.SetOf(product.stocks.front().pool);
+  const Catalog& catalog = product.catalog();
+  loop_ = &set.loop;
+  depth_count_ = catalog.depth_count();
   for (int depth = 1; depth < catalog.depth_count(); ++depth) {
     worth_[depth] = {work.value() * work.gain(depth)};
   }
-  if (!prices_.seeded()) Seed(pools, work);
+  if (!loop_->seeded()) Seed(pools, product, work);
   // Work has a horizon once it has been sent to a host. It is then no more demand, and is shown only the
   // hosts that it may still try.
   const bool again = work.horizon() > 0;
-  if (!again) prices_.Advance(now, pools, snapshot_->deadline());
+  if (!again) loop_->Advance(now, pools, deadline_);
 
   Offer best;
-  for (int pool = 0; pool < static_cast<int>(pools.size()); ++pool) {
-    pools[pool].Costs(catalog, work, costs_);
-    for (const int host : Candidates(now, pools[pool], time_left))
-      Ask(now, pools[pool], pool, host, time_left, {}, best);
+  for (const Stock& stock : product.stocks) {
+    const int pool = stock.pool;
+    stock.Costs(catalog, work, costs_);
+    for (const int host : Candidates(now, pools[pool], stock, time_left))
+      Ask(now, pools[pool], stock, host, time_left, {}, best);
     if (const std::optional<int> host = writes_.LeastBusy(now, pool, pools[pool]);
         host && pools[pool].hosts[*host].FitsBaseline(now, costs_[kBaseline], time_left)) {
-      Ask(now, pools[pool], pool, *host, time_left, writes_.saving(), best);
+      Ask(now, pools[pool], stock, *host, time_left, writes_.saving(), best);
     }
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
   if (work.request().explain()) {
-    const HostView& host = pools[best.match.pool].hosts[best.match.host];
-    best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(host.depths);
+    const DepthSet held = product.On(best.match.pool)->DepthsOn(best.match.host);
+    best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(held);
   }
   writes_.Add(now, best.match);
-  prices_.OnMatch(now, best.match.pool);
+  loop_->OnMatch(now, best.match.pool);
   best.match.counted = !again;
-  if (now >= sample_at_ && !again) {
-    sample_at_ =
-        std::max(sample_at_, now - snapshot_->deadline()) + snapshot_->deadline() / kSamplesADeadline;
-    best.match.sample = Sample(now, pools, best.match, work, time_left);
+  if (now >= set.sample_at && !again) {
+    set.sample_at = std::max(set.sample_at, now - deadline_) + deadline_ / kSamplesADeadline;
+    best.match.sample = Sample(now, pools, product, best.match, work, time_left);
   }
   return best.match;
 }

@@ -17,13 +17,14 @@ bool IsTight(std::span<const PoolView> pools, const Match& match, Duration time_
   return match.baseline_cost.amount > kTight * Millis(time_left) * pools[match.pool].hosts[match.host].lanes;
 }
 
-std::optional<Match> MatchProbe(Time now, const Catalog& catalog, std::span<const PoolView> pools,
+std::optional<Match> MatchProbe(Time now, std::span<const PoolView> pools, const ProductView& product,
                                 const wire::Work& work, Duration time_left) {
   std::optional<Match> best;
   std::pair<float, Compute> best_by;
   std::array<Compute, kMaxDepths> costs{};
-  for (int pool = 0; pool < std::ssize(pools); ++pool) {
-    pools[pool].Costs(catalog, work, costs);
+  for (const Stock& stock : product.stocks) {
+    const int pool = stock.pool;
+    stock.Costs(product.catalog(), work, costs);
     for (int index = 0; index < std::ssize(pools[pool].hosts); ++index) {
       const HostView& host = pools[pool].hosts[index];
       const Compute cost = costs[kBaseline] / host.speed;

@@ -13,7 +13,7 @@ namespace tariff {
 // Whether the match leaves so little time that its host, which has more to allow for, may refuse it.
 bool IsTight(std::span<const PoolView> pools, const Match& match, Duration time_left);
 // The baseline on the least busy host that only its run time rules out.
-std::optional<Match> MatchProbe(Time now, const Catalog& catalog, std::span<const PoolView> pools,
+std::optional<Match> MatchProbe(Time now, std::span<const PoolView> pools, const ProductView& product,
                                 const wire::Work& work, Duration time_left);
 
 }  // namespace tariff

@@ -1,18 +1,16 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
-#include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/busy_lanes.h"
 #include "tariff/matcher/lending.h"
-#include "tariff/matcher/market.h"
+#include "tariff/matcher/pools.h"
 #include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
 #include "tariff/matcher/unread_work.h"
@@ -51,12 +49,17 @@ class Roster {
   // In lanes, by the host budget.
   double MostAt(Place place) const { return At(place).most; }
   // Under a cap, a drained host that has a share goes on working until it is seen off.
-  bool LeavingAt(Place place) const { return views_[place.first].hosts[place.second].leaving; }
+  bool LeavingAt(Place place) const { return market_.View(At(place).id).leaving; }
   void SeeOff(Time now, Place place);
   // Rises whenever a host comes or goes, or either of those may have changed.
   uint64_t revision() const { return revision_; }
   // The lanes that this matcher's baselines have lately taken.
   double Baselines(Time now) const { return baselines_.At(now); }
+  // A place's first part is below the one, and its second below the other.
+  int class_count() const { return static_cast<int>(pools_.size()); }
+  int SlotsOf(int index) const { return static_cast<int>(pools_[index].hosts.size()); }
+  // Its index in `views`, or -1 if it has never had a link.
+  int PoolAt(Place place) const { return market_.PoolOf(At(place).id); }
   int size() const { return static_cast<int>(places_.size()); }
 
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
@@ -66,8 +69,8 @@ class Roster {
 
   // False if the policy has no such host here, or another process already holds its name.
   bool Join(Time now, Peer& peer);
-  // Its ranker has changed them. They count from its next load.
-  void OnScorers(const Peer& peer);
+  // Its ranker has changed them. It joins another pool.
+  void OnScorers(Time now, Peer& peer);
   void Leave(Time now, const Peer& peer);
   void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
   void OnReply(Time now, const Peer& peer, const wire::Reply& reply);
@@ -76,11 +79,10 @@ class Roster {
   // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
 
-  Peer& HostOf(const Match& match) { return *pools_[match.pool].hosts[match.host].peer; }
   // Null if it has no link.
   Peer* HostAt(Lending::Place place) { return At(place).peer; }
   // Counts work against a host from the moment that it is picked.
-  void Charge(Time now, const Match& match, uint64_t ticket);
+  void Charge(Time now, const Match& match, const Pipeline& pipeline, uint64_t ticket);
   // For work that is cancelled before it has taken much, of which its host says nothing.
   void Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost);
   // The lease that the host gets when it asks for this long, or zero.
@@ -91,26 +93,21 @@ class Roster {
   std::vector<Peer*> Reshare(Time now);
   // Adds the terms of its leases to a host's beat.
   void StateTerms(Time now, const Peer& peer, wire::Beat& beat) const;
-  std::span<const PoolView> views() const { return views_; }
-  // A copy of them, in which other hosts are not usable.
-  std::vector<PoolView> Only(absl::FunctionRef<bool(const Peer&)> eligible) const;
-
-  // Works out each pool's pace and starting price from its hosts'. A few times a second is enough.
-  void Survey();
+  // The same hosts, as the market sees them.
+  Pools& pools() { return market_; }
+  const Pools& pools() const { return market_; }
+  std::span<const PoolView> views() const { return market_.views(); }
+  // Adds which of the hosts that have a share are linked.
+  void DescribeReach(wire::CellLoad& load) const;
 
   int usable() const { return usable_; }
   // Hosts that the policy lets work.
   int expected() const { return expected_; }
   // Whether some host lacks nothing but an allowance.
   bool AwaitsAllowance() const;
-  // Whether a baseline would wait this long on every host.
-  bool Crowded(Time now, Duration wait) const;
   // Whether most of the hosts that work have timed out of late and come back, as on machines that stall,
   // and that keeps them well below their limit.
   bool Stalls(Time now) const;
-  // Of a baseline, on any usable host. At most a second.
-  Duration ShortestWait(Time now) const;
-  void Describe(const Market& market, wire::CellLoad& load) const;
   // The version that the host says it keeps to, if it is the cell's.
   Version Acknowledged(Time now, const std::string& hardware, uint32_t number) const;
   // Adds the pools to a report, with only who is there and what is settled.
@@ -124,6 +121,7 @@ class Roster {
   static constexpr Duration kBehind = std::chrono::seconds(1);
 
   struct Member {
+    Pools::HostId id{};
     Peer* peer = nullptr;
     bool own = true;
     double share = 0;
@@ -135,30 +133,26 @@ class Roster {
     Version undrained{};
     // It has a share, and is not drained or is still leaving.
     bool permitted = false;
-    DepthSet depths = 0;  // when nothing fails
     Version version{};
     Time up_to_date_at;
     Attendance attendance;
     Slowness slowness;
     RankerRecord ranker;
     std::optional<uint64_t> spent_us;
-    Price cell_price;
-    absl::InlinedVector<float, 4> pace;
-    std::array<float, kMaxScorers> call_ms{};
     Time reported_out_at = kLongAgo;
     UnreadWork unread;
   };
   struct Pool {
+    std::string name;
     int hardware = 0;
     std::vector<Member> hosts;
-    uint64_t spent_us = 0;
-    // Spend and length of the last few reports' periods: one alone is shorter than the budget's window.
-    std::deque<std::pair<uint64_t, Duration>> periods;
+    RecentSpend spend;
   };
 
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
-  void AdoptPool(Time now, int index, Pool* old, PoolView* old_view, bool heard);
+  HostView& View(Place place) { return market_.View(At(place).id); }
+  void AdoptPool(Time now, int index, Pool* old, bool heard);
   // Applies the version to a host that is there.
   void Settle(Time now, Place place);
   bool Unable(Time now, const Member& member) const;
@@ -173,9 +167,9 @@ class Roster {
   // Whether its share is better spent by another host, since its ranker fails.
   bool Benched(Time now, const Member& member) const;
   void Refresh(Time now, Place place);
-  void Survey(Pool& pool, PoolView& view) const;
   void Describe(Time now, Duration period, int index, wire::CellReport::Pool& report);
-  int baseline_scorer() const { return snapshot_->catalog().depths()[kBaseline].stages.front().scorer; }
+  // Takes off the market those of the `former` pools' hosts that are no longer here.
+  void Forget(Time now, const std::vector<Pool>& former);
 
   bool owner_;
   Lending lending_;
@@ -190,7 +184,7 @@ class Roster {
   // When a report last named all hosts, unless they have changed since.
   Time rolled_at_ = kLongAgo;
   std::vector<Pool> pools_;
-  std::vector<PoolView> views_;
+  Pools market_;
   absl::flat_hash_map<LinkId, Place> places_;
   int usable_ = 0;
   int expected_ = 0;

@@ -15,35 +15,28 @@ constexpr size_t kMostLost = 256;
 
 std::vector<LinkId> Roster::AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
                                         bool drained) {
-  const bool same_layout = snapshot_ && snapshot_->catalog().layout() == snapshot->catalog().layout();
   snapshot_ = snapshot;
   cell_.reset();
   region_ = region;
   all_drained_ = drained;
   std::vector<Pool> old_pools = std::exchange(pools_, {});
-  std::vector<PoolView> old_views = std::exchange(views_, {});
+  market_.Adopt(now, snapshot, region);
   const auto old_places = std::exchange(places_, {});
   usable_ = expected_ = 0;
   ++revision_;
   for (int index = 0; region && index < snapshot->policy().classes_size(); ++index) {
     const std::string& hardware = snapshot->policy().classes(index).name();
-    const auto old = std::ranges::find(old_views, hardware, &PoolView::hardware);
+    const auto old = std::ranges::find(old_pools, hardware, &Pool::name);
     Pool& pool = pools_.emplace_back();
-    PoolView& view = views_.emplace_back();
-    if (old != old_views.end()) {
-      std::swap(pool, old_pools[old - old_views.begin()]);
-      std::swap(view, *old);
-    }
+    if (old != old_pools.end()) std::swap(pool, *old);
+    pool.name = hardware;
     pool.hardware = index;
-    view.hardware = hardware;
-    view.floor = snapshot->Floor(snapshot->policy().regions(*region).name(), hardware);
     for (int offset = 0; offset < std::ssize(pool.hosts); ++offset) {
-      pool.hosts[offset].permitted = view.hosts[offset].usable = false;
-      if (!same_layout) pool.hosts[offset].pace.clear();
+      pool.hosts[offset].permitted = View({index, offset}).usable = false;
       if (pool.hosts[offset].peer != nullptr) Settle(now, {index, offset});
     }
   }
-  Survey();
+  Forget(now, old_pools);
   std::vector<LinkId> gone;
   for (const auto& [link, place] : old_places) {
     if (!places_.contains(link)) gone.push_back(link);
@@ -57,19 +50,23 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
     if (std::exchange(At(known->second).own, own) != own) rolled_at_ = kLongAgo;
     return;
   }
-  const auto view = std::ranges::find(views_, peer.hello.hardware(), &PoolView::hardware);
-  if (view == views_.end()) return;
-  const auto index = static_cast<int>(view - views_.begin());
+  const auto pool = std::ranges::find(pools_, peer.hello.hardware(), &Pool::name);
+  if (pool == pools_.end()) return;
+  const auto index = static_cast<int>(pool - pools_.begin());
   std::vector<Member>& members = pools_[index].hosts;
   const auto offset = static_cast<int>(std::ranges::find(members, nullptr, &Member::peer) - members.begin());
+  // The host that had the slot goes only now, so that its pool keeps its price through a restart.
+  const Pools::HostId id = market_.Add();
+  market_.Link(now, id, peer);
+  if (offset < std::ssize(members)) market_.Remove(now, members[offset].id);
   members.resize(std::max<size_t>(members.size(), offset + 1));
-  view->hosts.resize(members.size());
   Member& member = members[offset] = {};
+  member.id = id;
   member.peer = &peer;
   member.own = own;
   member.up_to_date_at = now;
   member.attendance.Excuse(now);
-  view->hosts[offset] = {.free_at = now, .baselines_done_at = now};
+  market_.View(id) = {.free_at = now, .baselines_done_at = now};
   ++revision_;
   rolled_at_ = kLongAgo;
   Settle(now, {index, offset});
@@ -85,8 +82,6 @@ void Roster::Settle(Time now, Place place) {
   if (!member.drained) member.undrained = snapshot_->version();
   // Gateways leave a drained region at once.
   SetLeaving(place, member.drained && worked && capped_ && member.own && member.share > 0 && !all_drained_);
-  views_[place.first].hosts[place.second].depths = member.depths =
-      snapshot_->catalog().Servable({hello.scorers().begin(), hello.scorers().end()});
   TakeShare(place);
   Refresh(now, place);
 }

@@ -5,13 +5,14 @@
 
 namespace tariff {
 
-std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+std::optional<Match> MatchSoonest(Time now, std::span<const PoolView> pools, const ProductView& product,
                                   const wire::Work& work, Duration time_left, float longest_wait_ms) {
   std::optional<Match> best;
   float best_ms = 0;
   std::array<Compute, kMaxDepths> costs{};
-  for (int pool = 0; pool < std::ssize(pools); ++pool) {
-    pools[pool].Costs(snapshot.catalog(), work, costs);
+  for (const Stock& stock : product.stocks) {
+    const int pool = stock.pool;
+    stock.Costs(product.catalog(), work, costs);
     for (int index = 0; index < std::ssize(pools[pool].hosts); ++index) {
       const HostView& host = pools[pool].hosts[index];
       const Compute cost = costs[kBaseline] / host.speed;
@@ -27,33 +28,33 @@ std::optional<Match> MatchSoonest(Time now, const Snapshot& snapshot, std::span<
   return best;
 }
 
-std::optional<Match> MatchLeaving(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+std::optional<Match> MatchLeaving(Time now, std::span<const PoolView> pools, const ProductView& product,
                                   const wire::Work& work, Duration time_left) {
-  const float short_ms = Millis(std::min(Rhythm::For(snapshot.deadline()).patience / 2, time_left / 4));
-  for (const PoolView& pool : pools) {
-    for (const HostView& host : pool.hosts) {
+  const float short_ms =
+      Millis(std::min(Rhythm::For(product.pipeline->deadline()).patience / 2, time_left / 4));
+  for (const Stock& stock : product.stocks) {
+    for (const HostView& host : pools[stock.pool].hosts) {
       if (host.usable && !host.leaving && !host.overdrawn && host.BaselineWaitMs(now) < short_ms &&
-          host.BacklogMs(now) < Millis(snapshot.deadline()) / 2) {
+          host.BacklogMs(now) < Millis(product.pipeline->deadline()) / 2) {
         return std::nullopt;
       }
     }
   }
-  return MatchSoonest(now, snapshot, pools, work, time_left, Millis(snapshot.deadline()) / 2);
+  return MatchSoonest(now, pools, product, work, time_left, Millis(product.pipeline->deadline()) / 2);
 }
 
-std::optional<Match> Packer::Match(Time now, const Snapshot& snapshot, std::span<const PoolView> pools,
+std::optional<Match> Packer::Match(Time now, std::span<const PoolView> pools, const ProductView& product,
                                    const wire::Work& work, Duration time_left) {
-  if (pool_ < std::ssize(pools) && host_ < std::ssize(pools[pool_].hosts)) {
+  if (const Stock* stock = product.On(pool_); stock != nullptr && host_ < std::ssize(pools[pool_].hosts)) {
     std::array<Compute, kMaxDepths> costs{};
-    pools[pool_].Costs(snapshot.catalog(), work, costs);
+    stock->Costs(product.catalog(), work, costs);
     const HostView& host = pools[pool_].hosts[host_];
     const Compute cost = costs[kBaseline] / host.speed;
-    const Duration most = std::min(Rhythm::For(snapshot.deadline()).patience, time_left / 4);
+    const Duration most = std::min(Rhythm::For(product.pipeline->deadline()).patience, time_left / 4);
     if (host.FitsBaseline(now, costs[kBaseline], most))
       return tariff::Match{pool_, host_, kBaseline, cost, cost, Price{}, true};
   }
-  const std::optional<tariff::Match> next =
-      MatchAtDepth(now, snapshot.catalog(), pools, work, time_left, kBaseline);
+  const std::optional<tariff::Match> next = MatchAtDepth(now, pools, product, work, time_left, kBaseline);
   if (next) std::tie(pool_, host_) = std::pair(next->pool, next->host);
   return next;
 }

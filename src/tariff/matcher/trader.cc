@@ -5,14 +5,15 @@
 
 namespace tariff {
 
-void Trader::Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools) {
-  snapshot_ = snapshot;
-  market_->Adopt(now, snapshot, pools);
+void Trader::Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+                   std::span<const ProductView> products) {
+  any_shadow_ = std::ranges::any_of(snapshot->pipelines().all(), &Pipeline::shadow);
+  market_->Adopt(now, snapshot, pools, products);
   Survey(pools);
 }
 
 void Trader::Survey(std::span<const PoolView> pools) {
-  if (!snapshot_->policy().shadow()) return shadow_.clear();
+  if (!any_shadow_) return shadow_.clear();
   const std::vector<PoolView> old = std::exchange(shadow_, {pools.begin(), pools.end()});
   for (size_t pool = 0; pool < std::min(old.size(), shadow_.size()); ++pool) {
     for (size_t host = 0; host < std::min(old[pool].hosts.size(), shadow_[pool].hosts.size()); ++host) {
@@ -21,24 +22,24 @@ void Trader::Survey(std::span<const PoolView> pools) {
   }
 }
 
-std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
+std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> pools,
+                                            const ProductView& product, const wire::Work& work,
                                             Duration time_left) {
   if (std::ranges::any_of(pools, [](const PoolView& pool) { return pool.leaving > 0; })) {
-    if (const std::optional<Match> match = MatchLeaving(now, *snapshot_, pools, work, time_left))
+    if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left))
       return Trade{*match, std::nullopt};
   }
-  const std::optional<int> pinned = snapshot_->pinned_depth();
-  const std::optional<Match> match =
-      pinned ? MatchAtDepth(now, snapshot_->catalog(), pools, work, time_left, *pinned)
-             : market_->Choose(now, pools, work, time_left);
+  const std::optional<int> pinned = product.pipeline->pinned_depth();
+  const std::optional<Match> match = pinned ? MatchAtDepth(now, pools, product, work, time_left, *pinned)
+                                            : market_->Choose(now, pools, product, work, time_left);
   if (!match) return std::nullopt;
   Trade trade{*match, std::nullopt};
-  if (!pinned || shadow_.empty()) return trade;
-  if (const std::optional<Match> would = market_->Choose(now, shadow_, work, time_left)) {
+  if (!pinned || !product.pipeline->shadow()) return trade;
+  if (const std::optional<Match> would = market_->Choose(now, shadow_, product, work, time_left)) {
     HostView& host = shadow_[would->pool].hosts[would->host];
     host.Charge(now, would->cost, {});
     // A real host would have cut what it could not do in time.
-    host.free_at = std::min(host.free_at, now + snapshot_->deadline());
+    host.free_at = std::min(host.free_at, now + product.pipeline->deadline());
     trade.shadow_depth = would->depth;
   }
   return trade;

@@ -19,16 +19,17 @@ class Trader {
 
   explicit Trader(std::unique_ptr<Market> market) : market_(std::move(market)) {}
 
-  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools);
-  std::optional<Trade> Choose(Time now, std::span<const PoolView> pools, const wire::Work& work,
-                              Duration time_left);
+  void Adopt(Time now, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
+             std::span<const ProductView> products);
+  std::optional<Trade> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                              const wire::Work& work, Duration time_left);
   // Lets the shadow's hosts come and go with the real ones.
   void Survey(std::span<const PoolView> pools);
   Market& market() const { return *market_; }
 
  private:
   std::unique_ptr<Market> market_;
-  SnapshotPtr snapshot_;
+  bool any_shadow_ = false;
   std::vector<PoolView> shadow_;
 };
 

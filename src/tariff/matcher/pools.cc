@@ -1,0 +1,324 @@
+#include "tariff/matcher/pools.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "tariff/mesh/silence.h"
+
+namespace tariff {
+namespace {
+
+// A host repeats its failing depths in its beats, but one product at a time.
+constexpr Duration kFailureLapses = 8 * kBeatPeriod;
+
+int BaselineScorer(const Catalog& catalog) { return catalog.depths()[kBaseline].stages.front().scorer; }
+
+// Of the figures above 0.
+float Median(std::span<const int> places, auto figure_of, float otherwise) {
+  std::vector<float> figures;
+  figures.reserve(places.size());
+  for (const int place : places) {
+    if (const float figure = figure_of(place); figure > 0) figures.push_back(figure);
+  }
+  if (figures.empty()) return otherwise;
+  const auto middle = figures.begin() + std::ssize(figures) / 2;
+  std::nth_element(figures.begin(), middle, figures.end());
+  return *middle;
+}
+
+void SetFailing(Time now, Stock& stock, int place, DepthSet depths) {
+  auto found = std::ranges::lower_bound(stock.failing, place, {}, &Stock::Failing::host);
+  if (found != stock.failing.end() && found->host == place) found = stock.failing.erase(found);
+  if (depths != 0) stock.failing.insert(found, {place, depths, now});
+}
+
+}  // namespace
+
+void Pools::Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> region) {
+  bool same = snapshot_ && std::ranges::equal(snapshot_->pipelines().all(), snapshot->pipelines().all());
+  snapshot_ = snapshot;
+  region_ = region;
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    const std::optional<int> hardware = snapshot->FindClass(views_[index].hardware);
+    same = std::exchange(pools_[index].hardware, hardware) == hardware && same;
+  }
+  if (!same) Restock();
+  Survey(now);
+  if (listener_) listener_(now);
+}
+
+Pools::HostId Pools::Add() {
+  if (free_ids_.empty()) {
+    hosts_.emplace_back();
+    return HostId{static_cast<int>(hosts_.size()) - 1};
+  }
+  const HostId id = free_ids_.back();
+  free_ids_.pop_back();
+  return id;
+}
+
+void Pools::Remove(Time now, HostId id) {
+  const bool placed = At(id).pool >= 0;
+  const bool emptied = Unplace(At(id));
+  At(id) = {};
+  free_ids_.push_back(id);
+  if (emptied) Restock();
+  if (placed && listener_) listener_(now);
+}
+
+bool Pools::Unplace(Host& host) {
+  const int pool = std::exchange(host.pool, -1);
+  if (pool < 0) return false;
+  host.unplaced = std::exchange(views_[pool].hosts[host.place], {});
+  host.unplaced.speed = 1;
+  views_[pool].leaving -= host.unplaced.leaving ? 1 : 0;
+  pools_[pool].hosts[host.place].reset();
+  for (size_t index = 0; index < products_.size(); ++index) {
+    std::vector<Stock>& stocks = products_[index].stocks;
+    const auto stock = std::ranges::find(stocks, pool, &Stock::pool);
+    if (stock == stocks.end()) continue;
+    SetFailing({}, *stock, host.place, 0);
+    std::vector<float>& stated = figures_[index][stock - stocks.begin()].stated;
+    const ptrdiff_t width = 2 * std::ssize(products_[index].catalog().scorers());
+    if (host.place * width < std::ssize(stated)) std::fill_n(stated.begin() + host.place * width, width, 0.F);
+  }
+  if (--pools_[pool].size > 0) return false;
+  views_[pool].key = {};
+  return true;
+}
+
+int Pools::Form(Inventory inventory, const std::string& hardware) {
+  const auto index = static_cast<size_t>(std::ranges::find(pools_, 0, &Pool::size) - pools_.begin());
+  pools_.resize(std::max(pools_.size(), index + 1));
+  views_.resize(pools_.size());
+  views_[index] = {.key = inventory.KeyOn(hardware), .hardware = hardware};
+  pools_[index] = {};
+  pools_[index].inventory = std::move(inventory);
+  pools_[index].hardware = snapshot_->FindClass(hardware);
+  pools_[index].formed = ++revision_;
+  return static_cast<int>(index);
+}
+
+void Pools::Link(Time now, HostId id, Peer& peer) {
+  Host& host = At(id);
+  host.peer = &peer;
+  const std::vector<std::string> scorers(peer.hello.scorers().begin(), peer.hello.scorers().end());
+  // A host states no list that it could not read itself.
+  Inventory inventory = Inventory::Parse(scorers).value_or(Inventory());
+  const PoolKey key = inventory.KeyOn(peer.hello.hardware());
+  if (host.pool >= 0 && views_[host.pool].key == key) return;
+  if (Unplace(host)) Restock();
+  host.pool = static_cast<int>(std::ranges::find(views_, key, &PoolView::key) - views_.begin());
+  if (host.pool == std::ssize(pools_)) host.pool = Form(std::move(inventory), peer.hello.hardware());
+  Pool& pool = pools_[host.pool];
+  PoolView& view = views_[host.pool];
+  host.place = static_cast<int>(std::ranges::find(pool.hosts, std::optional<HostId>()) - pool.hosts.begin());
+  pool.hosts.resize(std::max<size_t>(pool.hosts.size(), host.place + 1));
+  view.hosts.resize(pool.hosts.size());
+  pool.hosts[host.place] = id;
+  view.hosts[host.place] = host.unplaced;
+  view.leaving += host.unplaced.leaving ? 1 : 0;
+  if (++pool.size == 1) {
+    Restock();
+    Survey(now);
+  }
+  if (listener_) listener_(now);
+}
+
+void Pools::SetLeaving(HostId id, bool leaving) {
+  const bool was = std::exchange(View(id).leaving, leaving);
+  if (At(id).pool >= 0) views_[At(id).pool].leaving += static_cast<int>(leaving) - static_cast<int>(was);
+}
+
+void Pools::Restock() {
+  std::vector<ProductView> old_products = std::exchange(products_, {});
+  std::vector<std::vector<Figures>> old_figures = std::exchange(figures_, {});
+  const absl::flat_hash_map<uint64_t, int> old_layouts = std::exchange(by_layout_, {});
+  std::vector<std::pair<Duration, Duration>> deadlines(pools_.size(), {snapshot_->deadline(), {}});
+  for (const PipelinePtr& pipeline : snapshot_->pipelines().all()) {
+    const Catalog& catalog = pipeline->catalog();
+    by_layout_[pipeline->id()] = static_cast<int>(products_.size());
+    ProductView& product = products_.emplace_back(ProductView{pipeline});
+    std::vector<Figures>& figures = figures_.emplace_back();
+    const auto old = old_layouts.find(pipeline->id());
+    for (int pool = 0; pool < std::ssize(pools_); ++pool) {
+      if (pools_[pool].size == 0 || !pools_[pool].hardware) continue;
+      const DepthSet depths = catalog.DepthsWith(pools_[pool].inventory.Of(catalog));
+      if (!Has(depths, kBaseline)) continue;
+      const Stock* known = old != old_layouts.end() ? old_products[old->second].On(pool) : nullptr;
+      product.stocks.push_back(known != nullptr ? *known : Stock{pool});
+      product.stocks.back().depths = depths;
+      figures.emplace_back();
+      if (known != nullptr)
+        figures.back().stated =
+            std::move(old_figures[old->second][known - old_products[old->second].stocks.data()].stated);
+      auto& [shortest, longest] = deadlines[pool];
+      shortest = std::min(shortest, pipeline->deadline());
+      longest = std::max(longest, pipeline->deadline());
+    }
+  }
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    Pool& pool = pools_[index];
+    const auto [shortest, longest] = deadlines[index];
+    pool.serves = longest > Duration::zero();
+    const Duration mean = pool.deadline_ms > 0 ? views_[index].deadline : longest;
+    views_[index].deadline = std::max(shortest, std::min(mean, longest));
+    pool.deadline_ms = Millis(views_[index].deadline);
+  }
+}
+
+void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spent_us) {
+  Host& host = At(id);
+  pools_[host.pool].spend.Add(spent_us);
+  host.cell_price = {Sane(load.cell_price(), 1e25F)};
+  const auto index = by_layout_.find(load.layout());
+  if (index == by_layout_.end()) return;
+  ProductView& product = products_[index->second];
+  const auto stock = std::ranges::find(product.stocks, host.pool, &Stock::pool);
+  if (stock == product.stocks.end()) return;
+  SetFailing(now, *stock, host.place, load.failing_depths() & ~(DepthSet{1} << kBaseline));
+  const int scorers = product.catalog().scorer_count();
+  if (load.pace_size() != scorers ||
+      !std::ranges::all_of(load.pace(), [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
+    return;
+  }
+  Figures& figures = figures_[index->second][stock - product.stocks.begin()];
+  const size_t width = 2 * product.catalog().scorers().size();
+  figures.surveyed = false;
+  figures.stated.resize(pools_[host.pool].hosts.size() * width);
+  for (int scorer = 0; scorer < scorers; ++scorer) {
+    figures.stated[host.place * width + scorer] = load.pace(scorer);
+    figures.stated[host.place * width + scorers + scorer] =
+        scorer < load.call_ms_size() ? Sane(load.call_ms(scorer), 1e4F) : 0;
+  }
+  const int base = BaselineScorer(product.catalog());
+  if (host.GoesBy(*product.pipeline)) View(id).speed = stock->pace[base] / load.pace(base);
+}
+
+void Pools::Charge(Time now, const Match& match, const Pipeline& pipeline) {
+  Pool& pool = pools_[match.pool];
+  PoolView& view = views_[match.pool];
+  HostView& host = view.hosts[match.host];
+  host.Charge(now, match.cost, match.baseline_cost);
+  At(*pool.hosts[match.host]).last_product = pipeline.product();
+  if (pipeline.deadline() == view.deadline) return;
+  // Work fades as the pool does a second's worth of other work.
+  const double weight =
+      match.cost.amount / (match.cost.amount + Millis(kWindow) * host.rate * static_cast<float>(pool.size));
+  pool.deadline_ms += weight * (Millis(pipeline.deadline()) - pool.deadline_ms);
+  view.deadline = FromMillis(pool.deadline_ms);
+}
+
+std::vector<PoolView> Pools::Only(const ProductView& product,
+                                  absl::FunctionRef<bool(const Peer&)> eligible) const {
+  std::vector<PoolView> views = views_;
+  for (const Stock& stock : product.stocks) {
+    for (int place = 0; place < std::ssize(views[stock.pool].hosts); ++place) {
+      bool& usable = views[stock.pool].hosts[place].usable;
+      usable = usable && eligible(HostOf({.pool = stock.pool, .host = place}));
+    }
+  }
+  return views;
+}
+
+// What a resting host last measured may be long out of date.
+std::vector<int> Pools::Witnesses(const Pool& pool) const {
+  const bool any_permitted = std::ranges::any_of(
+      pool.hosts, [&](std::optional<HostId> id) { return id && At(*id).standing.permitted; });
+  std::vector<int> places;
+  for (int place = 0; place < std::ssize(pool.hosts); ++place) {
+    const std::optional<HostId> id = pool.hosts[place];
+    if (id && At(*id).peer != nullptr && At(*id).standing.permitted == any_permitted) places.push_back(place);
+  }
+  return places;
+}
+
+void Pools::Survey(Time now) {
+  if (!region_) return;
+  const wire::Plan::Region& plan = snapshot_->plan().regions(*region_);
+  std::vector<std::vector<int>> witnesses(pools_.size());
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    const Pool& pool = pools_[index];
+    PoolView& view = views_[index];
+    if (!pool.hardware) continue;
+    witnesses[index] = Witnesses(pool);
+    const auto planned =
+        std::ranges::find(plan.pools(), static_cast<uint64_t>(view.key), &wire::PlannedPool::pool);
+    view.floor = snapshot_->Floor(snapshot_->policy().regions(*region_).name(), view.hardware);
+    view.published = {Median(
+        witnesses[index], [&](int place) { return At(*pool.hosts[place]).cell_price.amount; },
+        planned != plan.pools().end() ? planned->price()
+                                      : static_cast<float>(plan.class_prices(*pool.hardware)))};
+  }
+  for (size_t index = 0; index < products_.size(); ++index) {
+    for (size_t offset = 0; offset < figures_[index].size(); ++offset) {
+      Stock& stock = products_[index].stocks[offset];
+      Figures& figures = figures_[index][offset];
+      std::erase_if(stock.failing,
+                    [&](const Stock::Failing& failing) { return now > failing.stated_at + kFailureLapses; });
+      if (std::exchange(figures.surveyed, true)) continue;
+      figures.stated.resize(pools_[stock.pool].hosts.size() * 2 *
+                            products_[index].catalog().scorers().size());
+      Survey(*products_[index].pipeline, stock, figures, witnesses[stock.pool]);
+    }
+  }
+  SumUp();
+}
+
+void Pools::Survey(const Pipeline& pipeline, Stock& stock, const Figures& figures,
+                   std::span<const int> witnesses) {
+  const Pool& pool = pools_[stock.pool];
+  const int hardware = pool.hardware.value_or(0);
+  const int scorers = pipeline.catalog().scorer_count();
+  const int base = BaselineScorer(pipeline.catalog());
+  const auto stated = [&](int place, int column) { return figures.stated[place * 2 * scorers + column]; };
+  const float stated_base = 1 / pipeline.Speed(hardware, base);
+  const float base_pace = Median(
+      witnesses, [&](int place) { return stated(place, base); }, stated_base);
+  for (int scorer = 0; scorer < scorers; ++scorer) {
+    const auto ratio = [&](int place) {
+      return stated(place, base) > 0 ? stated(place, scorer) / stated(place, base) : 0;
+    };
+    stock.pace[scorer] =
+        base_pace *
+        (scorer == base ? 1 : Median(witnesses, ratio, 1 / pipeline.Speed(hardware, scorer) / stated_base));
+    stock.call[scorer] = {Median(
+        witnesses, [&](int place) { return stated(place, scorers + scorer); }, 0)};
+  }
+  for (int place = 0; place < std::ssize(pool.hosts); ++place) {
+    if (const std::optional<HostId> id = pool.hosts[place]; id && At(*id).GoesBy(pipeline))
+      View(*id).speed = stated(place, base) > 0 ? base_pace / stated(place, base) : 1;
+  }
+}
+
+void Pools::SumUp() {
+  struct Sums {
+    float products = 0;
+    float log_pace = 0;
+    float log_speed = 0;
+    Compute baseline;
+  };
+  std::vector<Sums> sums(pools_.size());
+  for (const ProductView& product : products_) {
+    const Catalog& catalog = product.catalog();
+    for (const Stock& stock : product.stocks) {
+      Sums& sum = sums[stock.pool];
+      ++sum.products;
+      sum.log_pace += std::log(stock.pace[BaselineScorer(catalog)]);
+      sum.log_speed += std::log(product.pipeline->MeanSpeed(pools_[stock.pool].hardware.value_or(0)));
+      for (const Stage& stage : catalog.depths()[kBaseline].stages) {
+        const Compute item{catalog.scorers()[stage.scorer].item_cost_us * 1e-3F * stock.pace[stage.scorer]};
+        sum.baseline += item * static_cast<float>(stage.items) + stock.call[stage.scorer];
+      }
+    }
+  }
+  for (size_t index = 0; index < pools_.size(); ++index) {
+    const Sums& sum = sums[index];
+    if (sum.products == 0) continue;
+    views_[index].baseline_pace = std::exp(sum.log_pace / sum.products);
+    pools_[index].speed = std::exp(sum.log_speed / sum.products);
+    pools_[index].baseline = sum.baseline / sum.products;
+  }
+}
+
+}  // namespace tariff

@@ -1,0 +1,138 @@
+#include "tariff/matcher/queues.h"
+
+#include <cmath>
+
+#include "tariff/policy/reach.h"
+
+namespace tariff {
+namespace {
+
+// Hosts turn a few short requests away in a burst that the queue can absorb. More than this share, of the
+// last few hundred orders, is an overflow.
+constexpr float kFewTurnedAway = 0.035F;
+constexpr float kStep = 1.F / 256;
+
+}  // namespace
+
+void Queues::Adopt(Duration deadline) {
+  deadline_ = deadline;
+  queues_.resize(pools_.views().size());
+}
+
+int Queues::Usable(int pool) const {
+  return static_cast<int>(std::ranges::count_if(pools_.views()[pool].hosts, &HostView::usable));
+}
+
+Duration Queues::ShortestWait(Time now, int pool) const {
+  Time soonest = now + std::max(kWindow, deadline_);
+  for (const HostView& host : pools_.views()[pool].hosts) {
+    if (host.usable) soonest = std::min(soonest, host.baselines_done_at);
+  }
+  return std::max(soonest - now, Duration::zero());
+}
+
+void Queues::Survey() {
+  for (int pool = 0; Queue & queue : queues_) {
+    const int usable = Usable(pool++);
+    queue.usual_hosts = std::max(usable, std::exchange(queue.surveyed_hosts, usable));
+  }
+}
+
+bool Queues::Update(Time now, bool serving) {
+  bool news = false;
+  bool all = serving;
+  for (int pool = 0; pool < std::ssize(queues_); ++pool) {
+    Queue& queue = queues_[pool];
+    // Once crowded, a pool stays so until its queues have halved.
+    const Duration patience = PatienceFor(DeadlineOf(pool));
+    const Time by = now + (queue.crowded ? patience / 2 : patience);
+    const bool crowded =
+        serving && std::ranges::none_of(pools_.views()[pool].hosts, [&](const HostView& host) {
+          return host.usable && host.baselines_done_at < by && !(host.overdrawn && host.free_at > now);
+        });
+    all = all && crowded;
+    const Duration wait = crowded ? ShortestWait(now, pool) : Duration{};
+    const bool open = serving && (!crowded || Usable(pool) > 0);
+    if (open == queue.open && crowded == queue.crowded && std::chrono::abs(wait - queue.wait) < patience / 2)
+      continue;
+    queue.crowded = crowded;
+    queue.wait = wait;
+    queue.open = open;
+    news = true;
+  }
+  // With one product, gateways see only the whole.
+  return std::exchange(crowded_, all) != all || (news && (all || pools_.products().size() > 1));
+}
+
+void Queues::Describe(wire::CellLoad& load) const {
+  load.set_crowded(crowded_);
+  if (crowded_ && !queues_.empty())
+    load.set_wait_ms(Millis(std::ranges::min_element(queues_, {}, &Queue::wait)->wait));
+  size_t pool = 0;
+  for (wire::PoolLoad& own : *load.mutable_pools()) {
+    while (pools_.views()[pool].key != PoolKey{own.pool()}) ++pool;
+    own.set_crowded(queues_[pool].crowded);
+    own.set_wait_ms(Millis(queues_[pool].wait));
+  }
+}
+
+bool Queues::Crowded(const ProductView& product) const {
+  return std::ranges::all_of(product.stocks,
+                             [&](const Stock& stock) { return queues_[stock.pool].crowded; }) &&
+         std::ranges::any_of(product.stocks, [&](const Stock& stock) { return Usable(stock.pool) > 0; });
+}
+
+bool Queues::AtLimit(const ProductView& product) const {
+  if (!Crowded(product)) return false;
+  int balance = 0;
+  for (const Stock& stock : product.stocks)
+    balance += 2 * Usable(stock.pool) - queues_[stock.pool].usual_hosts;
+  return balance > 0;
+}
+
+Duration Queues::Deadline(const ProductView& product) const {
+  Duration longest{};
+  for (const Stock& stock : product.stocks) longest = std::max(longest, DeadlineOf(stock.pool));
+  return longest;
+}
+
+void Queues::OnOverflow(Time now, const ProductView& product) {
+  for (const Stock& stock : product.stocks) {
+    if (Millis(ShortestWait(now, stock.pool)) > kShortest * Millis(DeadlineOf(stock.pool)))
+      queues_[stock.pool].full_until = now + kWindow;
+  }
+}
+
+void Queues::OnOrder(const ProductView& product) {
+  for (const Stock& stock : product.stocks) queues_[stock.pool].turned_away *= 1 - kStep;
+}
+
+void Queues::OnTurnedAway(Time now, const ProductView& product) {
+  bool many = false;
+  for (const Stock& stock : product.stocks) {
+    queues_[stock.pool].turned_away += kStep;
+    many = many || queues_[stock.pool].turned_away > kFewTurnedAway;
+  }
+  if (many) OnOverflow(now, product);
+}
+
+bool Queues::Full(Time now, const ProductView& product) const {
+  return std::ranges::all_of(product.stocks,
+                             [&](const Stock& stock) { return now < queues_[stock.pool].full_until; }) &&
+         AtLimit(product);
+}
+
+bool Queues::Outbid(Time now, const ProductView& product, float rank, Duration timeout) {
+  const float longest = std::lerp(kShortest, kLongest, rank);
+  for (const Stock& stock : product.stocks) {
+    if (Usable(stock.pool) == 0) continue;
+    if (Millis(ShortestWait(now, stock.pool)) <= longest * Millis(DeadlineOf(stock.pool)) ||
+        queues_[stock.pool].deadline.Outlasts(timeout)) {
+      return false;
+    }
+  }
+  for (const Stock& stock : product.stocks) queues_[stock.pool].full_until = now + kWindow;
+  return true;
+}
+
+}  // namespace tariff

@@ -62,6 +62,29 @@ TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder
   EXPECT_EQ(ranking_.Conclude(deep_).quality, 3.5);
 }
 
+TEST(RemoteRanker, GivesEachProductItsOwnAnswerAndListwiseScorers) {
+  RemoteRanker ranker(Parse<v1::DescribeResponse>(R"(
+      scorers: ["a", "feed/*"] listwise_scorers: "a" answer_items: 2
+      products { key: "feed" value { answer_items: 1 } })"),
+                      "ads");
+  for (const std::string product : {"ads", "feed"}) {
+    const Catalog catalog(Parse<wire::Policy::Product>(
+        "name: '" + product +
+        "' scorers { name: 'a' } depths { name: 'd' stages { scorer: 'a' items: 3 } }"));
+    const std::unique_ptr<Ranking> begun = ranker.Begin({}, catalog).value();
+    auto& ranking = static_cast<RemoteRanking&>(*begun);
+    EXPECT_EQ(ranking.Listwise(0), product == "ads");
+    ranking.Open(catalog.depths()[0], 0);
+    v1::ScoreRequest call;
+    ranking.Ask(0, 0, 3, call);
+    EXPECT_EQ(call.request().product(), product);
+    EXPECT_EQ(call.scorer(), "a");
+    ASSERT_TRUE(
+        ranking.Take(0, 0, 3, false, Parse<v1::ScoreResponse>("ids: [1, 2, 3] scores: [1, 2, 3]")).ok());
+    EXPECT_EQ(ranking.Conclude(catalog.depths()[0]).items.size(), product == "ads" ? 2 : 1);
+  }
+}
+
 TEST_F(RemoteRankingTest, AShortRetrievalListGivesAShortAnswer) {
   ranking_.Open(deep_, 0);
   ASSERT_TRUE(Take(0, 0, 5, "ids: 7 scores: 1").ok());

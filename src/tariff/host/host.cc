@@ -41,7 +41,8 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_lanes(lanes.count());
   hello.set_claims(config.any_number);
   if (config.any_number) hello.set_origin(config.origin);
-  for (const std::string& scorer : ranker.Scorers()) hello.add_scorers(scorer);
+  const Inventory inventory = Inventory::Parse(ranker.Scorers(), config.product).value_or(Inventory());
+  hello.mutable_scorers()->Assign(inventory.names().begin(), inventory.names().end());
   return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
                     config);
 }
@@ -282,7 +283,12 @@ void HostRole::FollowRanker(Time now) {
   std::vector<std::string> scorers;
   if (const absl::Status asked = Contain([&] { scorers = ranker_.Scorers(); }); !asked.ok())
     return OnRankerError(now, asked);
-  if (scorers.empty() || std::ranges::equal(scorers, self().scorers())) return;
+  if (scorers.empty()) return;
+  const absl::StatusOr<Inventory> inventory = Inventory::Parse(scorers, config_.product);
+  if (!inventory.ok()) return OnRankerError(now, inventory.status());
+  // An empty list in a beat means no change.
+  if (!inventory->names().empty()) scorers = inventory->names();
+  if (std::ranges::equal(scorers, self().scorers())) return;
   scorers_changed_ = true;
   RestateScorers(scorers);
   if (current_) Apply(now);

@@ -25,6 +25,8 @@ struct HostConfig {
   std::vector<std::string> matchers;
   std::vector<std::string> coordinators;
   uint64_t seed = 0;
+  // The product that the ranker's bare names, and its empty list, stand for.
+  std::string product{kDefaultProduct};
 };
 
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.

@@ -98,8 +98,34 @@ ScorerSpec ReadScorer(const std::string& name, const toml::node& node) {
     Reject(node, "the scorer " + name + " needs either a file or a server");
   if (spec.server.empty() && !(spec.model.empty() && spec.version.empty()))
     Reject(node, "the scorer " + name + " has a model or a version, which are for a server");
-  if (!spec.server.empty() && spec.model.empty()) spec.model = name;
+  if (!spec.server.empty() && spec.model.empty()) spec.model = name.substr(name.find('/') + 1);
   return spec;
+}
+
+std::string NameOf(const toml::key& key, const toml::node& node) {
+  std::string name(key.str());
+  if (name.empty() || name.find_first_of("/*") != std::string::npos)
+    Reject(node, "\"" + name + "\" is no name: it is empty, or has a / or a *");
+  return name;
+}
+
+void ReadScorers(const std::string& prefix, const toml::node& node, Manifest& manifest) {
+  for (const auto& [key, scorer] : TableOf(node, "scorers")) {
+    const std::string name = prefix + NameOf(key, scorer);
+    manifest.scorers[name] = ReadScorer(name, scorer);
+  }
+}
+
+void ReadProduct(const std::string& name, const toml::node& product, Manifest& manifest) {
+  for (const auto& [key, node] : TableOf(product, "products." + name)) {
+    if (key == "answer_items") {
+      manifest.products_answer_items[name] = NumberOf(node, "answer_items", 1, kMaxCandidates);
+    } else if (key == "scorers") {
+      ReadScorers(name + "/", node, manifest);
+    } else {
+      Reject(node, "a product has answer_items and scorers, not " + std::string(key.str()));
+    }
+  }
 }
 
 }  // namespace
@@ -111,10 +137,12 @@ absl::StatusOr<Manifest> ParseManifest(const std::string& text, const std::strin
     if (key == "answer_items") {
       manifest.answer_items = NumberOf(node, "answer_items", 1, kMaxCandidates);
     } else if (key == "scorers") {
-      for (const auto& [name, scorer] : TableOf(node, "scorers"))
-        manifest.scorers[std::string(name.str())] = ReadScorer(std::string(name.str()), scorer);
+      ReadScorers("", node, manifest);
+    } else if (key == "products") {
+      for (const auto& [name, product] : TableOf(node, "products"))
+        ReadProduct(NameOf(name, product), product, manifest);
     } else {
-      Reject(node, "expected answer_items or [scorers.NAME], not " + std::string(key.str()));
+      Reject(node, "expected [products.NAME], answer_items or [scorers.NAME], not " + std::string(key.str()));
     }
   }
   if (manifest.scorers.empty()) Reject(table, "there is no [scorers.NAME]");

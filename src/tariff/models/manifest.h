@@ -45,7 +45,9 @@ struct ScorerSpec {
 
 struct Manifest {
   int answer_items = 10;
-  // Never empty.
+  // Of the products that state their own.
+  std::map<std::string, int> products_answer_items;
+  // Never empty. Those under `[products.NAME]` are keyed PRODUCT/SCORER.
   std::map<std::string, ScorerSpec> scorers;
 };
 

@@ -16,21 +16,28 @@ namespace {
 // Stands for no scorer at all, since an empty list would mean every one.
 constexpr const char* kNoScorer = "(none)";
 
+int AnswerItems(const Shelf::Stock& stock, const std::string& product) {
+  const auto own = stock.products_answer_items.find(product);
+  return own != stock.products_answer_items.end() ? own->second : stock.answer_items;
+}
+
 class ModelRanking final : public Ranking {
  public:
   ModelRanking(const v1::RankRequest& request, const Catalog& catalog, const Shelf::Stock& stock)
       : catalog_(catalog),
         candidates_(request.candidates()),
-        answer_items_(request.answer_items() > 0 ? request.answer_items() : stock.answer_items),
+        answer_items_(request.answer_items() > 0 ? request.answer_items()
+                                                 : AnswerItems(stock, catalog.product())),
         warning_(UnreadCandidates(catalog, candidates_.ids_size())),
         scorers_(catalog.scorer_count()) {}
 
   // A feature that only a deeper scorer misses costs that depth, and not the request. Otherwise a model that
-  // is rolled out before its callers would fail them all.
-  absl::Status Bind(const v1::RankRequest& request, const Shelf::Stock& stock) {
+  // is rolled out before its callers would fail them all. With `top_level`, the bare names are its product's.
+  absl::Status Bind(const v1::RankRequest& request, const Shelf::Stock& stock, bool top_level) {
     for (int index = 0; index < catalog_.scorer_count() && !candidates_.ids().empty(); ++index) {
       const std::string& name = catalog_.scorers()[index].name;
-      const auto found = stock.scorers.find(name);
+      auto found = stock.scorers.find(absl::StrCat(catalog_.product(), "/", name));
+      if (found == stock.scorers.end() && top_level) found = stock.scorers.find(name);
       if (found == stock.scorers.end() || (catalog_.Using(index) & catalog_.enabled()) == 0) continue;
       Bound& scorer = scorers_[index] = {found->second, found->second->FindFeed(request, candidates_)};
       if (scorer.feed.ok()) continue;
@@ -194,7 +201,8 @@ absl::StatusOr<std::unique_ptr<Ranking>> ModelRanker::Begin(const v1::RankReques
         "the request has no `candidates`, and this fleet's models retrieve none");
   const auto stock = shelf_->stock();
   auto ranking = std::make_unique<ModelRanking>(request, catalog, *stock);
-  if (absl::Status bound = ranking->Bind(request, *stock); !bound.ok()) return bound;
+  if (absl::Status bound = ranking->Bind(request, *stock, catalog.product() == product_); !bound.ok())
+    return bound;
   return ranking;
 }
 

@@ -11,7 +11,9 @@ namespace tariff::models {
 // Ranks a request's candidates by the models of a shelf. A request keeps the versions that it began with.
 class ModelRanker final : public Ranker {
  public:
-  explicit ModelRanker(std::shared_ptr<const Shelf> shelf) : shelf_(std::move(shelf)) {}
+  // The manifest's top-level scorers are of `product`.
+  explicit ModelRanker(std::shared_ptr<const Shelf> shelf, std::string_view product = kDefaultProduct)
+      : shelf_(std::move(shelf)), product_(product) {}
 
   std::vector<std::string> Scorers() const override;
   uint64_t Revision() const noexcept override { return shelf_->revision(); }
@@ -22,6 +24,7 @@ class ModelRanker final : public Ranker {
 
  private:
   std::shared_ptr<const Shelf> shelf_;
+  std::string product_;
   ServerTurns turns_;
 };
 

@@ -67,7 +67,7 @@ absl::Status RunModelHost(HostOptions options, const fs::path& folder, FileOpene
   std::thread follower([&] {
     while (!stopping.WaitForNotificationWithTimeout(absl::FromChrono(kLookPeriod))) shelf->Refresh();
   });
-  absl::Status ran = RunHost(options, std::make_shared<ModelRanker>(shelf));
+  absl::Status ran = RunHost(options, std::make_shared<ModelRanker>(shelf, options.host.product));
   if (absl::IsAborted(ran)) options.restart();
   stopping.Notify();
   follower.join();

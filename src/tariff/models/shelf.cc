@@ -56,6 +56,7 @@ absl::Status Shelf::Adopt(const std::string& manifest_text) {
   absl::StatusOr<Manifest> manifest = ParseManifest(manifest_text, folder_ / kManifestName);
   if (!manifest.ok()) return manifest.status();
   answer_items_ = manifest->answer_items;
+  products_answer_items_ = manifest->products_answer_items;
   std::erase_if(slots_, [&](const auto& slot) { return !manifest->scorers.contains(slot.first); });
   for (auto& [name, spec] : manifest->scorers) {
     if (!spec.file.empty()) spec.file = folder_ / spec.file;
@@ -105,12 +106,12 @@ absl::Status Shelf::Load(const std::string& name, Slot& slot) {
 }
 
 void Shelf::Publish() {
-  Stock next{answer_items_};
+  Stock next{answer_items_, {}, products_answer_items_};
   for (const auto& [name, slot] : slots_) {
     if (slot.served) next.scorers[name] = slot.served;
   }
   const std::lock_guard lock(mutex_);
-  if (next.answer_items == stock_->answer_items && next.scorers == stock_->scorers) return;
+  if (next == *stock_) return;
   stock_ = std::make_shared<const Stock>(std::move(next));
   ++revision_;
 }

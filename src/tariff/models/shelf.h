@@ -18,6 +18,9 @@ class Shelf {
   struct Stock {
     int answer_items = 0;
     std::map<std::string, std::shared_ptr<const Mapping>, std::less<>> scorers;
+    std::map<std::string, int> products_answer_items{};
+
+    bool operator==(const Stock&) const = default;
   };
   using Opener = std::function<absl::StatusOr<std::unique_ptr<ModelSource>>(const ScorerSpec& spec)>;
 
@@ -58,6 +61,7 @@ class Shelf {
   std::optional<std::string> seen_;
   std::optional<std::string> judged_;
   int answer_items_ = 0;
+  std::map<std::string, int> products_answer_items_;
   std::map<std::string, Slot> slots_;
   // Every version in use, so that none is freed on the host's thread.
   std::vector<std::shared_ptr<const Mapping>> versions_;

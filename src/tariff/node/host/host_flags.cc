@@ -27,6 +27,15 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
   AddAddresses(command, "--coordinators", options.host.coordinators, "Its region's coordinators");
   AddAddresses(command, "--matchers", options.host.matchers,
                "Matchers that can tell it of the others, also when no coordinator answers");
+  command
+      .add_option("--product", options.host.product,
+                  "The product that its ranker serves, where that names scorers without one")
+      ->check([](const std::string& product) {
+        return product.empty() || product.find_first_of("/*") != std::string::npos
+                   ? "must be one product's name"
+                   : "";
+      })
+      ->capture_default_str();
   command.add_option("--lanes", options.lanes, "Batches that it scores at once, as in the policy's class")
       ->check(CLI::Range(1, kMaxLanes))
       ->capture_default_str();

@@ -35,19 +35,47 @@ absl::StatusOr<std::string> AskOnce(const std::string& address) {
   return answer;
 }
 
-std::string Flaw(const v1::DescribeResponse& ranker) {
+bool WeightsFit(const google::protobuf::RepeatedField<float>& weights, uint32_t answer_items) {
+  const auto positive = [](float weight) { return std::isfinite(weight) && weight > 0; };
+  return weights.empty() ||
+         (std::cmp_equal(weights.size(), answer_items) && std::ranges::all_of(weights, positive));
+}
+
+// Whether the two entries of an inventory can stand for the same scorer.
+bool Overlap(std::string_view first, std::string_view second, std::string_view own_product) {
+  const auto product = [&](std::string_view name) {
+    return name.find('/') == std::string_view::npos ? own_product : name.substr(0, name.find('/'));
+  };
+  const auto scorer = [](std::string_view name) { return name.substr(name.find('/') + 1); };
+  const auto meet = [](std::string_view a, std::string_view b) { return a == b || a == "*" || b == "*"; };
+  return meet(product(first), product(second)) && meet(scorer(first), scorer(second));
+}
+
+absl::StatusOr<Inventory> InventoryOf(const google::protobuf::RepeatedPtrField<std::string>& names,
+                                      std::string_view product) {
+  return Inventory::Parse(std::vector<std::string>(names.begin(), names.end()), product);
+}
+
+std::string Flaw(const v1::DescribeResponse& ranker, std::string_view product) {
   if (ranker.scorers().empty() || ranker.answer_items() == 0)
     return " must describe its scorers and its answer_items";
   if (ranker.batch_items() > 0 && !ranker.streams()) return " has batch_items, which need streams";
   if (ranker.batch_items() > std::numeric_limits<int>::max()) return " has too many batch_items";
-  for (const std::string& name : ranker.listwise_scorers()) {
-    if (std::ranges::count(ranker.scorers(), name) == 0) return " lacks its listwise scorer " + name;
+  for (const auto* names : {&ranker.scorers(), &ranker.listwise_scorers()}) {
+    if (const absl::Status listed = InventoryOf(*names, product).status(); !listed.ok())
+      return ": " + std::string(listed.message());
   }
-  const auto& weights = ranker.rank_weights();
-  const auto positive = [](float weight) { return std::isfinite(weight) && weight > 0; };
-  if (!weights.empty() && (std::cmp_not_equal(weights.size(), ranker.answer_items()) ||
-                           !std::ranges::all_of(weights, positive))) {
+  for (const std::string& name : ranker.listwise_scorers()) {
+    if (std::ranges::none_of(ranker.scorers(),
+                             [&](const std::string& own) { return Overlap(own, name, product); }))
+      return " lacks its listwise scorer " + name;
+  }
+  if (!WeightsFit(ranker.rank_weights(), ranker.answer_items()))
     return " must have no rank_weights, or a positive one for each of its answer_items";
+  for (const auto& [name, own] : ranker.products()) {
+    if (own.answer_items() == 0 || !WeightsFit(own.rank_weights(), own.answer_items()))
+      return " must give the product " + name +
+             " answer_items, and no rank_weights or a positive one for each";
   }
   return "";
 }
@@ -89,16 +117,22 @@ float BarFor(std::span<const std::span<const float>> parts, size_t count) {
 }  // namespace
 
 RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& catalog,
-                             const v1::DescribeResponse& ranker, uint64_t payload_key)
+                             const v1::DescribeResponse& ranker, uint64_t payload_key, ScorerSet listwise)
     : answer_items_(request.answer_items()),
       payload_(request.payload()),
       payload_key_(payload_key),
       catalog_(catalog),
-      ranker_(ranker) {
+      rank_weights_(&ranker.rank_weights()),
+      listwise_(listwise) {
+  if (catalog.product() != kDefaultProduct) request_.set_product(catalog.product());
   request_.set_request_id(request.request_id());
   request_.set_user_id(request.user_id());
   request_.set_surface(request.surface());
   *request_.mutable_features() = request.features();
+  if (const auto own = ranker.products().find(catalog.product()); own != ranker.products().end()) {
+    if (answer_items_ == 0) answer_items_ = own->second.answer_items();
+    rank_weights_ = &own->second.rank_weights();
+  }
   if (answer_items_ == 0) answer_items_ = ranker.answer_items();
   if (!request.has_candidates()) return;
   candidates_ = request.candidates();
@@ -143,8 +177,8 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
     const v1::ScoreResponse& response = item.response();
     // A request may want more items than have a weight.
     const auto rank = static_cast<int>(ranked.items.size());
-    float weight = ranker_.rank_weights().empty() ? 1 : 0;
-    if (rank < ranker_.rank_weights_size()) weight = ranker_.rank_weights(rank);
+    float weight = rank_weights_->empty() ? 1 : 0;
+    if (rank < rank_weights_->size()) weight = rank_weights_->Get(rank);
     ranked.items.push_back(response.ids(item.index));
     ranked.scores.push_back(item.score);
     if (!response.payloads().empty()) ranked.payload += response.payloads(item.index);
@@ -158,9 +192,7 @@ Ranked RemoteRanking::Conclude(const Depth& depth) {
   return ranked;
 }
 
-bool RemoteRanking::Listwise(int scorer) const noexcept {
-  return std::ranges::count(ranker_.listwise_scorers(), catalog_.scorers()[scorer].name) > 0;
-}
+bool RemoteRanking::Listwise(int scorer) const noexcept { return Has(listwise_, scorer); }
 
 void RemoteRanking::Ask(int stage, int begin, int end, v1::ScoreRequest& call) const {
   *call.mutable_request() = request_;
@@ -270,7 +302,13 @@ std::vector<RemoteRanking::Item> RemoteRanking::Best(const StageState& stage, in
   return best;
 }
 
-absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address) {
+RemoteRanker::RemoteRanker(v1::DescribeResponse description, std::string_view product)
+    : description_(std::move(description)) {
+  absl::StatusOr<Inventory> listwise = InventoryOf(description_.listwise_scorers(), product);
+  if (listwise.ok() && !description_.listwise_scorers().empty()) listwise_ = *std::move(listwise);
+}
+
+absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address, std::string_view product) {
   if (!IsLoopback(address)) {
     return absl::InvalidArgumentError("a ranker's address must be HOST:PORT on loopback or unix:PATH, not " +
                                       address);
@@ -288,9 +326,9 @@ absl::StatusOr<RemoteRanker> RemoteRanker::Describe(const std::string& address) 
     return absl::FailedPreconditionError(subject + " failed Describe: " + answer.status().ToString());
   v1::DescribeResponse description;
   if (!description.ParseFromString(*answer)) description.Clear();
-  if (const std::string flaw = Flaw(description); !flaw.empty())
+  if (const std::string flaw = Flaw(description, product); !flaw.empty())
     return absl::FailedPreconditionError(subject + flaw);
-  return RemoteRanker(std::move(description));
+  return RemoteRanker(std::move(description), product);
 }
 
 std::vector<std::string> RemoteRanker::Scorers() const {
@@ -299,7 +337,8 @@ std::vector<std::string> RemoteRanker::Scorers() const {
 
 absl::StatusOr<std::unique_ptr<Ranking>> RemoteRanker::Begin(const v1::RankRequest& request,
                                                              const Catalog& catalog) {
-  return std::make_unique<RemoteRanking>(request, catalog, description_, next_key_++);
+  return std::make_unique<RemoteRanking>(request, catalog, description_, next_key_++,
+                                         listwise_ ? listwise_->Of(catalog) : 0);
 }
 
 }  // namespace tariff

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "tariff/economy/inventory.h"
 #include "tariff/host/ranker.h"
 #include "tariff/node/seed.h"
 #include "tariff/v1/ranker.pb.h"
@@ -16,7 +17,7 @@ inline constexpr Duration kLongestDescribe = std::chrono::seconds(2);
 class RemoteRanking final : public Ranking {
  public:
   RemoteRanking(const v1::RankRequest& request, const Catalog& catalog, const v1::DescribeResponse& ranker,
-                uint64_t payload_key);
+                uint64_t payload_key, ScorerSet listwise = 0);
 
   void Open(const Depth& depth, int stage) override;
   // Fails: RemoteLanes use the two calls below instead.
@@ -72,16 +73,19 @@ class RemoteRanking final : public Ranking {
   // Once it has been forgotten, it goes with every call.
   enum class Payload { kUnsent, kKept, kForgotten } payload_state_ = Payload::kUnsent;
   const Catalog& catalog_;
-  const v1::DescribeResponse& ranker_;
+  const google::protobuf::RepeatedField<float>* rank_weights_;
+  ScorerSet listwise_;
   std::vector<StageState> stages_;
 };
 
 class RemoteRanker final : public Ranker {
  public:
-  // Asks the ranker at `address` what it has, and waits for as long as nothing answers there.
-  static absl::StatusOr<RemoteRanker> Describe(const std::string& address);
+  // Asks the ranker at `address` what it has, and waits for as long as nothing answers there. Its bare names
+  // are of `product`.
+  static absl::StatusOr<RemoteRanker> Describe(const std::string& address,
+                                               std::string_view product = kDefaultProduct);
 
-  explicit RemoteRanker(v1::DescribeResponse description) : description_(std::move(description)) {}
+  explicit RemoteRanker(v1::DescribeResponse description, std::string_view product = kDefaultProduct);
 
   const v1::DescribeResponse& description() const { return description_; }
   std::vector<std::string> Scorers() const override;
@@ -90,6 +94,7 @@ class RemoteRanker final : public Ranker {
 
  private:
   v1::DescribeResponse description_;
+  std::optional<Inventory> listwise_;
   // A ranker may serve several hosts, and outlive them.
   uint64_t next_key_ = SeedOrRandom(0);
 };

@@ -3,6 +3,7 @@
 #include <sys/utsname.h>
 
 #include "absl/strings/str_cat.h"
+#include "tariff/economy/inventory.h"
 #include "tariff/host/contain.h"
 #include "tariff/node/host/host_process.h"
 #include "tariff/node/host/remote_lanes.h"
@@ -29,14 +30,16 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
   absl::StatusOr<HostProcess> process = HostProcess::Make(WithOrigin(options, ""));
   if (!process.ok()) return process.status();
   // These are asked again below, where nothing could come of an error.
+  absl::Status listed;
   const absl::Status described = Contain([&] {
-    ranker->Scorers();
+    listed = Inventory::Parse(ranker->Scorers(), options.host.product).status();
     ranker->BatchItems();
     ranker->CallsAreCostly();
   });
   if (!described.ok())
     return absl::FailedPreconditionError(
         absl::StrCat("the ranker failed to describe itself: ", described.message()));
+  if (!listed.ok()) return listed;
   return CatchThreadShortage([&] {
     ThreadLanes lanes(options.lanes, options.chunk, ranker);
     if (const absl::Status warm = lanes.AwaitWarm(); !warm.ok())
@@ -48,7 +51,7 @@ absl::Status RunHost(const HostOptions& options, const std::shared_ptr<Ranker>& 
 absl::Status RunRemoteHost(const HostOptions& options, const std::string& address, Duration patience) {
   absl::StatusOr<HostProcess> process = HostProcess::Make(WithOrigin(options, address));
   if (!process.ok()) return process.status();
-  absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address);
+  absl::StatusOr<RemoteRanker> ranker = RemoteRanker::Describe(address, options.host.product);
   if (!ranker.ok()) return ranker.status();
   RemoteLanes lanes(process->node().loop(), options.lanes, address, ranker->description(), patience);
   return process->Run(*ranker, lanes);

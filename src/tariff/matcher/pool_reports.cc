@@ -39,7 +39,7 @@ void Pools::Describe(const Market& market, wire::CellLoad& load) const {
     baselines_a_ms += lanes / pool.baseline.amount;
     capacity += lanes * pool.speed;
     income += lanes * market.PriceOf(index).amount;
-    if (products_.size() == 1) continue;
+    if (products_.size() == 1 || lanes == 0) continue;
     wire::PoolLoad& own = *load.add_pools();
     own.set_pool(static_cast<uint64_t>(views_[index].key));
     own.set_capacity(lanes * pool.speed);

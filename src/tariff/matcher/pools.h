@@ -74,7 +74,7 @@ class Pools {
   uint64_t revision() const { return revision_; }
 
   // pool_reports.cc
-  // With several products, the load also lists each pool that has hosts.
+  // With several products, the load also lists each pool that has capacity.
   void Describe(const Market& market, wire::CellLoad& load) const;
   // Those of the pools that were formed after that revision.
   void AddInventories(uint64_t after,

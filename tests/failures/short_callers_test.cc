@@ -155,10 +155,9 @@ double UsersRefusedBesideAFloodThatGives(Duration timeout) {
   return Refused(users);
 }
 
-// The flood's own requests shorten the deadline that the queue is measured against.
-TEST(KnownBug, ACheapFloodWithShortTimeoutsGetsPatientUsersRefused) {
+TEST(ShortCallers, InACheapFloodGetNoPatientUsersRefused) {
   EXPECT_LT(UsersRefusedBesideAFloodThatGives(1000ms), 0.03);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(UsersRefusedBesideAFloodThatGives(70ms), 0.03), "UsersRefused");
+  EXPECT_LT(UsersRefusedBesideAFloodThatGives(70ms), 0.03);
 }
 
 // West is out of reach, and east buys depth with most of the budget until west's callers surge.

@@ -109,13 +109,11 @@ void Orders::Start(Time now, Order& order) {
     order.reason = v1::Refusal::OVER_SHARE;
     return dispatcher_.Finish(now, order);
   }
-  if (!order.may_bounce) ranks_.Add(value);
   const ProductView& product = *ProductOf(order);
-  queues_.OnOrder(product);
+  queues_.OnOrder(product, value, order.may_bounce);
   const bool refused =
-      order.may_bounce
-          ? queues_.Crowded(product)
-          : queues_.Full(now, product) && queues_.Outbid(now, product, ranks_.Of(value), TimeoutOf(order));
+      order.may_bounce ? queues_.Crowded(product)
+                       : queues_.Full(now, product) && queues_.Outbid(now, product, value, TimeoutOf(order));
   if (!refused) return dispatcher_.Start(now, order);
   order.reason = v1::Refusal::OVER_HARD_LIMIT;
   dispatcher_.Finish(now, order);
@@ -212,8 +210,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const bool doomed = std::ranges::count_if(order.attempts, &Attempt::failed) >= 2;
   roster_.Charge(now, doomed ? Match{.pool = match.pool, .host = match.host} : match, *product.pipeline,
                  host.sent);
-  order.place.emplace(queues_.Of(match.pool), match.baseline_cost, TimeoutOf(order),
-                      dispatcher_.IsShort(order));
+  order.place.emplace(
+      queues_.Join(match, order.message.work().value(), TimeoutOf(order), dispatcher_.IsShort(order)));
   const PoolView& pool = roster_.views()[match.pool];
   // Where calls cost time, a baseline also waits for one to end or fill.
   const bool calls = std::ranges::max(product.On(match.pool)->call) > Compute{};
@@ -314,7 +312,7 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   }
   auto* order = static_cast<Order*>(dispatcher_.OnAnswer(now, host, reply.id(), reply.provisional()));
   if (order == nullptr) return;
-  if (order->place) queues_.Of(order->trade.match.pool).OnServed(now, now - order->started);
+  if (order->place) queues_.OnServed(now, order->trade.match.pool, now - order->started);
   order->place.reset();
   if (reply.has_answer()) {
     answered_at_ = now;

@@ -14,7 +14,6 @@
 #include "tariff/matcher/soonest.h"
 #include "tariff/matcher/tenant_shares.h"
 #include "tariff/mesh/dispatcher.h"
-#include "tariff/mesh/value_ranks.h"
 
 namespace tariff {
 
@@ -23,7 +22,7 @@ class Orders final : private Dispatcher::Hop {
  public:
   // The references outlive it.
   Orders(MeshRole& mesh, Roster& roster, Trader& trader, Books& books, uint64_t seed)
-      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), ranks_(seed) {
+      : mesh_(mesh), roster_(roster), trader_(trader), books_(books), queues_(roster.pools(), seed) {
     roster.pools().OnChange([this](Time now) { OnPoolsChanged(now); });
   }
 
@@ -96,11 +95,10 @@ class Orders final : private Dispatcher::Hop {
   Books& books_;
   HostsBudget* budget_ = nullptr;
   // It outlives the orders.
-  Queues queues_{roster_.pools()};
+  Queues queues_;
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kHosts};
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
-  ValueRanks ranks_;
   Packer packer_;
   Probes probes_;
   Time probe_answered_at_ = kLongAgo;

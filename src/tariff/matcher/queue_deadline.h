@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "tariff/economy/units.h"
@@ -13,11 +14,12 @@ namespace tariff {
 // timeout, add up to all the lanes. That is when it is as long as their timeouts' harmonic mean.
 class QueueDeadline {
  public:
-  // A baseline counts for as long as its place lasts.
+  // A baseline counts for as long as its place lasts. `rank` is that of its value, from 0 to 1.
   class Place {
    public:
-    Place(QueueDeadline& queue, Compute cost, Duration timeout, bool is_short)
+    Place(QueueDeadline& queue, Compute cost, Duration timeout, bool is_short, float rank = 1)
         : queue_(&queue),
+          band_(BandOf(rank)),
           cost_ms_(std::clamp(cost.amount, kLeastCostMs, kMostCostMs)),
           share_(cost_ms_ / std::max(Millis(timeout), 1.F)),
           is_short_(is_short) {
@@ -25,6 +27,7 @@ class QueueDeadline {
     }
     Place(Place&& other) noexcept
         : queue_(std::exchange(other.queue_, nullptr)),
+          band_(other.band_),
           cost_ms_(other.cost_ms_),
           share_(other.share_),
           is_short_(other.is_short_) {}
@@ -36,20 +39,25 @@ class QueueDeadline {
 
    private:
     void Count(int sign) {
-      queue_->cost_ms_ += sign * cost_ms_;
-      queue_->shares_ += sign * share_;
-      queue_->short_ones_ += is_short_ ? sign : 0;
+      for (Sums* sums : {&queue_->all_, &queue_->bands_[band_]})
+        sums->Add({sign * cost_ms_, sign * share_, is_short_ ? sign : 0});
     }
 
     QueueDeadline* queue_;
+    int band_;
     double cost_ms_;
     double share_;
     bool is_short_;
   };
 
   // `longest` is the policy's.
-  Duration Within(Duration longest) const {
-    return short_ones_ > 0 && shares_ > 0 ? std::min(FromMillis(cost_ms_ / shares_), longest) : longest;
+  Duration Within(Duration longest) const { return all_.Within(longest); }
+  // What one request is held to. It is refused to make room for better ones, so the haste of lesser ones does
+  // not count against it.
+  Duration For(float rank, Duration timeout, Duration longest) const {
+    Sums better;
+    for (int band = BandOf(rank); band < kBands; ++band) better.Add(bands_[band]);
+    return std::max(Within(longest), better.Within(timeout));
   }
   // A baseline has come after this long.
   void OnServed(Time now, Duration wait) {
@@ -68,9 +76,27 @@ class QueueDeadline {
   static constexpr float kLeastCostMs = 0.01F;
   static constexpr float kMostCostMs = 1e4F;
 
-  double cost_ms_ = 0;
-  double shares_ = 0;
-  int short_ones_ = 0;
+  static constexpr int kBands = 16;
+
+  struct Sums {
+    void Add(const Sums& more) {
+      cost_ms += more.cost_ms;
+      shares += more.shares;
+      short_ones += more.short_ones;
+    }
+    Duration Within(Duration longest) const {
+      return short_ones > 0 && shares > 0 ? std::min(FromMillis(cost_ms / shares), longest) : longest;
+    }
+
+    double cost_ms = 0;
+    double shares = 0;
+    int short_ones = 0;
+  };
+
+  static int BandOf(float rank) { return std::min(static_cast<int>(rank * kBands), kBands - 1); }
+
+  Sums all_;
+  std::array<Sums, kBands> bands_{};
   Duration longest_wait_{};
   Time longest_wait_at_ = kLongAgo;
 };

@@ -16,7 +16,7 @@ constexpr float kStep = 1.F / 256;
 
 void Queues::Adopt(Duration deadline) {
   deadline_ = deadline;
-  queues_.resize(pools_.views().size());
+  while (queues_.size() < pools_.views().size()) queues_.push_back({ValueRanks(seed_)});
 }
 
 int Queues::Usable(int pool) const {
@@ -103,8 +103,17 @@ void Queues::OnOverflow(Time now, const ProductView& product) {
   }
 }
 
-void Queues::OnOrder(const ProductView& product) {
-  for (const Stock& stock : product.stocks) queues_[stock.pool].turned_away *= 1 - kStep;
+void Queues::OnOrder(const ProductView& product, float value, bool may_bounce) {
+  for (const Stock& stock : product.stocks) {
+    queues_[stock.pool].turned_away *= 1 - kStep;
+    if (!may_bounce) queues_[stock.pool].ranks.Add(value);
+  }
+}
+
+// A rank takes a pass over the latest values, and counts only in a crowd.
+QueueDeadline::Place Queues::Join(const Match& match, float value, Duration timeout, bool is_short) {
+  Queue& queue = queues_[match.pool];
+  return {queue.deadline, match.baseline_cost, timeout, is_short, queue.crowded ? queue.ranks.Of(value) : 1};
 }
 
 void Queues::OnTurnedAway(Time now, const ProductView& product) {
@@ -122,14 +131,14 @@ bool Queues::Full(Time now, const ProductView& product) const {
          AtLimit(product);
 }
 
-bool Queues::Outbid(Time now, const ProductView& product, float rank, Duration timeout) {
-  const float longest = std::lerp(kShortest, kLongest, rank);
+bool Queues::Outbid(Time now, const ProductView& product, float value, Duration timeout) {
   for (const Stock& stock : product.stocks) {
     if (Usable(stock.pool) == 0) continue;
-    if (Millis(ShortestWait(now, stock.pool)) <= longest * Millis(DeadlineOf(stock.pool)) ||
-        queues_[stock.pool].deadline.Outlasts(timeout)) {
-      return false;
-    }
+    Queue& queue = queues_[stock.pool];
+    const float rank = queue.ranks.Of(value);
+    const float longest_ms =
+        std::lerp(kShortest, kLongest, rank) * Millis(queue.deadline.For(rank, timeout, deadline_));
+    if (Millis(ShortestWait(now, stock.pool)) <= longest_ms || queue.deadline.Outlasts(timeout)) return false;
   }
   for (const Stock& stock : product.stocks) queues_[stock.pool].full_until = now + kWindow;
   return true;

@@ -4,6 +4,7 @@
 
 #include "tariff/matcher/pools.h"
 #include "tariff/matcher/queue_deadline.h"
+#include "tariff/mesh/value_ranks.h"
 
 namespace tariff {
 
@@ -16,7 +17,7 @@ class Queues {
   static constexpr float kLongest = 0.8F;
 
   // `pools` outlives it.
-  explicit Queues(const Pools& pools) : pools_(pools) {}
+  Queues(const Pools& pools, uint64_t seed) : pools_(pools), seed_(seed) {}
 
   // For each change of the pools. `deadline` is the fleet's.
   void Adopt(Duration deadline);
@@ -35,24 +36,27 @@ class Queues {
   bool AtLimit(const ProductView& product) const;
   // The longest among the product's queues.
   Duration Deadline(const ProductView& product) const;
-  // It never moves.
-  QueueDeadline& Of(int pool) { return queues_[pool].deadline; }
+  QueueDeadline::Place Join(const Match& match, float value, Duration timeout, bool is_short);
+  // A baseline has come after this long.
+  void OnServed(Time now, int pool, Duration wait) { queues_[pool].deadline.OnServed(now, wait); }
 
   // A baseline has found no place.
   void OnOverflow(Time now, const ProductView& product);
   // Every request, and then those that were short and that the hosts had no room for.
-  void OnOrder(const ProductView& product);
+  void OnOrder(const ProductView& product, float value, bool may_bounce);
   void OnTurnedAway(Time now, const ProductView& product);
   // Whether its queues have lately overflowed, and are still at their limit. One that may yet drain refuses
   // nobody.
   bool Full(Time now, const ProductView& product) const;
   // For a request that meets full queues. The price of a place rises with a queue's length, so an overload
-  // refuses the least worth first. `rank` is that of its value, from 0 to 1.
-  bool Outbid(Time now, const ProductView& product, float rank, Duration timeout);
+  // refuses the least worth first.
+  bool Outbid(Time now, const ProductView& product, float value, Duration timeout);
 
  private:
   struct Queue {
-    QueueDeadline deadline;
+    // Of the requests that could have joined it and had nowhere else to go.
+    ValueRanks ranks;
+    QueueDeadline deadline{};
     // A baseline would wait on every host, or there is none. `wait` is as the gateways were last told.
     bool crowded = false;
     Duration wait{};
@@ -72,6 +76,7 @@ class Queues {
   Duration DeadlineOf(int pool) const { return queues_[pool].deadline.Within(deadline_); }
 
   const Pools& pools_;
+  uint64_t seed_;
   // By pool.
   std::deque<Queue> queues_;
   Duration deadline_{};

@@ -8,6 +8,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "tariff/budget/lender.h"
 #include "tariff/matcher/crews.h"
+#include "tariff/matcher/pool_wishes.h"
 #include "tariff/policy/crew_size.h"
 
 namespace tariff {
@@ -286,7 +287,7 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
   const std::optional<int> region = snapshot().FindRegion(matcher_.self().region());
   const wire::Plan::Region& plan =
       region ? snapshot().plan().regions(*region) : wire::Plan::Region::default_instance();
-  const bool planned = std::ranges::any_of(plan.class_wishes(), [](float wish) { return wish > 0; });
+  const std::vector<double> wishes = WishesOf(roster_.pools(), snapshot(), plan);
   const double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(Need() / lanes, lanes);
   const double baseline_s = 1e-3 * roster_.Baselines(now) / std::max(works_.At(now), 1e-9F);
   std::vector<CrewPool> pools;
@@ -294,9 +295,7 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
     const int hardware = snapshot().FindClass(view.hardware).value_or(0);
     const double host_lanes = snapshot().policy().classes(hardware).lanes();
     CrewPool& pool = pools.emplace_back();
-    pool.wish = planned && hardware < plan.class_wishes_size()
-                    ? plan.class_wishes(hardware)
-                    : host_lanes * static_cast<double>(view.hosts.size());
+    pool.wish = wishes[pools.size() - 1];
     pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) : 0;
     pool.best = std::max(exposed, kUsefulBaselines * baseline_s * host_lanes);
   }

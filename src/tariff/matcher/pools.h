@@ -58,6 +58,11 @@ class Pools {
   bool Serves(HostId id) const { return At(id).pool >= 0 && pools_[At(id).pool].serves; }
   // Its index in `views`, or -1.
   int PoolOf(HostId id) const { return At(id).pool; }
+  // Its hosts that have a link.
+  int SizeOf(int pool) const {
+    return static_cast<int>(std::ranges::count_if(
+        pools_[pool].hosts, [&](std::optional<HostId> id) { return id && At(*id).peer != nullptr; }));
+  }
   Peer& HostOf(const Match& match) const { return *At(*pools_[match.pool].hosts[match.host]).peer; }
 
   std::span<const PoolView> views() const { return views_; }

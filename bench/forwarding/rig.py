@@ -22,7 +22,19 @@ TOOLS = BIN.parent / "bench"
 CORES = sorted(os.sched_getaffinity(0))
 
 # Gateways, cells and hosts; then the places in CORES of gateways, owner matchers, hosts and callers.
-LAYOUTS: dict[str, tuple[int, int, int, list[int], list[int], Iterable[int], list[int]]] = {
+Layout = tuple[int, int, int, list[int], list[int], Iterable[int], list[int]]
+
+
+def wide_gateway(count: int) -> Layout:
+    """One gateway on so many cores. The rest of the fleet is the same up to a quarter of the machine."""
+    rest = list(range(max(count, len(CORES) // 4), max(len(CORES), count + 4)))
+    cells, callers = len(rest) // 4, len(rest) // 3
+    hosts = rest[cells:-callers]
+    return 1, cells, cells * -(-len(hosts) // cells), list(range(count)), rest[:cells], hosts, rest[-callers:]
+
+
+LAYOUTS: dict[str, Layout] = {
+    **{f"gateway{count}": wide_gateway(count) for count in (1, 2, 4, 8)},
     "gateway": (1, 3, 9, [0], [1, 2, 3], range(4, 9), [9, 10, 11]),
     "matcher": (3, 1, 5, [1, 2, 3], [0], range(4, 9), [9, 10]),
     "matcher20": (3, 1, 20, [1, 2, 3], [0], range(4, 9), [9, 10]),
@@ -132,7 +144,8 @@ class Rig:
                     fleet.start(node)
         for kind, places in zip(roles, (gateway_cores, matcher_cores, list(host_cores))):
             for index, node in enumerate(roles[kind]):
-                pin(node.pid, [places[index % len(places)]])
+                shared = kind == "host" and self.role[:-1] == "gateway"
+                pin(node.pid, places if shared or len(roles[kind]) == 1 else [places[index % len(places)]])
         if flags.real_lanes and self.role == "host":
             for thread in threads(roles["host"][0].pid)[1:]:
                 os.sched_setaffinity(int(thread.name), cores(range(5, 12)))
@@ -227,6 +240,7 @@ class Rig:
         loads = self.start_load(mode, payload, rate, seconds)
         groups = self.groups | {"caller": [load.pid for load in loads]}
         time.sleep(1.1)
+        room = {name: len(set().union(*map(os.sched_getaffinity, pids))) for name, pids in groups.items()}
         start, before = time.monotonic(), {name: usage(pids) for name, pids in groups.items()}
         time.sleep(seconds - 0.2)
         took, after = time.monotonic() - start, {name: usage(pids) for name, pids in groups.items()}
@@ -235,8 +249,8 @@ class Rig:
         # rank-load rounds its gaps down to microseconds, so it sends a little more than it is asked to.
         rate = row["rate"] = round(row["sent"] / seconds)
         row["us"] = {name: round((after[name][0] - before[name][0]) / took / rate, 2) for name in groups}
-        row["busy"] = {name: round((after[name][0] - before[name][0]) / took / 1e6 / len(pids), 2)
-                       for name, pids in groups.items()}
+        row["busy"] = {name: round((after[name][0] - before[name][0]) / took / 1e6 / room[name], 2)
+                       for name in groups}
         row["wakes"] = round((after[self.subject][1] - before[self.subject][1]) / took / rate, 4)
         row["counters"] = self.counters() - counted
         print(json.dumps(row), flush=True)

@@ -19,6 +19,8 @@ class SearchModel final : public tariff::ValueModel {
     return absl::OkStatus();
   }
 
+  std::unique_ptr<tariff::ValueModel> ForThread() override { return std::make_unique<SearchModel>(); }
+
  private:
   std::vector<float> stages_;  // by depth
 };

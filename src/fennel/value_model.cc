@@ -34,7 +34,8 @@ absl::Status ValueModel::Estimate(const tariff::v1::RankRequest& request, std::s
   if (!features.ok()) return features.status();
 
   Qualities believed = ExpectedQuality(features->breadth, features->ambiguity);
-  ByScorer errors = bias_->gain;
+  const Bias& bias = *bias_->current;
+  ByScorer errors = bias.gain;
   if (noise_ > 0) {
     tariff::Random random(tariff::Random::Mix(~request.request_id()));
     for (double& error : errors) error *= std::exp(noise_ * (Normal(random) - noise_ / 2));
@@ -49,7 +50,7 @@ absl::Status ValueModel::Estimate(const tariff::v1::RankRequest& request, std::s
   for (const KnownDepth& depth : depths_) quality[depth.index] = believed[depth.own];
   for (const KnownScorer& scorer : scorers_) {
     item_cost_us[scorer.index] *=
-        static_cast<float>(HistoryFactor(scorer.own, features->history) * bias_->cost[scorer.own]);
+        static_cast<float>(HistoryFactor(scorer.own, features->history) * bias.cost[scorer.own]);
   }
   return absl::OkStatus();
 }

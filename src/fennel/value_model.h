@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <forward_list>
 #include <memory>
 #include <vector>
 
@@ -28,8 +30,8 @@ class ValueModel final : public tariff::ValueModel {
   // `noise` is the sigma of a log-normal error, with mean 1, on what each scorer adds to each request.
   explicit ValueModel(double noise = 0) : noise_(noise) {}
 
-  // It holds for the models of all products.
-  void SetBias(const Bias& bias) { *bias_ = bias; }
+  // It holds for the models of all products and threads. Only one thread may call it.
+  void SetBias(const Bias& bias) { bias_->current = &bias_->all.emplace_front(bias); }
 
   void Adopt(const tariff::Catalog& catalog) override;
   absl::Status Estimate(const tariff::v1::RankRequest& request, std::span<float> quality,
@@ -37,8 +39,14 @@ class ValueModel final : public tariff::ValueModel {
   std::unique_ptr<tariff::ValueModel> ForProduct(std::string_view /*name*/) override {
     return std::make_unique<ValueModel>(*this);
   }
+  std::unique_ptr<tariff::ValueModel> ForThread() override { return std::make_unique<ValueModel>(*this); }
 
  private:
+  // Former ones are kept, since another thread may still be reading them.
+  struct Biases {
+    std::forward_list<Bias> all{Bias()};
+    std::atomic<const Bias*> current = &all.front();
+  };
   struct KnownDepth {
     int index;   // in the catalog
     int own;     // in Depths()
@@ -51,7 +59,7 @@ class ValueModel final : public tariff::ValueModel {
   };
 
   double noise_;
-  std::shared_ptr<Bias> bias_ = std::make_shared<Bias>();
+  std::shared_ptr<Biases> bias_ = std::make_shared<Biases>();
   std::vector<KnownDepth> depths_;  // parents first
   std::vector<KnownScorer> scorers_;
 };

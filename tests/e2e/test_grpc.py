@@ -43,8 +43,8 @@ def protos(tmp_path_factory):
 
 
 class Api:
-    def __init__(self, protos, address, credentials=None):
-        options = [("grpc.enable_http_proxy", 0)]
+    def __init__(self, protos, address, credentials=None, own_connection=False):
+        options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", int(own_connection))]
         self.channel = (grpc.secure_channel(address, credentials, options) if credentials
                         else grpc.insecure_channel(address, options))
         self.protos, self.address = protos, address
@@ -342,3 +342,30 @@ def test_the_standard_services_are_defined_as_grpc_defines_them(name):
         return list(file.message_type), list(file.service)
 
     assert definitions(ROOT / "proto/grpc") == definitions(STANDARD_PROTOS / name / "v1")
+
+
+def test_a_gateway_on_three_threads_is_one_gateway_and_drains_them_all(protos, fleet):
+    first, address, http = fleet.find("gateway")[0], f"{fleet.ip}:12400", f"{fleet.ip}:12401"
+    command = [TARIFF, "gateway", "--region", "east", "--number", 40, "--model", "fennel", "--threads", 3,
+               "--coordinators", ",".join(fleet.addresses("coordinator")), "--certs", fleet.certs,
+               "--listen", address, "--http", http]
+    node = dataclasses.replace(first, name="threads", kind="threads", address=address, http=http,
+                               log=str(fleet.folder / "threads.log"), command=command)
+    fleet.start(node)
+    wait_for(lambda: "tariff_threads 3" in node.get(), "three threads")
+    apis = [Api(protos, address, own_connection=True) for _ in range(3)]
+    for number, api in enumerate(apis * 2):
+        assert api.rank(api.request(number), timeout=30).HasField("answer")
+    wanted = {"tariff_gateway_answers_total 6", "tariff_grpc_connections 1",
+              'tariff_grpc_connections{thread="1"} 1', 'tariff_grpc_connections{thread="2"} 1'}
+    wait_for(lambda: wanted <= set(node.get().splitlines()), "a connection on each thread, and all answers")
+
+    ended = threading.Event()
+    streams = [api.stream(itertools.chain([api.request()], iter(ended.wait, True)), timeout=60)
+               for api in apis]
+    assert all(next(stream).HasField("answer") for stream in streams)
+    node.stop(signal.SIGTERM)
+    assert all("drained" in stream.details() for stream in streams)
+    ended.set()
+    log = Path(node.log).read_text()
+    assert "before the drain is complete" not in log and "same identity" not in log

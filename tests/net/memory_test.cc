@@ -79,6 +79,34 @@ TEST_F(MemoryTest, UnfinishedUploadsOnManyConnectionsShareOneCap) {
   EXPECT_TRUE(RunUntil([&] { return front_->buffered() < 2000; }));
 }
 
+TEST_F(MemoryTest, TheFrontsOfAProcessShareTheCapAndTheOneWithMostGivesWay) {
+  GrpcFront second(gateway_.board, front_->shared());
+  ASSERT_TRUE(IsAnswered(0));
+  std::string uploads = kPreface;
+  for (int stream = 1; stream < 6; stream += 2)
+    uploads += Opening(stream) + Frame(0, 0, stream, "\0\0\x0f\0\0part"s);
+  std::list<RawPeer> hogs;
+  for (int count = 1; count <= 3; ++count) {
+    if (count == 3) front_->listener()->deal = std::bind_front(&Listener::Take, second.listener());
+    hogs.emplace_back(loop_, front_->address(), StreamOptions{}, uploads);
+    ASSERT_TRUE(RunUntil(
+        [&] { return count < 3 ? front_->buffered() > count * 2'900'000U : second.buffered() > 2'900'000; }));
+  }
+  EXPECT_TRUE(RunUntil([&] { return front_->buffered() + second.buffered() <= kQuarter; }));
+  EXPECT_GT(second.buffered(), 2'900'000);
+  EXPECT_TRUE(IsAnswered(0));
+}
+
+TEST(RequestMemory, CountsWhatOtherThreadsHold) {
+  const SharedSum::Total total = SharedSum::NewTotal();
+  RequestMemory::Account first(RequestMemory(kQuarter, total).NewShare());
+  RequestMemory::Account second(RequestMemory(kQuarter, total).NewShare());
+  ASSERT_TRUE(first.Take(kQuarter / 2));
+  EXPECT_FALSE(second.Take(kQuarter / 2));
+  first.Return(kQuarter / 2);
+  EXPECT_TRUE(second.Take(kQuarter / 2));
+}
+
 TEST_F(MemoryTest, AStreamThatNeverReadsIsEndedAloneOnItsConnection) {
   // It opens no window beyond the first 64 KiB.
   std::string requests = kPreface + Opening(1) + Opening(3);

@@ -6,6 +6,7 @@
 #include "tariff/client/gateways.h"
 #include "tariff/client/hand_over.h"
 #include "tariff/client/own_refusals.h"
+#include "tariff/client/thread_links.h"
 #include "tariff/mesh/dialer.h"
 #include "tariff/mesh/dispatcher.h"
 #include "tariff/mesh/value_ranks.h"
@@ -94,6 +95,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   void Finish(Time now, OpenRequest& open) override;
 
   bool Admits(Time now, Request& request, const Gateway& gateway);
+  bool HasTriedAnotherThread(const Request& request, const Gateway& gateway) const;
   bool Believed(const Gateway& gateway) const;
   void OnPulse(Time now, Gateway& gateway, const v1::RankResponse& response);
   void OnResponse(Time now, Gateway& gateway, v1::RankResponse& response);
@@ -111,6 +113,7 @@ class CallerRole final : public Caller, private Dispatcher::Hop {
   Dialer dialer_;
   std::vector<Directory> directories_;  // by region
   Gateways gateways_;
+  ThreadLinks thread_links_{network_, gateways_};
   Dispatcher dispatcher_{*this, Dispatcher::Peers::kRouters};
   Random keys_{0};
   ValueRanks ranks_;
@@ -136,19 +139,22 @@ void CallerRole::Start(Time now) {
 }
 
 void CallerRole::OnOpen(Time now, LinkId link, const Credential& /*peer*/) {
-  const std::optional<std::string> address = dialer_.OnOpen(link);
-  if (!address) return network_.Close(link);
-  int region = 0;
-  while (!directories_[region].subset().members().contains(*address)) ++region;
-  Gateway& gateway = gateways_.Add(link, region);
-  gateway.address = *address;
-  gateway.heard_at = now;
-  dispatcher_.Add(gateway);
-  Probe(now, gateway);
+  Gateway* gateway = thread_links_.OnOpen(link);
+  if (const std::optional<std::string> address = dialer_.OnOpen(link)) {
+    int region = 0;
+    while (!directories_[region].subset().members().contains(*address)) ++region;
+    gateway = &gateways_.Add(link, region);
+    gateway->address = *address;
+  }
+  if (gateway == nullptr) return network_.Close(link);
+  gateway->heard_at = now;
+  dispatcher_.Add(*gateway);
+  Probe(now, *gateway);
 }
 
 void CallerRole::OnClose(Time now, LinkId link) {
   dialer_.OnClose(now, link);
+  thread_links_.OnClose(link);
   Gateway* gateway = gateways_.Find(link);
   if (gateway == nullptr) return;
   gateway->serving = gateway->opening = false;
@@ -235,6 +241,14 @@ bool CallerRole::Admits(Time now, Request& request, const Gateway& gateway) {
          (!binds || gateway.backlog.Admits(gateway, request.timeout, *request.rank));
 }
 
+// A gateway's threads mostly fail together.
+bool CallerRole::HasTriedAnotherThread(const Request& request, const Gateway& gateway) const {
+  return std::ranges::any_of(request.attempts, [&](const Attempt& attempt) {
+    const Gateway* tried = gateways_.Find(attempt.link);
+    return tried != nullptr && tried != &gateway && tried->first_link == gateway.first_link;
+  });
+}
+
 Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
   auto& request = static_cast<Request&>(open);
   const Duration time_left = request.due - now;
@@ -257,7 +271,7 @@ Upstream* CallerRole::Choose(Time now, OpenRequest& open) {
       shed = true;
       return false;
     }
-    if (!dispatcher_.MayTry(now, request, gateway)) return false;
+    if (!dispatcher_.MayTry(now, request, gateway) || HasTriedAnotherThread(request, gateway)) return false;
     if (network_.BackedUp(gateway.link)) {
       shed = shed || stale;
       return false;
@@ -326,6 +340,8 @@ void CallerRole::OnPulse(Time now, Gateway& gateway, const v1::RankResponse& res
   gateway.NoteRoom(now, std::chrono::milliseconds(pulse.room_ms()));
   gateway.stated_lag = StatedLag(pulse.lag_ms());
   gateway.shed_share = pulse.shed_share();
+  if (std::exchange(gateway.threads, pulse.threads()) != pulse.threads() && !gateway.further())
+    ping_at_ = now;
   if (!pulse.without_policy() && Believed(gateway)) {
     policy_deadline_ = Duration(pulse.deadline_us());
     dispatcher_.SetDeadline(*policy_deadline_);
@@ -466,6 +482,10 @@ void CallerRole::Relink(Time now) {
   };
   // Nothing that is sent to a gateway outlasts the policy's deadline there.
   const Duration deadline = policy_deadline_.value_or(Duration::zero()) + kBeatPeriod;
+  for (const LinkId unwanted : thread_links_.Update(now, deadline)) {
+    network_.Close(unwanted);
+    OnClose(now, unwanted);
+  }
   bool changed = false;
   std::vector<std::string> addresses;
   for (Directory& directory : directories_) {
@@ -483,7 +503,8 @@ void CallerRole::Relink(Time now) {
     OnClose(now, unwanted);
   }
   for (const auto& gateway : gateways_.all()) {
-    gateway->retired = directories_[gateway->region].subset().Retired(gateway->address);
+    if (!gateway->further())
+      gateway->retired = directories_[gateway->region].subset().Retired(gateway->address);
   }
   gateways_.Invalidate();
 }

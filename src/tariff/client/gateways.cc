@@ -21,7 +21,7 @@ constexpr double kMostSpillStep = 0.1;
 
 Gateways::Gateway& Gateways::Add(LinkId link, int region) {
   Gateway& gateway = *all_.emplace_back(std::make_unique<Gateway>());
-  gateway.link = link;
+  gateway.link = gateway.first_link = link;
   gateway.region = gateway.zone = region;
   by_link_[link] = &gateway;
   return gateway;
@@ -36,22 +36,36 @@ void Gateways::Remove(LinkId link) {
 
 void Gateways::Survey(Time now, const Rhythm& rhythm) {
   survey_at_ = now + rhythm.pulse;
-  nearest_.clear();
+  absl::InlinedVector<Gateway*, 32> links;
   best_ = nullptr;
   Duration least = Duration::max();
   for (const auto& gateway : all_) {
     if (!gateway->usable()) continue;
-    nearest_.push_back(gateway.get());
+    links.push_back(gateway.get());
     least = std::min(least, gateway->way());
     if (best_ == nullptr || gateway->Score(now, rhythm) < best_->Score(now, rhythm)) best_ = gateway.get();
   }
   int region = INT32_MAX;
-  for (const Gateway* gateway : nearest_) {
+  for (const Gateway* gateway : links) {
     if (gateway->way() < least + kAsNear) region = std::min(region, gateway->region);
   }
-  std::erase_if(nearest_, [&](const Gateway* gateway) { return gateway->region != region; });
+  nearest_.clear();
+  for (Gateway* link : links) {
+    if (link->region != region) continue;
+    const auto process =
+        std::ranges::find(nearest_, link->first_link, [](const auto& of) { return of.front()->first_link; });
+    if (process == nearest_.end()) {
+      nearest_.push_back({link});
+      continue;
+    }
+    // A first link was added before its further ones, and gives way to them.
+    if (!process->front()->further()) process->clear();
+    process->push_back(link);
+  }
   // Any gateway will do, so none that is unsteady is needed, unless many are.
-  const auto unsteady = [now](const Gateway* gateway) { return gateway->Unsteady(now); };
+  const auto unsteady = [now](const auto& process) {
+    return std::ranges::all_of(process, [now](const Gateway* link) { return link->Unsteady(now); });
+  };
   if (2 * std::ranges::count_if(nearest_, unsteady) < std::ssize(nearest_)) std::erase_if(nearest_, unsteady);
 }
 
@@ -80,7 +94,8 @@ bool Gateways::Spills(Time now, const Gateway& gateway, Duration time_left) {
 Gateways::Gateway* Gateways::Next(Time now, Duration time_left, const Rhythm& rhythm) {
   if (now >= survey_at_) Survey(now, rhythm);
   if (nearest_.empty()) return nullptr;
-  Gateway* next = nearest_[turn_++ % nearest_.size()];
+  const auto& process = nearest_[turn_ % nearest_.size()];
+  Gateway* next = process[turn_++ / nearest_.size() % process.size()];
   if (Spills(now, *next, time_left)) {
     Gateway* roomy = Best(now, time_left, rhythm, [&](const Gateway& other) {
       // A sibling that states room has only not heard yet.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "tariff/client/backlog.h"
 #include "tariff/economy/random.h"
@@ -28,7 +29,14 @@ class Gateways {
     Time crowded_at = kLongAgo;
     std::string address;   // as it was dialled
     bool retired = false;  // its link stays only for the requests that it has
+    // The rest is for ThreadLinks. All links to one process have the same `first_link`.
+    LinkId first_link{};
+    uint32_t threads = 0;
+    // What `sent` was when the rate was last taken, and when that was.
+    uint64_t counted = 0;
+    Time counted_at = kLongAgo;
 
+    bool further() const { return first_link != link; }
     void NoteRoom(Time now, Duration stated) {
       const bool was = std::exchange(crowded, stated > Duration::zero());
       if (was || crowded) crowded_at = now;
@@ -75,7 +83,8 @@ class Gateways {
 
   std::vector<std::unique_ptr<Gateway>> all_;
   absl::flat_hash_map<LinkId, Gateway*> by_link_;
-  std::vector<Gateway*> nearest_;
+  // For each process, the links that take turns.
+  std::vector<absl::InlinedVector<Gateway*, 1>> nearest_;
   const Gateway* best_ = nullptr;
   Time survey_at_ = kLongAgo;
   double spill_ = 0;

@@ -10,7 +10,7 @@
 
 namespace tariff {
 
-// Predicts what each depth gains and costs. A gateway calls it once a request, on its only thread.
+// Predicts what each depth gains and costs. A gateway calls it once a request, and from one thread.
 class ValueModel {
  public:
   virtual ~ValueModel() = default;
@@ -30,6 +30,10 @@ class ValueModel {
   // This model is asked only about the product `default`. For each other product, the gateway asks once for a
   // model of its own. With none, that product's requests get the policy's figures, and what is learned.
   virtual std::unique_ptr<ValueModel> ForProduct(std::string_view /*name*/) { return nullptr; }
+
+  // A busy gateway starts more threads, and asks for a model for each, which runs at the same time as this
+  // one. With none, the gateway stays on one core.
+  virtual std::unique_ptr<ValueModel> ForThread() { return nullptr; }
 };
 
 }  // namespace tariff

@@ -2,6 +2,7 @@
 
 #include "tariff/gateway/calls.h"
 #include "tariff/gateway/estimators.h"
+#include "tariff/gateway/process.h"
 #include "tariff/gateway/reports.h"
 #include "tariff/gateway/siblings.h"
 #include "tariff/mesh/candidates.h"
@@ -211,7 +212,8 @@ void Gateway::Announce(Time now) {
             .onward = regions == 0 || at_home || cells(now).HomeReturns() ? Duration{} : cells(now).Nearest(),
             .room = cells(now).TimeToRoom(),
             .lag = calls_.dispatcher().lag(),
-            .shed_share = calls_.Shed(now)});
+            .shed_share = calls_.Shed(now),
+            .threads = config_.process ? config_.process->threads() : 1});
 }
 
 void Gateway::OnCallerMessage(Time now, LinkId link, const Credential& caller, wire::Message&& message) {
@@ -335,7 +337,10 @@ void Gateway::SendReport(Time now) {
     if (const float level = calls_.pressure(region).Level(now); level > 0)
       (*report.mutable_pressure())[name] = level;
   }
-  Report(now, message);
+  Identify(message);
+  if (config_.thread > 0) return config_.process->Deposit(config_.thread, report);
+  if (config_.process) config_.process->Complete(report);
+  SendUp(now, message);
 }
 
 void Gateway::Collect(MetricSink& sink) const {

@@ -13,6 +13,8 @@ namespace tariff {
 
 inline constexpr size_t kMaxPayloadBytes = 256 << 10;
 
+class GatewayProcess;
+
 struct GatewayConfig {
   std::string region;
   // Its number among the region's gateways, which decides the cells that it links to.
@@ -26,6 +28,9 @@ struct GatewayConfig {
   size_t max_in_flight = 50'000;
   uint64_t seed = 0;
   std::function<std::unique_ptr<RegionRouter>(uint64_t seed)> make_router = MakeShareRouter;
+  // Where a process runs one such role on each of its threads: what they share, and this one's number.
+  std::shared_ptr<GatewayProcess> process{};
+  uint32_t thread = 0;
 };
 
 // Takes requests on links with a client's credential, estimates them, and routes them to a cell. Each gets

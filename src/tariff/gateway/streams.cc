@@ -26,7 +26,7 @@ void Streams::SetDeadline(Duration deadline) {
 void Streams::Announce(Time now, const News& news) {
   news_ = news;
   news_.lag += input_lag_.get();
-  if (news.serving == told_.serving && news.opening == told_.opening &&
+  if (news.serving == told_.serving && news.opening == told_.opening && news.threads == told_.threads &&
       std::chrono::abs(news.room - told_.room) < kWander &&
       std::chrono::abs(news.onward - told_.onward) < kWander && !LagHasMoved(told_.lag, news_.lag, rhythm_) &&
       std::abs(news.shed_share - told_.shed_share) < kShedStep &&
@@ -167,6 +167,7 @@ void Streams::Pulse(Time now, Stream& stream, uint64_t tag, v1::Pulse pulse, uin
   response.set_sent_us(Stamp(now));
   pulse.set_serving(told_.serving);
   pulse.set_onward_ms(static_cast<uint32_t>(Millis(told_.onward)));
+  if (told_.threads > 1) pulse.set_threads(told_.threads);
   pulse.set_opening(told_.opening);
   pulse.set_room_ms(static_cast<uint32_t>(Millis(told_.room)));
   pulse.set_lag_ms(Millis(news_.lag + (stream.timing ? stream.timing->link_lag.get() : Duration{})));

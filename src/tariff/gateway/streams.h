@@ -35,6 +35,7 @@ class Streams {
     // Beyond the gateway's own input.
     Duration lag{};
     float shed_share = 0;
+    uint32_t threads = 1;
   };
 
   // How long a message waited in buffers. Only the part in the gateway's own socket says anything of the

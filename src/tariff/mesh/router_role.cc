@@ -57,13 +57,17 @@ void RouterRole::SendToCoordinators(Time now, const wire::Message& report) {
   }
 }
 
-void RouterRole::Report(Time now, wire::Message& report) {
+void RouterRole::Identify(wire::Message& report) {
   const auto identify = [&](auto& body) {
     body.set_mark(snapshot() ? snapshot()->state().mark() : 0);
     *body.mutable_tip() = tip();
   };
   report.has_cell_report() ? identify(*report.mutable_cell_report())
                            : identify(*report.mutable_gateway_report());
+}
+
+void RouterRole::Report(Time now, wire::Message& report) {
+  Identify(report);
   SendUp(now, report);
 }
 

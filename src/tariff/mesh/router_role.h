@@ -27,6 +27,8 @@ class RouterRole : public MeshRole {
   // Whether none of the coordinators that it reaches hears a majority. Reports then go to another region too.
   bool IsApart(Time now) const;
   void Report(Time now, wire::Message& report);
+  // The first half of that: it says which history the report's version is of.
+  void Identify(wire::Message& report);
   // To its coordinators, and through a neighbour if those will not do.
   void SendUp(Time now, const wire::Message& message);
   // Asks the control plane for its version, and retries until OnRead.

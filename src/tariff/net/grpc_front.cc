@@ -1,5 +1,7 @@
 #include "tariff/net/grpc_front.h"
 
+#include <functional>
+#include <mutex>
 #include <queue>
 
 #include "tariff/net/grpc_link.h"
@@ -17,23 +19,48 @@ constexpr Duration kStartPoll = std::chrono::milliseconds(2);
 
 }  // namespace
 
-GrpcFront::GrpcFront(Switchboard& board, size_t memory_mb)
+struct GrpcFront::Shared {
+  Shared(size_t memory_mb, TlsPtr tls)
+      : quarter((memory_mb << 20) / 4),
+        options{.tls = std::move(tls),
+                .peers = {Credential::Kind::kClient, Credential::Kind::kOperator, Credential::Kind::kTeam},
+                .protocol = "h2",
+                .caller = true} {}
+
+  const size_t quarter;
+  const StreamOptions options;
+  const SharedSum::Total requests = SharedSum::NewTotal();
+  const SharedSum::Total buffered = SharedSum::NewTotal();
+  std::mutex mutex;
+  std::vector<GrpcFront*> fronts;
+};
+
+GrpcFront::GrpcFront(Switchboard& board, size_t memory_mb, TlsPtr tls)
+    : GrpcFront(board, std::make_shared<Shared>(memory_mb, std::move(tls))) {}
+
+GrpcFront::GrpcFront(Switchboard& board, std::shared_ptr<Shared> shared)
     : board_(board),
-      max_buffered_((memory_mb << 20) / 4),
-      requests_((memory_mb << 20) / 4),
-      services_(board.loop(), [&board] { return board.attached() && board.role().Serving(); }) {}
+      shared_(std::move(shared)),
+      buffered_(shared_->buffered),
+      requests_(shared_->quarter, shared_->requests),
+      services_(board.loop(), [&board] { return board.attached() && board.role().Serving(); }),
+      listener_(std::make_unique<Listener>(board.loop(), shared_->options,
+                                           std::bind_front(&GrpcFront::Accept, this))) {
+  const std::lock_guard lock(shared_->mutex);
+  shared_->fronts.push_back(this);
+}
+
+GrpcFront::~GrpcFront() {
+  const std::lock_guard lock(shared_->mutex);
+  std::erase(shared_->fronts, this);
+}
 
 absl::StatusOr<std::unique_ptr<GrpcFront>> GrpcFront::Open(Switchboard& board, const std::string& address,
                                                            TlsPtr tls, size_t memory_mb) {
-  auto front = std::make_unique<GrpcFront>(board, memory_mb);
-  auto listener = Listener::Open(
-      board.loop(), address,
-      {.tls = std::move(tls),
-       .peers = {Credential::Kind::kClient, Credential::Kind::kOperator, Credential::Kind::kTeam},
-       .protocol = "h2",
-       .caller = true},
-      [self = front.get()](std::unique_ptr<Stream> stream) { self->Accept(std::move(stream)); },
-      {.connections = (memory_mb << 20) / 2 / kConnectionBytes});
+  auto front = std::make_unique<GrpcFront>(board, memory_mb, std::move(tls));
+  auto listener = Listener::Open(board.loop(), address, front->shared_->options,
+                                 std::bind_front(&GrpcFront::Accept, front.get()),
+                                 {.connections = (memory_mb << 20) / 2 / kConnectionBytes});
   if (!listener.ok()) return listener.status();
   front->listener_ = *std::move(listener);
   front->address_ = front->listener_->address();
@@ -54,14 +81,33 @@ void GrpcFront::Accept(std::unique_ptr<Stream> stream) {
 }
 
 void GrpcFront::OnHeld(ptrdiff_t change) {
-  buffered_ += change;
-  if (buffered_ <= max_buffered_ || std::exchange(shedding_, true)) return;
+  buffered_.Add(change);
+  ShedExcess(change > 0);
+}
+
+// Only threads with more than an equal part give any up.
+void GrpcFront::ShedExcess(bool alarm) {
+  if (buffered_.total() <= shared_->quarter || shedding_) return;
+  // Well below the limit, so that this is rare.
+  const size_t goal = shared_->quarter / 8 * 7;
+  std::unique_lock lock(shared_->mutex);
+  const size_t equal_part = goal / shared_->fronts.size();
+  for (GrpcFront* other : shared_->fronts) {
+    if (!alarm || other == this || other->alarmed_->exchange(true)) continue;
+    other->board_.loop().Post([other, alive = std::weak_ptr(other->alarmed_)] {
+      if (alive.expired()) return;
+      *other->alarmed_ = false;
+      other->ShedExcess(false);
+    });
+  }
+  lock.unlock();
+  if (buffered() <= equal_part) return;
+  shedding_ = true;
   std::priority_queue<std::pair<size_t, std::shared_ptr<GrpcConnection>>> holders;
   for (const auto& [key, connection] : connections_) {
     if (connection->held() > 0) holders.emplace(connection->held(), connection);
   }
-  // Well below the limit, so that this is rare.
-  for (; !holders.empty() && buffered_ > max_buffered_ / 8 * 7; ++sheddings_) {
+  for (; !holders.empty() && buffered_.total() > goal && buffered() > equal_part; ++sheddings_) {
     const std::shared_ptr<GrpcConnection> largest = holders.top().second;
     holders.pop();
     largest->Shed(board_.loop().Tick());
@@ -85,6 +131,11 @@ void GrpcFront::AcceptOnceServing(Time now) {
 void GrpcFront::Drain() {
   await_role_.Cancel();
   listener_.reset();
+  SendAway();
+}
+
+void GrpcFront::SendAway() {
+  staying_.clear();
   for (const auto& [key, connection] : connections_) staying_.push_back(connection);
   SendSomeAway(Now());
 }
@@ -108,7 +159,7 @@ bool GrpcFront::WindUp() {
 void GrpcFront::Collect(MetricSink& sink) const {
   sink.Gauge("tariff_grpc_connections", "Callers' open connections.", static_cast<double>(connections()));
   for (const auto& [use, bytes] : {std::pair("connections", connections() * kConnectionBytes),
-                                   std::pair("requests", in_flight()), std::pair("buffers", buffered_)}) {
+                                   std::pair("requests", in_flight()), std::pair("buffers", buffered())}) {
     sink.Gauge("tariff_grpc_memory_bytes", "Memory that callers take.", static_cast<double>(bytes),
                {{"for", use}});
   }

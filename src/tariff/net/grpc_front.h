@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -21,19 +22,33 @@ inline constexpr size_t kDefaultCallerMemoryMb = 1536;
 //   a quarter  for requests in flight; see RequestMemory
 //   a quarter  for calls, and their unfinished and unread messages; past it, whoever holds the most loses
 //   half
+//
+// The fronts of a process's threads share that cap.
 class GrpcFront {
  public:
+  // What they have in common. Any thread may hold it.
+  struct Shared;
+
   // With `tls`, callers need a client's or an operator's credential. Without, `address` must be loopback.
   static absl::StatusOr<std::unique_ptr<GrpcFront>> Open(Switchboard& board, const std::string& address,
                                                          TlsPtr tls,
                                                          size_t memory_mb = kDefaultCallerMemoryMb);
   // One that does not listen.
-  GrpcFront(Switchboard& board, size_t memory_mb);
+  GrpcFront(Switchboard& board, size_t memory_mb, TlsPtr tls = nullptr);
+  // One for another thread. Its listener takes the sockets that are dealt to it.
+  GrpcFront(Switchboard& board, std::shared_ptr<Shared> shared);
+  ~GrpcFront();
+
+  const std::shared_ptr<Shared>& shared() const { return shared_; }
+  // Null once it drains.
+  Listener* listener() { return listener_.get(); }
 
   void Accept(std::unique_ptr<Stream> stream);
   // For a node that starts: accepts nobody until the role serves, or has had half a second to. A client with
   // other addresses stays with those meanwhile.
   void AwaitRole();
+  // Tells clients to make new calls on a new connection.
+  void SendAway();
   // Stops listening, and tells clients to make new calls elsewhere.
   void Drain();
   // For when the role owes no response. Refuses the requests that are still arriving, ends the other calls
@@ -42,17 +57,21 @@ class GrpcFront {
   void Collect(MetricSink& sink) const;
   const std::string& address() const { return address_; }
   size_t connections() const { return connections_.size(); }
-  size_t buffered() const { return buffered_; }
+  size_t buffered() const { return buffered_.own(); }
   size_t in_flight() const { return requests_.held(); }
 
  private:
   void OnHeld(ptrdiff_t change);
+  // Without `alarm`, it leaves the other threads alone.
+  void ShedExcess(bool alarm);
   void SendSomeAway(Time now);
   void AcceptOnceServing(Time now);
 
   Switchboard& board_;
-  const size_t max_buffered_;
-  size_t buffered_ = 0;
+  const std::shared_ptr<Shared> shared_;
+  SharedSum buffered_;
+  // A call of ShedExcess has been posted. Its task holds this weakly.
+  const std::shared_ptr<std::atomic<bool>> alarmed_ = std::make_shared<std::atomic<bool>>();
   bool shedding_ = false;
   size_t sheddings_ = 0;
   RequestMemory requests_;

@@ -103,11 +103,16 @@ void Listener::AcceptSome(Watch& port) {
       WarnRarely(absl::StrCat(address_, " refuses connections past its limit of ", limits_.connections));
       continue;
     }
-    Stream::Ticket unverified = AwaitHandshake(socket.get());
-    accept_(Stream::Adopt(loop_, std::move(socket), peer.address().to_string(), options_, open_,
-                          std::move(unverified)));
+    Arrival arrival{std::move(socket), peer.address().to_string(), open_};
+    deal ? deal(std::move(arrival)) : Take(std::move(arrival));
     ++accepted;
   }
+}
+
+void Listener::Take(Arrival arrival) {
+  Stream::Ticket unverified = AwaitHandshake(arrival.socket.get());
+  accept_(Stream::Adopt(loop_, std::move(arrival.socket), arrival.peer, options_, std::move(arrival.open),
+                        std::move(unverified)));
 }
 
 Stream::Ticket Listener::AwaitHandshake(int socket) {

@@ -21,7 +21,15 @@ struct ListenLimits {
 class Listener {
  public:
   using Accept = std::function<void(std::unique_ptr<Stream>)>;
+  // A socket that was accepted. It counts against the limit for as long as the ticket is held.
+  struct Arrival {
+    Descriptor socket;
+    std::string peer;
+    Stream::Ticket open;
+  };
 
+  // One that does not listen, and only takes another's sockets.
+  Listener(Loop& loop, StreamOptions options, Accept accept, ListenLimits limits = {});
   // `address` is HOST:PORT, where port 0 asks for any free one. A name stands for all of its addresses that
   // this machine has. `accept` must not drop the listener.
   static absl::StatusOr<std::unique_ptr<Listener>> Open(Loop& loop, const std::string& address,
@@ -30,9 +38,12 @@ class Listener {
   // Leaves connections waiting in the system's queue until then.
   void PauseUntil(Time until);
   const std::string& address() const { return address_; }
+  void Take(Arrival arrival);
+
+  // If set, it gets each socket, and has this listener or one on another thread take it.
+  std::function<void(Arrival)> deal;
 
  private:
-  Listener(Loop& loop, StreamOptions options, Accept accept, ListenLimits limits);
   void AcceptSome(Watch& port);
   Stream::Ticket AwaitHandshake(int socket);
 

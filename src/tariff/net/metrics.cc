@@ -3,16 +3,22 @@
 #include <prometheus/text_serializer.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
 #include <fstream>
 
 namespace tariff {
 
-prometheus::ClientMetric& Scrape::Add(std::string_view name, std::string_view help,
-                                      prometheus::MetricType type, Labels labels) {
+prometheus::MetricFamily& Scrape::FamilyOf(std::string_view name, std::string_view help,
+                                           prometheus::MetricType type) {
   const auto [place, is_new] = places_.emplace(name, families_.size());
   if (is_new) families_.push_back({std::string(name), std::string(help), type, {}});
-  prometheus::ClientMetric& metric = families_[place->second].metric.emplace_back();
+  return families_[place->second];
+}
+
+prometheus::ClientMetric& Scrape::Add(std::string_view name, std::string_view help,
+                                      prometheus::MetricType type, Labels labels) {
+  prometheus::ClientMetric& metric = FamilyOf(name, help, type).metric.emplace_back();
   for (const auto& [label, value] : labels) metric.label.push_back({std::string(label), std::string(value)});
   return metric;
 }
@@ -23,6 +29,22 @@ void Scrape::Counter(std::string_view name, std::string_view help, double total,
 
 void Scrape::Gauge(std::string_view name, std::string_view help, double value, Labels labels) {
   Add(name, help, prometheus::MetricType::Gauge, labels).gauge.value = value;
+}
+
+void Scrape::Merge(const Scrape& other, int thread) {
+  for (const prometheus::MetricFamily& family : other.families_) {
+    std::vector<prometheus::ClientMetric>& own = FamilyOf(family.name, family.help, family.type).metric;
+    for (const prometheus::ClientMetric& metric : family.metric) {
+      if (family.type == prometheus::MetricType::Gauge) {
+        own.emplace_back(metric).label.push_back({"thread", std::to_string(thread)});
+      } else if (const auto same = std::ranges::find(own, metric.label, &prometheus::ClientMetric::label);
+                 same != own.end()) {
+        same->counter.value += metric.counter.value;
+      } else {
+        own.push_back(metric);
+      }
+    }
+  }
 }
 
 std::string Scrape::Text() const { return prometheus::TextSerializer().Serialize(families_); }

@@ -16,9 +16,14 @@ class Scrape final : public MetricSink {
 
   void Counter(std::string_view name, std::string_view help, double total, Labels labels) override;
   void Gauge(std::string_view name, std::string_view help, double value, Labels labels) override;
+  // Takes in the figures of another thread of the process. Its counters are added to these, and its gauges
+  // get the label `thread`.
+  void Merge(const Scrape& other, int thread);
   std::string Text() const;
 
  private:
+  prometheus::MetricFamily& FamilyOf(std::string_view name, std::string_view help,
+                                     prometheus::MetricType type);
   prometheus::ClientMetric& Add(std::string_view name, std::string_view help, prometheus::MetricType type,
                                 Labels labels);
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <memory>
 #include <utility>
+
+#include "tariff/net/shared_sum.h"
 
 namespace tariff {
 
@@ -12,7 +15,8 @@ namespace tariff {
 class RequestMemory {
  public:
   struct Pool {
-    size_t free = 0;
+    size_t bytes = 0;
+    SharedSum held;
     size_t refusals = 0;
   };
   struct Share {
@@ -31,7 +35,8 @@ class RequestMemory {
     bool Take(size_t message_bytes) {
       const size_t bytes = message_bytes + kRequestBytes;
       Pool& pool = *share_->pool;
-      const bool fits = bytes <= pool.free && share_->held + bytes <= kTimesFree * (pool.free - bytes);
+      const size_t free = pool.bytes - std::min(pool.bytes, pool.held.total());
+      const bool fits = bytes <= free && share_->held + bytes <= kTimesFree * (free - bytes);
       fits ? Move(bytes) : static_cast<void>(++pool.refusals);
       return fits;
     }
@@ -42,17 +47,19 @@ class RequestMemory {
     void Move(size_t bytes) {
       held_ += bytes;
       share_->held += bytes;
-      share_->pool->free -= bytes;
+      share_->pool->held.Add(static_cast<ptrdiff_t>(bytes));
     }
 
     const std::shared_ptr<Share> share_;
     size_t held_ = 0;
   };
 
-  explicit RequestMemory(size_t bytes) : bytes_(bytes), pool_(std::make_shared<Pool>(Pool{bytes})) {}
+  // Other threads' requests count in `total` too.
+  explicit RequestMemory(size_t bytes, SharedSum::Total total = SharedSum::NewTotal())
+      : pool_(std::make_shared<Pool>(Pool{bytes, SharedSum(std::move(total))})) {}
 
   std::shared_ptr<Share> NewShare() const { return std::make_shared<Share>(Share{pool_}); }
-  size_t held() const { return bytes_ - pool_->free; }
+  size_t held() const { return pool_->held.own(); }
   size_t refusals() const { return pool_->refusals; }
 
  private:
@@ -60,7 +67,6 @@ class RequestMemory {
   // What a gateway keeps of a request besides its message.
   static constexpr size_t kRequestBytes = 2048;
 
-  const size_t bytes_;
   const std::shared_ptr<Pool> pool_;
 };
 

@@ -25,6 +25,8 @@ class Roll {
   };
 
   uint64_t instance() const { return instance_; }
+  // For another thread of that roll's process, which is no namesake of it.
+  void SetInstance(uint64_t instance) { instance_ = instance; }
   void SetOwnName(const std::string& name) { own_name_ = name; }
 
   // Whoever holds the entry keeps its `last_heard` current.
@@ -39,7 +41,7 @@ class Roll {
  private:
   static uint64_t DrawInstance();
 
-  const uint64_t instance_ = DrawInstance();
+  uint64_t instance_ = DrawInstance();
   std::string own_name_;
   absl::flat_hash_map<std::string, std::vector<std::shared_ptr<Process>>> by_name_;
   Time tidied_at_ = kLongAgo;

@@ -42,8 +42,9 @@ std::vector<Kind> DialledBy(Kind kind) {
 Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
     : tls_(std::move(tls)),
       seed_(SeedOrRandom(options.seed)),
-      network_(loop_, FrameDialler({.tls = tls_, .peers = DialledBy(kind), .bind = options.bind}),
-               tls_ ? std::make_unique<TlsNotary>(tls_) : nullptr),
+      batch_us_(options.batch_us),
+      dialling_{.tls = tls_, .peers = DialledBy(kind), .bind = options.bind},
+      network_(loop_, FrameDialler(dialling_), tls_ ? std::make_unique<TlsNotary>(tls_) : nullptr),
       http_(loop_) {
   if (tls_) Follow(tls_);
   if (options.batch_us) loop_.Batch(Duration(*options.batch_us));
@@ -60,6 +61,7 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
     network_.roll().Collect(now, sink);
     if (network_.attached()) network_.role().Collect(sink);
     if (collect) collect(sink);
+    if (merge_threads) merge_threads(scrape);
     return HttpServer::Page{Scrape::kContentType, scrape.Text()};
   });
 }
@@ -84,6 +86,14 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kin
     spdlog::info("pages are at {}", node->http_.address());
   }
   return node;
+}
+
+std::unique_ptr<Switchboard> Node::NetworkOn(Loop& loop) {
+  if (batch_us_) loop.Batch(Duration(*batch_us_));
+  auto board = std::make_unique<Switchboard>(loop, FrameDialler(dialling_),
+                                             tls_ ? std::make_unique<TlsNotary>(tls_) : nullptr);
+  board->roll().SetInstance(network_.roll().instance());
+  return board;
 }
 
 absl::Status Node::Listen(const std::string& address, std::vector<Kind> peers) {

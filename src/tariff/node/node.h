@@ -13,6 +13,8 @@
 
 namespace tariff {
 
+class Scrape;
+
 // What every daemon needs.
 struct NodeOptions {
   // The folder that `tariff certs` made, or the part of it that this role needs.
@@ -39,6 +41,9 @@ class Node {
   const TlsPtr& tls() const { return tls_; }
   uint64_t seed() const { return seed_; }
 
+  // Links like this node's, for another thread's loop. Any thread may call it.
+  std::unique_ptr<Switchboard> NetworkOn(Loop& loop);
+
   // Announces when this credential ends, as it does for its own.
   void Follow(TlsPtr credential) { credentials_.push_back(std::move(credential)); }
 
@@ -52,6 +57,8 @@ class Node {
 
   // Figures to export besides the role's.
   std::function<void(MetricSink&)> collect;
+  // Adds those of other threads, last.
+  std::function<void(Scrape&)> merge_threads;
   // Called when the drain starts.
   std::function<void()> on_drain;
   // Called once the role is drained, and again until it returns true.
@@ -64,6 +71,8 @@ class Node {
   TlsPtr tls_;
   std::vector<TlsPtr> credentials_;
   uint64_t seed_;
+  const std::optional<int64_t> batch_us_;
+  const StreamOptions dialling_;
   Switchboard network_;
   HttpServer http_;
   std::unique_ptr<Listener> listener_;

@@ -4,8 +4,12 @@
 
 #include <CLI/CLI.hpp>
 
+#include "tariff/economy/random.h"
+#include "tariff/gateway/process.h"
+#include "tariff/net/log.h"
 #include "tariff/node/exit_code.h"
 #include "tariff/node/flags.h"
+#include "tariff/node/threads.h"
 
 namespace tariff {
 namespace {
@@ -13,6 +17,53 @@ namespace {
 // Whether callers on other machines would find this one at the address that it listens on.
 bool NamesOneMachine(const std::string& address) {
   return !IsLoopback(address) && !address.starts_with("0.0.0.0:") && !address.starts_with("[::]:");
+}
+
+// The gateway on a further thread.
+class GatewayThread final : public Threads::Part {
+ public:
+  GatewayThread(Switchboard& board, std::shared_ptr<GrpcFront::Shared> shared, std::unique_ptr<Role> role)
+      : front_(board, std::move(shared)), role_(std::move(role)) {}
+
+  static GrpcFront& FrontOf(Part& part) { return static_cast<GatewayThread&>(part).front_; }
+
+  Role& role() override { return *role_; }
+  void Collect(MetricSink& sink) const override { front_.Collect(sink); }
+  void OnDrain() override { front_.Drain(); }
+  bool WindUp() override { return front_.WindUp(); }
+
+ private:
+  GrpcFront front_;
+  std::unique_ptr<Role> role_;
+};
+
+Threads::Maker PrepareThread(int number, GatewayOptions options, const GrpcFront& first, ValueModel* model) {
+  const std::shared_ptr<ValueModel> own = model != nullptr ? model->ForThread() : nullptr;
+  if (model != nullptr && !own) {
+    WarnRarely("this gateway is busy, and would use more cores if its value model had ForThread");
+    return nullptr;
+  }
+  options.role.thread = number;
+  options.role.seed = Random::Mix(options.role.seed + number);
+  return [options = std::move(options), own, shared = first.shared()](Switchboard& board) {
+    return std::make_unique<GatewayThread>(board, shared, options.make(options.role, board, own.get()));
+  };
+}
+
+void Deal(Listener::Arrival arrival, int number, GrpcFront& first, Threads& threads) {
+  if (number == 0) return first.listener()->Take(std::move(arrival));
+  // A thread hears of the drain after the last of these, so it still has its listener.
+  threads.Post(number,
+               [moved = std::make_shared<Listener::Arrival>(std::move(arrival))](Threads::Part& part) {
+                 GatewayThread::FrontOf(part).listener()->Take(std::move(*moved));
+               });
+}
+
+// A connection stays with its thread, so callers reach the new ones by connecting again.
+void DealAgain(GrpcFront& first, Threads& threads) {
+  first.SendAway();
+  for (int number = 1; number < threads.serving(); ++number)
+    threads.Post(number, [](Threads::Part& part) { GatewayThread::FrontOf(part).SendAway(); });
 }
 
 }  // namespace
@@ -31,7 +82,19 @@ absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   if (options.role.advertise.empty() && NamesOneMachine(front.address()))
     options.role.advertise = front.address();
   options.role.seed = node.seed();
-  node.Run(*options.make(std::move(options.role), node.network(), model));
+  options.role.process = std::make_shared<GatewayProcess>();
+  Threads threads(node, {.count = options.threads,
+                         .prepare = [&](int number) { return PrepareThread(number, options, front, model); },
+                         .on_grown =
+                             [&] {
+                               options.role.process->set_threads(threads.serving());
+                               DealAgain(front, threads);
+                             }});
+  front.listener()->deal = [&, turn = 0](Listener::Arrival arrival) mutable {
+    turn = (turn + 1) % threads.serving();
+    Deal(std::move(arrival), turn, front, threads);
+  };
+  node.Run(*options.make(options.role, node.network(), model));
   return absl::OkStatus();
 }
 
@@ -47,9 +110,13 @@ void AddGatewayFlags(CLI::App& command, GatewayOptions& options) {
   AddAddresses(command, "--coordinators", role.coordinators, "Its region's coordinators")->required();
   AddAddresses(command, "--seeds", role.seeds,
                "Matchers to learn a first version from if no coordinator answers");
-  command.add_option("--max-in-flight", role.max_in_flight, "Requests past this many are refused")
+  command
+      .add_option("--max-in-flight", role.max_in_flight, "Requests past this many on a thread are refused")
       ->check(CLI::Range(1, 10'000'000))
       ->capture_default_str();
+  command
+      .add_option("--threads", options.threads, "By default they start under load, up to one for each core")
+      ->check(CLI::Range(1, 1024));
   AddMemoryFlag(command, options.memory_mb);
 }
 

@@ -19,6 +19,8 @@ struct GatewayOptions {
   // The most memory that callers can take.
   size_t memory_mb = kDefaultCallerMemoryMb;
   std::function<decltype(MakeGateway)> make = MakeGateway;
+  // If 0, they start under load, up to one for each core that it may use.
+  int threads = 0;
 };
 
 // Runs a gateway until it has drained. `node` has a router's credential. `model` may be null.

@@ -27,6 +27,7 @@ struct Flags {
   int connections = 4;
   double deadline_ms = 180;
   size_t payload_bytes = 0;
+  std::vector<std::string> products;
   uint64_t in_flight = UINT64_MAX;
 };
 
@@ -113,6 +114,7 @@ class Load {
     v1::RankRequest request;
     request.set_request_id(++last_id_);
     request.set_user_id(random_());
+    if (!flags_.products.empty()) request.set_product(flags_.products[random_() % flags_.products.size()]);
     request.set_surface("feed");
     request.set_value(std::lognormal_distribution()(random_));
     fennel::WriteFeatures({static_cast<int>(random_() % 256), static_cast<int>(random_() % 256), 1}, request);
@@ -181,6 +183,7 @@ int main(int argc, char** argv) {
   app.add_option("--connections", flags.connections)->check(CLI::Range(1, 10'000));
   app.add_option("--deadline-ms", flags.deadline_ms)->check(CLI::PositiveNumber);
   app.add_option("--payload-bytes", flags.payload_bytes);
+  app.add_option("--products", flags.products, "Each request names one of these, at random");
   app.add_option("--in-flight", flags.in_flight, "Skip the arrivals that find this many requests open");
   CLI11_PARSE(app, argc, argv);
   tariff::Load(flags).Run();

@@ -63,9 +63,18 @@ class WideFleet final : private Network {
     Turn();
     Turn();
     Offer(snapshot);
+    wire::Message message;
+    for (int index = 0; index < kRegions * kInRegion; ++index) {
+      auto& lists = *message.mutable_matcher_lists()->mutable_regions();
+      if (index % kInRegion == 0) lists.Add()->set_name(RegionName(index / kInRegion));
+      wire::MatcherLists::Matcher& listed = *lists.rbegin()->add_matchers();
+      listed.set_name(MatcherName(index));
+      listed.set_address(listed.name());
+    }
+    gateway_->OnMessage(now_, matchers_.back().link, std::move(message));
   }
 
-  void Offer(const SnapshotPtr& snapshot) { gateway_->OnState(now_, matchers_[kPeers - 1].link, snapshot); }
+  void Offer(const SnapshotPtr& snapshot) { gateway_->OnState(now_, matchers_.back().link, snapshot); }
   // Matchers are numbered region by region. Whatever changes in a beat is sent in the next turn.
   wire::PoolLoad& AddPool(int matcher, const std::string& hardware, const std::string& scorers,
                           float capacity) {
@@ -121,10 +130,8 @@ class WideFleet final : private Network {
 
  private:
   static constexpr LinkId kCaller{1};
-  // The last is the coordinator.
+  // A link's number is its peer's, modulo this. The last peer is the coordinator.
   static constexpr int kPeers = kRegions * kInRegion + 1;
-  // A link's number is its peer's, modulo this. One is for links that never open.
-  static constexpr int kLinks = kPeers + 1;
 
   static std::string RegionName(int region) { return absl::StrCat("r", 10 + region); }
   static std::string MatcherName(int index) { return absl::StrCat("m:", 1 + index); }
@@ -136,29 +143,23 @@ class WideFleet final : private Network {
         "format = 1\nclasses.cpu.lanes = 1\nscorers.light.item_cost_us = 1\ndepths.base.stages = [{ light = "
         "1 }]\n";
     for (int region = 0; region < kRegions; ++region) {
-      absl::StrAppend(&text, "[regions.", RegionName(region), "]\ngateways = ", kInRegion, "\n");
+      absl::StrAppend(&text, "[regions.", RegionName(region), "]\nhosts.cpu = 2500\ngateways = ", kInRegion,
+                      "\n");
       for (int other = 0; other < region; ++other)
         absl::StrAppend(&text, "rtt_ms.", RegionName(other), " = ", RoundTripMs(region, other), "\n");
-    }
-    // No standby ever answers.
-    for (int index = 0; index < kPeers - 1; ++index) {
-      absl::StrAppend(&text, "[cells.c", index, "]\nregion = '", RegionName(index / kInRegion),
-                      "'\nhosts.cpu = { count = 100, first = ", index % kInRegion * 100, " }\nmatchers = ['",
-                      MatcherName(index), "', 's:", 1 + index, "']\n");
     }
     return text;
   }
 
   LinkId Dial(const std::string& address) override {
-    if (address.starts_with("s:")) return LinkId{++dials_ * kLinks + kPeers};
     const int index = dialled_.emplace_back(address == "c:1" ? kPeers - 1 : std::stoi(address.substr(2)) - 1);
-    return matchers_[index].link = LinkId{++dials_ * kLinks + index};
+    return matchers_[index].link = LinkId{++dials_ * kPeers + index};
   }
   void Send(LinkId link, wire::Message&& message) override { SendCopy(link, message); }
   void SendCopy(LinkId link, const wire::Message& message) override {
     if (message.response().has_answer()) ++answers_;
     if (message.response().has_refusal()) refusals_.push_back(message.response().refusal().reason());
-    Matcher& to = matchers_[static_cast<uint64_t>(link) % kLinks];
+    Matcher& to = matchers_[static_cast<uint64_t>(link) % kPeers];
     if (message.has_beat()) to.period = std::max(kBeatPeriod, FromMillis(message.beat().period_ms()));
     if (message.beat().urgent()) to.beat_at = now_;
     if (!message.has_work()) return;
@@ -167,7 +168,7 @@ class WideFleet final : private Network {
     works_.emplace_back(&to, message.work().id());
   }
   void SendState(LinkId /*link*/, const SnapshotPtr& /*snapshot*/) override {}
-  void Close(LinkId link) override { matchers_[static_cast<uint64_t>(link) % kLinks].beat_at = kNever; }
+  void Close(LinkId link) override { matchers_[static_cast<uint64_t>(link) % kPeers].beat_at = kNever; }
 
   void Greet(int index) {
     Matcher& peer = matchers_[index];
@@ -180,7 +181,6 @@ class WideFleet final : private Network {
     hello.set_protocol(kProtocol);
     hello.set_kind(matches ? wire::Hello::MATCHER : wire::Hello::COORDINATOR);
     hello.set_name(MatcherName(index));
-    hello.set_cell(absl::StrCat("c", index));
     hello.set_region(RegionName(matches ? index / kInRegion : home_));
     hello.set_sent_us(Stamp(now_));
     gateway_->OnMessage(now_, peer.link, std::move(message));
@@ -213,7 +213,7 @@ class WideFleet final : private Network {
   int home_;
   Time now_{std::chrono::seconds(10)};
   Random random_{1};
-  std::vector<Matcher> matchers_{kLinks};
+  std::vector<Matcher> matchers_{kPeers};
   std::vector<int> dialled_;
   std::deque<std::pair<Matcher*, uint64_t>> works_;
   uint64_t dials_ = 0;

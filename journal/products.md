@@ -171,7 +171,7 @@ The backlog matters most. On `products`, [`simple` got](platform-lab.md#honest-r
 
 An estimate and a match take 1.3 µs, a route 0.19 µs and a record of demand 0.025 µs (measured), beside tens of microseconds in all. Each works on one product's at most 12 scorers and 64 depths, so none grows.
 A product adds one lookup by name at the gateway, and one by layout at each later hop. The rule to keep is that **no request, reply or beat loops over products or carries a list of them.** Tables by product are built when a version or an inventory changes.
-The real risks are thinner writes, idle links (1.3 µs a request at a beat a second, and 5 µs at four) and cache misses. So compare whole processes at 1 and 150 products, and not only `EstimateAndMatch`.
+The real risks are thinner writes, idle links (1.3 µs a request at a beat a second, and 5 µs at four) and cache misses. So compare whole processes at 1 and 150 products, and not only `EstimateAndMatch`. [That comparison](products-at-the-gateway.md#what-a-request-costs) found a third more.
 
 ## Demand and the solver
 

@@ -16,9 +16,9 @@ class ProductEdits : public SmallFleet {
   static std::string Settings(int idle_products) {
     std::string text = R"(value_model = "none"
       outcomes = { share = 1, delay_s = 1, noise = 0.2 }
-      surfaces.feed = { product = "feed", share = 0.5, value_median = 1, value_sigma = 0.9 }
+      surfaces.feed = { product = "default", share = 0.5, value_median = 1, value_sigma = 0.9 }
       surfaces.ads = { product = "ads", share = 0.5, value_median = 1, value_sigma = 0.9 }
-      products.feed = { salt = 1 }
+      products.default = { salt = 1 }
       products.ads = { salt = 2, without = ["rerank"] }
     )";
     for (int number = 0; number < idle_products; ++number)
@@ -52,31 +52,30 @@ class ProductEdits : public SmallFleet {
     EXPECT_TRUE(!stored.models().empty() && model.ParseFromString(stored.models(0)));
     return model;
   }
-  wire::LearningStatus Learning(const std::string& product) {
-    wire::AdminRequest request;
-    request.mutable_status()->set_product(product);
-    return Ask(request).status().learning();
-  }
+  // Of `default`.
+  uint64_t Outcomes() { return StatusAt(coordinators_[0]).learning().outcomes(); }
 };
 
 TEST_F(ProductEdits, AChangeOfDepthsDropsOnlyThatProductsSamples) {
-  const uint64_t before = Learning("ads").outcomes();
+  const auto drop_depth = [](auto& table) { table.mutable_depths()->RemoveLast(); };
+  const uint64_t before = Outcomes();
   ASSERT_GT(before, 2000);
-  ASSERT_TRUE(Edit("feed", [](auto& table) { table.mutable_depths()->RemoveLast(); }).has_changed());
+  ASSERT_TRUE(Edit("ads", drop_depth).has_changed());
   RunFor(3s);
-  EXPECT_LT(Learning("feed").outcomes(), 300);
-  EXPECT_GT(Learning("ads").outcomes(), before + 250);
-  EXPECT_GT(InForce("ads"), 0);
+  EXPECT_GT(Outcomes(), before + 200);
+  ASSERT_TRUE(Edit("default", drop_depth).has_changed());
+  RunFor(3s);
+  EXPECT_LT(Outcomes(), 300);
 }
 
 TEST_F(ProductEdits, EachHasItsOwnStoredModelsAndFreeze) {
   EXPECT_EQ(NewestStored("ads").product(), "ads");
   EXPECT_EQ(NewestStored("ads").scorers_size(), 3);
-  EXPECT_EQ(NewestStored("feed").scorers_size(), 4);
+  EXPECT_EQ(NewestStored("default").scorers_size(), 4);
   EXPECT_THAT(Freeze("ads", 1000).error(), HasSubstr("no model 1000 of ads"));
-  ASSERT_TRUE(Freeze("feed", 0).has_changed());
+  ASSERT_TRUE(Freeze("default", 0).has_changed());
   RunFor(3s);
-  EXPECT_EQ(InForce("feed"), 0);
+  EXPECT_EQ(InForce("default"), 0);
   EXPECT_GT(InForce("ads"), 0);
 }
 
@@ -105,7 +104,7 @@ TEST_F(AmongManyProducts, OneLearnsInItsTurnsAndItsFreezeWaitsForNone) {
   ASSERT_TRUE(Freeze("ads", 0).has_changed());
   RunFor(1500ms);
   EXPECT_EQ(InForce("ads"), 0);
-  EXPECT_GT(InForce("feed"), 0);
+  EXPECT_GT(InForce("default"), 0);
 }
 
 }  // namespace

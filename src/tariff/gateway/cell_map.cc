@@ -62,8 +62,10 @@ bool CellMap::Works(const std::string& cell) const {
 
 bool CellMap::HasOwnHosts(const std::string& cell) const {
   const auto found = by_name_.find(cell);
-  return found != by_name_.end() &&
-         Takes(regions_[found->second.first].cells[found->second.second].matchers[0], /*desperate=*/true);
+  if (found == by_name_.end()) return false;
+  const Cell& named = regions_[found->second.first].cells[found->second.second];
+  // With several products all gateways hear an heir, and would swamp it if all fed it.
+  return named.fed && Takes(named.matchers[0], /*desperate=*/true);
 }
 
 bool CellMap::Declines(const std::string& cell) const {

@@ -1,4 +1,6 @@
 // The planner's side of leased budgets: takeovers, silent regions, and stores that go back in time.
+#include <gtest/gtest-spi.h>
+
 #include "failures/reshaping.h"
 #include "tariff/policy/succession.h"
 
@@ -138,6 +140,40 @@ TEST(Leasing, AFirstCutThatWaitedForTheCoordinatorsStopsNobody) {
         "");
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(), 0) << fault;
+  }
+}
+
+// The most that is refused from 3 s after one of the two matchers, or else every host, has failed too.
+int64_t RefusedAfterLosingThePlanner(bool every_coordinator, Kind victim) {
+  int64_t most = 0;
+  for (const int index : {0, 1}) {
+    Reshaping trial(WithoutCells(Script(12s, "fleet_budget = 0.6" + std::string(kOneRegion))));
+    trial.Until(6s);
+    const Layout& layout = trial.run().fleet().layout();
+    for (const NodeId node : layout.Find(Kind::kCoordinator)) {
+      if (every_coordinator || layout.nodes[node].name == trial.newest().plan().planner())
+        trial.engine().Kill(node);
+    }
+    if (victim == Kind::kMatcher) trial.engine().Kill(trial.Find(victim, index));
+    for (const NodeId host : victim == Kind::kHost ? layout.Find(victim) : std::vector<NodeId>()) {
+      trial.engine().Kill(host);
+      trial.engine().Start(host);
+    }
+    trial.run().Finish();
+    most = std::max(most, trial.Unanswered(9s));
+  }
+  return most;
+}
+
+TEST(KnownBugOfTakeovers, AMatcherThatDiesWithThePlannerStopsItsRegionForALeaseTerm) {
+  const int64_t refused = RefusedAfterLosingThePlanner(false, Kind::kMatcher);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
+TEST(KnownBugOfTakeovers, WithoutAPlannerNoFloorFollowsItsHostsAndNoneThatRestartsIsAdmitted) {
+  for (const Kind victim : {Kind::kMatcher, Kind::kHost}) {
+    const int64_t refused = RefusedAfterLosingThePlanner(true, victim);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
   }
 }
 

@@ -405,13 +405,13 @@ void CloseOrOpen(const Division& division, Supply& supply) {
   }
 }
 
-void AddResponse(const Supply& supply, const Division& division, double usual_price,
-                 std::span<double> matrix) {
+Response ResponseOf(const Supply& supply, const Division& division, double usual_price) {
   const size_t sellers = supply.sellers.size();
   const size_t fleet = division.region_prices.size();
   // A lot that is free to move takes lanes from the others under the same binding budget.
   std::vector<std::vector<double>> pulls(fleet + 1, std::vector<double>(sellers));
   std::vector<double> totals(fleet + 1);
+  Response response{std::vector<double>(sellers), {}};
   for (size_t index = 0; index < supply.lots.size(); ++index) {
     const Lot& lot = supply.lots[index];
     const double allowance = division.allowances[index];
@@ -419,18 +419,16 @@ void AddResponse(const Supply& supply, const Division& division, double usual_pr
     const size_t region = supply.sellers[lot.seller].region;
     const size_t budget = division.region_prices[region] != division.fleet_price ? region : fleet;
     const double give = lot.charged_lanes / (kStiffness * usual_price);
-    matrix[lot.seller * (sellers + 1)] += give * Working(lot) * Working(lot);
+    response.own[lot.seller] += give * Working(lot) * Working(lot);
     pulls[budget][lot.seller] += give * Working(lot);
     totals[budget] += give;
   }
   for (size_t budget = 0; budget <= fleet; ++budget) {
     if (totals[budget] == 0) continue;
-    for (size_t row = 0; row < sellers; ++row) {
-      const double part = pulls[budget][row] / totals[budget];
-      for (size_t column = 0; part != 0 && column < sellers; ++column)
-        matrix[row * sellers + column] -= part * pulls[budget][column];
-    }
+    for (double& pull : pulls[budget]) pull /= std::sqrt(totals[budget]);
+    response.shared.push_back(std::move(pulls[budget]));
   }
+  return response;
 }
 
 }  // namespace tariff

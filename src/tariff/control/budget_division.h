@@ -41,8 +41,13 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
 // would finish little.
 void CloseOrOpen(const Division& division, Supply& supply);
 
-// Adds how each seller's lanes respond to each price, to a square matrix in rows.
-void AddResponse(const Supply& supply, const Division& division, double usual_price,
-                 std::span<double> matrix);
+// How each seller's lanes respond to each price. That matrix is `own` on the diagonal, less the outer square
+// of each of `shared`.
+struct Response {
+  std::vector<double> own;
+  // By binding budget, and then by seller.
+  std::vector<std::vector<double>> shared;
+};
+Response ResponseOf(const Supply& supply, const Division& division, double usual_price);
 
 }  // namespace tariff

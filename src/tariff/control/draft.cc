@@ -98,18 +98,19 @@ bool SetPools(const Snapshot& snapshot, const Headcount& count, std::span<const 
 }
 
 // `sales` is the product's, by seller. The places are those that SetPools gives.
-void SetPoolShares(const Snapshot& snapshot, const Supply& supply, std::span<const double> sales,
-                   wire::ProductRoutes& routes) {
+void SetPoolShares(const Snapshot& snapshot, const Supply& supply, size_t product,
+                   std::span<const double> sales, wire::ProductRoutes& routes) {
   std::vector<double> sold(snapshot.policy().regions_size());
   for (size_t index = 0; index < sales.size(); ++index) sold[supply.sellers[index].region] += sales[index];
   std::vector<uint32_t> places(sold.size());
   for (size_t index = 0; index < sales.size(); ++index) {
     const Seller& seller = supply.sellers[index];
+    double holders = 0;
+    for (const Seller::Pool& pool : seller.pools) holders += pool.products[product] ? pool.hosts : 0;
     for (const Seller::Pool& pool : seller.pools) {
       const uint32_t place = places[seller.region]++;
-      if (sales[index] == 0) continue;
-      const auto share =
-          std::lround(kWholeShare * sales[index] / sold[seller.region] * PartOf(snapshot, seller, pool));
+      if (sales[index] == 0 || !pool.products[product]) continue;
+      const auto share = std::lround(kWholeShare * sales[index] / sold[seller.region] * pool.hosts / holders);
       if (share == 0) continue;
       routes.add_pools((static_cast<uint32_t>(seller.region) << 16) | place);
       routes.add_pool_shares(static_cast<uint32_t>(share));
@@ -205,7 +206,7 @@ Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<cons
     for (wire::ProductRoutes& routes : step.products) {
       const auto product = std::ranges::find(pipelines, routes.layout(), &Pipeline::id) - pipelines.begin();
       // A gateway takes the only product's regions as one pool each.
-      if (pipelines.size() > 1) SetPoolShares(snapshot, supply, equilibrium.sales[product], routes);
+      if (pipelines.size() > 1) SetPoolShares(snapshot, supply, product, equilibrium.sales[product], routes);
       *plan.add_products() = std::move(routes);
     }
     *plan.mutable_wanted_models() = snapshot.plan().wanted_models();

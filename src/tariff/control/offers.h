@@ -39,14 +39,16 @@ class Offers {
   std::span<const Offer> For(size_t bid) const {
     return std::span(offers_).subspan(first_offers_[bid], first_offers_[bid + 1] - first_offers_[bid]);
   }
+  // The place of the bid's first offer among all.
+  size_t First(size_t bid) const { return first_offers_[bid]; }
   Purchase Buy(const Offer& offer, double price) const;
   // The worth per cost of its best step, or 0.
   double TopPrice(const Offer& offer) const { return offer.steps > 0 ? steps_[offer.first_step].price : 0; }
 
  private:
   struct Step {
-    double price = 0;
-    double cost_ms = 0;
+    float price = 0;
+    float cost_ms = 0;
   };
 
   void Add(const Catalog& catalog, const Bid& bid, const Wares& wares, double longest_ms, Offer offer);

@@ -9,9 +9,9 @@
 namespace tariff {
 namespace {
 
-// A step of the solver takes the cube of the fleet's sellers, and a bid the square of those that it can
+// An evaluation takes the square of the fleet's sellers, and a bid the square of those that it can
 // reach.
-constexpr size_t kMostSellers = 768;
+constexpr size_t kMostSellers = 1536;
 constexpr size_t kMostSellersInRegion = 128;
 
 // A region's working hosts of one pool. Those whose pool is not known yet have no key.
@@ -90,6 +90,7 @@ void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Ta
     const Pipeline& pipeline = *snapshot.pipelines().all()[product];
     const DepthSet depths = pipeline.catalog().DepthsWith(inventory.Of(pipeline.catalog()));
     if (!Has(depths, kBaseline)) continue;
+    seller.pools.back().products.set(product);
     const Wares stated = StatedWares(snapshot, product, seller.hardware);
     Wares mean = stated;
     for (const PoolBook::Pace* said : pools.Paces(now, region, *tally.key, pipeline)) {

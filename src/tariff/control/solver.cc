@@ -1,10 +1,11 @@
 #include "tariff/control/solver.h"
 
-#include <Eigen/Cholesky>
 #include <Eigen/Core>
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
+#include "tariff/control/curvature.h"
 #include "tariff/control/offers.h"
 #include "tariff/control/sellers.h"
 #include "tariff/policy/planned_routes.h"
@@ -20,6 +21,11 @@ using Matrix = Eigen::MatrixXd;
 constexpr double kSoftness = 0.02;
 constexpr double kToll = 0.02;
 constexpr double kTollOfDeadline = 0.1;
+// The softness is of at least this share of what its dearest offer takes. A scarce pool's demand would
+// otherwise leap with a thousandth of its price, which Newton's method cannot follow.
+constexpr double kOfDearest = 0.5;
+// A coarse segment is this much wider than a fine one, so its requests disagree that much more.
+constexpr double kCoarser = 4;
 // The weight of a region that the last plan did not use for a segment.
 constexpr double kUnused = 0.03;
 // In the median of the requests' best worths per cost.
@@ -33,6 +39,19 @@ constexpr double kMillisPerSecond = 1000;
 
 std::span<const double> View(const Vector& vector) { return {vector.data(), vector.data() + vector.size()}; }
 
+// Leaves it zero.
+Eigen::SparseMatrix<double> TakeLowerTriangle(Matrix& matrix) {
+  Eigen::SparseMatrix<double> sparse(matrix.rows(), matrix.cols());
+  for (Eigen::Index column = 0; column < matrix.cols(); ++column) {
+    sparse.startVec(column);
+    for (Eigen::Index row = column; row < matrix.rows(); ++row) {
+      if (matrix(row, column) != 0) sparse.insertBack(row, column) = std::exchange(matrix(row, column), 0);
+    }
+  }
+  sparse.finalize();
+  return sparse;
+}
+
 class Dual {
  public:
   // The dual at some prices, with its derivatives. The gradient is each seller's unsold lanes.
@@ -40,7 +59,7 @@ class Dual {
     Vector prices;
     double value = 0;
     Vector gradient;
-    Matrix hessian;
+    Curvature curvature;
     Division division;
   };
 
@@ -65,6 +84,14 @@ class Dual {
     Offers::Purchase purchase;
   };
 
+  // What draws a bid to an offer beside its surplus.
+  struct Leaning {
+    // The log of its weight by the last plan's routes, and by the seller's size.
+    float prior = 0;
+    // In stakes.
+    float toll = 0;
+  };
+
   void FindTopPrice();
   double Toll(size_t bid, const Offers::Offer& offer) const;
   // Fills `choices_`, and returns a request's smoothed surplus.
@@ -83,9 +110,13 @@ class Dual {
   double middle_price_ = 1;
   double usual_price_ = 1;
   double softness_ = kSoftness;
-  std::vector<std::vector<double>> leanings_;  // by bid and offer, in stakes
+  std::vector<Leaning> leanings_;  // by offer
   std::vector<double> stakes_;
+  // By bid: what the softness is a share of.
+  std::vector<double> spreads_;
   std::vector<Choice> choices_;
+  // Where an evaluation sums the sparse part of its curvature. Zero between them.
+  Matrix sums_;
   int evaluations_ = 0;
 };
 
@@ -96,8 +127,9 @@ Dual::Dual(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> 
       offers_(snapshot, supply.sellers, bids),
       lanes_(supply.sellers.size()),
       lowest_(supply.sellers.size()),
-      leanings_(bids.size()),
-      stakes_(bids.size()) {
+      stakes_(bids.size()),
+      spreads_(bids.size()),
+      sums_(Matrix::Zero(lanes_.size(), lanes_.size())) {
   FindTopPrice();
   std::vector<double> region_lanes(snapshot.policy().regions_size());
   for (int index = 0; index < lanes_.size(); ++index) {
@@ -113,13 +145,12 @@ Dual::Dual(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> 
     std::ranges::fill(region_lanes, 0);
     for (const Offers::Offer& offer : offers_.For(bid))
       region_lanes[supply.sellers[offer.seller].region] += supply.sellers[offer.seller].live_lanes;
-    leanings_[bid].reserve(offers_.For(bid).size());
     for (const Offers::Offer& offer : offers_.For(bid)) {
       const Seller& seller = supply.sellers[offer.seller];
       const double share =
           before.empty() ? static_cast<double>(seller.region == home) : before[seller.region] / kWholeShare;
       const double weight = (share + kUnused) * seller.live_lanes / region_lanes[seller.region];
-      leanings_[bid].push_back(kSoftness * std::log(weight) - Toll(bid, offer));
+      leanings_.push_back({std::log(static_cast<float>(weight)), static_cast<float>(Toll(bid, offer))});
     }
   }
 }
@@ -187,8 +218,11 @@ void Dual::Calibrate(const Vector& prices, double softness) {
   double rate = 0;
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     double cost_ms = 0;
+    spreads_[bid] = 0;
     for (const Offers::Offer& offer : offers_.For(bid)) {
-      cost_ms += offers_.Buy(offer, prices[offer.seller]).cost_ms;
+      const double bought_ms = offers_.Buy(offer, prices[offer.seller]).cost_ms;
+      cost_ms += bought_ms;
+      spreads_[bid] = std::max(spreads_[bid], kOfDearest * prices[offer.seller] * bought_ms);
     }
     const int product = bids_[bid].product;
     const double price = std::max(worth[product] / lanes[product], kNegligible * middle_price_);
@@ -198,6 +232,8 @@ void Dual::Calibrate(const Vector& prices, double softness) {
   }
   // A cheap request takes as much of the network as a dear one.
   for (double& stake : stakes_) stake = std::max(0.8 * stake + 0.2 * paid / rate, 1e-60);
+  for (size_t bid = 0; bid < bids_.size(); ++bid)
+    spreads_[bid] = std::max(spreads_[bid], stakes_[bid]) * (bids_[bid].coarse ? kCoarser : 1);
 }
 
 double Dual::Choose(size_t bid, const Vector& prices) {
@@ -207,11 +243,13 @@ double Dual::Choose(size_t bid, const Vector& prices) {
   double best = -std::numeric_limits<double>::infinity();
   for (size_t index = 0; index < offers.size(); ++index) {
     const Offers::Purchase purchase = offers_.Buy(offers[index], prices[offers[index].seller]);
-    choices_[index] = {offers[index].seller, purchase.surplus + stakes_[bid] * leanings_[bid][index],
-                       purchase};
+    const Leaning& leaning = leanings_[offers_.First(bid) + index];
+    choices_[index] = {
+        offers[index].seller,
+        purchase.surplus + kSoftness * spreads_[bid] * leaning.prior - stakes_[bid] * leaning.toll, purchase};
     best = std::max(best, choices_[index].share);
   }
-  const double temperature = softness_ * stakes_[bid];
+  const double temperature = softness_ * spreads_[bid];
   double total = 0;
   for (Choice& choice : choices_) {
     const double exponent = (choice.share - best) / temperature;
@@ -224,10 +262,13 @@ double Dual::Choose(size_t bid, const Vector& prices) {
 Dual::Point Dual::Evaluate(const Vector& prices) {
   ++evaluations_;
   const Eigen::Index sellers = prices.size();
-  Point point{prices, 0, Vector::Zero(sellers), Matrix::Zero(sellers, sellers),
-              Divide(supply_, View(prices), usual_price_)};
+  Point point{prices, 0, Vector::Zero(sellers), {}, Divide(supply_, View(prices), usual_price_)};
   point.value = point.division.value;
-  AddResponse(supply_, point.division, usual_price_, std::span(point.hessian.data(), point.hessian.size()));
+  const Response response = ResponseOf(supply_, point.division, usual_price_);
+  sums_.diagonal() = Vector::Map(response.own.data(), sellers);
+  point.curvature.shared.resize(sellers, std::ssize(response.shared));
+  for (int budget = 0; const std::vector<double>& pulls : response.shared)
+    point.curvature.shared.col(budget++) = Vector::Map(pulls.data(), sellers);
   for (size_t lot = 0; lot < supply_.lots.size(); ++lot) {
     point.gradient[supply_.lots[lot].seller] += supply_.lots[lot].live_lanes * point.division.allowances[lot];
   }
@@ -237,45 +278,43 @@ Dual::Point Dual::Evaluate(const Vector& prices) {
     const double give = kOversold * lanes_[seller] / top_price_;
     point.value += give * past * past / 2;
     point.gradient[seller] += give * past;
-    point.hessian(seller, seller) += give;
+    sums_(seller, seller) += give;
   }
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     const double weight = bids_[bid].rate / kMillisPerSecond;
     point.value += weight * Choose(bid, prices);
     std::erase_if(choices_, [](const Choice& choice) { return choice.share == 0; });
-    const double sharpness = weight / (softness_ * stakes_[bid]);
+    const double sharpness = weight / (softness_ * spreads_[bid]);
     for (const Choice& choice : choices_) {
       const double spend = choice.share * choice.purchase.cost_ms;
       point.gradient[choice.seller] -= weight * spend;
-      point.hessian(choice.seller, choice.seller) +=
+      sums_(choice.seller, choice.seller) +=
           weight * choice.share * choice.purchase.give + sharpness * spend * choice.purchase.cost_ms;
       for (const Choice& other : choices_) {
-        point.hessian(other.seller, choice.seller) -=
-            sharpness * spend * other.share * other.purchase.cost_ms;
+        if (other.seller < choice.seller) continue;
+        sums_(other.seller, choice.seller) -= sharpness * spend * other.share * other.purchase.cost_ms;
       }
     }
   }
+  point.curvature.sparse = TakeLowerTriangle(sums_);
   return point;
 }
 
 Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
   constexpr int kMaxSteps = 25;
   constexpr double kLargestFactor = 4;
+  // Chance in a seller's demand goes by the root of its size, so a small one's need not be met as closely.
+  constexpr double kLoosest = 0.03;
+  const Vector slack =
+      (tolerance * (lanes_.maxCoeff() * lanes_).cwiseSqrt()).cwiseMin(std::max(tolerance, kLoosest) * lanes_);
   Point point = Evaluate(start);
   double damping = 0.05;
   for (int step = 0; step < kMaxSteps; ++step) {
-    Vector gradient = point.gradient;
-    Matrix hessian = point.hessian;
-    for (Eigen::Index seller = 0; seller < gradient.size(); ++seller) {
-      if (point.prices[seller] <= lowest_[seller] && gradient[seller] > 0) {
-        gradient[seller] = 0;
-        hessian.row(seller).setZero();
-        hessian.col(seller).setZero();
-      }
-      hessian(seller, seller) += damping * lanes_[seller] / point.prices[seller];
-    }
-    if ((gradient.cwiseAbs() - tolerance * lanes_).maxCoeff() <= 0) break;
-    const Vector newton = point.prices - hessian.ldlt().solve(gradient);
+    const Vector free =
+        (point.prices.array() > lowest_.array() || point.gradient.array() <= 0).cast<double>();
+    if ((point.gradient.cwiseProduct(free).cwiseAbs() - slack).maxCoeff() <= 0) break;
+    const Vector newton = point.prices - point.curvature.Step(point.gradient, free,
+                                                              damping * lanes_.cwiseQuotient(point.prices));
     Point next = Evaluate(newton.cwiseMin(point.prices * kLargestFactor)
                               .cwiseMax(point.prices / kLargestFactor)
                               .cwiseMax(lowest_));
@@ -289,6 +328,7 @@ Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
 Equilibrium Dual::Describe(const Point& point) {
   Equilibrium result{
       {point.prices.begin(), point.prices.end()},
+      std::vector<double>(supply_.sellers.size()),
       std::vector(snapshot_.pipelines().all().size(), std::vector<double>(supply_.sellers.size())),
       point.division,
       {},
@@ -308,6 +348,8 @@ Equilibrium Dual::Describe(const Point& point) {
       const Choice& choice = choices_[index];
       Equilibrium::Trade& trade = trades[supply_.sellers[choice.seller].region];
       const double surplus = choice.purchase.surplus - stakes_[bid] * Toll(bid, offers_.For(bid)[index]);
+      result.sold[choice.seller] +=
+          bids_[bid].rate * choice.share * choice.purchase.cost_ms / kMillisPerSecond;
       result.sales[bids_[bid].product][choice.seller] += bids_[bid].rate * choice.share;
       // A region that gets no share is described by its best offer.
       if (choice.share > 0) {
@@ -328,14 +370,12 @@ Equilibrium Dual::Describe(const Point& point) {
 Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> bids) {
   Dual dual(snapshot, supply, bids);
   Vector prices = dual.FirstPrices();
-  // A very soft dual finds the level of prices from any start, and sharper ones find their differences.
+  // A softer dual finds the level of prices from any start, and the sharp one finds their differences.
   for (int round = 0; round < 6; ++round) {
-    dual.Calibrate(prices, 10 * kSoftness);
+    dual.Calibrate(prices, 3 * kSoftness);
     prices = dual.Minimise(prices, 0.05).prices;
     if (std::abs(std::log(dual.MeanPrice(prices) / dual.usual_price())) < 0.5) break;
   }
-  dual.Calibrate(prices, 3 * kSoftness);
-  prices = dual.Minimise(prices, 0.05).prices;
   dual.Calibrate(prices, kSoftness);
   const Dual::Point relaxed = dual.Minimise(prices, 0.003);
   // The dual sees this through its reference.

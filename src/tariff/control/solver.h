@@ -21,6 +21,7 @@ struct Equilibrium {
   };
 
   std::vector<double> prices;  // by seller
+  std::vector<double> sold;    // lanes, by seller
   // By product and seller: requests a second.
   std::vector<std::vector<double>> sales;
   Division division;

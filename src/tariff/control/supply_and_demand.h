@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <numeric>
 #include <vector>
 
 #include "tariff/economy/demand.h"
 #include "tariff/economy/inventory.h"
+#include "tariff/economy/pipelines.h"
 #include "tariff/policy/allowances.h"
 
 // The fleet as the solver sees it. Compute is in lanes kept busy, and prices in worth per lane-millisecond.
@@ -42,6 +44,7 @@ struct Seller {
   struct Pool {
     PoolKey key{};
     double hosts = 0;
+    std::bitset<kMaxProducts> products{};
   };
 
   int region = 0;

@@ -1,0 +1,117 @@
+#include <gmock/gmock.h>
+
+#include <set>
+#include <thread>
+
+#include "control/paper_platform.h"
+#include "tariff/control/sellers.h"
+
+namespace tariff {
+namespace {
+
+constexpr PaperPlatform::Size kSmall{.products = 20, .regions = 4, .hosts = 90};
+// It has more bids than the planner solves at once.
+constexpr PaperPlatform::Size kWide{.products = 40, .regions = 12, .hosts = 60};
+
+const wire::ProductRoutes& RoutesOf(const PaperPlatform& platform, int product) {
+  return PlannedRoutes(platform.snapshot()).Of(IdOfProduct(PaperPlatform::Name(product)));
+}
+
+// The mean over the sellers that hold that product alone.
+double PriceOf(const PaperPlatform& platform, int product) {
+  double sum = 0;
+  double sellers = 0;
+  for (const Headcount count = platform.Count(); const Seller& seller : count.supply.sellers) {
+    if (seller.wares.size() > 1 || seller.Find(product) == nullptr) continue;
+    sum += PlannedPrice(platform.snapshot(), seller);
+    ++sellers;
+  }
+  return sum / sellers;
+}
+
+TEST(ManyProducts, EveryPoolIsSoldOutOrFreeAndSellsOnlyWhatItHolds) {
+  PaperPlatform platform(kSmall);
+  platform.Run(8);
+  const Supply supply = platform.Count().supply;
+  const Equilibrium equilibrium = Solve(platform.snapshot(), supply, platform.Bids());
+  ASSERT_GT(supply.sellers.size(), 30);
+  for (size_t seller = 0; seller < supply.sellers.size(); ++seller) {
+    const double sold = equilibrium.sold[seller] / (supply.lots[seller].live_lanes * 0.9);
+    EXPECT_LT(sold, 1.04) << seller;
+    EXPECT_TRUE(sold > 0.96 || equilibrium.prices[seller] < equilibrium.negligible_price) << seller;
+    for (int product = 0; product < kSmall.products; ++product)
+      EXPECT_TRUE(equilibrium.sales[product][seller] == 0 || supply.sellers[seller].Find(product) != nullptr);
+  }
+}
+
+TEST(ManyProducts, AScarceModelTurnsDearAndIsWantedAndItsSurplusGoesToCommonHosts) {
+  constexpr int kProduct = 2;
+  PaperPlatform platform(kSmall);
+  const auto on_accelerators = [&] {
+    const wire::ProductRoutes& routes = RoutesOf(platform, kProduct);
+    double share = 0;
+    for (int index = 0; index < routes.pools_size(); ++index)
+      share += (routes.pools(index) & 0xFFFF) >= 2 ? routes.pool_shares(index) : 0;
+    return share;
+  };
+  platform.Run(8);
+  const double ratio = PriceOf(platform, kProduct) / PriceOf(platform, 0);
+  const double share = on_accelerators();
+  platform.surges[kProduct] = 6;
+  platform.Run(22);
+  EXPECT_GT(PriceOf(platform, kProduct) / PriceOf(platform, 0), 1.3 * ratio);
+  EXPECT_LT(on_accelerators(), share / 2);
+  ASSERT_FALSE(platform.snapshot().plan().wanted_models().empty());
+  const wire::WantedModel& wanted = platform.snapshot().plan().wanted_models(0);
+  EXPECT_EQ(wanted.product(), PaperPlatform::Name(kProduct));
+  EXPECT_EQ(wanted.hardware(), "accelerator");
+  EXPECT_THAT(wanted.scorers(), testing::Contains("light"));
+}
+
+TEST(ManyProducts, OnlyTheLargestAreFineAndOneThatGrowsTakesAPlace) {
+  PaperPlatform platform(kWide);
+  const auto fine = [&] {
+    std::set<int> products;
+    for (int product = 0; product < kWide.products; ++product) {
+      if (!RoutesOf(platform, product).coarse()) products.insert(product);
+    }
+    return products;
+  };
+  platform.Run(4);
+  EXPECT_THAT(fine(), testing::ElementsAre(0, 1, 2, 3));
+  EXPECT_LT(platform.Bids().size(), kWide.regions * (4 * 200 + kWide.products * 30));
+  platform.surges[39] = 40;
+  platform.Run(4);
+  EXPECT_THAT(fine(), testing::AllOf(testing::Contains(39), testing::SizeIs(4)));
+}
+
+TEST(ManyProducts, ThoseThatWaitForATurnAreStillCountedAndPlanned) {
+  PaperPlatform platform({.products = 150, .regions = 1, .hosts = 300});
+  platform.Run(12);
+  EXPECT_LT(platform.costs().largest_report, 65'000);
+  std::vector<double> rates(150);
+  for (const Bid& bid : platform.Bids()) rates[bid.product] += bid.rate;
+  for (int product = 1; product < 150; ++product) {
+    const double expected = rates[0] / (product + 1);
+    EXPECT_NEAR(rates[product], expected, 3 * std::sqrt(expected)) << product;
+  }
+}
+
+TEST(ManyProducts, ALargeSolutionComesLaterAndOutlivesOnlyAProductsEdit) {
+  for (const bool of_product : {true, false}) {
+    PaperPlatform platform(kWide, std::launch::async);
+    platform.Run(1);
+    // On a very busy machine the thread may have finished first.
+    if (platform.solves() > 0) GTEST_SKIP();
+    wire::Policy policy = platform.snapshot().policy();
+    if (of_product) policy.mutable_products()->DeleteSubrange(0, 1);
+    if (!of_product) policy.set_host_budget(0.5);
+    platform.Change(policy);
+    while (!platform.Replan()) std::this_thread::yield();
+    EXPECT_NEAR(platform.snapshot().plan().regions(0).wish(), (of_product ? 0.9 : 0.5) * 100, 0.01);
+    EXPECT_NE(RoutesOf(platform, 0).layout(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tariff

@@ -97,17 +97,38 @@ TEST(ManyProducts, ThoseThatWaitForATurnAreStillCountedAndPlanned) {
   }
 }
 
+TEST(ManyProducts, PoolsThatShareASellerGetOnlyWhatEachHolds) {
+  PaperPlatform platform({.products = 256, .regions = 1, .hosts = 15'000, .rate_of_host = 20});
+  platform.Run(4);
+  const Supply supply = platform.Count().supply;
+  const auto& pools = platform.snapshot().plan().regions(0).pools();
+  EXPECT_LE(supply.sellers.size(), 128);
+  ASSERT_GT(pools.size(), 150);
+  for (int product = 0; product < 256; ++product) {
+    const std::string scorers = PaperPlatform::Name(product) + "/*";
+    const PoolKey own = Inventory::Parse({&scorers, 1}).value().KeyOn("accelerator");
+    EXPECT_FALSE(product < 10 && RoutesOf(platform, product).pools().empty());
+    // The first two hold everything.
+    for (const uint32_t place : RoutesOf(platform, product).pools())
+      EXPECT_TRUE(place < 2 || PoolKey{pools[static_cast<int>(place)].pool()} == own) << product;
+  }
+}
+
 TEST(ManyProducts, ALargeSolutionComesLaterAndOutlivesOnlyAProductsEdit) {
   for (const bool of_product : {true, false}) {
     PaperPlatform platform(kWide, std::launch::async);
-    platform.Run(1);
+    platform.Run(3);
+    ASSERT_GT(platform.Bids().size(), 4096);
     // On a very busy machine the thread may have finished first.
     if (platform.solves() > 0) GTEST_SKIP();
     wire::Policy policy = platform.snapshot().policy();
     if (of_product) policy.mutable_products()->DeleteSubrange(0, 1);
     if (!of_product) policy.set_host_budget(0.5);
     platform.Change(policy);
-    while (!platform.Replan()) std::this_thread::yield();
+    for (int waited_ms = 0; !platform.Replan(); ++waited_ms) {
+      ASSERT_LT(waited_ms, 60'000);
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    }
     EXPECT_NEAR(platform.snapshot().plan().regions(0).wish(), (of_product ? 0.9 : 0.5) * 100, 0.01);
     EXPECT_NE(RoutesOf(platform, 0).layout(), 0);
   }

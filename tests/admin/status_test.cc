@@ -7,6 +7,7 @@
 #include "policy/sample_policy.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/metrics.h"
+#include "tariff/admin/product_book.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/admin/text.h"
@@ -76,6 +77,14 @@ class StatusTest : public testing::Test {
     EastPool(seat).add_silent(number);
     EastPool(seat).set_live_hosts(EastPool(seat).live_hosts() - 1);
   }
+  wire::ProductReport& EastProduct(int seat) {
+    wire::ProductReport& report =
+        East(seat).products().empty() ? *East(seat).add_products() : *East(seat).mutable_products(0);
+    report.set_product(static_cast<uint64_t>(IdOfProduct("")));
+    report.set_period_us(East(seat).period_us());
+    report.mutable_demand()->set_layout(Catalog(state_.policy()).layout());
+    return report;
+  }
   Status::Limit EastLimit(float spend) {
     EastPool(0).set_spend(spend);
     return Make().regions(kEast).limit();
@@ -87,6 +96,10 @@ class StatusTest : public testing::Test {
     view.change_age = change_age_;
     for (const auto& [key, report] : cells_) view.cells.push_back({&report, ages_[&report]});
     for (const auto& report : gateways_) view.gateways.push_back({&report, gateway_age_});
+    ProductBook products;
+    for (const auto& [key, report] : cells_)
+      products.Add(view.now - ages_[&report], MatcherName(key.first, key.second), report);
+    view.products = &products;
     return MakeStatus(*Snapshot::Make(state_).value(), view);
   }
   std::string Lacking() { return DescribeLacking(Make(), Version{kChange}); }
@@ -363,8 +376,9 @@ TEST_F(StatusTest, CountsSpendOnceAndTakesPricesFromTheMatcherAtWork) {
   EastPool(0).set_price(1);
   EastPool(1).set_price(2);
   East(1).add_answers(50);
-  East(1).add_cost_ratio(3);
-  East(0).add_cost_ratio(1);
+  EastProduct(1).add_answers(50);
+  EastProduct(1).add_cost_ratio(3);
+  EastProduct(0).add_cost_ratio(1);
   const Status status = Make();
   EXPECT_EQ(status.spend(), 4);
   EXPECT_EQ(status.regions(kEast).classes(0).cell_price(), 2);
@@ -522,7 +536,7 @@ TEST_F(HealthTest, EverySumThatLeavesSilentNodesOutSaysSo) {
   count.set_gateways(2);
   const std::string silent = state_.policy().cells(0).name();
   std::erase_if(cells_, [&](const auto& seat) { return seat.first.first == silent; });
-  East(0).add_answers(50);
+  EastProduct(0).add_answers(50);
   const std::string text = FormatStatus(Make());
   for (const char* words : {"(silent gateways are left out)", ", at the gateways that report", " 100+? ",
                             " 0.00+? ", "(0%+?)", "100%, at the matchers that report"})

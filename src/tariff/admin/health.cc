@@ -5,7 +5,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
-#include "absl/strings/str_join.h"
+#include "tariff/admin/figures.h"
 
 namespace tariff {
 namespace {
@@ -15,16 +15,31 @@ using Status = wire::FleetStatus;
 // The share at which TariffRefusing pages.
 constexpr double kRefusing = 0.01;
 
-// Each region that refuses over this share of its requests, with its own share.
+// Each region and product that refuses over this share of its requests, with its own share.
 std::string RefusingOver(double least, const Status& status) {
-  std::vector<std::string> regions;
-  for (const Status::Region& region : status.regions()) {
-    const double refusals = region.traffic().refusals();
-    const double all = region.traffic().answers() + refusals;
+  std::vector<std::string> parts;
+  const auto add = [&](const auto& part, const char* relation) {
+    const double refusals = part.traffic().refusals();
+    const double all = part.traffic().answers() + refusals;
     if (refusals > least * all)
-      regions.push_back(absl::StrFormat("%.3g%% in %s", 100 * refusals / all, region.name()));
+      parts.push_back(absl::StrFormat("%.3g%% %s %s", 100 * refusals / all, relation, part.name()));
+  };
+  for (const Status::Region& region : status.regions()) add(region, "in");
+  if (status.products_size() > 1) {
+    for (const Status::Product& product : status.products()) add(product, "of");
   }
-  return regions.empty() ? "" : "requests are refused: " + absl::StrJoin(regions, ", ");
+  return parts.empty() ? "" : "requests are refused: " + figures::FirstFew(parts);
+}
+
+std::string Misplaced(const Status& status) {
+  std::vector<std::string> products;
+  for (const Status::Product& product : status.products()) {
+    if (product.unserved()) products.push_back(product.name());
+  }
+  if (!products.empty()) return "no live host has the baseline of " + figures::FirstFew(products);
+  if (status.useless_hosts().empty()) return "";
+  return "no product's baseline is on " +
+         figures::FirstFew({status.useless_hosts().begin(), status.useless_hosts().end()});
 }
 
 std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surveys, const Status& status) {
@@ -55,6 +70,10 @@ std::pair<Status::Health, std::string> Judge(std::span<const RegionSurvey> surve
 
 void JudgeHealth(std::span<const RegionSurvey> surveys, Status& status) {
   auto [health, detail] = Judge(surveys, status);
+  if (const std::string misplaced = Misplaced(status); !misplaced.empty()) {
+    if (health == Status::SERVING || health == Status::IDLE) health = Status::IMPAIRED;
+    detail += "; " + misplaced;
+  }
   if (health != Status::UNHEARD && std::ranges::any_of(surveys, &RegionSurvey::silent_gateways))
     detail += " (silent gateways are left out)";
   status.set_health(health);

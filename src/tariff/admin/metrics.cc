@@ -71,6 +71,33 @@ void CollectRegion(const Status::Region& region, MetricSink& sink) {
   for (const auto& hardware : region.classes()) CollectClass(region.name(), hardware, sink);
 }
 
+void CollectProduct(const Status::Product& product, MetricSink& sink) {
+  const MetricSink::Labels labels = {{"product", product.name()}};
+  sink.Gauge("tariff_product_deadline_seconds", "Its deadline.", product.deadline_ms() / 1e3, labels);
+  sink.Gauge("tariff_product_live_hosts", "Hosts that have its baseline.", product.live_hosts(), labels);
+  sink.Gauge("tariff_product_unserved", "1 if hosts are live, and none has its baseline.", product.unserved(),
+             labels);
+  sink.Gauge("tariff_product_pinned", "1 if its depth is pinned.", !product.pinned_depth().empty(), labels);
+  if (product.has_spend()) {
+    sink.Gauge("tariff_product_spend_lanes", "Lanes kept busy.", product.spend(), labels);
+    sink.Gauge("tariff_product_worth_per_second", "Expected worth over the baselines'.", product.worth(),
+               labels);
+  }
+  for (const auto& depth : product.depths()) {
+    sink.Gauge("tariff_product_depth_answers_per_second", "Answers by depth, where there are any.",
+               depth.answers(), {{"product", product.name()}, {"depth", depth.name()}});
+  }
+  if (!product.has_traffic()) return;
+  const Status::Traffic& traffic = product.traffic();
+  sink.Gauge("tariff_product_answers_per_second", "Answers at the gateways.", traffic.answers(), labels);
+  sink.Gauge("tariff_product_refusals_per_second", "Refusals by the gateways.", traffic.refusals(), labels);
+  sink.Gauge("tariff_product_errors_per_second", "Malformed requests.", traffic.errors(), labels);
+  if (traffic.has_p99_ms()) {
+    sink.Gauge("tariff_product_latency_p99_seconds", "Time that gateways take to answer.",
+               traffic.p99_ms() / 1e3, labels);
+  }
+}
+
 void CollectLearning(const wire::LearningStatus& status, MetricSink& sink) {
   sink.Gauge("tariff_fleet_model", "The learned model in force, or 0.", status.model());
   sink.Gauge("tariff_fleet_outcomes_per_second", "Outcomes that reach the learner.", status.outcome_rate());
@@ -117,6 +144,7 @@ void CollectFleet(const Status& status, MetricSink& sink) {
     if (scorer.has_cost_ratio()) add("cost", scorer.cost_ratio());
   }
   if (status.has_learning()) CollectLearning(status.learning(), sink);
+  for (const auto& product : status.products()) CollectProduct(product, sink);
   for (const auto& region : status.regions()) CollectRegion(region, sink);
 }
 

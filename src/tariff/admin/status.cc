@@ -1,11 +1,10 @@
 #include "tariff/admin/status.h"
 
 #include <algorithm>
-#include <numeric>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/admin/health.h"
+#include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/policy/allowances.h"
@@ -26,37 +25,11 @@ constexpr double kNearlySpent = 0.8;
 constexpr Duration kSettling = std::chrono::seconds(4);
 // Below this share of a region's hosts, TariffHostsMissing pages.
 constexpr double kEnoughHosts = 0.8;
-constexpr int kLatencySteps = 20;
-
-double Quantile(const std::vector<double>& counts, double share, double deadline_ms) {
-  double left = share * std::accumulate(counts.begin(), counts.end(), 0.0);
-  for (size_t step = 0; step < counts.size() && left > 0; ++step) {
-    if (counts[step] >= left)
-      return (static_cast<double>(step) + left / counts[step]) * deadline_ms / kLatencySteps;
-    left -= counts[step];
-  }
-  return 0;
-}
 
 Status::Traffic SumTraffic(std::span<const RegionSurvey> regions, double deadline_ms) {
-  Status::Traffic traffic;
-  std::vector<double> latency;
-  for (const RegionSurvey& region : regions) {
-    traffic.set_answers(traffic.answers() + region.traffic.answers);
-    traffic.set_refusals(traffic.refusals() + region.traffic.refusals);
-    for (const auto& [reason, rate] : region.traffic.by_reason)
-      (*traffic.mutable_refusals_by_reason())[absl::AsciiStrToLower(v1::Refusal::Reason_Name(reason))] +=
-          rate;
-    traffic.set_errors(traffic.errors() + region.traffic.errors);
-    traffic.set_fallbacks(traffic.fallbacks() + region.traffic.fallbacks);
-    latency.resize(std::max(latency.size(), region.traffic.latency.size()));
-    for (size_t step = 0; step < region.traffic.latency.size(); ++step)
-      latency[step] += region.traffic.latency[step];
-  }
-  if (std::ranges::none_of(latency, [](double rate) { return rate > 0; })) return traffic;
-  traffic.set_p50_ms(Quantile(latency, 0.5, deadline_ms));
-  traffic.set_p99_ms(Quantile(latency, 0.99, deadline_ms));
-  return traffic;
+  TrafficSum sum;
+  for (const RegionSurvey& region : regions) sum += region.traffic;
+  return sum.Describe(deadline_ms);
 }
 
 void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, Status::Region& region) {
@@ -91,7 +64,7 @@ void AddClasses(const Snapshot& snapshot, int index, const RegionSurvey& seen, S
 }
 
 // What most refusals name.
-Status::Limit RefusedFor(const RegionSurvey::Traffic& traffic) {
+Status::Limit RefusedFor(const TrafficSum& traffic) {
   if (traffic.by_reason.empty()) return Status::REFUSALS;
   switch (std::ranges::max_element(traffic.by_reason, {}, [](const auto& entry) {
             return entry.second;
@@ -199,7 +172,10 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   if (allowed >= kGranted * snapshot.policy().host_budget() * (live_lanes - drains.lanes))
     cap = Status::HOST_BUDGET;
   const bool refuses = seen.traffic.refusals > 0;
-  if (snapshot.pinned_depth() && !refuses) return Status::PIN;
+  if (std::ranges::all_of(snapshot.pipelines().all(),
+                          [](const PipelinePtr& it) { return it->pinned_depth().has_value(); }) &&
+      !refuses)
+    return Status::PIN;
   if (region.spend() >= kSpent * allowed) return cap;
   if (refuses) return RefusedFor(seen.traffic);
   if (seen.pressure > 0) return Status::PROCESSOR_TIME;
@@ -210,7 +186,9 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
   if (cap == Status::FLEET_BUDGET && fleet_spent) return cap;
   if (full_class) return Status::FULL_CLASS;
-  const bool forbids = std::ranges::any_of(snapshot.policy().scorers(), &wire::Policy::Scorer::disabled);
+  const bool forbids = std::ranges::any_of(snapshot.pipelines().all(), [](const PipelinePtr& it) {
+    return std::ranges::any_of(it->table().scorers(), &wire::Policy::Scorer::disabled);
+  });
   return forbids ? Status::DISABLED_SCORERS : Status::DEMAND;
 }
 
@@ -237,37 +215,6 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
     if (seen.routed[to] > 0) (*region.mutable_flows())[policy.regions(to).name()] = seen.routed[to];
   }
   return region;
-}
-
-void AddAnswers(const wire::Policy& policy, const std::vector<RegionSurvey>& surveys, Status& status) {
-  double all = 0;
-  for (int index = 0; index < policy.depths_size(); ++index) {
-    Status::Depth& depth = *status.add_depths();
-    depth.set_name(policy.depths(index).name());
-    for (const RegionSurvey& region : surveys) {
-      if (region.heard) depth.set_answers(depth.answers() + region.answers_by_depth[index]);
-    }
-    all += depth.answers();
-  }
-  for (int index = 0; index < policy.scorers_size(); ++index) {
-    RegionSurvey::Errors sum;
-    for (const RegionSurvey& region : surveys) {
-      sum.cost += region.errors_by_scorer[index].cost;
-    }
-    Status::Scorer& scorer = *status.add_scorers();
-    scorer.set_name(policy.scorers(index).name());
-    if (all > 0) scorer.set_cost_ratio(1 + sum.cost / all);
-  }
-}
-
-void AddOverrides(const wire::Policy& policy, Status& status) {
-  status.set_pinned_depth(policy.pinned_depth());
-  status.set_shadow(policy.shadow());
-  *status.mutable_drained() = policy.drained();
-  *status.mutable_price_floors() = policy.price_floors();
-  for (const auto& scorer : policy.scorers()) {
-    if (scorer.disabled()) status.add_disabled(scorer.name());
-  }
 }
 
 }  // namespace
@@ -317,8 +264,9 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
     region.set_limit(spare && view.change_age < kSettling ? Status::SETTLING : limit);
   }
   status.set_in_force(std::ranges::all_of(status.regions(), &Status::Region::in_force));
-  AddAnswers(policy, surveys, status);
-  AddOverrides(policy, status);
+  *status.mutable_drained() = policy.drained();
+  *status.mutable_price_floors() = policy.price_floors();
+  AddProducts(snapshot, view, status);
   JudgeHealth(surveys, status);
   for (const std::string& cell : AwaitedByTheRestore(snapshot.state())) status.add_restore_awaits(cell);
   return status;

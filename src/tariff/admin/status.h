@@ -9,6 +9,8 @@
 
 namespace tariff {
 
+class ProductBook;
+
 // A node that has not reported for this long is silent.
 inline constexpr Duration kReportLife = std::chrono::milliseconds(2500);
 
@@ -55,6 +57,11 @@ struct FleetView {
   std::vector<Coordinator> coordinators;
   // Those that hold a version which the store has lost.
   std::vector<Router> ahead;
+  // May be null. Its times are by the clock of `now`.
+  const ProductBook* products = nullptr;
+  Time now{};
+  // The product to describe in full. Empty for `default`, or else the only one.
+  std::string product;
 };
 
 std::string MatcherName(const std::string& cell, uint32_t seat);

@@ -11,6 +11,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
 #include "tariff/admin/change.h"
+#include "tariff/admin/product_status.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/handovers.h"
 
@@ -24,11 +25,6 @@ using Numbers = std::vector<uint32_t>;
 template <class Heard>
 bool IsFresh(const Heard* heard) {
   return heard != nullptr && heard->age < kReportLife;
-}
-
-template <class Report>
-double PerSecond(const Report& report) {
-  return report.period_us() > 0 ? 1 / Seconds(Duration(report.period_us())) : 0;
 }
 
 const wire::CellReport::Pool* FindPool(const CellHeard* heard, const std::string& hardware) {
@@ -109,8 +105,6 @@ class Surveyor {
       : snapshot_(snapshot), policy_(snapshot.policy()), view_(view), regions_(policy_.regions_size()) {
     for (RegionSurvey& region : regions_) {
       region.classes.resize(policy_.classes_size());
-      region.answers_by_depth.resize(policy_.depths_size());
-      region.errors_by_scorer.resize(policy_.scorers_size());
       region.routed.resize(regions_.size());
       region.in_force = region.with_model = Number(snapshot.version());
     }
@@ -238,7 +232,6 @@ class Surveyor {
     region.heard = true;
     region.in_force = std::min(region.in_force, report.version());
     ++region.live_matchers;
-    AddAnswers(report, region);
     for (const wire::CellReport::Pool& pool : report.pools()) {
       const std::optional<int> hardware = snapshot_.FindClass(pool.hardware());
       if (!hardware || pool.live_hosts() == 0) continue;
@@ -329,33 +322,17 @@ class Surveyor {
       const bool fresh = IsFresh(seats[seat]);
       region.in_force = std::min(region.in_force, fresh ? version : std::max(version, oldest_gateway_));
       region.silent_matchers += fresh ? 0 : 1;
-      if (!fresh) continue;
-      region.heard = true;
-      AddAnswers(*seats[seat]->report, region);
+      region.heard = region.heard || fresh;
     }
   }
 
-  void AddAnswers(const wire::CellReport& report, RegionSurvey& region) const {
-    if (report.layout() != snapshot_.catalog().layout()) return;
-    double all = 0;
-    for (int depth = 0; depth < std::min(report.answers_size(), policy_.depths_size()); ++depth) {
-      const double rate = report.answers(depth) * PerSecond(report);
-      region.answers_by_depth[depth] += rate;
-      all += rate;
-    }
-    for (int scorer = 0; scorer < policy_.scorers_size(); ++scorer) {
-      RegionSurvey::Errors& errors = region.errors_by_scorer[scorer];
-      if (scorer < report.cost_ratio_size()) errors.cost += all * (report.cost_ratio(scorer) - 1);
-    }
-  }
-
-  bool IsFrozen() const { return policy_.learning().has_frozen_model() && !policy_.learning().off(); }
+  bool IsFrozen() const { return HasFrozenModel(snapshot_); }
 
   // The model travels apart from the versions. A gateway that has a freeze and its model keeps that.
   // After a thaw, only a gateway that has heard of it is excused.
   bool LacksModel(const wire::GatewayReport& report) const {
     if (!IsFrozen()) return report.version() < snapshot_.state().change().version();
-    return report.has_model() && report.model() != policy_.learning().frozen_model();
+    return LacksFrozenModel(snapshot_, view_, report);
   }
 
   // Later changes wait neither for a gateway that may be dead, nor for a model that the store may have lost.
@@ -383,18 +360,7 @@ class Surveyor {
     if (!IsFresh(&heard)) return;
     region.gateways_without_hosts += report.lost_regions_size() >= policy_.regions_size() ? 1 : 0;
     const double rate = PerSecond(report);
-    region.traffic.answers += report.answers() * rate;
-    region.traffic.refusals += report.refusals() * rate;
-    for (const auto& [number, count] : report.refusals_by_reason()) {
-      const auto reason = static_cast<v1::Refusal::Reason>(
-          v1::Refusal::Reason_IsValid(static_cast<int>(number)) ? number : 0);
-      if (count > 0) region.traffic.by_reason[reason] += count * rate;
-    }
-    region.traffic.errors += report.errors() * rate;
-    region.traffic.fallbacks += report.fallbacks() * rate;
-    std::vector<double>& latency = region.traffic.latency;
-    latency.resize(std::max<size_t>(latency.size(), report.latency_size()));
-    for (int step = 0; step < report.latency_size(); ++step) latency[step] += report.latency(step) * rate;
+    region.traffic.Add(report, report.refusals());
     for (const auto& [name, count] : report.routed()) {
       if (const std::optional<int> to = snapshot_.FindRegion(name)) region.routed[*to] += count * rate;
     }

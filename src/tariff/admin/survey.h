@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "tariff/admin/status.h"
-#include "tariff/v1/ranking.pb.h"
+#include "tariff/admin/traffic_sum.h"
 
 namespace tariff {
 
@@ -28,18 +28,6 @@ struct RegionSurvey {
     double price_sum = 0;
     double backlog_ms_sum = 0;
   };
-  // Sums over answers of how far each ratio is from 1.
-  struct Errors {
-    double cost = 0;
-  };
-  struct Traffic {
-    double answers = 0;
-    double refusals = 0;
-    std::map<v1::Refusal::Reason, double> by_reason;
-    double errors = 0;
-    double fallbacks = 0;
-    std::vector<double> latency;
-  };
 
   // Some matcher has reported lately.
   bool heard = false;
@@ -48,15 +36,13 @@ struct RegionSurvey {
   // Of the live hosts, if there are no cells.
   double drained_lanes = 0;
   std::vector<Class> classes;
-  std::vector<double> answers_by_depth;
-  std::vector<Errors> errors_by_scorer;
 
   // Gateways that have reported lately, and the others that the region is known to have.
   int live_gateways = 0;
   int silent_gateways = 0;
   // Of the live ones, those that reach no serving matcher in any region.
   int gateways_without_hosts = 0;
-  Traffic traffic;
+  TrafficSum traffic;
   std::vector<double> routed;
   // The highest that any region's gateways report for this one.
   double pressure = 0;

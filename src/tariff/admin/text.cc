@@ -4,57 +4,29 @@
 #include <map>
 #include <vector>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "absl/strings/str_join.h"
-#include "absl/strings/str_replace.h"
 #include "absl/time/time.h"
 #include "tariff/admin/diff.h"
+#include "tariff/admin/figures.h"
 #include "tariff/admin/learning_text.h"
+#include "tariff/admin/product_text.h"
 #include "tariff/policy/settings.h"
 
 namespace tariff {
 namespace {
 
 using Status = wire::FleetStatus;
-using Row = std::vector<std::string>;
+using figures::AndMore, figures::Figure, figures::FirstFew, figures::Fixed, figures::IfKnown, figures::Lanes,
+    figures::Line, figures::Percent, figures::Row, figures::Words;
 
-constexpr size_t kNamesShown = 8;
-constexpr int kDepthsShown = 6;
-
-std::string Line(std::string text) {
-  std::ranges::replace_if(text, absl::ascii_iscntrl, '?');
-  absl::StripTrailingAsciiWhitespace(&text);
-  return text + "\n";
-}
-
-std::string Fixed(double number, int digits) { return absl::StrFormat("%.*f", digits, number); }
-std::string Figure(double number) { return absl::StrFormat("%.3g", number); }
-std::string Lanes(double lanes) { return Fixed(lanes, lanes < 10 ? 2 : 1); }
-std::string Percent(double part, double whole) {
-  return whole > 0 ? Fixed(100 * part / whole, 0) + "%" : "-";
-}
-// A silent region may only be cut off, and still at work.
-std::string IfKnown(bool known, std::string figure) { return known ? std::move(figure) : "?"; }
-// For a sum that leaves out what nobody reports, if it is `partial`.
-std::string AndMore(bool partial, const std::string& figure) {
-  return partial && figure != "?" ? figure + "+?" : figure;
-}
-std::string Words(const std::string& constant) {
-  return absl::StrReplaceAll(absl::AsciiStrToLower(constant), {{"_", " "}});
-}
+constexpr size_t kDepthsShown = 6;
 
 std::string When(const wire::Change& change) {
   if (change.unix_ms() == 0) return "-";
   return absl::FormatTime("%Y-%m-%d %H:%M:%SZ", absl::FromUnixMillis(change.unix_ms()), absl::UTCTimeZone());
-}
-
-std::string FirstFew(std::vector<std::string> names) {
-  const size_t count = names.size();
-  names.resize(std::min(count, kNamesShown));
-  return absl::StrCat(absl::StrJoin(names, ", "), count > kNamesShown ? " and more" : "");
 }
 
 std::string Trouble(const Status& status, const Status::Laggard& laggard) {
@@ -167,6 +139,9 @@ std::string Heading(const Status& status) {
                                    "; the budget and hosts that they may have are given to no other cell"});
     rows.push_back({"", "start or reach both matchers of each, or remove it and list it under `retired`"});
   }
+  if (status.products_size() > 1 && !status.product().empty())
+    rows.push_back(
+        {"Product", status.product() + ", for the model, pin and scorers below; --product shows another's"});
   if (status.has_learning()) std::ranges::move(LearningRows(status.learning()), std::back_inserter(rows));
   if (!status.pinned_depth().empty())
     rows.push_back({status.shadow() ? "Shadow mode" : "PINNED", "serves " + status.pinned_depth()});
@@ -225,15 +200,7 @@ std::string Classes(const Status& status) {
 }
 
 std::string Footer(const Status& status) {
-  std::vector<Status::Depth> depths(status.depths().begin(), status.depths().end());
-  std::ranges::stable_sort(depths, std::greater(), &Status::Depth::answers);
-  double all = 0;
-  for (const auto& depth : depths) all += depth.answers();
-  std::vector<std::string> shares;
-  for (const auto& depth : depths) {
-    if (depth.answers() > 0 && shares.size() < kDepthsShown)
-      shares.push_back(depth.name() + " " + Percent(depth.answers(), all));
-  }
+  std::vector<std::string> shares = TopDepths(status.depths(), kDepthsShown);
   const bool partial = std::ranges::any_of(status.regions(), [](const Status::Region& region) {
     return region.silent_matchers() > 0 || region.unknown_hosts() > 0;
   });
@@ -241,66 +208,14 @@ std::string Footer(const Status& status) {
   std::vector<Row> rows = {
       {"Top depths", shares.empty() ? IfKnown(!partial, "none") : absl::StrJoin(shares, ", ")},
       {"Laggards", status.laggard_count() == 0 ? "none" : absl::StrCat(status.laggard_count())}};
+  if (status.products_size() > 1) rows.front()[0] += " of " + status.product();
+  if (status.depths().empty()) rows.erase(rows.begin());
   for (const auto& region : status.regions()) {
     if (std::string names = Laggards(status, region.name()); !names.empty())
       rows.push_back({"  " + region.name(), std::move(names)});
   }
+  std::ranges::move(WantedRows(status), std::back_inserter(rows));
   return Table("ll", rows);
-}
-
-// The price that is shown is the one that the bought steps cleared. The next step may have met a higher one.
-std::string BelowThePrice(const v1::Explanation& explanation) {
-  const auto next = std::ranges::find(explanation.steps(), false, &v1::Explanation::Step::bought);
-  if (next == explanation.steps().end() || next->worth() < explanation.host_price() * next->cost_ms())
-    return "the next step's worth per millisecond is below the price";
-  return "the price rises with the host's planned work, and the next step fell below the price that it met";
-}
-
-std::string WhyItStopped(const v1::Explanation& explanation) {
-  switch (explanation.stop()) {
-    case v1::Explanation::DEEPEST:
-      return "no allowed depth is worth more";
-    case v1::Explanation::PLACEMENT:
-      return "its host lacks a scorer for going deeper, and any host that has it was too dear or had no room";
-    case v1::Explanation::PRICE:
-      return BelowThePrice(explanation);
-    case v1::Explanation::DEADLINE:
-      return "the next step did not fit before the deadline, after work that was worth more";
-    case v1::Explanation::BUDGET:
-      return "the next step would have fitted before the deadline, but not within the host's allowance";
-    case v1::Explanation::PINNED:
-      return "the policy pins the depth";
-    case v1::Explanation::SHARE:
-      return "its caller or surface is over its share of compute";
-    case v1::Explanation::PRESSURE:
-      return "Tariff's own processes are short of processor time";
-    case v1::Explanation::HOLDOUT:
-      return "its user is in the holdout";
-    case v1::Explanation::EXPLORED:
-      return "that depth was drawn at random, to learn from";
-    case v1::Explanation::FAILURE:
-      return "the ranker failed or the host went silent after this depth";
-    default:
-      return "of a cause that the host did not state";
-  }
-}
-
-std::string FormatExplanation(const v1::Answer& answer) {
-  const v1::Explanation& explanation = answer.explanation();
-  std::vector<Row> steps = {{"STEP TO", "ADDS WORTH", "COSTS MS", "WORTH/MS", "BOUGHT"}};
-  for (const auto& step : explanation.steps()) {
-    steps.push_back({step.depth(), Figure(step.worth()), Fixed(step.cost_ms(), 1),
-                     step.cost_ms() > 0 && step.worth() > 0 ? Figure(step.worth() / step.cost_ms()) : "-",
-                     step.bought() ? "yes" : "no"});
-  }
-  const std::vector<Row> rows = {
-      {"Prices", absl::StrCat("plan ", Figure(explanation.plan_price()), ", cell ", explanation.cell(), " ",
-                              Figure(explanation.cell_price()), ", host ", Figure(explanation.host_price()))},
-      {"Time", absl::StrFormat("the host had %.0f ms, and %.0f ms of work planned",
-                               explanation.time_left_ms(), explanation.backlog_ms())}};
-  return absl::StrCat(
-      Table("ll", rows), "\n", explanation.steps().empty() ? "" : Table("lrrrl", steps) + "\n",
-      Line(absl::StrCat("It stopped at ", answer.depth(), " because ", WhyItStopped(explanation), ".")));
 }
 
 }  // namespace
@@ -324,7 +239,8 @@ std::string Table(std::string_view sides, const std::vector<Row>& rows) {
 }
 
 std::string FormatStatus(const Status& status) {
-  return absl::StrCat(Heading(status), "\n", Regions(status), "\n", Classes(status), "\n", Footer(status));
+  return absl::StrCat(Heading(status), "\n", Regions(status), "\n", Classes(status), "\n",
+                      status.products_size() > 1 ? FormatProducts(status) + "\n" : "", Footer(status));
 }
 
 std::string FormatHistory(const wire::ChangeHistory& history) {
@@ -366,19 +282,6 @@ std::string FormatShortfall(const Shortfall& shortfall) {
                                ? " until the planner has moved the rest, usually within a second. "
                                  "To avoid that, take hosts out a part at a time."
                                : "."));
-}
-
-std::string FormatAnswer(const v1::Answer& answer) {
-  std::vector<Row> rows = {{"Items", absl::StrJoin(answer.items(), " ")},
-                           {"Depth", answer.depth()},
-                           {"Host", absl::StrCat(answer.host(), ", at version ", answer.version())},
-                           {"Price", Figure(answer.price())}};
-  if (!answer.scores().empty())
-    rows.insert(rows.begin() + 1, {"Scores", absl::StrJoin(answer.scores(), " ")});
-  if (!answer.shadow_depth().empty())
-    rows.push_back({"Shadow", "Tariff would have chosen " + answer.shadow_depth()});
-  if (!answer.warning().empty()) rows.push_back({"Warning", answer.warning()});
-  return Table("ll", rows) + (answer.has_explanation() ? "\n" + FormatExplanation(answer) : "");
 }
 
 std::string DescribeLacking(const Status& status, Version version, bool with_model) {

@@ -8,6 +8,7 @@
 #include "tariff/admin/metrics.h"
 #include "tariff/admin/nodes.h"
 #include "tariff/admin/permission.h"
+#include "tariff/admin/product_change.h"
 #include "tariff/admin/response.h"
 #include "tariff/control/colleagues.h"
 #include "tariff/control/election.h"
@@ -117,7 +118,8 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   }
   bool Drained() const override { return draining_ && !desk_.changing(); }
 
-  wire::FleetStatus Status(Time now) const override;
+  wire::FleetStatus Status(Time now) const override { return Status(now, ""); }
+  wire::FleetStatus Status(Time now, const std::string& product) const;
   void Collect(MetricSink& sink) const override;
 
  private:
@@ -419,8 +421,11 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   if (absl::Status started = refill_.CheckCanStart(); !started.ok()) return fail(started);
   if (request.has_status()) {
     if (!snapshot()) return fail(absl::UnavailableError("the coordinator knows no version yet"));
+    const std::string& product = request.status().product();
+    if (!product.empty() && !snapshot()->pipelines().Named(product))
+      return fail(FindProduct(snapshot()->policy(), product).status());
     wire::AdminResponse response;
-    *response.mutable_status() = Status(now);
+    *response.mutable_status() = Status(now, product);
     if (request.status().with_nodes()) {
       FleetView view;
       reports_.Fill(now, view);
@@ -629,7 +634,7 @@ void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearin
   });
 }
 
-wire::FleetStatus MeshCoordinator::Status(Time now) const {
+wire::FleetStatus MeshCoordinator::Status(Time now, const std::string& product) const {
   if (!snapshot()) {
     wire::FleetStatus status;
     status.set_coordinator(config_.name);
@@ -637,6 +642,7 @@ wire::FleetStatus MeshCoordinator::Status(Time now) const {
   }
   FleetView view;
   view.coordinator = config_.name;
+  view.product = product;
   view.reaches_store = store_.Reachable(now);
   view.change_age = now - changed_at_;
   reports_.Fill(now, view);

@@ -42,8 +42,11 @@ bool ReportBook::Add(Time now, const wire::CellReport& report) {
   NoteReport(now);
   const bool added = report.matcher().empty() ? AddOfCell(now, report)
                                               : report.period_us() > 0 && matchers_.Add(now, report);
-  if (added) pools_.Add(now, report);
-  return added;
+  if (!added) return false;
+  pools_.Add(now, report);
+  products_.Add(now, report.matcher().empty() ? MatcherName(report.cell(), report.seat()) : report.matcher(),
+                report);
+  return true;
 }
 
 bool ReportBook::AddOfCell(Time now, const wire::CellReport& report) {
@@ -71,6 +74,7 @@ void ReportBook::Add(Time now, const wire::GatewayReport& report) {
   const std::pair key(report.region(), report.name());
   if (gateways_.size() >= kMaxEntries && !gateways_.contains(key)) return;
   Entry<wire::GatewayReport>& entry = gateways_[key];
+  products_.Add(now, report);
   entry.report = report;
   entry.at = now;
 }
@@ -91,6 +95,7 @@ void ReportBook::DropRetiredGateways(Time now, const wire::Policy::Region& regio
 
 void ReportBook::Prune(Time now, const Snapshot& snapshot) {
   matchers_.Prune(now);
+  products_.Prune(now);
   for (const wire::Policy::Region& region : snapshot.policy().regions()) DropRetiredGateways(now, region);
   std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });
   absl::erase_if(cells_, [&](const auto& item) {
@@ -152,6 +157,8 @@ std::optional<ReportBook::GatewayCounts> ReportBook::RecountGateways(const Snaps
 }
 
 void ReportBook::Fill(Time now, FleetView& view) const {
+  view.products = &products_;
+  view.now = now;
   if (heard_at_ >= now - kFresh) view.listened = now - listening_since_;
   matchers_.Fill(now, view);
   for (const auto& [cell, seats] : cells_) {

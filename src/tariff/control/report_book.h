@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/container/node_hash_map.h"
+#include "tariff/admin/product_book.h"
 #include "tariff/admin/status.h"
 #include "tariff/control/matcher_book.h"
 #include "tariff/control/pool_book.h"
@@ -73,6 +74,7 @@ class ReportBook {
   std::map<std::pair<std::string, std::string>, Entry<wire::GatewayReport>> gateways_;
   // By region, the highest `gateways` that a policy has had.
   std::map<std::string, uint32_t> most_gateways_;
+  ProductBook products_;
   Time news_at_ = kLongAgo;
   // The first and the last of the reports that have come without a break.
   Time listening_since_ = kNever;

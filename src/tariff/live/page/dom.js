@@ -18,6 +18,9 @@ export function svg(tag, attributes, ...children) {
   return element;
 }
 
+/** @param {string} kind @param {Child[]} cells */
+export const row = (kind, ...cells) => html("tr", kind, ...cells.map((cell) => html("td", "", cell)));
+
 /** @param {string} id */
 export function byId(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));

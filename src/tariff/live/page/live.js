@@ -1,7 +1,8 @@
 // Polls the coordinator once a second, and draws what it says.
 
 import { GAP, SPAN, depthChart, flowChart, lineChart } from "./charts.js";
-import { atLeast, byId, colour, figure, fill, html, ifKnown, lanes, percent, sum, whole } from "./dom.js";
+import { atLeast, byId, colour, figure, fill, html, ifKnown, lanes, percent, row, sum, whole } from "./dom.js";
+import { chosenDepths, drawProducts } from "./products.js";
 
 /** @typedef {import("./status").Status} Status */
 /** @typedef {import("./status").Region} Region */
@@ -138,7 +139,7 @@ function drawCharts(status, history) {
   fill("price-chart", ...lineChart(width, prices, moments));
   fill("latency-chart", ...lineChart(width, latency, moments, status.deadline_ms));
   fill("flows", flowChart(byId("flows").clientWidth, status.regions));
-  fill("depths", depthChart(byId("depths").clientWidth, status.depths));
+  fill("depths", depthChart(byId("depths").clientWidth, chosenDepths(status)));
 }
 
 /**
@@ -159,9 +160,6 @@ function poolCells(pool, limit, planPrice, tint) {
     ifKnown(pool.cell_price, figure),
   ];
 }
-
-/** @param {string} kind @param {import("./dom").Child[]} cells */
-const row = (kind, ...cells) => html("tr", kind, ...cells.map((cell) => html("td", "", cell)));
 
 /** @param {Status} status */
 function drawRegions(status) {
@@ -306,7 +304,7 @@ async function poll(history, heard) {
       throw new Error("it has stopped sampling");
     }
     const parts = [drawNotices, drawTraffic, drawTiles, drawRegions, drawVersions, drawLearning, drawLaggards];
-    for (const draw of [drawHealth, ...parts]) draw(status);
+    for (const draw of [drawHealth, drawProducts, ...parts]) draw(status);
     drawCharts(status, history);
     document.body.className = "";
   } catch (error) {

@@ -68,6 +68,19 @@ export interface Laggard {
   version: string;
 }
 
+export interface Product {
+  name: string;
+  deadline_ms: number;
+  traffic?: Traffic;
+  worth?: number;
+  spend?: number;
+  live_hosts: number;
+  unserved: boolean;
+  depths: Status["depths"];
+  pinned_depth: string;
+  disabled: string[];
+}
+
 export interface Status {
   health: "UNHEARD" | "SERVING" | "IDLE" | "IMPAIRED" | "REFUSING" | "DOWN";
   health_detail: string;
@@ -87,6 +100,9 @@ export interface Status {
   price: number;
   traffic?: Traffic;
   regions: Region[];
+  product: string;
+  products: Product[];
+  wanted_models: { product: string; scorers: string[]; region: string; hardware: string }[];
   depths: { name: string; answers?: number }[];
   laggards: Laggard[];
   laggard_count: number;

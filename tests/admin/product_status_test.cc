@@ -1,0 +1,119 @@
+#include "tariff/admin/product_status.h"
+
+#include <gmock/gmock.h>
+
+#include "policy/sample_policy.h"
+#include "tariff/admin/product_book.h"
+#include "tariff/admin/text.h"
+#include "tariff/policy/products.h"
+
+namespace tariff {
+namespace {
+
+using namespace std::chrono_literals;
+using Status = wire::FleetStatus;
+using testing::HasSubstr;
+
+// The products are ads and default, and every host has only the second.
+class ProductStatus : public testing::Test {
+ protected:
+  ProductStatus() {
+    SetTable(SampleProduct(), policy);
+    for (const auto& cell : policy.cells()) {
+      wire::CellReport& report = matchers.emplace_back();
+      report.set_cell(cell.name());
+      for (const auto& hosts : cell.pools()) {
+        report.add_pools()->set_hardware(hosts.hardware());
+        Hold(report, {}, hosts.count());
+      }
+    }
+    gateway.set_name("east/gateway/0");
+    gateway.set_region("east");
+    gateway.set_period_us(1'000'000);
+    gateway.set_answers(10'000);
+  }
+
+  static void Hold(wire::CellReport& report, const std::vector<std::string>& scorers, uint32_t hosts) {
+    wire::PoolInventory& inventory = *report.add_inventories();
+    inventory.set_pool(static_cast<uint64_t>(Inventory::Parse(scorers).value().KeyOn("old")));
+    inventory.mutable_scorers()->Assign(scorers.begin(), scorers.end());
+    wire::PoolReport& pool = *report.add_pool_reports();
+    pool.set_pool(inventory.pool());
+    pool.set_live_hosts(hosts);
+  }
+
+  // Gives ads a turn that covers four seconds.
+  void ReportAds(uint32_t answers, uint32_t refusals) {
+    const PipelinePtr ads = Pipelines(policy, nullptr).Named("ads");
+    wire::ProductReport& served = *matchers[0].add_products();
+    served.set_product(static_cast<uint64_t>(ads->product()));
+    served.set_period_us(4'000'000);
+    served.mutable_demand()->set_layout(ads->id());
+    served.add_answers(0);
+    served.add_answers(answers);
+    served.set_lane_ms(8000);
+    wire::ProductTraffic& traffic = *gateway.add_products();
+    traffic.set_product(served.product());
+    traffic.set_period_us(served.period_us());
+    traffic.set_answers(answers);
+    (*traffic.mutable_refusals_by_reason())[v1::Refusal::NO_TIME] = refusals;
+  }
+
+  Status At(Duration since, const std::string& product = "") {
+    FleetView view;
+    view.products = &book;
+    view.now = Time(since);
+    view.product = product;
+    for (wire::CellReport& report : matchers) {
+      book.Add(view.now, report.cell(), report);
+      report.clear_products();
+      view.cells.push_back({&report, {}});
+    }
+    book.Add(view.now, gateway);
+    gateway.clear_products();
+    view.gateways.push_back({&gateway, {}});
+    return MakeStatus(*Snapshot::Make(FirstState(policy)).value(), view);
+  }
+
+  wire::Policy policy = SamplePolicy();
+  std::vector<wire::CellReport> matchers;
+  wire::GatewayReport gateway;
+  ProductBook book;
+};
+
+TEST_F(ProductStatus, ATurnStandsUntilTheNextIsOverdue) {
+  ReportAds(400, 0);
+  for (const Duration since : {0s, 4s}) {
+    const Status::Product ads = At(since).products(0);
+    EXPECT_EQ(ads.traffic().answers(), 100);
+    EXPECT_EQ(ads.spend(), 2);
+    ASSERT_EQ(ads.depths_size(), 1);
+    EXPECT_EQ(ads.depths(0).name(), "full");
+  }
+  EXPECT_EQ(At(4s).depths(0).name(), "base");
+  EXPECT_EQ(At(4s, "ads").depths(1).answers(), 100);
+  EXPECT_EQ(At(6s).products(0).traffic().answers(), 0);
+}
+
+TEST_F(ProductStatus, NamesAProductWithoutAHostAndAHostWithoutAProduct) {
+  EXPECT_THAT(At(0s).health_detail(), HasSubstr("no live host has the baseline of ads"));
+  Hold(matchers[0], {"ads/big"}, 1);
+  matchers[0].add_useless_hosts("west/old/3");
+  EXPECT_TRUE(At(1s).products(0).unserved());
+  Hold(matchers[1], {"ads/tiny"}, 2);
+  const Status status = At(2s);
+  EXPECT_EQ(status.products(0).live_hosts(), 2U);
+  EXPECT_EQ(status.products(1).live_hosts(), 18U);
+  EXPECT_THAT(FormatStatus(status), HasSubstr("no product's baseline is on west/old/3"));
+}
+
+TEST_F(ProductStatus, ASmallProductsRefusalsAreNotLostAmongTheFleets) {
+  ReportAds(20, 20);
+  gateway.set_refusals(5);
+  const Status status = At(0s);
+  EXPECT_EQ(status.health(), Status::REFUSING);
+  EXPECT_THAT(status.health_detail(), HasSubstr("50% of ads"));
+}
+
+}  // namespace
+}  // namespace tariff

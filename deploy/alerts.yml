@@ -64,6 +64,16 @@ groups:
         annotations:
           summary: "{{ $labels.region }} refuses over 1% of its requests."
           runbook: docs/runbook.md#tariffrefusing
+      - alert: TariffProductRefusing
+        expr: >-
+          (max by (product) (tariff_product_refusals_per_second)
+          > 0.01 * max by (product) (tariff_product_answers_per_second + tariff_product_refusals_per_second))
+          unless on () (region:tariff_region_refusals_per_second:max > 0.01 * region:tariff:requests_per_second)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Over 1% of the requests for {{ $labels.product }} are refused."
+          runbook: docs/runbook.md#tariffproductrefusing
       - alert: TariffRegionOverBudget
         expr: >-
           region:tariff_region_spend_lanes:max

@@ -103,6 +103,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="TariffRefusing", region="east"}', value: 1}
 
+  - name: a small product's refusals page, though the region's do not
+    interval: 1m
+    input_series:
+      - {series: tariff_planner_elected, values: 1x20}
+      - {series: 'tariff_region_answers_per_second{region="east"}', values: 9000x20}
+      - {series: 'tariff_region_refusals_per_second{region="east"}', values: 5x20}
+      - {series: 'tariff_product_answers_per_second{product="ads"}', values: 0x20}
+      - {series: 'tariff_product_refusals_per_second{product="ads"}', values: 5x20}
+      - {series: 'tariff_product_answers_per_second{product="feed"}', values: 9000x20}
+      - {series: 'tariff_product_refusals_per_second{product="feed"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname, product) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TariffProductRefusing", product="ads"}', value: 1}
+
   - name: each class, member and scorer counts by itself
     interval: 1m
     input_series:

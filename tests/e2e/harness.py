@@ -92,8 +92,11 @@ class Fleet:
         self.ip = loopback_address()
         self._extras = []
         self._loads = 0
-        (folder / "scenario.toml").write_text(scenario)
-        self._flags = ["--scenario", folder / "scenario.toml", "--address", self.ip, *flags]
+        self._flags = ["--address", self.ip, *flags]
+        # Without one, it is the fleet of `make run`.
+        if scenario is not None:
+            (folder / "scenario.toml").write_text(scenario)
+            self._flags += ["--scenario", folder / "scenario.toml"]
         path = folder / "fleet.json"
         command = [TARIFF, "demo", "--no-traffic", "--dir", folder / "fleet", "--describe", path]
         command += self._flags

@@ -369,3 +369,17 @@ def test_a_gateway_on_three_threads_is_one_gateway_and_drains_them_all(protos, f
     ended.set()
     log = Path(node.log).read_text()
     assert "before the drain is complete" not in log and "same identity" not in log
+
+
+def test_the_fleet_of_make_run_ranks_for_two_products(protos, make_fleet):
+    api = Api(protos, make_fleet(None).find("gateway")[0].address)
+
+    def answered(product):
+        response = api.rank(api.request(product=product, explain=True), timeout=30)
+        return response.HasField("answer") and response.answer
+
+    feed, ads = (wait_for(lambda: answered(product), "an answer") for product in ("", "ads"))
+    assert (feed.explanation.product, ads.explanation.product) == ("default", "ads")
+    assert len(ads.items) == len(feed.items) and ads.items != feed.items
+    error = failure(api.rank, api.request(product="adds"))
+    assert error.code() == Code.INVALID_ARGUMENT and "adds" in error.details()

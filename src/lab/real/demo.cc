@@ -40,6 +40,10 @@ constexpr double kSwing = 0.5;
 constexpr std::string_view kDemoFleet = R"(
 seed = 1
 duration_s = 1e7
+products.default = { salt = 0 }
+products.ads = { salt = 1, deadline_ms = 120, cost = { light = 0.5 }, without = ["rerank"] }
+surfaces.feed = { product = "default", share = 0.75, value_median = 1, value_sigma = 0.9 }
+surfaces.ads = { product = "ads", share = 0.25, value_median = 2, value_sigma = 1.3 }
 regions.east = { hosts = { gen1 = 1, gen2 = 2, gen3 = 1 }, rate = 0, rtt_ms = { central = 25, west = 60, europe = 75 } }
 regions.central = { hosts = { gen1 = 1, gen2 = 2, gen3 = 1 }, rate = 0, rtt_ms = { west = 40, europe = 95 } }
 regions.west = { hosts = { gen1 = 1, gen2 = 2, gen3 = 1 }, rate = 0, rtt_ms = { europe = 135 } }
@@ -151,6 +155,7 @@ Live page: http://{}/   gRPC: {}
 In another terminal:
   . {}
   tariff explain --value 2.5 --features 200,90,1  # a request, step by step
+  tariff rank --product ads --features 200,90,1
   tariff budget 0.5 --region {} --wait
   tariff status; tariff policy history
 {})",

@@ -23,6 +23,7 @@ constexpr std::string_view kNeedCells[] = {
     "Reshaping.",
     "RandomReshaping.",
     "SilentCell.",
+    "ManyCuts.BesideADeadCell",
     "KnownBug.RetiringOneOfTwoRemovedCells",
     "KnownBug.TheFirstPolicyFundsACell",
     // Nobody confirms, vouches or pledges. LeaseWatch shows that a weakened rule is still caught.

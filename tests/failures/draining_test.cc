@@ -54,7 +54,8 @@ TEST(Draining, IsInForceOnlyOnceTheHostsGetNoWork) {
   EXPECT_EQ(FastAnswers(trial, in_force, 14s), 0);
   EXPECT_EQ(trial.Unanswered(), 0);
   // The plan follows the loans, which would end with either matcher.
-  EXPECT_LT(trial.newest().plan().cells(0).pools(1).allowance(), 0.1);
+  for (const wire::Plan::Cell& cell : trial.newest().plan().cells())
+    EXPECT_LT(cell.pools(1).allowance(), 0.1);
 }
 
 TEST(Draining, EndsThoughTheOthersCannotTakeOver) {

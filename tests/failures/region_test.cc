@@ -70,13 +70,16 @@ TEST(RegionLoss, AGatewayThatIsCutOffLeavesTheOverflowToAnother) {
 TEST(SilentLink, CostsNoAnswerAndIsBackWithinASecondOfHealing) {
   for (const Kind kind : {Kind::kHost, Kind::kMatcher, Kind::kGateway}) {
     Trial trial(Script(60s, "regions.east = { hosts = { gen2 = 3 }, rate = 150 }"));
-    const NodeId victim = trial.Find(kind);
     const char* answers = kind == Kind::kHost      ? "tariff_host_answers_total"
                           : kind == Kind::kMatcher ? "tariff_matcher_answers_total"
                                                    : "tariff_gateway_answers_total";
     for (const Duration cut : {100ms, 700ms, 1500ms, 7000ms}) {
       for (const auto& [in, out] : {std::pair(true, true), {true, false}, {false, true}}) {
         trial.run().RunUntil(trial.run().now() + 1370ms);
+        // Of the matchers, it is the one that feeds the hosts.
+        const bool second =
+            kind == Kind::kMatcher && trial.Metric(trial.Find(kind), "tariff_open_requests") == 0;
+        const NodeId victim = trial.Find(kind, second && !CellsByDefault() ? 1 : 0);
         trial.engine().paths().SetLoss([victim, in = in, out = out](sim::MachineId from, sim::MachineId to) {
           return (out && from == victim) || (in && to == victim) ? 1.0 : 0.0;
         });

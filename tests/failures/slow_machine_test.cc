@@ -33,9 +33,15 @@ TEST(SlowMachine, AnOwnerThatLagsLeavesItsHostsToTheStandby) {
 TEST(SlowMachine, ACellWhoseMatchersLagGetsLessAndNothingUrgentUntilTheyRecover) {
   Trial trial(FarFromHosts(), {{.noise = {.stalls_per_second = 0}}});
   Crawl(trial, {{trial.Find(Kind::kMatcher, 0), trial.Find(Kind::kMatcher, 1)}}, 8s);
+  const auto answers_by = [&](Duration time) {
+    trial.run().RunUntil(time);
+    return trial.Metric(trial.Find(Kind::kMatcher, 0), "tariff_matcher_answers_total") +
+           trial.Metric(trial.Find(Kind::kMatcher, 1), "tariff_matcher_answers_total");
+  };
+  const double before = answers_by(3s);
+  EXPECT_LT(answers_by(8s) - before, 0.1 * 1200 * 5);
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(3s), 0);
-  EXPECT_LT(AnswersOfFirstCell(trial, 3s, 8s), 0.1 * 1200 * 5);
   EXPECT_GT(AnswersOfFirstCell(trial, 10s, kEnd), 0.2 * 1200 * 2);
 }
 

@@ -104,7 +104,8 @@ class PaperFleet {
     const SnapshotPtr& seen = history_[std::max<int64_t>(0, std::ssize(history_) - 1 - lag / kStep)];
     estimator_.Adopt(snapshot_);
     now_ += kStep;
-    std::vector<DemandRecorder> recorders(snapshot_->policy().cells_size());
+    std::vector<DemandRecorder> recorders(snapshot_->leased() ? scenario_.region_count()
+                                                              : snapshot_->policy().cells_size());
     for (DemandRecorder& recorder : recorders) recorder.Adopt(*snapshot_);
     flows_.emplace_back(routers_.size(), std::vector<double>(routers_.size()));
     for (int region = 0; region < scenario_.region_count(); ++region) {
@@ -114,6 +115,8 @@ class PaperFleet {
     for (int cell = 0; cell < snapshot_->policy().cells_size(); ++cell) {
       for (const uint32_t seat : {0, 1}) Report(cell, seat, recorders[cell]);
     }
+    for (int region = 0; snapshot_->leased() && region < scenario_.region_count(); ++region)
+      Report(region, recorders[region]);
     demand_.Update(now_, *snapshot_, reports_);
     if (auto next = planner_.Replan(now_, snapshot_, reports_, demand_, false)) {
       snapshot_ = Snapshot::Make(*next).value();
@@ -132,9 +135,31 @@ class PaperFleet {
       const int to = router.Route(Time(next->due), work, ~RegionSet{0}, 0);
       ++flows_.back()[region][to];
       const std::vector<int>& cells = snapshot_->CellsOf(to);
-      recorders[cells[random_.Next() % cells.size()]].Add(*snapshot_->pipelines().all().front(), work);
+      recorders[snapshot_->leased() ? to : cells[random_.Next() % cells.size()]].Add(
+          *snapshot_->pipelines().all().front(), work);
       observer(work);
     }
+  }
+
+  // Without cells, one matcher has all of a region's hosts.
+  void Report(int index, DemandRecorder& recorder) {
+    const wire::Policy::Region& region = snapshot_->policy().regions(index);
+    wire::CellReport report;
+    report.set_matcher(region.name() + "-0");
+    if (mute.contains(report.matcher())) return;
+    report.set_region(region.name());
+    report.set_serving(!closed.contains(report.matcher()));
+    report.set_sent_us(Stamp(now_));
+    report.set_period_us(kStep.count());
+    for (const auto& [hardware, hosts] : region.hosts()) {
+      wire::CellReport::Pool& pool = *report.add_pools();
+      pool.set_hardware(hardware);
+      pool.set_live_hosts(hosts);
+      pool.set_usable_hosts(hosts);
+    }
+    recorder.Flush(kStep, report);
+    reports_.Add(now_, report);
+    demand_.AddCurves(*snapshot_, DemandOf(region.name(), report));
   }
 
   void Report(int index, uint32_t seat, DemandRecorder& recorder) {

@@ -81,6 +81,9 @@ void KeepOverrides(const Policy& old, Policy& policy, Names& kept) {
 }
 
 bool HasOpenHost(const Policy& policy, const std::vector<std::string>& absent) {
+  if (std::ranges::any_of(policy.regions(),
+                          [](const Policy::Region& region) { return !region.hosts().empty(); }))
+    return true;
   absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
   drained.insert(absent.begin(), absent.end());
   for (const auto& cell : policy.cells()) {
@@ -180,6 +183,28 @@ absl::Status CheckBudgets(const Request& request, const wire::State& current) {
       current.change().version()));
 }
 
+// Leases do not count what cells were granted, nor the reverse.
+absl::Status CheckLedgerIsLeft(const wire::State& current, const Policy& policy) {
+  const auto is_cap = [](const std::optional<double>& lanes) { return lanes.has_value(); };
+  if (current.policy().cells().empty() == policy.cells().empty() ||
+      std::ranges::none_of(CapLanes(policy), is_cap))
+    return absl::OkStatus();
+  std::vector<std::string> cells;
+  for (const Policy::Cell& cell : current.policy().cells()) cells.push_back(cell.name());
+  for (const wire::Plan::Hold& hold : current.plan().holds()) cells.push_back(hold.cell());
+  const absl::flat_hash_set<std::string> retired(policy.retired().begin(), policy.retired().end());
+  for (const std::string& cell : cells) {
+    if (retired.contains(cell)) continue;
+    return absl::FailedPreconditionError(absl::StrCat(
+        "the cell ", cell, " may go on spending the budget; stop its matchers, and list it under `retired`"));
+  }
+  const std::vector<HeldFloor> floors = HeldFloors(current);
+  if (floors.empty()) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrCat(
+      "the matchers of ", floors[0].region,
+      " may go on spending the budget; stop them, and run `tariff retire ", floors[0].region, "`"));
+}
+
 absl::Status ListFreedFloors(const Request& request, const wire::State& current, wire::ChangeResult& result) {
   for (const std::string& name : request.retire().names()) {
     double lanes = -1;
@@ -235,6 +260,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   absl::StatusOr<wire::ChangeResult> result = Edit(request, proposal.policy.emplace(current.policy()));
   if (!result.ok()) return result.status();
   if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
+  if (absl::Status left = CheckLedgerIsLeft(current.state(), *proposal.policy); !left.ok()) return left;
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
   if (absl::Status meant = CheckSenderKnows(request, current.policy(), *proposal.policy); !meant.ok())
     return meant;

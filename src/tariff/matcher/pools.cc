@@ -148,7 +148,7 @@ void Pools::Restock() {
       const Stock* known = old != old_layouts.end() ? old_products[old->second].On(pool) : nullptr;
       product.stocks.push_back(known != nullptr ? *known : Stock{pool});
       product.stocks.back().depths = depths;
-      figures.emplace_back();
+      figures.push_back({pipeline->product(), catalog.scorer_count(), BaselineScorer(catalog)});
       if (known != nullptr)
         figures.back().stated =
             std::move(old_figures[old->second][known - old_products[old->second].stocks.data()].stated);
@@ -177,13 +177,13 @@ void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spe
   const auto stock = std::ranges::find(product.stocks, host.pool, &Stock::pool);
   if (stock == product.stocks.end()) return;
   SetFailing(now, *stock, host.place, load.failing_depths() & ~(DepthSet{1} << kBaseline));
-  const int scorers = product.catalog().scorer_count();
+  Figures& figures = figures_[index->second][stock - product.stocks.begin()];
+  const int scorers = figures.scorers;
   if (load.pace_size() != scorers ||
       !std::ranges::all_of(load.pace(), [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
     return;
   }
-  Figures& figures = figures_[index->second][stock - product.stocks.begin()];
-  const size_t width = 2 * product.catalog().scorers().size();
+  const size_t width = 2 * static_cast<size_t>(scorers);
   figures.surveyed = false;
   figures.stated.resize(pools_[host.pool].hosts.size() * width);
   for (int scorer = 0; scorer < scorers; ++scorer) {
@@ -191,8 +191,8 @@ void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spe
     figures.stated[host.place * width + scorers + scorer] =
         scorer < load.call_ms_size() ? Sane(load.call_ms(scorer), 1e4F) : 0;
   }
-  const int base = BaselineScorer(product.catalog());
-  if (host.GoesBy(*product.pipeline)) View(id).speed = stock->pace[base] / load.pace(base);
+  const int base = figures.baseline_scorer;
+  if (host.GoesBy(figures.product)) View(id).speed = stock->pace[base] / load.pace(base);
 }
 
 void Pools::Charge(Time now, const Match& match, const Pipeline& pipeline) {
@@ -286,7 +286,7 @@ void Pools::Survey(const Pipeline& pipeline, Stock& stock, const Figures& figure
         witnesses, [&](int place) { return stated(place, scorers + scorer); }, 0)};
   }
   for (int place = 0; place < std::ssize(pool.hosts); ++place) {
-    if (const std::optional<HostId> id = pool.hosts[place]; id && At(*id).GoesBy(pipeline))
+    if (const std::optional<HostId> id = pool.hosts[place]; id && At(*id).GoesBy(figures.product))
       View(*id).speed = stated(place, base) > 0 ? base_pace / stated(place, base) : 1;
   }
 }

@@ -101,9 +101,7 @@ class Pools {
     // The product that it was last given. Its speed goes by that one's pace, since another's may be old.
     std::optional<ProductId> last_product;
 
-    bool GoesBy(const Pipeline& pipeline) const {
-      return !last_product || last_product == pipeline.product();
-    }
+    bool GoesBy(ProductId product) const { return !last_product || last_product == product; }
   };
   struct Pool {
     Inventory inventory;
@@ -124,8 +122,12 @@ class Pools {
   };
   // What a pool's hosts last said of one product.
   struct Figures {
+    // Of its pipeline. Every reply needs these, and with many products the pipeline is seldom in the cache.
+    ProductId product{};
+    int scorers = 0;
+    int baseline_scorer = 0;
     // By place, each scorer's pace and then each one's call. A host that has said nothing has paces of 0.
-    std::vector<float> stated;
+    std::vector<float> stated{};
     bool surveyed = false;
   };
 

@@ -4,11 +4,11 @@
 #include <limits>
 
 #include "tariff/mesh/silence.h"
+#include "tariff/policy/shared_deadline.h"
 
 namespace tariff {
 namespace {
 
-constexpr Duration kShortestDeadline = FromMillis(20);
 constexpr Duration kNewsLasts = 4 * kBeatPeriod;
 
 std::vector<int> FewestCallsFilled(const Catalog& catalog, int batch_items) {
@@ -49,7 +49,7 @@ void ProductShelf::Adopt(Time now, const Snapshot& state, std::string_view hardw
     if (product.pace != nullptr) held_.push_back(&product);
     if (!product.served()) return;
     serves_any_ = true;
-    shortest_deadline_ = std::min(shortest_deadline_, std::max(pipeline.deadline(), kShortestDeadline));
+    shortest_deadline_ = SharedDeadline(pipeline.deadline(), shortest_deadline_);
   });
   if (turn_ >= held_.size()) turn_ = 0;
 }

@@ -33,8 +33,7 @@ class ProductShelf {
   // `pipeline` is of the state that was last adopted.
   const Product& Of(const Pipeline& pipeline) const { return *products_.Find(pipeline.product()); }
   bool serves_any() const { return serves_any_; }
-  // Among the products that it serves, but no less than 20 ms unless the fleet's is. That limits what one
-  // team can do to the others' calls.
+  // The SharedDeadline of the products that it serves.
   Duration shortest_deadline() const { return shortest_deadline_; }
 
   // Says nothing of a product that has gone.

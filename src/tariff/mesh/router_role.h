@@ -5,6 +5,7 @@
 
 #include "tariff/economy/random.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/shared_deadline.h"
 
 namespace tariff {
 
@@ -13,7 +14,10 @@ namespace tariff {
 class RouterRole : public MeshRole {
  public:
   Duration BatchPeriod() const final {
-    return snapshot() ? Rhythm::For(snapshot()->deadline()).batch : Duration::zero();
+    return snapshot() ? Rhythm::For(SharedDeadline(snapshot()->pipelines().shortest_deadline(),
+                                                   snapshot()->deadline()))
+                            .batch
+                      : Duration::zero();
   }
   Time NextExactWake() const override { return kNever; }
 

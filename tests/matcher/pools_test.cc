@@ -6,6 +6,7 @@
 
 #include "policy/sample_policy.h"
 #include "tariff/economy/estimate.h"
+#include "tariff/matcher/pool_wishes.h"
 #include "tariff/matcher/queues.h"
 
 namespace tariff {
@@ -150,6 +151,19 @@ TEST_F(MatchersPools, AreCrowdedOnlyForTheProductsThatHaveNoOther) {
   queues_.OnOverflow(now_, Product("ads"));
   EXPECT_TRUE(queues_.Full(now_, Product("ads")));
   EXPECT_FALSE(queues_.Full(now_, Product("default")));
+}
+
+TEST_F(MatchersPools, DivideTheirClasssWishAsThePlanDoesButLeaveNoProductWithoutAHost) {
+  wire::Plan::Region plan;
+  plan.add_class_wishes(8);
+  for (const auto& [scorer, allowance] :
+       {std::pair("default/*", 3.F), {"small", 1.F}, {"ads/*", 0.F}, {"ads/tiny", 0.F}}) {
+    const int pool = pools_.PoolOf(Join({scorer}));
+    wire::PlannedPool& planned = *plan.add_pools();
+    planned.set_pool(static_cast<uint64_t>(pools_.views()[pool].key));
+    planned.set_allowance(allowance);
+  }
+  EXPECT_EQ(WishesOf(pools_, *snapshot_, plan), (std::vector<double>{6, 2, 2, 0}));
 }
 
 TEST_F(MatchersPools, ReportANewInventoryAtOnceAndNameAHostThatServesNothing) {

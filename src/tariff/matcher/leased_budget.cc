@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
@@ -73,6 +74,8 @@ class LeasedBudget final : public HostsBudget {
     Time out_at = kNever;
     // When it must stop, if it is drained.
     Time leaves_by = kNever;
+    // The hosts that moved with it have been admitted by then.
+    Time settles_at = kLongAgo;
     // The lanes of the last sublease.
     std::optional<double> told;
     // The last Aim that found it in the roster.
@@ -96,6 +99,7 @@ class LeasedBudget final : public HostsBudget {
   // Ends the drains that have little left to move. Returns whether any goes on.
   bool SeeOff(Time now);
   void Aim(Time now);
+  bool HasFirstPart(Time now, const Peer& host, const Lessee& lessee) const;
   // Tells the roster how much work the host can take.
   void Rate(Time now, const Peer& host);
   wire::Sublease Lease(Time now, const Peer& host, Lessee& lessee, Duration length);
@@ -129,6 +133,8 @@ class LeasedBudget final : public HostsBudget {
   Time surveyed_at_ = kLongAgo;
   // When it had fed hosts for long enough to know their load.
   Time need_known_at_ = kNever;
+  // When a host last brought its work along. The need lags behind that, so the crew stands meanwhile.
+  Time joined_at_ = kLongAgo;
 };
 
 template <class Visit>
@@ -227,13 +233,16 @@ void LeasedBudget::OnSession(Time now, const Peer& host, const wire::Session& se
   if (lessee.session != session.id()) {
     lender_.Aim(now, lessee.session, 0, 0);
     // One that comes with its work from another matcher stays in the crew.
-    lessee = {.session = session.id(), .member = host.beat.sublease().lanes() > 0};
+    lessee = {
+        .session = session.id(), .member = host.beat.sublease().lanes() > 0, .settles_at = now + kShortLease};
+    // Its share is on its way too, so it takes none from the others yet.
+    if (lessee.member) std::tie(joined_at_, moving_until_) = std::pair(now, now + kShortLease);
     aim_at_ = now;
   }
   lender_.OnSession(now, session);
   if (session.wish_us() <= 0 || !lender_.capped()) return;
   Update(now);
-  if (lender_.Part(lessee.session) > 0)
+  if (lessee.told > 0)
     Tell(now, host, lessee, std::min(Duration(session.wish_us()), budget::kLongestSublease));
 }
 
@@ -288,7 +297,10 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
   const wire::Plan::Region& plan =
       region ? snapshot().plan().regions(*region) : wire::Plan::Region::default_instance();
   const std::vector<double> wishes = WishesOf(roster_.pools(), snapshot(), plan);
-  const double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(Need() / lanes, lanes);
+  double exposed = now < need_known_at_ || lanes <= 0 ? 0 : MostExposed(Need() / lanes, lanes);
+  const auto members =
+      std::ranges::count_if(lessees_, [](const auto& linked) { return linked.second.member; });
+  if (now < joined_at_ + 2 * kNeedRises && members > 0) exposed = lanes / static_cast<double>(members);
   const double baseline_s = 1e-3 * roster_.Baselines(now) / std::max(works_.At(now), 1e-9F);
   std::vector<CrewPool> pools;
   for (const PoolView& view : roster_.views()) {
@@ -350,13 +362,20 @@ void LeasedBudget::Aim(Time now) {
   size_t index = 0;
   ForEachLessee([&](Roster::Place place, const Peer& /*host*/, Lessee& lessee) {
     const bool counts = hosts[index].fitness != Fitness::kOut || step[index] > 0;
-    lessee.member = wanted[index] > 0;
+    lessee.member = wanted[index] > 0 || (lessee.member && now < lessee.settles_at);
     lessee.round = round_;
     lender_.Aim(now, lessee.session, step[index++], counts ? roster_.MostAt(place) : 0);
   });
   for (const auto& [link, lessee] : lessees_) {
     if (lessee.round != round_) lender_.Aim(now, lessee.session, 0, 0);
   }
+}
+
+// A failed matcher's share comes with the last of its hosts. A sliver before that would make the first ones
+// hand their queues back.
+bool LeasedBudget::HasFirstPart(Time now, const Peer& host, const Lessee& lessee) const {
+  if (lender_.Reach(now, lessee.session) <= 0 || lender_.Pool(now) <= budget::kRounding) return false;
+  return now >= lessee.settles_at || lender_.Part(lessee.session) >= host.beat.sublease().lanes() / 2;
 }
 
 // Work is metered against a host's one sublease, whoever sends it. So a matcher that stands by, or is about
@@ -381,9 +400,10 @@ void LeasedBudget::Update(Time now) {
   lender_.Update(now);
   ForEachLessee([&](Roster::Place /*place*/, Peer& host, Lessee& lessee) {
     const double part = lender_.Part(lessee.session);
-    const bool rests = !lessee.member && lender_.Reach(now, lessee.session) > 0 && lender_.Pool(now) > 0;
+    if (!lessee.told && now < lessee.settles_at) aim_at_ = std::min(aim_at_, lessee.settles_at);
     // A lesser change can wait for the host's next work.
-    if (lessee.told ? std::abs(part - *lessee.told) > budget::kWorthSending * part : part > 0 || rests)
+    if (lessee.told ? std::abs(part - *lessee.told) > budget::kWorthSending * part
+                    : HasFirstPart(now, host, lessee))
       Tell(now, host, lessee, kShortLease);
     Rate(now, host);
     if (lender_.OwesDeposit(now, lessee.session)) matcher_.SendBeat(now, host, /*urgent=*/true);

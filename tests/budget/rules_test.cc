@@ -370,6 +370,12 @@ TEST_F(LeaseRules, AHostThatWasLongSilentNeedsNoPlannerToReturn) {
   EXPECT_EQ(a_.Lease(now_, Beat(host_, a_), kSublease).lanes(), kCap / 2);
 }
 
+TEST_F(LeaseRules, AMatcherAsksForTheFloorThatItsSilentHostsKeepInEscrow) {
+  a_.Aim(now_, session_, 0, 0);
+  EXPECT_EQ(a_.Holdings(now_ + 1s).at(0).most(), kCap / 2);
+  EXPECT_EQ(a_.Holdings(now_ + kEscrowTerm).at(0).most(), 0);
+}
+
 TEST_F(LeaseRules, ASessionThatLayUnreadShortensNoSublease) {
   const wire::Session late = host_.Show(now_).value();
   now_ += 2 * kSublease;

@@ -64,6 +64,39 @@ TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
     EXPECT_GT(Seconds(trial.Sum(from, from + 1s).spend), 0.85 * 4) << Seconds(from);
 }
 
+// The planner dies too late for the matchers to know of it.
+TEST(Subleases, HostsThatWereAwayFindTheirFloorAndTheirMatcherWithoutAPlanner) {
+  Trial trial(WithoutCells(Script(
+      10s, R"(fleet_budget = 0.5
+      regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { west = 200 } }
+      regions.west = { hosts = { gen2 = 6 }, rate = 300 })",
+      R"({ at_s = 3, for_s = 3, do = "pause", region = "east" }, { at_s = 5.5, do = "kill", role = "control" })")));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(6500ms), 0);
+}
+
+// Their sessions are still counted, each for a whole lane.
+TEST(KnownBug, UnderACapAMatcherThatDiesJustAfterSomeOfItsHostsStrandsWhatThoseCouldSpend) {
+  Trial trial(WithoutCells(Script(8s, kCapped, R"({ at_s = 2, fraction = 0.3, do = "kill" })")));
+  trial.run().RunUntil(4s);
+  trial.engine().Kill(BusiestMatcher(trial));
+  trial.Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s), 0), "Unanswered");
+}
+
+// They may only be cut off, and keep that floor in escrow.
+TEST(KnownBug, TheFloorOfARegionWhoseHostsHaveAllDiedTakesFiveSecondsToMove) {
+  Trial trial(WithoutCells(Script(14s, R"(fleet_budget = 0.2
+      regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
+                                  R"(
+      { at_s = 5, do = "kill", role = "host", region = "west" },
+      { at_s = 5, do = "kill", role = "control", region = "west" })")));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(8s), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(11s), 0);
+}
+
 // Nobody can tell it from one that is cut off, and has had new hosts admitted.
 TEST(KnownBug, UnderACapAMatcherThatDiesWhileNoPlannerRunsTakesItsShareAlong) {
   Trial trial(WithoutCells(Script(7s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.2, rate = 500 }",

@@ -162,6 +162,7 @@ void Lender::Aim(Time now, uint64_t session, double weight, double most) {
   // The planner should hear of a host that comes or goes, since this matcher may now have too much or too
   // little.
   if ((most > 0) != (known->second.most > 0)) holdings_at_ = std::min(holdings_at_, now);
+  if (known->second.most > 0) known->second.out_at = now;
   known->second.weight = weight;
   known->second.most = most;
   update_at_ = std::min(update_at_, now);
@@ -295,14 +296,23 @@ wire::Holding Lender::Show(Time now, size_t scope) const {
   holding.set_young(now < started_ + NoShorter(kEscrowTerm));
   holding.set_cap_lanes(scopes_[scope].lanes);
   holding.set_need(need_);
+  double silent_floor = 0;
+  double silent_lanes = 0;
   for (const auto& [id, session] : sessions_) {
     holding.mutable_held()->set_floor(std::max(holding.held().floor(), session.escrowed[scope].At(now)));
+    if (session.most == 0 && session.heard_at <= session.out_at) {
+      silent_floor = std::max(silent_floor, session.escrowed[scope].At(now));
+      silent_lanes += session.lanes;
+    }
     holding.add_sessions(id);
     holding.add_lanes(session.lanes);
     holding.add_admitted(session.admitted[scope]);
     holding.set_most(holding.most() + Within(session.most, session.lanes));
     if (!session.admitted[scope]) holding.mutable_ended()->Add(session.ended.begin(), session.ended.end());
   }
+  // Nobody else can have that floor yet, and those hosts may return when no planner runs.
+  holding.set_most(
+      std::max(holding.most(), std::min(silent_floor * scopes_[scope].lanes, holding.most() + silent_lanes)));
   return holding;
 }
 

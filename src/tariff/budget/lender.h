@@ -105,6 +105,8 @@ class Lender {
 
     double weight = 0;
     double most = 0;
+    // When that became 0, if it is.
+    Time out_at = kLongAgo;
     double part = 0;
     uint64_t rise = 0;
     // How far below its lanes the part has been during the last window.

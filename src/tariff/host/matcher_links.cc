@@ -163,6 +163,12 @@ void MatcherLinks::Attach(Time now) {
                          now < stalled_at_ + membership::kRegistration;
     candidates.push_back({member.name, true, peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
   }
+  // A host that was away itself would give up its admission for whichever matcher answered first.
+  in_touch_since_ = candidates.empty() ? kNever : std::min(in_touch_since_, now);
+  if (capped_ && !fed && !matcher().empty() && now - kHandshake < in_touch_since_) {
+    if (!candidates.empty()) wake_at_ = std::min(wake_at_, in_touch_since_ + kHandshake);
+    return;
+  }
   // Under a cap a host idles while it moves, so those of a shard take turns.
   attachment_.SetKey(capped_ ? own_key_ : shard_key_);
   const bool moved = attachment_.Update(now, candidates);

@@ -72,9 +72,11 @@ class MatcherLinks {
   Peer* attached_ = nullptr;
   // When that was sent a question that it has yet to answer, and whether the others have been asked since.
   Time asked_at_ = kNever;
+  bool asked_others_ = false;
   // When another matcher last gave a sign that its own has failed.
   Time doubted_at_ = kLongAgo;
-  bool asked_others_ = false;
+  // Some matcher has answered since then.
+  Time in_touch_since_ = kNever;
   // The last one that it left for its silence, and when.
   std::string stalled_;
   Time stalled_at_ = kLongAgo;

@@ -169,9 +169,11 @@ void LeasedBudget::OnTick(Time now) {
 void LeasedBudget::Survey(Time now) {
   if (now >= asked_at_ + kReadPeriod) matcher_.Read(asked_at_ = now);
   const double baselines = roster_.Baselines(now);
-  const double since = Seconds(now - std::exchange(surveyed_at_, now));
+  // No work comes while no host can take any, which says nothing of the demand.
+  const double since = Seconds(now - std::exchange(surveyed_at_, now)) * (roster_.usable() > 0 ? 1 : 0);
   need_ = std::lerp(baselines, need_, std::exp(-since / Seconds(kNeedRises)));
-  lasting_need_ = std::lerp(baselines, lasting_need_, std::exp(-since / Seconds(kNeedFalls)));
+  const Duration known = std::clamp(now - std::min(now, need_known_at_), kNeedRises, kNeedFalls);
+  lasting_need_ = std::lerp(baselines, lasting_need_, std::exp(-since / Seconds(known)));
   if (baselines > 0) need_known_at_ = std::min(need_known_at_, now + 2 * kNeedRises);
   if (now < need_known_at_) lasting_need_ = need_ = baselines;
   lender_.SetNeed(std::max(Need(), kLeastNeed));
@@ -235,6 +237,8 @@ void LeasedBudget::OnSession(Time now, const Peer& host, const wire::Session& se
     // One that comes with its work from another matcher stays in the crew.
     lessee = {
         .session = session.id(), .member = host.beat.sublease().lanes() > 0, .settles_at = now + kShortLease};
+    if (lessee.member && now >= joined_at_ + kBeatPeriod && !session.ended().empty())
+      Alert(now, session.ended().rbegin()->matcher());
     // Its share is on its way too, so it takes none from the others yet.
     if (lessee.member) std::tie(joined_at_, moving_until_) = std::pair(now, now + kShortLease);
     aim_at_ = now;

@@ -96,8 +96,8 @@ class LeasedBudget final : public HostsBudget {
   // Has that matcher's hosts find out whether it still runs, also those that rest.
   void Alert(Time now, const std::string& matcher);
   std::vector<CrewPool> Pools(Time now, double lanes) const;
-  // Ends the drains that have little left to move. Returns whether any goes on.
-  bool SeeOff(Time now);
+  // Ends the drains that have little left to move. Returns the lanes that the others have yet to.
+  double SeeOff(Time now);
   void Aim(Time now);
   bool HasFirstPart(Time now, const Peer& host, const Lessee& lessee) const;
   // Tells the roster how much work the host can take.
@@ -319,7 +319,7 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
 }
 
 // The last step is to send them no more. They finish their work on what is left of their subleases.
-bool LeasedBudget::SeeOff(Time now) {
+double LeasedBudget::SeeOff(Time now) {
   double leaving = 0;
   ForEachLessee([&](Roster::Place place, const Peer& /*host*/, Lessee& lessee) {
     lessee.leaves_by = roster_.LeavingAt(place) ? std::min(lessee.leaves_by, now + kLongestLeaving) : kNever;
@@ -330,12 +330,12 @@ bool LeasedBudget::SeeOff(Time now) {
     if (roster_.LeavingAt(place) && (last || now >= lessee.leaves_by)) roster_.SeeOff(now, place);
     if (roster_.LeavingAt(place)) aim_at_ = std::min(aim_at_, lessee.leaves_by);
   });
-  return leaving > 0 && !last;
+  return last ? 0 : leaving;
 }
 
 void LeasedBudget::Aim(Time now) {
   aim_at_ = kNever;
-  const bool drains = SeeOff(now);
+  const double leaving = SeeOff(now);
   ++round_;
   std::vector<CrewHost> hosts;
   ForEachLessee([&](Roster::Place place, const Peer& host, Lessee& lessee) {
@@ -357,8 +357,9 @@ void LeasedBudget::Aim(Time now) {
   const double lanes = lender_.Pool(now);
   const std::vector<double> wanted = FormCrews(lanes, hosts, Pools(now, lanes));
   std::vector<double> step = wanted;
+  // Slower hosts may be near their limit by the time that the last of a drained share leaves.
   const double most_idle =
-      std::clamp(drains ? lanes : (lanes - need_) / 2, kLeastIdle * lanes, kMostIdle * lanes);
+      std::clamp((leaving > 0 ? leaving : lanes - need_) / 2, kLeastIdle * lanes, kMostIdle * lanes);
   if (LimitStep(lanes, now < moving_until_ ? 0 : most_idle, hosts, step) > most_idle / 2)
     moving_until_ = now + kShortLease;
   if (step != wanted) aim_at_ = std::min(aim_at_, std::max(moving_until_, now + kShortLease / 8));

@@ -75,6 +75,21 @@ TEST(Subleases, HostsThatWereAwayFindTheirFloorAndTheirMatcherWithoutAPlanner) {
   EXPECT_EQ(trial.Unanswered(6500ms), 0);
 }
 
+TEST(Subleases, HostsDoNotLeaveAMatcherThatFailsJustAfterThePlannerHas) {
+  for (const bool restarts : {false, true}) {
+    for (const Duration at : {3200ms, 3600ms, 4000ms}) {
+      Trial trial(WithoutCells(Script(8s, kCapped, R"({ at_s = 3, do = "kill", role = "control" })")));
+      trial.run().RunUntil(at);
+      const NodeId matcher = BusiestMatcher(trial);
+      restarts ? trial.engine().Kill(matcher) : trial.engine().Pause(matcher);
+      trial.run().RunUntil(at + 400ms);
+      restarts ? trial.engine().Start(matcher) : trial.engine().Resume(matcher);
+      trial.run().Finish();
+      EXPECT_EQ(trial.Unanswered(at + 1500ms), 0) << restarts << " " << Seconds(at);
+    }
+  }
+}
+
 // Their sessions are still counted, each for a whole lane.
 TEST(KnownBug, UnderACapAMatcherThatDiesJustAfterSomeOfItsHostsStrandsWhatThoseCouldSpend) {
   Trial trial(WithoutCells(Script(8s, kCapped, R"({ at_s = 2, fraction = 0.3, do = "kill" })")));

@@ -50,6 +50,8 @@ class Lender {
 
   // `need` is the lanes that its baselines take, or would if all were served.
   void SetNeed(double need) { need_ = need; }
+  // Makes a holding due, to find out whether a planner still answers.
+  void Probe(Time now) { holdings_at_ = std::min(holdings_at_, now); }
   // What is due to be sent to the planner.
   std::vector<wire::Holding> Holdings(Time now);
   void OnGrant(Time now, const wire::Grant& grant);

@@ -35,6 +35,10 @@ void MatcherLinks::OnVersion(Time now) {
 
 void MatcherLinks::OnPeerDown(Time now, const Peer& peer) {
   directory_.OnPeerDown(peer);
+  if (&peer == attached_ && capped_) {
+    orphaned_at_ = now;
+    for (Peer* other : mesh_.peers()) mesh_.SendBeat(now, *other, /*urgent=*/true);
+  }
   if (&peer == attached_) attached_ = nullptr;
   if (!order_.empty()) wake_at_ = now;
 }
@@ -102,7 +106,9 @@ void MatcherLinks::Watch(Time now) {
   if (attached_ == nullptr) return;
   if (asked_at_ == kNever) {
     if (order_.size() < 2 || now < AskAt()) return;
-    asked_at_ = now;
+    // A gateway has already waited for that long.
+    const bool doubted = capped_ && doubted_at_ > attached_->heard_at;
+    asked_at_ = doubted ? std::max(attached_->heard_at, now - Vigil::kTimeout / 4) : now;
     asked_others_ = false;
     mesh_.SendBeat(now, *attached_, /*urgent=*/true);
   }
@@ -161,7 +167,9 @@ void MatcherLinks::Attach(Time now) {
     // One that has stalled may well again.
     const bool shunned = fed && attached_->beat.takes_hosts() && member.name == stalled_ &&
                          now < stalled_at_ + membership::kRegistration;
-    candidates.push_back({member.name, true, peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
+    const bool fresh = peer->beat.echo_us() >= Stamp(orphaned_at_);
+    candidates.push_back(
+        {member.name, true, fresh && peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
   }
   // A host that was away itself would give up its admission for whichever matcher answered first.
   in_touch_since_ = candidates.empty() ? kNever : std::min(in_touch_since_, now);

@@ -75,6 +75,8 @@ class MatcherLinks {
   bool asked_others_ = false;
   // When another matcher last gave a sign that its own has failed.
   Time doubted_at_ = kLongAgo;
+  // Under a cap, when the link to its own last closed. What the others said before then may no longer hold.
+  Time orphaned_at_ = kLongAgo;
   // Some matcher has answered since then.
   Time in_touch_since_ = kNever;
   // The last one that it left for its silence, and when.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <set>
 #include <tuple>
 #include <utility>
 
@@ -25,6 +26,7 @@ constexpr Duration kProbation = std::chrono::seconds(5);
 // baselines take nearly all.
 constexpr double kMostIdle = 0.15;
 constexpr double kLeastIdle = 0.05;
+constexpr Duration kJustGranted = FromMillis(100);
 // A drain, like any change, is in force within a second.
 constexpr Duration kLongestLeaving = FromMillis(850);
 // The baselines' lanes are a mean over the first of these, or over the second if that is more.
@@ -114,6 +116,9 @@ class LeasedBudget final : public HostsBudget {
   // When it last asked for a read, and the last that has ended.
   Time asked_at_;
   std::optional<Read> read_;
+  // Hosts that would come here, and wait for the next grant.
+  std::set<LinkId> askers_;
+  Time granted_at_ = kLongAgo;
   // The start of the latest cap.
   Version capped_since_{};
   // The aims are of this revision of the roster, and stand until then.
@@ -196,6 +201,7 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
       LongestLease(snapshot().deadline()));
   roster_.SetCapped(now, lender_.capped());
   if (!lender_.capped()) {
+    askers_.clear();
     for (auto& [link, lessee] : lessees_) lessee = {.session = lessee.session};
   }
   for (const Peer* peer : matcher_.peers()) {
@@ -208,6 +214,7 @@ std::vector<LinkId> LeasedBudget::OnVersion(Time now) {
 }
 
 void LeasedBudget::OnPeerDown(Time now, Peer& peer) {
+  askers_.erase(peer.link);
   if (const auto lessee = lessees_.extract(peer.link)) lender_.Aim(now, lessee.mapped().session, 0, 0);
   Update(now);
 }
@@ -217,7 +224,10 @@ bool LeasedBudget::OnMessage(Time now, Peer& peer, wire::Message& message) {
   if (!peer.Is(wire::Hello::HOST)) {
     if (!message.has_grant()) return false;
     lender_.OnGrant(now, message.grant());
-    aim_at_ = now;
+    aim_at_ = granted_at_ = now;
+    for (const LinkId link : std::exchange(askers_, {})) {
+      if (Peer* host = matcher_.FindPeer(link)) matcher_.SendBeat(now, *host);
+    }
     return true;
   }
   if (message.beat().has_session()) OnSession(now, peer, message.beat().session());
@@ -262,7 +272,13 @@ void LeasedBudget::OnStatedLanes(Time now, const Peer& host) {
 
 void LeasedBudget::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (!peer.Is(wire::Hello::HOST)) return;
-  beat.set_takes_hosts(trusted() && lender_.TakesHosts(now));
+  // A host that asks is about to give its admission up, so it must not go by a planner that has since died.
+  const bool asks = lender_.capped() && peer.beat.urgent() && peer.beat.matcher() != matcher_.self().name();
+  if (asks && now > granted_at_ + kJustGranted) {
+    if (askers_.empty()) lender_.Probe(now);
+    askers_.insert(peer.link);
+  }
+  beat.set_takes_hosts(trusted() && lender_.TakesHosts(now) && !askers_.contains(peer.link));
   const auto lessee = lender_.capped() ? lessees_.find(peer.link) : lessees_.end();
   if (lessee != lessees_.end()) *beat.mutable_deposit() = lender_.Deposit(now, lessee->second.session);
 }
@@ -278,6 +294,7 @@ void LeasedBudget::FillWork(Time now, const Peer& host, wire::Work& work) {
 }
 
 void LeasedBudget::Alert(Time now, const std::string& matcher) {
+  lender_.Probe(now);
   for (Peer* peer : matcher_.peers()) {
     if (peer->Is(wire::Hello::HOST) && peer->beat.matcher() == matcher)
       matcher_.SendBeat(now, *peer, /*urgent=*/true);

@@ -127,7 +127,7 @@ void Lender::Update(Time now) {
   claims.reserve(sessions_.size());
   for (const auto& [id, session] : sessions_)
     claims.push_back({session.weight, 0, Within(session.most, Reach(now, session))});
-  const std::vector<double> aims = Divide(pool, claims);
+  const std::vector<double> aims = Divide(std::min(pool, ceiling_), claims);
 
   update_at_ = now < opens_at() ? opens_at() : kNever;
   for (const Scope& scope : scopes_) {

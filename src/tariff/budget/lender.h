@@ -1,9 +1,11 @@
 #pragma once
 
 #include <array>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tariff/budget/holder.h"
@@ -66,6 +68,10 @@ class Lender {
   // The pool is divided by weight, and `most` is in lanes. A resting host has no weight. A silent one has
   // neither, nor has a new one.
   void Aim(Time now, uint64_t session, double weight, double most);
+  // The parts are to sum to no more than this.
+  void AimBelow(Time now, double lanes) {
+    if (std::exchange(ceiling_, lanes) != lanes) update_at_ = std::min(update_at_, now);
+  }
   // For `length`, up to the longest. Takes constant time unless an update is due.
   wire::Sublease Lease(Time now, uint64_t session, Duration length);
   // In lanes: all that it can lend, and what is set aside for one host.
@@ -141,6 +147,7 @@ class Lender {
   bool has_version_ = false;
   std::array<Scope, kScopes> scopes_;
   std::map<uint64_t, Session> sessions_;
+  double ceiling_ = std::numeric_limits<double>::infinity();
   double need_ = 0;
   uint64_t holdings_ = 0;
   uint64_t deposits_ = 0;

@@ -27,6 +27,7 @@ constexpr Duration kProbation = std::chrono::seconds(5);
 constexpr double kMostIdle = 0.15;
 constexpr double kLeastIdle = 0.05;
 constexpr Duration kJustGranted = FromMillis(100);
+constexpr int kStepsDown = 4;
 // A drain, like any change, is in force within a second.
 constexpr Duration kLongestLeaving = FromMillis(850);
 // The baselines' lanes are a mean over the first of these, or over the second if that is more.
@@ -371,7 +372,12 @@ void LeasedBudget::Aim(Time now) {
                      .member = lessee.member,
                      .number = host.hello.unnumbered() ? hosts.size() : host.hello.number()});
   });
-  const double lanes = lender_.Pool(now);
+  // A lease that is running out falls to the floor in steps, so that prices keep up.
+  double lanes = 0;
+  for (int step = 0; step < kStepsDown; ++step)
+    lanes += lender_.Pool(now + step * kWindow / kStepsDown) / kStepsDown;
+  lanes = std::min(lanes, lender_.Pool(now));
+  lender_.AimBelow(now, lanes);
   const std::vector<double> wanted = FormCrews(lanes, hosts, Pools(now, lanes));
   std::vector<double> step = wanted;
   // Slower hosts may be near their limit by the time that the last of a drained share leaves.

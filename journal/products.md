@@ -194,15 +194,8 @@ Worth is the gain over the baseline, against routing each request alone. Ranges 
 
 **We guessed wrong:** the first plan was to drop the knee and keep the levels. The knee says which hardware suits a request, and is worth three points. Fine levels are worth a quarter of one.
 
-1. **Two grains.** A coarse segment is a fine one whose level is rounded to the middle of its two octaves, and whose knee is the first depth with the same last scorer. So the format stays, and fine rows can be folded.
-   The planner keeps the products with the most lane time fine, `max(1, 48 / regions)` of them, and marks the rest coarse. One displaces another only at 1.5 times its lane time.
-2. **A coarse bid gets offers** only from the four nearest regions that hold its product.
-3. **A seller is a pool in a region.** There are 520 in the model. Past 128 in a region, the smallest of each class are merged, with the union of their inventories. That bounds the unknowns near 1,500, and only blurs the plan, since matchers keep their own prices.
-4. **The Hessian is sparse.** Each binding budget becomes one more unknown, in place of its dense term. For 1,812 sellers a dense factorisation is 2 Gflop a step, and a sparse one took 11 ms; for 792 it took 4 ms (modelled, with SuperLU). Eigen has `SimplicialLDLT`.
-5. **The solver runs off the coordinator's thread,** as the learner's rounds do, one solution at a time. Leases cannot wait for it. A solution is dropped if an operator has made a change meanwhile.
-
-That leaves 9,000 fine bids of 12 offers and 46,000 coarse ones of 5 to 8, so 0.4 to 0.9 s, and 0.1 s of factorisations. With 0.5 s to report, 0.25 s to share and [0.38 s to spread](../docs/results.md#ten-times-fennel), a plan takes 1.6 to 2.1 s.
-**So the aim of two seconds has no margin.** A surge is reported early, which saves 0.35 s. If the benchmark's solution takes over 0.6 s, keep a product's offers between solutions while its curves and paces stand, and then evaluate products on several threads.
+**Two grains.** A coarse segment is a fine one whose level is rounded to the middle of its two octaves, and whose knee is the first depth with the same last scorer. So the format stays, and fine rows can be folded.
+[Planning for many products](planning-products.md) has the solver as it was built, with its measurements.
 
 ### Reports
 

@@ -1,5 +1,7 @@
 // Teams add, edit and remove products at random. The others must not notice, and once it is all undone, the
 // fleet must be as it was.
+#include <gtest/gtest-spi.h>
+
 #include <array>
 #include <cstdlib>
 
@@ -163,6 +165,7 @@ TEST_P(ProductLife, DisturbsNoOtherProductAndLeavesNoTrace) {
 
   SCOPED_TRACE(teams.story() + FormatScenario(scenario));
   EXPECT_GT(teams.stored(), 2);
+  ASSERT_EQ(teams.newest().policy().products_size(), 3) << teams.newest().change().ShortDebugString();
   for (const char* figure : {"late", "host_version_reversions", "answers_with_reverted_version",
                              "stages_on_hosts_without_the_model", "wrong_rankings_in_sample"})
     EXPECT_EQ(teams.Figure(figure), 0) << figure;
@@ -177,6 +180,29 @@ TEST_P(ProductLife, DisturbsNoOtherProductAndLeavesNoTrace) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, ProductLife, ::testing::Range(0, Seeds()));
+
+// The second copy stands for one that lay in a paused coordinator's socket.
+TEST(KnownBug, ALateCopyOfARejectedChangeIsApplied) {
+  Reshaping trial(WithoutCells(Script(4s, kFleet)));
+  wire::AdminRequest removal;
+  removal.mutable_change()->set_id(1);
+  removal.mutable_change()->set_product("search");
+  removal.mutable_change()->mutable_remove_product();
+  bool rejected = false;
+  trial.run().Ask(removal,
+                  [&](Time, const wire::AdminResponse& response) { rejected = !response.has_changed(); });
+  trial.Until(1s);
+  ASSERT_TRUE(rejected);
+  trial.Edit([](wire::Policy& policy) {
+    wire::Policy::Product table = policy.products(0);
+    table.set_name("search");
+    SetTable(table, policy);
+  });
+  ASSERT_TRUE(TableOf(trial.newest().policy(), "search"));
+  trial.run().Ask(removal, [](Time, const wire::AdminResponse&) {});
+  trial.Until(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(TableOf(trial.newest().policy(), "search")), "search");
+}
 
 }  // namespace
 }  // namespace tariff::lab

@@ -1,7 +1,7 @@
 # Products at the gateway
 
 [The design](products.md) asked three things of a gateway. It must find a product on two hosts of 30,000 at the first try, keep each product's learning apart, and spend under 10% more on a request with 150 products than with one.
-The first two hold. **The third does not:** a request costs 2 to 4 µs more, which is 28 to 44% on a gateway with a core to itself.
+The first two hold. **The third does not:** a request costs 2 to 4 µs more, which is about a third on a gateway with a core to itself.
 
 ## Finding a product
 
@@ -46,6 +46,18 @@ The sockets of 270 more links are in neither measurement.
 **We guessed wrong** that the cost could not grow because no request loops over products, and that a request costs tens of microseconds in all. The profile's extra time is spread over some twenty functions that do the same work as before.
 `Estimator::Estimate` went from 23 samples to 132, `Estimator::Write` from 11 to 90, `Catalog::Costs` from 6 to 53, and `Tally::OnResponse`, which only counts, from 6 to 50, of 900 more in all. That points to cache misses, though we did not count them. `Holders::Of` took 55.
 In so small a fleet the gateway may also sample twice as many answers, since each product's learner asks for its own 2,000 a second.
+
+We then tried four small changes together: prefetching the estimator and the tally, the estimator's scratch lists on the stack, inline lists in `Holders`, and 2,000 samples a second for a gateway in place of 4,000.
+Four fleets ran side by side, and were loaded in turn:
+
+| requests a second | | µs with 1 product | µs with 150 | more, of the means |
+| --- | --- | --- | --- | --- |
+| 10,000 | without them | 13.8, 13.0, 10.8 | 15.9, 15.7, 15.6 | 26% |
+| | with them | 11.6, 12.4, 11.0 | 13.6, 13.1, 15.8 | 21% |
+| 40,000 | without them | 5.7, 5.5, 4.7 | 8.6, 6.6, 6.4 | 36% |
+| | with them | 6.3, 4.5, 5.0 | 8.1, 6.3, 6.0 | 28% |
+
+They were not kept. The gain is less than the spread between runs, and the last of them halves how fast a small fleet's products learn.
 
 Untried, in the order of their likely gain:
 

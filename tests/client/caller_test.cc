@@ -142,6 +142,18 @@ class OneLink : public testing::Test {
   std::optional<v1::RankResponse> response_;
 };
 
+TEST_F(OneLink, AProductsLongestWaitIsTheDeadlineThatItsLastResponseStated) {
+  for (const Duration stated : {60ms, 0ms}) {
+    v1::RankResponse response;
+    response.set_tag(Ask(180ms));
+    response.mutable_answer();
+    response.set_product_deadline_us(stated.count());
+    Hear(response);
+    EXPECT_EQ(caller_->LongestWait(""), stated > 0ms ? stated : 180ms);
+    EXPECT_EQ(caller_->LongestWait("other"), 180ms);
+  }
+}
+
 TEST_F(OneLink, ARequestHasTheLeastOfItsTimeoutItsTimeLeftAndThePolicysDeadline) {
   Ask(180ms, 40ms);
   EXPECT_LT(Await(), 40ms);

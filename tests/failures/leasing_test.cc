@@ -177,6 +177,31 @@ TEST(KnownBugOfTakeovers, WithoutAPlannerNoFloorFollowsItsHostsAndNoneThatRestar
   }
 }
 
+Scenario TwoRegions(Duration duration, double budget, std::string_view events) {
+  return WithoutCells(Script(duration, "fleet_budget = " + std::to_string(budget) + R"(
+      regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
+      regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
+                             events));
+}
+
+// They might only be paused, and hand it to a successor of their matcher.
+TEST(KnownBugOfFloors, ThatOfDeadHostsMovesOnlyOnceTheirEscrowsHaveEnded) {
+  Trial trial(TwoRegions(14s, 0.2, R"({ at_s = 5, do = "kill", role = "host", region = "west" })"));
+  trial.run().Finish();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(8s, 10s), 0), "Unanswered");
+  EXPECT_EQ(trial.Unanswered(12s), 0);
+}
+
+TEST(KnownBugOfFloors, ADeadRegionTakesItsShareOfARaise) {
+  Reshaping trial(TwoRegions(
+      16s, 0.2,
+      R"({ at_s = 4, do = "kill", role = "all", region = "west" }, { at_s = 12, do = "budget", value = 0.4 })"));
+  trial.run().Finish();
+  const double gain = trial.Lanes(14s, 16s) - trial.Lanes(10s, 12s);
+  EXPECT_GT(gain, 1.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(gain, 0.9 * 4), "gain");
+}
+
 constexpr std::string_view kStoreDown = R"({ at_s = 8, for_s = 2, do = "kill", role = "store" },)";
 
 // The backup's cap has since been lifted and set again, so no matcher holds any of that one.

@@ -58,6 +58,27 @@ void Leasing::OnHolding(Time now, const wire::Holding& holding) {
   wake_at_ = std::min(wake_at_, std::max(now, granted_at_ + kGrantGap));
 }
 
+void Leasing::NoteCaps() {
+  if (std::exchange(noted_, mesh_.version()) == mesh_.version()) return;
+  const Snapshot& snapshot = *mesh_.snapshot();
+  auto before = std::exchange(loosest_, {});
+  for (const wire::Cap& stored : snapshot.state().caps()) {
+    const std::optional<int> region = snapshot.FindRegion(stored.region());
+    const std::optional<Snapshot::Cap> cap = region ? snapshot.RegionCap(*region) : snapshot.FleetCap();
+    if (!cap) continue;
+    std::map<Version, double>& figures = loosest_[stored.region()] = std::move(before[stored.region()]);
+    std::erase_if(figures, [&](const auto& figure) { return figure.second <= cap->lanes; });
+    figures[noted_] = cap->lanes;
+  }
+}
+
+double Leasing::LoosestSince(const std::string& region, Version version) const {
+  const auto figures = loosest_.find(region);
+  if (figures == loosest_.end()) return 0;
+  const auto figure = figures->second.lower_bound(version);
+  return figure == figures->second.end() ? 0 : figure->second;
+}
+
 void Leasing::NoteUnaware(Time now) {
   noted_at_ = now;
   const Snapshot& snapshot = *mesh_.snapshot();
@@ -65,13 +86,18 @@ void Leasing::NoteUnaware(Time now) {
   for (const wire::Cap& cap : snapshot.state().caps()) {
     budget::Giver* giver = Find(cap.region());
     if (giver == nullptr) continue;
-    for (const wire::Floors::Entry& entry : cap.floors().entries())
-      giver->NoteUnaware(entry.matcher(), unaware.Lanes(cap, entry));
+    for (const wire::Floors::Entry& entry : cap.floors().entries()) {
+      const std::optional<Version> last = unaware.LastVersion(entry.matcher());
+      const double loosest = last ? LoosestSince(cap.region(), *last) : 0;
+      giver->NoteUnaware(entry.matcher(), std::max(unaware.Lanes(cap, entry),
+                                                   loosest > giver->lanes() ? entry.floor() * loosest : 0));
+    }
   }
 }
 
 void Leasing::Tick(Time now) {
   wake_at_ = kNever;
+  NoteCaps();
   Follow(now);
   if (givers_.empty()) return;
   granted_at_ = now;

@@ -32,6 +32,9 @@ class Leasing {
 
  private:
   void Follow(Time now);
+  void NoteCaps();
+  // The most that a cap has been since that version, as far as this coordinator has seen.
+  double LoosestSince(const std::string& region, Version version) const;
   void NoteUnaware(Time now);
   budget::Giver* Find(const std::string& region);
 
@@ -43,6 +46,9 @@ class Leasing {
   std::map<std::string, budget::Giver> givers_;
   Version epoch_{};
   Version followed_{};
+  // By the region of a cap: each figure that no later one has reached, by the last version that had it.
+  std::map<std::string, std::map<Version, double>> loosest_;
+  Version noted_{};
   Time wake_at_ = kNever;
   Time granted_at_ = kLongAgo;
   Time noted_at_ = kLongAgo;

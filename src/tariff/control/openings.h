@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
 
@@ -21,6 +22,11 @@ class Unaware {
 
   // The most that the entry's matcher or region may be spending so.
   double Lanes(const wire::Cap& cap, const wire::Floors::Entry& entry) const;
+  // Of a matcher that has fallen silent.
+  std::optional<Version> LastVersion(const std::string& matcher) const {
+    const auto last = missing_.find(matcher);
+    return last == missing_.end() ? std::nullopt : std::optional(Version{last->second->version()});
+  }
   // No matcher of it has been heard lately, so only the policy tells of its hosts.
   bool IsUnheard(const std::string& region) const { return !heard_.contains(region); }
 

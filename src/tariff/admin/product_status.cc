@@ -100,9 +100,14 @@ void CountHosts(const Pipelines& pipelines, const FleetView& view, Status& statu
   bool all_known =
       view.products != nullptr && std::ranges::none_of(status.regions(), &Status::Region::unknown_hosts);
   std::map<PoolKey, uint32_t> live;
+  // Both of a cell's matchers report its hosts.
+  std::map<std::pair<std::string_view, uint64_t>, uint32_t> counted;
   for (const wire::CellReport* report : FreshReports(view)) {
     for (const wire::PoolReport& pool : report->pool_reports()) {
-      if (pool.live_hosts() > 0) live[PoolKey{pool.pool()}] += pool.live_hosts();
+      uint32_t& known =
+          counted[{report->matcher().empty() ? report->cell() : report->matcher(), pool.pool()}];
+      if (pool.live_hosts() > known)
+        live[PoolKey{pool.pool()}] += pool.live_hosts() - std::exchange(known, pool.live_hosts());
     }
     for (const std::string& host : report->useless_hosts()) {
       if (status.useless_hosts_size() < kNamedHosts && std::ranges::count(status.useless_hosts(), host) == 0)

@@ -101,7 +101,8 @@ void AddMatcher(CLI::App& app, const lab::Parts& parts) {
       ->check(Utf8Text());
   command.add_option("--seat", flags->role.seat, "0 for the cell's owner, 1 for its standby")
       ->check(CLI::Range(0, 1))
-      ->needs("--cell");
+      ->needs("--cell")
+      ->each([flags](const std::string&) { flags->seated = true; });
   AddAddress(command, "--listen", flags->listen, "Where to accept hosts and gateways")->required();
   AddAddress(command, "--advertise", flags->role.advertise, "Where they reach it; by default --listen");
   AddAddresses(command, "--coordinators", flags->role.coordinators, "Its region's coordinators")->required();

@@ -138,5 +138,19 @@ TEST(Placement, WithoutMatchersTheOrderIsEmpty) {
   EXPECT_TRUE(placement.Order(placement.Key("host", "ads")).empty());
 }
 
+TEST(Placement, APoolKeepsToOneShardForEveryEightOfItsHosts) {
+  const std::vector<Group> groups = {{"east", 1600, 1600}};
+  const Placement placement(Names("matcher-", 16), groups);
+  std::set<uint64_t> of_all;
+  for (const auto& [hosts, expected] : {std::pair(2U, 1U), {8U, 1U}, {15U, 1U}, {32U, 4U}}) {
+    std::set<uint64_t> shards;
+    for (const std::string& host : Names("host-", hosts))
+      shards.insert(placement.Key(host, "east", {Random::Mix(hosts), hosts}));
+    EXPECT_EQ(shards.size(), expected) << hosts;
+    of_all.merge(shards);
+  }
+  EXPECT_GT(of_all.size(), 4U);
+}
+
 }  // namespace
 }  // namespace tariff::membership

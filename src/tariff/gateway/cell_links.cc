@@ -10,6 +10,7 @@ namespace {
 
 constexpr int kHomeCells = 6;
 constexpr int kCellsAbroad = 2;
+constexpr size_t kSearchStep = 4;
 // A spare that replaces no cell gets next to nothing but what the others have no room for.
 constexpr float kOverflowPart = 1e-4F;
 // Any other gets a first attempt only if none of those has its pool.
@@ -55,12 +56,11 @@ bool CellLinks::PlaceMatchers(const Snapshot& snapshot, int index, const Matcher
   region.cells.clear();
   for (const membership::Member& matcher : matchers) region.cells[matcher.name].addresses = {matcher.address};
   const membership::Placement placement = membership::PlacementOf(matchers, groups);
-  for (const auto& [key, shard] : placement.shards())
-    region.cells[matchers[shard.home].name].hosts += static_cast<float>(std::max(shard.hosts, 1.0));
   for (const auto& [key, shard] : placement.shards()) {
+    Cell& home = region.cells[matchers[shard.home].name];
+    home.hosts += static_cast<float>(std::max(shard.hosts, 1.0));
     const std::vector<size_t> order = placement.Order(key);
-    if (order.size() > 1 && region.cells[matchers[order[1]].name].hosts == 0)
-      region.cells[matchers[shard.home].name].heirs.push_back(matchers[order[1]].name);
+    home.successors.emplace_back(order.begin() + 1, order.end());
   }
   region.matchers = std::move(matchers);
   region.groups = std::move(groups);
@@ -106,7 +106,7 @@ void CellLinks::Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& direc
 
 bool CellLinks::Update(Time now, Subset::Works cell_works,
                        absl::FunctionRef<Crowding(const std::string& cell)> crowding,
-                       Subset::Works has_own_hosts) {
+                       Subset::Works has_own_hosts, Subset::Works answers) {
   bool changed = std::exchange(adopted_, false);
   for (auto& [name, region] : regions_) {
     const auto is_drained = [&known = region.cells](const std::string& cell) {
@@ -125,24 +125,33 @@ bool CellLinks::Update(Time now, Subset::Works cell_works,
     region.subset.GiveUp(is_drained);
     changed |=
         region.subset.Update(now, aperture.order, aperture.parts.size(), snapshot_->deadline(), works, extra);
-    if (snapshot_->leased()) changed |= FindHeirs(now, has_own_hosts, region);
+    if (snapshot_->leased()) changed |= FindHeirs(now, has_own_hosts, answers, region);
   }
   return changed;
 }
 
-bool CellLinks::FindHeirs(Time now, Subset::Works has_own_hosts, Region& region) const {
-  const std::map<std::string, float> parts = Parts(region.aperture, region.subset);
+bool CellLinks::FindHeirs(Time now, Subset::Works has_own_hosts, Subset::Works answers,
+                          Region& region) const {
+  std::map<std::string, float> parts;
+  for (const auto& [owner, part] : Parts(region.aperture, region.subset)) {
+    const auto placed = region.cells.find(owner);
+    if (placed == region.cells.end()) continue;
+    const bool lost = !has_own_hosts(owner);
+    for (const std::vector<size_t>& successors : placed->second.successors) {
+      // Others may have failed with it, so it goes down the order as the hosts do, but in longer steps.
+      size_t depth = lost ? kSearchStep : 1;
+      for (size_t place = 0; place < std::min(depth, successors.size()); ++place) {
+        const std::string& name = region.matchers[successors[place]].name;
+        parts[name] = std::max(parts[name], part);
+        if (lost && region.heirs.contains(name) && !answers(name)) depth += kSearchStep;
+        if (lost && region.subset.members().contains(name) && !answers(name)) ++depth;
+      }
+    }
+  }
   bool changed = false;
   for (const auto& [name, cell] : region.cells) {
     if (cell.hosts > 0) continue;
-    float part = 0;
-    for (const auto& [owner, of_owner] : parts) {
-      const auto placed = region.cells.find(owner);
-      if (placed == region.cells.end() || placed->second.hosts == 0) continue;
-      // The next may have failed with it, so its hosts may be anywhere.
-      if (!has_own_hosts(owner) || std::ranges::count(placed->second.heirs, name) > 0)
-        part = std::max(part, of_owner);
-    }
+    float part = parts[name];
     if (part == 0 && !has_own_hosts(name)) continue;
     Heir& heir = region.heirs[name];
     if (part == 0) part = heir.part > 0 ? heir.part : 1;

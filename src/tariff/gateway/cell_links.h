@@ -35,7 +35,8 @@ class CellLinks {
   void Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& directory, int home, RingPlace place);
   // Call it after Adopt, and a few times a second. Returns whether links() may have changed.
   bool Update(Time now, Subset::Works cell_works,
-              absl::FunctionRef<Crowding(const std::string& cell)> crowding, Subset::Works has_own_hosts);
+              absl::FunctionRef<Crowding(const std::string& cell)> crowding, Subset::Works has_own_hosts,
+              Subset::Works answers);
   void GiveUp(Subset::Works is_lost) {
     for (auto& [name, region] : regions_) region.subset.GiveUp(is_lost);
   }
@@ -47,8 +48,8 @@ class CellLinks {
     float hosts = 0;
     // By itself, with its region, or host by host.
     bool drained = false;
-    // The matchers without hosts that are next for some of its own.
-    std::vector<std::string> heirs{};
+    // For each of its shards: the other matchers, by their index, in the order that its hosts would try them.
+    std::vector<std::vector<size_t>> successors{};
     // Links are listed in this order.
     int rank = 0;
   };
@@ -70,7 +71,7 @@ class CellLinks {
   static bool PlaceMatchers(const Snapshot& snapshot, int index, const MatcherDirectory& directory,
                             Region& region);
   // Returns whether any has changed.
-  bool FindHeirs(Time now, Subset::Works has_own_hosts, Region& region) const;
+  bool FindHeirs(Time now, Subset::Works has_own_hosts, Subset::Works answers, Region& region) const;
 
   uint64_t seed_;
   SnapshotPtr snapshot_;

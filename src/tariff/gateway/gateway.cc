@@ -181,7 +181,12 @@ void Gateway::Relink(Time now) {
   const auto works = [this, now](const std::string& cell) { return cells(now).Works(cell); };
   const auto crowding = [this, now](const std::string& cell) { return cells(now).CrowdingOf(cell); };
   const auto owns = [this, now](const std::string& cell) { return cells(now).HasOwnHosts(cell); };
-  if (!links_.Update(now, works, crowding, owns)) return;
+  const auto answers = [this, now](const std::string& matcher) {
+    return std::ranges::any_of(peers(), [&](const Peer* peer) {
+      return peer->hello.name() == matcher && !peer->Doubtful(now, Rhythm::For(snapshot()->deadline()));
+    });
+  };
+  if (!links_.Update(now, works, crowding, owns, answers)) return;
   std::vector<std::string> addresses = cells_.Adopt(snapshot(), *home_, links_.links());
   if (addresses.empty()) addresses = config_.seeds;
   addresses.insert(addresses.end(), config_.coordinators.begin(), config_.coordinators.end());

@@ -27,7 +27,13 @@ void MatcherLinks::OnVersion(Time now) {
   if (!state.leased() || !region) return;
   capped_ = state.RegionCap(*region) || state.FleetCap();
   std::vector<membership::Group> groups = membership::GroupsOf(state, *region);
-  if (groups == groups_) return;
+  const wire::Hello& self = mesh_.self();
+  const absl::StatusOr<Inventory> inventory =
+      Inventory::Parse(std::vector<std::string>(self.scorers().begin(), self.scorers().end()));
+  const membership::Pool pool = inventory.ok()
+                                    ? membership::PoolOf(state, *region, inventory->KeyOn(self.hardware()))
+                                    : membership::Pool{};
+  if (std::exchange(pool_, pool) == pool && groups == groups_) return;
   groups_ = std::move(groups);
   Reorder();
   wake_at_ = now;
@@ -91,7 +97,7 @@ void MatcherLinks::Reorder() {
   const wire::Hello& self = mesh_.self();
   const std::vector<membership::Member> matchers = directory_.Of(self.region());
   const membership::Placement placement = membership::PlacementOf(matchers, groups_);
-  shard_key_ = placement.Key(self.name(), self.region());
+  shard_key_ = placement.Key(self.name(), self.region(), pool_);
   own_key_ = placement.Key(self.name(), "");
   order_.clear();
   for (const size_t index : placement.Order(shard_key_)) order_.push_back(matchers[index]);

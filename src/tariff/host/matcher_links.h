@@ -59,6 +59,7 @@ class MatcherLinks {
   Hooks hooks_;
   MatcherDirectory directory_;
   std::vector<membership::Group> groups_;
+  membership::Pool pool_;
   // The region's matchers, best first, by that revision of the directory.
   std::vector<membership::Member> order_;
   uint64_t ordered_ = 0;

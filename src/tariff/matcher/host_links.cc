@@ -16,14 +16,16 @@ constexpr Duration kLinger = FromMillis(100);
 bool HostLinks::OthersWork() const {
   return std::ranges::any_of(hosts_, [&](const auto& linked) {
     const Host& host = linked.second;
-    return host.matcher != name_ && host.peer->beat.serving() && host.peer->beat.sublease().lanes() > 0;
+    return host.matcher != name_ && host.peer->beat.serving() && host.peer->beat.sublease().lanes() > 0 &&
+           host.peer->beat.host().spent_us() > 0;
   });
 }
 
-void HostLinks::OnBeat(Time now, Peer& host) {
+void HostLinks::OnBeat(Time now, Peer& host, bool current) {
   Host& known = hosts_[host.link];
-  if (std::exchange(known.peer, &host) != nullptr && known.matcher == host.beat.matcher()) return;
-  known.matcher = host.beat.matcher();
+  const std::string_view matcher = current ? std::string_view(host.beat.matcher()) : "";
+  if (std::exchange(known.peer, &host) != nullptr && known.matcher == matcher) return;
+  known.matcher = matcher;
   roster_.OnSeen(host.hello.name());
   Update(now);
 }

@@ -14,7 +14,8 @@ class HostLinks {
  public:
   HostLinks(std::string matcher, Roster& roster) : name_(std::move(matcher)), roster_(roster) {}
 
-  void OnBeat(Time now, Peer& host);
+  // A host that has not been sent the last change is not `current`, and gets no work.
+  void OnBeat(Time now, Peer& host, bool current);
   void OnGone(Time now, const Peer& host);
   Time NextWake() const { return wake_at_; }
   void Update(Time now);

@@ -57,7 +57,10 @@ class Matcher final : public MatcherRole {
     Read(now);
     started_at_ = surveyed_at_ = reported_at_ = now;
   }
-  bool Serving() const override { return serving_; }
+  // A region may have more matchers than shards, so one that waits for hosts is ready too.
+  bool Serving() const override {
+    return serving_ || (leased() && region_ && budget_->trusted() && hosts_.attached() == 0 && !leaving());
+  }
   void Drain(Time now) override;
   void Expect(std::span<const uint64_t> ids) const override {
     orders_.dispatcher().requests().Prefetch(ids, sizeof(Order));
@@ -143,6 +146,7 @@ class Matcher final : public MatcherRole {
   bool label_drained_ = false;
   // The hosts that are placed at each listed matcher of its region, and what that follows from.
   std::map<std::string, double> placed_;
+  double shard_hosts_ = 0;
   std::vector<membership::Member> listed_;
   std::vector<membership::Group> groups_;
   SnapshotPtr slice_;
@@ -207,13 +211,14 @@ void Matcher::Place() {
   listed_ = std::move(listed);
   groups_ = std::move(groups);
   placed_.clear();
+  shard_hosts_ = static_cast<double>(groups_.front().hosts) / membership::ShardCount(groups_.front());
   const membership::Placement placement = membership::PlacementOf(listed_, groups_);
   for (const auto& [key, shard] : placement.shards()) placed_[listed_[shard.home].name] += shard.hosts;
 }
 
 double Matcher::Placed() const {
   const auto found = placed_.find(hosts_.stands_by_for().empty() ? self().name() : hosts_.stands_by_for());
-  return found == placed_.end() ? 0 : found->second;
+  return found == placed_.end() ? shard_hosts_ : found->second;
 }
 
 void Matcher::OnVersion(Time now) {
@@ -268,11 +273,13 @@ void Matcher::Announce(Time now) {
   }
   // Hosts that only short requests gave up on were never away for the others.
   const bool stalled = now < orders_.dispatcher().hasty_until();
+  // The fewer are back, the worse they would be swamped.
+  const Duration gathering_time = kGathering * (2 * roster_.size() < Placed() ? 2 : 1);
   const bool gathered =
       hosts_since_ != kNever &&
       (serving_ || stalled || hosts_.OthersWork() ||
        (10 * roster_.usable() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
-       now >= hosts_since_ + kGathering);
+       now >= hosts_since_ + gathering_time);
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
   const bool queues_moved = orders_.queues().Update(now, serving);
   const bool gathering = budget_->trusted() && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
@@ -294,6 +301,7 @@ void Matcher::Announce(Time now) {
 }
 
 void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
+  beat.set_serving(serving_);
   beat.set_trusted(budget_->trusted());
   budget_->FillBeat(now, peer, beat);
   if (peer.Is(wire::Hello::HOST)) {
@@ -335,7 +343,11 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool from_host = peer.Is(wire::Hello::HOST);
-  if (from_host && message.has_beat() && leased()) hosts_.OnBeat(now, peer);
+  if (from_host && message.has_beat() && leased()) {
+    // One that has just moved here may have been kept waiting for a first cap.
+    if (!CanWait(peer)) Offer(peer);
+    hosts_.OnBeat(now, peer, CanWait(peer));
+  }
   if (budget_->OnMessage(now, peer, message)) return;
   if (message.has_work() && peer.Is(wire::Hello::GATEWAY)) return OnWork(now, peer, std::move(message));
   if (message.has_reply() && from_host) {
@@ -419,6 +431,7 @@ void Matcher::SendReport(Time now, Duration unless_within) {
 void Matcher::Collect(MetricSink& sink) const {
   CollectBasics(sink, orders_.size());
   sink.Gauge("tariff_matcher_usable_hosts", "Hosts that may be given work.", roster_.usable());
+  sink.Gauge("tariff_matcher_attached_hosts", "Hosts that have chosen this matcher.", hosts_.attached());
   sink.Counter("tariff_matcher_retries_total", "Requests sent to another host.",
                static_cast<double>(orders_.dispatcher().resends()));
   books_.Collect(sink);

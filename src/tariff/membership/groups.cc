@@ -11,7 +11,16 @@ std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
     if (hosts > 0) group.scarcest = group.hosts == 0 ? hosts : std::min(group.scarcest, hosts);
     group.hosts += hosts;
   }
+  // Or two rare hosts would make a whole region one shard.
+  if (snapshot.pipelines().all().size() > 1) group.scarcest = group.hosts;
   return {group};
+}
+
+Pool PoolOf(const Snapshot& snapshot, int region, PoolKey key) {
+  const auto& pools = snapshot.plan().regions(region).pools();
+  const auto planned = std::ranges::find(pools, static_cast<uint64_t>(key), &wire::PlannedPool::pool);
+  if (planned == pools.end() || snapshot.pipelines().all().size() == 1) return {};
+  return {planned->pool(), planned->hosts()};
 }
 
 Placement PlacementOf(std::span<const Member> matchers, std::span<const Group> groups) {

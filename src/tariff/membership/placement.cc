@@ -21,14 +21,17 @@ uint64_t Score(uint64_t key, uint64_t candidate) { return Random::Mix(key ^ cand
 
 }  // namespace
 
+uint32_t ShardCount(const Group& group) {
+  return std::max(1U, std::min(group.scarcest / kScarcestInAShard, group.hosts / kHostsInAShard));
+}
+
 Placement::Placement(std::span<const std::string> matchers, std::span<const Group> groups) {
   for (const std::string& matcher : matchers) matchers_.push_back(Hash({"matcher", matcher}));
   // Each shard's hosts and key.
   std::vector<std::pair<double, uint64_t>> shards;
   double hosts = 0;
   for (const Group& group : groups) {
-    const uint32_t count =
-        std::max(1U, std::min(group.scarcest / kScarcestInAShard, group.hosts / kHostsInAShard));
+    const uint32_t count = ShardCount(group);
     for (uint32_t shard = 0; shard < count; ++shard) {
       const uint64_t key = Hash({"shard", group.name, std::to_string(shard)});
       shards_[group.name].push_back(key);
@@ -53,11 +56,16 @@ Placement::Placement(std::span<const std::string> matchers, std::span<const Grou
   }
 }
 
-uint64_t Placement::Key(std::string_view host, std::string_view group) const {
+uint64_t Placement::Key(std::string_view host, std::string_view group, Pool pool) const {
   const uint64_t own = Hash({"host", host});
   const auto shards = shards_.find(group);
   if (shards == shards_.end()) return own;
-  return std::ranges::max(shards->second, {}, [&](uint64_t shard) { return Score(own, shard); });
+  std::vector<uint64_t> open = shards->second;
+  if (pool.hosts > 0) {
+    std::ranges::sort(open, std::greater(), [&](uint64_t shard) { return Score(pool.key, shard); });
+    open.resize(std::clamp<size_t>(pool.hosts / kScarcestInAShard, 1, open.size()));
+  }
+  return std::ranges::max(open, {}, [&](uint64_t shard) { return Score(own, shard); });
 }
 
 std::vector<size_t> Placement::Order(uint64_t key) const {

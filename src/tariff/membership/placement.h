@@ -20,12 +20,23 @@ struct Group {
   bool operator==(const Group&) const = default;
 };
 
+// Those of a group's hosts that have the same class and models.
+struct Pool {
+  uint64_t key = 0;
+  // 0 if unknown.
+  uint32_t hosts = 0;
+
+  bool operator==(const Pool&) const = default;
+};
+
 // A shard has this many of the scarcest class on average, or more. The chance that it has none is e^-8.
 inline constexpr uint32_t kScarcestInAShard = 8;
 // And this many hosts in all, since a matcher with few hosts must often queue.
 inline constexpr uint32_t kHostsInAShard = 16;
 // A shard passes over a matcher that it would take beyond this multiple of the mean load.
 inline constexpr double kLoadBound = 1.2;
+
+uint32_t ShardCount(const Group& group);
 
 // Which matchers a host prefers: rendezvous hashing (Thaler and Ravishankar). Shards are too few to balance
 // by chance, so they are placed with bounded loads (Mirrokni, Thorup and Zadimoghaddam). Nodes with the same
@@ -40,8 +51,9 @@ class Placement {
 
   Placement(std::span<const std::string> matchers, std::span<const Group> groups);
 
-  // What stands for the host: its shard, or itself if `group` is none of the groups.
-  uint64_t Key(std::string_view host, std::string_view group) const;
+  // What stands for the host: its shard, or itself if `group` is none of the groups. A small pool keeps to
+  // a few shards, since hosts that are alone at their matchers must often queue.
+  uint64_t Key(std::string_view host, std::string_view group, Pool pool = {}) const;
   // All the matchers, by index, best first.
   std::vector<size_t> Order(uint64_t key) const;
   // By key. None without a matcher.

@@ -13,6 +13,7 @@
 #include "absl/strings/str_replace.h"
 #include "tariff/disk/files.h"
 #include "tariff/policy/utf8.h"
+#include "tariff/policy/validate.h"
 
 namespace tariff {
 namespace {
@@ -105,6 +106,16 @@ CLI::Validator Address() {
 CLI::Validator Utf8Text() {
   return {[](const std::string& text) { return std::string(IsUtf8(text) ? "" : "the text is not UTF-8"); },
           ""};
+}
+
+CLI::Validator NameText() {
+  const auto check = [](const std::string& text) {
+    return IsName(text)
+               ? ""
+               : absl::StrCat("a name is 1 to ", kMaxNameLength,
+                              " letters, digits, '_', '-' or '.', and starts with a letter or digit");
+  };
+  return {check, ""};
 }
 
 void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& options) {

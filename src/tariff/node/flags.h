@@ -18,6 +18,8 @@ void AddMemoryFlag(CLI::App& command, size_t& memory_mb);
 
 // For a flag whose value goes into messages or into the store.
 CLI::Validator Utf8Text();
+// For a name that a policy can hold.
+CLI::Validator NameText();
 
 // Adds a flag that takes HOST:PORT, or a list of them with commas between.
 CLI::Option* AddAddress(CLI::App& command, const std::string& flag, std::string& address,

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "tariff/node/daemons/decision_log.h"
+#include "tariff/node/machine.h"
 
 namespace tariff {
 namespace {
@@ -34,7 +35,8 @@ absl::Status RunMatcher(Node& node, MatcherOptions options) {
                    static_cast<double>(log->dropped()));
     };
   }
-  if (options.role.advertise.empty()) options.role.advertise = options.listen;
+  if (options.role.advertise.empty()) options.role.advertise = ReachableAddress(options.listen);
+  if (options.role.name.empty() && !options.seated) options.role.name = options.role.advertise;
   options.role.seed = node.seed();
   node.Run(*options.make(std::move(options.role), node.network()));
   return absl::OkStatus();

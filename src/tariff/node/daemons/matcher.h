@@ -12,6 +12,8 @@ struct MatcherOptions {
   MatcherConfig role;
   // HOST:PORT for hosts, gateways and the cell's other matcher.
   std::string listen;
+  // Without a seat, all replicas may have one label.
+  bool seated = false;
   // Where sampled decisions go, and the most that is kept of them; if empty, a few
   // of shadow mode's go to the log.
   std::filesystem::path decisions;

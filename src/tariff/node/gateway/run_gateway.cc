@@ -9,15 +9,14 @@
 #include "tariff/net/log.h"
 #include "tariff/node/exit_code.h"
 #include "tariff/node/flags.h"
+#include "tariff/node/machine.h"
 #include "tariff/node/threads.h"
 
 namespace tariff {
 namespace {
 
 // Whether callers on other machines would find this one at the address that it listens on.
-bool NamesOneMachine(const std::string& address) {
-  return !IsLoopback(address) && !address.starts_with("0.0.0.0:") && !address.starts_with("[::]:");
-}
+bool NamesOneMachine(const std::string& address) { return !IsLoopback(address) && !IsWildcard(address); }
 
 // The gateway on a further thread.
 class GatewayThread final : public Threads::Part {
@@ -81,6 +80,9 @@ absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
   node.collect = [&](MetricSink& sink) { front.Collect(sink); };
   if (options.role.advertise.empty() && NamesOneMachine(front.address()))
     options.role.advertise = front.address();
+  if (options.any_number)
+    options.role.number =
+        static_cast<uint32_t>(std::hash<std::string>()(MachineName() + " " + front.address()));
   options.role.seed = node.seed();
   options.role.process = std::make_shared<GatewayProcess>();
   Threads threads(node, {.count = options.threads,
@@ -101,8 +103,11 @@ absl::Status RunGateway(Node& node, GatewayOptions options, ValueModel* model) {
 void AddGatewayFlags(CLI::App& command, GatewayOptions& options) {
   GatewayConfig& role = options.role;
   command.add_option("--region", role.region, "Its region in the policy")->required();
-  command.add_option("--number", role.number, "Its number among the region's gateways")
-      ->capture_default_str();
+  options.any_number = true;
+  command
+      .add_option("--number", role.number,
+                  "A number that no other gateway of its region has; by default it draws one")
+      ->each([&options](const std::string&) { options.any_number = false; });
   AddAddress(command, "--listen", options.listen, "Where to serve gRPC; beyond loopback, with mutual TLS");
   AddAddress(command, "--advertise", role.advertise,
              "Where other gateways send callers to reach it; by default --listen, if that names one machine");

@@ -21,6 +21,8 @@ struct GatewayOptions {
   std::function<decltype(MakeGateway)> make = MakeGateway;
   // If 0, they start under load, up to one for each core that it may use.
   int threads = 0;
+  // In place of `role.number`, it takes one that follows from its machine and address.
+  bool any_number = false;
 };
 
 // Runs a gateway until it has drained. `node` has a router's credential. `model` may be null.

@@ -6,6 +6,7 @@
 
 #include "absl/strings/numbers.h"
 #include "tariff/node/flags.h"
+#include "tariff/node/machine.h"
 
 namespace tariff {
 
@@ -19,11 +20,13 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
       throw CLI::ValidationError("--number", text + " is neither a whole number from 0 nor `any`");
   };
   options.host.any_number = true;
+  options.host.name = ProcessName();
   CLI::Option* name = command.add_option("--name", options.host.name,
                                          "Its name; by default the machine's and the process's id");
   command
       .add_option_function<std::string>("--number", set_number, "A number in place of that name, or `any`")
       ->excludes(name);
+  name->check(NameText());
   AddAddresses(command, "--coordinators", options.host.coordinators, "Its region's coordinators");
   AddAddresses(command, "--matchers", options.host.matchers,
                "Matchers that can tell it of the others, also when no coordinator answers");

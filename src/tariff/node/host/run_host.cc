@@ -1,7 +1,5 @@
 #include "tariff/node/host/run_host.h"
 
-#include <sys/utsname.h>
-
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/inventory.h"
 #include "tariff/host/contain.h"
@@ -9,6 +7,7 @@
 #include "tariff/node/host/remote_lanes.h"
 #include "tariff/node/host/remote_ranker.h"
 #include "tariff/node/host/thread_lanes.h"
+#include "tariff/node/machine.h"
 #include "tariff/node/shortage.h"
 
 namespace tariff {
@@ -16,10 +15,8 @@ namespace {
 
 // A host that starts on the same machine with the same addresses and ledger is the same host.
 HostOptions WithOrigin(HostOptions options, const std::string& ranker) {
-  utsname machine{};
-  uname(&machine);
   options.host.origin =
-      std::hash<std::string>()(absl::StrCat(machine.nodename, " ", options.node.bind, " ", options.node.http,
+      std::hash<std::string>()(absl::StrCat(MachineName(), " ", options.node.bind, " ", options.node.http,
                                             " ", ranker, " ", options.ledger.string()));
   return options;
 }

@@ -66,6 +66,12 @@ class ByHand:
     def await_log(self, name: str, words: str) -> None:
         wait_for(lambda: words in (self.folder / f"{name}.log").read_text(), f"`{words}` from {name}")
 
+    def drain(self, *names: str) -> None:
+        for name in names:
+            self._nodes[name].terminate()
+        for name in names:
+            assert self._nodes[name].wait(timeout=60) == 0
+
     def stop(self, *names: str) -> None:
         for name in names:
             node = self._nodes.pop(name)

@@ -1,8 +1,6 @@
 """A fleet that grows and shrinks under one policy, with one configuration for each role."""
 
 import json
-import os
-import signal
 
 import pytest
 
@@ -32,7 +30,7 @@ def fleet(request, tmp_path):
     fleet = ByHand(tmp_path / "fleet")
     try:
         (tmp_path / "policy.toml").write_text(POLICY + request.param)
-        fleet.start_store()
+        fleet.start_store("--new")
         fleet.start_coordinator("--policy", tmp_path / "policy.toml")
         yield fleet
     finally:
@@ -70,11 +68,13 @@ def test_every_node_is_replaced_without_a_change_of_policy(fleet):
     third = start_host(fleet, "host-c")
     start(fleet, "gateway-b", "gateway", "--listen", f"{fleet.ip}:7401")
 
-    for name in ("host-a", "matcher-a", "gateway-a"):
-        os.kill(fleet.pid(name), signal.SIGTERM)
+    fleet.drain("host-a", "matcher-a", "gateway-a")
     await_answer(fleet, 7401, (second, third))
 
-    fleet.stop("matcher-a", "matcher-b", "host-b")
+    fleet.stop("matcher-b")
     start(fleet, "matcher-c", "matcher", "--listen", f"{fleet.ip}:7412")
+    await_answer(fleet, 7401, (second, third))
+
+    fleet.stop("host-b")
     await_answer(fleet, 7401, third)
     assert len(fleet.history()) == 1

@@ -1,4 +1,6 @@
 // Matchers that join, leave and fail in a fleet that forms itself.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -52,12 +54,48 @@ TEST(Membership, ACalmHostKeepsTwoLinks) {
   EXPECT_EQ(trial.Metric(Kind::kHost, "tariff_links"), 2 * 192);
 }
 
-TEST(Membership, AHostThatSleptThroughAFirstCutAnswersNothingOnItsOldVersion) {
-  Trial trial(WithoutCells(Script(12s, kOneRegion, R"(
-      { at_s = 3, for_s = 5, do = "pause", fraction = 0.5 },
-      { at_s = 5, do = "budget", region = "east", value = 0.6 })")));
-  trial.Finish();
-  EXPECT_EQ(trial.Figure("answers_with_stale_version"), 0);
+TEST(Membership, AHostThatWasCutOffOverAFirstCutAnswersNothingOnItsOldVersion) {
+  Scenario scenario =
+      WithoutCells(Script(8s, "regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }", R"(
+      { at_s = 3, for_s = 3.4, do = "isolate", from = "everyone", fraction = 0.3 },
+      { at_s = 3.07, do = "budget", value = 0.87 })"));
+  for (scenario.seed = 1; scenario.seed <= 6; ++scenario.seed) {
+    Trial trial(scenario);
+    trial.Finish();
+    EXPECT_EQ(trial.Figure("answers_with_stale_version"), 0) << scenario.seed;
+  }
+}
+
+// Their predecessors may have taken a first cut that the hosts missed.
+TEST(KnownBug, AllOfAnUncappedRegionsMatchersThatRestartWithoutAReadServeNothing) {
+  Trial trial(WithoutCells(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })")));
+  trial.run().RunUntil(3s);
+  for (const int matcher : {0, 1}) trial.engine().Kill(trial.Find(Kind::kMatcher, matcher));
+  for (const int matcher : {0, 1}) trial.engine().Start(trial.Find(Kind::kMatcher, matcher));
+  trial.run().Finish();
+  EXPECT_EQ(trial.Unanswered(2s, 2700ms), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(6s), 0), "Unanswered");
+}
+
+// Any of the region's matchers may have given its predecessor a later version.
+TEST(KnownBug, AHostWithoutACellThatRestartsWithoutAReadServesNothing) {
+  Trial trial(WithoutCells(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" },
+      { at_s = 3, for_s = 0.2, do = "kill", fraction = 0.17 })")));
+  trial.FinishAndCheck();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 5s, 8s), 0), "Answers");
+}
+
+TEST(Membership, EveryRouterCanRestartInTurnWithoutCoordinators) {
+  Trial trial(WithoutCells(Script(20s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })")));
+  for (const Kind kind : {Kind::kMatcher, Kind::kGateway}) {
+    for (const int number : {0, 1}) {
+      trial.run().RunUntil(trial.run().now() + 4s);
+      trial.engine().Kill(trial.Find(kind, number));
+      trial.engine().Start(trial.Find(kind, number));
+    }
+  }
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(), 0);
 }
 
 // The region is one shard, and has no other to turn to.

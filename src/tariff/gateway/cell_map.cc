@@ -176,7 +176,9 @@ CellMap& CellMap::Refreshed(Time now) {
     nearest_ = std::min(nearest_, region.round_trip);
     if (now >= strained_until_[index]) calm_ = std::min(calm_, region.round_trip);
     const bool heard = region.best != nullptr && (index == home_ || !region.best->Doubtful(now, rhythm_));
-    cut_off_ = cut_off_ || (!heard && !region.cells.empty() && !snapshot_->plan().regions(index).lost());
+    // A region's list of matchers may have yet to come.
+    const bool has_hosts = !region.cells.empty() || !snapshot_->policy().regions(index).hosts().empty();
+    cut_off_ = cut_off_ || (!heard && has_hosts && !snapshot_->plan().regions(index).lost());
   }
   time_to_room_ = Strained(now) ? FindRoom() : Duration{};
   return *this;

@@ -115,6 +115,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     if (peer.IsControl()) return;
     beat.set_matcher(matchers_.matcher());
+    beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);
     beat.set_vouches(current_);
     if (scorers_changed_) *beat.mutable_scorers() = self().scorers();

@@ -92,6 +92,12 @@ bool MatcherLinks::Answers(Time now, const Peer* peer) const {
   return now - Vigil::kTimeout < asked_at_ || peer->heard_at > asked_at_;
 }
 
+bool MatcherLinks::HasCurrentVersion(Time now) const {
+  return !order_.empty() && std::ranges::any_of(mesh_.peers(), [&](const Peer* peer) {
+    return peer->beat.trusted() && peer->version <= mesh_.version() && Answers(now, peer);
+  });
+}
+
 void MatcherLinks::Reorder() {
   ordered_ = directory_.revision();
   const wire::Hello& self = mesh_.self();

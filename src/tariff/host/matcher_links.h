@@ -35,6 +35,8 @@ class MatcherLinks {
 
   // Empty until one has answered.
   const std::string& matcher() const { return attachment_.matcher(); }
+  // Whether a matcher that has caught up answers, and has sent it every change.
+  bool HasCurrentVersion(Time now) const;
 
  private:
   // A matcher that is linked or being dialled.

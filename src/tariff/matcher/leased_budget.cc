@@ -48,7 +48,10 @@ class LeasedBudget final : public HostsBudget {
   bool trusted() const override { return relinked_at_ == kNever; }
   void OnRead(Time now, bool partial) override;
   // Gateways and hosts that were stopped with it know no more than it does.
-  void OnResume(Time now) override { relinked_at_ = now + kRelinking; }
+  void OnResume(Time now) override {
+    was_trusted_ |= trusted();
+    relinked_at_ = now + kRelinking;
+  }
   // Most plans change only prices and routes. Waking every host at once for that would stall a machine that
   // they share, and the stall would bring the next plan.
   bool MattersToHosts(Time /*now*/, const Snapshot& slice_before, const Snapshot& /*slice*/) const override {
@@ -114,6 +117,7 @@ class LeasedBudget final : public HostsBudget {
   absl::flat_hash_map<LinkId, Lessee> lessees_;
   // From then on its peers can show whether it has missed a version. kNever once it has caught up.
   Time relinked_at_;
+  bool was_trusted_ = false;
   // When it last asked for a read, and the last that has ended.
   Time asked_at_;
   std::optional<Read> read_;
@@ -164,12 +168,19 @@ void LeasedBudget::OnRead(Time now, bool partial) {
 }
 
 // Without a read it goes on with the newest version that a router has, unless a host shows a later change.
+// But its predecessor may have taken a first cut that all these have missed. So with no cap, a restarted
+// matcher also needs a host's word that a matcher which has caught up is no newer.
 void LeasedBudget::OnTick(Time now) {
   const auto is_ahead = [&](const Peer* peer) {
     return peer->version > matcher_.version() &&
            (!peer->Is(wire::Hello::HOST) || peer->tip().change() > matcher_.tip().change());
   };
-  if (now >= relinked_at_ && std::ranges::none_of(matcher_.peers(), is_ahead)) relinked_at_ = kNever;
+  const auto is_witness = [&](const Peer* peer) {
+    return peer->Is(wire::Hello::HOST) && peer->beat.trusted();
+  };
+  if (now < relinked_at_ || std::ranges::any_of(matcher_.peers(), is_ahead)) return;
+  if (was_trusted_ || lender_.capped() || std::ranges::any_of(matcher_.peers(), is_witness))
+    relinked_at_ = kNever;
 }
 
 void LeasedBudget::Survey(Time now) {

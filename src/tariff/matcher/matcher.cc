@@ -273,13 +273,11 @@ void Matcher::Announce(Time now) {
   }
   // Hosts that only short requests gave up on were never away for the others.
   const bool stalled = now < orders_.dispatcher().hasty_until();
-  // The fewer are back, the worse they would be swamped.
-  const Duration gathering_time = kGathering * (2 * roster_.size() < Placed() ? 2 : 1);
   const bool gathered =
       hosts_since_ != kNever &&
       (serving_ || stalled || hosts_.OthersWork() ||
        (10 * roster_.usable() >= 9 * roster_.expected() && 10 * roster_.size() >= 9 * Placed()) ||
-       now >= hosts_since_ + gathering_time);
+       now >= hosts_since_ + kGathering);
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
   const bool queues_moved = orders_.queues().Update(now, serving);
   const bool gathering = budget_->trusted() && !gathered && hosts_since_ != kNever && drain_at_ == kNever;

@@ -48,11 +48,11 @@ class ModelFleet(ExampleFleet):
     def describe(self, manifest):
         (self.models / "models.toml").write_text(manifest)
 
-    def start_with(self, depths):
+    def start_with(self, depths, *flags):
         policy = self.models.parent / "policy.toml"
         policy.write_text(POLICY + depths)
         self.start(policy)
-        return self.spawn_host(0, BIN / "tariff-host", "--models", self.models, "--lanes", 2)
+        return self.spawn_host(0, BIN / "tariff-host", "--models", self.models, "--lanes", 2, *flags)
 
     def await_ready(self):
         self.await_log("ready\n")
@@ -61,7 +61,7 @@ class ModelFleet(ExampleFleet):
     def await_log(self, text, times=1):
         wait_for(lambda: self.host_log(0).count(text) >= times, f"{text!r} in {self.models}/../host0.log")
 
-    def call(self, ids, context=None, answer_items=0, value=1e6, **features):
+    def call(self, ids, context=None, answer_items=0, value=1e6, product="", **features):
         """Lists of values go as their first element's type."""
         def values(lists):
             kinds = {float: "floats", int: "ints", str: "strings"}
@@ -69,6 +69,7 @@ class ModelFleet(ExampleFleet):
 
         candidates = self._api.Candidates(ids=ids, features=values(features), context=values(context or {}))
         request = self._api.RankRequest(value=value, candidates=candidates, answer_items=answer_items)
+        request.product = product
         coding = self._api.RankRequest.SerializeToString, self._api.RankResponse.FromString
         return self._channel.unary_unary("/tariff.v1.Ranking/Rank", *coding)(request, timeout=30)
 

@@ -173,3 +173,23 @@ def test_lanes_take_turns_at_a_server(shop, server):
     with ThreadPoolExecutor(8) as pool:
         assert list(pool.map(lambda _: shop.scores(**REQUEST), range(100))) == [SCORES] * 100
     assert not server.overlapped
+
+
+def test_each_product_gets_its_own_models_and_length_of_answer(shop, server):
+    server.ready["second"] = True
+    ads = server.scorer("first", f'model = "second"\nbatch_items = {LARGEST_BATCH}')
+    shop.describe(server.scorer("first") + "[products.ads]\nanswer_items = 1\n"
+                  + ads.replace("[scorers.", "[products.ads.scorers."))
+    products = "".join(f"[products.{name}]{ONE_SCORER}" for name in ("ads", "feed", "search"))
+    shop.start_with(products, "--product", "feed")
+    shop.await_ready()
+    assert shop.scores(**REQUEST, product="feed") == SCORES
+    assert list(shop.rank(**REQUEST, product="ads").items) == [max(SCORES, key=SCORES.get)]
+    refusal = shop.call(**REQUEST, product="search").refusal
+    assert refusal.reason == refusal.NO_HOST
+
+    server.ready["second"] = False
+    wait_for(lambda: shop.call(**REQUEST, product="ads").refusal.reason == refusal.NO_HOST)
+    assert shop.scores(**REQUEST, product="feed") == SCORES
+    server.ready["second"] = True
+    wait_for(lambda: shop.call(**REQUEST, product="ads").HasField("answer"))

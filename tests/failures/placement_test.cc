@@ -171,10 +171,11 @@ TEST(Placement, StatusBlamesAFullClassAndNotDemand) {
 }
 
 // Which hosts rest goes by their numbers, so this gives the scorer to each in turn.
-TEST(KnownBug, ACrewRestsTheOnlyHostOfItsClassThatHasAScorer) {
-  const PlacedFleet fleet{Script(6s, "regions.east = { hosts = { gen2 = 8 }, budget = 0.1, rate = 30 }"),
-                          {{fennel::kLight}},
-                          {kBaseline, fennel::FindDepth("200_medium").value()}};
+double LeastLiftWithOneHolder(bool cells) {
+  PlacedFleet fleet{Script(6s, "regions.east = { hosts = { gen2 = 8 }, budget = 0.1, rate = 30 }"),
+                    {{fennel::kLight}},
+                    {kBaseline, fennel::FindDepth("200_medium").value()}};
+  fleet.scenario.cells = cells;
   double least_lift = 1;
   for (int number = 0; number < 8; ++number) {
     sim::Options options = fleet.Options();
@@ -186,7 +187,15 @@ TEST(KnownBug, ACrewRestsTheOnlyHostOfItsClassThatHasAScorer) {
     trial.run().Finish();
     least_lift = std::min(least_lift, trial.Lift(4s, 6s));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(least_lift, 0.01), "least_lift");
+  return least_lift;
+}
+
+TEST(Placement, ACrewKeepsTheOnlyHostOfItsClassThatHasAScorer) {
+  EXPECT_GT(LeastLiftWithOneHolder(false), 0.01);
+}
+
+TEST(KnownBug, ACrewRestsTheOnlyHostOfItsClassThatHasAScorer) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(LeastLiftWithOneHolder(true), 0.01), "LeastLift");
 }
 
 }  // namespace

@@ -113,8 +113,9 @@ TEST(Draining, IsPromptWhereLittleHasToMove) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
-int64_t RefusedByADrainAndItsEnd(int rate, uint64_t seed) {
+int64_t RefusedByADrainAndItsEnd(int rate, uint64_t seed, bool cells = CellsByDefault()) {
   Scenario scenario = TwoClasses(9s, rate);
+  scenario.cells = cells;
   scenario.seed = seed;
   Reshaping trial(scenario);
   trial.Until(5s);
@@ -128,6 +129,14 @@ int64_t RefusedByADrainAndItsEnd(int rate, uint64_t seed) {
 // Baselines take 0.93 of the budget on the slow class.
 TEST(Draining, TheClassThatHoldsTheBudgetRefusesNothingThoughTheOthersHaveLittleToSpare) {
   for (uint64_t seed = 1; seed <= 40; ++seed) EXPECT_EQ(RefusedByADrainAndItsEnd(525, seed), 0) << seed;
+}
+
+// It shows on about one seed in twenty, so this plays them until one does.
+TEST(KnownBug, WithoutCellsADrainCanRefuseIfTheOthersHaveLittleToSpare) {
+  int64_t refused = 0;
+  for (uint64_t seed = 1; seed <= 200 && refused == 0; ++seed)
+    refused = RefusedByADrainAndItsEnd(525, seed, /*cells=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 // Each step still idles a twentieth of the budget, and baselines take 0.98 of it. It shows on some seeds

@@ -112,15 +112,5 @@ TEST(KnownBug, TheFloorOfARegionWhoseHostsHaveAllDiedTakesFiveSecondsToMove) {
   EXPECT_EQ(trial.Unanswered(11s), 0);
 }
 
-// Nobody can tell it from one that is cut off, and has had new hosts admitted.
-TEST(KnownBug, UnderACapAMatcherThatDiesWhileNoPlannerRunsTakesItsShareAlong) {
-  Trial trial(WithoutCells(Script(7s, "regions.east = { hosts = { gen2 = 10 }, budget = 0.2, rate = 500 }",
-                                  R"({ at_s = 3, do = "kill", role = "control" })")));
-  trial.run().RunUntil(4s);
-  trial.engine().Kill(BusiestMatcher(trial));
-  trial.Finish();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(5s), 0), "Unanswered");
-}
-
 }  // namespace
 }  // namespace tariff::lab

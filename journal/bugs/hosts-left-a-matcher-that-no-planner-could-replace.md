@@ -1,0 +1,13 @@
+# Hosts left a matcher that no planner could replace
+
+**Found by** an independent, model-run check in the simulator, and by the fault tests of divided budgets when run without cells.
+
+**How it showed.** Under a cap, the coordinators died, and a second later a matcher paused for 0.3 s. Its region refused 2,981 requests, to the end of the run. Hosts that woke from a pause of their own were lost in the same way.
+
+**Cause.** A session is never resumed, and only a planner admits a new one. The standby invited hosts for 1.2 s after its last grant. A host that had lost all its links went to whichever matcher answered first.
+
+**Fix.** A host that doubts its matcher asks the others. Each sends a holding at once, and invites it only after the grant. A host that was out of touch with all of them gives its own 0.1 s more. That run now refuses 29.
+
+**Still open.** The planner can die between that grant and the admission. A link that has only just opened, and a host that goes back to its first choice, still go by the last 1.2 s.
+
+**Tests.** `Subleases.HostsDoNotLeave*`, `Subleases.HostsThatWereAway*`.

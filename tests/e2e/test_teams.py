@@ -5,7 +5,7 @@ import re
 import pytest
 
 from harness import ROOT, wait_for
-from operating import ask, await_status, rank
+from operating import FEATURES, ask, await_status, rank
 
 SCENARIO = """
 seed = 1
@@ -71,7 +71,7 @@ def test_status_counts_each_product_and_names_one_that_no_host_holds(fleet):
         assert re.search(r"^ads +3 ", fleet.tariff("status").stdout, re.MULTILINE)
     fleet.tariff("policy", "apply", manuals_file(fleet, "more"), "--wait")
     await_status(fleet, lambda it: "no live host has the baseline of more" in it["health_detail"], "its name")
-    assert fleet.tariff("rank", "--product", "more", check=False).returncode == 8
+    assert fleet.tariff("rank", "--product", "more", *FEATURES, check=False).returncode == 8
     fleet.tariff("product", "remove", "more", "--wait")
     for command in ("status", "rank", "pin"):
         unknown = fleet.tariff(command, "--product", "more", check=False)

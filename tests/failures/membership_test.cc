@@ -85,6 +85,17 @@ TEST(KnownBug, AHostWithoutACellThatRestartsWithoutAReadServesNothing) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 5s, 8s), 0), "Answers");
 }
 
+// They look like a part that is cut off, and their floor is all of a cap this tight.
+TEST(KnownBug, AMatcherThatDiesWithHalfOfItsHostsStrandsATightCap) {
+  Trial trial(WithoutCells(Script(20s, "regions.east = { hosts = { gen2 = 6 }, rate = 300, budget = 0.2 }")));
+  trial.run().RunUntil(6s);
+  trial.engine().Kill(Busiest(trial));
+  for (const int host : {0, 1, 2}) trial.engine().Kill(trial.Find(Kind::kHost, host));
+  trial.run().Finish();
+  EXPECT_LT(trial.Unanswered(4s, 5700ms), 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(trial.Unanswered(18s), 300), "Unanswered");
+}
+
 TEST(Membership, EveryRouterCanRestartInTurnWithoutCoordinators) {
   Trial trial(WithoutCells(Script(20s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })")));
   for (const Kind kind : {Kind::kMatcher, Kind::kGateway}) {

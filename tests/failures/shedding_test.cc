@@ -206,6 +206,18 @@ double LanesOf(int surface, const Scenario& scenario, const sim::Options& option
   return spent / Seconds(scenario.duration - 3s);
 }
 
+// The standby does not know the other matcher's requests.
+TEST(KnownBug, WithoutCellsASurfaceWhoseCostsAreUnderstatedPassesItsShare) {
+  sim::Options options = WithBatchShare(0.3);
+  const double honest = LanesOf(kBatch, WithoutCells(FeedAndBatch(200, 1000)), options);
+  options.wrap_value_model = [](const Node&, ValueModel& truth) {
+    return std::make_unique<Understating>(truth, 4);
+  };
+  const double understated = LanesOf(kBatch, WithoutCells(FeedAndBatch(200, 1000)), options);
+  EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(understated, 1.2 * honest), "understated");
+}
+
 TEST(Shares, ASurfaceWhoseCostsTheValueModelUnderstatesIsHeldToItsShare) {
   sim::Options options = WithBatchShare(0.3);
   options.wrap_value_model = [](const Node&, ValueModel& truth) {

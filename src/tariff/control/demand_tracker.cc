@@ -65,17 +65,27 @@ std::vector<const wire::CellReport*> DemandReports(Time now, const wire::Policy:
   return 2 * RateOf(*fresh.front()) < RateOf(*overdue) ? std::vector{overdue} : fresh;
 }
 
-// Each with the number of its region.
-std::vector<std::pair<int, const wire::CellReport*>> CurrentReports(Time now, const Snapshot& snapshot,
-                                                                    const ReportBook& reports) {
-  std::vector<std::pair<int, const wire::CellReport*>> current;
+struct Counted {
+  int region;
+  const wire::CellReport* report;
+  // In seconds.
+  double period;
+};
+
+std::vector<Counted> CurrentReports(Time now, const Snapshot& snapshot, const ReportBook& reports) {
+  std::vector<Counted> current;
   for (const wire::CellReport* report : reports.Matchers(now)) {
     if (const std::optional<int> region = snapshot.FindRegion(report->region()))
-      current.emplace_back(*region, report);
+      current.push_back({*region, report, PeriodOf(*report)});
   }
   for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
-    for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports))
-      current.emplace_back(snapshot.RegionOf(index), report);
+    // Under a divided budget both seats report over the same periods, but for the standby's first report with
+    // requests. It had none before that, and the owner's count still holds what it has taken over.
+    double period = 0;
+    for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports)) {
+      period = std::max(PeriodOf(*report), snapshot.DividesBudgets() ? period : 0);
+      current.push_back({snapshot.RegionOf(index), report, period});
+    }
   }
   return current;
 }
@@ -162,9 +172,8 @@ void DemandTracker::Product::Fade(double seconds) {
   }
 }
 
-void DemandTracker::Count(const wire::CellReport& report, int region, double seconds,
+void DemandTracker::Count(const wire::CellReport& report, int region, double period, double seconds,
                           std::vector<RateFilter::Reading>& readings) {
-  const double period = PeriodOf(report);
   const Renumbering renumbering(report.demand().regions(), regions_);
   const int size =
       std::min({report.counted_products_size(), report.counted_sources_size(), report.counts_size()});
@@ -203,8 +212,8 @@ void DemandTracker::Update(Time now, const Snapshot& snapshot, const ReportBook&
     product.readings.assign(regions_.size(), {});
   });
   std::vector<RateFilter::Reading> readings(regions_.size());
-  for (const auto& [region, report] : CurrentReports(now, snapshot, reports))
-    Count(*report, region, seconds, readings);
+  for (const auto& [region, report, period] : CurrentReports(now, snapshot, reports))
+    Count(*report, region, period, seconds, readings);
   const std::vector<double> means = Rates();
   std::vector<double> weights(means.size());
   for (size_t region = 0; region < means.size(); ++region)

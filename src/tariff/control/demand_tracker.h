@@ -65,7 +65,7 @@ class DemandTracker {
     void AddBids(const Catalog& catalog, int place, bool coarse, std::vector<Bid>& bids) const;
   };
 
-  void Count(const wire::CellReport& report, int region, double seconds,
+  void Count(const wire::CellReport& report, int region, double period, double seconds,
              std::vector<RateFilter::Reading>& readings);
   // By product.
   std::vector<bool> ChooseCoarse(const Snapshot& snapshot) const;

@@ -8,6 +8,7 @@
 #include "absl/strings/str_format.h"
 #include "failures/reshaping.h"
 #include "lab/random_faults.h"
+#include "tariff/admin/response.h"
 #include "tariff/policy/products.h"
 
 namespace tariff::lab {
@@ -202,6 +203,30 @@ TEST(KnownBug, ALateCopyOfARejectedChangeIsApplied) {
   trial.run().Ask(removal, [](Time, const wire::AdminResponse&) {});
   trial.Until(3s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(TableOf(trial.newest().policy(), "search")), "search");
+}
+
+// Its first copy may lie in a paused coordinator's socket, and be stored once the product exists.
+TEST(ARejectedChange, IsInDoubtOnlyIfAnEarlierAttemptGotNoReply) {
+  for (const bool pauses : {false, true}) {
+    Reshaping trial(WithoutCells(Script(4s, kFleet)));
+    wire::AdminRequest removal;
+    removal.mutable_change()->set_id(1);
+    removal.mutable_change()->set_product("search");
+    removal.mutable_change()->mutable_remove_product();
+    trial.Until(1s);
+    // A rejection waits for a read, so the operator meanwhile asks another coordinator.
+    const std::vector<NodeId> members =
+        pauses ? trial.run().fleet().layout().Find(Kind::kStore) : std::vector<NodeId>();
+    for (const NodeId member : members) trial.engine().Pause(member);
+    absl::Status outcome;
+    trial.run().Ask(removal,
+                    [&](Time, const wire::AdminResponse& response) { outcome = StatusOf(response); });
+    trial.Until(2s);
+    for (const NodeId member : members) trial.engine().Resume(member);
+    trial.run().Finish();
+    EXPECT_FALSE(outcome.ok());
+    EXPECT_EQ(absl::IsUnknown(outcome), pauses) << outcome;
+  }
 }
 
 }  // namespace

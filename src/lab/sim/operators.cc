@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/status/status.h"
+#include "tariff/admin/response.h"
 
 namespace tariff::lab::sim {
 namespace {
@@ -23,6 +24,7 @@ void Operators::Ask(Time now, wire::AdminRequest request, Done done, Time until)
 void Operators::OnOpen(Time now, LinkId link, const Credential& /*peer*/) {
   const auto question = questions_.find(attempts_[link].question);
   if (question == questions_.end()) return Fail(now, link);
+  ++question->second.unanswered;
   wire::Message message;
   *message.mutable_admin_request() = question->second.request;
   network_.Send(link, std::move(message));
@@ -32,9 +34,13 @@ void Operators::OnClose(Time now, LinkId link) { Fail(now, link); }
 
 void Operators::OnMessage(Time now, LinkId link, wire::Message&& message) {
   const wire::AdminResponse& response = message.admin_response();
+  if (const auto question = questions_.find(response.tag()); question != questions_.end())
+    --question->second.unanswered;
   if (response.code() != static_cast<int>(absl::StatusCode::kUnavailable)) {
     if (const auto question = questions_.extract(response.tag())) {
-      question.mapped().done(now, response);
+      const Question& asked = question.mapped();
+      const bool in_doubt = response.code() != 0 && asked.request.has_change() && asked.unanswered > 0;
+      asked.done(now, in_doubt ? FailedResponse(RejectedAfterSilence(StatusOf(response))) : response);
     }
   }
   Fail(now, link);

@@ -34,6 +34,8 @@ class Operators final : public IdleRole {
     Time until;
     Time retry_at;
     size_t coordinator = 0;
+    // Copies that were sent, and have had no reply.
+    int unanswered = 0;
   };
   struct Attempt {
     uint64_t question = 0;

@@ -67,4 +67,10 @@ std::string ToJson(const google::protobuf::Message& message) {
   return json;
 }
 
+absl::Status RejectedAfterSilence(const absl::Status& rejection) {
+  return absl::UnknownError(
+      std::string(rejection.message()) +
+      "; but an earlier attempt got no reply, and may yet be stored; see `tariff policy history`");
+}
+
 }  // namespace tariff

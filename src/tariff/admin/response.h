@@ -25,4 +25,8 @@ wire::Change WithoutReceipts(wire::Change change);
 // One line, with every field under its name in the .proto file.
 std::string ToJson(const google::protobuf::Message& message);
 
+// What a change's rejection means if an earlier attempt got no reply. That one may lie in a paused
+// coordinator, and be stored once the policy allows it.
+absl::Status RejectedAfterSilence(const absl::Status& rejection);
+
 }  // namespace tariff

@@ -36,9 +36,11 @@ bool IsWorthRetrying(const absl::Status& status) {
 }
 
 absl::StatusOr<wire::AdminResponse> Attempt(const OperatorCall& call, const wire::Message& request,
-                                            std::string& used) {
+                                            std::string& used, bool& unanswered) {
   absl::StatusOr<wire::Message> reply = CallCoordinator(call, request, &used);
   if (!reply.ok()) {
+    unanswered = unanswered || (!used.empty() && !absl::IsUnauthenticated(reply.status()) &&
+                                IsWorthRetrying(reply.status()));
     if (!absl::IsDeadlineExceeded(reply.status()) || request.admin_request().has_status())
       return reply.status();
     // A coordinator that took the request and says nothing is most often waiting for the store.
@@ -75,11 +77,13 @@ absl::StatusOr<wire::AdminResponse> Operator::Ask(const wire::AdminRequest& requ
   std::optional<wire::AdminResponse> cut_off_view;
   absl::Status refused;
   bool sent = false;
+  bool unanswered = false;
   while (Clock::now() < deadline) {
     std::string used;
     call.timeout = std::min(patience, Until(deadline));
-    absl::StatusOr<wire::AdminResponse> response = Attempt(call, message, used);
-    if (!response.ok() && !IsWorthRetrying(response.status())) return response;
+    absl::StatusOr<wire::AdminResponse> response = Attempt(call, message, used, unanswered);
+    if (!response.ok() && !IsWorthRetrying(response.status()))
+      return unanswered && request.has_change() ? RejectedAfterSilence(response.status()) : response.status();
     if (response.ok() && (!request.has_status() || response->status().reaches_store())) return response;
     const bool turned_down = absl::IsUnauthenticated(response.status());
     if (response.ok()) {

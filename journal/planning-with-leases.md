@@ -1,7 +1,7 @@
 # Planning with leases
 
 [Leased budgets](leased-budgets.md) has the protocol. This entry is about the control plane around it: what a plan says, how a planner holds office, how large floors are,
-and what a restore does. All figures are simulated, on one seed each. Two builds of the same design differ by up to 0.001 in the share of optimum.
+and what a restore does. All figures are simulated, on one seed each. Two builds of the same design differ by up to 0.0014 in the share of optimum.
 
 ## What a plan says
 
@@ -14,6 +14,8 @@ A wish grants nothing, so there are no holds, and no steps that wait for a confi
 | `region_loss` | 0.9941 | 0.9935 | |
 | `version_skew` | 0.9960 | 0.9950 | 0.9877 |
 | `deep_cut` | 0.9948 | 0.9948 | 0.9803 |
+
+With the floors below, and products, the same four are 0.9961, 0.9936, 0.9961 and 0.9934 with cells, and 0.9961, 0.9930, 0.9951 and 0.9944 with leases.
 
 A matcher that misses two reports may only have lost its way to the coordinators. It still counts, unless most of its hosts have been named by another. So hosts' names are in the reports.
 

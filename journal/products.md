@@ -165,7 +165,7 @@ To pulse by the shortest deadline that a link owes would save those probes, but 
 | room in the meter | A baseline that can wait leaves room for what those with under half its time have lately taken in one patience. | `*VeryShortCallers*` |
 | leases, drains, and the price loop's step | the fleet's deadline | |
 
-The backlog matters most. On `products`, [`simple` got](platform-lab.md#honest-runs) 0.851 with 0.3 of the longest deadline, and 0.978 with 0.15 or 0.2. The last two rules about short callers rest on reading their tests, so try them first in the simulator.
+The backlog matters most. On `products`, [`simple` got](platform-lab.md#honest-runs) 0.851 with 0.3 of the longest deadline, and 0.978 with 0.15 or 0.2. The last two rules about short callers rested on reading their tests. [Once built](pools.md#mixed-deadlines), the backlog mattered little, and room in the meter did not help.
 
 ## The cost of a request
 

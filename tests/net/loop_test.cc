@@ -70,6 +70,20 @@ TEST_F(LoopTest, WorkThatIsSetAsideHoldsUpOnlyTheSlowRank) {
   EXPECT_TRUE(RunUntil([&] { return finished == kJobs; }));
 }
 
+TEST_F(LoopTest, FavouredTimersWaitForOneLookAtEndlessInput) {
+  loop_.FavourTimers();
+  int looks = 0;
+  std::optional<int> looks_before_timer;
+  Timer timer(loop_, [&](Time) { looks_before_timer = looks; });
+  const Watch endless(loop_, Descriptor(eventfd(1, EFD_CLOEXEC)), [&](uint32_t /*events*/) {
+    if (++looks == 1) timer.Set(kLongAgo);
+    loop_.Hurry();
+  });
+  ASSERT_TRUE(RunUntil([&] { return looks_before_timer.has_value(); }));
+  // Each long stall adds a look. A router takes eight.
+  EXPECT_LT(looks_before_timer, 4);
+}
+
 TEST_F(LoopTest, WakesARoleWhoseTimeIsLongPast) {
   End end(loop_, nullptr);
   end.wake_at = kLongAgo;

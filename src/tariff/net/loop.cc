@@ -12,6 +12,7 @@
 #include <mutex>
 #include <system_error>
 
+#include "tariff/mesh/silence.h"
 #include "tariff/net/core_time.h"
 
 namespace tariff {
@@ -20,8 +21,11 @@ namespace {
 constexpr size_t kMaxEvents = 1024;
 // The prompt descriptors share this much time in each look, beyond a read each. Output waits no longer.
 constexpr Duration kLookTime = std::chrono::milliseconds(4);
+constexpr Duration kShortLookTime = std::chrono::microseconds(500);
 // A look for input that is older than this may have been followed by a stall.
 constexpr Duration kFresh = std::chrono::microseconds(500);
+// The same where timers are favoured, and only a stall that could pass for a link's death matters.
+constexpr Duration kFreshEnough = kDeadAfter / 24;
 // So that endless input cannot keep a timer waiting.
 constexpr int kMaxLooks = 8;
 constexpr Duration kMostLookingAgain = 2 * kLookTime;
@@ -148,8 +152,9 @@ void Loop::Run() {
 // A role must not take a stall of its own for its peers' silence, so it is woken only after a fresh look. The
 // limit is on processor time, which a flood uses up and a stall does not.
 void Loop::LookAgain(Time looked_at) {
+  const Duration fresh = favours_timers_ ? kFreshEnough : kFresh;
   std::optional<Duration> limit;
-  for (int looks = 1; Tick() - looked_at > kFresh && NextWake() <= now_ && looks < kMaxLooks; ++looks) {
+  for (int looks = 1; Tick() - looked_at > fresh && NextWake() <= now_ && looks < kMaxLooks; ++looks) {
     if (!limit) {
       limit = ProcessorTime() + kMostLookingAgain;
     } else if (ProcessorTime() < *limit) {
@@ -191,8 +196,8 @@ Time Loop::DeliverInput(Time until) {
 
   busy_since_ = woke;
   expire_at_ = busy_since_ + kInputFirst;
-  flush_at_ = busy_since_ + kLookTime;
-  quantum_ = kLookTime / count;
+  flush_at_ = busy_since_ + LookTime();
+  quantum_ = LookTime() / count;
   turns_.CountReads(count);
   hurried_ = count == kMaxEvents;
   undelivered_ = std::span(events_).first(count);
@@ -205,8 +210,10 @@ Time Loop::DeliverInput(Time until) {
     KeepDeadlines();
   }
   if (count < static_cast<int>(kMaxEvents)) NoteClear(start);
-  return hurried_ ? kLongAgo : start;
+  return hurried_ && !favours_timers_ ? kLongAgo : start;
 }
+
+Duration Loop::LookTime() const { return favours_timers_ ? kShortLookTime : kLookTime; }
 
 Time Loop::NoteClear(Time looked_at) {
   for (Queue& queue : queues_) {
@@ -247,7 +254,7 @@ void Loop::KeepDeadlines() {
   if (now >= expire_at_) Expire();
   if (now < flush_at_) return;
   RunDeferred();
-  flush_at_ = Now() + kLookTime;
+  flush_at_ = Now() + LookTime();
 }
 
 void Loop::Expire() {

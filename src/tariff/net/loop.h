@@ -82,6 +82,11 @@ class Loop {
   // than Watch::ready_since() input may have waited.
   void SleepLightly() { sleeps_lightly_ = true; }
 
+  // For a role whose timers do its work, and whose peers may be silent for a second. Input then keeps timers
+  // and output waiting for about a millisecond, where a router reads all of its input before it judges a
+  // peer.
+  void FavourTimers() { favours_timers_ = true; }
+
   // A busy loop keeps input waiting, for the least of its roles' BatchPeriod() at most. A quiet loop, and
   // every timer, is not delayed. This replaces the roles' period.
   void Batch(Duration period) { batch_ = period; }
@@ -104,6 +109,7 @@ class Loop {
   };
 
   void Nap();
+  Duration LookTime() const;
   Time DeliverInput(Time until);
   Time NoteClear(Time looked_at);
   void LookAgain(Time looked_at);
@@ -139,6 +145,7 @@ class Loop {
   Duration quantum_{};
   bool hurried_ = false;
   bool sleeps_lightly_ = false;
+  bool favours_timers_ = false;
   bool stopped_ = false;
 };
 

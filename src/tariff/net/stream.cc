@@ -28,6 +28,7 @@ constexpr size_t kRecordBytes = TlsSession::kRecordBytes;
 constexpr size_t kNearlyARecord = kRecordBytes - (1 << 10);
 // The least that is sure to complete a record. A flood gets no more before the loop looks at the time.
 constexpr size_t kFirstReadBytes = kRecordBytes + 256;
+constexpr Duration kQuickRead{125};
 constexpr size_t kFirstSliceBytes = 1 << 10;
 // This much is sent at once, while it is still in the processor's cache.
 constexpr size_t kSendEarlyBytes = 128 << 10;
@@ -164,7 +165,8 @@ class TcpStream final : public Stream {
   void Read(const std::weak_ptr<bool>& alive) {
     std::array<char, kReadBytes> buffer;  // left uninitialised, as it is written before it is read
     if (options_.caller && !emptied_at_) marks_.Mark(Now(), socket_->number());
-    for (size_t most = kFirstReadBytes; !alive.expired(); most = buffer.size()) {
+    for (size_t most = kFirstReadBytes; !alive.expired();) {
+      const Time start = Now();
       if (options_.caller) {
         if (emptied_at_) empty_at_ = std::max(*emptied_at_, socket_->ready_since());
         emptied_at_ = Now();
@@ -176,11 +178,14 @@ class TcpStream final : public Stream {
       empty_at_ = std::max(empty_at_, marks_.OnRead(size));
       OnInput({buffer.data(), static_cast<size_t>(size)}, alive);
       if (size < static_cast<ssize_t>(most) || alive.expired() || Stepping()) return;
-      if (Now() >= read_until_) {
+      const Time now = Now();
+      if (now >= read_until_) {
         // If that was all, a quiet spell may follow, which is no backlog.
         if (options_.caller && recv(socket_->number(), buffer.data(), 1, MSG_PEEK) < 0) emptied_at_ = Now();
         return loop_.Hurry();
       }
+      // Small messages take a hundred times as long as a payload of their size, so reads grow only if quick.
+      if (now - start < kQuickRead) most = buffer.size();
       loop_.KeepDeadlines();
     }
   }

@@ -47,6 +47,7 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
       network_(loop_, FrameDialler(dialling_), tls_ ? std::make_unique<TlsNotary>(tls_) : nullptr),
       http_(loop_) {
   if (tls_) Follow(tls_);
+  if (kind == Kind::kHost) loop_.FavourTimers();
   if (options.batch_us) loop_.Batch(Duration(*options.batch_us));
   http_.Get("/metrics", [this](Time now) {
     Scrape scrape;

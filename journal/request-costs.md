@@ -96,7 +96,7 @@ Only a caller that keeps requests back can do better. A lower limit on concurren
 - **A gateway on many cores.** Each thread would run a whole role, with its own loop, links and share of `--memory-mb`, and one thread would deal out accepted sockets. Coordinators already
   merge gateways by number, so the threads can share one. Four things remain. A `ValueModel` is promised one thread, so it needs a factory. Reports and metrics go by name, and must
   be summed in the process. A library opens one connection to a gateway, so a pulse must tell it how many to open. And threads must start only under load, since each has links that beat.
-  Until then, run a gateway for each core.
+  It was [built later](gateway-threads.md).
 
 ## Wrong guesses
 

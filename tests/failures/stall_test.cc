@@ -71,6 +71,19 @@ TEST(StalledGateway, NoHostRunsABaselineTwiceForItsRequestsAndTheirSecondCopies)
   EXPECT_EQ(trial.Figure("optional_work_called_baseline"), 0);
 }
 
+TEST(StalledFastHosts, AreNotBuriedUnderCopiesOfEachOthersRequests) {
+  Trial trial(Script(
+      4s, R"(
+    deadline_ms = 50
+    classes.fat = { lanes = 64, speed = { light = 6, medium = 6, large = 6, rerank = 6 } }
+    regions.east = { hosts = { fat = 2 }, rate = 40000 }
+  )",
+      R"({ at_s = 0.1, for_s = 3.8, do = "stall", role = "host", length_ms = [1, 10], share = 0.15 })"));
+  trial.Finish();
+  EXPECT_EQ(trial.Figure("late"), 0);
+  EXPECT_LT(trial.Figure("refused"), 0.002 * trial.Figure("requests"));
+}
+
 // With many gateways, each link is idle most of the time.
 constexpr std::string_view kManyGateways = R"(
   min_entry_routers = 12

@@ -507,5 +507,19 @@ TEST_F(HostRule, AHostIsEjectedForAFailureOnlyOnceAnotherHasServedTheRequest) {
   EXPECT_TRUE(peers_[0].Ejected(now_));
 }
 
+TEST_F(HostRule, AHostHasFewCopiesUnreadAndTheRestFollowAsItReads) {
+  AddPeer();
+  Upstream& b = AddPeer();
+  for (int request = 0; request < 80; ++request) Request();
+  Wait(31ms);
+  EXPECT_EQ(b.sent, 32);
+  for (const uint64_t sent : {64, 80}) {
+    Pulse(b);
+    Wait(2ms);
+    EXPECT_EQ(b.sent, sent);
+  }
+  EXPECT_THAT(Sent(), testing::Each(testing::Not(testing::HasSubstr("warn"))));
+}
+
 }  // namespace
 }  // namespace tariff

@@ -16,10 +16,19 @@ constexpr int kMostDoublings = 6;
 constexpr uint64_t kAnswersThatClear = 100;
 // No rhythm is faster than this deadline's.
 constexpr Duration kShortestDeadline = FromMillis(60);
+// About a millisecond of a host's own thread. Lanes do not show that cost, and a fast host has little to
+// spare.
+constexpr size_t kFewUnread = 32;
+// A copy that is held looks again this often, which is about once a turn.
+constexpr int kLooksAPulse = 8;
 
 Attempt* Awaited(OpenRequest& request) {
   const auto found = std::ranges::find(request.attempts, State::kAwaited, &Attempt::state);
   return found == request.attempts.end() ? nullptr : &*found;
+}
+
+bool IsCopy(const OpenRequest& request) {
+  return !request.attempts.empty() || request.message.work().retry();
 }
 
 }  // namespace
@@ -57,6 +66,7 @@ void Dispatcher::Remove(Time now, Upstream& peer) {
   if (by_link_.erase(peer.link) == 0) return;
   std::erase(peers_, &peer);
   asked_at_.erase(peer.link);
+  copies_.erase(peer.link);
   survey_at_ = now;
   blame_.OnLoss(now, peer);
   const std::vector<uint64_t> ids = requests_.On(peer.link);
@@ -286,7 +296,7 @@ bool Dispatcher::MayTry(Time now, const OpenRequest& request, const Upstream& pe
   // A matcher knows what the baseline takes on each host, and judges by that.
   const Time last = kind_ == Peers::kHosts ? request.due : LastUseful(request);
   const bool in_time = request.attempts.empty() || peer.way() < last - now;
-  return in_time && !peer.Ejected(now) && peer.region != request.avoids &&
+  return in_time && !HasCopiesToRead(peer) && !peer.Ejected(now) && peer.region != request.avoids &&
          (earlier == nullptr || earlier->state == State::kBounced ||
           (earlier->state == State::kEnded && now >= earlier->at + RhythmOf(request).patience));
 }
@@ -303,6 +313,33 @@ bool Dispatcher::IsOnLossyLink(const OpenRequest& request) const {
     const Upstream* peer = attempt.open() ? Find(attempt.link) : nullptr;
     return peer != nullptr && IsLossy(request, *peer);
   });
+}
+
+bool Dispatcher::HasCopiesToRead(const Upstream& peer) const {
+  if (peer.sent < peer.read + kFewUnread) return false;
+  const auto copies = copies_.find(peer.link);
+  return copies != copies_.end() && copies->second.size() == kFewUnread && copies->second.front() > peer.read;
+}
+
+bool Dispatcher::HoldCopy(Time now, OpenRequest& request) {
+  if (kind_ != Peers::kHosts || !IsCopy(request)) return false;
+  bool held = false;
+  for (const Upstream* host : peers_) {
+    const Attempt* earlier = request.On(host->link);
+    if (!host->serving || (earlier != nullptr && earlier->open())) continue;
+    if (!HasCopiesToRead(*host) && !host->Ejected(now)) return false;
+    const bool alive = !host->silent() || now < host->heard_at + rhythm_.patience;
+    held = held || (alive && HasCopiesToRead(*host));
+  }
+  if (held) requests_.SetResend(request, now + rhythm_.pulse / kLooksAPulse);
+  return held;
+}
+
+bool Dispatcher::IsBehind(Time now, const Upstream& peer) const {
+  return kind_ == Peers::kHosts && peer.sent > peer.read + kFewUnread &&
+         std::ranges::any_of(peers_, [&](const Upstream* host) {
+           return host->serving && host->KeepsAnswering(now - rhythm_.patience);
+         });
 }
 
 void Dispatcher::Start(Time now, OpenRequest& request) {
@@ -324,6 +361,11 @@ bool Dispatcher::Send(Time now, OpenRequest& request) {
   if (Attempt* awaited = Awaited(request)) awaited->state = State::kReplaced;
   resends_ += request.attempts.empty() ? 0 : 1;
   ++peer->sent;
+  if (kind_ == Peers::kHosts && IsCopy(request)) {
+    std::deque<uint64_t>& copies = copies_[peer->link];
+    copies.push_back(peer->sent);
+    if (copies.size() > kFewUnread) copies.pop_front();
+  }
   if (peer->timed == 0) std::tie(peer->timed, peer->timed_at) = std::pair(peer->sent, now);
   const bool may_bounce = hop_.Send(now, request, *peer);
   request.attempts.push_back({peer->link, peer->sent, now, may_bounce});
@@ -376,6 +418,7 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
     return Finish(now, request);
   }
   if (now < request.held_until) return requests_.SetResend(request, request.held_until);
+  if (HoldCopy(now, request)) return;
   // With another attempt still open, the work may run twice.
   const bool paid = may_answer && !IsOnLossyLink(request);
   if ((!paid || BudgetOf(request).Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
@@ -415,17 +458,21 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
     peer.probed_at = std::min(peer.probed_at, sent_at);
     review_at_ = std::min(review_at_, TimesOutAt(request, *attempt, peer));
   }
+  const bool held = HoldCopy(now, request);
   const bool affords =
       IsLossy(request, peer) ||
       BudgetOf(request).Affords(!quiet ? Need::kGuess : (urgent ? Need::kLastChance : Need::kPeerIsSilent));
   CountCasualties(request);
-  const bool sent = affords && Send(now, request);
+  const bool sent = affords && !held && Send(now, request);
   if (sent && !IsLossy(request, peer)) BudgetOf(request).Spend();
-  if (!sent) requests_.SetResend(request, now + rhythm.pulse);
+  const bool has_way = sent || held;
+  if (!has_way) requests_.SetResend(request, now + rhythm.pulse);
   if (sent && !quiet && kind_ == Peers::kHosts && !peer.KeepsAnswering(sent_at)) OnFailure(now, peer);
+  // The sender's copy would only add to what the hosts have to read.
+  if (!request.warned && (has_way || now < peer.heard_at + rhythm.patience) && IsBehind(now, peer)) return;
   // Peers fail together. If the next has too, the sender will by then be short of time for another way.
   const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout(rhythm);
-  if (!sent || afterwards < deadline / 2 || request.warned) Warn(now, request);
+  if (!has_way || afterwards < deadline / 2 || request.warned) Warn(now, request);
 }
 
 OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <memory>
 #include <vector>
 
@@ -21,7 +22,8 @@ namespace tariff {
 // 3. Resend. A request without an answer goes to another peer when its own has timed out, or as a hedge when
 //    it is later than usual and the last useful moment for another way has come. A host that was that late
 //    is ejected, until a request finds the others crowded.
-// 4. Budget. Those resends are paid from a RetryBudget. Those after a closed or lossy link are free.
+// 4. Budget. Those resends are paid from a RetryBudget. Those after a closed or lossy link are free. A
+//    host has only a few copies unread at a time, and the rest wait here, where a cancel costs nothing.
 // 5. Cancel. The first answer wins, and the other attempts are cancelled.
 // 6. Busy. A refused request goes to another peer. With none left, the node's own sender is told.
 // 7. Blame. A host that has a request, or crashed or hung with it, is its casualty, unless others fail too.
@@ -149,6 +151,12 @@ class Dispatcher {
   }
   // Whether it may only be waiting for a lost packet, so that a copy feeds no overload.
   bool IsOnLossyLink(const OpenRequest& request) const;
+  // Whether the host has as many copies unread as it may.
+  bool HasCopiesToRead(const Upstream& peer) const;
+  // If every host that could take this copy has, it is tried again shortly.
+  bool HoldCopy(Time now, OpenRequest& request);
+  // Whether the host only has much to read, in a cell that still answers.
+  bool IsBehind(Time now, const Upstream& peer) const;
   void OnResendTimer(Time now, OpenRequest& request);
   void SendTwice(Time now, OpenRequest& request, const Upstream& first);
   // False if there is no way.
@@ -171,6 +179,8 @@ class Dispatcher {
   absl::flat_hash_map<LinkId, Upstream*> by_link_;
   // When each peer was last asked for a pulse.
   absl::flat_hash_map<LinkId, Time> asked_at_;
+  // The numbers of the last few copies that each host was sent.
+  absl::flat_hash_map<LinkId, std::deque<uint64_t>> copies_;
   std::array<RetryBudget, 17> budgets_;
   Blame blame_{kind_ == Peers::kHosts};
   Duration deadline_ = std::chrono::seconds(1);

@@ -62,6 +62,20 @@ These runs lack the window, and by itself the change made `wide_hosts` worse. Th
 We tried asking the kernel for slices of 0.3 ms for the request path's threads (`sched_setattr`), so that they pass the coordinators. On nine cores that refused 384, 580 and 299,
 against 610, 1,429 and 59. It was dropped.
 
+## Both changes on real processes
+
+Old and new took turns on a 32-core machine that ran nothing else, built with GCC. The two stalled scenarios ran side by side, on 12 cores each. No answer was late.
+
+| | refused before | after | share before | after |
+| --- | --- | --- | --- | --- |
+| `wide_hosts`, stalled | 11,338; 5,718; 13,212 | 5,757; 6,350; 9,412 | 0.69, 0.81, 0.51 | 0.82, 0.80, 0.76 |
+| `fast_cards_20ms`, stalled | 12,801; 10,735; 19,618 | 5,035; 5,978; 11,256 | 0.55, 0.56, 0.42 | 0.65, 0.63, 0.61 |
+
+That halves the medians, which is far less than the simulator's gain, and the ranges overlap. A request took about a third more processor time there than on the first machine,
+so the stalled hosts' threads were probably full. We did not profile it.
+
 ## What is left
+
+Nothing prices a host's own thread. One that is full builds a queue in its socket, and only the gateways' pressure relieves it.
 
 At 20 ms a baseline may wait 6 ms for a fuller call, and a caller that has seen a stall keeps up to 6 ms for itself. Two stalls of 4 ms in one request's way then still cost it its answer.

@@ -15,6 +15,23 @@ Only the first was built. The others were rejected on figures that we already ha
 | sockets on one thread, and roles on others | one connection can use many cores | TLS, the kernel and HTTP/2 are nearly half of a unary call, so it ends at about two cores |
 | `SO_REUSEPORT` | no thread deals sockets | its hash leaves a third of 8 threads without any of 8 connections, and a second process could take the port unnoticed |
 
+## What it carries
+
+    PYTHONPATH=tests/e2e /usr/bin/python3 bench/forwarding/ceiling.py gateway8:unary --rates 1000000 --in-flight 12000
+
+These are closed loops, with 3,000 or 4,000 open on one core. Each row is three fleets on a 32-core EPYC virtual machine that ran nothing else, with callers, matchers and hosts on 24 of the cores.
+A fleet with several cores made three runs of 2 s, and its threads started during the first. No answer was late, and no call failed.
+
+| | thousands of answers a second | µs each | refused in a run | the first run: thousands a second; refused |
+| --- | --- | --- | --- | --- |
+| unary, 1 core | 63, 76, 75 | 13.0 to 14.6 | 2 to 10,738 | |
+| unary, 8 cores | 436 to 472 | 16.1 to 17.6 | 0 to 22,106 | 327 to 372; 59,000 to 160,000 |
+| library, 1 core | 110, 147, 135 | 6.8 to 9.1 | 0 | |
+| library, 4 cores | 348 to 378 | 10.1 to 11.0 | 0 to 612 | 309 to 356; 4,500 to 92,000 |
+
+By medians, 8 cores carry 6.1 times what one does, where the aim was 6.5, and 4 carry 2.7 times from the library. All threads were full, so the loss is in the time that a request takes.
+We suspect the fuller machine, whose cores share caches, and did not confirm it. The machine is too small to load 8 cores from the library.
+
 ## How the parts were settled
 
 - **When.** Threads double once one is over 60% busy and their mean is over 30%. They double twice if all are full, since a full thread hides the demand. The mean keeps one busy connection from starting threads without end.

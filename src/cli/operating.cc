@@ -163,9 +163,11 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
         absl::StrCat(Outcome(*request, *result, current->policy()), "Stored as version ", result->version(),
                      ".", flags.wait ? "\n" : " `tariff status` shows where it is in force.\n"));
   if (!flags.wait) return absl::OkStatus();
+  // Only a model is awaited by product. Any other change may have removed that product.
+  const bool with_model = SetsModel(*request, *result);
   absl::Status in_force =
-      fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s), SetsModel(*request, *result),
-                         request->product() == kEach ? "" : request->product());
+      fleet.AwaitInForce(Version{result->version()}, FromSeconds(flags.wait_s), with_model,
+                         with_model && request->product() != kEach ? request->product() : "");
   if (in_force.ok()) std::cerr << "In force in every region.\n";
   return in_force;
 }

@@ -129,8 +129,8 @@ std::shared_ptr<Role> Fleet::BootMatcher(NodeId id, Machine& machine) {
   } else {
     config.region = scenario_.regions[node.region].name;
     config.name = node.OwnName();
-    config.advertise = node.address;
   }
+  config.advertise = node.address;
   config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
   return parts().matcher(std::move(config), machine.network());

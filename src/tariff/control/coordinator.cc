@@ -81,10 +81,11 @@ wire::Hello HelloOf(const CoordinatorConfig& config) {
   return hello;
 }
 
-std::string RouterName(const wire::Hello& hello) {
-  return hello.kind() == wire::Hello::MATCHER && hello.address().empty()
-             ? MatcherName(hello.cell(), hello.seat())
-             : hello.name();
+// As its reports and the survey name it.
+std::string RouterName(const wire::Hello& hello, const SnapshotPtr& snapshot) {
+  const bool seated =
+      hello.kind() == wire::Hello::MATCHER && !hello.cell().empty() && snapshot && !snapshot->leased();
+  return seated ? MatcherName(hello.cell(), hello.seat()) : hello.name();
 }
 
 class MeshCoordinator final : public Coordinator, public MeshRole {
@@ -143,7 +144,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnVersion(Time now) override;
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
-    return ahead_.IsAhead(RouterName(peer.hello), peer.version) ? nullptr : quorum_.released();
+    return ahead_.IsAhead(RouterName(peer.hello, snapshot()), peer.version) ? nullptr : quorum_.released();
   }
   // Colleagues have each plan from its planner and from the store.
   bool CanWait(const Peer& peer) const override {
@@ -323,7 +324,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
 // A version that it took after its hello is judged by its reports, since one that is only a moment ahead
 // must not cost it the link.
 bool MeshCoordinator::IsAhead(Time now, const Peer& router) {
-  const std::string name = RouterName(router.hello);
+  const std::string name = RouterName(router.hello, snapshot());
   if (router.version != Version{router.hello.version()}) return ahead_.IsAhead(name, router.version);
   return ahead_.Check(now, name, router.hello.region(), router.version, router.hello.tip());
 }

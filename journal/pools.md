@@ -84,7 +84,7 @@ The largest was reading a host's load, at 1.5% of the matcher, which no longer t
 ## Room for handoffs and affinity
 
 A pool that has only a heavy model is already formed and reported, with its inventory. It has no `Stock`, since it lacks the baseline, and so no price. Handoffs should give `ProductView` a second list of such stocks, and let `Prices` connect those too.
-`PricedMarket::Ask` still takes the saving that affinity needs, and `Paces` can hold a warm pace beside each cold one.
+A host's `identity` is the same at every matcher, for hashing users. `PricedMarket::Ask` still takes the saving that affinity needs, and `Paces` can hold a warm pace beside each cold one.
 
 ## What remains open
 

@@ -63,7 +63,9 @@ class Simple final : public Market {
   int Hashed(Time now, const PoolView& pool, const wire::Work& work, Compute baseline, Duration time_left,
              int least_busy) const {
     const auto weight = [&](int h) {
-      return pool.hosts[h].usable ? Random::Mix(Random::Mix(work.request().user_id()) + h) : 0;
+      return pool.hosts[h].usable
+                 ? Random::Mix(Random::Mix(work.request().user_id()) + pool.hosts[h].identity)
+                 : 0;
     };
     int own = 0;
     for (int h = 1; h < std::ssize(pool.hosts); ++h) own = weight(h) > weight(own) ? h : own;

@@ -25,6 +25,8 @@ struct HostView {
   float lanes = 1;
   // Its speed against the rest of its pool.
   float speed = 1;
+  // A hash of its name. Unlike its place, that is the same at every matcher, so affinity can go by it.
+  uint32_t identity = 0;
   // Baselines alone take it past its allowance. The slack up to the hard limit is not for steady use.
   bool overdrawn = false;
   // Whether it may be given work.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "tariff/economy/stable_hash.h"
 #include "tariff/mesh/silence.h"
 
 namespace tariff {
@@ -116,6 +117,9 @@ void Pools::Link(Time now, HostId id, Peer& peer) {
   pool.hosts.resize(std::max<size_t>(pool.hosts.size(), host.place + 1));
   view.hosts.resize(pool.hosts.size());
   pool.hosts[host.place] = id;
+  uint64_t identity = 0;
+  Absorb(identity, peer.hello.name());
+  host.unplaced.identity = static_cast<uint32_t>(identity);
   view.hosts[host.place] = host.unplaced;
   view.leaving += host.unplaced.leaving ? 1 : 0;
   if (++pool.size == 1) {

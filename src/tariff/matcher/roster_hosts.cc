@@ -66,7 +66,7 @@ void Roster::Enrol(Time now, Peer& peer, bool own) {
   member.own = own;
   member.up_to_date_at = now;
   member.attendance.Excuse(now);
-  market_.View(id) = {.free_at = now, .baselines_done_at = now};
+  market_.View(id).free_at = market_.View(id).baselines_done_at = now;
   ++revision_;
   rolled_at_ = kLongAgo;
   Settle(now, {index, offset});

@@ -155,6 +155,8 @@ absl::StatusOr<Parts> MakeParts(std::string_view spec, const Scenario* simulated
           fmt::format("allocator {}: '{}' is not a number above 0 and at most {}", allocator.name, words[i],
                       kHighestSetting));
     }
+    if (allocator.make == Naive && !(simulated != nullptr ? simulated->cells : CellsByDefault()))
+      return absl::InvalidArgumentError("allocator naive needs a policy with cells");
     Parts parts = allocator.make({allocator.defaults});
     parts.abilities.products =
         allocator.name == kOwnAllocator || allocator.name == "no-routing" || parts.play;

@@ -5,6 +5,7 @@
 #include "failures/liar.h"
 #include "failures/reshaping.h"
 #include "lab/random_faults.h"
+#include "tariff/budget/terms.h"
 
 namespace tariff::lab {
 namespace {
@@ -66,7 +67,8 @@ TEST(LostRegion, LeavesAllButItsFloorWithinTenSecondsAndThatOnceItIsRetired) {
   const double floors = trial.Status().regions(kNorth).stranded();
   trial.Retire("north");
   trial.FinishAndCheck();
-  EXPECT_LT(floors, 0.7 * trial.Lanes(6s, 8s, kNorth));
+  // Either of two regions that are left has room for half of 900 baselines a second, of 3 ms each.
+  EXPECT_NEAR(floors / (budget::kHeadroom * 900 * 0.003 / 2), 1, 0.1);
   EXPECT_GT(trial.Lanes(18s, 20s), 0.95 * (kCap - floors));
   EXPECT_GT(trial.Lanes(23s, 26s), 0.95 * kCap);
 }

@@ -33,6 +33,16 @@ wire::Hello WithNumber(wire::Hello hello, std::optional<uint32_t> number, const 
   return hello;
 }
 
+// A ranker's list, in its own order, for peers to whom a bare name is of `default`.
+std::vector<std::string> Qualified(std::vector<std::string> scorers, const std::string& product) {
+  if (product == kDefaultProduct) return scorers;
+  if (scorers.empty()) scorers.emplace_back("*");
+  for (std::string& scorer : scorers) {
+    if (scorer.find('/') == std::string::npos) scorer = absl::StrCat(product, "/", scorer);
+  }
+  return scorers;
+}
+
 wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes& lanes) {
   wire::Hello hello;
   hello.set_kind(wire::Hello::HOST);
@@ -41,8 +51,7 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_lanes(lanes.count());
   hello.set_claims(config.any_number);
   if (config.any_number) hello.set_origin(config.origin);
-  const Inventory inventory = Inventory::Parse(ranker.Scorers(), config.product).value_or(Inventory());
-  hello.mutable_scorers()->Assign(inventory.names().begin(), inventory.names().end());
+  for (const std::string& scorer : Qualified(ranker.Scorers(), config.product)) hello.add_scorers(scorer);
   return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
                     config);
 }
@@ -285,10 +294,9 @@ void HostRole::FollowRanker(Time now) {
   if (const absl::Status asked = Contain([&] { scorers = ranker_.Scorers(); }); !asked.ok())
     return OnRankerError(now, asked);
   if (scorers.empty()) return;
-  const absl::StatusOr<Inventory> inventory = Inventory::Parse(scorers, config_.product);
-  if (!inventory.ok()) return OnRankerError(now, inventory.status());
-  // An empty list in a beat means no change.
-  if (!inventory->names().empty()) scorers = inventory->names();
+  scorers = Qualified(std::move(scorers), config_.product);
+  if (const absl::Status listed = Inventory::Parse(scorers).status(); !listed.ok())
+    return OnRankerError(now, listed);
   if (std::ranges::equal(scorers, self().scorers())) return;
   scorers_changed_ = true;
   RestateScorers(scorers);

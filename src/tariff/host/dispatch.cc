@@ -101,9 +101,9 @@ Time TryRun(Time now, const Workload& work, Job& job) {
   return now;
 }
 
-// A call that is nearly done is let finish, unless a baseline could then be late.
+// If they wait for longer, one could be late.
 Time BaselinesWaitUntil(Time now, const Workload& work) {
-  Time until = now + Rhythm::For(work.shortest).pulse * 3 / 8;
+  Time until = kNever;
   Compute needed;
   for (const Job* job : work.jobs.baselines()) {
     needed += job->BaselineLeft();
@@ -183,8 +183,11 @@ Time StartCalls(Time now, const Workload& work) {
     if (ready > now) break;
   }
   if (waiting > 0) {
-    lanes.Preempt(now, waiting, BaselinesWaitUntil(now, work), quiet_until - now);
-    return ready > now ? ready : kNever;
+    // A call that is nearly done is let finish. It may overrun, and must then be interrupted after all.
+    const Time latest = BaselinesWaitUntil(now, work);
+    const Time soon = std::min(latest, now + Rhythm::For(work.shortest).pulse * 3 / 8);
+    const bool spared = lanes.Preempt(now, waiting, soon, quiet_until - now);
+    return std::min(ready > now ? ready : kNever, spared ? latest : kNever);
   }
   while (lanes.AnyIdle() && ready == now && lanes.MayAddOptional(now)) {
     Job* job = NextOptional(work);

@@ -365,14 +365,16 @@ void MeteredLanes::Interrupt(Time now, int lane) {
   if (running && interruptible() && !std::exchange(running->interrupted, true)) lanes_.Interrupt(now, lane);
 }
 
-void MeteredLanes::Preempt(Time now, int wanted, Time soon, Duration quiet) {
+bool MeteredLanes::Preempt(Time now, int wanted, Time soon, Duration quiet) {
   const auto leaving = [&](const Span& span) {
     // One that is overdue may go on for any time.
     const Time ends = span.start + span.expected;
     return (span.optional && ends > now && ends <= soon) || states_[span.lane].running->interrupted;
   };
+  bool spared = false;
   for (const Span& span : spans_) {
     if (!leaving(span)) continue;
+    spared = spared || !states_[span.lane].running->interrupted;
     lanes_.ExpectQuiet(span.lane, quiet);
     --wanted;
   }
@@ -382,6 +384,7 @@ void MeteredLanes::Preempt(Time now, int wanted, Time soon, Duration quiet) {
     lanes_.ExpectQuiet(span->lane, quiet);
     --wanted;
   }
+  return spared;
 }
 
 void MeteredLanes::Interrupt(Time now, const Job& job) {

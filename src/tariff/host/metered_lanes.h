@@ -126,7 +126,8 @@ class MeteredLanes {
 
   // Makes sure that this many lanes are giving up optional work, or will be free by `soon` anyway. What they
   // do next gives nothing to send for `quiet`.
-  void Preempt(Time now, int wanted, Time soon, Duration quiet = {});
+  // Returns whether it has let any finish.
+  bool Preempt(Time now, int wanted, Time soon, Duration quiet = {});
   void Interrupt(Time now, const Job& job);
 
   // Lane time that running calls still need, and the part of it that a baseline cannot push aside.

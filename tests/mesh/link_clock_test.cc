@@ -69,6 +69,20 @@ TEST(LinkClock, ALinkThatHasBecomeSlowerIsChargedOnce) {
   }
 }
 
+TEST(Queueing, IsNotTheTimeForWhichLossSilencedTheLink) {
+  // The last of a link's messages has waited for 200 ms, and comes `gap_ms` after the others.
+  const auto queued_ms = [](float gap_ms, float loss) {
+    Queueing queueing;
+    Time now{};
+    for (int message = 0; message < 500; ++message) queueing.Of(now += FromMillis(1), {}, loss);
+    return Millis(queueing.Of(now + FromMillis(gap_ms), FromMillis(200), loss));
+  };
+  EXPECT_NEAR(queued_ms(200, 0.05F), 0, 0.01);
+  EXPECT_NEAR(queued_ms(1, 0.05F), 100, 0.01);
+  EXPECT_NEAR(queued_ms(200, 0.005F), 170, 0.01);
+  EXPECT_NEAR(queued_ms(200, 0), 200, 0.01);
+}
+
 TEST(Detour, IsADelayThatComesAtOnceAndStaysTheSame) {
   const auto after = [](std::initializer_list<int> waits_ms) {
     Detour detour;

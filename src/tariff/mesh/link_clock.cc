@@ -14,6 +14,8 @@ constexpr int64_t kStampLimit = INT64_MAX / 8;
 constexpr Duration kLongestTrip = std::chrono::seconds(60);
 // TCP sends a lost packet again no sooner.
 constexpr Duration kOutage = FromMillis(200);
+// In delays of loss. A link that is seldom used has gaps anyway, so a few losses must not excuse any delay.
+constexpr int kLongestGap = 3;
 // Less than this is no lasting change of a link.
 constexpr Duration kJitter = FromMillis(5);
 // A detour shows in this many round trips, so far apart, of which three quarters differ by this part of it at
@@ -53,7 +55,11 @@ Duration Queueing::Of(Time now, Duration delay, float loss) {
     since_ = now;
   }
   least_ = std::min(least_, delay);
-  return std::max(std::min(least_, least_before_), delay - DelayOfLoss(loss));
+  const Duration gap = now - std::exchange(heard_at_, now);
+  if (gap > DelayOfLoss(loss)) gap_ended_at_ = now;
+  const Duration held =
+      std::clamp(gap_ended_at_ - (now - delay), DelayOfLoss(loss), kLongestGap * DelayOfLoss(loss));
+  return std::max(std::min(least_, least_before_), delay - held);
 }
 
 Duration LeastOffset::Add(Time now, int64_t offset_us) {

@@ -65,6 +65,7 @@ constexpr Duration DelayOfLoss(float loss) { return FromMillis(2000 * loss); }
 
 // The part of a delay that queues have built. Where packets are lost, some messages are very late and others
 // not at all. So there a part is left out, which grows with the loss, but never what all the latest have met.
+// A packet that is lost several times silences its link, and what lay behind it has not queued meanwhile.
 class Queueing {
  public:
   Duration Of(Time now, Duration delay, float loss);
@@ -73,6 +74,8 @@ class Queueing {
   Time since_ = kLongAgo;
   Duration least_{};
   Duration least_before_{};
+  Time heard_at_ = kLongAgo;
+  Time gap_ended_at_ = kLongAgo;
 };
 
 // The least difference so far between two clocks' stamps on the same messages.

@@ -409,6 +409,12 @@ bool Dispatcher::SendOn(Time now, OpenRequest& request, const Upstream* troubled
   return true;
 }
 
+// Peers fail together. If the next has too, the sender will by then be short of time for another way.
+bool Dispatcher::LeavesLittleTime(Time now, OpenRequest& request) const {
+  const Duration way = Find(Awaited(request)->link)->way();
+  return request.due - now - way - Timeout(RhythmOf(request)) < DeadlineOf(request) / 2;
+}
+
 void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled) {
   const bool may_answer = request.Has(State::kReplaced);
   CountCasualties(request);
@@ -423,7 +429,8 @@ void Dispatcher::MoveOn(Time now, OpenRequest& request, const Upstream* troubled
   const bool paid = may_answer && !IsOnLossyLink(request);
   if ((!paid || BudgetOf(request).Affords(Need::kPeerIsSilent)) && SendOn(now, request, troubled)) {
     if (paid) BudgetOf(request).Spend();
-    if (request.warned) Warn(now, request);
+    const bool pressed = troubled != nullptr && request.casualties() == 0 && LeavesLittleTime(now, request);
+    if (request.warned || pressed) Warn(now, request);
     return;
   }
   if (!may_answer && !(request.waits && MayPass(request.reason))) return Finish(now, request);
@@ -470,9 +477,7 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   if (sent && !quiet && kind_ == Peers::kHosts && !peer.KeepsAnswering(sent_at)) OnFailure(now, peer);
   // The sender's copy would only add to what the hosts have to read.
   if (!request.warned && (has_way || now < peer.heard_at + rhythm.patience) && IsBehind(now, peer)) return;
-  // Peers fail together. If the next has too, the sender will by then be short of time for another way.
-  const Duration afterwards = request.due - now - Find(Awaited(request)->link)->way() - Timeout(rhythm);
-  if (!has_way || afterwards < deadline / 2 || request.warned) Warn(now, request);
+  if (!has_way || LeavesLittleTime(now, request) || request.warned) Warn(now, request);
 }
 
 OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional) {

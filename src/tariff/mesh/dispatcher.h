@@ -163,6 +163,8 @@ class Dispatcher {
   bool Send(Time now, OpenRequest& request);
   // The same, but it may leave the region of a `troubled` matcher, which has warned of silent hosts.
   bool SendOn(Time now, OpenRequest& request, const Upstream* troubled);
+  // For a request that has just been sent again.
+  bool LeavesLittleTime(Time now, OpenRequest& request) const;
   // For a request that awaits no attempt.
   void MoveOn(Time now, OpenRequest& request, const Upstream* troubled = nullptr);
   // Asks those that have been quiet for a sign of life, at most once a `deadline`.

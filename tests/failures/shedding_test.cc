@@ -46,16 +46,26 @@ TEST(Shedding, AtTheHardLimitTheLeastWorthIsRefusedFirst) {
   EXPECT_LT(refused[3], 0.01);
 }
 
-// The hosts' meters all run dry at the same moment of each second, which the matcher does not foresee.
-TEST(KnownBug, AtTheHardLimitSomeOfTheMostValuableAreRefusedToo) {
+// On the worst of six seeds.
+double RefusedOfTheMostValuable(const std::string& settings) {
   double most = 0;
   for (uint64_t seed = 101; seed < 700; seed += 100) {
-    Scenario scenario = Script(8s, "regions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }");
+    Scenario scenario = Script(
+        8s,
+        absl::StrCat(settings, "regions.east = { hosts = { gen2 = 6 }, rate = [[2, 300], [2.1, 3000]] }"));
     scenario.seed = seed;
     Trial trial(scenario);
     trial.run().Finish();
     most = std::max(most, RefusedByQuartile(Between(trial, 4s, 8s))[3]);
   }
+  printf("MOST %f\n", most);  // XX
+  return most;
+}
+
+TEST(Shedding, AtTheHardLimitTheMostValuableAreServed) { EXPECT_LT(RefusedOfTheMostValuable(""), 0.01); }
+
+TEST(KnownBug, AtTheHardLimitSomeOfTheMostValuableAreRefusedUnderAShortDeadline) {
+  const double most = RefusedOfTheMostValuable("deadline_ms = 80\n");
   EXPECT_LT(most, 0.08);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(most, 0.01), "most");
 }

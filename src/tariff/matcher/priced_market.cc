@@ -7,7 +7,9 @@
 #include "tariff/economy/meter.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/prices.h"
+#include "tariff/matcher/queues.h"
 #include "tariff/matcher/shared_writes.h"
+#include "tariff/matcher/soonest.h"
 #include "tariff/mesh/silence.h"
 
 namespace tariff {
@@ -67,6 +69,10 @@ class PricedMarket final : public Market {
   // Replaces `best` if the host has a better depth to offer, counting `saving` in its favour.
   void Ask(Time now, const PoolView& pool, const Stock& stock, int offset, Duration time_left, Compute saving,
            Offer& best);
+  // A backlog includes debts and optional work, which hold up no baseline. So one that would wait long goes
+  // to the shortest queue, which is also the one that it was admitted by.
+  void JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
+                         const wire::Work& work, Duration time_left, Offer& best);
 
   Worth MostWorth(DepthSet depths) const;
   // Tells the prices what the request would buy, on any class, as they all move together.
@@ -175,6 +181,19 @@ void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int o
                 .horizon = horizon_ms / Millis(deadline_)};
 }
 
+void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                     const wire::Work& work, Duration time_left, Offer& best) {
+  const PoolView& pool = pools[best.match.pool];
+  if (pool.hosts[best.match.host].BaselineWaitMs(now) <= Queues::kShortest * Millis(pool.deadline)) return;
+  const std::optional<Match> soonest = MatchSoonest(now, pools, product, work, time_left, 0);
+  if (!soonest) return;
+  const Stock& stock = *product.On(soonest->pool);
+  stock.Costs(product.catalog(), work, costs_);
+  Offer offer;
+  Ask(now, pools[stock.pool], stock, soonest->host, time_left, {}, offer);
+  if (offer.surplus != kNoSurplus) best = offer;
+}
+
 Worth PricedMarket::MostWorth(DepthSet depths) const {
   Worth most;
   for (; depths != 0; depths &= depths - 1) most = std::max(most, worth_[std::countr_zero(depths)]);
@@ -256,6 +275,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
     }
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
+  if (best.match.depth == kBaseline) JoinShortestQueue(now, pools, product, work, time_left, best);
   if (work.request().explain()) {
     const DepthSet held = product.On(best.match.pool)->DepthsOn(best.match.host);
     best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(held);

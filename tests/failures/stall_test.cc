@@ -1,4 +1,6 @@
 // Processes that a busy machine keeps off the processor for longer than a patience.
+#include <gtest/gtest-spi.h>
+
 #include "failures/trial.h"
 #include "tariff/economy/random.h"
 
@@ -82,6 +84,22 @@ TEST(StalledFastHosts, AreNotBuriedUnderCopiesOfEachOthersRequests) {
   trial.Finish();
   EXPECT_EQ(trial.Figure("late"), 0);
   EXPECT_LT(trial.Figure("refused"), 0.002 * trial.Figure("requests"));
+}
+
+TEST(KnownBug, FastHostsThatStallAtTwentyMillisecondsRefuse) {
+  Trial trial(Script(
+      4s, R"(
+    deadline_ms = 20
+    regions.east = { hosts = { fat = 2 }, rate = 40000 }
+    classes.fat.lanes = 8
+    classes.fat.speed = { light = 30, medium = 54, large = 90, rerank = 105 }
+    classes.fat.call_us = 500
+    classes.fat.batch_items = 16384
+  )",
+      R"({ at_s = 0.1, for_s = 3.8, do = "stall", role = "host", length_ms = [1, 4], share = 0.15 })"));
+  trial.Finish();
+  EXPECT_EQ(trial.Figure("late"), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(trial.Figure("refused"), 1e-4 * trial.Figure("requests")), "refused");
 }
 
 // With many gateways, each link is idle most of the time.

@@ -39,7 +39,7 @@ void Lender::OnVersion(Time now, const Caps& caps, Duration longest) {
     scope.holder.emplace(cap->since, cap->opening);
     for (auto& [id, session] : sessions_) {
       session.admitted[s] = scope.holder->AdmitsAll();
-      session.escrowed[s] = {};
+      session.escrowed[s].Clear();
       session.deposited[s] = 0;
     }
     holdings_at_ = now;

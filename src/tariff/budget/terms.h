@@ -76,6 +76,7 @@ class Outstanding {
     });
     if (amount > 0) entries_.push_back({amount, until, serial});
   }
+  void Clear() { entries_.clear(); }
   void DropThrough(uint64_t serial) {
     Erase([&](const Entry& entry) { return entry.serial <= serial; });
   }

@@ -47,7 +47,7 @@ class MeteredLanes {
   };
   struct Running {
     absl::InlinedVector<Part, 1> parts;
-    int scorer = 0;
+    ScorerKey scorer = 0;
     Time start;
     Duration expected{};
     // The most lane time that it will take, but for one `item`'s overrun.

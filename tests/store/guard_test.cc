@@ -128,6 +128,27 @@ TEST(Guard, OneOfAPairThatMissedTheThirdsReturnWaitsForIt) {
   EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
 }
 
+TEST(Guard, OneOfAPairThatMissedARecoveryDoesNotUndoIt) {
+  Members members(3);
+  members.Create();
+  Client(members.access()).Append("before");
+  members.Kill(2);
+  ASSERT_TRUE(ArePaired(members));
+  members.SaveDisk(1);
+  members.Signal(0, SIGSTOP);
+  members.Kill(1);
+  for (const int member : {1, 2}) members.Start(member);
+  ASSERT_TRUE(Eventually([&] { return Recover(members.access(), true, {}).ok(); }));
+  Client(members.Only(2)).Append("acknowledged");
+  members.Kill(2);
+  members.Kill(1, Members::kOld);
+  members.Start(1);
+  members.Signal(0, SIGCONT);
+  EXPECT_TRUE(members.Says(1, members.access().members[2] + ", which may hold a change"));
+  members.Start(2);
+  EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
+}
+
 TEST(Guard, ASurvivorStopsToCompareLogsWhenAMajorityRestarts) {
   Members members(3);
   members.Create();

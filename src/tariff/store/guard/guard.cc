@@ -29,6 +29,9 @@ constexpr Duration kOfferLasts = 60s;
 constexpr Duration kOrderLasts = 60s;
 // A copy that gave no seed counts as damaged for this long, so that one as good gets its turn.
 constexpr Duration kDoubtLasts = 5s;
+// A recovery shows itself for longer than one that holds all may look away, so that one cannot miss it.
+constexpr Duration kLongestUnwatched = 5s;
+constexpr Duration kRecoveryShown = kLongestUnwatched + 2s;
 // Time for a leader to hand over.
 constexpr Duration kGrace = 2s;
 
@@ -89,10 +92,14 @@ class Guard {
     const Duration age = stall_.Of(stalled, now);
     view_.stalled = stalled ? age : Duration(0);
     view_.had_quorum = view_.had_quorum || self_.quorum();
+    WatchForRecovery(now);
     if (const std::optional<uint64_t> paired = PairedAt(view_)) paired_at_ = paired;
     if (self_.phase() == Report::VOTING) self_.set_holds_all(paired_at_ && !self_.partner().empty());
     if (view_.in_phase > kOfferLasts) EndOffer();
-    if (auto order = desk_.TakeOrder()) SetOrder(*std::move(order), now + kOrderLasts);
+    if (auto order = desk_.TakeOrder()) {
+      if (MayPair(self_) && !order->recover().without().empty()) found_at_ = now + kRecoveryShown;
+      SetOrder(*std::move(order), now + kOrderLasts);
+    }
     if (now > order_ends_) SetOrder({}, kNever);
     if (now > doubt_ends_) {
       doubt_ends_ = kNever;
@@ -106,6 +113,16 @@ class Guard {
     const Duration unfit = unfit_.Of(IsUnfit(self_), now);
     view_.unfit = IsUnfit(self_) ? unfit : Duration(0);
     Publish();
+  }
+
+  void WatchForRecovery(Time now) {
+    if (self_.holds_all() && (watched_at_ < now - kLongestUnwatched || SeesRecovery(view_))) {
+      Unpair();
+      DrawTicket();
+      lookout_.Forget();
+      lookout_.Describe(view_);
+    }
+    watched_at_ = std::max(watched_at_, lookout_.LastSign());
   }
 
   void Examine() {
@@ -158,7 +175,7 @@ class Guard {
       case Action::kWait:
         break;
       case Action::kFound:
-        return Found();
+        return Now() < found_at_ ? absl::OkStatus() : Found();
       case Action::kAdopt:
         return Adopt(*action.founder);
       case Action::kRefuse:
@@ -422,6 +439,9 @@ class Guard {
   std::optional<Time> caught_up_at_;
   // The last PairedAt of this identity.
   std::optional<uint64_t> paired_at_;
+  // When it last knew that the other two were in no recovery.
+  Time watched_at_ = kLongAgo;
+  Time found_at_ = kLongAgo;
   // store-ca.crt as etcd started.
   std::string trusted_;
   Time act_at_ = kLongAgo;

@@ -119,6 +119,14 @@ bool Lookout::Agrees(const Report& peer) const {
   return peer.format() == kReportFormat && std::ranges::equal(peer.members(), options_.access.members);
 }
 
+Time Lookout::LastSign() const {
+  Time last = kLongAgo;
+  for (const auto& [member, probe] : peers_) {
+    if (probe.answer.ok() || WasRefused(probe.answer.status())) last = std::max(last, probe.answered);
+  }
+  return last;
+}
+
 bool Lookout::Alarmed() const {
   const etcd::StatusResponse* status = status_.Recent();
   return status != nullptr && std::ranges::any_of(status->errors(), [](const std::string& error) {

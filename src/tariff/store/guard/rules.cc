@@ -359,6 +359,12 @@ std::optional<uint64_t> PairedAt(const View& view) {
   return std::min(view.self.paired_at(), partner->paired_at());
 }
 
+bool SeesRecovery(const View& view) {
+  return std::ranges::any_of(view.peers, [&](const Report& peer) {
+    return peer.accepts_loss() || peer.position().generation() > GenerationOf(view.self);
+  });
+}
+
 std::vector<const Report*> Participants(const View& view) {
   std::vector<const Report*> all = {&view.self};
   for (const Report& peer : view.peers) {

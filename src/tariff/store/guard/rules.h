@@ -19,7 +19,7 @@
 //  may
 //     leave out the third while the guard of either has run ever since. That one `holds_all`.
 // Seats retire one at a time where they can, so that a quorum is also never more than a majority of all
-// members. Stopping etcd is always safe. Every duration here affects only how soon the store is back.
+// members. Stopping etcd is always safe. No duration in this file affects safety.
 namespace tariff::store {
 
 using Report = wire::GuardReport;
@@ -110,6 +110,8 @@ std::string PartnerIn(const std::vector<Seat>& roster, const Report& self);
 // An entry by which both of a pair, as they now report, had applied the removal of the third seat. This
 // member holds all if its log has no later change of membership.
 std::optional<uint64_t> PairedAt(const View& view);
+// A peer has the order to recover, or has been in a later generation than this member.
+bool SeesRecovery(const View& view);
 // This guard and its peers, but those excused.
 std::vector<const Report*> Participants(const View& view);
 // Of these waiting members, one whose damaged log may be the last to hold an acknowledged write, or null.

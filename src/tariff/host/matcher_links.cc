@@ -165,11 +165,30 @@ void MatcherLinks::Relink(Time now) {
   mesh_.KeepLinks(now, addresses);
 }
 
+// Matchers that start together are granted their shares moments apart. A host that took the first would soon
+// idle again, as it moved to its own.
+bool MatcherLinks::AwaitsBetter(Time now, std::span<const Candidate> candidates) {
+  const auto taker = std::ranges::find_if(candidates, &Candidate::takes_hosts);
+  // One that has just lost its matcher still has work to save.
+  const bool idle = capped_ && attached_ == nullptr && !matcher().empty() && now > orphaned_at_ + kHandshake;
+  if (!idle || taker == candidates.begin() || taker == candidates.end()) {
+    better_until_ = kNever;
+    return false;
+  }
+  if (better_until_ == kNever) {
+    better_until_ = now + Vigil::kTimeout / 4;
+    for (const Candidate& better : std::span(candidates.begin(), taker))
+      mesh_.SendBeat(now, *Find(better.name), /*urgent=*/true);
+  }
+  if (now < better_until_) wake_at_ = std::min(wake_at_, better_until_);
+  return now < better_until_;
+}
+
 void MatcherLinks::Attach(Time now) {
   // Without a version, it does not know where it belongs.
   if (groups_.empty()) return;
   const bool fed = Answers(now, attached_);
-  std::vector<membership::Attachment::Candidate> candidates;
+  std::vector<Candidate> candidates;
   for (const membership::Member& member : order_) {
     const auto wanted = wanted_.find(member.name);
     if (wanted == wanted_.end()) continue;
@@ -189,6 +208,7 @@ void MatcherLinks::Attach(Time now) {
     if (!candidates.empty()) wake_at_ = std::min(wake_at_, in_touch_since_ + kHandshake);
     return;
   }
+  if (AwaitsBetter(now, candidates)) return;
   // Under a cap a host idles while it moves, so those of a shard take turns.
   attachment_.SetKey(capped_ ? own_key_ : shard_key_);
   const bool moved = attachment_.Update(now, candidates);

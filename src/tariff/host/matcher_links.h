@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,7 @@ class MatcherLinks {
   bool HasCurrentVersion(Time now) const;
 
  private:
+  using Candidate = membership::Attachment::Candidate;
   // A matcher that is linked or being dialled.
   struct Wanted {
     std::string address;
@@ -55,6 +57,7 @@ class MatcherLinks {
   void Watch(Time now);
   void Relink(Time now);
   void Attach(Time now);
+  bool AwaitsBetter(Time now, std::span<const Candidate> candidates);
 
   MeshRole& mesh_;
   std::vector<std::string> contacts_;
@@ -80,6 +83,8 @@ class MatcherLinks {
   Time doubted_at_ = kLongAgo;
   // Under a cap, when the link to its own last closed. What the others said before then may no longer hold.
   Time orphaned_at_ = kLongAgo;
+  // It has asked the matchers that it would pass over, and waits for them until then.
+  Time better_until_ = kNever;
   // Some matcher has answered since then.
   Time in_touch_since_ = kNever;
   // The last one that it left for its silence, and when.

@@ -11,4 +11,5 @@ steps.
 **Fix.** None was tried. That rule stays: without it, a flood with no time to run takes a far region's budget for as long as it lasts, and 84% of its
 users are refused.
 
-**Tests.** `KnownBug.ARegionWhoseShortCallersSurge*` is expected to fail.
+**Tests.** `KnownBug.ARegionWhoseShortCallersSurge*` is expected to fail. Its margin is thin: short callers get 0.76 of the patient ones' lanes, against a limit of 0.85.
+Unrelated changes of timing have moved that between 0.73 and 0.855, and other seeds give 0.86 to 0.98.

@@ -24,7 +24,7 @@ class ProductStatus : public testing::Test {
       report.set_cell(cell.name());
       for (const auto& hosts : cell.pools()) {
         report.add_pools()->set_hardware(hosts.hardware());
-        Hold(report, {}, hosts.count());
+        Hold(report, {}, hosts.count(), hosts.hardware());
       }
     }
     gateway.set_name("east/gateway/0");
@@ -33,9 +33,10 @@ class ProductStatus : public testing::Test {
     gateway.set_answers(10'000);
   }
 
-  static void Hold(wire::CellReport& report, const std::vector<std::string>& scorers, uint32_t hosts) {
+  static void Hold(wire::CellReport& report, const std::vector<std::string>& scorers, uint32_t hosts,
+                   const std::string& hardware = "old") {
     wire::PoolInventory& inventory = *report.add_inventories();
-    inventory.set_pool(static_cast<uint64_t>(Inventory::Parse(scorers).value().KeyOn("old")));
+    inventory.set_pool(static_cast<uint64_t>(Inventory::Parse(scorers).value().KeyOn(hardware)));
     inventory.mutable_scorers()->Assign(scorers.begin(), scorers.end());
     wire::PoolReport& pool = *report.add_pool_reports();
     pool.set_pool(inventory.pool());

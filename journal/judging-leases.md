@@ -8,7 +8,8 @@ This is an independent, model-run check of [leased budgets](leased-budgets.md), 
 | Five scenarios lose under 0.005, churn keeps a goodput of 0.97, and ten minutes without a control plane cost no baseline. | Met in the simulator. One real pair of `dark_restarts` lost 0.02. |
 | Hosts whose matchers die work again in a second, `routers_lost` reaches 0.98, and a silent region's lease moves in 10 s. | Met. But its floor, which stays, is three quarters of what the test's region spent. |
 
-So cells remain the lab's default.
+So cells remain the lab's default, and their ledger stays for now. The other course was to keep lending within a cell, and lease only between cells. We did not take it. It cannot pass the third check, since a cell's hosts would still idle
+without its two matchers. Nor would it pass the first, which cells fail too. Instead [a floor is to follow its hosts](subleases.md), and the ledger goes once the outages below are closed.
 
 ## Random faults
 

@@ -1,7 +1,7 @@
 # Products
 
-This entry is a design, written before the code. The decisions come first, and then [the types and messages](#the-first-commit) and [the order of work](#the-order-of-work).
-Each figure is marked. **Measured** is a benchmark of 0.3.0 on a busy machine. **Modelled** is a small Python experiment, which was not kept. Anything unmarked is reasoned, and no role has tried it.
+This entry is the design, written before the code. [What came of it](#what-came-of-it) is near the end.
+Each figure is marked. **Measured** is a benchmark of 0.3.0 on a busy machine. **Modelled** is a small Python experiment, which was not kept. Anything unmarked is reasoned.
 
 ## The problem
 
@@ -226,222 +226,25 @@ Each product has its own `Estimator`, `Outbox`, `Learner` and `LearningDesk`. A 
 
 `status` gives a line for each product, and depths, scorers and learning for the one that is asked for. A product without a live host, or a host without a product, makes the fleet impaired, and is named. Metrics get a `product` label on counts, worth and lane time. Depths and latency buckets by product come only from the coordinators, so a router has a few series for each.
 
-## The first commit
+## What came of it
 
-It has every change to a proto or a common header, and changes no behaviour. Of an existing message or class, only the additions are shown. Most new fields start at 300, clear of those for leases.
+The roles' results and wrong guesses are in [pools](pools.md), [products at the gateway](products-at-the-gateway.md) and [planning for many](planning-products.md). All shared types and messages
+came first, in 72be13c8, because a change to one rebuilds everything.
 
-```proto
-// v1
-message RankRequest { string product = 19; }
-message DescribeResponse {
-  message Product { uint32 answer_items = 1; repeated float rank_weights = 2; }
-  map<string, Product> products = 4;
-}
-message Explanation { string product = 9; }
+The pack costs what was modelled. These are three runs of `UnpackProducts` and `ReadSliceWithProducts` on a busy machine, with 150 copies of Fennel's ladder, which deflate better than real ones would:
 
-// policy.proto
-message Policy {
-  message Scorer { map<string, double> speed = 5; }  // by class
-  message Product {
-    string name = 1;
-    optional double deadline_ms = 2;
-    repeated Scorer scorers = 3;
-    repeated Depth depths = 4;
-    string pinned_depth = 5;
-    bool shadow = 6;
-    Learning learning = 7;
-  }
-  repeated Product products = 300;  // in the order of their names
-  map<string, double> product_weights = 301;
-}
-
-// state.proto and packed.proto. A `product` or `pool` of 64 bits is a ProductId or a PoolKey.
-message ProductPack { repeated bytes products = 1; }
-message State { bytes products_digest = 300; optional bytes product_pack = 301; }  // of a slice; the digest alone is signed
-message PackedState { bytes products_digest = 44; optional bytes product_pack = 45; }  // deflated; absent if the link has had it
-message PlannedPool { fixed64 pool = 1; uint32 hosts = 2; float price = 3; float allowance = 4; }  // a slice has the first two
-message ProductRoutes {
-  fixed64 layout = 1;
-  bool coarse = 2;
-  repeated fixed32 keys = 3;         // the DemandKey that begins each run, rising; none for an entry that keeps all at home
-  repeated uint32 shares = 4;        // for each key, by region, in thousandths
-  repeated float mean_levels = 5;    // by entry region
-  repeated uint32 pools = 6;         // region << 16 | place in its `pools`
-  repeated uint32 pool_shares = 7;   // of the product's requests in that region, in thousandths
-  fixed64 product = 8;               // after an edit, the routes hold by level until the next plan
-}
-message WantedModel { string product = 1; repeated string scorers = 2; string region = 3; string hardware = 4; float worth = 5; }
-message Plan {
-  message Region { repeated PlannedPool pools = 300; }
-  repeated ProductRoutes products = 300;  // replaces Routes.{segments, by_segment, otherwise, mean_level}
-  repeated WantedModel wanted_models = 301;
-}
-
-// report.proto and control.proto
-message PoolInventory { fixed64 pool = 1; string hardware = 2; repeated string scorers = 3; }
-message PoolReport { fixed64 pool = 1; uint32 live_hosts = 2; float allowance = 3; float spend = 4; float price = 5; }
-message ProductReport {
-  message Pace { fixed64 pool = 1; float weight = 2; repeated float pace = 3; repeated float call_ms = 4; }
-  fixed64 product = 1;
-  int64 period_us = 2;
-  Demand demand = 3;                 // its layout is that of all these lists
-  repeated Pace paces = 4;
-  repeated uint32 answers = 5;       // by depth
-  repeated float cost_ratio = 6;     // by scorer
-  float worth = 7;                   // expected, over the baselines'
-  float lane_ms = 8;
-}
-message CellReport {
-  repeated PoolReport pool_reports = 300;
-  repeated PoolInventory inventories = 301;
-  repeated ProductReport products = 302;
-  repeated fixed64 counted_products = 303;  // three parallel lists, in place of Demand.requests
-  repeated uint32 counted_sources = 304;
-  repeated uint32 counts = 305;
-  repeated string useless_hosts = 306;      // the first few that have no product's baseline
-}
-message ProductTraffic {
-  fixed64 product = 1; int64 period_us = 2; uint32 answers = 3; uint32 errors = 4;
-  map<uint32, uint32> refusals_by_reason = 5; repeated uint32 latency = 6; optional uint64 model = 7;
-}
-message GatewayReport { repeated ProductTraffic products = 300; }
-message Control { message RegionDemand { repeated ProductReport products = 300; } }
-
-// link.proto and learning.proto
-message HostLoad { fixed64 layout = 300; }  // of `pace`, `call_ms` and `failing_depths`
-message PoolLoad { fixed64 pool = 1; float capacity = 2; float price = 3; bool crowded = 4; float wait_ms = 5; }
-message CellLoad { repeated PoolLoad pools = 300; }
-message Beat { repeated PoolInventory inventories = 300; }  // to a gateway: those that this link has not carried
-message Learning { string product = 300; }
-message Model { string product = 300; }
-
-// admin.proto and status.proto. An empty product is `default`.
-message ChangeRequest {
-  message RemoveProduct {}
-  string product = 300;              // also scopes `disabled`, `pin` and `freeze`
-  optional bytes if_product = 301;
-  oneof edit { Policy.Product apply_product = 302; RemoveProduct remove_product = 303; }
-}
-message AdminRequest { message Status { string product = 1; } message Models { string product = 1; } }
-message FleetStatus {
-  message Product {
-    string name = 1; double deadline_ms = 2; Traffic traffic = 3; optional double worth = 4; optional double spend = 5;
-    uint32 live_hosts = 6; repeated Depth depths = 7; string pinned_depth = 8; repeated string disabled = 9;
-  }
-  repeated Product products = 300;
-  repeated WantedModel wanted_models = 301;
-  repeated string useless_hosts = 302;
-}
-```
-
-```cpp
-// economy/catalog.h. Catalog(const wire::Policy&) stays, and is that of `default`.
-inline constexpr std::string_view kDefaultProduct = "default";
-using ScorerSet = uint32_t;
-explicit Catalog(const wire::Policy::Product& product);
-const std::string& Catalog::product() const;
-DepthSet Catalog::DepthsWith(ScorerSet held) const;  // the enabled depths that use no other scorer
-
-// economy/pipeline.h. It is made again when its table, its weight, the classes or the fleet's deadline change.
-enum class ProductId : uint64_t {};
-ProductId IdOfProduct(std::string_view name);
-Pipeline(std::shared_ptr<const wire::Policy::Product> product, const wire::Policy& fleet);
-ProductId Pipeline::product() const;
-const wire::Policy::Product& Pipeline::table() const;
-float Pipeline::weight() const;
-bool Pipeline::shadow() const;
-
-// economy/pipelines.h
-inline constexpr int kMaxProducts = 256;
-class Pipelines {
- public:
-  // Keeps each pipeline of `before` that has not changed. That may be null.
-  Pipelines(const wire::Policy& policy, const Pipelines* before);
-  std::span<const PipelinePtr> all() const;  // by name; never empty
-  // Each is null if there is none.
-  const PipelinePtr& Named(std::string_view name) const;
-  const PipelinePtr& WithId(ProductId product) const;
-  const PipelinePtr& WithLayout(uint64_t layout) const;
-  Duration shortest_deadline() const;
-};
-// A role's state for each product. It is visited in the order of names, so simulations repeat.
-template <class T>
-class ByProduct {
- public:
-  // Makes a T for each new product, drops those that have gone, and calls `changed` for the new and the edited.
-  void Adopt(const Pipelines& pipelines, absl::FunctionRef<T(const PipelinePtr&)> make,
-             absl::FunctionRef<void(T&, const PipelinePtr&)> changed);
-  T* Find(ProductId product);  // stable until the product goes
-  void ForEach(absl::FunctionRef<void(T&, const Pipeline&)> visit);
-};
-
-// economy/inventory.h
-enum class PoolKey : uint64_t {};
-class Inventory {
- public:
-  // Bare names, and an empty list, are of `own_product`.
-  static absl::StatusOr<Inventory> Parse(std::span<const std::string> scorers,
-                                         std::string_view own_product = kDefaultProduct);
-  ScorerSet Of(const Catalog& catalog) const;
-  const std::vector<std::string>& names() const;  // sorted; `default`'s are bare, as on the wire today
-  PoolKey KeyOn(std::string_view hardware) const;
-};
-
-// economy/rota.h
-class Rota {
- public:
-  struct Entry { ProductId product; double urgency; size_t bytes; };
-  std::vector<ProductId> Pick(Time now, std::span<const Entry> waiting, size_t most_bytes);
-};
-
-// economy/demand.h
-uint32_t Coarsened(const Catalog& catalog, uint32_t segment);
-// economy/value_model.h. Null means that the product has no model. The gateway owns the result.
-virtual std::unique_ptr<ValueModel> ValueModel::ForProduct(std::string_view /*name*/) { return nullptr; }
-// policy/snapshot.h. pipeline(), catalog() and their like give the first product until the last step.
-const Pipelines& Snapshot::pipelines() const;
-// policy/routing.h
-virtual int RegionRouter::Route(Time now, const Pipeline& pipeline, wire::Work& work, RegionSet usable, RegionSet lost) = 0;
-// mesh/mesh_role.h. It replaces CarryOver, and is null if the product has gone.
-const PipelinePtr& MeshRole::PipelineFor(wire::Work& work) const;
-// mesh/role.h and mesh/store.h
-enum class Credential::Kind { kClient, kHost, kRouter, kCoordinator, kOperator, kTeam };
-virtual void Store::SaveModel(const std::string& product, uint64_t number, std::string bytes, Callback<absl::Status> done) = 0;
-virtual void Store::ReadModels(const std::string& product, Callback<absl::StatusOr<std::vector<std::string>>> done) = 0;
-// matcher/market.h. A PoolView gains `key`, `inventory`, `deadline`, and by product the `scorers`, `depths`, `pace` and `call`.
-// A HostView keeps only the depths that are failing. The lab's rivals implement Market too.
-virtual std::optional<Match> Market::Choose(Time now, std::span<const PoolView> pools, const Pipeline& pipeline,
-                                            const wire::Work& work, Duration time_left) = 0;
-```
-
-Its tests are `Pipelines.*` (an edit keeps the other pointers), `Inventory.*`, `Rota.*`, and a fixed layout and digest for 0.3.0's policy.
-
-## The order of work
-
-Main works after each step. Each track has its files but for those of the second table. A policy with products can be made in code from the first commit on, and the file accepts one only in step 2, once every role serves it.
-New fields are written beside the old ones until their reader has landed, and the old ones go in step 4.
-
-| step | A: policy and operators | B: hosts and matchers | C: gateways and learning | D: the lab and the planner |
-| --- | --- | --- | --- | --- |
-| files | `policy/{products,product_pack}`, `policy/file/product_table`, `admin/`, `live/`, `net/certificates`, `src/cli` | `host/`, `cost/`, `node/host`, `models/`, `matcher/{pools,market,priced_market,price_loop,soonest,pinned,trader,orders,queue_deadline}` | `gateway/`, `mesh/layouts`, `learn/`, `control/learning_desk`, `store/schema`, the guard's keys | `src/{lab,fennel}`, `economy/demand`, `matcher/books`, `policy/routing`, `control/{sellers,demand_tracker,report_batch,offers,solver,routes,pace_memory,wanted_models}` |
-| 1: serve | The first commit. Then validation, and the pack in versions and slices. | `host/product_shelf`: a pace and depths for each product. `matcher/pools`, and choosing among them. | An estimator for each product; weights; the error for an unknown one; `PipelineFor`. | The lab writes products, inventories and `RankRequest.product`. Demand and routes by product, all fine. |
-| 2: one market | The file, `show` and `diff`. A team's changes and certificate. | A price loop for each connected set. Crowding and deadlines by pool. Pools in beats and reports. | `gateway/holders`: links to all, and the three picks. | Sellers by pool, and the plan's pools and shares. `products.toml` in the simulator. |
-| 3: apart, and at size | Status, metrics, the live page and the decision log. | gRPC rankers, `models.toml` and `--product`. The two rules for short callers. | Learning and stored models by product. Traffic by product in reports. | Two grains, turns, the sparse step and its thread. Wanted models. Random edits of products. |
-| 4: delete | `Snapshot::pipeline()` and its like, and the fields that were replaced, in one commit with the last of the ledger's. The manual. | `Catalog::Servable` stays, since it is public. | Two products on the fleet of `make run`. | `shared_ladder`. Real runs, and separate fleets against one. |
-| tests | `ProductFile.*`; `Packing.*`: a plan carries no products, and a forged pack is refused; `test_released_data.py`; `test_teams.py`: a team can change only its own | `ScarceModel.*`: its pool is dearer, and others' work leaves; `SharedCalls.NeverMixProducts`; `MixedDeadlines.*`; the three known issues above; 0.3.0's example rankers unchanged | `Holders.*`: two hosts under 300 matchers, at the first try and after their matcher dies; `ProductEdits.*`: another's receipts, samples, model and holdout survive; `test_grpc.py` | `ManyProducts.*`: bids and bytes within the bounds above; a `Plan` benchmark at full size; `OrdinaryLife.*`; `steady` and `region_loss` keep their share |
-
-If time runs out, leave wanted models and the sparse step for last. Steps 1 and 2 are what `products.toml` needs.
-
-[The switch to leases](leased-budgets.md#the-order-for-four-people) owns these files meanwhile. Products keep their logic in new files, and each meeting is one short commit, agreed with that owner:
-
-| their file | what it calls | track |
+| microseconds for a version | a plan | an edit of one product |
 | --- | --- | --- |
-| `policy/{snapshot,packing,slice_tree,validate,settings}`, `policy/file/policy_file`, `net/state_frames` | `product_pack` beside the cells, and the checks and table of one product | A |
-| `control/{coordinator,operator_desk}` | `MayChange(credential, request)`, from `admin/`; a desk for each product's learning | A; C |
-| `host/host.cc` | the shelf, in `Apply`, `OnWork` and `Begin` | B |
-| `matcher/{roster,matcher,crew}`, `membership/placement` | `Pools`, which groups the roster's hosts and owns the views; a pool's shards | B |
-| `gateway/{cell_map,cell_links}` | `Holders`, as the filter of `Pick` and `Best`, and for the list of links | C |
-| `control/{planner,census}`, `lab/{layout,layout_policy}` | `Sellers`, which splits each class's lanes by `pool_reports`; the scenario's products | D |
+| a router | 54 to 58 | 860 to 1,010 |
+| a host | 145 to 210 | 465 to 545 |
+
+A host pays more for a plan than a router does, because it validates and indexes each slice anew. The pack shares the cells' digest on a link, so a change to either sends both. That needed no new state for links.
+
+Writing the operators' side changed three things.
+
+- **A team cannot remove its product.** The design let it. But a removal drops the product's weight and share, so a team could have shed its limit by removing the product and adding it again.
+- **A fleet's file is checked twice.** It may weigh a product that only the store has. So those names are resolved after the stored products have been added to it.
+- **A change lists the products that it touched.** Comparing policies instead would have had a coordinator unpack up to 256 versions for one `history --product`.
 
 ## Room for handoffs and affinity
 

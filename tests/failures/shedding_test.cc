@@ -58,7 +58,6 @@ double RefusedOfTheMostValuable(const std::string& settings) {
     trial.run().Finish();
     most = std::max(most, RefusedByQuartile(Between(trial, 4s, 8s))[3]);
   }
-  printf("MOST %f\n", most);  // XX
   return most;
 }
 

@@ -29,6 +29,7 @@ class ScriptedServer {
   // What Describe ends with.
   std::atomic<absl::StatusCode> health = absl::StatusCode::kOk;
   std::atomic<int> describe_ms = 0;
+  std::atomic<const char*> scorer = "a";
   // It sends the next connection away without beginning any call.
   std::atomic<bool> stopping = false;
   // It does that by a GOAWAY that names no last stream, and then closes.
@@ -59,7 +60,9 @@ class ScriptedServer {
   Script script_;
   Script describe_ = [this](GrpcCall& call, std::string_view /*message*/) {
     std::this_thread::sleep_for(milliseconds(describe_ms));
-    call.Write(v1::DescribeResponse());
+    v1::DescribeResponse description;
+    description.add_scorers(scorer.load());
+    call.Write(description);
     call.Finish({health, ""});
   };
   Loop loop_;
@@ -190,6 +193,26 @@ TEST_F(RemoteLanesTest, TheFirstCallAfterARankersReturnCanBeLost) {
 }
 
 // A ranker may admit no more calls at once than its host has lanes.
+TEST_F(RemoteLanesTest, ARankerThatComesBackWithAnotherProductGetsNoRequest) {
+  ranker_.add_scorers("ads/a");
+  const auto scored = std::make_shared<std::atomic<int>>(0);
+  Connect([this, scored](GrpcCall& call, std::string_view /*message*/) {
+    ++*scored;
+    server_->GoAway();
+    call.Write(v1::ScoreResponse());
+    call.Finish();
+  });
+  server_->scorer = "ads/a";
+  EXPECT_FALSE(Score({1})[0].failed);
+  server_->scorer = "search/a";
+  EXPECT_TRUE(Score({2})[0].failed);
+  EXPECT_TRUE(BecomesConnected(false));
+  EXPECT_EQ(*scored, 1);
+  server_->scorer = "*/a";
+  EXPECT_TRUE(BecomesConnected(true));
+  EXPECT_FALSE(Score({3})[0].failed);
+}
+
 TEST_F(RemoteLanesTest, AnIdleRankerIsNotCalled) {
   Connect([](GrpcCall& call, std::string_view /*message*/) { call.Finish(absl::UnavailableError("")); });
   server_->health = absl::StatusCode::kUnavailable;

@@ -1,5 +1,7 @@
 #include "tariff/node/host/remote_lanes.h"
 
+#include <spdlog/spdlog.h>
+
 #include "absl/container/flat_hash_set.h"
 #include "absl/strings/str_format.h"
 #include "tariff/net/grpc_connection.h"
@@ -13,6 +15,15 @@ constexpr Duration kLongestProbe = std::chrono::seconds(60);
 constexpr Duration kProbePeriod = std::chrono::milliseconds(50);
 
 RemoteRanking& RankingOf(const Slice& slice) { return static_cast<RemoteRanking&>(*slice.ranking); }
+
+std::set<std::string> NamedProducts(const v1::DescribeResponse& ranker) {
+  std::set<std::string> products;
+  for (const std::string& scorer : ranker.scorers()) {
+    if (const size_t slash = scorer.find('/'); slash != std::string::npos)
+      products.insert(scorer.substr(0, slash));
+  }
+  return products;
+}
 
 // Hands each response to its ranking.
 void Take(v1::ScoreCallResponse& response, const std::vector<bool>& omitted, CallOutcome& outcome) {
@@ -55,7 +66,22 @@ class RemoteLanes::Lane {
   }
 
  private:
+  // A new connection may lead to another ranker, which could score any product's request with its own models.
+  void CheckRanker() {
+    checked_ = false;
+    channel_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(), deadline_,
+                  [this](Time now, const absl::StatusOr<std::string>& description) {
+                    const absl::Status same =
+                        description.ok() ? owner_.CheckProducts(*description) : description.status();
+                    checked_ = same.ok();
+                    was_available_ = was_available_ && checked_;
+                    outcome_->started = std::min(now, deadline_);
+                    checked_ ? Send() : End(now, same);
+                  });
+  }
+
   void Send() {
+    if (!owner_.products_.empty() && !stream_ && !(checked_ && channel_.Usable())) return CheckRanker();
     // The ranker's lane idles until the call is there.
     loop_.FlushEarly();
     v1::ScoreCall& asked = owner_.asked_;
@@ -185,6 +211,8 @@ class RemoteLanes::Lane {
   bool excused_ = false;
   bool resent_ = false;
   bool was_available_ = false;
+  // The ranker has shown its products over the present connection.
+  bool checked_ = false;
   // Its own, since a connection bounds the unfinished messages of all its calls together.
   GrpcChannel channel_;
 };
@@ -192,6 +220,7 @@ class RemoteLanes::Lane {
 RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
                          const v1::DescribeResponse& ranker, Duration patience, size_t full_call_bytes)
     : RealLanes(count),
+      products_(NamedProducts(ranker)),
       streams_(ranker.streams()),
       batch_items_(static_cast<int>(ranker.batch_items())),
       patience_(patience),
@@ -204,6 +233,21 @@ RemoteLanes::RemoteLanes(Loop& loop, int count, const std::string& address,
 
 RemoteLanes::~RemoteLanes() = default;
 
+absl::Status RemoteLanes::CheckProducts(const std::string& description) {
+  v1::DescribeResponse ranker;
+  ranker.ParseFromString(description);
+  const std::set<std::string> named = NamedProducts(ranker);
+  for (const std::string& product : products_) {
+    if (named.contains(product) || named.contains("*")) continue;
+    const std::string cause =
+        "the ranker no longer lists the product " + product + "; restart this host to take up its new ones";
+    if (!std::exchange(warned_, true)) spdlog::error("{}", cause);
+    return absl::UnavailableError(cause);
+  }
+  warned_ = false;
+  return absl::OkStatus();
+}
+
 void RemoteLanes::Probe(Time now) {
   probing_ = true;
   probes_.Call("/tariff.v1.Ranker/Describe", v1::DescribeRequest(),
@@ -211,7 +255,8 @@ void RemoteLanes::Probe(Time now) {
                [this](Time ended, const absl::StatusOr<std::string>& response) {
                  // One that is slow to answer may only be busy.
                  if (!absl::IsDeadlineExceeded(response.status())) {
-                   const bool was_gone = !std::exchange(connected_, !absl::IsUnavailable(response.status()));
+                   const absl::Status found = response.ok() ? CheckProducts(*response) : response.status();
+                   const bool was_gone = !std::exchange(connected_, !absl::IsUnavailable(found));
                    if (was_gone && connected_) available_ = true;
                  }
                  probing_ = !connected_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,7 +36,10 @@ class RemoteLanes final : public RealLanes {
 
   // Asks whether the ranker is there, and again until it is. That takes no allowance.
   void Probe(Time now);
+  // Unavailable if this response to Describe lacks a product that the first had.
+  absl::Status CheckProducts(const std::string& description);
 
+  const std::set<std::string> products_;
   const bool streams_;
   const int batch_items_;
   const Duration patience_;
@@ -47,6 +51,7 @@ class RemoteLanes final : public RealLanes {
   bool available_ = true;
   bool connected_ = true;
   bool probing_ = false;
+  bool warned_ = false;
   // By its last response.
   bool keeps_payloads_ = false;
   Timer next_probe_;

@@ -4,7 +4,7 @@ This is an independent, model-run check of [leased budgets](leased-budgets.md), 
 
 | check | outcome |
 | --- | --- |
-| Of 1,000 new seeds of random faults, none is late, lost, reverted or overspent, and at most 20 fail the checker. | **Not met.** The first half holds. But 18% fail, and 9% with cells. |
+| Of 1,000 new seeds of random faults, none is late, lost, reverted or overspent, and at most 20 fail the checker. | **Not met.** The first half holds. But 171 fail, against 9% with cells. |
 | Five scenarios lose under 0.005, churn keeps a goodput of 0.97, and ten minutes without a control plane cost no baseline. | Met in the simulator. One real pair of `dark_restarts` lost 0.02. |
 | Hosts whose matchers die work again in a second, `routers_lost` reaches 0.98, and a silent region's lease moves in 10 s. | Met. But its floor, which stays, is three quarters of what the test's region spent. |
 
@@ -17,17 +17,17 @@ without its two matchers. Nor would it pass the first, which cells fail too. Ins
 
 Nobody had played these seeds before. The runs with cells were at f2aca818, and were stopped after 368 for want of processor time.
 
-| | cells | leases, same seeds | leases, all that had ended |
-| --- | --- | --- | --- |
-| seeds | 368 | 368 | 517 |
-| that fail the checker | 34 | 67 | 92 |
-| that refuse 1,000 or more without cause | 0 | 13 | 15 |
-| requests refused without cause | 237 | 83,181 | 87,152 |
-| share of the optimum: mean, median | 0.874, 0.920 | 0.834, 0.915 | 0.847, 0.918 |
-| late, lost, reverted or stale | 0 | 0 | 0 |
-| highest second of a region or the fleet, and ten seconds | 1.044, 1.003 | 1.045, 1.003 | 1.045, 1.003 |
+| | cells | leases, same seeds | leases, all | leases, 530001..530200 with `--churn` |
+| --- | --- | --- | --- | --- |
+| seeds | 368 | 368 | 1,000 | 200 |
+| that fail the checker | 34 | 67 | 171 | 52 |
+| that refuse 1,000 or more without cause | 0 | 13 | 19 | 14 |
+| requests refused without cause | 237 | 83,181 | 123,632 | 50,044 |
+| share of the optimum: mean, median | 0.874, 0.920 | 0.834, 0.915 | 0.849, 0.917 | 0.784, 0.860 |
+| late, lost, reverted or stale | 0 | 0 | 0 | 0 |
+| highest second of a region or the fleet, and ten seconds | 1.044, 1.003 | 1.045, 1.003 | 1.045, 1.004 | 1.040, 1.003 |
 
-Subleases never summed to more than a cap. Of the failing seeds, 24 fail both ways, which is 6.5%. So no ledger alone would reach 2%: the [older causes](causes-of-refusals.md) must go too.
+Subleases never summed to more than a cap. Of the 368, 24 fail both ways, which is 6.5%. So no ledger alone would reach 2%: the [older causes](causes-of-refusals.md) must go too.
 
 The typical run is as good as before. The difference is a few outages of a whole region. We shrank some earlier seeds (90001 to 90208) by dropping events, and then wrote each cause
 as two or three events. These runs last 18 s, with one or two regions of 6 or 8 hosts under a cap of 0.6, and 5,400 or 9,000 requests. The faults come at 6 to 9 s.
@@ -49,8 +49,8 @@ as two or three events. These runs last 18 s, with one or two regions of 6 or 8 
 **A wrong guess.** The library's comparison gave the death of the planner with a matcher a cost of 0.115 of the budget, and no baseline. It had six matchers sharing 48 hosts.
 In the product a small region's hosts all meet at one, so the same fault takes everything. A cell's standby holds the same stored grant as its owner, and that is what leases lack.
 
-**Not traced.** In the fleet `many_cells`, 19 of the first 48 seeds fail, against 2 of 46 with cells. Several refuse only a few requests. In 520131, hosts restart while every router is cut
-off from the coordinators, and then serve nothing until that heals. Seeds 520066, 520151, 520309 and 520311 break `refusals_under_hard_limit`, which none did with cells.
+**Not traced.** In the fleet `many_cells`, 37 of 125 seeds fail, against 2 of 46 with cells. Several refuse only a few requests. In 520131, hosts restart while every router is cut
+off from the coordinators, and then serve nothing until that heals. Nine seeds, such as 520066 and 520151, break `refusals_under_hard_limit`, which none did with cells.
 
 ## The scenarios
 
@@ -59,14 +59,14 @@ Each figure is one run's share of the optimum, and for `capped_churn` its goodpu
 | | simulated: cells | leases | real: cells | leases |
 | --- | --- | --- | --- | --- |
 | `steady` | 0.9961 | 0.9961 | | 0.9958 |
-| `region_loss` | 0.9936 | 0.9930 | | |
+| `region_loss` | 0.9936 | 0.9930 | | 0.9897 |
 | `version_skew` | 0.9961 | 0.9951 | | 0.9951 |
 | `deep_cut` | 0.9934 | 0.9944 | 0.9941 | 0.9943 |
 | `dark_restarts` | 0.9184 | 0.9252 | 0.8717 | 0.8518 |
 | `capped_churn` | 1.001 | 1.000 | 1.001 | 1.001 |
-| `routers_lost`: a capped region of 240 hosts loses two thirds of its routers | 0.8907 | 0.9914 | | 0.9838 |
+| `routers_lost`: a capped region of 240 hosts loses two thirds of its routers | 0.8907 | 0.9914 | 0.8899 | 0.9838 |
 
-The real `routers_lost` refused 195 requests at its fault, which breaks `refused_by_worst_fault`. An earlier run refused 38. No other run in the table broke a rule.
+The real `routers_lost` refused 195 requests at its fault, which breaks `refused_by_worst_fault`. An earlier run refused 38. With cells it refused one, without cause. No other run in the table broke a rule.
 Four runs with cells on 3 cores were short of processor time, scored 0.61 to 0.88, and are left out.
 
 ## What changed in the checker
@@ -86,4 +86,5 @@ Nothing new is excused: no outage above has a cause in the checker's eyes.
 
 `tests/failures/cells_only.cc` lists those whose subject goes with the ledger, and why. `SilentPart` and `SilentAtARestore` restate `SilentCell`, and were first made to pass with cells.
 They found three ways in which leases overspent and no random seed did: two after a restore, and one when a restarted matcher undid a first cut. All other tests must pass both ways.
-With `TARIFF_NO_CELLS=1`, 49 of 509 failed at f2aca818, of which 4 were known bugs that no longer showed.
+With `TARIFF_NO_CELLS=1`, 51 of 643 fail. Five of those are known bugs that no longer show, and one has since been restated.
+Most refuse requests. One overspends: in `Crowding.DepthRepays*` a region's ten-second mean is 1.021 of its budget, where 1.01 is allowed.

@@ -79,7 +79,8 @@ def assert_whole(fleet, release):
         assert_holds(json.loads(fleet.tariff("model", "show", 1, "--json")), release.json("model.json"))
         listed = fleet.tariff("model", "list", "--json")
         kept = json.loads(listed, object_hook=without_empty_samples)["models"]
-        assert kept[-len(release.json("models.json")["models"]):] == release.json("models.json")["models"]
+        stored = [model | {"product": ""} for model in release.json("models.json")["models"]]
+        assert kept[-len(stored):] == stored
 
 
 def assert_serves(fleet, release):

@@ -51,7 +51,8 @@ void LeaseWatch::Count(const Host& host, int sign) {
     const double figure = stated > 0 ? stated : std::numeric_limits<double>::infinity();
     Sum& sum = sums_[region];
     sum.lanes += sign * lease.lanes;
-    if ((sum.figures[figure] += sign) == 0) sum.figures.erase(figure);
+    sum.figures[figure] += sign;
+    if (sum.figures[figure] == 0) sum.figures.erase(figure);
     if (sign < 0) continue;
     const double share = sum.lanes / sum.figures.rbegin()->first;
     if (share > peak_.share) peak_ = {share, lease.from, region};

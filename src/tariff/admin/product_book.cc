@@ -12,6 +12,10 @@ constexpr Duration kForgetAfter = 4 * Rota::kLongestWait;
 }  // namespace
 
 void ProductBook::Add(Time now, const std::string& matcher, const wire::CellReport& report) {
+  // A report without any turn has no product waiting for one.
+  if (report.period_us() > 0 && report.products().empty()) {
+    for (auto& [product, turns] : products_) turns.matchers.erase(matcher);
+  }
   for (const wire::ProductReport& product : report.products()) {
     Turn<wire::ProductReport>& turn = products_[ProductId{product.product()}].matchers[matcher];
     turn.at = now;
@@ -34,6 +38,9 @@ void ProductBook::Add(Time now, const std::string& matcher, const wire::CellRepo
 }
 
 void ProductBook::Add(Time now, const wire::GatewayReport& report) {
+  if (report.products().empty()) {
+    for (auto& [product, turns] : products_) turns.gateways.erase(report.name());
+  }
   for (const wire::ProductTraffic& product : report.products())
     products_[ProductId{product.product()}].gateways[report.name()] = {product, now};
 }

@@ -97,7 +97,7 @@ class CellMap {
   // `rank` is where the request's value stands, from 0 to 1. It is looked at only if AnyUnsteady().
   Peer* Pick(int region, const Timing& time, float rank);
   // The matcher with room and the best score, or else the one that would leave a baseline the most time.
-  Peer* Best(const Timing& time, Filter eligible);
+  Peer* Best(const Timing& time, Filter allowed);
   // By capacity, one with room that is kept from its share until more of its cell or region is back.
   Peer* Returning(const Timing& time, Filter eligible);
   // It is neither crowded nor in doubt, and near enough to leave a baseline ample time.

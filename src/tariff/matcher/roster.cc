@@ -292,10 +292,9 @@ void Roster::Forget(Time now, const std::vector<Pool>& former) {
 }
 
 bool Roster::AwaitsAllowance() const {
-  for (size_t pool = 0; pool < pools_.size(); ++pool) {
-    for (size_t offset = 0; offset < pools_[pool].hosts.size(); ++offset) {
-      const Peer* peer = pools_[pool].hosts[offset].peer;
-      if (market_.View(pools_[pool].hosts[offset].id).rate == 0 && peer != nullptr && peer->beat.serving())
+  for (const auto& pool : pools_) {
+    for (const Member& member : pool.hosts) {
+      if (market_.View(member.id).rate == 0 && member.peer != nullptr && member.peer->beat.serving())
         return true;
     }
   }
@@ -305,9 +304,8 @@ bool Roster::AwaitsAllowance() const {
 bool Roster::Stalls(Time now) const {
   int balance = 0;
   float allowed = 0;
-  for (size_t index = 0; index < pools_.size(); ++index) {
-    for (size_t offset = 0; offset < pools_[index].hosts.size(); ++offset) {
-      const Member& member = pools_[index].hosts[offset];
+  for (const auto& pool : pools_) {
+    for (const Member& member : pool.hosts) {
       if (member.peer == nullptr || !member.permitted || member.attendance.Silent(now)) continue;
       balance += now < member.peer->timed_out_at + kStallsRepeat ? 1 : -1;
       allowed += market_.View(member.id).rate;

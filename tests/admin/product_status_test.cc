@@ -60,16 +60,19 @@ class ProductStatus : public testing::Test {
     (*traffic.mutable_refusals_by_reason())[v1::Refusal::NO_TIME] = refusals;
   }
 
+  // `default` has a turn in every report.
   Status At(Duration since, const std::string& product = "") {
     FleetView view;
     view.products = &book;
     view.now = Time(since);
     view.product = product;
     for (wire::CellReport& report : matchers) {
+      report.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
       book.Add(view.now, report.cell(), report);
       report.clear_products();
       view.cells.push_back({&report, {}});
     }
+    gateway.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
     book.Add(view.now, gateway);
     gateway.clear_products();
     view.gateways.push_back({&gateway, {}});

@@ -18,6 +18,8 @@ std::string WhyItStopped(const v1::Explanation& explanation) {
   switch (explanation.stop()) {
     case v1::Explanation::DEEPEST:
       return "no allowed depth is worth more";
+    case v1::Explanation::TRIAL:
+      return "its user is in the trial of a model";
     case v1::Explanation::PLACEMENT:
       return "its host lacks a scorer for going deeper, and any host that has it was too dear or had no room";
     case v1::Explanation::PRICE:

@@ -21,6 +21,8 @@ struct Hardware {
   int batch_items = 0;
   Products products{};
   std::optional<CacheRule> cache{};
+  // Its world lets a request change host between stages.
+  bool handoffs = false;
 
   // Microseconds an item when cold. Nothing if the machine or the request's product lacks the scorer.
   std::optional<double> ItemUs(const Subject& subject, ScorerId scorer, double speed_factor) const {

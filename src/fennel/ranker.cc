@@ -108,6 +108,10 @@ class SkippedRanking final : public Ranking {
         reports_quality_(!request.receipt()) {}
 
   void Open(const tariff::Depth& /*depth*/, int /*stage*/) override {}
+  absl::Status Resume(const tariff::Depth& /*depth*/, int /*stage*/,
+                      std::span<const uint64_t> /*kept*/) override {
+    return absl::OkStatus();
+  }
   absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override { return absl::OkStatus(); }
 
   tariff::Ranked Conclude(const tariff::Depth& depth) override {

@@ -11,19 +11,10 @@
 
 namespace fennel {
 
-// A ranking that can also say how long its items take, so that hardware can be emulated around it, and that
-// can change host between stages.
+// A ranking that can also say how long its items take, so that hardware can be emulated around it.
 class Ranking : public tariff::Ranking {
  public:
   Ranking(const Subject& subject, const tariff::Catalog& catalog) : subject_(subject), catalog_(catalog) {}
-
-  // What `depth.stages[stage]` is to score, best first. The stages before it are complete.
-  virtual std::vector<uint64_t> Kept(const tariff::Depth& /*depth*/, int /*stage*/) { return {}; }
-  // In place of Open, on a fresh ranking: starts a later stage on what another host kept.
-  virtual absl::Status Resume(const tariff::Depth& /*depth*/, int /*stage*/,
-                              std::span<const uint64_t> /*kept*/) {
-    return absl::OkStatus();
-  }
 
   // Fennel's id of a scorer of the catalog, if it has that scorer.
   std::optional<ScorerId> Identify(int scorer) const { return FindScorer(catalog_.scorers()[scorer].name); }
@@ -58,6 +49,7 @@ class Ranker : public tariff::Ranker {
       : mode_(mode), hardware_(std::move(hardware)) {}
 
   std::vector<std::string> Scorers() const override;
+  bool Resumes() const noexcept override { return hardware_.handoffs; }
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
                                                          const tariff::Catalog& catalog) override;
 

@@ -12,7 +12,7 @@ namespace tariff::lab {
 struct Abilities {
   // It keeps several products apart, and sends each only to the classes that hold it.
   bool products = true;
-  bool handoffs = false;
+  bool handoffs = true;
   // It sends a user to the same host again.
   bool affinity = false;
 };

@@ -24,12 +24,18 @@ bool ParseInt(std::string_view text, int& number) {
   return error == std::errc() && end == text.data() + text.size();
 }
 
-bool ReadAnswer(const Scenario& scenario, const v1::Answer& answer, RecordRow& row) {
-  std::string_view host = answer.host();
-  row.host.region = scenario.FindRegion(Take(host, '/')).value_or(-1);
-  row.host.hardware = scenario.FindClass(Take(host, '/')).value_or(-1);
+bool ReadHost(const Scenario& scenario, std::string_view name, HostId& host) {
+  host.region = scenario.FindRegion(Take(name, '/')).value_or(-1);
+  host.hardware = scenario.FindClass(Take(name, '/')).value_or(-1);
   // A replacement's name begins with the number of its place.
-  if (row.host.region < 0 || row.host.hardware < 0 || !ParseInt(Take(host, '-'), row.host.number))
+  return host.region >= 0 && host.hardware >= 0 && ParseInt(Take(name, '-'), host.number);
+}
+
+bool ReadAnswer(const Scenario& scenario, const v1::Answer& answer, RecordRow& row) {
+  if (!ReadHost(scenario, answer.host(), row.host)) return false;
+  row.first_stages = static_cast<int>(answer.first_stages());
+  if (row.first_stages > 0 &&
+      !(ReadHost(scenario, answer.first_host(), row.first_host) && row.first_host.region == row.host.region))
     return false;
 
   std::string_view depth = answer.depth();

@@ -63,7 +63,7 @@ bool Scenario::HasHosts(int hardware) const {
 
 fennel::Hardware Scenario::HardwareOf(int hardware) const {
   const HardwareClass& it = classes[hardware];
-  fennel::Hardware machine{it.lanes, it.speed, cost_jitter, it.call_us, it.batch_items, {}, cache};
+  fennel::Hardware machine{it.lanes, it.speed, cost_jitter, it.call_us, it.batch_items, {}, cache, handoffs};
   for (int product = 0; product < product_count(); ++product) {
     if (it.Holds(product)) machine.products[std::string(NameInPolicy(product))] = products[product].models;
   }

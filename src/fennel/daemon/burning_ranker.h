@@ -19,6 +19,7 @@ class BurningRanker final : public tariff::Ranker {
   std::chrono::nanoseconds burnt() const { return std::chrono::nanoseconds(burnt_ns_); }
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  bool Resumes() const noexcept override { return ranker_.Resumes(); }
   bool CallsAreCostly() const override { return hardware_.call_us > 0; }
   int BatchItems() const override { return hardware_.batch_items; }
   void ScoreTogether(std::span<tariff::Slice> slices) override;

@@ -65,6 +65,8 @@ void AddHardwareFlags(CLI::App& command, Hardware& hardware, std::filesystem::pa
   }
   AddProductFlag(command, hardware.products)->group(group);
   AddCacheFlag(command, hardware.cache)->group(group);
+  command.add_flag("--handoffs", hardware.handoffs, "Lets a request change host between stages")
+      ->group(group);
   command.add_option("--world", world, "A file with a speed_factor, read again on SIGHUP")->group(group);
 }
 

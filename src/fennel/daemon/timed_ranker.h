@@ -15,6 +15,7 @@ class TimedRanker final : public tariff::Ranker {
   std::chrono::nanoseconds spent() const { return spent_; }
 
   std::vector<std::string> Scorers() const override { return ranker_.Scorers(); }
+  bool Resumes() const noexcept override { return ranker_.Resumes(); }
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
                                                          const tariff::Catalog& catalog) override;
 

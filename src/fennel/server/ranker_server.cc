@@ -112,6 +112,7 @@ class Service final : public v1::Ranker::Service {
     description->set_answer_items(kAnswerItems);
     for (int rank = 0; rank < kAnswerItems; ++rank)
       description->add_rank_weights(static_cast<float>(RankWeight(rank)));
+    description->set_whole_requests(!options_.hardware.handoffs);
     description->set_streams(!options_.unary);
     description->set_batch_items(options_.unary ? 0 : options_.hardware.batch_items);
     return grpc::Status::OK;

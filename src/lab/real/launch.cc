@@ -40,6 +40,7 @@ void AddHardware(const Launch& launch, NodeId host, Words& words) {
     words.Add(fmt::format("--holds={},{},{}", name, product.salt, fmt::join(product.cost, ",")));
   if (const auto& cache = hardware.cache)
     words.Add("--cache", fmt::format("{},{}", cache->warm, Seconds(cache->keep)));
+  if (hardware.handoffs) words.Add("--handoffs");
   words.Add("--world", launch.World(host));
 }
 

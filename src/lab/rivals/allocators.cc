@@ -158,8 +158,9 @@ absl::StatusOr<Parts> MakeParts(std::string_view spec, const Scenario* simulated
     if (allocator.make == Naive && !(simulated != nullptr ? simulated->cells : CellsByDefault()))
       return absl::InvalidArgumentError("allocator naive needs a policy with cells");
     Parts parts = allocator.make({allocator.defaults});
-    parts.abilities.products =
-        allocator.name == kOwnAllocator || allocator.name == "no-routing" || parts.play;
+    const bool own_market = allocator.name == kOwnAllocator || allocator.name == "no-routing";
+    parts.abilities.products = own_market || parts.play;
+    if (!parts.play) parts.abilities.handoffs = own_market || allocator.name == "no-learning";
     if (!parts.play || simulated != nullptr) return parts;
     return absl::InvalidArgumentError(
         fmt::format("allocator {} has no processes; only `lab simulate` runs it", allocator.name));

@@ -70,6 +70,11 @@ std::string FormatAnswer(const v1::Answer& answer) {
                            {"Depth", answer.depth()},
                            {"Host", absl::StrCat(answer.host(), ", at version ", answer.version())},
                            {"Price", Figure(answer.price())}};
+  if (answer.first_stages() > 0) {
+    rows.insert(rows.begin() + 2,
+                {"First host", absl::StrCat(answer.first_host(), ", which handed off after stage ",
+                                            answer.first_stages())});
+  }
   if (!answer.scores().empty())
     rows.insert(rows.begin() + 1, {"Scores", absl::StrJoin(answer.scores(), " ")});
   if (!answer.explanation().product().empty()) rows.push_back({"Product", answer.explanation().product()});

@@ -77,6 +77,14 @@ Catalog Catalog::Extended(int parent, Stage stage) const {
   return extended;
 }
 
+Catalog Catalog::With(std::span<const Depth> more) const {
+  Catalog extended = *this;
+  extended.depths_.insert(extended.depths_.end(), more.begin(), more.end());
+  extended.CountWork();
+  extended.LinkParents();
+  return extended;
+}
+
 void Catalog::CountWork() {
   using_.assign(scorers_.size(), 0);
   items_.assign(scorers_.size() * depths_.size(), 0);

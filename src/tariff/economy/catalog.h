@@ -82,6 +82,8 @@ class Catalog {
 
   // A copy with one more depth, the last, which adds `stage` to `parent`. There is room for both.
   Catalog Extended(int parent, Stage stage) const;
+  // A copy with these depths after its own, for which there is room. They are not enabled.
+  Catalog With(std::span<const Depth> more) const;
 
   // Fills `costs` with each whole depth's cost, given what one item costs in each scorer.
   void Costs(std::span<const Compute> item_costs, std::span<Compute> costs) const;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tariff/economy/catalog.h"
+#include "tariff/economy/splits.h"
 
 namespace tariff {
 
@@ -34,6 +35,9 @@ class Pipeline {
   // disabled scorer moves no position, and so keeps it.
   uint64_t id() const { return catalog_.layout(); }
   const Catalog& catalog() const { return catalog_; }
+  const Splits& splits() const { return splits_; }
+  // The catalog in which every head is a depth.
+  const Catalog& with_heads() const { return splits_.with_heads() ? *splits_.with_heads() : catalog_; }
   Duration deadline() const { return deadline_; }
   std::optional<int> pinned_depth() const { return pinned_depth_; }
   bool shadow() const { return table_->shadow(); }
@@ -50,6 +54,7 @@ class Pipeline {
   std::shared_ptr<const wire::Policy::Product> table_;
   ProductId product_;
   Catalog catalog_;
+  Splits splits_{catalog_};
   Duration deadline_;
   float weight_;
   std::optional<int> pinned_depth_;

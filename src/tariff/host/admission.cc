@@ -53,6 +53,7 @@ void Scheduler::Refuse(Time now, JobPtr job, Ledger::Refusal why) {
 }
 
 std::optional<Ledger::Refusal> Scheduler::Misfit(Time now, const Job& job, bool may_bounce) {
+  if (job.resumed()) return std::nullopt;
   // It must fit behind the baselines due before it, and leave those due after it their time.
   Compute needed = lanes_.Committed(now, true) + job.BaselineLeft();
   auto other = jobs_.baselines().begin();
@@ -98,7 +99,7 @@ void Scheduler::Admit(Time now, std::shared_ptr<Job> job, bool may_bounce, bool 
   if (const std::optional<Ledger::Refusal> why = Misfit(now, *job, may_bounce)) {
     Refuse(now, std::move(job), *why);
   } else {
-    NoteBaseline(now, job->BaselineLeft());
+    if (!job->resumed()) NoteBaseline(now, job->BaselineLeft());
     Extend(now, *job);
     if (lanes_.batch_items() > 0 && jobs_.size() > kLongQueue && lanes_.AnyIdle()) {
       unplanned_at_ = now;

@@ -152,7 +152,7 @@ bool Workload::Open(Job& job) const {
 Time BaselineMayWaitUntil(const Job& job) {
   const Duration deadline = job.pipeline().deadline();
   // With less time it came from afar or is a retry, and someone may be about to give up on it.
-  const bool young = job.due() - job.arrived() >= deadline * 3 / 5;
+  const bool young = job.due() + job.reserved() - job.arrived() >= deadline * 3 / 5;
   return job.arrived() + (young ? Rhythm::For(deadline).pulse : Duration::zero());
 }
 

@@ -7,6 +7,7 @@
 #include "tariff/economy/estimate.h"
 #include "tariff/host/cell_allowance.h"
 #include "tariff/host/contain.h"
+#include "tariff/host/handoff.h"
 #include "tariff/host/matcher_links.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/product_shelf.h"
@@ -49,6 +50,7 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_region(config.region);
   hello.set_hardware(config.hardware);
   hello.set_lanes(lanes.count());
+  hello.set_resumes(ranker.Resumes());
   hello.set_claims(config.any_number);
   if (config.any_number) hello.set_origin(config.origin);
   for (const std::string& scorer : Qualified(ranker.Scorers(), config.product)) hello.add_scorers(scorer);
@@ -192,16 +194,16 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Ranker& ranker_;
   Ledger* ledger_;
   Scheduler scheduler_;
-  ProductShelf shelf_{scheduler_};
+  ProductShelf shelf_{scheduler_, self().resumes()};
   Runs runs_;
   Time started_;
   bool leased_ = false;
   std::unique_ptr<Allowance> allowance_;
-  MatcherLinks matchers_{
-      *this,
-      ContactsOf(config_),
-      {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
-       [this](Time now, const std::string& matcher) { allowance_->MoveTo(now, matcher); }}};
+  MatcherLinks matchers_{*this,
+                         ContactsOf(config_),
+                         {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
+                          [this](Time now, const std::string& matcher) { allowance_->MoveTo(now, matcher); },
+                          [this] { return shelf_.only_finishes(); }}};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -307,10 +309,15 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
   const Runs::Copy copy{peer.link, work.id(), peer.clock.Observe(now, work.sent_us())};
   peer.pulser.Owe(now - copy.waited);
   allowance_->OnWork(now, peer, work, now - copy.waited - peer.round_trip());
+  const uint64_t layout = work.layout();
   const Pipeline* pipeline = current_ ? PipelineFor(work).get() : nullptr;
   const ProductShelf::Product* product = pipeline != nullptr ? &shelf_.Of(*pipeline) : nullptr;
-  const bool able =
-      current_ && scheduler_.lanes().allowance() > 0 && (product == nullptr || product->served());
+  if (work.has_handoff() && (pipeline == nullptr || pipeline->id() != layout || !self().resumes()))
+    work.clear_handoff();
+  const bool held = work.has_resume()
+                        ? product != nullptr && product->finishes && MayResume(*pipeline, version(), work)
+                        : product == nullptr || product->served();
+  const bool able = current_ && scheduler_.lanes().allowance() > 0 && held;
   const Duration time_left =
       able ? std::clamp(Duration(work.time_left_us()), {}, snapshot()->deadline()) - copy.waited : Duration{};
   if (time_left <= Duration::zero())
@@ -361,7 +368,10 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
   const Duration delay = std::max(Duration(work.margin_us()) - FromMillis(5), Duration::zero());
   // With so little time, a baseline that may be late is better than a refusal.
   const Duration margin = time_left < rhythm_.patience ? Duration::zero() : std::min(delay, time_left / 4);
-  const DepthSet allowed = product.depths & ~(*ranking)->Excluded();
+  const DepthSet depths = work.has_handoff() || work.has_resume()
+                              ? DepthsOfLeg(pipeline, product.scorers, time_left - margin, work)
+                              : product.depths;
+  const DepthSet allowed = depths & ~(*ranking)->Excluded();
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), pipeline,
                                    *std::move(ranking), work, allowed, *product.pace);
   if (v1::Explanation* explanation = job->explanation()) {
@@ -375,10 +385,15 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
 void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   wire::Message message;
   wire::Reply& reply = *message.mutable_reply();
+  if (!provisional) reply.set_lane_us(job.spent().count());
+  if (job.AddsNothing()) {
+    reply.mutable_refusal();
+    return Reply(now, job, std::move(message));
+  }
   reply.set_provisional(provisional);
   v1::Answer& answer = *reply.mutable_answer();
   reply.set_depth(job.Answer(answer));
-  if (!provisional) reply.set_lane_us(job.spent().count());
+  job.HandOff(reply);
   answer.set_host(self().name());
   answer.set_version(Number(job.snapshot().version()));
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);

@@ -5,7 +5,6 @@
 #include <bit>
 #include <cmath>
 
-#include "tariff/host/contain.h"
 #include "tariff/mesh/requests.h"
 
 namespace tariff {
@@ -34,6 +33,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
       due_(due),
       snapshot_(std::move(snapshot)),
       pipeline_(pipeline),
+      catalog_(work.has_handoff() || work.has_resume() ? &pipeline.with_heads() : &pipeline.catalog()),
       ranking_(ranking.release(), [catalog = snapshot_](Ranking* done) { delete done; }),
       servable_(allowed),
       allowed_(allowed),
@@ -52,7 +52,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
   for (const Stage& stage : catalog().depths()[kBaseline].stages)
     isolated_[stage.scorer] = work.casualties() >= kMostCasualties - 1;
   Refresh();
-  for (int depth = 1; depth < catalog().depth_count(); ++depth)
+  for (int depth = 1; depth < pipeline.catalog().depth_count(); ++depth)
     steps_.set_worth(depth, {work.value() * work.gain(depth)});
   if (work.has_fixed_depth() && work.fixed_depth() < steps_.worths().size())
     FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(pipeline, work));
@@ -61,6 +61,7 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
   if (!fixed_ && work.study().holdout()) steered_ = v1::Explanation::HOLDOUT;
   if (!fixed_ && work.study().has_explored_depth()) steered_ = v1::Explanation::EXPLORED;
   if (work.has_hold_after_us()) hold_after_ = Duration(work.hold_after_us());
+  if (work.has_handoff() || work.has_resume()) BeginLeg(work);
   answer_items_ = work.request().answer_items();
   if (work.request().explain()) explanation_ = std::make_unique<v1::Explanation>();
 }
@@ -131,7 +132,7 @@ void Job::Trust(int scorer, bool timed) {
 
 void Job::Forgo(DepthSet depths) {
   // The judge's depth is none of the servable ones.
-  allowed_ &= servable_ & ~depths;
+  allowed_ &= (servable_ | (leg_ ? leg_->sold : 0)) & ~depths;
   steps_.Invalidate();
 }
 
@@ -182,7 +183,8 @@ void Job::FixAt(int depth, v1::Explanation::Stop why) {
 void Job::DropLeftOut(const wire::Work& work) {
   if (!work.study().partial()) return;
   for (int depth = 1; depth < work.gain_size(); ++depth) {
-    if (work.gain(depth) == work.gain(catalog().depths()[depth].parent)) allowed_ &= ~(DepthSet{1} << depth);
+    if (work.gain(depth) == work.gain(pipeline_.catalog().depths()[depth].parent))
+      allowed_ &= ~(DepthSet{1} << depth);
   }
   servable_ &= allowed_;
 }
@@ -198,6 +200,7 @@ void Job::AddJudge(const wire::Work& work) {
   const int items =
       std::min(static_cast<int>(settings.judge_items()), catalog().depths()[depth].stages.back().items);
   with_judge_ = std::make_unique<Catalog>(catalog().Extended(depth, {*judge, items}));
+  catalog_ = with_judge_.get();
   allowed_ |= DepthSet{1} << steps_.worths().size();
   // The gateway has bounded this work, so no price is to stop it.
   const Worth paid =
@@ -309,7 +312,7 @@ absl::Status Job::Open() {
   if (!claim || !claim->opens) return absl::OkStatus();
   const bool overwrites = has_baseline_ && claim->stage < std::ssize(catalog().depths()[kBaseline].stages);
   if (overwrites && !baseline_) status_.Update(ConcludeAt(kBaseline, kept_baseline_));
-  absl::Status opened = Contain([&] { ranking_->Open(aim(), claim->stage); });
+  absl::Status opened = OpenStage(claim->stage);
   if (!has_baseline_) status_.Update(opened);
   if (!opened.ok()) Stop(v1::Explanation::FAILURE);
   return opened;

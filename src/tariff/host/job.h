@@ -68,7 +68,7 @@ class Job : public std::enable_shared_from_this<Job> {
   };
 
   // `work` and `pace` follow the `pipeline`, which is one of the snapshot's. `allowed` are the depths that
-  // this host may serve.
+  // this host may aim for, which for a handoff are those of host/handoff.h.
   Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline,
       std::unique_ptr<Ranking> ranking, const wire::Work& work, DepthSet allowed, const Pace& pace);
 
@@ -86,7 +86,7 @@ class Job : public std::enable_shared_from_this<Job> {
   // The version that it is ranked under, whatever comes meanwhile.
   const Snapshot& snapshot() const { return *snapshot_; }
   const Pipeline& pipeline() const { return pipeline_; }
-  const Catalog& catalog() const { return with_judge_ ? *with_judge_ : pipeline_.catalog(); }
+  const Catalog& catalog() const { return *catalog_; }
 
   // Requests of one kind are likely to fail alike.
   RequestKind kind() const { return kind_; }
@@ -183,8 +183,18 @@ class Job : public std::enable_shared_from_this<Job> {
   absl::Status Conclude(bool baseline);
   // Fills in that ranking, and the explanation if the request asked for one. Returns its depth.
   int Answer(v1::Answer& answer);
-  bool answered() const { return baseline_.has_value(); }
+  bool answered() const { return baseline_.has_value() || resumed(); }
   v1::Explanation* explanation() { return explanation_.get(); }
+
+  // job_handoff.cc
+  // Another host has run its first stages, and answered.
+  bool resumed() const { return leg_ && leg_->resumes; }
+  // It has concluded, and has no deeper answer than that host's.
+  bool AddsNothing() const { return resumed() && !deeper_; }
+  // The time after it is due that is a second host's.
+  Duration reserved() const { return leg_ ? leg_->reserved : Duration{}; }
+  // Adds to its final answer what a second host needs, if one is to go on.
+  void HandOff(wire::Reply& reply) const;
 
  private:
   friend class JobQueue;
@@ -198,12 +208,30 @@ class Job : public std::enable_shared_from_this<Job> {
     bool optional = false;
   };
 
+  // Its part in a handoff.
+  struct Leg {
+    bool resumes = false;
+    // Where the first host stopped, once it has, and what it kept there.
+    std::optional<int> head;
+    std::vector<uint64_t> kept;
+    // The rest is the first host's. These heads count for what a second host would make of them, until it
+    // concludes and every depth has its `own_worths` back.
+    DepthSet sold = 0;
+    std::vector<Worth> own_worths;
+    Duration reserved{};
+  };
+
+  void BeginLeg(const wire::Work& work);
+  // Has the ranking name what it keeps, if it has stopped at a head that is sold.
+  absl::Status EndFirstLeg();
+  absl::Status OpenStage(int stage);
   const Depth& aim() const { return catalog().depths()[has_baseline_ ? target_ : kBaseline]; }
   void FixAt(int depth, v1::Explanation::Stop why);
   void DropLeftOut(const wire::Work& work);
   void AddJudge(const wire::Work& work);
   bool Judged() const { return with_judge_ && best_ == with_judge_->depth_count() - 1; }
-  int best() const { return Judged() ? catalog().depths().back().parent : best_; }
+  // The best depth so far that can be answered at.
+  int best() const;
   Compute CostOf(int depth) const;
   absl::Status ConcludeAt(int depth, std::optional<Ranked>& ranked) const;
   Worth worth(int depth) const { return steps_.worth(depth); }
@@ -224,6 +252,9 @@ class Job : public std::enable_shared_from_this<Job> {
   const Pipeline& pipeline_;
   // For a request that is to be judged: the catalog with the judge's stage as a last depth.
   std::unique_ptr<const Catalog> with_judge_;
+  // That, or the pipeline's, which in a handoff has its heads.
+  const Catalog* catalog_;
+  std::unique_ptr<Leg> leg_;
   std::shared_ptr<Ranking> ranking_;
   Progress progress_;
   DepthSet servable_;

@@ -48,18 +48,29 @@ absl::Status Job::ConcludeAt(int depth, std::optional<Ranked>& ranked) const {
       absl::StrCat("the answer would be ", bytes, " bytes, and the limit is ", kMaxRankedBytes));
 }
 
+int Job::best() const {
+  if (Judged()) return catalog().depths().back().parent;
+  int depth = best_;
+  while (leg_ && depth != kBaseline &&
+         !(Has(servable_, depth) && progress_.Completes(catalog().depths()[depth])))
+    depth = catalog().depths()[depth].parent;
+  return depth;
+}
+
 absl::Status Job::Conclude(bool baseline) {
+  const absl::Status kept = baseline || !leg_ || resumed() ? absl::OkStatus() : EndFirstLeg();
   absl::Status first;
   for (concluded_ = baseline ? kBaseline : best(); concluded_ != kBaseline;) {
     const int parent = catalog().depths()[concluded_].parent;
     if (first.ok() || (Has(servable_, concluded_) && worth(concluded_) > worth(parent)))
       first.Update(ConcludeAt(concluded_, deeper_));
-    if (deeper_) return first;
+    if (deeper_) return first.ok() ? kept : first;
     stop_ = v1::Explanation::FAILURE;
     concluded_ = parent;
   }
-  if (!baseline_) status_.Update(ConcludeAt(kBaseline, baseline_));
+  if (!answered()) status_.Update(ConcludeAt(kBaseline, baseline_));
   first.Update(status_);
+  first.Update(kept);
   return first;
 }
 
@@ -73,7 +84,7 @@ int Job::Answer(v1::Answer& answer) {
   }
   answer.set_depth(catalog().depths()[concluded_].name);
   if (sampled_ || costs_.callers_costs()) costs_.Report(*answer.mutable_measured());
-  if (sampled_) MeasureQuality(*answer.mutable_measured());
+  if (sampled_ && !resumed()) MeasureQuality(*answer.mutable_measured());
   if (explanation_) Explain(concluded_, *answer.mutable_explanation() = *explanation_);
   return concluded_;
 }
@@ -103,7 +114,8 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
     for (const Stage& stage : catalog().depths()[depth].stages)
       costs[depth] += forecast.FullCalls(stage.scorer, stage.items);
   }
-  Compute from = costs[kBaseline];
+  const int start = resumed() ? pipeline_.splits().heads()[leg_->head.value_or(0)].depth : kBaseline;
+  Compute from = costs[start];
   const Compute reached = costs[reached_depth];
   DepthSet before = 0;
   DepthSet after = 0;
@@ -115,7 +127,7 @@ void Job::Explain(int reached_depth, v1::Explanation& explanation) const {
     std::array<Compute, kMaxDepths> extra{};
     for (int depth = 0; depth < catalog().depth_count(); ++depth) extra[depth] = costs[depth] - from;
     for (const Step& step : ConcaveHull(steps_.worths(), extra, bought ? before : after,
-                                        bought ? Worth{} : worth(reached_depth))) {
+                                        worth(bought ? start : reached_depth))) {
       v1::Explanation::Step& shown = *explanation.add_steps();
       shown.set_depth(catalog().depths()[step.depth].name);
       shown.set_worth(fixed_ || steered_ ? 0 : step.worth.amount);

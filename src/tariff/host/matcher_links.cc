@@ -202,9 +202,11 @@ void MatcherLinks::Attach(Time now) {
     candidates.push_back(
         {member.name, true, fresh && peer->beat.takes_hosts() && !shunned && hooks_.can_feed(*peer)});
   }
-  // A host that was away itself would give up its admission for whichever matcher answered first.
+  // A host that was away itself would give up its admission, or its company, for whichever matcher answered
+  // first.
   in_touch_since_ = candidates.empty() ? kNever : std::min(in_touch_since_, now);
-  if (capped_ && !fed && !matcher().empty() && now - kHandshake < in_touch_since_) {
+  if (!fed && (capped_ || hooks_.needs_company()) && !matcher().empty() &&
+      now - kHandshake < in_touch_since_) {
     if (!candidates.empty()) wake_at_ = std::min(wake_at_, in_touch_since_ + kHandshake);
     return;
   }

@@ -20,6 +20,8 @@ class MatcherLinks {
     // Whether the host could spend anything under that matcher.
     std::function<bool(const Peer&)> can_feed;
     std::function<void(Time, const std::string& matcher)> on_move;
+    // Whether it has no baseline, and so is of use only at a matcher that has other hosts.
+    std::function<bool()> needs_company;
   };
 
   // `contacts` can tell it of its region's matchers. They are dialled only while none of those answers.

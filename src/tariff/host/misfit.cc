@@ -21,11 +21,14 @@ std::string Listed(std::vector<std::string> names) {
 }
 
 // To hold nothing of a product is no fault, unless the host serves no other.
-std::string Lacks(const Pipelines& pipelines, std::vector<std::string> scorers) {
+std::string Lacks(const Pipelines& pipelines, std::vector<std::string> scorers, bool resumes) {
   const absl::StatusOr<Inventory> inventory = Inventory::Parse(scorers);
   if (!inventory.ok()) return std::string(inventory.status().message());
   const bool serves = std::ranges::any_of(pipelines.all(), [&](const PipelinePtr& pipeline) {
-    return Has(pipeline->catalog().DepthsWith(inventory->Of(pipeline->catalog())), kBaseline);
+    const Catalog& catalog = pipeline->catalog();
+    const ScorerSet held = inventory->Of(catalog);
+    return Has(catalog.DepthsWith(held), kBaseline) ||
+           (resumes && (pipeline->splits().Finished(held) & catalog.enabled()) != 0);
   });
   std::vector<std::string> lacking;
   for (const PipelinePtr& pipeline : pipelines.all()) {
@@ -47,7 +50,8 @@ std::string Lacks(const Pipelines& pipelines, std::vector<std::string> scorers) 
 
 std::string Misfit(const Snapshot& state, const wire::Hello& host) {
   std::vector<std::string> faults;
-  if (std::string lacks = Lacks(state.pipelines(), {host.scorers().begin(), host.scorers().end()});
+  if (std::string lacks =
+          Lacks(state.pipelines(), {host.scorers().begin(), host.scorers().end()}, host.resumes());
       !lacks.empty())
     faults.push_back(std::move(lacks));
   if (const auto stated = state.policy().classes(*state.FindClass(host.hardware())).lanes();

@@ -47,7 +47,7 @@ void ProductShelf::Adopt(Time now, const Snapshot& state, std::string_view hardw
   products_.ForEach([&](Product& product, const Pipeline& pipeline) {
     if (restocked) Stock(now, product);
     if (product.pace != nullptr) held_.push_back(&product);
-    if (!product.served()) return;
+    if (!product.served() && !product.finishes) return;
     serves_any_ = true;
     shortest_deadline_ = SharedDeadline(pipeline.deadline(), shortest_deadline_);
   });
@@ -58,6 +58,8 @@ void ProductShelf::Stock(Time now, Product& product) {
   const Catalog& catalog = product.pipeline->catalog();
   const ScorerSet scorers = inventory_.Of(catalog);
   product.depths = catalog.DepthsWith(scorers);
+  product.scorers = scorers;
+  product.finishes = resumes_ && (product.pipeline->splits().Finished(scorers) & catalog.enabled()) != 0;
   product.pace = scorers != 0 ? &scheduler_.pace(*product.pipeline) : nullptr;
   if (product.pace == nullptr) return;
   std::vector<float> speeds(catalog.scorer_count(), 1);

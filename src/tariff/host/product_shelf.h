@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "tariff/economy/inventory.h"
@@ -18,6 +19,9 @@ class ProductShelf {
     PipelinePtr pipeline;
     // The enabled depths that the ranker has.
     DepthSet depths = 0;
+    ScorerSet scorers = 0;
+    // It can run the later stages of some enabled depth, for another host.
+    bool finishes = false;
     // Null unless the ranker has one of its scorers.
     Pace* pace = nullptr;
     // By scorer. A matcher counts one call a stage, so it is told the cost of all those of the smallest.
@@ -27,12 +31,13 @@ class ProductShelf {
   };
 
   // `scheduler` outlives it.
-  explicit ProductShelf(Scheduler& scheduler) : scheduler_(scheduler) {}
+  ProductShelf(Scheduler& scheduler, bool resumes) : scheduler_(scheduler), resumes_(resumes) {}
 
   void Adopt(Time now, const Snapshot& state, std::string_view hardware, const Inventory& inventory);
   // `pipeline` is of the state that was last adopted.
   const Product& Of(const Pipeline& pipeline) const { return *products_.Find(pipeline.product()); }
   bool serves_any() const { return serves_any_; }
+  bool only_finishes() const { return serves_any_ && std::ranges::none_of(held_, &Product::served); }
   // The SharedDeadline of the products that it serves.
   Duration shortest_deadline() const { return shortest_deadline_; }
 
@@ -46,6 +51,7 @@ class ProductShelf {
   void NextTurn(Time now);
 
   Scheduler& scheduler_;
+  bool resumes_;
   Inventory inventory_;
   std::optional<int> hardware_;
   ByProduct<Product> products_;

@@ -52,6 +52,11 @@ class Progress {
 
   // From here on the ranking keeps to its path. Until then, any depth may start again where it differs.
   void Commit() { committed_ = true; }
+  // Another host has scored these stages.
+  void StartAfter(const std::vector<Stage>& stages) {
+    path_.assign(stages.begin(), stages.end());
+    Commit();
+  }
 
  private:
   // The first stage of `depth` that is not closed with the same items.

@@ -47,6 +47,15 @@ class Ranking {
   // The answer at a depth whose items have all been scored. Lanes may be scoring other items meanwhile.
   virtual Ranked Conclude(const Depth& depth) = 0;
 
+  // These two are for a ranker that Resumes. Kept gives the items that Open would pick for a later stage,
+  // best first. The stages before it are complete, though lanes may be scoring other items.
+  virtual std::vector<uint64_t> Kept(const Depth& /*depth*/, int /*stage*/) { return {}; }
+  // Takes the place of Open on another host, whose ranking has run no earlier stage and is asked to conclude
+  // at none. `kept` may hold more items than the stage scores.
+  virtual absl::Status Resume(const Depth& /*depth*/, int /*stage*/, std::span<const uint64_t> /*kept*/) {
+    return absl::UnimplementedError("the ranker says that it resumes, but its ranking has no Resume");
+  }
+
   // The depths that this request cannot have, say for lack of a feature. The baseline is never among them.
   virtual DepthSet Excluded() const noexcept { return 0; }
   // The length of the retrieval list, if it is known from the start. The call that reaches its end then gets
@@ -80,6 +89,9 @@ class Ranker {
   virtual std::vector<std::string> Scorers() const = 0;
   // The host asks for the scorers again within a tenth of a second of a change in this number.
   virtual uint64_t Revision() const noexcept { return 0; }
+
+  // Whether its rankings have Kept and Resume. Otherwise its requests run whole on one host.
+  virtual bool Resumes() const noexcept { return false; }
 
   // Each lane's thread calls it once, before the host takes work. A first call is often hundreds of times
   // slower than the rest, and a request that met it would be late. If it throws, the host does not start.

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "tariff/economy/meter.h"
+
 namespace tariff {
 namespace {
 
@@ -9,15 +11,27 @@ namespace {
 constexpr float kBaselineShare = 0.9F;
 // A host below this speed against its pool is ailing, and may be slower still than it knows.
 constexpr float kAiling = 0.5F;
+constexpr float kUsableTime = 0.95F;
 
 }  // namespace
 
-void Stock::Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const {
+std::array<Compute, kMaxScorers> Stock::ItemCosts(const Catalog& catalog, const wire::Work& work) const {
   std::array<Compute, kMaxScorers> item_costs{};
   for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
     item_costs[scorer] = {work.item_cost_us(scorer) * 1e-3F * pace[scorer]};
   }
-  catalog.Costs(item_costs, call, costs);
+  return item_costs;
+}
+
+void Stock::Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const {
+  catalog.Costs(ItemCosts(catalog, work), call, costs);
+}
+
+Compute HostView::MostCost(Duration time_left, float backlog_ms) const {
+  const float usable_ms = kUsableTime * Millis(time_left);
+  // A host without a backlog has allowance in hand.
+  const float in_hand_ms = std::max(0.F, BucketMs(rate / lanes) - backlog_ms);
+  return {speed * std::min(lanes * usable_ms, rate * (usable_ms + in_hand_ms))};
 }
 
 bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {

@@ -33,7 +33,12 @@ struct HostView {
   bool usable = false;
   // It is drained, but others have yet to get its share. It takes only baselines that they have no room for.
   bool leaving = false;
+  // Whether it may be given a request's later stages, and if it is usable, asked to hand one off.
+  bool resumes = false;
 
+  // The dearest work that it could finish in time, on a host of speed 1. Its backlog gives way to work that
+  // is worth more.
+  Compute MostCost(Duration time_left, float backlog_ms) const;
   // `cost` is on a host of speed 1.
   bool FitsBaseline(Time now, Compute cost, Duration time_left) const;
   void Charge(Time now, Compute cost, Compute baseline_cost);
@@ -76,11 +81,16 @@ struct Stock {
   std::array<Compute, kMaxScorers> call{};
   // The hosts that will not try some depths for now, in the order of their places.
   std::vector<Failing> failing{};
+  // Its scorers, if it can take part in a handoff; otherwise none.
+  ScorerSet resumable = 0;
 
-  DepthSet DepthsOn(int host) const {
+  DepthSet FailingOn(int host) const {
     const auto found = std::ranges::lower_bound(failing, host, {}, &Failing::host);
-    return found != failing.end() && found->host == host ? depths & ~found->depths : depths;
+    return found != failing.end() && found->host == host ? found->depths : 0;
   }
+  DepthSet DepthsOn(int host) const { return depths & ~FailingOn(host); }
+  // By scorer, on a host of speed 1.
+  std::array<Compute, kMaxScorers> ItemCosts(const Catalog& catalog, const wire::Work& work) const;
   // Each depth's cost on a host of speed 1.
   void Costs(const Catalog& catalog, const wire::Work& work, std::span<Compute> costs) const;
 };
@@ -90,7 +100,25 @@ struct ProductView {
   PipelinePtr pipeline;
   // The pools that have its baseline, in their order.
   std::vector<Stock> stocks{};
+  // Those that have only later stages, which one of the others can hand off to them.
+  std::vector<Stock> finishers{};
+  // Two of all these can take part in a handoff.
+  bool hands_off = false;
+  // And they differ in what they have or are good at. Otherwise one would only shift backlog, at a cost.
+  bool gains_by_handoff = false;
 
+  // Both lists as one.
+  size_t size() const { return stocks.size() + finishers.size(); }
+  const Stock& operator[](size_t at) const {
+    return at < stocks.size() ? stocks[at] : finishers[at - stocks.size()];
+  }
+  Stock& operator[](size_t at) { return at < stocks.size() ? stocks[at] : finishers[at - stocks.size()]; }
+  // `size` if that pool is in neither.
+  size_t OffsetOf(int pool) const {
+    size_t at = 0;
+    while (at < size() && (*this)[at].pool != pool) ++at;
+    return at;
+  }
   const Catalog& catalog() const { return pipeline->catalog(); }
   // Null if that pool cannot serve it.
   const Stock* On(int pool) const {
@@ -117,6 +145,8 @@ struct Match {
   uint32_t sample = 0;
   // A depth that the host lacks is worth more than any that it has.
   bool lacks_the_best = false;
+  // Set if the host is expected to leave the later stages of `depth` to another. `cost` is then of the rest.
+  std::shared_ptr<const wire::Handoff> handoff{};
 };
 
 // Decides where in a cell each request goes.
@@ -130,6 +160,13 @@ class Market {
   // Nothing if no usable host can finish the baseline in `time_left`. `work` follows the product's layout.
   virtual std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
                                       const wire::Work& work, Duration time_left) = 0;
+  // A second host for work that has a `resume` from the host of `first`, which answered at the depth `held`.
+  // Nothing if none has a step that is worth its price.
+  virtual std::optional<Match> ChooseSecond(Time /*now*/, std::span<const PoolView> /*pools*/,
+                                            const ProductView& /*product*/, const wire::Work& /*work*/,
+                                            Duration /*time_left*/, const Match& /*first*/, int /*held*/) {
+    return std::nullopt;
+  }
   // A match ended in a final answer at `depth`, this long after it was made.
   virtual void OnAnswer(Time /*now*/, const Match& /*match*/, int /*depth*/, Duration /*took*/) {}
   // A match took no lane time, since the ranker rejected its request.

@@ -46,6 +46,8 @@ struct Order : OpenRequest {
   Time queued_until = kLongAgo;
   // The gateway has been sent a reply of any kind.
   bool replied = false;
+  // From a handoff on: the first host's final reply, which stands unless the second host betters it.
+  std::unique_ptr<wire::Reply> held;
 };
 
 }  // namespace tariff

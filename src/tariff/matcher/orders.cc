@@ -49,7 +49,7 @@ void Orders::Survey(Time now) {
   queues_.Survey();
   lanes_ = 0;
   for (const PoolView& pool : roster_.views()) {
-    for (const HostView& host : pool.hosts) lanes_ += host.usable ? host.rate : 0;
+    for (const HostView& host : pool.hosts) lanes_ += host.usable || host.resumes ? host.rate : 0;
   }
   const wire::TenantLoad* partners = &wire::TenantLoad::default_instance();
   for (const Peer* peer : mesh_.peers()) {
@@ -94,6 +94,7 @@ Order* Orders::Open(Time now, Peer& gateway, wire::Message&& message, bool trust
   ids_[{order.gateway, order.gateway_id}] = order.id;
   order.message = std::move(message);
   order.message.mutable_work()->set_id(order.id);
+  order.message.mutable_work()->clear_resume();
   books_.OnOrder(now, order, roster_.views(), ProductOf(order)->stocks);
   return &order;
 }
@@ -217,6 +218,17 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   const bool calls = std::ranges::max(product.On(match.pool)->call) > Compute{};
   order.queued_until = now + FromMillis(kQueueOverrun * pool.hosts[match.host].BaselineWaitMs(now)) +
                        (calls ? dispatcher_.DeadlineOf(order) / 3 : Duration::zero());
+  wire::Work& work = *order.message.mutable_work();
+  work.set_may_bounce(!queues_.Crowded(product) && HasOtherHost(roster_.views(), product) &&
+                      Dispatcher::MayBounce(order));
+  Deliver(now, order, host);
+  // Another cell may be able to serve it for certain.
+  if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);
+  return work.may_bounce();
+}
+
+void Orders::Deliver(Time now, Order& order, Peer& host) {
+  const Match& match = order.trade.match;
   ReturnDeposit(order);
   shares_.Charge(order.message.work().tenant(), match.cost, match.baseline_cost);
   if (!order.message.work().tenant().empty())
@@ -230,8 +242,8 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.set_margin_us((order.margin + host.lateness.get()).count());
   work.set_price(match.price.amount);
   work.set_horizon(match.horizon);
-  work.set_may_bounce(!queues_.Crowded(product) && HasOtherHost(roster_.views(), product) &&
-                      Dispatcher::MayBounce(order));
+  work.clear_handoff();
+  if (match.handoff) *work.mutable_handoff() = *match.handoff;
   work.set_casualties(order.casualties());
   work.set_trial(order.probe && order.attempts.empty());
   work.clear_fixed_depth();
@@ -239,11 +251,10 @@ bool Orders::Send(Time now, OpenRequest& request, Upstream& to) {
   work.clear_hold_after_us();
   if (const auto after = holding_.After(dispatcher_.deadline())) work.set_hold_after_us(after->count());
   budget_->FillWork(now, host, work);
-  mesh_.SendCopy(host, order.message);
+  // A second host needs the first one's version, even if that could otherwise wait.
+  const bool behind = work.has_resume() && host.offered < Version{work.resume().version()};
+  behind ? mesh_.SendWork(host, order.message) : mesh_.SendCopy(host, order.message);
   mesh_.BeatAlong(now, host);
-  // Another cell may be able to serve it for certain.
-  if (order.long_shot && !std::exchange(order.warned, true)) Warn(now, order);
-  return work.may_bounce();
 }
 
 void Orders::OnCancel(Time now, Peer& gateway, uint64_t id) {
@@ -299,6 +310,11 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   dispatcher_.OnHeard(now, host, reply.received(), Duration(reply.transit_us()) + host.round_trip());
   roster_.OnLoad(now, host, reply.received(), reply.load());
   short_of_cores_ = std::lerp(short_of_cores_, reply.load().short_of_cores() ? 1.F : 0.F, 0.05F);
+  if (auto* order =
+          host.hello.resumes() ? static_cast<Order*>(dispatcher_.requests().Find(reply.id())) : nullptr;
+      order != nullptr && order->held) {
+    return OnSecondReply(now, *order, host, std::move(message));
+  }
   if (reply.has_refusal()) {
     using enum Dispatcher::Refused;
     const v1::Refusal::Reason reason = reply.refusal().reason();
@@ -314,15 +330,16 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   if (order == nullptr) return;
   if (order->place) queues_.OnServed(now, order->trade.match.pool, now - order->started);
   order->place.reset();
+  if (reply.has_answer() && !reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
+  reply.clear_load();
+  reply.set_transit_us(transit.count());
   if (reply.has_answer()) {
     answered_at_ = now;
     if (std::exchange(order->probe, false)) probe_answered_at_ = now;
-    if (!reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
+    if (reply.has_resume() && HandOff(now, *order, host, message)) return;
     books_.OnAnswer(now, *order, reply);
   }
   if (reply.has_error()) books_.OnRejection(*order, reply);
-  reply.clear_load();
-  reply.set_transit_us(transit.count());
   const std::unique_ptr<OpenRequest> closed = reply.provisional() ? nullptr : dispatcher_.Close(*order);
   Forward(now, *order, std::move(message));
 }

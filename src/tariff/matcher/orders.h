@@ -68,7 +68,10 @@ class Orders final : private Dispatcher::Hop {
   void Probe(Time now, Upstream& peer) override { mesh_.SendBeat(now, static_cast<Peer&>(peer), true); }
   void OnHealth(Time now, Upstream& peer) override { roster_.Refresh(now, static_cast<Peer&>(peer)); }
   void Warn(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), true); }
-  void Finish(Time now, OpenRequest& request) override { Refuse(now, static_cast<Order&>(request), false); }
+  void Finish(Time now, OpenRequest& request) override {
+    auto& order = static_cast<Order&>(request);
+    order.held ? AnswerAsHeld(now, order, v1::Explanation::FAILURE) : Refuse(now, order, false);
+  }
 
   void OnPoolsChanged(Time now);
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools,
@@ -85,9 +88,18 @@ class Orders final : private Dispatcher::Hop {
   }
   // Passes a reply on, or tries its order elsewhere.
   void Follow(Time now, Peer& host, wire::Message&& message);
+  // Charges the order's tenant for its trade, and sends the work.
+  void Deliver(Time now, Order& order, Peer& host);
   void ReturnDeposit(Order& order);
   void Refuse(Time now, Order& order, bool still_trying);
   void Forward(Time now, Order& order, wire::Message&& message);
+
+  // order_handoff.cc
+  // For a final answer that has a `resume`. False if no second host is worth it, and the answer is to go up.
+  bool HandOff(Time now, Order& order, const Peer& first, wire::Message& message);
+  void OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& message);
+  // The order has been closed.
+  void AnswerAsHeld(Time now, Order& order, v1::Explanation::Stop why);
 
   MeshRole& mesh_;
   Roster& roster_;

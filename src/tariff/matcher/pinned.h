@@ -9,4 +9,8 @@ namespace tariff {
 std::optional<Match> MatchAtDepth(Time now, std::span<const PoolView> pools, const ProductView& product,
                                   const wire::Work& work, Duration time_left, int depth);
 
+// The second host for work at that depth which has a `resume`: the one that would finish first.
+std::optional<Match> MatchSecondAtDepth(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                        const wire::Work& work, const Match& first, int depth);
+
 }  // namespace tariff

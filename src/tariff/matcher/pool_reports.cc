@@ -66,7 +66,7 @@ Price Pools::PriceOf(const Market& market, std::string_view hardware) const {
   Price mean;
   float lanes = 0;
   for (int index = 0; index < std::ssize(pools_); ++index) {
-    if (!pools_[index].serves || views_[index].hardware != hardware) continue;
+    if (!(pools_[index].serves || pools_[index].hands_off) || views_[index].hardware != hardware) continue;
     const float weight = WeightOf(views_[index]);
     lanes += weight;
     mean += (market.PriceOf(index) - mean) * (weight / lanes);
@@ -112,7 +112,8 @@ void Pools::DescribeClass(const Market& market, wire::CellReport::Pool& report) 
 void Pools::AddCostRatios(const ProductView& product, google::protobuf::RepeatedField<float>& ratios) const {
   for (int scorer = 0; scorer < product.catalog().scorer_count() && !product.stocks.empty(); ++scorer) {
     float ratio = 1;
-    for (const Stock& stock : product.stocks) {
+    for (size_t at = 0; at < product.size(); ++at) {
+      const Stock& stock = product[at];
       const float own =
           stock.pace[scorer] * product.pipeline->Speed(pools_[stock.pool].hardware.value_or(0), scorer);
       if (std::abs(std::log(own)) > std::abs(std::log(ratio))) ratio = own;
@@ -139,7 +140,8 @@ void Pools::Describe(Time now, Duration period, const Market& market, wire::Cell
       if (!At(*id).standing.drained) allowances[index] += View(*id).rate;
       if (View(*id).rate > 0)
         own.set_backlog_ms(std::lerp(own.backlog_ms(), View(*id).BacklogMs(now), 1 / ++working));
-      if (!pool.serves && report.useless_hosts_size() < kUselessHostsNamed)
+      if (At(*id).resumes) own.set_resumes(true);
+      if (!pool.serves && !Resumes(*id) && report.useless_hosts_size() < kUselessHostsNamed)
         report.add_useless_hosts(At(*id).peer->hello.name());
     }
     own.set_allowance(allowances[index]);
@@ -158,7 +160,8 @@ void Pools::Describe(Time now, Duration period, const Market& market, wire::Cell
     if (!pipeline) continue;
     const ProductView& product = *WithLayout(pipeline->id());
     AddCostRatios(product, *sums.mutable_cost_ratio());
-    for (const Stock& stock : product.stocks) {
+    for (size_t at = 0; at < product.size(); ++at) {
+      const Stock& stock = product[at];
       if (allowances[stock.pool] == 0) continue;
       wire::ProductReport::Pace& pace = *sums.add_paces();
       pace.set_pool(static_cast<uint64_t>(views_[stock.pool].key));

@@ -1,7 +1,10 @@
 #include "tariff/matcher/pools.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <functional>
+#include <limits>
 
 #include "tariff/economy/stable_hash.h"
 #include "tariff/mesh/silence.h"
@@ -31,6 +34,30 @@ void SetFailing(Time now, Stock& stock, int place, DepthSet depths) {
   auto found = std::ranges::lower_bound(stock.failing, place, {}, &Stock::Failing::host);
   if (found != stock.failing.end() && found->host == place) found = stock.failing.erase(found);
   if (depths != 0) stock.failing.insert(found, {place, depths, now});
+}
+
+bool HasUnlikePools(const ProductView& product) {
+  // Measured paces differ by less than this by chance.
+  constexpr float kUnlike = 1.25F;
+  if (!product.finishers.empty()) return true;
+  const Catalog& catalog = product.catalog();
+  const Stock& first = product.stocks.front();
+  return std::ranges::any_of(product.stocks, [&](const Stock& other) {
+    float least = std::numeric_limits<float>::infinity();
+    float most = 0;
+    for (DepthSet rest = first.depths; rest != 0; rest &= rest - 1) {
+      for (const Stage& stage : catalog.depths()[std::countr_zero(rest)].stages) {
+        const Compute stated{catalog.scorers()[stage.scorer].item_cost_us * 1e-3F *
+                             static_cast<float>(stage.items)};
+        const auto cost = [&](const Stock& on) {
+          return stated * on.pace[stage.scorer] + on.call[stage.scorer];
+        };
+        least = std::min(least, cost(other) / cost(first));
+        most = std::max(most, cost(other) / cost(first));
+      }
+    }
+    return other.depths != first.depths || most > least * kUnlike;
+  });
 }
 
 }  // namespace
@@ -75,11 +102,10 @@ bool Pools::Unplace(Host& host) {
   views_[pool].leaving -= host.unplaced.leaving ? 1 : 0;
   pools_[pool].hosts[host.place].reset();
   for (size_t index = 0; index < products_.size(); ++index) {
-    std::vector<Stock>& stocks = products_[index].stocks;
-    const auto stock = std::ranges::find(stocks, pool, &Stock::pool);
-    if (stock == stocks.end()) continue;
-    SetFailing({}, *stock, host.place, 0);
-    std::vector<float>& stated = figures_[index][stock - stocks.begin()].stated;
+    const size_t at = products_[index].OffsetOf(pool);
+    if (at == products_[index].size()) continue;
+    SetFailing({}, products_[index][at], host.place, 0);
+    std::vector<float>& stated = figures_[index][at].stated;
     const ptrdiff_t width = 2 * std::ssize(products_[index].catalog().scorers());
     if (host.place * width < std::ssize(stated)) std::fill_n(stated.begin() + host.place * width, width, 0.F);
   }
@@ -107,7 +133,8 @@ void Pools::Link(Time now, HostId id, Peer& peer) {
   // A host states no list that it could not read itself.
   Inventory inventory = Inventory::Parse(scorers).value_or(Inventory());
   const PoolKey key = inventory.KeyOn(peer.hello.hardware());
-  if (host.pool >= 0 && views_[host.pool].key == key) return;
+  const bool resumed = std::exchange(host.resumes, peer.hello.resumes());
+  if (host.pool >= 0 && views_[host.pool].key == key && resumed == host.resumes) return;
   if (Unplace(host)) Restock();
   host.pool = static_cast<int>(std::ranges::find(views_, key, &PoolView::key) - views_.begin());
   if (host.pool == std::ssize(pools_)) host.pool = Form(std::move(inventory), peer.hello.hardware());
@@ -122,7 +149,8 @@ void Pools::Link(Time now, HostId id, Peer& peer) {
   host.unplaced.identity = static_cast<uint32_t>(identity);
   view.hosts[host.place] = host.unplaced;
   view.leaving += host.unplaced.leaving ? 1 : 0;
-  if (++pool.size == 1) {
+  const bool first_to_resume = host.resumes && !std::exchange(pool.resumes, true);
+  if (++pool.size == 1 || first_to_resume) {
     Restock();
     Survey(now);
   }
@@ -134,28 +162,58 @@ void Pools::SetLeaving(HostId id, bool leaving) {
   if (At(id).pool >= 0) views_[At(id).pool].leaving += static_cast<int>(leaving) - static_cast<int>(was);
 }
 
+ProductView Pools::ViewOf(const PipelinePtr& pipeline) const {
+  const Catalog& catalog = pipeline->catalog();
+  const Splits& splits = pipeline->splits();
+  ProductView product{pipeline};
+  for (int index = 0; index < std::ssize(pools_); ++index) {
+    const Pool& pool = pools_[index];
+    if (pool.size == 0 || !pool.hardware) continue;
+    const ScorerSet held = pool.inventory.Of(catalog);
+    const Stock stock{
+        .pool = index, .depths = catalog.DepthsWith(held), .resumable = pool.resumes ? held : 0};
+    (Has(stock.depths, kBaseline) ? product.stocks : product.finishers).push_back(stock);
+  }
+  const auto is_fed = [&](const Stock& second) {
+    return second.resumable != 0 && std::ranges::any_of(product.stocks, [&](const Stock& first) {
+             return first.pool != second.pool &&
+                    std::ranges::any_of(splits.heads(), [&](const Splits::Head& head) {
+                      return Holds(first.resumable, head.scorers) &&
+                             (splits.Finished(head, second.resumable) & catalog.enabled()) != 0;
+                    });
+           });
+  };
+  std::erase_if(product.finishers, std::not_fn(is_fed));
+  product.hands_off = !product.finishers.empty() || std::ranges::any_of(product.stocks, is_fed);
+  return product;
+}
+
 void Pools::Restock() {
   std::vector<ProductView> old_products = std::exchange(products_, {});
   std::vector<std::vector<Figures>> old_figures = std::exchange(figures_, {});
   const absl::flat_hash_map<uint64_t, int> old_layouts = std::exchange(by_layout_, {});
   std::vector<std::pair<Duration, Duration>> deadlines(pools_.size(), {snapshot_->deadline(), {}});
+  for (Pool& pool : pools_) pool.serves = pool.hands_off = false;
   for (const PipelinePtr& pipeline : snapshot_->pipelines().all()) {
     const Catalog& catalog = pipeline->catalog();
     by_layout_[pipeline->id()] = static_cast<int>(products_.size());
-    ProductView& product = products_.emplace_back(ProductView{pipeline});
+    ProductView& product = products_.emplace_back(ViewOf(pipeline));
     std::vector<Figures>& figures = figures_.emplace_back();
     const auto old = old_layouts.find(pipeline->id());
-    for (int pool = 0; pool < std::ssize(pools_); ++pool) {
-      if (pools_[pool].size == 0 || !pools_[pool].hardware) continue;
-      const DepthSet depths = catalog.DepthsWith(pools_[pool].inventory.Of(catalog));
-      if (!Has(depths, kBaseline)) continue;
-      const Stock* known = old != old_layouts.end() ? old_products[old->second].On(pool) : nullptr;
-      product.stocks.push_back(known != nullptr ? *known : Stock{pool});
-      product.stocks.back().depths = depths;
+    const ProductView* known = old != old_layouts.end() ? &old_products[old->second] : nullptr;
+    for (size_t at = 0; at < product.size(); ++at) {
+      Stock& stock = product[at];
+      const int pool = stock.pool;
       figures.push_back({pipeline->product(), catalog.scorer_count(), BaselineScorer(catalog)});
-      if (known != nullptr)
-        figures.back().stated =
-            std::move(old_figures[old->second][known - old_products[old->second].stocks.data()].stated);
+      if (known != nullptr && known->OffsetOf(pool) < known->size()) {
+        const size_t was = known->OffsetOf(pool);
+        stock.pace = (*known)[was].pace;
+        stock.call = (*known)[was].call;
+        stock.failing = (*known)[was].failing;
+        figures.back().stated = std::move(old_figures[old->second][was].stated);
+      }
+      pools_[pool].serves |= at < product.stocks.size();
+      pools_[pool].hands_off |= product.hands_off;
       auto& [shortest, longest] = deadlines[pool];
       shortest = std::min(shortest, pipeline->deadline());
       longest = std::max(longest, pipeline->deadline());
@@ -164,7 +222,6 @@ void Pools::Restock() {
   for (size_t index = 0; index < pools_.size(); ++index) {
     Pool& pool = pools_[index];
     const auto [shortest, longest] = deadlines[index];
-    pool.serves = longest > Duration::zero();
     const Duration mean = pool.deadline_ms > 0 ? views_[index].deadline : longest;
     views_[index].deadline = std::max(shortest, std::min(mean, longest));
     pool.deadline_ms = Millis(views_[index].deadline);
@@ -178,10 +235,11 @@ void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spe
   const auto index = by_layout_.find(load.layout());
   if (index == by_layout_.end()) return;
   ProductView& product = products_[index->second];
-  const auto stock = std::ranges::find(product.stocks, host.pool, &Stock::pool);
-  if (stock == product.stocks.end()) return;
-  SetFailing(now, *stock, host.place, load.failing_depths() & ~(DepthSet{1} << kBaseline));
-  Figures& figures = figures_[index->second][stock - product.stocks.begin()];
+  const size_t at = product.OffsetOf(host.pool);
+  if (at == product.size()) return;
+  Stock& stock = product[at];
+  SetFailing(now, stock, host.place, load.failing_depths() & ~(DepthSet{1} << kBaseline));
+  Figures& figures = figures_[index->second][at];
   const int scorers = figures.scorers;
   if (load.pace_size() != scorers ||
       !std::ranges::all_of(load.pace(), [](float pace) { return pace > 1e-12F && pace < 1e12F; })) {
@@ -196,7 +254,7 @@ void Pools::OnLoad(Time now, HostId id, const wire::HostLoad& load, uint64_t spe
         scorer < load.call_ms_size() ? Sane(load.call_ms(scorer), 1e4F) : 0;
   }
   const int base = figures.baseline_scorer;
-  if (host.GoesBy(figures.product)) View(id).speed = stock->pace[base] / load.pace(base);
+  if (host.GoesBy(figures.product)) View(id).speed = stock.pace[base] / load.pace(base);
 }
 
 void Pools::Charge(Time now, const Match& match, const Pipeline& pipeline) {
@@ -255,8 +313,9 @@ void Pools::Survey(Time now) {
                                       : static_cast<float>(plan.class_prices(*pool.hardware)))};
   }
   for (size_t index = 0; index < products_.size(); ++index) {
+    bool news = false;
     for (size_t offset = 0; offset < figures_[index].size(); ++offset) {
-      Stock& stock = products_[index].stocks[offset];
+      Stock& stock = products_[index][offset];
       Figures& figures = figures_[index][offset];
       std::erase_if(stock.failing,
                     [&](const Stock::Failing& failing) { return now > failing.stated_at + kFailureLapses; });
@@ -264,7 +323,10 @@ void Pools::Survey(Time now) {
       figures.stated.resize(pools_[stock.pool].hosts.size() * 2 *
                             products_[index].catalog().scorers().size());
       Survey(*products_[index].pipeline, stock, figures, witnesses[stock.pool]);
+      news = true;
     }
+    if (news)
+      products_[index].gains_by_handoff = products_[index].hands_off && HasUnlikePools(products_[index]);
   }
   SumUp();
 }
@@ -305,7 +367,9 @@ void Pools::SumUp() {
   std::vector<Sums> sums(pools_.size());
   for (const ProductView& product : products_) {
     const Catalog& catalog = product.catalog();
-    for (const Stock& stock : product.stocks) {
+    for (size_t at = 0; at < product.size(); ++at) {
+      const Stock& stock = product[at];
+      if (at >= product.stocks.size() && pools_[stock.pool].serves) continue;
       Sums& sum = sums[stock.pool];
       ++sum.products;
       sum.log_pace += std::log(stock.pace[BaselineScorer(catalog)]);

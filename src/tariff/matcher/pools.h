@@ -56,6 +56,10 @@ class Pools {
   void SetLeaving(HostId id, bool leaving);
   // Whether it has some product's baseline.
   bool Serves(HostId id) const { return At(id).pool >= 0 && pools_[At(id).pool].serves; }
+  // Whether it can take part in some product's handoffs.
+  bool Resumes(HostId id) const { return At(id).resumes && pools_[At(id).pool].hands_off; }
+  // Its pool and place.
+  Match PlaceOf(HostId id) const { return {.pool = At(id).pool, .host = At(id).place}; }
   // Its index in `views`, or -1.
   int PoolOf(HostId id) const { return At(id).pool; }
   // Its hosts that have a link.
@@ -96,6 +100,7 @@ class Pools {
     int pool = -1;
     int place = 0;
     HostView unplaced;
+    bool resumes = false;
     Standing standing;
     Price cell_price;
     // The product that it was last given. Its speed goes by that one's pace, since another's may be old.
@@ -112,6 +117,9 @@ class Pools {
     // With none, its index is free for another.
     int size = 0;
     bool serves = false;
+    // A host whose ranker resumes has joined it; and some product's handoffs can use it.
+    bool resumes = false;
+    bool hands_off = false;
     uint64_t formed = 0;
     // Means over the products that it serves: of the stated speed, and of a baseline's lane time.
     float speed = 1;
@@ -143,6 +151,8 @@ class Pools {
   int Form(Inventory inventory, const std::string& hardware);
   // Lists the products and their stocks afresh, and keeps what is known of those that stay.
   void Restock();
+  // Without what hosts have measured.
+  ProductView ViewOf(const PipelinePtr& pipeline) const;
   // The places of the hosts whose figures count.
   std::vector<int> Witnesses(const Pool& pool) const;
   void Survey(const Pipeline& pipeline, Stock& stock, const Figures& figures, std::span<const int> witnesses);
@@ -158,7 +168,7 @@ class Pools {
   // These two are parallel.
   std::vector<Pool> pools_;
   std::vector<PoolView> views_;
-  // So are these, and each product's figures with its stocks.
+  // So are these, and each product's figures with its stocks and finishers.
   std::vector<ProductView> products_;
   std::vector<std::vector<Figures>> figures_;
   absl::flat_hash_map<uint64_t, int> by_layout_;

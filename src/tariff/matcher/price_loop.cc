@@ -39,7 +39,7 @@ struct Load {
 Load LoadOf(Time now, const PoolView& pool, Duration horizon) {
   Load load;
   for (const HostView& host : pool.hosts) {
-    if (!host.usable) continue;
+    if (!host.usable && !host.resumes) continue;
     load.lanes += host.rate * host.speed;
     load.backlog += host.rate * host.speed * std::min(host.BacklogMs(now), Millis(horizon));
     load.baseline_wait_ms += host.rate * host.speed * host.BaselineWaitMs(now);

@@ -1,10 +1,9 @@
 #include <bit>
 #include <cmath>
-#include <limits>
 
 #include "absl/container/inlined_vector.h"
 #include "tariff/economy/congestion.h"
-#include "tariff/economy/meter.h"
+#include "tariff/matcher/handoff_market.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/prices.h"
 #include "tariff/matcher/queues.h"
@@ -16,20 +15,9 @@ namespace tariff {
 namespace {
 
 constexpr float kHealthySpeed = 0.8F;
-constexpr float kUsableTime = 0.95F;
 constexpr int kSamplesADeadline = 100;
 // Backlogs share work among classes whose priced costs differ by less than this, so any stands for the rest.
 constexpr float kFarCheaper = 2;
-constexpr float kNoSurplus = -std::numeric_limits<float>::infinity();
-
-// The dearest depth that the host could finish in time. Its backlog gives way to work that is worth more.
-Compute MostCost(const HostView& host, Duration time_left, float backlog_ms) {
-  const float usable_ms = kUsableTime * Millis(time_left);
-  // A host without a backlog has allowance in hand.
-  const float in_hand_ms = std::max(0.F, BucketMs(host.rate / host.lanes) - backlog_ms);
-  const float paced = host.rate * (usable_ms + in_hand_ms);
-  return {host.speed * std::min(host.lanes * usable_ms, paced)};
-}
 
 class PricedMarket final : public Market {
  public:
@@ -42,17 +30,17 @@ class PricedMarket final : public Market {
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
                               const wire::Work& work, Duration time_left) override;
+  std::optional<Match> ChooseSecond(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                    const wire::Work& work, Duration time_left, const Match& first,
+                                    int held) override;
   void OnRejection(const Match& match) override {
     if (match.counted && prices_.Has(match.pool)) prices_.SetOf(match.pool).loop.TakeBack(match.sample);
   }
   Price PriceOf(int pool) const override { return prices_.Of(pool); }
 
  private:
-  struct Offer {
-    Match match;
-    float surplus = kNoSurplus;
-  };
-
+  // Takes up a request. Returns its prices.
+  Prices::Set& Begin(const ProductView& product, const wire::Work& work);
   void Seed(std::span<const PoolView> pools, const ProductView& product, const wire::Work& work);
   // A baseline runs first, so on a host with a tight plan it would waste the work that is nearly done there.
   // Such a host counts as busy for longer, by a deadline of the one lane that the baseline takes.
@@ -68,11 +56,11 @@ class PricedMarket final : public Market {
                       Hosts& hosts) const;
   // Replaces `best` if the host has a better depth to offer, counting `saving` in its favour.
   void Ask(Time now, const PoolView& pool, const Stock& stock, int offset, Duration time_left, Compute saving,
-           Offer& best);
+           Bargain& best);
   // A backlog includes debts and optional work, which hold up no baseline. So one that would wait long goes
   // to the shortest queue, which is also the one that it was admitted by.
   void JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
-                         const wire::Work& work, Duration time_left, Offer& best);
+                         const wire::Work& work, Duration time_left, Bargain& best);
 
   Worth MostWorth(DepthSet depths) const;
   // Tells the prices what the request would buy, on any class, as they all move together.
@@ -83,8 +71,10 @@ class PricedMarket final : public Market {
   Duration deadline_{};
   Prices prices_;
   SharedWrites writes_;
+  HandoffMarket handoffs_;
   // Of the request in hand; the costs are on the pool in hand.
   PriceLoop* loop_ = nullptr;
+  bool hands_off_ = false;
   int depth_count_ = 0;
   std::array<Worth, kMaxDepths> worth_{};
   std::array<Compute, kMaxDepths> costs_{};
@@ -142,24 +132,15 @@ void PricedMarket::AddOtherModels(Time now, const PoolView& pool, const Stock& s
 }
 
 void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int offset, Duration time_left,
-                       Compute saving, Offer& best) {
+                       Compute saving, Bargain& best) {
   const HostView& host = pool.hosts[offset];
-  const float horizon_ms = Millis(pool.deadline) * loop_->horizon(stock.pool);
-  const float backlog_ms = host.BacklogMs(now);
-  // Costs stay those of a host of speed 1: a slow host does less for the same price.
-  const float rate = host.rate * host.speed;
-  const Compute most = std::max(MostCost(host, time_left, backlog_ms), costs_[kBaseline]);
-  const Price price = loop_->price(stock.pool);
-  const Price floor = pool.floor / host.speed;
-  const float backlog = Millis(std::max(FreeAt(now, pool, host), now) - now) / horizon_ms;
-  const float to_midpoint = 0.5F / (rate * horizon_ms);
+  const Compute most = std::max(host.MostCost(time_left, host.BacklogMs(now)), costs_[kBaseline]);
+  const Rates rates(*loop_, pool, stock.pool, host, Millis(std::max(FreeAt(now, pool, host), now) - now));
 
   const int count = depth_count_;
-  // Bare numbers and no branches, so that the compiler does several depths at once.
   for (int depth = 0; depth < count; ++depth) {
     const float cost = costs_[depth].amount;
-    const float asked = price.amount * Congestion(backlog + cost * to_midpoint);
-    const float surplus = worth_[depth].amount - (floor.amount < asked ? asked : floor.amount) * cost;
+    const float surplus = worth_[depth].amount - rates.Charge(cost);
     surplus_[depth] = cost <= most.amount ? surplus : kNoSurplus;
   }
   DepthSet lacking = ~stock.DepthsOn(offset) << (kMaxDepths - count) >> (kMaxDepths - count);
@@ -168,28 +149,29 @@ void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int o
 #pragma omp simd reduction(max : highest)
   for (int depth = 0; depth < count; ++depth) highest = surplus_[depth] > highest ? surplus_[depth] : highest;
 
-  const float counted = highest + (price * saving).amount;
-  if (std::isnan(counted) || counted <= best.surplus) return;
-  const auto chosen = static_cast<int>(std::ranges::find(surplus_, highest) - surplus_.begin());
-  best.surplus = counted;
-  best.match = {.pool = stock.pool,
-                .host = offset,
-                .depth = chosen,
-                .cost = costs_[chosen] / host.speed,
-                .baseline_cost = costs_[kBaseline] / host.speed,
-                .price = price * host.speed,
-                .horizon = horizon_ms / Millis(deadline_)};
+  if (const float counted = highest + (rates.price * saving).amount; counted > best.surplus) {
+    const auto chosen = static_cast<int>(std::ranges::find(surplus_, highest) - surplus_.begin());
+    best = {{.pool = stock.pool,
+             .host = offset,
+             .depth = chosen,
+             .cost = costs_[chosen] / host.speed,
+             .baseline_cost = costs_[kBaseline] / host.speed,
+             .price = rates.price * host.speed,
+             .horizon = rates.horizon_ms / Millis(deadline_)},
+            counted};
+  }
+  if (hands_off_ && saving == Compute{}) handoffs_.Ask(now, stock, offset, rates, costs_[kBaseline], best);
 }
 
 void PricedMarket::JoinShortestQueue(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                     const wire::Work& work, Duration time_left, Offer& best) {
+                                     const wire::Work& work, Duration time_left, Bargain& best) {
   const PoolView& pool = pools[best.match.pool];
   if (pool.hosts[best.match.host].BaselineWaitMs(now) <= Queues::kShortest * Millis(pool.deadline)) return;
   const std::optional<Match> soonest = MatchSoonest(now, pools, product, work, time_left, 0);
   if (!soonest) return;
   const Stock& stock = *product.On(soonest->pool);
   stock.Costs(product.catalog(), work, costs_);
-  Offer offer;
+  Bargain offer;
   Ask(now, pools[stock.pool], stock, soonest->host, time_left, {}, offer);
   if (offer.surplus != kNoSurplus) best = offer;
 }
@@ -208,7 +190,7 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
   const Catalog& catalog = product.catalog();
   const auto fitting = [&](const Stock& stock, int host) {
     const PoolView& pool = pools[stock.pool];
-    const Compute most = MostCost(pool.hosts[host], time_left, kBacklogTarget * Millis(pool.deadline));
+    const Compute most = pool.hosts[host].MostCost(time_left, kBacklogTarget * Millis(pool.deadline));
     DepthSet depths = 0;
     for (int depth = 0; depth < catalog.depth_count(); ++depth) {
       if (costs_[depth] <= most) depths |= DepthSet{1} << depth;
@@ -236,6 +218,7 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
       elsewhere |= DepthSet{1} << depth;
     }
   }
+  if (hands_off_) elsewhere |= handoffs_.Lower(winner, match.host, own | elsewhere, costs);
   // One class may offer more than the baseline for less than another asks for that alone.
   int cheapest = kBaseline;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
@@ -246,24 +229,40 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
   return loop_->OnSample(match.pool, least, ConcaveHull(worth_, costs, own | elsewhere, worth_[cheapest]));
 }
 
+Prices::Set& PricedMarket::Begin(const ProductView& product, const wire::Work& work) {
+  Prices::Set& set = prices_.SetOf(product.stocks.front().pool);
+  loop_ = &set.loop;
+  depth_count_ = product.catalog().depth_count();
+  for (int depth = 1; depth < depth_count_; ++depth) worth_[depth] = {work.value() * work.gain(depth)};
+  return set;
+}
+
+std::optional<Match> PricedMarket::ChooseSecond(Time now, std::span<const PoolView> pools,
+                                                const ProductView& product, const wire::Work& work,
+                                                Duration time_left, const Match& first, int held) {
+  Begin(product, work);
+  std::optional<Match> match = HandoffMarket::ChooseSecond(
+      now, {pools, &product, &work, loop_, worth_, time_left, deadline_}, first, held);
+  if (match) loop_->OnMatch(now, match->pool);
+  return match;
+}
+
 std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools,
                                           const ProductView& product, const wire::Work& work,
                                           Duration time_left) {
   if (product.stocks.empty()) return std::nullopt;
-  Prices::Set& set = prices_.SetOf(product.stocks.front().pool);
+  Prices::Set& set = Begin(product, work);
   const Catalog& catalog = product.catalog();
-  loop_ = &set.loop;
-  depth_count_ = catalog.depth_count();
-  for (int depth = 1; depth < catalog.depth_count(); ++depth) {
-    worth_[depth] = {work.value() * work.gain(depth)};
-  }
   if (!loop_->seeded()) Seed(pools, product, work);
   // Work has a horizon once it has been sent to a host. It is then no more demand, and is shown only the
   // hosts that it may still try.
   const bool again = work.horizon() > 0;
   if (!again) loop_->Advance(now, pools, deadline_);
+  // A judge's stage follows the depth on the same host.
+  hands_off_ = product.gains_by_handoff && !work.study().judge();
+  if (hands_off_) handoffs_.Begin(now, {pools, &product, &work, loop_, worth_, time_left, deadline_});
 
-  Offer best;
+  Bargain best;
   for (const Stock& stock : product.stocks) {
     const int pool = stock.pool;
     stock.Costs(catalog, work, costs_);
@@ -276,6 +275,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
   if (best.match.depth == kBaseline) JoinShortestQueue(now, pools, product, work, time_left, best);
+  if (best.reserved_ms > 0) best.match.handoff = handoffs_.TermsOf(best);
   if (work.request().explain()) {
     const DepthSet held = product.On(best.match.pool)->DepthsOn(best.match.host);
     best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(held);

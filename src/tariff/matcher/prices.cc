@@ -13,8 +13,8 @@ std::vector<int> Connect(size_t pools, std::span<const ProductView> products) {
   std::vector<int> firsts(pools);
   std::iota(firsts.begin(), firsts.end(), 0);
   for (const ProductView& product : products) {
-    for (const Stock& stock : product.stocks) {
-      const auto [low, high] = std::minmax({firsts[product.stocks.front().pool], firsts[stock.pool]});
+    for (size_t at = 0; at < product.size(); ++at) {
+      const auto [low, high] = std::minmax({firsts[product.stocks.front().pool], firsts[product[at].pool]});
       if (low != high) std::ranges::replace(firsts, high, low);
     }
   }

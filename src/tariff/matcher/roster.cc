@@ -210,11 +210,13 @@ void Roster::Refresh(Time now, Place place) {
   HostView& host = View(place);
   if (member.peer != nullptr && member.peer->silent()) member.attendance.OnUnanswered();
   const bool benched = Benched(now, member);
-  const bool usable = member.peer != nullptr && member.permitted && !benched && member.peer->beat.serving() &&
-                      !member.peer->Ejected(now) && market_.Serves(member.id);
+  const bool works = member.peer != nullptr && member.permitted && !benched && member.peer->beat.serving() &&
+                     !member.peer->Ejected(now);
+  const bool usable = works && market_.Serves(member.id);
+  host.resumes = works && market_.Resumes(member.id);
   const bool fit = member.peer != nullptr && (!member.drained || host.leaving) && !benched &&
                    member.peer->beat.serving() && !member.peer->silent() && !member.attendance.Silent(now) &&
-                   market_.Serves(member.id);
+                   (market_.Serves(member.id) || market_.Resumes(member.id));
   const Fitness speed = member.slowness.slow() ? Fitness::kSlow : Fitness::kFit;
   const Fitness fitness = fit ? speed : Fitness::kOut;
   if (std::exchange(member.fitness, fitness) != fitness) ++revision_;

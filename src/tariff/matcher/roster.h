@@ -60,6 +60,7 @@ class Roster {
   int SlotsOf(int index) const { return static_cast<int>(pools_[index].hosts.size()); }
   // Its index in `views`, or -1 if it has never had a link.
   int PoolAt(Place place) const { return market_.PoolOf(At(place).id); }
+  Pools::HostId IdAt(Place place) const { return At(place).id; }
   int size() const { return static_cast<int>(places_.size()); }
 
   // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the

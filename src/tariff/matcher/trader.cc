@@ -45,4 +45,12 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
   return trade;
 }
 
+std::optional<Match> Trader::ChooseSecond(Time now, std::span<const PoolView> pools,
+                                          const ProductView& product, const wire::Work& work,
+                                          Duration time_left, const Match& first, int held) {
+  const std::optional<int> pinned = product.pipeline->pinned_depth();
+  return pinned ? MatchSecondAtDepth(now, pools, product, work, first, *pinned)
+                : market_->ChooseSecond(now, pools, product, work, time_left, first, held);
+}
+
 }  // namespace tariff

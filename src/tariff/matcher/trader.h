@@ -23,6 +23,9 @@ class Trader {
              std::span<const ProductView> products);
   std::optional<Trade> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
                               const wire::Work& work, Duration time_left);
+  // As in Market.
+  std::optional<Match> ChooseSecond(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                    const wire::Work& work, Duration time_left, const Match& first, int held);
   // Lets the shadow's hosts come and go with the real ones.
   void Survey(std::span<const PoolView> pools);
   Market& market() const { return *market_; }

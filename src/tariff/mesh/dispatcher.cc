@@ -442,6 +442,12 @@ void Dispatcher::OnResendTimer(Time now, OpenRequest& request) {
   const Attempt* attempt = Awaited(request);
   if (attempt == nullptr) return MoveOn(now, request);
   Upstream& peer = *Find(attempt->link);
+  if (request.answered()) {
+    const Time timeout = QuietAt(*attempt, peer, Timeout(rhythm_), rhythm_.pulse);
+    requests_.SetResend(request, now < timeout ? timeout : kNever);
+    if (now >= timeout) Eject(now, peer);
+    return;
+  }
   const Time sent_at = attempt->at;
   const Rhythm rhythm = RhythmOf(request);
   const Duration deadline = DeadlineOf(request);
@@ -491,7 +497,7 @@ OpenRequest* Dispatcher::OnAnswer(Time now, Upstream& peer, uint64_t id, bool pr
   requests_.SetResend(*request, kNever);
   if (!peer.silent()) usual_.Add(now - attempt->at - peer.way());
   peer.suspect_until = kLongAgo;
-  peer.answered_at[peer.answers++ % peer.answered_at.size()] = now;
+  peer.CountAnswer(now);
   for (Attempt& other : request->attempts) {
     Upstream* failed = other.failed && other.link != peer.link ? Find(other.link) : nullptr;
     if (failed != nullptr) {
@@ -532,6 +538,11 @@ void Dispatcher::OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::R
   if (from_cell) CountCasualties(*request);
   const bool stall = reason == v1::Refusal::NO_HOST || request->casualties() + 1 >= kMostCasualties;
   MoveOn(now, *request, from_cell && stall ? &peer : nullptr);
+}
+
+void Dispatcher::Continue(Time now, OpenRequest& request, Upstream& peer) {
+  request.attempts.push_back({peer.link, ++peer.sent, now});
+  requests_.SetResend(request, QuietAt(request.attempts.back(), peer, Timeout(rhythm_), rhythm_.pulse));
 }
 
 std::unique_ptr<OpenRequest> Dispatcher::Close(OpenRequest& request) {

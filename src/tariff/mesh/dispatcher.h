@@ -92,6 +92,9 @@ class Dispatcher {
   OpenRequest* OnAnswer(Time now, Upstream& peer, uint64_t id, bool provisional);
   void OnRefusal(Time now, Upstream& peer, uint64_t id, v1::Refusal::Reason reason, Refused how,
                  uint32_t casualties = 0);
+  // Counts a request that has its answer, and no open attempt, as sent to a peer that may better it. It is
+  // never resent, so a refusal finishes it. The peer can time out on it, by rule 1.
+  void Continue(Time now, OpenRequest& request, Upstream& peer);
   // Cancels the attempts that are open.
   std::unique_ptr<OpenRequest> Close(OpenRequest& request);
   void Finish(Time now, OpenRequest& request) { hop_.Finish(now, *Close(request)); }

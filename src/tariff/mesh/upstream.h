@@ -75,6 +75,7 @@ struct Upstream {
   Duration lag() const { return stated_lag + link_lag.get(); }
   bool silent() const { return silent_since != kNever; }
   bool Ejected(Time now) const { return silent() || now < ejected_until; }
+  void CountAnswer(Time now) { answered_at[answers++ % answered_at.size()] = now; }
   // It has answered several requests since then, so one that it has kept that long says little of it.
   bool KeepsAnswering(Time since) const {
     return answers >= answered_at.size() && answered_at[answers % answered_at.size()] > since;

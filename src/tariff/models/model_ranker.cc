@@ -6,6 +6,7 @@
 #include <numeric>
 #include <stdexcept>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/host/most_items.h"
 #include "tariff/net/loop.h"
@@ -74,6 +75,30 @@ class ModelRanking final : public Ranking {
     opened.scores.resize(opened.positions.size());
     stages_.resize(stage);
     stages_.push_back(std::move(opened));
+  }
+
+  std::vector<uint64_t> Kept(const Depth& depth, int stage) override {
+    const StageState& before = stages_[stage - 1];
+    std::vector<uint64_t> kept;
+    for (const int slot : Best(before, depth.stages[stage - 1].items, MostItems(catalog_, depth, stage)))
+      kept.push_back(candidates_.ids(before.positions[slot]));
+    return kept;
+  }
+
+  absl::Status Resume(const Depth& depth, int stage, std::span<const uint64_t> kept) override {
+    absl::flat_hash_map<uint64_t, int> slots(kept.size());
+    for (int slot = 0; slot < std::ssize(kept); ++slot) slots[kept[slot]] = slot;
+    StageState opened{depth.stages[stage].scorer, std::vector<int>(kept.size(), -1),
+                      std::vector<float>(kept.size())};
+    for (int position = 0; position < candidates_.ids_size(); ++position) {
+      if (const auto slot = slots.find(candidates_.ids(position)); slot != slots.end())
+        opened.positions[slot->second] = position;
+    }
+    if (std::ranges::count(opened.positions, -1) > 0)
+      return absl::InternalError("another host kept an item that is no candidate");
+    stages_.resize(stage);
+    stages_.push_back(std::move(opened));
+    return absl::OkStatus();
   }
 
   absl::Status Score(int /*stage*/, int /*begin*/, int /*end*/) override {

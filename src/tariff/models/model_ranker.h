@@ -16,6 +16,7 @@ class ModelRanker final : public Ranker {
       : shelf_(std::move(shelf)), product_(product) {}
 
   std::vector<std::string> Scorers() const override;
+  bool Resumes() const noexcept override { return true; }
   uint64_t Revision() const noexcept override { return shelf_->revision(); }
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override;

@@ -146,15 +146,28 @@ void RemoteRanking::Open(const Depth& depth, int stage) {
   StageState opened;
   opened.scorer = depth.stages[stage].scorer;
   if (stage > 0) {
-    const size_t most = MostItems(catalog_, depth, stage);
-    opened.input.reserve(most);
-    for (const Item& item : Best(stages_.back(), depth.stages[stage - 1].items, most)) {
-      opened.input.push_back(item.response().ids(item.index));
-    }
+    opened.input = Kept(depth, stage);
   } else if (candidates_) {
     opened.input.assign(candidates_->ids().begin(), candidates_->ids().end());
   }
   stages_.push_back(std::move(opened));
+}
+
+std::vector<uint64_t> RemoteRanking::Kept(const Depth& depth, int stage) {
+  const std::vector<Item> best =
+      Best(stages_[stage - 1], depth.stages[stage - 1].items, MostItems(catalog_, depth, stage));
+  std::vector<uint64_t> kept(best.size());
+  std::ranges::transform(best, kept.begin(),
+                         [](const Item& item) { return item.response().ids(item.index); });
+  return kept;
+}
+
+absl::Status RemoteRanking::Resume(const Depth& depth, int stage, std::span<const uint64_t> kept) {
+  if (candidates_ && !std::ranges::all_of(kept, [&](uint64_t id) { return positions_.contains(id); }))
+    return absl::InternalError("another host kept an item that is no candidate");
+  stages_.resize(stage);
+  stages_.push_back({depth.stages[stage].scorer, {kept.begin(), kept.end()}, {}});
+  return absl::OkStatus();
 }
 
 absl::Status RemoteRanking::Score(int /*stage*/, int /*begin*/, int /*end*/) {

@@ -20,6 +20,8 @@ class RemoteRanking final : public Ranking {
                 uint64_t payload_key, ScorerSet listwise = 0);
 
   void Open(const Depth& depth, int stage) override;
+  std::vector<uint64_t> Kept(const Depth& depth, int stage) override;
+  absl::Status Resume(const Depth& depth, int stage, std::span<const uint64_t> kept) override;
   // Fails: RemoteLanes use the two calls below instead.
   absl::Status Score(int stage, int begin, int end) override;
   Ranked Conclude(const Depth& depth) override;
@@ -89,6 +91,7 @@ class RemoteRanker final : public Ranker {
 
   const v1::DescribeResponse& description() const { return description_; }
   std::vector<std::string> Scorers() const override;
+  bool Resumes() const noexcept override { return !description_.whole_requests(); }
   absl::StatusOr<std::unique_ptr<Ranking>> Begin(const v1::RankRequest& request,
                                                  const Catalog& catalog) override;
 

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "tariff/economy/pipeline.h"
+#include "tariff/wire/link.pb.h"
+
+// What a host checks of a handoff before it makes a job of it.
+namespace tariff {
+
+// Whether work that has a `resume` can go on under this version.
+bool MayResume(const Pipeline& pipeline, Version version, const wire::Work& work);
+
+// The depths that a host with these scorers may aim for, of the catalog with heads. It takes from the work's
+// `handoff` whatever the host cannot keep to.
+DepthSet DepthsOfLeg(const Pipeline& pipeline, ScorerSet held, Duration time_left, wire::Work& work);
+
+}  // namespace tariff

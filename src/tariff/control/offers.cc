@@ -9,24 +9,20 @@
 namespace tariff {
 namespace {
 
-// A segment's requests differ, so a step's worth per cost is spread evenly this far around its mean.
-constexpr double kSpread = 0.25;
 // A coarse bid is offered only so many of the nearest regions that have its product.
 constexpr int kNearestRegions = 4;
 
-struct Holder {
-  int seller = 0;
-  const Wares* wares = nullptr;
-  double lanes_of_host = 0;
-};
-
 }  // namespace
 
+std::array<Compute, kMaxScorers> ItemCosts(const Bid& bid, const Wares& wares) {
+  std::array<Compute, kMaxScorers> costs{};
+  for (int scorer = 0; scorer < kMaxScorers; ++scorer)
+    costs[scorer] = {bid.item_cost_us[scorer] * wares.pace[scorer] * 1e-3F};
+  return costs;
+}
+
 void CostsOf(const Catalog& catalog, const Bid& bid, const Wares& wares, std::span<Compute> costs) {
-  std::array<Compute, kMaxScorers> item_costs{};
-  for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer)
-    item_costs[scorer] = {bid.item_cost_us[scorer] * wares.pace[scorer] * 1e-3F};
-  catalog.Costs(item_costs, wares.call, costs);
+  catalog.Costs(ItemCosts(bid, wares), wares.call, costs);
 }
 
 Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::span<const Bid> bids) {
@@ -34,10 +30,16 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
   const Distances distances(snapshot);
   // By product and region.
   std::vector holders(pipelines.size(), std::vector<std::vector<Holder>>(snapshot.policy().regions_size()));
+  std::vector seconds = holders;
   for (int index = 0; const Seller& seller : sellers) {
     const double lanes = snapshot.policy().classes(seller.hardware).lanes();
     for (const Wares& wares : seller.wares)
       holders[wares.product][seller.region].push_back({index, &wares, lanes});
+    for (const auto* list : {&seller.wares, &seller.tails}) {
+      for (const Wares& wares : *list) {
+        if (wares.resumable != 0) seconds[wares.product][seller.region].push_back({index, &wares, lanes});
+      }
+    }
     ++index;
   }
   for (const Bid& bid : bids) {
@@ -57,6 +59,10 @@ Offers::Offers(const Snapshot& snapshot, std::span<const Seller> sellers, std::s
         Add(pipeline.catalog(), bid, *holder.wares,
             kUsableTime * (bid.time_left_ms - round_trip_ms) * holder.lanes_of_host,
             {holder.seller, round_trip_ms / Millis(pipeline.deadline())});
+        if (holder.wares->resumable != 0) {
+          AddPairs({0, &pipeline, &bid, holder, {}, kUsableTime * (bid.time_left_ms - round_trip_ms)},
+                   seconds[bid.product][region]);
+        }
       }
       regions += holders[bid.product][region].empty() ? 0 : 1;
     }
@@ -99,6 +105,13 @@ void Offers::AddSteps(DepthSet depths, const Bid& bid, std::span<const Compute> 
     at = next;
     count = kept;
   }
+}
+
+double Offers::TopPrice(const Offer& offer) const {
+  if (offer.steps == 0) return 0;
+  if (offer.second < 0) return steps_[offer.first_step].price;
+  const PairStep& step = pair_steps_[offer.first_step];
+  return step.worth / std::max(step.first_ms, step.second_ms);
 }
 
 Offers::Purchase Offers::Buy(const Offer& offer, double price) const {

@@ -23,8 +23,10 @@ void PoolBook::Add(Time now, const wire::CellReport& report) {
       pools_.emplace(PoolKey{said.pool()}, Pool{said.hardware(), *std::move(inventory), now});
   }
   for (const wire::PoolReport& pool : report.pool_reports()) {
-    if (const auto known = pools_.find(PoolKey{pool.pool()}); known != pools_.end())
-      known->second.heard_at = now;
+    const auto known = pools_.find(PoolKey{pool.pool()});
+    if (known == pools_.end()) continue;
+    known->second.heard_at = now;
+    if (pool.resumes()) known->second.resumes_at = now;
   }
   const size_t matcher = absl::HashOf(report.matcher(), report.cell(), report.seat());
   auto& of_region = paces_[report.region()];

@@ -19,6 +19,10 @@ class PoolBook {
     std::string hardware;
     Inventory inventory;
     Time heard_at;
+    // When a matcher last said that it can take part in a handoff.
+    Time resumes_at = kLongAgo;
+
+    bool resumes() const { return resumes_at + std::chrono::seconds(2) > heard_at; }
   };
   // One matcher's latest, as in `Wares`. A pace is 0 if none was measured.
   struct Pace {

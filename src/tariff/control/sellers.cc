@@ -34,6 +34,7 @@ void Measure(int scorer, float pace, Compute call, Wares& wares) {
 
 void Blend(const Wares& more, Wares& wares) {
   wares.depths |= more.depths;
+  wares.resumable |= more.resumable;
   wares.lanes += more.lanes;
   const auto part = static_cast<float>(more.lanes / wares.lanes);
   for (int scorer = 0; scorer < kMaxScorers; ++scorer) {
@@ -43,10 +44,11 @@ void Blend(const Wares& more, Wares& wares) {
 }
 
 void AddWares(const Wares& wares, Seller& seller) {
-  if (!Has(wares.depths, kBaseline)) return;
-  const auto place = std::ranges::lower_bound(seller.wares, wares.product, {}, &Wares::product);
-  if (place != seller.wares.end() && place->product == wares.product) return Blend(wares, *place);
-  seller.wares.insert(place, wares);
+  if (!Has(wares.depths, kBaseline) && wares.resumable == 0) return;
+  std::vector<Wares>& list = Has(wares.depths, kBaseline) ? seller.wares : seller.tails;
+  const auto place = std::ranges::lower_bound(list, wares.product, {}, &Wares::product);
+  if (place != list.end() && place->product == wares.product) return Blend(wares, *place);
+  list.insert(place, wares);
 }
 
 // A matcher counts the working hosts of a class. Its pools have parts of those as they have of the live ones.
@@ -88,9 +90,11 @@ void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Ta
   const std::string& region = snapshot.policy().regions(seller.region).name();
   for (int product = 0; product < std::ssize(snapshot.pipelines().all()); ++product) {
     const Pipeline& pipeline = *snapshot.pipelines().all()[product];
-    const DepthSet depths = pipeline.catalog().DepthsWith(inventory.Of(pipeline.catalog()));
-    if (!Has(depths, kBaseline)) continue;
-    seller.pools.back().products.set(product);
+    const ScorerSet held = inventory.Of(pipeline.catalog());
+    const ScorerSet resumable = pools.Find(*tally.key)->resumes() ? held : 0;
+    const DepthSet depths = pipeline.catalog().DepthsWith(held);
+    if (!Has(depths, kBaseline) && resumable == 0) continue;
+    seller.pools.back().products.set(product, Has(depths, kBaseline));
     const Wares stated = StatedWares(snapshot, product, seller.hardware);
     Wares mean = stated;
     for (const PoolBook::Pace* said : pools.Paces(now, region, *tally.key, pipeline)) {
@@ -101,6 +105,7 @@ void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Ta
       Blend(measured, mean);
     }
     mean.depths = depths;
+    mean.resumable = resumable;
     mean.lanes = lanes;
     AddWares(mean, seller);
   }

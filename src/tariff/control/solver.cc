@@ -70,6 +70,7 @@ class Dual {
   void Calibrate(const Vector& prices, double softness);
   Point Minimise(const Vector& start, double tolerance);
   Equilibrium Describe(const Point& point);
+  bool has_pairs() const { return offers_.has_pairs(); }
   double usual_price() const { return usual_price_; }
   // In an idle fleet, small differences between prices near 0 must move nothing.
   double MeanPrice(const Vector& prices) const {
@@ -82,6 +83,7 @@ class Dual {
     int seller = 0;
     double share = 0;
     Offers::Purchase purchase;
+    int second = -1;
   };
 
   // What draws a bid to an offer beside its surplus.
@@ -97,6 +99,8 @@ class Dual {
   // Fills `choices_`, and returns a request's smoothed surplus.
   double Choose(size_t bid, const Vector& prices);
   Point Evaluate(const Vector& prices);
+  // Adds what the second sellers of `choices_` bring to the derivatives.
+  void AddSeconds(double weight, double sharpness, Vector& gradient);
 
   const Snapshot& snapshot_;
   const Supply& supply_;
@@ -130,6 +134,7 @@ Dual::Dual(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> 
       stakes_(bids.size()),
       spreads_(bids.size()),
       sums_(Matrix::Zero(lanes_.size(), lanes_.size())) {
+  offers_.Rebuild(std::vector<double>(supply.sellers.size(), 1));
   FindTopPrice();
   std::vector<double> region_lanes(snapshot.policy().regions_size());
   for (int index = 0; index < lanes_.size(); ++index) {
@@ -144,12 +149,14 @@ Dual::Dual(const Snapshot& snapshot, const Supply& supply, std::span<const Bid> 
         SharesOf(planned.Of(snapshot.pipelines().all()[bids[bid].product]->product()), bids[bid].key);
     std::ranges::fill(region_lanes, 0);
     for (const Offers::Offer& offer : offers_.For(bid))
-      region_lanes[supply.sellers[offer.seller].region] += supply.sellers[offer.seller].live_lanes;
+      region_lanes[supply.sellers[offer.seller].region] +=
+          supply.sellers[offer.seller].live_lanes / offer.siblings;
     for (const Offers::Offer& offer : offers_.For(bid)) {
       const Seller& seller = supply.sellers[offer.seller];
       const double share =
           before.empty() ? static_cast<double>(seller.region == home) : before[seller.region] / kWholeShare;
-      const double weight = (share + kUnused) * seller.live_lanes / region_lanes[seller.region];
+      const double weight =
+          (share + kUnused) * seller.live_lanes / region_lanes[seller.region] / offer.siblings;
       leanings_.push_back({std::log(static_cast<float>(weight)), static_cast<float>(Toll(bid, offer))});
     }
   }
@@ -204,6 +211,7 @@ Vector Dual::FirstPrices() const {
 
 void Dual::Calibrate(const Vector& prices, double softness) {
   softness_ = softness;
+  offers_.Rebuild(View(prices));
   usual_price_ = MeanPrice(prices);
   // A product whose hosts are scarce has more at stake.
   std::vector<double> worth(snapshot_.pipelines().all().size());
@@ -220,7 +228,11 @@ void Dual::Calibrate(const Vector& prices, double softness) {
     double cost_ms = 0;
     spreads_[bid] = 0;
     for (const Offers::Offer& offer : offers_.For(bid)) {
-      const double bought_ms = offers_.Buy(offer, prices[offer.seller]).cost_ms;
+      const Offers::Purchase purchase = offers_.Buy(offer, View(prices));
+      // In the first seller's lane time.
+      const double bought_ms =
+          purchase.cost_ms +
+          (offer.second < 0 ? 0 : purchase.second_cost_ms * prices[offer.second] / prices[offer.seller]);
       cost_ms += bought_ms;
       spreads_[bid] = std::max(spreads_[bid], kOfDearest * prices[offer.seller] * bought_ms);
     }
@@ -242,11 +254,12 @@ double Dual::Choose(size_t bid, const Vector& prices) {
   if (offers.empty()) return 0;
   double best = -std::numeric_limits<double>::infinity();
   for (size_t index = 0; index < offers.size(); ++index) {
-    const Offers::Purchase purchase = offers_.Buy(offers[index], prices[offers[index].seller]);
+    const Offers::Purchase purchase = offers_.Buy(offers[index], View(prices));
     const Leaning& leaning = leanings_[offers_.First(bid) + index];
     choices_[index] = {
         offers[index].seller,
-        purchase.surplus + kSoftness * spreads_[bid] * leaning.prior - stakes_[bid] * leaning.toll, purchase};
+        purchase.surplus + kSoftness * spreads_[bid] * leaning.prior - stakes_[bid] * leaning.toll, purchase,
+        offers[index].second};
     best = std::max(best, choices_[index].share);
   }
   const double temperature = softness_ * spreads_[bid];
@@ -295,9 +308,33 @@ Dual::Point Dual::Evaluate(const Vector& prices) {
         sums_(other.seller, choice.seller) -= sharpness * spend * other.share * other.purchase.cost_ms;
       }
     }
+    if (offers_.has_pairs()) AddSeconds(weight, sharpness, point.gradient);
   }
   point.curvature.sparse = TakeLowerTriangle(sums_);
   return point;
+}
+
+void Dual::AddSeconds(double weight, double sharpness, Vector& gradient) {
+  // To an entry and to its mirror.
+  const auto add = [&](int one, int other, double amount) {
+    sums_(std::max(one, other), std::min(one, other)) += one == other ? 2 * amount : amount;
+  };
+  for (const Choice& choice : choices_) {
+    if (choice.second < 0) continue;
+    const Offers::Purchase& purchase = choice.purchase;
+    const double spend = choice.share * purchase.second_cost_ms;
+    gradient[choice.second] -= weight * spend;
+    sums_(choice.second, choice.second) +=
+        weight * choice.share * purchase.second_give + sharpness * spend * purchase.second_cost_ms;
+    add(choice.seller, choice.second,
+        weight * choice.share * purchase.cross_give + sharpness * spend * purchase.cost_ms);
+    for (const Choice& other : choices_) {
+      add(other.seller, choice.second, -sharpness * spend * other.share * other.purchase.cost_ms);
+      if (other.second >= 0)
+        add(other.second, choice.second,
+            -sharpness * spend * other.share * other.purchase.second_cost_ms / 2);
+    }
+  }
 }
 
 Dual::Point Dual::Minimise(const Vector& start, double tolerance) {
@@ -350,13 +387,16 @@ Equilibrium Dual::Describe(const Point& point) {
       const double surplus = choice.purchase.surplus - stakes_[bid] * Toll(bid, offers_.For(bid)[index]);
       result.sold[choice.seller] +=
           bids_[bid].rate * choice.share * choice.purchase.cost_ms / kMillisPerSecond;
+      if (choice.second >= 0)
+        result.sold[choice.second] +=
+            bids_[bid].rate * choice.share * choice.purchase.second_cost_ms / kMillisPerSecond;
       result.sales[bids_[bid].product][choice.seller] += bids_[bid].rate * choice.share;
       // A region that gets no share is described by its best offer.
       if (choice.share > 0) {
         trade.share += choice.share;
-        trade.cost_ms = std::lerp(trade.cost_ms, choice.purchase.cost_ms, choice.share / trade.share);
+        trade.cost_ms = std::lerp(trade.cost_ms, choice.purchase.both_ms(), choice.share / trade.share);
       } else if (trade.share == 0 && (!trade.reachable || surplus > trade.surplus)) {
-        trade.cost_ms = choice.purchase.cost_ms;
+        trade.cost_ms = choice.purchase.both_ms();
       }
       trade.surplus = trade.reachable ? std::max(trade.surplus, surplus) : surplus;
       trade.reachable = true;
@@ -373,8 +413,10 @@ Equilibrium Solve(const Snapshot& snapshot, Supply supply, std::span<const Bid> 
   // A softer dual finds the level of prices from any start, and the sharp one finds their differences.
   for (int round = 0; round < 6; ++round) {
     dual.Calibrate(prices, 3 * kSoftness);
-    prices = dual.Minimise(prices, 0.05).prices;
-    if (std::abs(std::log(dual.MeanPrice(prices) / dual.usual_price())) < 0.5) break;
+    const Vector before = std::exchange(prices, dual.Minimise(prices, 0.05).prices);
+    // Handoffs' steps were chosen by the ratios of the prices before.
+    const bool stale = dual.has_pairs() && prices.cwiseQuotient(before).array().log().abs().maxCoeff() > 0.5;
+    if (!stale && std::abs(std::log(dual.MeanPrice(prices) / dual.usual_price())) < 0.5) break;
   }
   dual.Calibrate(prices, kSoftness);
   const Dual::Point relaxed = dual.Minimise(prices, 0.003);

@@ -37,6 +37,8 @@ struct Wares {
   std::array<Compute, kMaxScorers> call{};
   // Those that the figures are a mean over.
   double lanes = 0;
+  // Its scorers, if it can take part in a handoff; otherwise none.
+  ScorerSet resumable = 0;
 };
 
 // A pool in one region, or several small ones of one class. Each has a price.
@@ -54,6 +56,8 @@ struct Seller {
   // In order of product.
   std::vector<Wares> wares{};
   std::vector<Pool> pools{};
+  // The products of which it has only later stages, in order. These wares have no depths.
+  std::vector<Wares> tails{};
 
   // Null if it does not hold the product.
   const Wares* Find(int product) const {

@@ -59,7 +59,11 @@ wire::WantedModel Fill(const Snapshot& snapshot, const Spare& spare, std::span<c
   const int product = bids.front().product;
   const Catalog& catalog = snapshot.pipelines().all()[product]->catalog();
   const Wares* held = seller.Find(product);
-  const auto has = [&](int scorer) { return held != nullptr && (held->depths & catalog.Using(scorer)) != 0; };
+  const auto tail = std::ranges::find(seller.tails, product, &Wares::product);
+  if (held == nullptr && tail != seller.tails.end()) held = &*tail;
+  const auto has = [&](int scorer) {
+    return held != nullptr && ((held->depths & catalog.Using(scorer)) != 0 || Has(held->resumable, scorer));
+  };
   Wares added = StatedWares(snapshot, product, seller.hardware);
   added.depths &= held != nullptr ? ~held->depths : ~DepthSet{0};
   if (added.depths == 0) return {};

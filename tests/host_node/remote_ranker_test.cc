@@ -32,6 +32,25 @@ class RemoteRankingTest : public testing::Test {
                          77};
 };
 
+TEST_F(RemoteRankingTest, GoesOnFromWhatAnotherHostKept) {
+  RemoteRanking first({}, catalog_, ranker_, 1);
+  first.Open(deep_, 0);
+  ASSERT_TRUE(
+      first
+          .Take(0, 0, 5, false, Parse<v1::ScoreResponse>("ids: [10, 11, 12, 13, 14] scores: [1, 5, 5, 9, 0]"))
+          .ok());
+  ASSERT_TRUE(ranking_.Resume(deep_, 1, first.Kept(deep_, 1)).ok());
+  const v1::ScoreRequest call = Ask(1, 0, 3);
+  EXPECT_EQ(call.scorer(), "b");
+  EXPECT_EQ(call.request().payload(), "query");
+  EXPECT_THAT(call.items().ids(), ElementsAre(13, 11, 12));
+  ASSERT_TRUE(Take(1, 0, 3, "ids: [12, 11, 13] scores: [2, 2, 1]").ok());
+  EXPECT_THAT(ranking_.Conclude(deep_).items, ElementsAre(11, 12));
+
+  RemoteRanking listed(Parse<v1::RankRequest>("candidates { ids: [11, 12] }"), catalog_, ranker_, 2);
+  EXPECT_FALSE(listed.Resume(deep_, 1, first.Kept(deep_, 1)).ok());
+}
+
 TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder) {
   ranking_.Open(two_, 0);
   const v1::ScoreRequest first = Ask(0, 2, 5);

@@ -18,9 +18,9 @@ constexpr const char* kClasses = R"(
 )";
 
 Scenario Divided(Duration duration, std::string_view events = "") {
-  return WithoutCells(
-      Script(duration, absl::StrCat(kClasses, "regions.east = { hosts = { cpu = 3, gpu = 2 }, rate = 300 }"),
-             events));
+  return Script(duration,
+                absl::StrCat(kClasses, "regions.east = { hosts = { cpu = 3, gpu = 2 }, rate = 300 }"),
+                events);
 }
 
 double ShareOf(const Trial& trial, Duration from, Duration to,
@@ -54,17 +54,17 @@ TEST(Handoffs, GiveWorkToHostsThatHoldOnlyTheHeavyModels) {
 }
 
 TEST(Handoffs, RunEachStageWhereItIsCheapest) {
-  const Scenario scenario = WithoutCells(
-      Script(6s, "handoffs = true\nregions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }"));
+  const Scenario scenario =
+      Script(6s, "handoffs = true\nregions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }");
   EXPECT_GT(Scored(scenario).Figure("share_of_optimum"), 0.98) << "whole requests get about 0.95";
 }
 
 TEST(Handoffs, AreNotMadeBetweenClassesThatAreAlikeButForSpeed) {
-  Trial trial(WithoutCells(Script(5s, R"(
+  Trial trial(Script(5s, R"(
       handoffs = true
       classes.slow = { lanes = 1, speed = { light = 1, medium = 1, large = 1, rerank = 1 } }
       classes.fast = { lanes = 1, speed = { light = 2, medium = 2, large = 2, rerank = 2 } }
-      regions.east = { hosts = { slow = 4, fast = 3 }, rate = 500 })")));
+      regions.east = { hosts = { slow = 4, fast = 3 }, rate = 500 })"));
   trial.FinishAndCheck();
   EXPECT_EQ(HandedOff(trial, 1s), 0);
 }
@@ -83,9 +83,9 @@ TEST(Handoffs, MayFollowAStageThatEndsNoDepth) {
 TEST(Handoffs, ReachAPinnedDepthThatNoHostHasWhole) {
   sim::Options options;
   options.edit_policy = [](wire::Policy& policy) { policy.set_pinned_depth("400_large"); };
-  Trial trial(WithoutCells(Script(
-                  4s, absl::StrCat(kClasses, "regions.east = { hosts = { cpu = 2, gpu = 2 }, rate = 100 }"))),
-              options);
+  Trial trial(
+      Script(4s, absl::StrCat(kClasses, "regions.east = { hosts = { cpu = 2, gpu = 2 }, rate = 100 }")),
+      options);
   trial.FinishAndCheck();
   EXPECT_GT(ShareOf(trial, 0s, 4s,
                     [](const RecordRow& row) { return row.Depth() == fennel::FindDepth("400_large"); }),
@@ -93,9 +93,9 @@ TEST(Handoffs, ReachAPinnedDepthThatNoHostHasWhole) {
 }
 
 TEST(Handoffs, DrawRequestsToTheRegionThatHasTheHeavyModels) {
-  Trial trial(WithoutCells(Script(10s, absl::StrCat(kClasses, R"(
+  Trial trial(Script(10s, absl::StrCat(kClasses, R"(
       regions.east = { hosts = { cpu = 3, gpu = 4 }, rate = 300, rtt_ms = { west = 20 } }
-      regions.west = { hosts = { cpu = 3 }, rate = 300 })"))));
+      regions.west = { hosts = { cpu = 3 }, rate = 300 })")));
   trial.FinishAndCheck();
   EXPECT_GT(ShareOf(trial, 5s, 10s,
                     [](const RecordRow& row) { return row.request.origin == kWest && row.first_stages > 0; }),
@@ -216,9 +216,9 @@ TEST(Handoffs, AvoidASecondHostThatFailsAtOnce) {
 
 // Stalls make gateways send a request through both matchers, whose second hosts may be the same.
 TEST(Handoffs, OfTwoCopiesEachNameTheirOwnFirstHost) {
-  Trial trial(WithoutCells(Script(
-      12s, "handoffs = true\nregions.east = { hosts = { gen2 = 4, gen3 = 2 }, rate = 300 }",
-      R"({ at_s = 2, do = "stall", role = "router", length_ms = [5, 65], share = 0.25, for_s = 9 })")));
+  Trial trial(
+      Script(12s, "handoffs = true\nregions.east = { hosts = { gen2 = 4, gen3 = 2 }, rate = 300 }",
+             R"({ at_s = 2, do = "stall", role = "router", length_ms = [5, 65], share = 0.25, for_s = 9 })"));
   trial.Finish();
   EXPECT_GT(HandedOff(trial), 0.1);
   EXPECT_EQ(trial.Figure("stages_out_of_order"), 0);
@@ -231,8 +231,7 @@ TEST_P(HandoffsUnderRandomFaults, BreakNoPromiseAndLeaveNothingBehind) {
       regions.east = { hosts = { cpu = 3, gpu = 2 }, rate = 300, rtt_ms = { west = 40, north = 30 } }
       regions.west = { hosts = { cpu = 3, gpu = 2 }, rate = 300, rtt_ms = { north = 50 } }
       regions.north = { hosts = { cpu = 3, gpu = 1 }, rate = 300 })");
-  Scenario scenario =
-      WithoutCells(Script(20s, GetParam() % 2 == 0 ? std::string_view(divided) : kThreeRegions));
+  Scenario scenario = Script(20s, GetParam() % 2 == 0 ? std::string_view(divided) : kThreeRegions);
   scenario.handoffs = true;
   scenario.seed = GetParam();
   AddRandomFaults(scenario, scenario.seed);

@@ -140,6 +140,8 @@ absl::Status EditUnchecked(const Request& request, const Policy& old, Policy& po
       return EditProducts(request, policy, kept);
     case Request::kRetire:
       return absl::OkStatus();
+    case Request::kStage:
+    case Request::kMoveStage:
     case Request::EDIT_NOT_SET:
       break;
   }

@@ -39,9 +39,11 @@ its seat for a minute. One whose port refuses connections has lost its identity 
 We wanted A and C to be able to found if neither had restarted. That is safe alone, but not beside this rule: B and C could do so, and B could then forget it and found with A.
 
 A recovery by B and C has the same effect, if A is paused or cut off meanwhile. We first asked only that B's disk be of A's generation, and put the rest in the manual. An independent, model-run check then lost an
-acknowledged change that way, by putting B's disk back to before the recovery. A recovery without A needs both others running. So A now holds all only while one of them answers it, or refuses its connection, at least every 5 s, and a recovery
-shows itself in their reports for 7 s before it founds. This is the guard's one rule whose safety needs clocks, and a firewall that answers for a running member would defeat it.
-If both machines are silent, A cannot tell that from being cut off, so a reboot beside a machine that is switched off still needs `recover`.
+acknowledged change that way, by putting B's disk back to before the recovery. So A now holds all only while B answers it at least every 5 s, and a recovery
+shows itself in B's reports for 7 s before it founds. This is the guard's one rule whose safety needs clocks. The gap is timed by both members' clocks, since A's stands still while its machine is suspended.
+
+Our second wrong guess was to take a refused connection for proof that B was stopped, which let B stay down for any time. A firewall that rejects gives A the same refusals while B runs.
+A longer absence cannot be made safe: whatever A sees, B may have spent that time in a recovery with C, and then have had its disk put back. So a reboot beside a lost member needs `recover`.
 
 Guards of three members now ask each other for a report every 0.4 s, where a calm one asked nothing. Five members need none of this: one gone and one restarting leave a quorum.
 

@@ -149,6 +149,19 @@ TEST(Guard, OneOfAPairThatMissedARecoveryDoesNotUndoIt) {
   EXPECT_EQ(MarkOf(Client(members.access()).Newest()), "acknowledged");
 }
 
+// That is all that it would see of a recovery behind a firewall which rejects connections.
+TEST(Guard, OneOfAPairWhosePartnerHasLongRefusedConnectionsWaitsForTheThird) {
+  Members members(3);
+  members.Create();
+  members.Kill(2);
+  ASSERT_TRUE(ArePaired(members));
+  members.Kill(1);
+  ASSERT_TRUE(Eventually([&] { return !members.ReportOf(0).holds_all(); }));
+  members.Start(1);
+  EXPECT_TRUE(members.Says(1, "waiting for " + members.access().members[2]));
+  EXPECT_FALSE(Client(members.access()).Read().ok());
+}
+
 TEST(Guard, ASurvivorStopsToCompareLogsWhenAMajorityRestarts) {
   Members members(3);
   members.Create();

@@ -11,6 +11,8 @@
 #include <random>
 #include <set>
 
+#include "tariff/store/guard/partner_watch.h"
+
 namespace tariff::store {
 namespace {
 
@@ -501,6 +503,22 @@ TEST(Rules, OnlyItsPairFoundsBesideAMemberThatHoldsAll) {
   EXPECT_EQ(next(2, {reports[0], reports[1]}), Action::kUnpair);
   reports[1].mutable_position()->set_generation(5);
   EXPECT_EQ(next(1, {reports[2]}), Action::kWait);
+}
+
+TEST(PartnerWatch, LapsesByEitherClock) {
+  const auto lapses = [](std::chrono::seconds own, std::chrono::milliseconds partners) {
+    PartnerWatch watch;
+    Report report;
+    report.set_unix_ms(1'000'000);
+    watch.Lapsed(Time{}, &report, Time{});
+    report.set_unix_ms(report.unix_ms() + partners.count());
+    return watch.Lapsed(Time{} + own, &report, Time{} + own);
+  };
+  EXPECT_FALSE(lapses(4s, 4s));
+  EXPECT_TRUE(lapses(7s, 0s));
+  // Its own machine was suspended, or its partner's was put back.
+  EXPECT_TRUE(lapses(0s, 7s));
+  EXPECT_TRUE(lapses(0s, -7s));
 }
 
 // Member "b" of three, which all vote in a quorum.

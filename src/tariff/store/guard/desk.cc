@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "absl/time/clock.h"
 #include "tariff/net/loop.h"
 #include "tariff/wire/guard.grpc.pb.h"
 
@@ -82,6 +83,7 @@ class GrpcDesk final : public Desk, public wire::Guard::Service {
     if (client_) client_->RefreshAside(Now());
     const std::lock_guard lock(mutex_);
     *report = report_;
+    report->set_unix_ms(absl::ToUnixMillis(absl::Now()));
     if (client_) report->set_client_expires_at(client_->expires_at());
     return grpc::Status::OK;
   }

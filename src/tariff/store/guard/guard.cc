@@ -13,6 +13,7 @@
 #include "tariff/store/guard/disk.h"
 #include "tariff/store/guard/etcd_command.h"
 #include "tariff/store/guard/lookout.h"
+#include "tariff/store/guard/partner_watch.h"
 #include "tariff/store/guard/programs.h"
 #include "tariff/store/guard/seed.h"
 #include "tariff/store/guard/upkeep.h"
@@ -29,9 +30,6 @@ constexpr Duration kOfferLasts = 60s;
 constexpr Duration kOrderLasts = 60s;
 // A copy that gave no seed counts as damaged for this long, so that one as good gets its turn.
 constexpr Duration kDoubtLasts = 5s;
-// A recovery shows itself for longer than one that holds all may look away, so that one cannot miss it.
-constexpr Duration kLongestUnwatched = 5s;
-constexpr Duration kRecoveryShown = kLongestUnwatched + 2s;
 // Time for a leader to hand over.
 constexpr Duration kGrace = 2s;
 
@@ -116,13 +114,14 @@ class Guard {
   }
 
   void WatchForRecovery(Time now) {
-    if (self_.holds_all() && (watched_at_ < now - kLongestUnwatched || SeesRecovery(view_))) {
+    const auto [partner, answered] = lookout_.LastAnswer(self_.partner());
+    const bool lapsed = watch_.Lapsed(now, partner, answered);
+    if (self_.holds_all() && (lapsed || SeesRecovery(view_))) {
       Unpair();
       DrawTicket();
       lookout_.Forget();
       lookout_.Describe(view_);
     }
-    watched_at_ = std::max(watched_at_, lookout_.LastSign());
   }
 
   void Examine() {
@@ -440,7 +439,7 @@ class Guard {
   // The last PairedAt of this identity.
   std::optional<uint64_t> paired_at_;
   // When it last knew that the other two were in no recovery.
-  Time watched_at_ = kLongAgo;
+  PartnerWatch watch_;
   Time found_at_ = kLongAgo;
   // store-ca.crt as etcd started.
   std::string trusted_;

@@ -119,12 +119,10 @@ bool Lookout::Agrees(const Report& peer) const {
   return peer.format() == kReportFormat && std::ranges::equal(peer.members(), options_.access.members);
 }
 
-Time Lookout::LastSign() const {
-  Time last = kLongAgo;
-  for (const auto& [member, probe] : peers_) {
-    if (probe.answer.ok() || WasRefused(probe.answer.status())) last = std::max(last, probe.answered);
-  }
-  return last;
+std::pair<const Report*, Time> Lookout::LastAnswer(const std::string& member) const {
+  const auto found = peers_.find(member);
+  if (found == peers_.end()) return {nullptr, kLongAgo};
+  return {found->second.Recent(), found->second.answered};
 }
 
 bool Lookout::Alarmed() const {

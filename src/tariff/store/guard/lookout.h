@@ -20,8 +20,8 @@ class Lookout {
   void Describe(View& view) const;
   // Drops all that it has heard, and the answers still to come.
   void Forget();
-  // When a peer last answered, or was seen not to be running.
-  Time LastSign() const;
+  // That member's recent report, or null, and when it came.
+  std::pair<const Report*, Time> LastAnswer(const std::string& member) const;
   // Whether etcd refuses writes for want of quota.
   bool Alarmed() const;
   // Why a peer does not count, if that is not mere absence.

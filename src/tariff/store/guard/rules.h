@@ -16,8 +16,7 @@
 //     damaged log counts for all that it held, and only an operator may go on from less.
 //  4. A database is checked whole before it founds or votes, and before another is deleted in its favour.
 //  5. Two of three members take the seat of the third once it is gone. Every write then needs both, so rule 3
-//  may
-//     leave out the third while the guard of either has run ever since. That one `holds_all`.
+//     may leave out the third while the guard of either has run ever since. That one `holds_all`.
 // Seats retire one at a time where they can, so that a quorum is also never more than a majority of all
 // members. Stopping etcd is always safe. No duration in this file affects safety.
 namespace tariff::store {

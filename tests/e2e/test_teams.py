@@ -60,6 +60,10 @@ def test_a_team_applies_pins_and_rolls_back_only_its_product(fleet):
     fleet.tariff("policy", "rollback", version, *ADS, *ANN)
     assert {name: table(fleet, name) for name in before} == before
 
+    fleet.tariff("product", "remove", "ads")
+    denied = fleet.tariff("policy", "apply", manuals_file(fleet), *ANN, check=False)
+    assert denied.returncode == 7 and "an operator must apply it first" in denied.stderr
+
 
 def test_status_counts_each_product_and_names_one_that_no_host_holds(fleet):
     def all_served(status):

@@ -22,4 +22,13 @@ absl::Status MayAsk(const Credential& caller, const wire::AdminRequest& request)
                    " may change only the scorers, depths, deadline, pin and learning of the product ", own));
 }
 
+absl::Status MayChange(const Credential& caller, const wire::ChangeRequest& change,
+                       const wire::Policy& policy) {
+  if (caller.kind == Credential::Kind::kOperator || TableOf(policy, change.product()))
+    return absl::OkStatus();
+  return absl::PermissionDeniedError(absl::StrCat("there is no product ", ProductName(change.product()),
+                                                  ", and ", caller.name,
+                                                  " may not add one; an operator must apply it first"));
+}
+
 }  // namespace tariff

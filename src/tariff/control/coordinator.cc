@@ -441,7 +441,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
       (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   const bool was_changing = desk_.changing();
-  desk_.OnRequest(now, link, caller.name, request);
+  desk_.OnRequest(now, link, caller, request);
   if (desk_.changing() && !was_changing) Share(now, Audience::kAll);
 }
 

@@ -6,6 +6,7 @@
 #include "tariff/admin/change.h"
 #include "tariff/admin/history.h"
 #include "tariff/admin/nodes.h"
+#include "tariff/admin/permission.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/control/openings.h"
@@ -47,7 +48,7 @@ absl::StatusOr<SnapshotPtr> OperatorDesk::Stored(const absl::StatusOr<SnapshotPt
   return read;
 }
 
-void OperatorDesk::OnRequest(Time now, LinkId caller, const std::string& author,
+void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
                              const wire::AdminRequest& request) {
   const uint64_t tag = request.tag();
   const auto fail = [&](const absl::Status& why) { Respond(caller, tag, FailedResponse(why)); };
@@ -171,7 +172,11 @@ void OperatorDesk::Begin(Time now) {
 
 void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
   Change& change = changes_.front();
-  absl::StatusOr<Proposal> proposal = Propose(*current, change.request, change.author);
+  absl::StatusOr<Proposal> proposal = Propose(*current, change.request, change.author.name);
+  if (proposal.ok() && proposal->policy) {
+    if (absl::Status may = MayChange(change.author, change.request, current->policy()); !may.ok())
+      proposal = may;
+  }
   if (!proposal.ok()) return fresh ? Finish(now, proposal.status()) : ReadAndAttempt(now);
   const std::optional<wire::Policy>& policy = proposal->policy;
   if (!policy) return Finish(now, proposal->result);

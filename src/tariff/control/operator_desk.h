@@ -27,7 +27,7 @@ class OperatorDesk {
         learning_(learning),
         reports_(reports) {}
 
-  void OnRequest(Time now, LinkId caller, const std::string& author, const wire::AdminRequest& request);
+  void OnRequest(Time now, LinkId caller, const Credential& author, const wire::AdminRequest& request);
   // Its changes are dropped, unless one is being stored. It has given up, or is asking elsewhere.
   void OnCallerGone(LinkId caller);
   // The link knows a newer version. If that is a plan, the write under way has lost, and is made again now.
@@ -39,7 +39,7 @@ class OperatorDesk {
   struct Change {
     LinkId caller{};
     uint64_t tag = 0;
-    std::string author;
+    Credential author;
     wire::ChangeRequest request;
     Time give_up_at;
     // The version that its write under way is to replace.

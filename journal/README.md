@@ -7,7 +7,7 @@ its fix and its test.
 | area | entries |
 | --- | --- |
 | prices | [the approach](dual-prices-and-admission.md), [a cell's prices](cell-prices.md), [placement](placement.md), [learning gains](learning-gains.md), [learning in the fleet](learning.md), [short deadlines](short-deadlines.md), [fast hosts](feeding-fast-hosts.md), [unseen scenarios](unseen-scenarios.md) |
-| planning | [products](products.md), [pools](pools.md), [handoffs](handoffs.md), [planning for many](planning-products.md), [products at the gateway](products-at-the-gateway.md), [demand and routing](demand-and-routing.md), [herding](herding.md), [electing the planner](planner-election.md) |
+| planning | [products](products.md), [pools](pools.md), [handoffs](handoffs.md), [warm hosts](warm-hosts.md), [planning for many](planning-products.md), [products at the gateway](products-at-the-gateway.md), [demand and routing](demand-and-routing.md), [herding](herding.md), [electing the planner](planner-election.md) |
 | budgets | [meters](meters.md), [allowances](allowances.md), [leases and lending](lending.md), [crews](crews.md), [reprieves](reprieves.md), [deep cuts](deep-cuts.md), [refusals around budgets](refusals-around-budgets.md), [leased budgets](leased-budgets.md), [fleets that form themselves](self-forming-fleets.md), [judging them](judging-leases.md), [subleases](subleases.md), [planning with leases](planning-with-leases.md) |
 | failures | [one failover](one-failover.md), [pressure and shares](pressure.md), [silence, lag and second copies](silence.md), [slow links](slow-links.md), [sluggish regions](sluggish-regions.md), [restarts without the store](witnesses.md), [catching up](catching-up.md), [handshakes](handshakes.md), [host names](names.md), [what the failure tests found](failure-tests.md), [causes of refusals](causes-of-refusals.md), [TCP on long links](long-links.md), [packet loss](packet-loss.md), [who links to whom](subsets.md), [machines that stall](stalling-machines.md), [late callers](late-callers.md) |
 | changes | [making a change](changing-a-running-fleet.md), [the upgrade from 0.1.0](upgrade.md), [the store's guard](store-guard.md), [two of three members](store-pairs.md), [its client](store-client.md), [certificates](certificates.md) |

@@ -248,7 +248,7 @@ Writing the operators' side changed three things.
 
 ## Room for handoffs and affinity
 
-Neither is built here; [handoffs](handoffs.md) have their own entry. These are the parts that the design above keeps open for them.
+Neither is built here; [handoffs](handoffs.md) and [warm hosts](warm-hosts.md) have their own entries. These are the parts that the design above keeps open for them.
 
 **One handoff.** A pool keeps each product's `ScorerSet`, and not only its depths, so a pool that has just the heavy model is already listed and priced.
 

@@ -24,6 +24,7 @@ struct Flags {
   uint32_t deadline_ms = 60'000;
   uint64_t request_id = 1;
   uint64_t user_id = 1;
+  uint64_t affinity_key = 0;
   std::string surface = "feed";
   std::shared_ptr<const std::string> product;
   double value = 1;
@@ -35,6 +36,7 @@ absl::StatusOr<v1::RankRequest> MakeRequest(const Flags& flags) {
   v1::RankRequest request;
   request.set_request_id(flags.request_id);
   request.set_user_id(flags.user_id);
+  request.set_affinity_key(flags.affinity_key);
   request.set_surface(flags.surface);
   request.set_product(*flags.product);
   request.set_value(flags.value);
@@ -91,6 +93,7 @@ void AddRank(CLI::App& app, const std::string& name, const std::string& help) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("--id", flags->request_id, "The request's id")->capture_default_str();
   command.add_option("--user", flags->user_id, "Who asks")->capture_default_str();
+  command.add_option("--affinity-key", flags->affinity_key, "What hosts cache by, if not the user");
   flags->product = AddProductFlag(command, "Rank for this product, and not for `default`");
   command.add_option("--surface", flags->surface, "Where the answer is shown")->capture_default_str();
   command.add_option("--value", flags->value, "What one unit of quality is worth")->capture_default_str();

@@ -131,6 +131,12 @@ class SkippedRanking final : public Ranking {
 
 }  // namespace
 
+bool Ranking::WasWarm(int scorer) const noexcept {
+  if (std::ranges::none_of(cached_, &UserCache::Stage::warm)) return false;
+  const std::optional<ScorerId> own = Identify(scorer);
+  return own && cached_[*own].warm;
+}
+
 std::string ProofOf(std::string_view payload) {
   constexpr size_t kLongestEcho = 256;
   if (payload.size() <= kLongestEcho) return std::string(payload);

@@ -16,6 +16,8 @@ class Ranking : public tariff::Ranking {
  public:
   Ranking(const Subject& subject, const tariff::Catalog& catalog) : subject_(subject), catalog_(catalog) {}
 
+  bool WasWarm(int scorer) const noexcept override;
+
   // Fennel's id of a scorer of the catalog, if it has that scorer.
   std::optional<ScorerId> Identify(int scorer) const { return FindScorer(catalog_.scorers()[scorer].name); }
   const Subject& subject() const { return subject_; }

@@ -17,8 +17,8 @@ bool UserCache::Remembers(Time now, const Subject& subject, ScorerId scorer) con
 double UserCache::Begin(Time now, const Subject& subject, ScorerId scorer, Stage& stage) {
   if (!Caches(scorer)) return 1;
   const std::lock_guard lock(mutex_);
-  if (stage.calls++ == 0) stage.factor = Holds(now, KeyOf(subject, scorer)) ? rule_.value().warm : 1;
-  return stage.factor;
+  if (stage.calls++ == 0) stage.warm = Holds(now, KeyOf(subject, scorer));
+  return stage.warm ? rule_.value().warm : 1;
 }
 
 void UserCache::End(Time now, const Subject& subject, ScorerId scorer, int scored, Stage& stage) {

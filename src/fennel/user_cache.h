@@ -26,7 +26,7 @@ class UserCache {
   struct Stage {
     int calls = 0;      // that have begun
     int scored = 0;     // by those that have ended
-    double factor = 1;  // fixed by the first call
+    bool warm = false;  // fixed by the first call
   };
 
   explicit UserCache(std::optional<CacheRule> rule) : rule_(rule) {}

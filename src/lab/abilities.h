@@ -14,7 +14,7 @@ struct Abilities {
   bool products = true;
   bool handoffs = true;
   // It sends a user to the same host again.
-  bool affinity = false;
+  bool affinity = true;
 };
 
 // Fails if the allocator would give wrong answers, or none, for want of an ability.

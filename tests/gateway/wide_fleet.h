@@ -101,10 +101,12 @@ class WideFleet final : private Network {
     gateway_->OnClose(now_, matchers_[matcher].link);
   }
 
-  void Ask(const std::string& product) {
+  void Ask(const std::string& product, uint64_t user = 0, uint64_t affinity_key = 0) {
     wire::Message message;
     v1::RankRequest& request = *message.mutable_call();
     request.set_product(product);
+    request.set_user_id(user);
+    request.set_affinity_key(affinity_key);
     request.set_value(1);
     for (const double feature : {random_.Uniform() * 255, random_.Uniform() * 255, 1.0})
       request.add_features(std::floor(feature));

@@ -35,6 +35,7 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     bool Listwise(int index) const noexcept override {
       return catalog->scorers()[index].name == rig->listwise_;
     }
+    bool WasWarm(int index) const noexcept override { return catalog->scorers()[index].name == rig->warm_; }
 
     SchedulerRig* rig = nullptr;
     const Catalog* catalog = nullptr;
@@ -171,8 +172,9 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
   std::map<std::string, int> item_us_{{"light", 50}, {"heavy", 500}};
   std::function<void(const Batch&, BatchResult&)> on_batch_ = [](const Batch&, BatchResult&) {};
   std::optional<int> list_length_;
-  // A scorer.
+  // Scorers.
   std::string listwise_;
+  std::string warm_;
   // A surface.
   std::optional<std::string> whole_calls_fail_for_;
   std::function<void(int stage)> on_open_ = [](int) {};

@@ -51,6 +51,15 @@ TEST_F(RemoteRankingTest, GoesOnFromWhatAnotherHostKept) {
   EXPECT_FALSE(listed.Resume(deep_, 1, first.Kept(deep_, 1)).ok());
 }
 
+TEST_F(RemoteRankingTest, PassesOnWhichScorersWereWarm) {
+  ranking_.Open(deep_, 0);
+  ASSERT_TRUE(Take(0, 0, 5, "ids: [10] scores: [1]").ok());
+  ranking_.Open(deep_, 1);
+  ASSERT_TRUE(Take(1, 0, 3, "ids: [10] scores: [1] warm: true").ok());
+  EXPECT_FALSE(ranking_.WasWarm(0));
+  EXPECT_TRUE(ranking_.WasWarm(1));
+}
+
 TEST_F(RemoteRankingTest, PicksEachStageAndTheAnswerFromScoresThatComeInAnyOrder) {
   ranking_.Open(two_, 0);
   const v1::ScoreRequest first = Ask(0, 2, 5);

@@ -199,7 +199,9 @@ class Service final : public v1::Ranker::Service {
       response.add_scores(ScoreOf(key));
       response.add_qualities(static_cast<float>(candidates.ItemQuality(key)));
     }
-    return RoundUp(Items(call) * *item_us * stages_.Begin(subject, *scorer, Items(call), parts));
+    const double warmth = stages_.Begin(subject, *scorer, Items(call), parts);
+    response.set_warm(warmth < 1);
+    return RoundUp(Items(call) * *item_us * warmth);
   }
 
   // Waits until a call with these items is over, and returns its length.

@@ -35,6 +35,11 @@ class NearestRouter final : public RegionRouter {
 };
 
 Parts WithMarket(MarketMaker make, Parts parts = {}) {
+  parts.abilities.affinity = false;
+  parts.host = [](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes, Ledger* ledger) {
+    config.tells_warm_from_cold = false;
+    return MakeHost(std::move(config), network, ranker, lanes, ledger);
+  };
   parts.matcher = [make = std::move(make)](MatcherConfig config, Network& network) {
     config.make_market = [make, seed = config.seed] { return make(Random::Mix(seed)); };
     return MakeMatcher(std::move(config), network);
@@ -82,9 +87,9 @@ Parts Dcaf(const Settings& s) {
 }
 Parts Simple(const Settings& s) {
   rivals::SimpleSettings settings{s[0], s[1], s[2], s.numbers.size() > 3 ? s[3] : 0};
-  Parts parts = AtHome();
+  Parts parts = WithMarket([settings](uint64_t /*seed*/) { return rivals::MakeSimple(settings); }, AtHome());
   parts.abilities.affinity = settings.spill > 0;
-  return WithMarket([settings](uint64_t /*seed*/) { return rivals::MakeSimple(settings); }, parts);
+  return parts;
 }
 template <bool kHandoffs, bool kAffinity>
 Parts Reference(const Settings& s) {
@@ -102,6 +107,7 @@ Parts Stale(const Settings& /*s*/) {
 }
 Parts Naive(const Settings& s) {
   Parts parts;
+  parts.abilities.affinity = false;
   parts.coordinator = rivals::MakeNaiveCoordinator;
   parts.matcher = rivals::MakeNaiveBalancer;
   parts.host = rivals::MakeNaiveHost;

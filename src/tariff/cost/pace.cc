@@ -272,9 +272,26 @@ void Pace::BoundByCount(ScorerKey key, const Observation& call) {
   bound = std::max(each * kFullListTimes, std::min(bound, ItemByPolicy(key)) * kBoundMemory);
 }
 
+std::optional<Pace::Observation> Pace::AsCold(ScorerKey key, Observation call) {
+  WarmCost& cost = At(key).warm;
+  if (call.warm == Compute{} && !cost.ever_warm()) return call;
+  const float warm = call.warm / call.asked;
+  if (const float work = FewestScored(key, call.asked.amount, call.returned.amount);
+      work > 0 && !Unmeasured(key))
+    cost.Observe({work, warm, Millis(call.took)}, Of(key),
+                 calls_cost_ ? std::optional<double>(Fixed(key).amount) : std::nullopt);
+  // A ranker that is always warm has no other pace.
+  if (warm > 0 && !cost.measured() && !Unmeasured(key)) return std::nullopt;
+  const float left = std::lerp(1.F, cost.share(), warm);
+  call.asked = call.asked * left;
+  call.returned = call.returned * left;
+  return call;
+}
+
 bool Pace::Observe(Time now, ScorerKey key, const Observation& call) {
   if (call.took <= Duration::zero() || call.asked <= Compute{}) return false;
-  const std::optional<Compute> scored = Scored(key, call);
+  const std::optional<Observation> cold = AsCold(key, call);
+  const std::optional<Compute> scored = cold ? Scored(key, *cold) : std::nullopt;
   if (!scored) return false;
   Known& known = At(key);
   known.companions += (static_cast<float>(call.requests - 1) - known.companions) * kCompanionsMemory;

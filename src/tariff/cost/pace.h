@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "tariff/cost/unit_costs.h"
+#include "tariff/cost/warm_cost.h"
+
 namespace tariff {
 
 // Learns what one product's calls cost on a host: a fixed part, and lane time for each unit of their items'
@@ -32,6 +34,8 @@ class Pace {
     bool suspect = false;
     // Its items that are known to exist: they came back, or are among their request's candidates.
     int counted = 0;
+    // The part of `asked` that was warm. Estimates and paces are those of cold items.
+    Compute warm{};
   };
 
   // Short lists pass for cheap items, which matters where a call cannot be stopped. A ranker in the host's
@@ -73,6 +77,7 @@ class Pace {
   float Of(ScorerKey key) const;
   Bounds BoundsOf(ScorerKey key, Compute estimated) const;
   Compute Fixed(ScorerKey key) const;
+  const WarmCost& Warm(ScorerKey key) const { return At(key).warm; }
   // The fewest of the items `asked` for that a call can have scored, given the scorer's usual drops.
   float FewestScored(ScorerKey key, float asked, float returned) const {
     return std::min(returned / At(key).most_returned, asked);
@@ -149,12 +154,15 @@ class Pace {
     Compute counted_bound{std::numeric_limits<float>::infinity()};
     // 0 if the policy declares none.
     float max_item_cost_us = 0;
+    WarmCost warm{};
   };
 
   Known& At(ScorerKey key) { return known_[key - first_key_]; }
   const Known& At(ScorerKey key) const { return known_[key - first_key_]; }
   void Rebase();
   void Restate(ScorerKey key, float item_cost_us, float stated);
+  // Learns what warmth saves. Returns the cold call that would have taken as long, once that is known.
+  std::optional<Observation> AsCold(ScorerKey key, Observation call);
   // The cost of the items that the call scored, unless it says nothing new.
   std::optional<Compute> Scored(ScorerKey key, const Observation& call);
   Compute ItemByPolicy(ScorerKey key) const { return {At(key).item_cost_us * 1e-3F * At(key).stated}; }

@@ -40,6 +40,8 @@ RequestCosts::RequestCosts(const Pipeline& pipeline, const wire::Work& work, con
       line.usual = {std::min(study.usual_cost_us(scorer), kMaxItemCostUs) * 1e-3F};
     if (scorer < study.stated_cost_size() && study.stated_cost(scorer) > 0)
       line.statement = study.stated_cost(scorer);
+    if (scorer < work.warm_chance_size() && work.warm_chance(scorer) > 0)
+      line.warm_chance = std::min(work.warm_chance(scorer), 1.F);
     line.prior = Has(study.probed_scorers(), scorer);
     if (Has(study.timed_scorers(), scorer)) line.next = Next::kTimed;
     line.disputed = line.prior && line.usual > Compute{};
@@ -59,6 +61,10 @@ void RequestCosts::Reprice(const Pace& pace) {
     line.pace = pace.Of(line.key);
     line.bounds = pace.BoundsOf(line.key, line.estimate * (Doubted(scorer) ? line.discount : 1));
     plan_.item[scorer] = line.estimate * pace.PlannedOf(line.key) * line.discount;
+    if (line.warm_chance == 0) continue;
+    const float share = std::lerp(1.F, pace.Warm(line.key).share(), line.warm_chance);
+    plan_.item[scorer] = plan_.item[scorer] * share;
+    if (line.warm) line.pace *= share;
   }
   // A figure by which no baseline could be on time is a mistake, and would leave calls too thin to keep up.
   for (const Stage& stage : catalog().depths()[kBaseline].stages) {
@@ -150,6 +156,18 @@ std::optional<Compute> RequestCosts::Interpret(const Scored& call, const Timing&
   // Bounds that only fail to refute a forecast are no news, unless it was a prior.
   if (few && each == planned && !line.prior) return std::nullopt;
   return few || callers_costs_ ? each * scored : timing.items_took;
+}
+
+bool RequestCosts::SetWarm(int scorer, bool warm) {
+  Line& line = lines_[scorer];
+  line.warm = warm;
+  any_warm_ = any_warm_ || warm;
+  return std::exchange(line.warm_chance, warm ? 1 : 0) > 0 || warm;
+}
+
+void RequestCosts::ReportWarmth(const Pace& pace, wire::Reply& reply) const {
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
+    reply.add_warm_cost(Warm(scorer) ? pace.Warm(key(scorer)).share() : 0);
 }
 
 bool RequestCosts::OnCall(const Scored& call) {

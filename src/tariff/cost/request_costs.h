@@ -79,6 +79,12 @@ class RequestCosts {
     return lines_[scorer].bounds.of_full_list > Estimate(scorer, 1) * lines_[scorer].pace;
   }
 
+  // What the ranker says of a scorer's first call, before OnCall. Returns whether Reprice must follow.
+  bool SetWarm(int scorer, bool warm);
+  bool Warm(int scorer) const { return lines_[scorer].warm; }
+  bool any_warm() const { return any_warm_; }
+  void ReportWarmth(const Pace& pace, wire::Reply& reply) const;
+
   void OnTake(int scorer, int items) { last_taken_ = {scorer, items}; }
   // Returns whether the call ends a probe that has borne out its prior.
   bool OnCall(const Scored& call);
@@ -135,6 +141,10 @@ class RequestCosts {
     Pace::Bounds bounds;
     Compute short_call;
     float discount = 1;
+    // It is planned by its chance of being warm, but calls are sized and metered as cold until it is known to
+    // be.
+    float warm_chance = 0;
+    bool warm = false;
     // During a probe: the most that an item can take, by its statement or its last call.
     Compute most;
     // The same by its last call alone, or 0.
@@ -171,6 +181,7 @@ class RequestCosts {
   uint64_t source_ = 0;
   bool callers_costs_;
   bool probes_ = false;
+  bool any_warm_ = false;
   Stage last_taken_;
 };
 

@@ -7,12 +7,6 @@
 namespace tariff {
 namespace {
 
-ScorerSet ScorersOf(std::span<const Stage> stages) {
-  ScorerSet scorers = 0;
-  for (const Stage& stage : stages) scorers |= ScorerSet{1} << stage.scorer;
-  return scorers;
-}
-
 // The size of the list, if nothing in it has these stages.
 int IndexOf(const auto& list, const std::vector<Stage>& stages) {
   return static_cast<int>(std::ranges::find_if(list, [&](const auto& one) { return one.stages == stages; }) -

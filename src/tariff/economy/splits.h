@@ -49,6 +49,12 @@ class Splits {
 
 constexpr bool Holds(ScorerSet held, ScorerSet needed) { return (needed & ~held) == 0; }
 
+inline ScorerSet ScorersOf(std::span<const Stage> stages) {
+  ScorerSet scorers = 0;
+  for (const Stage& stage : stages) scorers |= ScorerSet{1} << stage.scorer;
+  return scorers;
+}
+
 // Given what an item and a call of each scorer cost. Each stage is a call.
 inline Compute CostOf(std::span<const Stage> stages, std::span<const Compute> item,
                       std::span<const Compute> call) {

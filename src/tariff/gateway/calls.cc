@@ -66,8 +66,11 @@ Peer* Calls::ByPlan(Time now, Inquiry& call, const CellMap::Timing& time) {
       map.serving(time.product);
   if (usable == 0 || nearest >= time.left) return nullptr;
   parts_.router.Observe(now, map.turnouts());
-  const int region = parts_.router.Route(now, *call.message.mutable_work(), usable, map.lost());
-  return map.Pick(region, time, call.rank);
+  wire::Work& work = *call.message.mutable_work();
+  const WarmProducts::Key key =
+      parts_.warm.any() ? parts_.warm.KeyOf(work.request(), call.product) : WarmProducts::Key{};
+  work.set_affinity(key.share < kBusyKey ? key.hash : 0);
+  return map.Pick(parts_.router.Route(now, work, usable, map.lost()), time, call.rank, key);
 }
 
 Upstream* Calls::Choose(Time now, OpenRequest& request) {

@@ -48,6 +48,7 @@ class Calls final : private Dispatcher::Hop {
     Streams& streams;
     Estimators& estimators;
     Tally& tally;
+    WarmProducts& warm;
   };
 
   // The parts outlive it.

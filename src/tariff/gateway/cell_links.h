@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tariff/gateway/aperture.h"
@@ -16,7 +17,7 @@ namespace tariff {
 // Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost,
 // drained or crowded. If the policy lists none, each matcher is a cell, as large as the hosts that are placed
 // there. One that has none is linked beside those whose hosts would move to it.
-// With several products, it links to all the others within the deadline too.
+// With several products, or one that is routed by key, it links to all the others within the deadline too.
 class CellLinks {
  public:
   struct Link {
@@ -39,6 +40,12 @@ class CellLinks {
               Subset::Works answers);
   void GiveUp(Subset::Works is_lost) {
     for (auto& [name, region] : regions_) region.subset.GiveUp(is_lost);
+  }
+  // Whether some product is routed by key. Returns whether that is news, and Update must then follow.
+  bool SetKeyed(bool keyed) {
+    const bool news = std::exchange(keyed_, keyed) != keyed;
+    adopted_ = adopted_ || news;
+    return news;
   }
   std::vector<Link> links() const;
 
@@ -79,6 +86,7 @@ class CellLinks {
   RingPlace place_;
   std::map<std::string, Region> regions_;
   bool adopted_ = false;
+  bool keyed_ = false;
 };
 
 }  // namespace tariff

@@ -340,10 +340,14 @@ Peer* CellMap::PickByCapacity(int region, bool wants_steady) {
   return cell.second_share > 0 && random_.Uniform() < cell.second_share ? cell.second : cell.active;
 }
 
-Peer* CellMap::Pick(int region, const Timing& time, float rank) {
+Peer* CellMap::Pick(int region, const Timing& time, float rank, const WarmProducts::Key& key) {
   const bool wants_steady = rank > kNeedsSteadyCell;
-  Peer* picked = time.product != nullptr ? holders_.Pick(*time.product, region, wants_steady && AnyUnsteady())
-                                         : PickByCapacity(region, wants_steady);
+  Peer* picked =
+      key.hash != 0 && time.product != nullptr ? holders_.PickFor(key, *time.product, region) : nullptr;
+  if (picked == nullptr || (wants_steady && regions_[region].few_unsteady && picked->Unsteady(now_))) {
+    picked = time.product != nullptr ? holders_.Pick(*time.product, region, wants_steady && AnyUnsteady())
+                                     : PickByCapacity(region, wants_steady);
+  }
   if (picked == nullptr ||
       !picked->IsOutlier(now_, *regions_[region].best, time.left, random_.Uniform(), time.rhythm))
     return picked;

@@ -41,6 +41,11 @@ class CellMap {
     seated_ = false;
     Invalidate();
   }
+  // As in `Holders`.
+  void SetKeyed(bool keyed) {
+    holders_.SetKeyed(keyed);
+    OnLinks();
+  }
   void OnBeat(Time now, Peer& matcher);
   void OnGone(Time now, const Peer& peer) {
     holders_.OnGone(now, peer);
@@ -95,7 +100,7 @@ class CellMap {
 
   // A serving region's cell, by capacity and a little by price, or a better one if that is an outlier.
   // `rank` is where the request's value stands, from 0 to 1. It is looked at only if AnyUnsteady().
-  Peer* Pick(int region, const Timing& time, float rank);
+  Peer* Pick(int region, const Timing& time, float rank, const WarmProducts::Key& key = {});
   // The matcher with room and the best score, or else the one that would leave a baseline the most time.
   Peer* Best(const Timing& time, Filter allowed);
   // By capacity, one with room that is kept from its share until more of its cell or region is back.

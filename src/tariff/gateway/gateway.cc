@@ -42,7 +42,8 @@ class Gateway final : public RouterRole {
         cells_(peers(), config_.seed + 2),
         streams_(network),
         reports_(estimators_, streams_),
-        calls_({*this, cells_, *router_, streams_, estimators_, tally_}, config_.region, config_.seed + 4) {}
+        calls_({*this, cells_, *router_, streams_, estimators_, tally_, warm_}, config_.region,
+               config_.seed + 4) {}
 
   void Start(Time now) override {
     std::vector<std::string> addresses = config_.coordinators;
@@ -122,6 +123,7 @@ class Gateway final : public RouterRole {
   Streams streams_;
   Reports reports_;
   Tally tally_;
+  WarmProducts warm_;
   Calls calls_;
   Random keys_{0};
 
@@ -173,6 +175,8 @@ void Gateway::OnGatewayList(Time now, const Peer& coordinator, const wire::Gatew
 }
 
 void Gateway::Relink(Time now) {
+  warm_.Expire(now);
+  if (links_.SetKeyed(warm_.any())) cells_.SetKeyed(warm_.any());
   if (std::exchange(listed_, directory_.revision()) != directory_.revision())
     links_.Adopt(snapshot(), directory_, *home_, siblings_.place());
   // Silence may come of a lack of processor time, which new links would worsen. A cell's own word does not.
@@ -309,6 +313,7 @@ void Gateway::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   peer.stated_lag = StatedLag(peer.beat.cell().lag_ms());
   calls_.dispatcher().OnHeard(now, peer, peer.beat.received(), peer.stated_lag);
   cells_.OnBeat(now, peer);
+  warm_.OnBeat(now, peer.beat.cell());
   const Streams::News& told = streams_.news();
   const bool all_well = told.serving && told.onward + told.room == Duration::zero();
   if (!all_well || !peer.beat.serving() || peer.beat.cell().crowded()) Announce(now);

@@ -2,9 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <span>
+#include <tuple>
 #include <utility>
 
+#include "tariff/economy/stable_hash.h"
 #include "tariff/policy/planned_routes.h"
 
 namespace tariff {
@@ -80,7 +83,7 @@ void Holders::ReadInventories(const wire::Beat& beat, Matcher& matcher) {
 
 bool Holders::OnBeat(Time now, Peer& matcher) {
   Matcher& own = matchers_[matcher.link];
-  own.peer = &matcher;
+  if (std::exchange(own.peer, &matcher) == nullptr) Absorb(own.hash, matcher.hello.name());
   ReadInventories(matcher.beat, own);
   bool news = std::exchange(own.serving, matcher.beat.serving()) != matcher.beat.serving();
   const wire::CellLoad& cell = matcher.beat.cell();
@@ -238,8 +241,9 @@ Holders::Pool& Holders::Weighed(Pool& pool) const {
     const Standing& standing = holder.matcher->standing;
     pool.capacity += standing.share * holder.stock->capacity;
     pool.fed_has_room |= standing.fed && standing.share > 0 && !holder.stock->crowded;
-    if (holder.stock->price > 0) priced += size(holder);
-    if (holder.stock->price > 0) income += size(holder) * holder.stock->price;
+    const float counted = keyed_ ? standing.share * holder.stock->capacity : size(holder);
+    if (holder.stock->price > 0) priced += counted;
+    if (holder.stock->price > 0) income += counted * holder.stock->price;
   }
   float total = 0;
   float steady = 0;
@@ -247,8 +251,9 @@ Holders::Pool& Holders::Weighed(Pool& pool) const {
     Stock& stock = *holder.stock;
     const Standing& standing = holder.matcher->standing;
     float weight = size(holder);
-    if (weight > 0 && pool.holders.size() > 1 && (standing.fed || !pool.common))
+    if (weight > 0 && pool.holders.size() > 1 && (standing.fed || !pool.common || keyed_))
       weight *= stock.lean.Follow(placed_at_, stock.price > 0 ? income / priced / stock.price : 1);
+    if (keyed_) holder.keyed_weight = standing.share * stock.capacity * stock.lean.lasting();
     holder.cumulative_weight = total += weight;
     holder.steady_weight = steady += standing.steady ? weight : 0;
   }
@@ -277,6 +282,28 @@ Peer* Holders::Pick(Product& product, int region, bool wants_steady) {
                           : &Holder::cumulative_weight;
   const auto point = static_cast<float>(1 - pool->picks.Next()) * last.*weight;
   return std::ranges::lower_bound(pool->holders, point, {}, weight)->matcher->peer;
+}
+
+Peer* Holders::PickFor(const WarmProducts::Key& key, Product& product, int region) const {
+  const std::span<const Product::Source> sources = product.In(region);
+  bool planned = false;
+  for (const Product::Source& source : sources) {
+    planned |= Weighed(*source.pool).capacity > 0 && source.share > 0;
+    if (key.share * static_cast<float>(source.pool->holders.size()) > kBusyKey) return nullptr;
+  }
+  Peer* best = nullptr;
+  float highest = 0;
+  for (const Product::Source& source : sources) {
+    for (const Holder& holder : source.pool->holders) {
+      if (holder.keyed_weight == 0) continue;
+      const uint64_t seat = holder.matcher->hash + static_cast<uint64_t>(holder.stock->key);
+      const auto draw = static_cast<float>(Random::ToUnit(Random::Mix(key.hash ^ seat)));
+      const float score = holder.keyed_weight * (planned ? source.share / source.pool->capacity : 1) /
+                          std::abs(std::log(draw));
+      if (score > highest) std::tie(best, highest) = std::pair(holder.matcher->peer, score);
+    }
+  }
+  return best;
 }
 
 bool Holders::AnyCell(const Product& product, int region, absl::FunctionRef<bool(int cell)> test) const {

@@ -10,6 +10,7 @@
 #include "tariff/economy/inventory.h"
 #include "tariff/economy/random.h"
 #include "tariff/gateway/lean.h"
+#include "tariff/gateway/warm_products.h"
 #include "tariff/mesh/mesh_role.h"
 #include "tariff/policy/routing.h"
 
@@ -61,8 +62,10 @@ class Holders {
   void Regroup() { grouped_ = false; }
   bool Feeds(const Peer& matcher) const;
 
-  // With one product, every matcher counts as holding it.
-  bool needed() const { return products_.size() > 1; }
+  // Some product is routed by key, for which the gateway also links to every matcher.
+  void SetKeyed(bool keyed) { keyed_ = keyed; }
+  // Otherwise, with one product, every matcher counts as holding it.
+  bool needed() const { return products_.size() > 1 || keyed_; }
   // Null unless needed(). It holds until any of the calls above.
   Product* Of(ProductId id);
 
@@ -75,6 +78,9 @@ class Holders {
   // For a first attempt in a serving region: a pool by the plan's shares, or else by capacity, and then one
   // of its matchers, by its capacity there and a little by its price.
   Peer* Pick(Product& product, int region, bool wants_steady);
+  // The same by rendezvous hashing over all the region's holders, so that every gateway picks alike and a
+  // matcher that comes or goes moves only its own keys. Null if the key is too busy for one matcher.
+  Peer* PickFor(const WarmProducts::Key& key, Product& product, int region) const;
   // Whether `test` holds for the cell of any holder in the region that is worth a try. A cell may come twice.
   bool AnyCell(const Product& product, int region, absl::FunctionRef<bool(int cell)> test) const;
 
@@ -93,6 +99,8 @@ class Holders {
     Standing standing;
     std::vector<Stock> stocks;
     bool serving = false;
+    // Of its name.
+    uint64_t hash = 0;
     // All that its link has carried.
     absl::flat_hash_map<PoolKey, std::shared_ptr<const Inventory>> inventories;
   };
@@ -102,6 +110,8 @@ class Holders {
     // Up to this one: of all that take work, and of the steady ones.
     float cumulative_weight = 0;
     float steady_weight = 0;
+    // Its own, whatever the aperture.
+    float keyed_weight = 0;
   };
   // In one region.
   struct Pool {
@@ -129,6 +139,7 @@ class Holders {
   // By region and key. They point into `matchers_`, and so hold only while `grouped_`.
   std::map<std::pair<int, PoolKey>, Pool> pools_;
   bool grouped_ = false;
+  bool keyed_ = false;
   ByProduct<std::unique_ptr<Product>> products_;
   // How often the pools have been grouped, and the matchers placed.
   uint64_t groupings_ = 0;

@@ -24,6 +24,9 @@ class Lean {
     return std::clamp(std::exp(kQuickPower * gap + kSlowPower * mean_gap_), 1 / kMost, kMost);
   }
 
+  // Its slow part alone, on which gateways agree.
+  float lasting() const { return std::clamp(std::exp(kSlowPower * mean_gap_), 1 / kMost, kMost); }
+
  private:
   static constexpr float kQuickPower = 0.2F;
   static constexpr float kSlowPower = 0.6F;

@@ -374,6 +374,7 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
   const DepthSet allowed = depths & ~(*ranking)->Excluded();
   auto job = std::make_shared<Job>(origin, now + time_left - margin, snapshot(), pipeline,
                                    *std::move(ranking), work, allowed, *product.pace);
+  if (!config_.tells_warm_from_cold) job->IgnoreWarmth();
   if (v1::Explanation* explanation = job->explanation()) {
     explanation->set_cell_price(work.price());
     explanation->set_backlog_ms(scheduler_.Backlog(now).amount);
@@ -394,6 +395,8 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   v1::Answer& answer = *reply.mutable_answer();
   reply.set_depth(job.Answer(answer));
   job.HandOff(reply);
+  if (!provisional && job.costs().any_warm())
+    job.costs().ReportWarmth(scheduler_.pace(job.pipeline()), reply);
   answer.set_host(self().name());
   answer.set_version(Number(job.snapshot().version()));
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);

@@ -27,6 +27,9 @@ struct HostConfig {
   uint64_t seed = 0;
   // The product that the ranker's bare names, and its empty list, stand for.
   std::string product{kDefaultProduct};
+  // Off for the lab's rivals, whose matchers expect no warmth. The pace is then the mean of warm and cold
+  // work.
+  bool tells_warm_from_cold = true;
 };
 
 // Runs baselines first, buys optional steps by worth per cost, and meters its allowance.

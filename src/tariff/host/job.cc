@@ -54,6 +54,10 @@ Job::Job(Origin origin, Time due, SnapshotPtr snapshot, const Pipeline& pipeline
   Refresh();
   for (int depth = 1; depth < pipeline.catalog().depth_count(); ++depth)
     steps_.set_worth(depth, {work.value() * work.gain(depth)});
+  for (int depth = 1; depth < std::min(work.later_worth_size(), catalog().depth_count()); ++depth) {
+    if (const Worth later{work.later_worth(depth)}; later > Worth{} && std::isfinite(later.amount))
+      steps_.set_worth(depth, worth(depth) + later);
+  }
   if (work.has_fixed_depth() && work.fixed_depth() < steps_.worths().size())
     FixAt(static_cast<int>(work.fixed_depth()), WhyFixed(pipeline, work));
   if (work.study().judge() && !work.has_fixed_depth()) AddJudge(work);
@@ -334,6 +338,11 @@ Batch Job::Take(int items, bool optional) {
   Refresh();
   return {ranking_, claim.stage, claim.items.begin, claim.items.end, FromMillis(cost.amount) + Duration(1),
           scorer,   whole};
+}
+
+void Job::NoteWarmth(int scorer, const Pace& pace) {
+  if (!notes_warmth_ || costs_.Tried(scorer)) return;
+  if (costs_.SetWarm(scorer, ranking_->WasWarm(scorer))) costs_.Reprice(pace);
 }
 
 bool Job::Return(const Batch& batch, const BatchResult& result,

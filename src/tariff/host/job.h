@@ -162,6 +162,9 @@ class Job : public std::enable_shared_from_this<Job> {
   int CandidatesIn(const Batch& batch) const {
     return batch.stage == 0 ? std::clamp(candidates_ - batch.begin, 0, batch.size()) : 0;
   }
+  // Asks the ranking whether a scorer's first items were warm. Comes before their Return.
+  void NoteWarmth(int scorer, const Pace& pace);
+  void IgnoreWarmth() { notes_warmth_ = false; }
   // Notes what a lane did, and learns this request's cost from `timing`, if that is known.
   // Returns whether that has borne out its gateway's prior.
   bool Return(const Batch& batch, const BatchResult& result,
@@ -283,6 +286,7 @@ class Job : public std::enable_shared_from_this<Job> {
   bool lost_a_call_ = false;
   bool closed_ = false;
   bool sampled_ = false;
+  bool notes_warmth_ = true;
   // The scorers whose calls it shares with no other request, since one that it shared has failed.
   std::bitset<kMaxScorers> isolated_;
   // Every depth that it has aimed for.

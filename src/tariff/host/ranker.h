@@ -64,6 +64,9 @@ class Ranking {
   // Whether this scorer of the catalog compares the items of a list with each other. It then gets a whole
   // stage in one call, which no other request shares. A stage that is to grow is opened and scored anew.
   virtual bool Listwise(int /*scorer*/) const noexcept { return false; }
+  // Whether an earlier request with the same affinity key had left something on this host that made this
+  // scorer cheaper. It is asked after the scorer's first call. The host measures what that saves.
+  virtual bool WasWarm(int /*scorer*/) const noexcept { return false; }
 };
 
 // One request's part of a call: items [begin, end) of its ranking's open stage.

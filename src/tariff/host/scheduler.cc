@@ -66,6 +66,7 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
     if (ledger_ != nullptr && part.took > Duration::zero()) {
       ledger_->OnGrant({job->origin().request_id, part.started, part.took, optional});
     }
+    if (part.scored > 0) job->NoteWarmth(batch.scorer, pace);
     const RequestCosts& costs = job->costs();
     // A request's later calls only repeat its luck, but they do show what a call costs.
     telling = telling && !part.failed && (!costs.Tried(batch.scorer) || !lanes_.interruptible());
@@ -76,7 +77,12 @@ void Scheduler::Account(Time now, const MeteredLanes::Running& call, const CallR
         costs.Doubted(batch.scorer)
             ? FromMillis((costs.Estimate(batch.scorer, part.scored) * pace.PlannedOf(call.scorer)).amount)
             : Duration{};
-    const Duration expected = std::max(batch.expected * part.scored / batch.size(), stated);
+    Duration expected = std::max(batch.expected * part.scored / batch.size(), stated);
+    if (costs.Warm(batch.scorer)) {
+      const WarmCost& warm = pace.Warm(call.scorer);
+      expected = FromMillis(warm.measured() ? Millis(expected) * warm.share() : 0);
+      seen.warm += costs.Estimate(batch.scorer, part.scored);
+    }
     if (costs.callers_costs() && part.took * kOverstated < expected) telling = false;
     // Nor must a prior, unless nothing is known yet of what a call costs by itself.
     if (costs.Unproved(batch.scorer) && !first) telling = false;

@@ -8,6 +8,7 @@
 #include "tariff/economy/congestion.h"
 #include "tariff/matcher/market.h"
 #include "tariff/matcher/price_loop.h"
+#include "tariff/matcher/warm_quote.h"
 
 namespace tariff {
 
@@ -49,8 +50,9 @@ struct Rates {
 std::optional<int> SecondHostOf(const PoolView& pool, const Stock& stock, DepthSet depths,
                                 const Match* first);
 
-// Prices one request's depths as a head on one host and a tail in another pool. Each pool quotes each tail
-// once. No second host is promised: it is chosen when the first has finished.
+// Prices one request's depths as a head on one host and a tail in another pool. Each tail is quoted by the
+// least busy host of each pool, and by those where the key is warm. No second host is promised: it is chosen
+// when the first has finished.
 class HandoffMarket {
  public:
   // All of it must last until the next Begin.
@@ -63,6 +65,8 @@ class HandoffMarket {
     Duration time_left{};
     // The fleet's.
     Duration deadline{};
+    // Null unless it is routed by key.
+    const WarmQuotes* warm = nullptr;
   };
 
   void Begin(Time now, const Request& request);
@@ -73,7 +77,8 @@ class HandoffMarket {
   std::shared_ptr<const wire::Handoff> TermsOf(const Bargain& best) const;
   // Lowers the costs of the depths that this host reaches more cheaply by a handoff, or only by one, since
   // they are not `reached`. Returns those. A tail counts in this pool's lane time, by the two prices.
-  DepthSet Lower(const Stock& stock, int offset, DepthSet reached, std::span<Compute> costs) const;
+  DepthSet Lower(const Stock& stock, int offset, DepthSet reached, std::span<Compute> costs,
+                 std::span<Worth> worths) const;
 
   // As in Market.
   static std::optional<Match> ChooseSecond(Time now, const Request& request, const Match& first, int held);
@@ -82,12 +87,14 @@ class HandoffMarket {
   struct Quote {
     int pool = 0;
     DepthSet depths = 0;
-    // At the pool's price, and as its least busy host would charge it.
+    // At the pool's price; and as one host would charge it, less its later worth there.
     float list_charge = 0;
     float charge = 0;
     float ms = 0;
+    Worth later;
   };
 
+  void AddQuotes(Time now, const Stock& stock, int offset);
   // The cheapest from another pool that takes no longer. May be null.
   const Quote* Best(const Splits::Split& split, int first_pool, float most_ms) const;
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "tariff/economy/inventory.h"
+#include "tariff/matcher/affinity.h"
 #include "tariff/policy/snapshot.h"
 #include "tariff/wire/link.pb.h"
 
@@ -147,6 +148,8 @@ struct Match {
   bool lacks_the_best = false;
   // Set if the host is expected to leave the later stages of `depth` to another. `cost` is then of the rest.
   std::shared_ptr<const wire::Handoff> handoff{};
+  // The scorers of `depth` that are the other host's part.
+  ScorerSet elsewhere = 0;
 };
 
 // Decides where in a cell each request goes.
@@ -160,11 +163,18 @@ class Market {
   // Nothing if no usable host can finish the baseline in `time_left`. `work` follows the product's layout.
   virtual std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
                                       const wire::Work& work, Duration time_left) = 0;
+  // The same, for a product that saves on warm hosts.
+  virtual std::optional<Match> ChooseWarm(Time now, std::span<const PoolView> pools,
+                                          const ProductView& product, const wire::Work& work,
+                                          Duration time_left, Affinity& /*affinity*/) {
+    return Choose(now, pools, product, work, time_left);
+  }
   // A second host for work that has a `resume` from the host of `first`, which answered at the depth `held`.
-  // Nothing if none has a step that is worth its price.
+  // Nothing if none has a step that is worth its price. `affinity` may be null.
   virtual std::optional<Match> ChooseSecond(Time /*now*/, std::span<const PoolView> /*pools*/,
                                             const ProductView& /*product*/, const wire::Work& /*work*/,
-                                            Duration /*time_left*/, const Match& /*first*/, int /*held*/) {
+                                            Duration /*time_left*/, const Match& /*first*/, int /*held*/,
+                                            Affinity* /*affinity*/) {
     return std::nullopt;
   }
   // A match ended in a final answer at `depth`, this long after it was made.

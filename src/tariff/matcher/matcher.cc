@@ -314,6 +314,7 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (!leased()) roster_.DescribeReach(*beat.mutable_cell());
   beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
   orders_.queues().Describe(*beat.mutable_cell());
+  orders_.warm_hosts().Describe(*beat.mutable_cell());
   if (roster_.pools().products().size() > 1) {
     roster_.pools().AddInventories(std::exchange(pools_told_[peer.link], roster_.pools().revision()),
                                    *beat.mutable_inventories());
@@ -419,6 +420,7 @@ void Matcher::SendReport(Time now, Duration unless_within) {
   report.set_period_us(period.count());
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
+  orders_.warm_hosts().Describe(report);
   budget_->Describe(now, report);
   if (leased())
     roster_.NameHosts(
@@ -433,6 +435,7 @@ void Matcher::Collect(MetricSink& sink) const {
   sink.Counter("tariff_matcher_retries_total", "Requests sent to another host.",
                static_cast<double>(orders_.dispatcher().resends()));
   books_.Collect(sink);
+  orders_.warm_hosts().Collect(sink);
   std::set<std::string> classes;
   for (const PoolView& pool : roster_.views()) {
     if (pool.key == PoolKey{} || !classes.insert(pool.hardware).second) continue;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tariff/matcher/cache_odds.h"
 #include "tariff/matcher/queue_deadline.h"
 #include "tariff/matcher/trader.h"
 #include "tariff/mesh/requests.h"
@@ -28,6 +29,10 @@ struct Order : OpenRequest {
   Trader::Trade trade;
   // The one by which the prices count it.
   Match first_match;
+  // What its key's visit is filed under, or 0; and how long before its match each scorer had run on that
+  // host.
+  uint64_t affinity = 0;
+  std::array<HitRates::Age, kMaxScorers> ages{};
   // What its tenant is charged for its latest attempt, until the host says what that took.
   struct Deposit {
     LinkId host{};

@@ -46,7 +46,8 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, wire::Message& m
   const std::optional<Match> match = trader_.ChooseSecond(
       now, roster_.views(), *product, work, order.due - now - HopMargin(order.due - now),
       roster_.pools().PlaceOf(roster_.IdAt(*place)),
-      static_cast<int>(std::min<uint32_t>(reply.depth(), product->catalog().depth_count() - 1)));
+      static_cast<int>(std::min<uint32_t>(reply.depth(), product->catalog().depth_count() - 1)),
+      warm_.Recall(now, order, *product));
   if (!match) return false;
   Peer& second = roster_.pools().HostOf(*match);
   // A reply to an earlier attempt there may still come, and would pass for this one's.
@@ -61,6 +62,7 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, wire::Message& m
   }
   order.held.reset(message.release_reply());
   order.trade.match = *match;
+  warm_.OnMatch(now, order, *product);
   order.matched_at = now;
   // Copies of one request share a run only if they go on from the same work, since the answer names its host.
   uint64_t key = work.key() + work.resume().head();
@@ -86,7 +88,9 @@ void Orders::OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& m
   if (!reply.has_answer() || product == nullptr) return AnswerAsHeld(now, order, v1::Explanation::PLACEMENT);
   Join(held.answer(), product->pipeline->splits().heads()[order.message.work().resume().head()],
        *reply.mutable_answer());
+  warm_.OnAnswer(now, order, host.link, reply);
   reply.clear_load();
+  reply.clear_warm_cost();
   reply.set_lane_us(held.lane_us());
   reply.set_transit_us(held.transit_us());
   books_.OnAnswer(now, order, reply);

@@ -47,6 +47,7 @@ void Orders::OnPoolsChanged(Time now) {
 
 void Orders::Survey(Time now) {
   queues_.Survey();
+  warm_.Survey(now);
   lanes_ = 0;
   for (const PoolView& pool : roster_.views()) {
     for (const HostView& host : pool.hosts) lanes_ += host.usable || host.resumes ? host.rate : 0;
@@ -121,7 +122,7 @@ void Orders::Start(Time now, Order& order) {
 }
 
 std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::span<const PoolView> pools,
-                                           const ProductView& product) {
+                                           const ProductView& product, Affinity* affinity) {
   const wire::Work& work = order.message.work();
   const Duration time_left = order.due - now - HopMargin(order.due - now);
   // A short request may pass the others, which only its host can tell. So it may join any queue that they
@@ -144,7 +145,7 @@ std::optional<Trader::Trade> Orders::Trade(Time now, const Order& order, std::sp
     const float lanes = pools[first->match.pool].hosts[first->match.host].lanes;
     if (kFewBaselines * first->match.cost.amount > Millis(time_left) * lanes) return first;
   }
-  const std::optional<Trader::Trade> trade = trader_.Choose(now, pools, product, work, time_left);
+  const std::optional<Trader::Trade> trade = trader_.Choose(now, pools, product, work, time_left, affinity);
   return trade ? trade : soonest();
 }
 
@@ -176,9 +177,10 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   const bool stays =
       queues_.Crowded(*product) || order.message.work().baseline_only() || now < order.queued_until;
   if (stays && dispatcher_.IsQueued(order) && !Stranded(order)) return nullptr;
+  Affinity* affinity = warm_.Recall(now, order, *product);
   std::optional<Trader::Trade> trade;
   if (order.attempts.empty()) {
-    trade = Trade(now, order, roster_.views(), *product);
+    trade = Trade(now, order, roster_.views(), *product, affinity);
     MayProbe(now, order, *product, trade);
   }
   // Hosts fail together, so those that have just spoken come first. One whose ranker fails at once looks
@@ -189,7 +191,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
       return dispatcher_.MayTry(now, order, host) &&
              (doubtful || (host.probed_at == kNever && now >= host.suspect_until));
     };
-    trade = Trade(now, order, roster_.pools().Only(*product, eligible), *product);
+    trade = Trade(now, order, roster_.pools().Only(*product, eligible), *product, affinity);
   }
   if (!trade && queues_.AtLimit(*product) && !order.Has(Attempt::State::kEnded)) {
     order.reason = v1::Refusal::OVER_HARD_LIMIT;
@@ -197,6 +199,7 @@ Upstream* Orders::Choose(Time now, OpenRequest& request) {
   }
   if (!trade) return nullptr;
   order.trade = *trade;
+  warm_.OnMatch(now, order, *product);
   if (order.attempts.empty()) order.first_match = trade->match;
   return &roster_.pools().HostOf(trade->match);
 }
@@ -330,8 +333,12 @@ void Orders::Follow(Time now, Peer& host, wire::Message&& message) {
   if (order == nullptr) return;
   if (order->place) queues_.OnServed(now, order->trade.match.pool, now - order->started);
   order->place.reset();
-  if (reply.has_answer() && !reply.provisional()) holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
+  if (reply.has_answer() && !reply.provisional()) {
+    holding_.OnFinalAnswer(now, Duration(reply.transit_us()));
+    warm_.OnAnswer(now, *order, host.link, reply);
+  }
   reply.clear_load();
+  reply.clear_warm_cost();
   reply.set_transit_us(transit.count());
   if (reply.has_answer()) {
     answered_at_ = now;

@@ -13,6 +13,7 @@
 #include "tariff/matcher/roster.h"
 #include "tariff/matcher/soonest.h"
 #include "tariff/matcher/tenant_shares.h"
+#include "tariff/matcher/warm_hosts.h"
 #include "tariff/mesh/dispatcher.h"
 
 namespace tariff {
@@ -41,6 +42,7 @@ class Orders final : private Dispatcher::Hop {
   const Rhythm& rhythm() const { return dispatcher_.rhythm(); }
   // Crowded pools hand work straight back if the gateway knows of room elsewhere.
   Queues& queues() { return queues_; }
+  const WarmHosts& warm_hosts() const { return warm_; }
   bool crowded() const override { return queues_.crowded(); }
   // How long messages lie unread, here and on the way to a host and back.
   Duration lag() const { return input_lag_.get() + dispatcher_.lag(); }
@@ -75,7 +77,7 @@ class Orders final : private Dispatcher::Hop {
 
   void OnPoolsChanged(Time now);
   std::optional<Trader::Trade> Trade(Time now, const Order& order, std::span<const PoolView> pools,
-                                     const ProductView& product);
+                                     const ProductView& product, Affinity* affinity);
   // For a first attempt, whose `trade` may be none.
   void MayProbe(Time now, Order& order, const ProductView& product, std::optional<Trader::Trade>& trade);
   // Whether the host that it was last sent to has stopped serving, as one does whose ranker seems to hang.
@@ -112,6 +114,7 @@ class Orders final : private Dispatcher::Hop {
   // By the gateway's link and its id for the work.
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
   Packer packer_;
+  WarmHosts warm_{roster_.pools()};
   Probes probes_;
   Time probe_answered_at_ = kLongAgo;
   // The usable hosts' allowance, at the last survey.

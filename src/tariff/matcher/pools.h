@@ -68,6 +68,12 @@ class Pools {
         pools_[pool].hosts, [&](std::optional<HostId> id) { return id && At(*id).peer != nullptr; }));
   }
   Peer& HostOf(const Match& match) const { return *At(*pools_[match.pool].hosts[match.host]).peer; }
+  // Whether the host on that link still has that place.
+  bool IsAt(LinkId link, int pool, int place) const {
+    if (pool >= std::ssize(pools_) || place >= std::ssize(pools_[pool].hosts)) return false;
+    const std::optional<HostId> id = pools_[pool].hosts[place];
+    return id && At(*id).peer != nullptr && At(*id).peer->link == link;
+  }
 
   std::span<const PoolView> views() const { return views_; }
   // A copy of them, in which the product's other hosts are not usable.

@@ -29,18 +29,32 @@ class PricedMarket final : public Market {
   }
 
   std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
-                              const wire::Work& work, Duration time_left) override;
+                              const wire::Work& work, Duration time_left) override {
+    return Choose(now, pools, product, work, time_left, nullptr);
+  }
+  std::optional<Match> ChooseWarm(Time now, std::span<const PoolView> pools, const ProductView& product,
+                                  const wire::Work& work, Duration time_left, Affinity& affinity) override {
+    return Choose(now, pools, product, work, time_left, &affinity);
+  }
   std::optional<Match> ChooseSecond(Time now, std::span<const PoolView> pools, const ProductView& product,
-                                    const wire::Work& work, Duration time_left, const Match& first,
-                                    int held) override;
+                                    const wire::Work& work, Duration time_left, const Match& first, int held,
+                                    Affinity* affinity) override;
   void OnRejection(const Match& match) override {
     if (match.counted && prices_.Has(match.pool)) prices_.SetOf(match.pool).loop.TakeBack(match.sample);
   }
   Price PriceOf(int pool) const override { return prices_.Of(pool); }
 
  private:
+  std::optional<Match> Choose(Time now, std::span<const PoolView> pools, const ProductView& product,
+                              const wire::Work& work, Duration time_left, Affinity* affinity);
   // Takes up a request. Returns its prices.
   Prices::Set& Begin(const ProductView& product, const wire::Work& work);
+  // Then, once the prices have moved. `affinity` may be null. Returns what handoffs need to know.
+  HandoffMarket::Request Quote(std::span<const PoolView> pools, const ProductView& product,
+                               const wire::Work& work, Duration time_left, const Affinity* affinity);
+  // Takes that host's costs and worths in hand, for a request that is routed by key.
+  void TakeWarm(const Stock& stock, int host);
+  void TellLaterWorth(const Match& match, ScorerSet done, Affinity& affinity) const;
   void Seed(std::span<const PoolView> pools, const ProductView& product, const wire::Work& work);
   // A baseline runs first, so on a host with a tight plan it would waste the work that is nearly done there.
   // Such a host counts as busy for longer, by a deadline of the one lane that the baseline takes.
@@ -72,11 +86,16 @@ class PricedMarket final : public Market {
   Prices prices_;
   SharedWrites writes_;
   HandoffMarket handoffs_;
+  WarmQuotes warm_;
   // Of the request in hand; the costs are on the pool in hand.
   PriceLoop* loop_ = nullptr;
+  const Catalog* catalog_ = nullptr;
   bool hands_off_ = false;
+  bool keyed_ = false;
   int depth_count_ = 0;
   std::array<Worth, kMaxDepths> worth_{};
+  // If it is keyed: that, without the later worth on the host in hand.
+  std::array<Worth, kMaxDepths> own_worth_{};
   std::array<Compute, kMaxDepths> costs_{};
   std::array<float, kMaxDepths> surplus_{};
 };
@@ -133,6 +152,7 @@ void PricedMarket::AddOtherModels(Time now, const PoolView& pool, const Stock& s
 
 void PricedMarket::Ask(Time now, const PoolView& pool, const Stock& stock, int offset, Duration time_left,
                        Compute saving, Bargain& best) {
+  if (keyed_) TakeWarm(stock, offset);
   const HostView& host = pool.hosts[offset];
   const Compute most = std::max(host.MostCost(time_left, host.BacklogMs(now)), costs_[kBaseline]);
   const Rates rates(*loop_, pool, stock.pool, host, Millis(std::max(FreeAt(now, pool, host), now) - now));
@@ -198,7 +218,7 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
     return depths & stock.DepthsOn(host);
   };
   const Stock& winner = *product.On(match.pool);
-  winner.Costs(catalog, work, costs_);
+  keyed_ ? TakeWarm(winner, match.host) : winner.Costs(catalog, work, costs_);
   // In lane time of the winner's class. Other classes' counts by its price.
   std::array<Compute, kMaxDepths> costs = costs_;
   const DepthSet own = fitting(winner, match.host) | DepthSet{1} << kBaseline;
@@ -218,7 +238,7 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
       elsewhere |= DepthSet{1} << depth;
     }
   }
-  if (hands_off_) elsewhere |= handoffs_.Lower(winner, match.host, own | elsewhere, costs);
+  if (hands_off_) elsewhere |= handoffs_.Lower(winner, match.host, own | elsewhere, costs, worth_);
   // One class may offer more than the baseline for less than another asks for that alone.
   int cheapest = kBaseline;
   for (int depth = 0; depth < catalog.depth_count(); ++depth) {
@@ -232,24 +252,57 @@ uint32_t PricedMarket::Sample(Time now, std::span<const PoolView> pools, const P
 Prices::Set& PricedMarket::Begin(const ProductView& product, const wire::Work& work) {
   Prices::Set& set = prices_.SetOf(product.stocks.front().pool);
   loop_ = &set.loop;
-  depth_count_ = product.catalog().depth_count();
+  catalog_ = &product.catalog();
+  depth_count_ = catalog_->depth_count();
+  worth_[kBaseline] = {};
   for (int depth = 1; depth < depth_count_; ++depth) worth_[depth] = {work.value() * work.gain(depth)};
   return set;
 }
 
+HandoffMarket::Request PricedMarket::Quote(std::span<const PoolView> pools, const ProductView& product,
+                                           const wire::Work& work, Duration time_left,
+                                           const Affinity* affinity) {
+  keyed_ = affinity != nullptr;
+  if (!keyed_) return {pools, &product, &work, loop_, worth_, time_left, deadline_};
+  own_worth_ = worth_;
+  warm_.Begin({pools, product, work, *loop_, *affinity, time_left});
+  return {pools, &product, &work, loop_, own_worth_, time_left, deadline_, &warm_};
+}
+
+void PricedMarket::TakeWarm(const Stock& stock, int host) {
+  const WarmQuote& quote = warm_.On(stock.pool, host);
+  catalog_->Costs(quote.items(), stock.call, costs_);
+  for (int depth = 0; depth < depth_count_; ++depth)
+    worth_[depth] = own_worth_[depth] + quote.LaterWorth(ScorersOf(catalog_->depths()[depth].stages));
+}
+
+void PricedMarket::TellLaterWorth(const Match& match, ScorerSet done, Affinity& affinity) const {
+  const WarmQuote& quote = warm_.On(match.pool, match.host);
+  const auto later = [&](const Depth& depth) { return quote.LaterWorth(ScorersOf(depth.stages) & ~done); };
+  // A host counts worth from the baseline's.
+  const Worth of_baseline = later(catalog_->depths()[kBaseline]);
+  affinity.later_worth.clear();
+  for (const Depth& depth : catalog_->depths())
+    affinity.later_worth.push_back((later(depth) - of_baseline).amount);
+}
+
 std::optional<Match> PricedMarket::ChooseSecond(Time now, std::span<const PoolView> pools,
                                                 const ProductView& product, const wire::Work& work,
-                                                Duration time_left, const Match& first, int held) {
+                                                Duration time_left, const Match& first, int held,
+                                                Affinity* affinity) {
   Begin(product, work);
-  std::optional<Match> match = HandoffMarket::ChooseSecond(
-      now, {pools, &product, &work, loop_, worth_, time_left, deadline_}, first, held);
-  if (match) loop_->OnMatch(now, match->pool);
+  std::optional<Match> match =
+      HandoffMarket::ChooseSecond(now, Quote(pools, product, work, time_left, affinity), first, held);
+  if (!match) return match;
+  loop_->OnMatch(now, match->pool);
+  if (affinity != nullptr)
+    TellLaterWorth(*match, product.pipeline->splits().heads()[work.resume().head()].scorers, *affinity);
   return match;
 }
 
 std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> pools,
                                           const ProductView& product, const wire::Work& work,
-                                          Duration time_left) {
+                                          Duration time_left, Affinity* affinity) {
   if (product.stocks.empty()) return std::nullopt;
   Prices::Set& set = Begin(product, work);
   const Catalog& catalog = product.catalog();
@@ -260,22 +313,32 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (!again) loop_->Advance(now, pools, deadline_);
   // A judge's stage follows the depth on the same host.
   hands_off_ = product.gains_by_handoff && !work.study().judge();
-  if (hands_off_) handoffs_.Begin(now, {pools, &product, &work, loop_, worth_, time_left, deadline_});
+  const HandoffMarket::Request request = Quote(pools, product, work, time_left, affinity);
+  if (hands_off_) handoffs_.Begin(now, request);
 
   Bargain best;
   for (const Stock& stock : product.stocks) {
-    const int pool = stock.pool;
+    const PoolView& pool = pools[stock.pool];
     stock.Costs(catalog, work, costs_);
-    for (const int host : Candidates(now, pools[pool], stock, time_left))
-      Ask(now, pools[pool], stock, host, time_left, {}, best);
-    if (const std::optional<int> host = writes_.LeastBusy(now, pool, pools[pool]);
-        host && pools[pool].hosts[*host].FitsBaseline(now, costs_[kBaseline], time_left)) {
-      Ask(now, pools[pool], stock, *host, time_left, writes_.saving(), best);
+    // A baseline must be on time even if it turns out cold.
+    const auto fits = [&, cold = costs_[kBaseline]](int host) {
+      return pool.hosts[host].FitsBaseline(now, cold, time_left);
+    };
+    Hosts hosts = Candidates(now, pool, stock, time_left);
+    if (affinity != nullptr) {
+      for (const Affinity::Host& warm : affinity->hosts) {
+        if (warm.pool == stock.pool && fits(warm.host) && std::ranges::count(hosts, warm.host) == 0)
+          hosts.push_back(warm.host);
+      }
     }
+    for (const int host : hosts) Ask(now, pool, stock, host, time_left, {}, best);
+    if (const std::optional<int> host = writes_.LeastBusy(now, stock.pool, pool); host && fits(*host))
+      Ask(now, pool, stock, *host, time_left, writes_.saving(), best);
   }
   if (best.surplus == kNoSurplus) return std::nullopt;
   if (best.match.depth == kBaseline) JoinShortestQueue(now, pools, product, work, time_left, best);
   if (best.reserved_ms > 0) best.match.handoff = handoffs_.TermsOf(best);
+  if (affinity != nullptr) TellLaterWorth(best.match, 0, *affinity);
   if (work.request().explain()) {
     const DepthSet held = product.On(best.match.pool)->DepthsOn(best.match.host);
     best.match.lacks_the_best = MostWorth(catalog.enabled()) > MostWorth(held);

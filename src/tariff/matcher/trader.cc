@@ -24,12 +24,16 @@ void Trader::Survey(std::span<const PoolView> pools) {
 
 std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> pools,
                                             const ProductView& product, const wire::Work& work,
-                                            Duration time_left) {
+                                            Duration time_left, Affinity* affinity) {
   if (std::ranges::any_of(pools, [](const PoolView& pool) { return pool.leaving > 0; })) {
     if (const std::optional<Match> match = MatchLeaving(now, pools, product, work, time_left))
       return Trade{*match, std::nullopt};
   }
   const std::optional<int> pinned = product.pipeline->pinned_depth();
+  if (affinity != nullptr && !pinned) {
+    const std::optional<Match> match = market_->ChooseWarm(now, pools, product, work, time_left, *affinity);
+    return match ? std::optional(Trade{*match, std::nullopt}) : std::nullopt;
+  }
   const std::optional<Match> match = pinned ? MatchAtDepth(now, pools, product, work, time_left, *pinned)
                                             : market_->Choose(now, pools, product, work, time_left);
   if (!match) return std::nullopt;
@@ -47,10 +51,11 @@ std::optional<Trader::Trade> Trader::Choose(Time now, std::span<const PoolView> 
 
 std::optional<Match> Trader::ChooseSecond(Time now, std::span<const PoolView> pools,
                                           const ProductView& product, const wire::Work& work,
-                                          Duration time_left, const Match& first, int held) {
+                                          Duration time_left, const Match& first, int held,
+                                          Affinity* affinity) {
   const std::optional<int> pinned = product.pipeline->pinned_depth();
   return pinned ? MatchSecondAtDepth(now, pools, product, work, first, *pinned)
-                : market_->ChooseSecond(now, pools, product, work, time_left, first, held);
+                : market_->ChooseSecond(now, pools, product, work, time_left, first, held, affinity);
 }
 
 }  // namespace tariff

@@ -99,6 +99,8 @@ void Layouts::CarryOver(const Pipeline& pipeline, wire::Work& work) const {
   const Catalog* from = Find(work.layout());
   if (from != nullptr && !Fit(*from, work.gain(), work.item_cost_us())) from = nullptr;
   if (work.has_fixed_depth()) work.set_fixed_depth(FixedDepth(from, pipeline, work.fixed_depth()));
+  work.clear_warm_chance();
+  work.clear_later_worth();
   if (work.has_study()) CarryStudy(from, to, *work.mutable_study());
   if (from != nullptr) {
     work.set_layout(to.layout());

@@ -115,13 +115,16 @@ class ShareRouter final : public RegionRouter {
     const RegionSet surprises = lost & ~planned_lost_;
     surge_.Count(now, surprises != 0);
 
-    int region = Planned(now, *pipeline, work.segment(), routes);
-    if (In(lost, region)) return Displace(routes, region, usable);
-    if (surprises != 0 && random_.Uniform() < surge_.share()) {
-      return Displace(routes, std::countr_zero(surprises), usable);
+    // A key draws the same numbers at every gateway.
+    Random of_key(work.affinity());
+    Random& random = work.affinity() != 0 ? of_key : random_;
+    int region = Planned(now, *pipeline, work, routes);
+    if (In(lost, region)) return Displace(routes, region, usable, random);
+    if (surprises != 0 && random.Uniform() < surge_.share()) {
+      return Displace(routes, std::countr_zero(surprises), usable, random);
     }
     work.set_turnout(region == home_);
-    region = Recalled(region);
+    region = Recalled(region, random);
     return In(usable, region) ? region : Nearest(usable);
   }
 
@@ -132,22 +135,24 @@ class ShareRouter final : public RegionRouter {
     const wire::ProductRoutes* routes = nullptr;
   };
 
-  int Planned(Time now, const Pipeline& pipeline, uint32_t segment, const wire::Routes& of_region) {
+  int Planned(Time now, const Pipeline& pipeline, const wire::Work& work, const wire::Routes& of_region) {
     Product& product = *products_.Find(pipeline.product());
     const wire::ProductRoutes& routes = *product.routes;
-    segment = product.revaluation.AsPlanned(
-        now, segment, home_ < routes.mean_levels_size() ? routes.mean_levels(home_) : 0);
+    uint32_t segment = product.revaluation.AsPlanned(
+        now, work.segment(), home_ < routes.mean_levels_size() ? routes.mean_levels(home_) : 0);
     if (routes.coarse()) segment = Coarsened(pipeline.catalog(), segment);
     const auto pick = [&](auto shares) {
-      return shares.empty() ? home_ : Pick(shares, ~RegionSet{0}, product.picks.Next()).value_or(home_);
+      if (shares.empty()) return home_;
+      const double point = work.affinity() != 0 ? Random::ToUnit(work.affinity()) : product.picks.Next();
+      return Pick(shares, ~RegionSet{0}, point).value_or(home_);
     };
     const std::span<const uint32_t> shares = SharesOf(routes, DemandKey::Of(home_, segment));
     return shares.empty() ? pick(View(of_region.otherwise())) : pick(shares);
   }
 
-  int Recalled(int region) {
+  int Recalled(int region, Random& random) const {
     if (recalls_.empty()) return region;
-    double point = random_.Uniform();
+    double point = random.Uniform();
     for (const Recall& recall : recalls_) {
       if (recall.to != region) continue;
       point -= recall.part;
@@ -156,9 +161,9 @@ class ShareRouter final : public RegionRouter {
     return region;
   }
 
-  int Displace(const wire::Routes& routes, int lost, RegionSet usable) {
+  int Displace(const wire::Routes& routes, int lost, RegionSet usable, Random& random) const {
     if (lost >= routes.if_lost_size()) return Nearest(usable);
-    const std::optional<int> region = Pick(View(routes.if_lost(lost)), usable, random_.Uniform());
+    const std::optional<int> region = Pick(View(routes.if_lost(lost)), usable, random.Uniform());
     return region ? *region : Nearest(usable);
   }
 

@@ -127,6 +127,7 @@ RemoteRanking::RemoteRanking(const v1::RankRequest& request, const Catalog& cata
   if (catalog.product() != kDefaultProduct) request_.set_product(catalog.product());
   request_.set_request_id(request.request_id());
   request_.set_user_id(request.user_id());
+  request_.set_affinity_key(request.affinity_key());
   request_.set_surface(request.surface());
   *request_.mutable_features() = request.features();
   if (const auto own = ranker.products().find(catalog.product()); own != ranker.products().end()) {
@@ -253,6 +254,7 @@ absl::StatusOr<int> RemoteRanking::Take(int stage, int begin, int end, bool omit
     if (const uint64_t id = response.ids(index); !positions_.contains(id))
       return absl::InternalError(absl::StrFormat("it scored the item %d, which is no candidate", id));
   }
+  if (response.warm()) warm_ |= ScorerSet{1} << stages_[stage].scorer;
   std::vector<int> slots = SlotsOf(stages_[stage], begin, end, response);
   stages_[stage].parts.push_back({std::move(response), begin, std::move(slots)});
   return end - begin;

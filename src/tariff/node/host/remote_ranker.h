@@ -26,6 +26,7 @@ class RemoteRanking final : public Ranking {
   absl::Status Score(int stage, int begin, int end) override;
   Ranked Conclude(const Depth& depth) override;
   bool Listwise(int scorer) const noexcept override;
+  bool WasWarm(int scorer) const noexcept override { return Has(warm_, scorer); }
 
   // Fills in the request for items [begin, end) of the open stage.
   void Ask(int stage, int begin, int end, v1::ScoreRequest& call) const;
@@ -77,6 +78,7 @@ class RemoteRanking final : public Ranking {
   const Catalog& catalog_;
   const google::protobuf::RepeatedField<float>* rank_weights_;
   ScorerSet listwise_;
+  ScorerSet warm_ = 0;
   std::vector<StageState> stages_;
 };
 

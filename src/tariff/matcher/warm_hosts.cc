@@ -1,0 +1,225 @@
+#include "tariff/matcher/warm_hosts.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "tariff/economy/affinity.h"
+
+namespace tariff {
+namespace {
+
+using Age = HitRates::Age;
+
+// Affinity begins when warm answers save this share of their cost, which is twice what noise makes of a
+// host's first measurement. It ends at half of that.
+constexpr float kWorthRouting = 0.1F;
+// A host with less chance of being warm counts as cold.
+constexpr float kWorthAsking = 0.1F;
+// The weight of one answer in a saving, and in the mean over warm and cold ones.
+constexpr float kSavingStep = 1.F / 32;
+constexpr float kMeanStep = 1.F / 256;
+// A saving is forgotten after this long without a warm stage.
+constexpr Duration kLapse = std::chrono::seconds(30);
+
+// Hosts' figures cross a socket.
+bool WasWarm(const wire::Reply& reply, int scorer) {
+  return scorer < reply.warm_cost_size() && reply.warm_cost(scorer) > 0 && reply.warm_cost(scorer) <= 1;
+}
+
+Visit::Run RunOf(Time now, const Match& match, LinkId link, ScorerSet scorers, const ScorerShares& saving) {
+  for (int scorer = 0; scorer < kMaxScorers; ++scorer) {
+    if (saving[scorer] == 0) scorers &= ~(ScorerSet{1} << scorer);
+  }
+  return {link, now, static_cast<uint16_t>(match.pool), static_cast<uint16_t>(match.host),
+          static_cast<uint16_t>(scorers)};
+}
+
+// Those that the answering host has run itself.
+std::span<const Stage> OwnStages(const Pipeline& pipeline, const Order& order, const wire::Reply& reply) {
+  const std::vector<Splits::Head>& heads = pipeline.splits().heads();
+  const std::span<const Stage> all = pipeline.catalog().depths()[reply.depth()].stages;
+  if (order.held)
+    return all.subspan(std::min(heads[order.message.work().resume().head()].stages.size(), all.size()));
+  if (reply.has_resume() && reply.resume().head() < heads.size()) return heads[reply.resume().head()].stages;
+  return all;
+}
+
+}  // namespace
+
+void WarmHosts::Count(Time now, Product& product, Visit& visit) {
+  if (visit.requests > 0) {
+    const float chance = product.hits.At(HitRates::AgeOf(now - visit.asked_at));
+    product.returns.OnReturn(visit.requests, chance);
+    if (chance < 0.5F) visit.requests = 0;
+  }
+  visit.asked_at = now;
+  visit.requests = std::min(visit.requests + 1, ReturnRates::kLongVisit);
+  product.returns.OnRequest(visit.requests);
+}
+
+Age WarmHosts::AgeOf(Time now, const Visit::Run& run, const ProductView& product) const {
+  if (!pools_.IsAt(run.link, run.pool, run.host)) return Age::kNever;
+  if (!run.pending) return HitRates::AgeOf(now - run.at);
+  return now < run.at + product.pipeline->deadline() ? Age::kPending : Age::kNever;
+}
+
+Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) {
+  const bool counted = std::exchange(order.affinity, 0) != 0;
+  const auto found = products_.empty() ? products_.end() : products_.find(order.layout);
+  if (found == products_.end() || !found->second.saves) return nullptr;
+  const uint64_t hash = AffinityOf(order.message.work().request(), order.product);
+  if (hash == 0) return nullptr;
+  // Another layout numbers the scorers otherwise.
+  order.affinity = hash ^ order.layout;
+  Product& known = found->second;
+  Visit& visit = visits_.Of(order.affinity);
+  if (!counted) Count(now, known, visit);
+  affinity_.returns = known.returns.After(visit.requests);
+  affinity_.later_worth.clear();
+  affinity_.savings.resize(pools_.views().size());
+  for (size_t at = 0; at < product.size(); ++at)
+    affinity_.savings[product[at].pool] = known.caches[pools_.views()[product[at].pool].key].saving;
+  affinity_.hosts.clear();
+  for (const Visit::Run& run : visit.runs) {
+    const float chance = known.hits.At(AgeOf(now, run, product));
+    if (chance < kWorthAsking) continue;
+    Affinity::Host* host = affinity_.On(run.pool, run.host);
+    if (host == nullptr) host = &affinity_.hosts.emplace_back(Affinity::Host{run.pool, run.host});
+    for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer) {
+      if (Has(run.scorers, scorer)) host->chance[scorer] = std::max(host->chance[scorer], chance);
+    }
+  }
+  return &affinity_;
+}
+
+void WarmHosts::OnMatch(Time now, Order& order, const ProductView& product) {
+  wire::Work& work = *order.message.mutable_work();
+  work.clear_warm_chance();
+  work.clear_later_worth();
+  if (order.affinity == 0) return;
+  const Match& match = order.trade.match;
+  const int scorers = product.catalog().scorer_count();
+  if (const Affinity::Host* host = affinity_.On(match.pool, match.host))
+    work.mutable_warm_chance()->Add(host->chance.begin(), host->chance.begin() + scorers);
+  if (std::ranges::any_of(affinity_.later_worth, [](float worth) { return worth > 0; }))
+    work.mutable_later_worth()->Add(affinity_.later_worth.begin(), affinity_.later_worth.end());
+
+  const LinkId link = pools_.HostOf(match).link;
+  Visit& visit = visits_.Of(order.affinity);
+  order.ages = {};
+  const HitRates& hits = products_.at(order.layout).hits;
+  for (const Visit::Run& run : visit.runs) {
+    const Age age = run.link == link ? AgeOf(now, run, product) : Age::kNever;
+    for (int scorer = 0; age != Age::kNever && scorer < scorers; ++scorer) {
+      if (Has(run.scorers, scorer) && hits.At(age) >= hits.At(order.ages[scorer])) order.ages[scorer] = age;
+    }
+  }
+  Visit::Run planned =
+      RunOf(now, match, link, ScorersOf(product.catalog().depths()[match.depth].stages) & ~match.elsewhere,
+            affinity_.savings[match.pool]);
+  planned.pending = true;
+  visit.Add(planned);
+}
+
+void WarmHosts::LearnSaving(Time now, const Order& order, const Stock& stock, std::span<const Stage> stages,
+                            const wire::Reply& reply) {
+  Product& known = products_[order.layout];
+  Cache& cache = known.caches[pools_.views()[stock.pool].key];
+  Compute cold;
+  Compute saved;
+  for (const auto [scorer, items] : stages) {
+    const Compute cost{order.message.work().item_cost_us(scorer) * 1e-3F * stock.pace[scorer] *
+                       static_cast<float>(items)};
+    cold += cost + stock.call[scorer];
+    if (!WasWarm(reply, scorer)) continue;
+    const float saving = 1 - reply.warm_cost(scorer);
+    saved += cost * saving;
+    cache.count[scorer] = std::min(cache.count[scorer] + 1, 1 / kSavingStep);
+    cache.saving[scorer] = std::lerp(cache.saving[scorer], saving, 1 / cache.count[scorer]);
+    cache.warm_at[scorer] = now;
+  }
+  known.warm_at = now;
+  known.saved = std::lerp(known.saved, cold > Compute{} ? saved / cold : 0, kSavingStep);
+  known.saves = known.saved > (known.saves ? kWorthRouting / 2 : kWorthRouting);
+  ++warm_answers_;
+  saved_ms_ += saved.amount;
+}
+
+void WarmHosts::Learn(Time now, const Order& order, LinkId host, const wire::Reply& reply) {
+  const Match& match = order.trade.match;
+  const ProductView* product = pools_.WithLayout(order.layout);
+  if (product == nullptr) return;
+  const size_t at = product->OffsetOf(match.pool);
+  // An earlier attempt may have answered, or a host with another layout.
+  if (at == product->size() || !pools_.IsAt(host, match.pool, match.host) ||
+      reply.load().layout() != order.layout || reply.depth() >= product->catalog().depths().size())
+    return;
+  const std::span<const Stage> stages = OwnStages(*product->pipeline, order, reply);
+  if (!reply.warm_cost().empty()) LearnSaving(now, order, (*product)[at], stages, reply);
+  const auto found = products_.find(order.layout);
+  if (found == products_.end() || order.affinity == 0) return;
+  Cache& cache = found->second.caches[pools_.views()[match.pool].key];
+  for (const Stage& stage : stages) {
+    const float saving = cache.saving[stage.scorer];
+    const bool warm = WasWarm(reply, stage.scorer);
+    if (saving > 0) found->second.hits.Observe(order.ages[stage.scorer], warm);
+    cache.mean_saving[stage.scorer] =
+        std::lerp(cache.mean_saving[stage.scorer], warm ? saving : 0, kMeanStep);
+  }
+  visits_.Of(order.affinity).Add(RunOf(now, match, host, ScorersOf(stages), cache.saving));
+}
+
+void WarmHosts::Survey(Time now) {
+  absl::erase_if(products_, [&](const auto& entry) {
+    return now > entry.second.warm_at + kLapse || pools_.WithLayout(entry.first) == nullptr;
+  });
+  if (products_.empty()) visits_.Clear();
+  for (auto& [layout, product] : products_) {
+    absl::erase_if(product.caches, [&](const auto& entry) {
+      return std::ranges::count(pools_.views(), entry.first, &PoolView::key) == 0;
+    });
+    for (auto& [pool, cache] : product.caches) {
+      for (int scorer = 0; scorer < kMaxScorers; ++scorer) {
+        if (now > cache.warm_at[scorer] + kLapse)
+          cache.saving[scorer] = cache.mean_saving[scorer] = cache.count[scorer] = 0;
+      }
+    }
+  }
+}
+
+void WarmHosts::Describe(wire::CellLoad& load) const {
+  for (const auto& [layout, known] : products_) {
+    if (const ProductView* product = known.saves ? pools_.WithLayout(layout) : nullptr)
+      load.add_warm_products(static_cast<uint64_t>(product->pipeline->product()));
+  }
+  // So that a simulation repeats.
+  std::ranges::sort(*load.mutable_warm_products());
+}
+
+void WarmHosts::Describe(wire::CellReport& report) const {
+  for (const auto& [layout, known] : products_) {
+    const ProductView* product = known.saves ? pools_.WithLayout(layout) : nullptr;
+    for (wire::ProductReport& sums : *report.mutable_products()) {
+      if (product == nullptr || ProductId{sums.product()} != product->pipeline->product()) continue;
+      for (wire::ProductReport::Pace& pace : *sums.mutable_paces()) {
+        const auto cache = known.caches.find(PoolKey{pace.pool()});
+        for (int scorer = 0; cache != known.caches.end() && scorer < pace.pace_size(); ++scorer) {
+          // Floors and reserves follow the baselines' cost, and must be enough for hosts that have turned
+          // cold.
+          if (Has(product->catalog().Using(scorer), kBaseline)) continue;
+          pace.set_pace(scorer, pace.pace(scorer) * (1 - cache->second.mean_saving[scorer]));
+        }
+      }
+    }
+  }
+}
+
+void WarmHosts::Collect(MetricSink& sink) const {
+  sink.Counter("tariff_matcher_warm_answers_total", "Final answers with a stage that ran warm.",
+               static_cast<double>(warm_answers_));
+  sink.Counter("tariff_matcher_warm_saved_seconds_total",
+               "Lane time that warm stages are estimated to have saved.", saved_ms_ / 1e3);
+}
+
+}  // namespace tariff

@@ -1,0 +1,106 @@
+// Users are kept on the hosts that remember them, where that saves compute.
+#include <map>
+#include <utility>
+
+#include "absl/strings/str_cat.h"
+#include "failures/trial.h"
+
+namespace tariff::lab {
+namespace {
+
+constexpr const char* kCache = "cache = { warm = 0.3, keep_s = 2 }\n";
+constexpr const char* kReturning = "zipf = 0.5\nreturning = { share = 0.8, after_s = 0.5 }\n";
+constexpr const char* kTwelveHosts = "regions.east = { hosts = { gen2 = 6, gen3 = 6 }, rate = 700 }\n";
+
+// Of the requests in [from, to) that ran a model within a second of their user's last: the share on its host.
+double Loyalty(const Trial& trial, Duration from, Duration to) {
+  std::map<uint64_t, const RecordRow*> last;
+  double returns = 0;
+  double stays = 0;
+  for (const RecordRow& row : trial.records()) {
+    if (row.model == 0) continue;
+    const RecordRow* before = std::exchange(last[row.request.user], &row);
+    const Duration at = row.request.due;
+    if (before == nullptr || at < from || at >= to || at > before->request.due + 1s) continue;
+    ++returns;
+    stays += row.host == before->host ? 1 : 0;
+  }
+  EXPECT_GT(returns, 100);
+  return stays / returns;
+}
+
+TEST(WarmHosts, KeepTheirUsers) {
+  Trial trial(Script(8s, absl::StrCat(kCache, kReturning, kTwelveHosts)));
+  trial.FinishAndCheck();
+  EXPECT_GT(Loyalty(trial, 3s, 8s), 0.7);
+  EXPECT_GT(trial.Figure("warm_models"), 0.6);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.975);
+}
+
+TEST(WarmHosts, ThatSaveNothingKeepNobody) {
+  Trial trial(Script(6s, absl::StrCat("cache = { warm = 0.999, keep_s = 2 }\n", kReturning, kTwelveHosts)));
+  trial.FinishAndCheck();
+  EXPECT_GT(trial.Metric(Kind::kMatcher, "tariff_matcher_warm_answers_total"), 200);
+  EXPECT_LT(Loyalty(trial, 1s, 6s), 0.25);
+}
+
+TEST(WarmHosts, ShareAUserWithATenthOfTheTraffic) {
+  // All are worth alike, so that the busiest user buys as much as others.
+  Trial trial(Script(6s, absl::StrCat(kCache, R"(
+      zipf = 1.1
+      surfaces.feed = { share = 1, value_median = 1, value_sigma = 0.01, breadth = [100, 100], ambiguity = [200, 200] }
+      regions.east = { hosts = { gen2 = 24 }, rate = 1200 })")));
+  trial.FinishAndCheck();
+  struct Sums {
+    double requests = 0;
+    double of_the_user = 0;
+    double price = 0;
+  };
+  Sums all;
+  std::map<int, Sums> by_host;
+  for (const RecordRow& row : trial.records()) {
+    if (row.request.due < 2s) continue;
+    for (Sums* sums : {&all, &by_host[row.host.number]}) {
+      ++sums->requests;
+      sums->of_the_user += row.request.user == 1 ? 1 : 0;
+      sums->price += row.price;
+    }
+  }
+  EXPECT_GT(all.of_the_user, all.requests / 10);
+  for (const auto& [host, sums] : by_host) {
+    EXPECT_LT(sums.of_the_user, all.of_the_user * 2 / 3) << host;
+    // A host's price rises with its backlog.
+    EXPECT_LT(sums.price / sums.requests, 1.25 * all.price / all.requests) << host;
+  }
+  EXPECT_EQ(trial.Unanswered(), 0);
+  // Without affinity it is 0.79.
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
+}
+
+TEST(WarmHosts, ThatComeAndGoMoveFewOfTheOthersUsers) {
+  Trial trial(Script(9s, absl::StrCat(kCache, kReturning, kTwelveHosts),
+                     R"({ at_s = 5, do = "kill", fraction = 0.16, for_s = 2 })"));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(), 0);
+  EXPECT_GT(Loyalty(trial, 3s, 5s), 0.7);
+  EXPECT_GT(Loyalty(trial, 5s, 9s), Loyalty(trial, 3s, 5s) - 0.05);
+}
+
+TEST(WarmHosts, OfARegionThatReturnsColdWarmUpWithinTheBudget) {
+  const std::string fleet = absl::StrCat(kCache, kReturning, R"(
+      fleet_budget = 0.6
+      regions.east = { hosts = { gen2 = 4, gen3 = 4 }, rate = 400, rtt_ms = { west = 30 } }
+      regions.west = { hosts = { gen2 = 4, gen3 = 4 }, rate = 400 })");
+  Trial undisturbed(Script(14s, fleet));
+  undisturbed.FinishAndCheck();
+  Trial trial(Script(14s, fleet, R"({ at_s = 4, do = "kill", role = "all", region = "west", for_s = 3 })"));
+  trial.FinishAndCheck();
+  EXPECT_EQ(trial.Unanswered(5s), 0);
+  EXPECT_GT(trial.Answers(trial.Find(Kind::kHost, 0, kWest), 12s, 14s), 20);
+  EXPECT_GT(Loyalty(undisturbed, 12s, 14s), 0.6);
+  EXPECT_GT(Loyalty(trial, 12s, 14s), Loyalty(undisturbed, 12s, 14s) - 0.05);
+  EXPECT_GT(trial.Lift(12s, 14s), 0.99 * undisturbed.Lift(12s, 14s));
+}
+
+}  // namespace
+}  // namespace tariff::lab

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/nodes.h"
+#include "tariff/admin/outages.h"
 #include "tariff/admin/product_change.h"
 #include "tariff/admin/releases.h"
 #include "tariff/admin/response.h"
@@ -35,6 +36,7 @@ struct ChangeFlags {
   std::optional<uint64_t> if_version;
   std::string reason;
   bool dry_run = false;
+  bool force = false;
   bool wait = false;
   double wait_s = 30;
 };
@@ -90,22 +92,27 @@ absl::Status DryRun(const wire::ChangeRequest& request, const Snapshot& current,
 
 // A cut only draws a warning, since it may be an emergency.
 absl::Status ForeseeRefusals(const Operator& fleet, const wire::ChangeRequest& request,
-                             const Snapshot& current, const Operator::Present& present) {
+                             const Snapshot& current, const Operator::Present& present, bool force) {
   const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   if (!proposal.ok() || !proposal->policy) return absl::OkStatus();
   if (absl::Status left = CheckHostIsLeft(current.policy(), *proposal->policy, present.absent_hosts);
       !left.ok())
     return left;
+  const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
+  if (!status.ok()) return status.status();
   std::vector<std::string> running;
   if (current.leased()) {
-    const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
-    if (!status.ok()) return status.status();
     if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
       return known;
     running = RunningHosts(*status);
   }
-  for (const Shortfall& shortfall :
-       Shortfalls(current.state(), *proposal->policy, present.absent_hosts, present.arriving, running))
+  const auto shortfalls = [&](const wire::Policy& policy) {
+    return Shortfalls(current.state(), policy, present.absent_hosts, present.arriving, running);
+  };
+  if (absl::Status safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
+      !safe.ok() && !force)
+    return safe;
+  for (const Shortfall& shortfall : shortfalls(*proposal->policy))
     std::cerr << "tariff: warning: " << FormatShortfall(shortfall);
   return absl::OkStatus();
 }
@@ -152,7 +159,8 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     request->set_reason(request->reason().empty() ? flags.reason : request->reason() + ": " + flags.reason);
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(*current);
   if (snapshot.ok()) {
-    if (absl::Status served = ForeseeRefusals(fleet, *request, **snapshot, present); !served.ok())
+    if (absl::Status served = ForeseeRefusals(fleet, *request, **snapshot, present, flags.force);
+        !served.ok())
       return served;
   }
   if (flags.dry_run) return snapshot.ok() ? DryRun(*request, **snapshot, print) : snapshot.status();
@@ -244,6 +252,7 @@ void OnChange(CLI::App& command, ChangeMaker make) {
       ->transform(Decimal())
       ->check(CLI::Range(int64_t{0}, INT64_MAX).description(""));
   command.add_option("-m,--reason", flags->reason, "Why, for the history")->check(Utf8Text());
+  command.add_flag("--force", flags->force, "Make the change even if it is forecast to refuse requests");
   CLI::Option* dry_run =
       command.add_flag("--dry-run", flags->dry_run, "Show what would change, and store nothing");
   CLI::Option* wait =

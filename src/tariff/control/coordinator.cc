@@ -14,6 +14,7 @@
 #include "tariff/control/election.h"
 #include "tariff/control/ended_drains.h"
 #include "tariff/control/gateway_lists.h"
+#include "tariff/control/inventories.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/leasing.h"
 #include "tariff/control/lost_version.h"
@@ -431,6 +432,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
       FleetView view;
       reports_.Fill(now, view);
       ListNodes(*snapshot(), view, *response.mutable_status());
+      ListInventories(now, reports_, *response.mutable_status());
     }
     return desk_.Respond(link, request.tag(), std::move(response));
   }

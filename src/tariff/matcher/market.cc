@@ -3,12 +3,11 @@
 #include <cmath>
 
 #include "tariff/economy/meter.h"
+#include "tariff/policy/reach.h"
 
 namespace tariff {
 namespace {
 
-// A baseline is taken only if it would leave this share of its time unused.
-constexpr float kBaselineShare = 0.9F;
 // A host below this speed against its pool is ailing, and may be slower still than it knows.
 constexpr float kAiling = 0.5F;
 constexpr float kUsableTime = 0.95F;
@@ -37,7 +36,8 @@ Compute HostView::MostCost(Duration time_left, float backlog_ms) const {
 bool HostView::FitsBaseline(Time now, Compute cost, Duration time_left) const {
   const float doubt = speed < kAiling ? 1 / std::sqrt(speed) : 1;
   return usable && !leaving &&
-         BaselineWaitMs(now) + doubt * cost.amount / (speed * lanes) <= kBaselineShare * Millis(time_left);
+         BaselineWaitMs(now) + doubt * cost.amount / (speed * lanes) <=
+             kMostTimeForBaseline * Millis(time_left);
 }
 
 void HostView::Charge(Time now, Compute cost, Compute baseline_cost) {

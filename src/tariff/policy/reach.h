@@ -7,6 +7,9 @@
 // How far a request can go. Gateways, the planner and the operator's warnings all ask here.
 namespace tariff {
 
+// A host is given a baseline only if that would take no more than this share of the request's time.
+inline constexpr float kMostTimeForBaseline = 0.9F;
+
 // The shortest timeout.
 constexpr Duration PatienceFor(Duration deadline) {
   return std::clamp<Duration>(deadline / 6, FromMillis(10), FromMillis(150));

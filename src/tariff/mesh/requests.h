@@ -81,6 +81,8 @@ struct OpenRequest {
 
   uint64_t id = 0;
   Time due;
+  // How much later a first answer is still of use. It is added to `due` once the request needs it.
+  Duration grace{};
   // The whole time that its caller gave it, if known. `due` is what the way here has left of that.
   Duration timeout = Duration::max();
   // Holds the request, ready to send again.

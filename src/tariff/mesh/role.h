@@ -43,6 +43,8 @@ class Network {
   virtual void SendCopy(LinkId link, const wire::Message& message) { Send(link, wire::Message(message)); }
   // Whether megabytes already wait to be sent on it, so that more would only grow stale.
   virtual bool BackedUp(LinkId /*link*/) const { return false; }
+  // Whether it is about to be written anyway, so that one more message would share that write.
+  virtual bool Writing(LinkId /*link*/) const { return false; }
   // The share of its latest packets that were lost, if it is short. A message may be late for that alone.
   virtual float Loss(LinkId /*link*/) const { return 0; }
   // A hint, for the processor's cache: something is about to be sent on each of these.

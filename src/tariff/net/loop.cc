@@ -282,7 +282,8 @@ void Loop::WakeDue() {
   }
   // Timers that fall due during a stall here must wait for a fresh look.
   const Time due = now_;
-  for (size_t left = timers_.size(); left > 0 && !timers_.empty() && timers_.begin()->first <= due; --left) {
+  for (size_t left = timers_.size();
+       left > 0 && !timers_.empty() && timers_.begin()->second->earliest_ <= due; --left) {
     Timer& timer = *timers_.begin()->second;
     timer.Cancel();
     const auto on_due = timer.on_due_;  // which may destroy the timer
@@ -371,9 +372,10 @@ void Watch::Await(uint32_t events) {
   epoll_ctl(loop_.EpollOf(rank_), EPOLL_CTL_MOD, number(), &event);
 }
 
-void Timer::Set(Time at) {
+void Timer::Set(Time at, Duration slack) {
   Cancel();
-  entry_ = loop_.timers_.emplace(at, this);
+  earliest_ = at;
+  entry_ = loop_.timers_.emplace(at + slack, this);
 }
 
 void Timer::Cancel() {

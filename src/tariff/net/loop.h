@@ -188,7 +188,8 @@ class Timer {
   Timer& operator=(const Timer&) = delete;
   ~Timer() { Cancel(); }
 
-  void Set(Time at);
+  // With `slack` it may come that much later, so as to share a wake-up.
+  void Set(Time at, Duration slack = {});
   void Cancel();
 
  private:
@@ -197,6 +198,7 @@ class Timer {
   Loop& loop_;
   std::function<void(Time)> on_due_;
   std::optional<Loop::Timers::iterator> entry_;
+  Time earliest_;
 };
 
 }  // namespace tariff

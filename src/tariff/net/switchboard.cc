@@ -44,6 +44,11 @@ bool Switchboard::BackedUp(LinkId link) const {
   return found != links_.end() && found->second->Unsent() >= kBackedUpBytes;
 }
 
+bool Switchboard::Writing(LinkId link) const {
+  const auto found = links_.find(link);
+  return found != links_.end() && found->second->Unsent() > 0;
+}
+
 float Switchboard::Loss(LinkId link) const {
   const auto found = links_.find(link);
   return found != links_.end() ? found->second->Loss() : 0;

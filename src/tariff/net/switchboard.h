@@ -43,6 +43,7 @@ class Switchboard final : public Network {
   void Send(LinkId link, wire::Message&& message) override;
   void SendCopy(LinkId link, const wire::Message& message) override;
   bool BackedUp(LinkId link) const override;
+  bool Writing(LinkId link) const override;
   float Loss(LinkId link) const override;
   void Prepare(std::span<const LinkId> links) const override;
   void SendState(LinkId link, const SnapshotPtr& snapshot) override;
@@ -56,6 +57,8 @@ class Switchboard final : public Network {
   void Add(LinkId id, const std::shared_ptr<Link>& link) { links_.emplace(id, link); }
   // Forgets a link without telling anyone. It lives until the end of the turn. Null if it was gone.
   Link* Remove(LinkId id);
+  // The same for one that has another owner for as long as it is in use.
+  void Forget(LinkId id) { links_.erase(id); }
   void Deliver(Time now, LinkId link, wire::Message&& message);
   bool attached() const { return role_ != nullptr; }
   Role& role() { return *role_; }

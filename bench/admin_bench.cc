@@ -5,8 +5,8 @@
 #include "fennel/catalog.h"
 #include "tariff/admin/change.h"
 #include "tariff/admin/status.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/slice_tree.h"
+#include "tariff/policy/succession.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -84,7 +84,7 @@ SnapshotPtr ManyProducts(double deadline_ms) {
 void UnpackProducts(benchmark::State& state) {
   const SnapshotPtr before = ManyProducts(40);
   const SnapshotPtr next = ManyProducts(40 + static_cast<double>(state.range(0)));
-  const std::string bytes = next->packing().abridged() + (state.range(0) > 0 ? next->packing().cells() : "");
+  const std::string bytes = next->packing().abridged() + (state.range(0) > 0 ? next->packing().tables() : "");
   while (state.KeepRunning()) benchmark::DoNotOptimize(Snapshot::Unpack(bytes, before).value());
 }
 BENCHMARK(UnpackProducts)->Arg(0)->Arg(1)->Unit(benchmark::kMicrosecond);
@@ -93,7 +93,7 @@ void ReadSliceWithProducts(benchmark::State& state) {
   const SnapshotPtr before = ManyProducts(40)->SliceFor(0);
   const SnapshotPtr next = ManyProducts(40 + static_cast<double>(state.range(0)))->SliceFor(0);
   wire::State slice;
-  slice.ParseFromString(next->bytes() + (state.range(0) > 0 ? next->packing().cells() : ""));
+  slice.ParseFromString(next->bytes() + (state.range(0) > 0 ? next->packing().tables() : ""));
   while (state.KeepRunning()) benchmark::DoNotOptimize(Snapshot::Make(slice, before).value());
 }
 BENCHMARK(ReadSliceWithProducts)->Arg(0)->Arg(1)->Unit(benchmark::kMicrosecond);
@@ -112,24 +112,6 @@ void ProposeBudget(benchmark::State& state) {
 }
 BENCHMARK(ProposeBudget)->Unit(benchmark::kMicrosecond);
 
-// Three cuts that no cell has confirmed, and a raise, in a fleet of this many cells.
-void ChangeBudgetFourTimes(benchmark::State& state) {
-  const SnapshotPtr fleet = WholeFleet(static_cast<int>(state.range(0)));
-  while (state.KeepRunning()) {
-    wire::State before = fleet->state();
-    wire::Policy policy = fleet->policy();
-    for (const double budget : {0.7, 0.5, 0.3, 0.6}) {
-      policy.set_fleet_budget(budget);
-      wire::State after = WithPolicy(before, policy);
-      PassOnRaises(before, after);
-      before = std::move(after);
-    }
-    state.counters["first_bytes"] = static_cast<double>(fleet->bytes().size());
-    state.counters["last_bytes"] = static_cast<double>(before.ByteSizeLong());
-  }
-}
-BENCHMARK(ChangeBudgetFourTimes)->Arg(kCells)->Arg(10 * kCells)->Unit(benchmark::kMillisecond);
-
 void MakeFleetStatus(benchmark::State& state) {
   const SnapshotPtr fleet = WholeFleet();
   std::vector<wire::CellReport> cells(2 * kCells);
@@ -137,10 +119,10 @@ void MakeFleetStatus(benchmark::State& state) {
   FleetView view;
   for (int index = 0; index < 2 * kCells; ++index) {
     wire::CellReport& report = cells[index];
-    report.set_cell(fleet->policy().cells(index / 2).name());
-    report.set_seat(index % 2);
-    report.set_layout(fleet->catalog().layout());
-    report.mutable_answers()->Resize(fleet->catalog().depth_count(), 1);
+    report.set_matcher(absl::StrCat(index));
+    report.set_region(RegionName(index));
+    report.set_layout(fleet->pipelines().first().catalog().layout());
+    report.mutable_answers()->Resize(fleet->pipelines().first().catalog().depth_count(), 1);
     for (const auto& hardware : fleet->policy().classes()) report.add_pools()->set_hardware(hardware.name());
     view.cells.push_back({&report, {}});
   }

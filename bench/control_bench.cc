@@ -2,7 +2,6 @@
 
 #include "control/paper_fleet.h"
 #include "control/paper_platform.h"
-#include "tariff/control/allotment.h"
 #include "tariff/control/routes.h"
 
 namespace tariff {
@@ -20,16 +19,13 @@ void Plan(benchmark::State& state) {
   PaperFleet fleet = UnevenFleet(static_cast<int>(state.range(0)));
   fleet.RunUntil(static_cast<double>(state.range(1)) / 2);
   for ([[maybe_unused]] auto round : state) {
-    Census census = fleet.Count();
-    census.upgrading.resize(fleet.snapshot().policy().regions_size());
+    Headcount census = fleet.Count();
     const std::vector<Bid> bids = fleet.Bids();
     SetMinimums(fleet.snapshot(), bids, census.supply);
     const Equilibrium equilibrium = Solve(fleet.snapshot(), census.supply, bids);
     const std::vector<double>& allowances = equilibrium.division.allowances;
     RouteStep step = StepRoutes(fleet.snapshot(), census.supply, bids, equilibrium,
                                 census.Capacities(allowances), census.heard);
-    wire::State next = fleet.snapshot().state();
-    Allot(census, allowances, 1, next);
     benchmark::DoNotOptimize(step);
     state.counters["bids"] = static_cast<double>(bids.size());
     state.counters["evaluations"] = equilibrium.evaluations;

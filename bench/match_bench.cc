@@ -6,7 +6,7 @@
 #include "lab/traffic.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/matcher/market.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

@@ -1,5 +1,5 @@
-// A read finds every version that was released before it began, and a partial one every version that was firm
-// (docs/protocol.md, "Catching up"). Coordinators 0 and 1 are in one region, and 2 and 3 in another.
+// A read finds every version that was released before it began
+// (docs/protocol.md, "Catching up").
 // The model follows one version. Any step may wait for ever, which covers pauses, partitions and a store that is down.
 #include "rules.inc"
 
@@ -7,17 +7,12 @@
 #define POLL_NEEDS_A_MAJORITY 2
 #define ONLY_THE_CAUGHT_UP_ANSWER 3
 #define A_RESTART_OUTWAITS_ITS_WORD 4
-#define FIRM_NEEDS_A_MAJORITY_OR_ALL_BUT_A_REGION 5
-#define ONE_REGION_GIVES_NO_PARTIAL_READ 6
 
 #define N 4
 #define HALF (keeps(RELEASE_NEEDS_HALF) -> 2 : 1)
 #define MAJORITY (keeps(POLL_NEEDS_A_MAJORITY) -> 3 : 2)
 #define ROUTER N
 #define count(set) ((set & 1) + (set >> 1 & 1) + (set >> 2 & 1) + (set >> 3 & 1))
-#define is_region(set) (set == 3 || set == 12)
-#define is_partial(set) (count(set) == 2 && (!is_region(set) || !keeps(ONE_REGION_GIVES_NO_PARTIAL_READ)))
-#define makes_firm(set) (count(set) >= 3 || is_region(15 - set) || !keeps(FIRM_NEEDS_A_MAJORITY_OR_ALL_BUT_A_REGION))
 
 bool holds[N + 1];
 bool caught_up[N + 1] = true;
@@ -25,7 +20,7 @@ bool polling[N + 1];
 byte answered[N + 1];
 // Coordinator 0 stands for whichever releases the version first. Whose word it has, and which of those have restarted.
 byte words, former_words;
-bool released, firm;
+bool released;
 byte restarts = 3;
 
 inline restart(c) {
@@ -71,10 +66,9 @@ init {
   do
   :: d_step {
        !released && holds[0] && 1 + count(words) >= HALF ->
-       released = true; firm = makes_firm((words | 1)); words = 0; former_words = 0
+       released = true; words = 0; former_words = 0
      }
   :: d_step { released -> polling[ROUTER] = true }
   :: d_step { count(answered[ROUTER]) >= MAJORITY -> assert(holds[ROUTER]) }
-  :: d_step { firm && is_partial(answered[ROUTER]) -> assert(holds[ROUTER]) }
   od
 }

@@ -9,8 +9,8 @@
 #include "absl/strings/str_format.h"
 #include "absl/time/clock.h"
 #include "tariff/net/loop.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 #include "tariff/store/etcd_store.h"
 
 namespace tariff {

@@ -40,6 +40,7 @@ absl::Status Run(RunFlags& flags) {
   std::string& allocator = flags.options.fleet.allocator;
   const absl::StatusOr<lab::Parts> parts = lab::MakeParts(allocator.empty() ? lab::kOwnAllocator : allocator);
   if (!parts.ok()) return parts.status();
+  flags.options.fleet.list_cells = parts->needs_cells;
   LAB_TRY(lab::CheckPlayable(*scenario, parts->abilities));
   for (const std::string& feature : lab::UnusedFeatures(*scenario, parts->abilities))
     std::cerr << "This allocator does without " << feature << ", which the optimum uses.\n";

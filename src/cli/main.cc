@@ -60,8 +60,6 @@ int main(int argc, char** argv) {
   tariff::cli::AddSimulate(lab);
   tariff::cli::AddRival(lab);
   tariff::cli::AddLabRanker(lab);
-  for (const char* name : {"run", "simulate", "check", "merge"})
-    tariff::cli::AddNoCellsFlag(*lab.get_subcommand(name));
   tariff::cli::ReadVariablesOnlyIfCalled(app);
 
   // Last, because subcommands inherit a footer.

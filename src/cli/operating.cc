@@ -95,19 +95,13 @@ absl::Status ForeseeRefusals(const Operator& fleet, const wire::ChangeRequest& r
                              const Snapshot& current, const Operator::Present& present, bool force) {
   const absl::StatusOr<Proposal> proposal = Propose(current, request, "");
   if (!proposal.ok() || !proposal->policy) return absl::OkStatus();
-  if (absl::Status left = CheckHostIsLeft(current.policy(), *proposal->policy, present.absent_hosts);
-      !left.ok())
-    return left;
   const absl::StatusOr<wire::FleetStatus> status = fleet.Status("", /*with_nodes=*/true);
   if (!status.ok()) return status.status();
-  std::vector<std::string> running;
-  if (current.leased()) {
-    if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
-      return known;
-    running = RunningHosts(*status);
-  }
+  if (absl::Status known = CheckHosts(*status, request, current.policy(), *proposal->policy); !known.ok())
+    return known;
+  const std::vector<std::string> running = RunningHosts(*status);
   const auto shortfalls = [&](const wire::Policy& policy) {
-    return Shortfalls(current.state(), policy, present.absent_hosts, present.arriving, running);
+    return Shortfalls(current.state(), policy, running, present.arriving);
   };
   if (absl::Status safe = CheckNoOutage(current.policy(), *proposal->policy, *status, shortfalls);
       !safe.ok() && !force)
@@ -148,7 +142,6 @@ absl::Status Submit(const Operator& fleet, const ChangeMaker& make, const Change
     for (const wire::Policy* policy : {&current->policy(), &request->apply().policy()}) {
       if (absl::Status known = CheckSettingsKnown(*policy); !known.ok()) return known;
     }
-    request->mutable_apply()->set_knows_settings(true);
   }
   request->set_sent_after(current->version());
   if (absl::Status scoped = CheckProduct(*request, current->policy()); !scoped.ok()) return scoped;

@@ -26,12 +26,6 @@ void AddCellHostsFlag(CLI::App& command, std::optional<int>& cell_hosts) {
   command.add_option("--cell-hosts", cell_hosts, "The most hosts in a cell")->check(CLI::Range(1, 10'000));
 }
 
-void AddNoCellsFlag(CLI::App& command) {
-  command.add_flag_callback(
-      "--no-cells", [] { setenv(lab::kNoCellsVariable, "1", 1); },
-      "The policy lists no cells: hosts find their matchers, and budgets are leased");
-}
-
 void ScenarioFlags::AddTo(CLI::App& command) {
   // CLI11's ranges let NaN through.
   const CLI::Validator number(

@@ -33,6 +33,5 @@ struct ScenarioFlags {
 };
 
 void AddCellHostsFlag(CLI::App& command, std::optional<int>& cell_hosts);
-void AddNoCellsFlag(CLI::App& command);
 
 }  // namespace tariff::cli

@@ -75,8 +75,10 @@ struct Layout {
   NodeId operators = 0;
 };
 
-// Version 1, with the nodes' present addresses.
+// Version 1.
 wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout);
+// Lists the cells, with the nodes' present addresses, in place of the regions' expected hosts.
+void ListCells(const Scenario& scenario, const Layout& layout, wire::Policy& policy);
 // Makes the change that a budget, policy or floor event calls for.
 void ApplyChange(const Scenario& scenario, const Event& event, wire::Policy& policy);
 // Whether `policy` has what the event set.

@@ -71,16 +71,19 @@ wire::Policy FirstPolicy(const Scenario& scenario, const Layout& layout) {
     out.set_name(region.name);
     out.set_budget(region.budget);
     out.set_gateways(layout.Find(Node::Kind::kGateway, r).size());
-    for (int c = 0; !scenario.cells && c < scenario.class_count(); ++c) {
+    for (int c = 0; c < scenario.class_count(); ++c) {
       if (region.Expected(c) > 0) (*out.mutable_hosts())[scenario.classes[c].name] = region.Expected(c);
     }
     for (int other = 0; other < scenario.region_count(); ++other) {
       if (other != r) (*out.mutable_rtt_ms())[scenario.regions[other].name] = region.rtt_ms[other];
     }
   }
-  if (!scenario.cells) return policy;
-  for (const Cell& cell : layout.cells) AddCell(scenario, layout, cell, *policy.add_cells());
   return policy;
+}
+
+void ListCells(const Scenario& scenario, const Layout& layout, wire::Policy& policy) {
+  for (wire::Policy::Region& region : *policy.mutable_regions()) region.clear_hosts();
+  for (const Cell& cell : layout.cells) AddCell(scenario, layout, cell, *policy.add_cells());
 }
 
 void ApplyChange(const Scenario& scenario, const Event& event, wire::Policy& policy) {

@@ -25,6 +25,8 @@ struct Parts {
   std::function<std::unique_ptr<Host>(HostConfig, Network&, Ranker&, Lanes&, Ledger*)> host = MakeHost;
   std::function<std::unique_ptr<Caller>(CallerConfig, Network&)> caller = MakeCaller;
   Abilities abilities{};
+  // Its gateways find the matchers only if the policy lists them.
+  bool needs_cells = false;
 
   // An allocator without roles plays the whole scenario by itself, in the simulator alone.
   std::function<absl::StatusOr<Series>(const Scenario&, bool score, const std::vector<RunSink*>&)> play{};

@@ -25,8 +25,6 @@ int64_t SumLanes(const Scenario& scenario, std::optional<int> region, const auto
 
 }  // namespace
 
-bool CellsByDefault() { return std::getenv(kNoCellsVariable) == nullptr; }
-
 double Region::RateAt(double second) const {
   const auto next = std::ranges::upper_bound(rate, second, {}, &RatePoint::second);
   if (next == rate.begin()) return next->rate;

@@ -136,10 +136,6 @@ struct Returning {
   Duration after{};  // the mean of an exponential time
 };
 
-// While it is set in the environment, fleets have no cells.
-inline constexpr char kNoCellsVariable[] = "TARIFF_NO_CELLS";
-bool CellsByDefault();
-
 // A fleet, its traffic and what befalls it. Products, classes, surfaces and regions stand in the file's
 // order.
 struct Scenario {
@@ -155,10 +151,8 @@ struct Scenario {
   int min_entry_routers = 2;
   // At a region's own peak. A gateway carries several times this when a neighbour is lost.
   int gateway_rate = 10'000;
-  // Whether the policy lists the cells. If not, they only say how many matchers a region has, and which
-  // processes share a machine. No file states it.
-  bool cells = CellsByDefault();
-  int cell_hosts = 100;  // at most
+  // A region has two matchers for every so many hosts, and the processes of such a cell share a machine.
+  int cell_hosts = 100;
   // A region of more cells has two relays for each so many.
   int relay_cells = 125;
   double cost_jitter = fennel::kDefaultCostJitter;

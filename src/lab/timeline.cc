@@ -158,7 +158,7 @@ void Faults::Strike(const Event& event, bool undo, NodeId node, std::vector<Acti
   } else {
     counts.kills += step;
     if (!undo && event.disk != Event::Disk::kKept) counts.disk = event.disk;
-    if (!undo && event.replace && !scenario_.cells) counts.replaced = true;
+    if (!undo && event.replace) counts.replaced = true;
     if (counts.kills != edge) return;
     if (!undo) return actions.push_back({Action::Kind::kKill, node});
     actions.push_back({Action::Kind::kStart, node, std::exchange(counts.disk, Event::Disk::kKept),

@@ -10,7 +10,8 @@
 #include "tariff/admin/releases.h"
 #include "tariff/policy/named.h"
 
-#include "tariff/policy/allowances.h"
+#include "tariff/admin/nodes.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -30,7 +31,6 @@ wire::ChangeRequest Apply(const wire::Policy& policy, bool exact = false) {
   wire::ChangeRequest request;
   *request.mutable_apply()->mutable_policy() = policy;
   request.mutable_apply()->set_exact(exact);
-  request.mutable_apply()->set_knows_settings(true);
   return request;
 }
 
@@ -273,29 +273,6 @@ TEST_F(ChangeTest, ADrainOfAnUnknownNameShowsNamesThatWouldDo) {
   }
 }
 
-TEST_F(ChangeTest, AnOldCommandDropsNoSettingThatItMayNotKnow) {
-  const auto from_old_command = [](const wire::Policy& wanted) {
-    wire::ChangeRequest request = Apply(wanted);
-    request.mutable_apply()->clear_knows_settings();
-    return request;
-  };
-  wire::Policy plain = policy();
-  plain.set_deadline_ms(170);
-  ASSERT_TRUE(Submit("budget { lanes: 9 }").ok());
-  EXPECT_TRUE(Submit(from_old_command(plain)).ok()) << "the lanes are kept";
-
-  wire::Policy later = plain;
-  (*later.mutable_shares())["caller/batch"] = 0.2;
-  later.mutable_learning()->set_off(true);
-  ASSERT_TRUE(Submit(Apply(later)).ok());
-  EXPECT_EQ(Submit(from_old_command(plain)).status().code(), StatusCode::kFailedPrecondition);
-  EXPECT_EQ(policy().shares_size(), 1);
-
-  later.clear_learning();
-  EXPECT_TRUE(Submit(from_old_command(later)).ok()) << "it knows of shares";
-  EXPECT_TRUE(Submit(Apply(plain)).ok());
-}
-
 TEST_F(ChangeTest, AShareMayNameAnyCallerThatACertificateCan) {
   wire::Policy shared = policy();
   (*shared.mutable_shares())["caller/batch@example.com"] = 0.2;
@@ -336,11 +313,11 @@ TEST(Drains, HostsThatAreNotRunningAreNotLeftToServe) {
   wire::Policy after = before;
   after.add_drained("west");
   after.add_drained("east/old/0");
-  std::vector<std::string> absent;
-  for (uint32_t number = 2; number < 10; ++number) absent.push_back(HostName("east", "old", number));
-  EXPECT_TRUE(CheckHostIsLeft(before, after, absent).ok());
-  absent.emplace_back("east/old/1");
-  EXPECT_EQ(CheckHostIsLeft(before, after, absent).code(), StatusCode::kInvalidArgument);
+  wire::FleetStatus status;
+  for (const char* name : {"west/old/0", "east/old/0", "east/old/1"}) status.add_hosts()->set_name(name);
+  EXPECT_TRUE(CheckHosts(status, {}, before, after).ok());
+  status.mutable_hosts(2)->set_state("silent");
+  EXPECT_EQ(CheckHosts(status, {}, before, after).code(), StatusCode::kInvalidArgument);
 }
 
 TEST_F(ChangeTest, AnApplyThatMakesNoDifferenceIsNoChange) {

@@ -20,7 +20,7 @@ class Outages : public testing::Test {
 
   std::string Forecast() const {
     const auto shortfalls = [&](const wire::Policy& policy) {
-      return Shortfalls(state_, policy, {}, {}, {"east/gen2/a", "east/gen2/b"});
+      return Shortfalls(state_, policy, {"east/gen2/a", "east/gen2/b"});
     };
     return std::string(CheckNoOutage(state_.policy(), policy_, status_, shortfalls).message());
   }

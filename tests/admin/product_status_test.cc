@@ -21,9 +21,11 @@ class ProductStatus : public testing::Test {
     SetTable(SampleProduct(), policy);
     for (const auto& cell : policy.cells()) {
       wire::CellReport& report = matchers.emplace_back();
-      report.set_cell(cell.name());
+      report.set_matcher(cell.name());
+      report.set_region(cell.region());
       for (const auto& hosts : cell.pools()) {
         report.add_pools()->set_hardware(hosts.hardware());
+        report.mutable_pools()->rbegin()->set_live_hosts(hosts.count());
         Hold(report, {}, hosts.count(), hosts.hardware());
       }
     }
@@ -68,9 +70,9 @@ class ProductStatus : public testing::Test {
     view.product = product;
     for (wire::CellReport& report : matchers) {
       report.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
-      book.Add(view.now, report.cell(), report);
+      book.Add(view.now, report.matcher(), report);
       report.clear_products();
-      view.cells.push_back({&report, {}});
+      view.matchers.push_back({&report, {}});
     }
     gateway.add_products()->set_product(static_cast<uint64_t>(IdOfProduct("")));
     book.Add(view.now, gateway);

@@ -12,6 +12,12 @@ namespace {
 class ShortfallTest : public testing::Test {
  protected:
   ShortfallTest() {
+    for (const wire::Policy::Cell& cell : policy_.cells()) {
+      for (const wire::Policy::Pool& pool : cell.pools()) {
+        for (uint32_t place = 0; place < pool.count(); ++place)
+          running_.push_back(HostName(cell.region(), pool.hardware(), pool.first() + place));
+      }
+    }
     for (wire::Plan::Region& region : *state_.mutable_plan()->mutable_regions()) {
       region.set_demand(400);
       region.mutable_baseline_yields()->Resize(2, 100);
@@ -20,7 +26,7 @@ class ShortfallTest : public testing::Test {
 
   std::string Warnings() const {
     std::string text;
-    for (const Shortfall& shortfall : Shortfalls(state_, policy_, {}, arriving_))
+    for (const Shortfall& shortfall : Shortfalls(state_, policy_, running_, arriving_))
       text += FormatShortfall(shortfall);
     return text;
   }
@@ -28,6 +34,7 @@ class ShortfallTest : public testing::Test {
   wire::Policy policy_ = SamplePolicy();
   wire::State state_ = FirstState(policy_);
   std::map<std::string, double> arriving_;
+  std::vector<std::string> running_;
 };
 
 TEST_F(ShortfallTest, GivesTheFiguresOfACut) {
@@ -78,27 +85,23 @@ TEST_F(ShortfallTest, CountsABiggerBaselineButNotARestatedCost) {
 }
 
 TEST_F(ShortfallTest, CountsDrainedHostsOnce) {
-  // The planner's yield for the class then has the drained host in it.
   policy_.add_drained("west/new/0");
   state_ = WithPolicy(state_, policy_);
-  state_.mutable_plan()->mutable_regions(0)->set_baseline_yields(1, 50);
   policy_.add_drained("east");
   EXPECT_THAT(Warnings(), testing::HasSubstr("7.20 lanes, enough for about 720 baselines"));
 }
 
 TEST_F(ShortfallTest, CountsNothingOnALostRegion) {
-  state_.mutable_plan()->mutable_regions(1)->set_lost(true);
+  running_.resize(running_.size() - 10);
   policy_.mutable_regions(0)->set_budget(0.5);
   EXPECT_THAT(Warnings(), testing::HasSubstr("about 500 baselines"));
 }
 
 TEST_F(ShortfallTest, CountsOnlyTheHostsThatRun) {
-  // Five of east's ten run, and the plan's yield is a mean over all ten.
-  std::vector<std::string> absent;
-  for (uint32_t number = 5; number < 10; ++number) absent.push_back(HostName("east", "old", number));
-  state_.mutable_plan()->mutable_regions(1)->set_baseline_yields(0, 50);
+  // Five of east's ten run.
+  running_.resize(running_.size() - 5);
   policy_.add_drained("west");
-  EXPECT_NEAR(Shortfalls(state_, policy_, absent).at(0).room, 450, 1);
+  EXPECT_NEAR(Shortfalls(state_, policy_, running_).at(0).room, 450, 1);
 }
 
 }  // namespace

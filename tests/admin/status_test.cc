@@ -11,6 +11,7 @@
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/admin/text.h"
+#include "tariff/policy/named.h"
 
 namespace tariff {
 namespace {
@@ -42,7 +43,8 @@ class MetricNames final : public MetricSink {
   std::string region_;
 };
 
-// A healthy, idle fleet that has applied the last change. Tests then spoil it.
+// A healthy, idle fleet that has applied the last change. Each cell's first matcher has its hosts. Tests then
+// spoil it.
 class StatusTest : public testing::Test {
  protected:
   StatusTest() { Reset(SamplePolicy()); }
@@ -55,27 +57,40 @@ class StatusTest : public testing::Test {
       for (const int seat : {0, 1}) {
         wire::CellReport& report = cells_[{cell.name(), seat}] = {};
         report.set_cell(cell.name());
-        report.set_seat(seat);
+        report.set_matcher(cell.name() + "/matcher/" + std::to_string(seat));
+        report.set_region(cell.region());
         report.set_version(kChange);
         report.set_period_us(500'000);
         report.set_layout(Catalog(policy).layout());
         for (const auto& hosts : cell.pools()) {
-          wire::CellReport::Pool& pool = *report.add_pools();
-          pool.set_hardware(hosts.hardware());
-          pool.set_live_hosts(hosts.count());
-          pool.set_oldest_version(kChange);
-          pool.set_acknowledged_version(kChange - 1);
+          if (seat == 0) AddPool(hosts, report);
         }
       }
     }
   }
 
+  // The budgets are shared evenly.
+  void AddPool(const wire::Policy::Pool& hosts, wire::CellReport& report) {
+    const wire::Policy& policy = state_.policy();
+    const double share = std::min(
+        {policy.host_budget(), policy.fleet_budget(), Named(policy.regions(), report.region())->budget()});
+    wire::CellReport::Pool& pool = *report.add_pools();
+    pool.set_hardware(hosts.hardware());
+    pool.set_live_hosts(hosts.count());
+    pool.set_oldest_version(kChange);
+    pool.set_allowance(
+        static_cast<float>(share * hosts.count() * Named(policy.classes(), hosts.hardware())->lanes()));
+    for (uint32_t place = 0; place < hosts.count(); ++place)
+      report.add_hosts()->set_name(HostName(report.region(), hosts.hardware(), hosts.first() + place));
+  }
+
   wire::CellReport& East(int seat) { return cells_[{"east-0", seat}]; }
-  wire::CellReport::Pool& EastPool(int seat) { return *East(seat).mutable_pools(0); }
+  wire::CellReport::Pool& EastPool() { return *East(0).mutable_pools(0); }
+  wire::HostReport& EastHost(int number) { return *East(0).mutable_hosts(number); }
   void Silence(int seat, Duration age = 10s) { ages_[&East(seat)] = age; }
-  void LoseHost(int seat, uint32_t number) {
-    EastPool(seat).add_silent(number);
-    EastPool(seat).set_live_hosts(EastPool(seat).live_hosts() - 1);
+  void LoseHost(int number) {
+    EastHost(number).set_state(wire::HostReport::SILENT);
+    EastPool().set_live_hosts(EastPool().live_hosts() - 1);
   }
   wire::ProductReport& EastProduct(int seat) {
     wire::ProductReport& report =
@@ -86,7 +101,7 @@ class StatusTest : public testing::Test {
     return report;
   }
   Status::Limit EastLimit(float spend) {
-    EastPool(0).set_spend(spend);
+    EastPool().set_spend(spend);
     return Make().regions(kEast).limit();
   }
 
@@ -94,11 +109,14 @@ class StatusTest : public testing::Test {
     FleetView view;
     view.reaches_store = true;
     view.change_age = change_age_;
-    for (const auto& [key, report] : cells_) view.cells.push_back({&report, ages_[&report]});
+    for (const auto& [key, report] : cells_) {
+      view.matchers.push_back({&report, ages_[&report]});
+      for (const wire::HostReport& host : report.hosts()) view.hosts.push_back({&host, &report});
+    }
     for (const auto& report : gateways_) view.gateways.push_back({&report, gateway_age_});
     ProductBook products;
     for (const auto& [key, report] : cells_)
-      products.Add(view.now - ages_[&report], MatcherName(key.first, key.second), report);
+      products.Add(view.now - ages_[&report], report.matcher(), report);
     view.products = &products;
     return MakeStatus(*Snapshot::Make(state_).value(), view);
   }
@@ -125,7 +143,7 @@ TEST_F(StatusTest, AGatewaysReportOfNoTrafficYieldsToAMatchersAnswers) {
   wire::GatewayReport idle;
   idle.set_region("east");
   idle.set_period_us(1'000'000);
-  const FleetView view{.cells = {{&East(0), {}}}, .gateways = {{&idle, {}}}};
+  const FleetView view{.matchers = {{&East(0), {}}}, .gateways = {{&idle, {}}}};
   EXPECT_THAT(Arriving(view), testing::ElementsAre(testing::Pair("east", 0)));
   East(0).add_answers(7);
   EXPECT_THAT(Arriving(view), testing::IsEmpty());
@@ -137,7 +155,7 @@ TEST_F(StatusTest, ACutIsInForceOnceEveryHostHasIt) {
   state_.set_version(kChange - 1);
   state_ = WithPolicy(state_, policy);
   EXPECT_TRUE(Make().in_force());
-  EastPool(1).set_oldest_version(kChange - 1);
+  EastPool().set_oldest_version(kChange - 1);
   EXPECT_EQ(Lacking(), "east");
 }
 
@@ -229,8 +247,9 @@ TEST_F(FrozenStatusTest, AModelThatOnlySomeGatewaysHaveHoldsBackNoLaterChange) {
 }
 
 TEST_F(StatusTest, NamesAHostThatIsBehind) {
-  EastPool(1).add_behind(3);
-  EastPool(1).set_oldest_version(4);
+  EastHost(3).set_state(wire::HostReport::BEHIND);
+  EastHost(3).set_version(4);
+  EastPool().set_oldest_version(4);
   EXPECT_EQ(Lacking(), "east (east/old/3 is at version 4)");
   EXPECT_FALSE(Make().in_force());
   EXPECT_TRUE(Make().regions(kWest).in_force());
@@ -241,10 +260,8 @@ TEST_F(StatusTest, NamesAMatcherThatIsBehind) {
   EXPECT_EQ(Lacking(), "east (east-0/matcher/1 is at version 4)");
 }
 
-TEST_F(StatusTest, AHostThatNeitherMatcherFeedsHoldsNothingUp) {
-  LoseHost(0, 7);
-  EXPECT_EQ(Make().laggard_count(), 0);
-  LoseHost(1, 7);
+TEST_F(StatusTest, AHostThatNoMatcherFeedsHoldsNothingUp) {
+  LoseHost(7);
   const Status status = Make();
   EXPECT_TRUE(status.in_force());
   EXPECT_EQ(status.regions(kEast).live_hosts(), 9);
@@ -252,12 +269,9 @@ TEST_F(StatusTest, AHostThatNeitherMatcherFeedsHoldsNothingUp) {
 }
 
 TEST_F(StatusTest, RestingHostsAreCountedAndAreNoFault) {
-  for (const uint32_t number : {2, 5, 7})
-    state_.mutable_plan()->mutable_cells(2)->mutable_pools(0)->add_excluded(number);
-  for (const int seat : {0, 1}) {
-    LoseHost(seat, 7);
-    EastPool(seat).set_backlog_ms(50);
-  }
+  LoseHost(7);
+  EastPool().set_resting_hosts(2);
+  EastPool().set_backlog_ms(50);
   const Status status = Make();
   const Status::HardwareClass& old = status.regions(kEast).classes(0);
   EXPECT_EQ(old.live_hosts(), 9);
@@ -267,24 +281,10 @@ TEST_F(StatusTest, RestingHostsAreCountedAndAreNoFault) {
   EXPECT_THAT(FormatStatus(status), testing::ContainsRegex("east/old +9/10 +2 "));
 }
 
-TEST_F(StatusTest, AMatcherThatHasJustStartedHidesNoDeadHost) {
-  LoseHost(1, 7);
-  EastPool(0).set_live_hosts(2);
-  EXPECT_THAT(FormatStatus(Make()), HasSubstr("east/old/7 is silent"));
-  EXPECT_EQ(Make().regions(kEast).live_hosts(), 9);
-}
-
 TEST_F(StatusTest, AMatcherWhoseReportIsOverdueHidesNoDeadHost) {
-  LoseHost(1, 7);
+  LoseHost(7);
   Silence(0, 1500ms);
   EXPECT_THAT(FormatStatus(Make()), HasSubstr("east/old/7 is silent"));
-}
-
-TEST_F(StatusTest, ASilentMatcherMayBeFeedingASilentHost) {
-  Silence(0);
-  EXPECT_EQ(Lacking(), "");
-  LoseHost(1, 7);
-  EXPECT_EQ(Lacking(), "east (east-0/matcher/0 is silent, east/old/7 is silent)");
 }
 
 TEST_F(StatusTest, ASilentMatcherMayBeServingAGatewayThatLacksTheChange) {
@@ -299,14 +299,17 @@ TEST_F(StatusTest, ASilentMatcherMayBeServingAGatewayThatLacksTheChange) {
 }
 
 TEST_F(StatusTest, NothingNewIsInForceInASilentRegion) {
-  EastPool(0).set_spend(4);
+  EastPool().set_spend(4);
   Silence(0);
   Silence(1);
+  for (const int seat : {0, 1}) East(seat).set_version(kChange - 1);
+  gateways_.emplace_back().set_version(kChange - 1);
   const Status::Region east = Make().regions(kEast);
   EXPECT_EQ(east.version_in_force(), kChange - 1);
   EXPECT_EQ(east.limit(), Status::UNKNOWN);
   EXPECT_FALSE(east.has_spend());
   cells_.clear();
+  gateways_[0].clear_version();
   EXPECT_EQ(Make().regions(kEast).version_in_force(), 0);
 }
 
@@ -343,7 +346,7 @@ TEST_F(StatusTest, SaysThatSpendLeavesOutASilentCell) {
 }
 
 TEST_F(StatusTest, BlamesNoBudgetOrDrainWhereNothingIsHeardToWork) {
-  for (uint32_t host = 0; host < 20; ++host) LoseHost(static_cast<int>(host % 2), host / 2);
+  for (int host = 0; host < 10; ++host) LoseHost(host);
   EXPECT_EQ(EastLimit(0), Status::NO_HOSTS);
   state_.mutable_policy()->add_drained("east");
   Silence(0);
@@ -356,10 +359,8 @@ TEST_F(StatusTest, LeavesTheIdlePriceOfARestingClassOutOfItsRegions) {
     for (wire::CellReport::Pool& pool : *report.mutable_pools())
       pool.set_price(pool.hardware() == "new" ? 40 : 2);
   }
-  for (int pool = 0; pool < 2; ++pool) {
-    if (state_.policy().cells(0).pools(pool).hardware() == "new")
-      state_.mutable_plan()->mutable_cells(0)->mutable_pools(pool)->set_allowance(0);
-  }
+  for (wire::CellReport::Pool& pool : *cells_[{"west-0", 0}].mutable_pools())
+    pool.set_resting_hosts(pool.hardware() == "new" ? pool.live_hosts() : 0);
   EXPECT_DOUBLE_EQ(Make().regions(kWest).cell_price(), 2);
 }
 
@@ -372,9 +373,8 @@ TEST_F(StatusTest, BlamesDemandOnlyOnceSpendCouldShowAChange) {
 }
 
 TEST_F(StatusTest, CountsSpendOnceAndTakesPricesFromTheMatcherAtWork) {
-  for (const int seat : {0, 1}) EastPool(seat).set_spend(4);
-  EastPool(0).set_price(1);
-  EastPool(1).set_price(2);
+  EastPool().set_spend(4);
+  EastPool().set_price(2);
   East(1).add_answers(50);
   EastProduct(1).add_answers(50);
   EastProduct(1).add_cost_ratio(3);
@@ -390,7 +390,7 @@ TEST_F(StatusTest, CountsSpendOnceAndTakesPricesFromTheMatcherAtWork) {
 TEST_F(StatusTest, SaysWhichLimitBinds) {
   EXPECT_EQ(EastLimit(2), Status::DEMAND);
   EXPECT_EQ(EastLimit(4.9F), Status::REGION_BUDGET);
-  state_.mutable_plan()->mutable_cells(2)->mutable_pools(0)->set_allowance(0.2);
+  EastPool().set_allowance(2);
   EXPECT_EQ(EastLimit(2), Status::ALLOWANCES);
   wire::Policy policy = SamplePolicy();
   policy.mutable_regions(kEast)->set_budget(1);
@@ -506,8 +506,7 @@ TEST_F(HealthTest, FollowsWhatCallersGet) {
 }
 
 TEST_F(HealthTest, NeedsNoTrafficToTellThatNoHostServes) {
-  LoseHost(0, 0);
-  LoseHost(1, 0);
+  LoseHost(0);
   gateway().add_lost_regions("east");
   EXPECT_EQ(Make().health(), Status::IMPAIRED);
   gateway().add_lost_regions("west");
@@ -547,7 +546,7 @@ TEST_F(StatusTest, CountsMoreLaggardsThanItNames) {
   wire::Policy policy = SamplePolicy();
   policy.mutable_cells(2)->mutable_pools(0)->set_count(1000);
   Reset(policy);
-  for (uint32_t host = 0; host < 2000; ++host) LoseHost(static_cast<int>(host % 2), host / 2);
+  for (int host = 0; host < 1000; ++host) LoseHost(host);
   EXPECT_EQ(Make().laggard_count(), 1000);
   EXPECT_EQ(Make().laggards_size(), kNamedLaggards);
 }
@@ -555,16 +554,6 @@ TEST_F(StatusTest, CountsMoreLaggardsThanItNames) {
 TEST_F(StatusTest, TextFromTheFleetCannotDriveTheTerminal) {
   state_.mutable_change()->set_author("eve\033[2J");
   EXPECT_THAT(FormatStatus(Make()), HasSubstr("eve?[2J"));
-}
-
-TEST_F(StatusTest, ARemovalIsInForceOnlyOnceTheCellHasConfirmedIt) {
-  wire::Policy policy = state_.policy();
-  policy.mutable_cells()->DeleteSubrange(1, 1);
-  state_.set_version(kChange - 1);
-  state_ = WithPolicy(state_, policy);
-  EXPECT_THAT(Lacking(), HasSubstr("west-1 has not confirmed its removal"));
-  cells_[{"west-1", 0}].set_settled_version(kChange);
-  EXPECT_EQ(Lacking(), "");
 }
 
 TEST_F(StatusTest, AFleetThatNeverHadAsManyGatewaysAsItsPolicyLacksNone) {
@@ -583,28 +572,19 @@ TEST_F(StatusTest, AFleetThatNeverHadAsManyGatewaysAsItsPolicyLacksNone) {
 }
 
 TEST_F(StatusTest, WhatWasSpentBeforeACutIsNotShownAsOverspend) {
-  EastPool(0).set_spend(8);
+  EastPool().set_spend(8);
   EXPECT_THAT(FormatStatus(Make()), HasSubstr("160%"));
   change_age_ = 1s;
   EXPECT_THAT(FormatStatus(Make()), testing::Not(HasSubstr("160%")));
 }
 
 TEST_F(StatusTest, ARegionIsDrainedByWhateverNames) {
-  for (uint32_t number = 0; number < 10; ++number) {
+  for (int number = 0; number < 10; ++number) {
     EXPECT_NE(EastLimit(0), Status::DRAINED);
-    state_.mutable_policy()->add_drained(HostName("east", "old", number));
+    state_.mutable_policy()->add_drained(EastHost(number).name());
+    EastHost(number).set_state(wire::HostReport::DRAINED);
   }
   EXPECT_EQ(EastLimit(0), Status::DRAINED);
-}
-
-TEST_F(StatusTest, DoesNotBlameDemandForDepthThatIsWithheld) {
-  state_.mutable_plan()->mutable_regions(kEast)->set_withheld(0.5);
-  state_.mutable_plan()->set_withheld_version(state_.version() + 1);
-  EXPECT_NE(EastLimit(2), Status::WITHHELD) << "hosts withhold only while there is a hold";
-  wire::Policy policy = state_.policy();
-  policy.set_fleet_budget(0.1);
-  *state_.mutable_plan()->mutable_holds() = WithPolicy(state_, policy).plan().holds();
-  EXPECT_EQ(EastLimit(2), Status::WITHHELD);
 }
 
 TEST_F(StatusTest, TheHostBudgetBindsTheHostsThatADrainLeaves) {
@@ -612,7 +592,8 @@ TEST_F(StatusTest, TheHostBudgetBindsTheHostsThatADrainLeaves) {
   policy.mutable_regions(kEast)->set_budget(1);
   policy.add_drained("east/old/0");
   Reset(policy);
-  for (const int seat : {0, 1}) EastPool(seat).set_allowance(8.1F);
+  EastHost(0).set_state(wire::HostReport::DRAINED);
+  EastPool().set_allowance(8.1F);
   EXPECT_EQ(EastLimit(8), Status::HOST_BUDGET);
 }
 

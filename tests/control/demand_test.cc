@@ -21,7 +21,7 @@ class Demand : public testing::Test {
     curves_.Follow(catalog());
   }
 
-  const Catalog& catalog() const { return fleet_.snapshot().catalog(); }
+  const Catalog& catalog() const { return fleet_.snapshot().pipelines().first().catalog(); }
   wire::Demand Record(std::span<const wire::Work> requests) const {
     DemandRecorder recorder;
     recorder.Adopt(fleet_.snapshot());

@@ -28,23 +28,27 @@ class Tracker : public testing::Test {
   }
 
   void Report(int index, int seat, int requests) {
-    const wire::Policy::Cell& cell = fleet_.snapshot().policy().cells(index);
+    const std::string& region = fleet_.snapshot().policy().regions(index).name();
     DemandRecorder recorder;
     recorder.Adopt(fleet_.snapshot());
     work_.set_segment((age_ << 14) + 1 + index);
     for (int request = 0; request < requests; ++request) recorder.Add(fleet_.pipeline(), work_);
     wire::CellReport report;
-    report.set_cell(cell.name());
-    report.set_seat(seat);
+    report.set_matcher(region + std::to_string(seat));
+    report.set_region(region);
     report.set_serving(true);
     report.set_sent_us(Stamp(now_));
     report.set_period_us(PaperFleet::kStep.count());
-    wire::CellReport::Pool& pool = *report.add_pools();
-    pool.set_hardware(cell.pools(0).hardware());
-    pool.set_live_hosts(cell.pools(0).count());
+    // The host is with the matcher that has most of the work.
+    if (requests > 250) {
+      report.add_pools()->set_hardware("gen2");
+      report.mutable_pools(0)->set_live_hosts(1);
+      report.mutable_pools(0)->set_usable_hosts(1);
+      report.add_hosts()->set_name(HostName(region, "gen2", 0));
+    }
     recorder.Flush(PaperFleet::kStep, report);
     reports_.Add(now_, report);
-    tracker_.AddCurves(fleet_.snapshot(), DemandOf(cell.region(), report));
+    tracker_.AddCurves(fleet_.snapshot(), DemandOf(region, report));
   }
 
   PaperFleet fleet_;
@@ -117,7 +121,6 @@ TEST_F(Tracker, APlanJustAfterARegionIsRemovedKnowsNoDemandThere) {
   const SnapshotPtr next = Edited(fleet_.snapshot(), [](wire::Policy& policy) {
     const std::string gone = policy.regions(3).name();
     policy.mutable_regions()->RemoveLast();
-    policy.mutable_cells()->RemoveLast();
     for (wire::Policy::Region& region : *policy.mutable_regions()) region.mutable_rtt_ms()->erase(gone);
   });
   const wire::Plan plan = Planner().Replan(now_, next, reports_, tracker_, true).value().plan();

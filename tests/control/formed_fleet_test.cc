@@ -182,25 +182,6 @@ TEST_F(FormedFleet, OnlyASilentRegionsFloorIsFreed) {
   EXPECT_DOUBLE_EQ(HeldFloors(state)[0].lanes, 3);
 }
 
-TEST_F(FormedFleet, UnderACapCellsAreGivenUpOrTakenUpOnlyOnceTheOthersHaveStopped) {
-  const auto apply = [](const Snapshot& current, const wire::Policy& policy) {
-    wire::ChangeRequest request = Request("apply { exact: true knows_settings: true }");
-    *request.mutable_apply()->mutable_policy() = policy;
-    return Propose(current, request, "").status().ToString();
-  };
-  const SnapshotPtr of_cells = SampleSnapshot();
-  EXPECT_EQ(apply(*of_cells, policy_), "OK");
-  policy_.set_fleet_budget(0.5);
-  EXPECT_THAT(apply(*of_cells, policy_), HasSubstr("the cell west-0 may go on spending"));
-  for (const wire::Policy::Cell& cell : of_cells->policy().cells()) policy_.add_retired(cell.name());
-  EXPECT_EQ(apply(*of_cells, policy_), "OK");
-
-  EXPECT_EQ(apply(*snapshot_, SamplePolicy()), "OK");
-  Report("east-1", "a");
-  Apply();
-  EXPECT_THAT(apply(*snapshot_, SamplePolicy()), HasSubstr("tariff retire east"));
-}
-
 TEST_F(FormedFleet, AShareOfNoHostsIsRefused) {
   policy_.mutable_regions(0)->clear_hosts();
   EXPECT_THAT(Edit(Request("budget { region: 'west' share: 0.5 }"), policy_).status().ToString(),
@@ -214,9 +195,9 @@ TEST_F(FormedFleet, ACutBelowTheBaselinesDrawsAWarning) {
   state.mutable_plan()->mutable_regions(0)->set_demand(1500);
   state.mutable_plan()->mutable_regions(0)->add_baseline_yields(1000);
   policy_.set_fleet_budget_lanes(3);
-  EXPECT_TRUE(Shortfalls(state, policy_, {}, {}, RunningHosts(Status())).empty());
+  EXPECT_TRUE(Shortfalls(state, policy_, RunningHosts(Status())).empty());
   policy_.set_fleet_budget_lanes(1);
-  EXPECT_THAT(Shortfalls(state, policy_, {}, {}, RunningHosts(Status())),
+  EXPECT_THAT(Shortfalls(state, policy_, RunningHosts(Status())),
               ElementsAre(testing::Field(&Shortfall::room, 1000)));
 }
 

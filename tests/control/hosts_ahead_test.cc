@@ -2,8 +2,8 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/small_fleet.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/lineage.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

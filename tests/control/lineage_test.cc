@@ -7,7 +7,7 @@
 #include "control/paper_fleet.h"
 #include "tariff/admin/change.h"
 #include "tariff/economy/random.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -39,7 +39,6 @@ class Lineage : public testing::Test {
   SnapshotPtr ApplyIdly(const SnapshotPtr& base, ChangeRun* run) {
     wire::ChangeRequest request;
     *request.mutable_apply()->mutable_policy() = base->policy();
-    request.mutable_apply()->set_knows_settings(true);
     return Make(base, run, request);
   }
   SnapshotPtr Refill(const SnapshotPtr& kept, const std::vector<SnapshotPtr>& lost = {}) {

@@ -3,8 +3,8 @@
 
 #include "control/small_fleet.h"
 #include "tariff/mesh/mesh_role.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/lineage.h"
+#include "tariff/policy/succession.h"
 #include "tariff/wire/learning.pb.h"
 
 namespace tariff {
@@ -41,40 +41,6 @@ TEST_F(LostStore, IsRefilledByAMajorityWhileOneCoordinatorIsDead) {
   RunFor(4s);
   EXPECT_EQ(store().newest()->policy().fleet_budget(), 0.5);
   EXPECT_NE(SetBudget(0.6), 0);
-}
-
-TEST_F(LostStore, GivesTheRollbackOfAnEarlierReleaseNoPolicyFromBelowTheGap) {
-  const uint64_t kept = SetBudget(0.9);
-  const size_t old_disk = store().versions().size();
-  for (const double share : {0.8, 0.7}) SetBudget(share);
-  store().Rewind(old_disk);
-  RunFor(4s);
-  const auto policy_at = [&](uint64_t version) {
-    wire::AdminRequest request;
-    request.mutable_history()->set_at_most(version);
-    request.mutable_history()->set_with_policies(true);
-    return Ask(request);
-  };
-  const uint64_t refill = store().newest()->state().change().version();
-  EXPECT_THAT(policy_at(refill - 1).error(), HasSubstr("the history has a gap"));
-  EXPECT_EQ(policy_at(kept).history().entries(0).policy().fleet_budget(), 0.9);
-  EXPECT_EQ(policy_at(SetBudget(0.6) - 1).history().entries(0).policy().fleet_budget(), 0.7);
-}
-
-using KnownBugOfCommands = SmallFleet;
-
-// It drops what it does not know from what it prints. The read of 0.2.0, which does know, looks the same.
-TEST_F(KnownBugOfCommands, TheReadOfTheFirstReleaseIsGivenSettingsThatItHides) {
-  wire::AdminRequest change;
-  wire::ChangeRequest::Apply& apply = *change.mutable_change()->mutable_apply();
-  apply.set_knows_settings(true);
-  *apply.mutable_policy() = store().newest()->policy();
-  (*apply.mutable_policy()->mutable_shares())["caller/batch"] = 0.2;
-  ASSERT_TRUE(Ask(change).has_changed());
-  wire::AdminRequest read;
-  read.mutable_read();
-  const int hidden = Ask(read).state().policy().shares_size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(hidden, 0), "hidden");
 }
 
 // One coordinator is away while the store and the others return from an older disk.

@@ -11,12 +11,12 @@
 #include "fennel/value_model.h"
 #include "lab/layout.h"
 #include "lab/traffic.h"
-#include "tariff/control/census.h"
 #include "tariff/control/planner.h"
 #include "tariff/gateway/estimator.h"
 #include "tariff/policy/demand_recorder.h"
 #include "tariff/policy/planned_routes.h"
 #include "tariff/policy/routing.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 
@@ -35,7 +35,7 @@ inline void AddRun(DemandKey first, std::initializer_list<uint32_t> shares, wire
 }
 
 // A planner with real traffic, routers and recorders, and no hosts or network. Matchers report twice a second
-// that all is well, and confirm a version one report later.
+// that all is well.
 class PaperFleet {
  public:
   static constexpr Duration kStep = std::chrono::milliseconds(500);
@@ -60,7 +60,6 @@ class PaperFleet {
     wire::Policy policy = snapshot_->policy();
     edit(policy);
     wire::State next = WithPolicy(snapshot_->state(), policy);
-    PassOnRaises(snapshot_->state(), next);
     next.mutable_change()->set_version(next.version());
     snapshot_ = Snapshot::Make(next).value();
   }
@@ -81,20 +80,14 @@ class PaperFleet {
   const Pipeline& pipeline() const { return *snapshot_->pipelines().all().front(); }
   const wire::Plan& plan() const { return snapshot_->plan(); }
   std::vector<Bid> Bids() const { return demand_.Bids(*snapshot_); }
-  Census Count() const { return TakeCensus(now_, *snapshot_, plan(), reports_, true); }
+  Headcount Count() const { return CountHeads(now_, *snapshot_, reports_, {}, true); }
   Time now() const { return now_; }
   int plans() const { return plans_; }
 
   // Gateways follow the version of this long ago.
   Duration lag{};
-  // Cells that send no reports, and matchers, as CELL/SEAT.
+  // Regions that send no reports.
   std::set<std::string> mute;
-  // Cells whose matchers report that they do not serve.
-  std::set<std::string> closed;
-  // Cells whose matchers run 0.1.0. They do not lend, and confirm by their hosts' word.
-  std::set<std::string> former;
-  // By cell: the hosts of its first pool that its matchers do not hear.
-  std::map<std::string, std::vector<uint32_t>> silent;
   // Sees each request.
   std::function<void(const wire::Work&)> observer = [](const wire::Work&) {};
 
@@ -104,19 +97,14 @@ class PaperFleet {
     const SnapshotPtr& seen = history_[std::max<int64_t>(0, std::ssize(history_) - 1 - lag / kStep)];
     estimator_.Adopt(snapshot_);
     now_ += kStep;
-    std::vector<DemandRecorder> recorders(snapshot_->leased() ? scenario_.region_count()
-                                                              : snapshot_->policy().cells_size());
+    std::vector<DemandRecorder> recorders(scenario_.region_count());
     for (DemandRecorder& recorder : recorders) recorder.Adopt(*snapshot_);
     flows_.emplace_back(routers_.size(), std::vector<double>(routers_.size()));
     for (int region = 0; region < scenario_.region_count(); ++region) {
       for (auto& router : routers_[region]) router->Adopt(now_, seen, region);
       Serve(region, recorders);
     }
-    for (int cell = 0; cell < snapshot_->policy().cells_size(); ++cell) {
-      for (const uint32_t seat : {0, 1}) Report(cell, seat, recorders[cell]);
-    }
-    for (int region = 0; snapshot_->leased() && region < scenario_.region_count(); ++region)
-      Report(region, recorders[region]);
+    for (int region = 0; region < scenario_.region_count(); ++region) Report(region, recorders[region]);
     demand_.Update(now_, *snapshot_, reports_);
     if (auto next = planner_.Replan(now_, snapshot_, reports_, demand_, false)) {
       snapshot_ = Snapshot::Make(*next).value();
@@ -134,21 +122,19 @@ class PaperFleet {
       RegionRouter& router = *routers_[region][random_.Next() % routers_[region].size()];
       const int to = router.Route(Time(next->due), work, ~RegionSet{0}, 0);
       ++flows_.back()[region][to];
-      const std::vector<int>& cells = snapshot_->CellsOf(to);
-      recorders[snapshot_->leased() ? to : cells[random_.Next() % cells.size()]].Add(
-          *snapshot_->pipelines().all().front(), work);
+      recorders[to].Add(*snapshot_->pipelines().all().front(), work);
       observer(work);
     }
   }
 
-  // Without cells, one matcher has all of a region's hosts.
+  // One matcher has all of a region's hosts.
   void Report(int index, DemandRecorder& recorder) {
     const wire::Policy::Region& region = snapshot_->policy().regions(index);
     wire::CellReport report;
     report.set_matcher(region.name() + "-0");
-    if (mute.contains(report.matcher())) return;
+    if (mute.contains(region.name())) return;
     report.set_region(region.name());
-    report.set_serving(!closed.contains(report.matcher()));
+    report.set_serving(true);
     report.set_sent_us(Stamp(now_));
     report.set_period_us(kStep.count());
     for (const auto& [hardware, hosts] : region.hosts()) {
@@ -160,38 +146,6 @@ class PaperFleet {
     recorder.Flush(kStep, report);
     reports_.Add(now_, report);
     demand_.AddCurves(*snapshot_, DemandOf(region.name(), report));
-  }
-
-  void Report(int index, uint32_t seat, DemandRecorder& recorder) {
-    const wire::Policy::Cell& cell = snapshot_->policy().cells(index);
-    if (mute.contains(cell.name()) || mute.contains(cell.name() + "/" + std::to_string(seat))) return;
-    wire::CellReport report;
-    report.set_cell(cell.name());
-    report.set_seat(seat);
-    report.set_serving(!closed.contains(cell.name()));
-    report.set_sent_us(Stamp(now_));
-    report.set_period_us(kStep.count());
-    report.set_paired(!mute.contains(cell.name() + "/" + std::to_string(1 - seat)));
-    report.set_settled_version(
-        report.paired() && history_.size() > 1 ? Number(history_[history_.size() - 2]->version()) : 0);
-    for (const wire::Policy::Pool& hosts : cell.pools()) {
-      wire::CellReport::Pool& pool = *report.add_pools();
-      pool.set_hardware(hosts.hardware());
-      if (report.pools_size() == 1) {
-        pool.mutable_silent()->Assign(silent[cell.name()].begin(), silent[cell.name()].end());
-      }
-      pool.set_live_hosts(hosts.count() - pool.silent_size());
-    }
-    if (former.contains(cell.name())) {
-      for (wire::CellReport::Pool& pool : *report.mutable_pools())
-        pool.set_acknowledged_version(report.settled_version());
-      report.clear_settled_version();
-      report.clear_paired();
-      report.set_former_protocol(true);
-    }
-    recorder.Flush(kStep, report);
-    reports_.Add(now_, report);
-    demand_.AddCurves(*snapshot_, DemandOf(cell.region(), report));
   }
 
   lab::Scenario scenario_;

@@ -102,7 +102,6 @@ class PaperPlatform {
     scenario.duration = std::chrono::minutes(10);
     scenario.deadline = FromMillis(150);
     scenario.zipf = 0;
-    scenario.cells = false;
     scenario.classes = {{"older", 2, {0.7, 0.55, 0.4, 0.35}}, {"newer", 2}, {"accelerator", 1, {2, 5, 8, 9}}};
     scenario.products.clear();
     for (int index = 0; index < size.products; ++index) {

@@ -13,12 +13,16 @@ constexpr const char* kUsual = "rate = 1250";
 
 std::string Even(const std::string& top = "") { return FourRegions({kUsual, kUsual, kUsual, kUsual}, top); }
 
-double Allowance(const PaperFleet& fleet, int cell, int pool) {
-  return fleet.plan().cells(cell).pools(pool).allowance();
+// What the plan wishes each of a class's hosts to spend.
+double Allowance(const PaperFleet& fleet, int region, int hardware) {
+  return fleet.plan().regions(region).class_wishes(hardware) /
+         static_cast<double>(ExpectedHosts(fleet.snapshot().policy(), region, hardware));
 }
 
-double GrantedShare(const PaperFleet& fleet) {
-  return Granted(fleet.snapshot().policy(), fleet.plan()).fleet / Budgets(fleet.snapshot().policy()).fleet;
+double WishedShare(const PaperFleet& fleet) {
+  double lanes = 0;
+  for (const wire::Plan::Region& region : fleet.plan().regions()) lanes += region.wish();
+  return lanes / Budgets(fleet.snapshot().policy()).fleet;
 }
 
 TEST(Planner, KeepsAnEvenFleetAtHomeAndDoesNotPublishNoise) {
@@ -169,11 +173,11 @@ TEST(Planner, EmptiesADrainedRegionAndRampsItUpAgain) {
 TEST(Planner, GivesACappedBudgetToTheBestHardware) {
   PaperFleet fleet(Even("fleet_budget = 0.6"));
   fleet.RunUntil(10);
-  EXPECT_NEAR(GrantedShare(fleet), 1, 0.005);
-  for (int cell = 0; cell < 4; ++cell) {
-    EXPECT_NEAR(Allowance(fleet, cell, kGen3), 0.9, 0.005);
-    EXPECT_GT(Allowance(fleet, cell, kGen2), 0.8);
-    EXPECT_GE(Allowance(fleet, cell, kGen1), 0.1);
+  EXPECT_NEAR(WishedShare(fleet), 1, 0.005);
+  for (int region = 0; region < 4; ++region) {
+    EXPECT_NEAR(Allowance(fleet, region, kGen3), 0.9, 0.005);
+    EXPECT_GT(Allowance(fleet, region, kGen2), 0.8);
+    EXPECT_GE(Allowance(fleet, region, kGen1), 0.1);
   }
 }
 
@@ -186,41 +190,7 @@ regions.new = { hosts = { gen3 = 30 }, rate = 1000 })");
   fleet.RunUntil(8);
   const double baseline_lanes = 2200 * 0.003 / 0.7;
   EXPECT_GT(30 * Allowance(fleet, 0, 0), 1.25 * baseline_lanes);
-  EXPECT_GT(Allowance(fleet, 1, 0), 0.5);
-}
-
-TEST(Planner, LeavesSilentHostsAllowanceToTheirMatchers) {
-  PaperFleet fleet(FourRegions({"rate = 1250\nbudget = 0.6\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
-  fleet.RunUntil(6);
-  const std::string before = fleet.plan().cells(0).SerializeAsString();
-  for (const std::vector<uint32_t>& silent : {std::vector<uint32_t>{0, 1, 2}, {}, {7, 8, 9, 10, 11}}) {
-    fleet.silent[fleet.snapshot().policy().cells(0).name()] = silent;
-    fleet.RunUntil(Seconds(fleet.now().time_since_epoch()) + 2);
-    EXPECT_EQ(fleet.plan().cells(0).SerializeAsString(), before);
-    EXPECT_EQ(fleet.plan().regions(kEast).stranded(), 0);
-  }
-}
-
-TEST(Planner, MovesWhatACellsLiveHostsCannotSpendAndGivesItBack) {
-  PaperFleet fleet(R"(seed = 1
-duration_s = 30
-cell_hosts = 10
-regions.east = { hosts = { gen2 = 20 }, budget = 0.5, rate = 1000 })");
-  fleet.RunUntil(3);
-  std::vector<uint32_t>& silent = fleet.silent[fleet.snapshot().policy().cells(0).name()];
-  silent = {0, 1, 2, 3, 4, 5, 6, 7};
-  fleet.RunUntil(7);
-  const auto lanes = [&](int cell) {
-    return Allowance(fleet, cell, 0) * (10 - fleet.plan().cells(cell).pools(0).excluded_size());
-  };
-  EXPECT_NEAR(lanes(0), 2 * 0.9, 0.01);
-  EXPECT_NEAR(lanes(1), 10 - 2 * 0.9, 0.01);
-  silent.clear();
-  for (int step = 15; step <= 30; ++step) {
-    fleet.RunUntil(step * 0.5);
-    EXPECT_GT(lanes(0) + lanes(1), 0.65 * 10) << step;
-  }
-  EXPECT_NEAR(lanes(0), 5, 0.2);
+  EXPECT_GT(Allowance(fleet, 1, kGen3), 0.5);
 }
 
 TEST(Planner, SlowHardwareIsClosedWhileOthersCanSpendTheBudget) {
@@ -229,153 +199,16 @@ duration_s = 30
 regions.east = { hosts = { gen2 = 5, gen3 = 5, gen1 = 5 }, budget = 0.4, rate = 600 })");
   fleet.RunUntil(8);
   EXPECT_EQ(Allowance(fleet, 0, kGen1), 0);
-  EXPECT_NEAR(Granted(fleet.snapshot().policy(), fleet.plan()).fleet, 6, 1e-3);
+  EXPECT_NEAR(fleet.plan().regions(0).wish(), 6, 1e-3);
 }
 
-TEST(Planner, ACellsLastPoolGivesUpItsMinimumOnlyWhileTheBaselinesDoNotFit) {
-  PaperFleet fleet(R"(seed = 1
-duration_s = 30
-cell_hosts = 1
-regions.east = { hosts = { gen1 = 5, gen2 = 5 }, budget = 0.3, rate = [[5, 300], [6, 1500], [12, 1500], [13, 300]] })");
-  fleet.RunUntil(5);
-  EXPECT_GE(Allowance(fleet, 0, 0), 0.1);
-  fleet.RunUntil(12);
-  EXPECT_LT(Allowance(fleet, 0, 0), 0.02);
-  EXPECT_GT(Allowance(fleet, 0, 0), 0.008) << "enough to be measured";
-  fleet.RunUntil(20);
-  EXPECT_GE(Allowance(fleet, 0, 0), 0.1);
-}
-
-TEST(Planner, OneMatchersWordFreesNothing) {
-  PaperFleet fleet(FourRegions({"rate = 1250\nbudget = 0.6\nhosts = { gen2 = 20 }", kUsual, kUsual, kUsual}));
-  const std::string cell = fleet.snapshot().policy().cells(0).name();
-  fleet.mute = {cell + "/1"};
-  fleet.silent[cell] = {0, 1, 2, 3};
-  fleet.RunUntil(5);
-  EXPECT_NEAR(Allowance(fleet, 0, 0), 0.6, 1e-6);
-  EXPECT_NEAR(fleet.plan().regions(kEast).stranded(), 4 * 0.6, 1e-6);
-}
-
-TEST(Planner, RestingHostsStrandNothing) {
-  PaperFleet fleet(FourRegions({"rate = 200\nbudget = 0.1\nhosts = { gen2 = 40 }", kUsual, kUsual, kUsual}));
-  fleet.RunUntil(10);
-  ASSERT_GT(fleet.plan().cells(0).pools(0).excluded_size(), 10);
-  const std::string cell = fleet.snapshot().policy().cells(0).name();
-  fleet.mute = {cell + "/1"};
-  fleet.RunUntil(13);
-  fleet.silent[cell] = {0};
-  fleet.closed = {cell};
-  fleet.RunUntil(16);
-  EXPECT_NEAR(fleet.plan().regions(kEast).stranded(), 40 * 0.1, 0.01);
-}
-
-TEST(Planner, ASilentRegionKeepsItsBudgetAndIsReportedAsStranded) {
+TEST(Planner, SendsNothingToASilentRegion) {
   PaperFleet fleet(Even("fleet_budget = 0.6"));
   fleet.RunUntil(10);
-  const double held = Granted(fleet.snapshot().policy(), fleet.plan()).regions[kEast];
-  fleet.mute = {fleet.snapshot().policy().cells(0).name()};
+  fleet.mute = {"east"};
   fleet.RunUntil(20);
-  EXPECT_GE(Ceilings(fleet.snapshot().policy(), fleet.plan()).regions[kEast], held - 0.5);
-  EXPECT_NEAR(fleet.plan().regions(kEast).stranded(), held, 0.5);
   EXPECT_TRUE(fleet.plan().regions(kEast).lost());
   EXPECT_EQ(fleet.Flow(kCentral, kEast, 13, 20), 0);
-}
-
-TEST(Planner, OthersMakeUpForASmallCutThatMissesARegionButNotForALargeOne) {
-  for (const double budget : {0.85, 0.5}) {
-    PaperFleet fleet(Even());
-    fleet.RunUntil(2);
-    fleet.mute = {fleet.snapshot().policy().cells(0).name()};
-    fleet.RunUntil(4);
-    fleet.Change([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
-    const LaneTotals cut = Granted(fleet.snapshot().policy(), fleet.plan());
-    fleet.RunUntil(12);
-    const wire::Policy& policy = fleet.snapshot().policy();
-    if (budget > 0.8) {
-      EXPECT_LE(Ceilings(policy, fleet.plan()).fleet, 1.001 * Budgets(policy).fleet);
-    } else {
-      const LaneTotals granted = Granted(policy, fleet.plan());
-      EXPECT_NEAR(granted.fleet, cut.fleet, 1e-6);
-      EXPECT_NEAR(granted.regions[kEast], cut.regions[kEast], 1e-6);
-      EXPECT_NEAR(granted.regions[kWest], cut.regions[kWest], 0.2 * cut.regions[kWest]);
-      EXPECT_GT(fleet.plan().regions(kWest).withheld(), 0);
-    }
-  }
-}
-
-TEST(Planner, GivesBackWhatItTookFromACellThatCanNoLongerConfirmIt) {
-  PaperFleet fleet(R"(
-      seed = 1
-      duration_s = 600
-      regions.east = { hosts = { gen1 = 6, gen2 = 6 }, budget = 0.5, rate = 300 })");
-  fleet.silent["east-0"] = {0};
-  while (fleet.plan().holds().empty() && fleet.now() < Time(FromSeconds(10)))
-    fleet.RunUntil(Seconds(fleet.now().time_since_epoch() + PaperFleet::kStep));
-  fleet.mute = {"east-0/0"};
-  const wire::Plan::Hold hold = fleet.plan().holds().at(0);
-  ASSERT_LT(Allowance(fleet, 0, kGen1), hold.granted().allowance());
-  fleet.RunUntil(20);
-  EXPECT_GE(Allowance(fleet, 0, kGen1), hold.granted().allowance());
-  EXPECT_LE(Ceilings(fleet.snapshot().policy(), fleet.plan()).fleet, 6 + 1e-6);
-}
-
-TEST(Planner, SharesARegionsBudgetEvenlyAmongItsCellsDuringAnUpgrade) {
-  PaperFleet fleet(R"(
-      seed = 1
-      duration_s = 600
-      regions.east = { hosts = { gen1 = 3, gen2 = 3 }, budget = 0.5, rate = 150 })");
-  fleet.Change([](wire::Policy& policy) {
-    wire::Policy::Cell& other = *policy.add_cells() = policy.cells(0);
-    other.set_name("east-1");
-    for (std::string& address : *other.mutable_matchers()) address.insert(0, "other-");
-    other.mutable_pools()->DeleteSubrange(0, 1);
-    policy.mutable_cells(0)->mutable_pools()->RemoveLast();
-  });
-  const auto lanes = [&](int cell) {
-    return Allowance(fleet, cell, 0) * (3 - fleet.plan().cells(cell).pools(0).excluded_size());
-  };
-  fleet.RunUntil(20);
-  ASSERT_GT(lanes(1), 2.5);
-  fleet.former = {"east-1"};
-  fleet.RunUntil(40);
-  EXPECT_NEAR(lanes(0), 1.5, 0.05);
-  EXPECT_NEAR(lanes(1), 1.5, 0.05);
-  const int plans = fleet.plans();
-  fleet.RunUntil(60);
-  EXPECT_LE(fleet.plans() - plans, 4);
-  fleet.former = {};
-  fleet.RunUntil(80);
-  EXPECT_GT(lanes(1), 2.5);
-}
-
-TEST(Planner, ARemovedSilentCellTakesItsPartOfAShareWithIt) {
-  PaperFleet fleet(FourRegions({kUsual, kUsual, kUsual, "rate = 0"}, "fleet_budget = 0.6", 8));
-  const double before = Budgets(fleet.snapshot().policy()).fleet;
-  fleet.mute = {fleet.snapshot().policy().cells().rbegin()->name()};
-  fleet.Change([](wire::Policy& policy) { policy.mutable_cells()->RemoveLast(); });
-  for (int step = 1; step <= 20; ++step) {
-    fleet.RunUntil(step * 0.5);
-    EXPECT_LE(Ceilings(fleet.snapshot().policy(), fleet.plan()).fleet, before + 1e-6);
-  }
-  EXPECT_NEAR(GrantedShare(fleet), 1, 0.005);
-  EXPECT_NEAR(Allowance(fleet, 0, kGen3), 0.9, 0.005) << "allowances still move";
-}
-
-TEST(Planner, ARemovedSilentCellHoldsItsAllowanceUntilItIsRetired) {
-  PaperFleet fleet(FourRegions({kUsual, kUsual, kUsual, "rate = 0"}, "fleet_budget = 0.6", 8));
-  const std::string cell = fleet.snapshot().policy().cells().rbegin()->name();
-  const double lanes = Budgets(fleet.snapshot().policy()).fleet;
-  fleet.mute = {cell};
-  fleet.Change([&](wire::Policy& policy) {
-    policy.mutable_cells()->RemoveLast();
-    policy.set_fleet_budget(1);
-    policy.set_fleet_budget_lanes(lanes);
-  });
-  fleet.RunUntil(5);
-  EXPECT_LT(GrantedShare(fleet), 0.9);
-  fleet.Change([&](wire::Policy& policy) { policy.add_retired(cell); });
-  fleet.RunUntil(9);
-  EXPECT_NEAR(GrantedShare(fleet), 1, 0.005);
 }
 
 }  // namespace

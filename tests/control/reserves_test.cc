@@ -21,11 +21,10 @@ double EastsReserve(double time_left_ms, std::optional<double> max_abroad_share 
   for (int region = 0; region < 4; ++region) {
     supply.sellers.push_back({.region = region, .hardware = scenario.FindClass("gen2").value()});
     AddLanes(*snapshot, nullptr, 10, supply.sellers.back());
-    supply.lots.push_back(
-        {.seller = region, .live_lanes = 10, .charged_lanes = 10, .allowance = 0.3, .most = 0.9});
+    supply.lots.push_back({.seller = region, .live_lanes = 10, .allowance = 0.3, .most = 0.9});
   }
   Bid bid{.rate = 1000, .time_left_ms = time_left_ms};
-  const Stage& stage = snapshot->catalog().depths()[kBaseline].stages.front();
+  const Stage& stage = snapshot->pipelines().first().catalog().depths()[kBaseline].stages.front();
   bid.item_cost_us[stage.scorer] = 6000.F / static_cast<float>(stage.items);
   SetMinimums(*snapshot, std::span(&bid, 1), supply);
   return supply.reserves[0];

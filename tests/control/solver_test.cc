@@ -37,7 +37,7 @@ TEST(Solver, SellsEveryRegionsLanesOrPricesThemAtNothing) {
   for (uint64_t seed = 0; seed < 28; ++seed) {
     PaperFleet fleet(RandomFleet(seed));
     fleet.RunUntil(2);
-    const Census census = fleet.Count();
+    const Headcount census = fleet.Count();
     const std::vector<Bid> bids = fleet.Bids();
     const Equilibrium equilibrium = Solve(fleet.snapshot(), census.supply, bids);
     const std::vector<double> capacities = census.Capacities(equilibrium.division.allowances);

@@ -64,25 +64,6 @@ TEST_F(Unheard, TrafficIsUnknownWhileNoGatewayReports) {
   EXPECT_THAT(FormatStatus(status), HasSubstr("? answers/s, ? refusals/s"));
 }
 
-TEST_F(Unheard, AReadNamesTheHostsThatAreNotRunning) {
-  engine().Kill(All(Kind::kHost)[1]);
-  RunFor(2s);
-  wire::AdminRequest request;
-  request.mutable_read()->set_with_absent_hosts(true);
-  EXPECT_THAT(Ask(request).absent_hosts(), testing::ElementsAre("east/gen2/1"));
-}
-
-TEST_F(Unheard, AReadNamesACellThatIsDownWholeOnceTheOthersHaveHadTimeToReport) {
-  for (const NodeId node : {All(Kind::kMatcher)[2], All(Kind::kMatcher)[3]}) engine().Kill(node);
-  Restart(coordinators_);
-  wire::AdminRequest request;
-  request.mutable_read()->set_with_absent_hosts(true);
-  RunFor(1s);
-  EXPECT_THAT(Ask(request).absent_hosts(), testing::IsEmpty());
-  RunFor(4s);
-  EXPECT_THAT(Ask(request).absent_hosts(), testing::ElementsAre(store().newest()->policy().cells(1).name()));
-}
-
 TEST_F(Unheard, NoBudgetIsBlamedWhereOnlyDrainedHostsRun) {
   for (const NodeId node : {All(Kind::kHost)[1], All(Kind::kHost)[2]}) engine().Kill(node);
   wire::AdminRequest request;

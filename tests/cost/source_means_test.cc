@@ -14,8 +14,9 @@ class Statements : public testing::Test {
  protected:
   wire::Work Send(std::array<float, 2> costs, std::string_view surface = "feed") {
     wire::Work work;
-    work.set_layout(snapshot_->catalog().layout());
-    means_.Forecast(snapshot_->catalog(), {"caller", surface}, stated_, costs, *work.mutable_study());
+    work.set_layout(snapshot_->pipelines().first().catalog().layout());
+    means_.Forecast(snapshot_->pipelines().first().catalog(), {"caller", surface}, stated_, costs,
+                    *work.mutable_study());
     work.mutable_item_cost_us()->Add(costs.begin(), costs.end());
     return work;
   }
@@ -23,7 +24,7 @@ class Statements : public testing::Test {
   void Answer(const wire::Work& work, const std::array<float, 2>& truth) {
     v1::Measured measured;
     measured.mutable_item_cost_us()->Add(truth.begin(), truth.end());
-    means_.OnAnswer(snapshot_->catalog(), work, measured);
+    means_.OnAnswer(snapshot_->pipelines().first().catalog(), work, measured);
   }
 
   // What its host sizes and meters the scorer's first call by.

@@ -7,7 +7,6 @@ from operating import ROOMY_FLEET, ask, await_status, region_of
 
 
 def test_hosts_are_listed_and_a_lost_regions_floor_is_freed(make_fleet, monkeypatch):
-    monkeypatch.setenv("TARIFF_NO_CELLS", "1")
     fleet = make_fleet("fleet_budget = 0.5\n" + ROOMY_FLEET)
 
     def listed():

@@ -97,7 +97,7 @@ TEST(AbleHosts, PlansSettleOnceARegionWithoutAbleHostsHasNothing) {
   const uint64_t version = trial.newest().version();
   trial.run().Finish();
   const wire::Plan& plan = trial.newest().plan();
-  EXPECT_EQ(plan.cells().empty() ? plan.regions(kWest).wish() : plan.cells(1).pools(0).allowance(), 0);
+  EXPECT_EQ(plan.regions(kWest).wish(), 0);
   EXPECT_LT(trial.newest().version(), version + 10);
 }
 

@@ -1,40 +1,23 @@
 // An adversary pauses nodes and cuts them off while allowance is lent, and restarts others on the side that
 // knows nothing of it.
-#include <deque>
-#include <set>
 
-#include "failures/liar.h"
 #include "failures/trial.h"
 #include "tariff/economy/random.h"
-#include "tariff/policy/allowances.h"
 
 namespace tariff::lab {
 namespace {
-
-// Weakens a rule from outside, by changing what one kind of node says.
-struct Lie {
-  std::string name;
-  Kind of;
-  Edit edit;
-  // Each coordinator takes itself for a majority.
-  bool alone = false;
-};
-void PrintTo(const Lie& lie, std::ostream* out) { *out << lie.name; }
 
 // Two cells under one cap. Nodes are on the mainland, with the store, or on an island. Users reach both.
 class Adversary {
  public:
   struct Harm {
-    // Moments at which the hosts at work had more allowance than the stored version counts for them.
-    int on_lent = 0;
     double spend_peak = 0;
     double reversions = 0;
 
-    bool any() const { return on_lent > 0 || spend_peak > 1.05 || reversions > 0; }
+    bool any() const { return spend_peak > 1.05 || reversions > 0; }
   };
 
-  Adversary(uint64_t seed, Duration duration, const std::optional<Lie>& lie)
-      : random_(Random::Mix(seed)), trial_(Fleet(seed, duration), Telling(lie)) {
+  Adversary(uint64_t seed, Duration duration) : random_(Random::Mix(seed)), trial_(Fleet(seed, duration)) {
     island_.resize(trial_.run().fleet().layout().size());
     trial_.engine().paths().SetLoss([this](sim::MachineId from, sim::MachineId to) {
       const bool crosses = std::max(from, to) < std::ssize(island_) && island_[from] != island_[to];
@@ -58,19 +41,8 @@ class Adversary {
     trial_.run().Ask(request, [](Time, const wire::AdminResponse&) {});
   }
   void Wait(Duration length) {
-    for (const Duration end = trial_.run().now() + length; trial_.run().now() < end;) {
+    for (const Duration end = trial_.run().now() + length; trial_.run().now() < end;)
       trial_.run().RunUntil(trial_.run().now() + 10ms);
-      Sample& sample = samples_[trial_.run().now()];
-      const SnapshotPtr stored = trial_.run().fleet().store().newest();
-      // Leases are held to their cap at every instant, when the trial finishes.
-      sample.counted =
-          stored && !stored->leased() ? Ceilings(stored->policy(), stored->plan()).fleet : kHosts;
-      for (int number = 0; number < kHosts; ++number) {
-        const NodeId host = trial_.Find(Kind::kHost, number);
-        if (trial_.run().fleet().role(host) != nullptr)
-          sample.allowances[number] = trial_.Metric(host, "tariff_host_allowance");
-      }
-    }
   }
 
   void PlayEpisode() {
@@ -104,58 +76,18 @@ class Adversary {
     Wait(3s);
   }
 
+  // The trial also holds the subleases to their cap at every instant.
   Harm Finish() {
     trial_.Finish();
-    Harm harm{0, trial_.Figure("region_spend_peak"), trial_.Figure("host_version_reversions")};
-    std::array<std::set<Duration>, kHosts> answers;
-    for (const RecordRow& row : trial_.records()) {
-      if (row.outcome == RecordRow::Outcome::kAnswered && row.received - row.request.due < 165ms)
-        answers.at(row.host.number).insert(row.received);
-    }
-    for (const auto& [at, sample] : samples_) {
-      double at_work = 0;
-      for (int number = 0; number < kHosts; ++number) {
-        const auto next = answers[number].lower_bound(at);
-        if (next != answers[number].begin() && next != answers[number].end() &&
-            *next - *std::prev(next) < 100ms)
-          at_work += sample.allowances[number];
-      }
-      harm.on_lent += at_work > sample.counted + 1e-6 ? 1 : 0;
-    }
-    return harm;
+    return {trial_.Figure("region_spend_peak"), trial_.Figure("host_version_reversions")};
   }
 
  private:
-  static constexpr int kHosts = 8;
-  struct Sample {
-    double counted = 0;
-    std::array<double, kHosts> allowances{};
-  };
-
   static Scenario Fleet(uint64_t seed, Duration duration) {
     Scenario scenario =
         Script(duration, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 8 }, rate = 400, budget = 0.4 }");
     scenario.seed = seed;
     return scenario;
-  }
-
-  sim::Options Telling(const std::optional<Lie>& lie) {
-    const auto through = [this, lie](Kind kind, Network& network) -> Network& {
-      return lie && lie->of == kind ? liars_.emplace_back(network, lie->edit) : network;
-    };
-    sim::Options options;
-    options.parts.coordinator = [=](CoordinatorConfig config, Network& network, Store& store) {
-      if (lie && lie->alone) config.peers.clear();
-      return MakeCoordinator(std::move(config), through(Kind::kCoordinator, network), store);
-    };
-    options.parts.matcher = [=](MatcherConfig config, Network& network) {
-      return MakeMatcher(std::move(config), through(Kind::kMatcher, network));
-    };
-    options.parts.host = [=](HostConfig config, Network& network, Ranker& ranker, Lanes& lanes,
-                             Ledger* ledger) {
-      return MakeHost(std::move(config), through(Kind::kHost, network), ranker, lanes, ledger);
-    };
-    return options;
   }
 
   int Below(int64_t limit) { return static_cast<int>(random_.Next() % limit); }
@@ -165,17 +97,15 @@ class Adversary {
   }
 
   Random random_;
-  std::deque<Liar> liars_;
   std::vector<bool> island_;
   // Which way the cut lets packets pass, if either.
   std::optional<bool> open_from_island_;
-  std::map<Duration, Sample> samples_;
   Trial trial_;
 };
 
-Adversary::Harm Play(uint64_t seed, const std::optional<Lie>& lie = {}) {
+Adversary::Harm Play(uint64_t seed) {
   constexpr int kEpisodes = 4;
-  Adversary adversary(seed, 2s + kEpisodes * 17s, lie);
+  Adversary adversary(seed, 2s + kEpisodes * 17s);
   adversary.Wait(2s);
   for (int episode = 0; episode < kEpisodes; ++episode) adversary.PlayEpisode();
   return adversary.Finish();
@@ -187,46 +117,16 @@ class Amnesia : public ::testing::TestWithParam<int> {};
 
 TEST_P(Amnesia, SpendsNothingThatWasLentAndLowersNoVersion) {
   const Adversary::Harm harm = Play(GetParam());
-  EXPECT_EQ(harm.on_lent, 0);
   EXPECT_LE(harm.spend_peak, 1.05);
   EXPECT_EQ(harm.reversions, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(, Amnesia, ::testing::Range(1, kSeeds + 1));
 
-class WeakenedRule : public ::testing::TestWithParam<Lie> {};
-
-TEST_P(WeakenedRule, IsCaughtOnTheSameSeeds) {
-  int seed = 1;
-  while (seed <= kSeeds && !Play(seed, GetParam()).any()) ++seed;
-  EXPECT_LE(seed, kSeeds);
-}
-
-void AlwaysVouch(wire::Message& message) {
-  if (message.has_beat()) message.mutable_beat()->set_vouches(true);
-}
-
-void CallAllFirm(wire::Message& message) {
-  if (message.has_beat()) message.mutable_beat()->set_firm(message.beat().version());
-}
-
-void ConfirmAlone(wire::Message& message) {
-  if (message.has_cell_report())
-    message.mutable_cell_report()->set_settled_version(message.cell_report().version());
-}
-
-INSTANTIATE_TEST_SUITE_P(, WeakenedRule,
-                         ::testing::Values(Lie{"PollsNeedNoMajority", Kind::kCoordinator,
-                                               [](wire::Message&) {}, true},
-                                           Lie{"AMatcherConfirmsAlone", Kind::kMatcher, ConfirmAlone},
-                                           Lie{"RestartedHostsVouch", Kind::kHost, AlwaysVouch},
-                                           Lie{"RestartedMatchersVouch", Kind::kMatcher, AlwaysVouch}),
-                         ::testing::PrintToStringParamName());
-
 // The owner confirms a cut and restarts. The standby, which has not heard of the cut, vouches for the new
 // owner, and then leaves it to confirm the cut too.
-Adversary::Harm ConfirmInTurn(const std::optional<Lie>& lie) {
-  Adversary adversary(1, 16s, lie);
+Adversary::Harm ConfirmInTurn() {
+  Adversary adversary(1, 16s);
   const auto [owner, standby] = std::pair(adversary.cell().matchers[0], adversary.cell().matchers[1]);
   adversary.Wait(2s);
   for (const NodeId host : adversary.cell().hosts) adversary.Move(host, true);
@@ -241,15 +141,11 @@ Adversary::Harm ConfirmInTurn(const std::optional<Lie>& lie) {
   return adversary.Finish();
 }
 
-TEST(ConfirmingInTurn, ReleasesNothing) { EXPECT_FALSE(ConfirmInTurn({}).any()); }
-
-TEST(ConfirmingInTurn, IsUnsafeIfAMatcherConfirmsAlone) {
-  EXPECT_GT(ConfirmInTurn(Lie{"", Kind::kMatcher, ConfirmAlone}).on_lent, 0);
-}
+TEST(ConfirmingInTurn, ReleasesNothing) { EXPECT_FALSE(ConfirmInTurn().any()); }
 
 // Allowance is lent without a coordinator, which then meets the silent hosts and a restarted matcher.
 TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
-  Adversary adversary(1, 14s, {});
+  Adversary adversary(1, 14s);
   adversary.Wait(2s);
   adversary.Move(adversary.coordinator(1), true);
   adversary.Wait(3s);
@@ -263,8 +159,8 @@ TEST(ALostCoordinator, HoldsUpNoLendingAndVouchesForNothing) {
 
 // Both matchers agree to a cut that their hosts and one coordinator never hear of. Then one restarts among
 // those.
-Adversary::Harm RestartAmongHalf(const std::optional<Lie>& lie) {
-  Adversary adversary(1, 16s, lie);
+Adversary::Harm RestartAmongHalf() {
+  Adversary adversary(1, 16s);
   adversary.Wait(2s);
   for (const NodeId host : adversary.cell().hosts) adversary.Move(host, true);
   adversary.Move(adversary.coordinator(1), true);
@@ -277,11 +173,7 @@ Adversary::Harm RestartAmongHalf(const std::optional<Lie>& lie) {
   return adversary.Finish();
 }
 
-TEST(PartialRead, SpendsNothingThatWasGivenAway) { EXPECT_FALSE(RestartAmongHalf({}).any()); }
-
-TEST(PartialRead, IsUnsafeIfAllVersionsAreCalledFirm) {
-  EXPECT_GT(RestartAmongHalf(Lie{"", Kind::kCoordinator, CallAllFirm}).on_lent, 0);
-}
+TEST(PartialRead, SpendsNothingThatWasGivenAway) { EXPECT_FALSE(RestartAmongHalf().any()); }
 
 }  // namespace
 }  // namespace tariff::lab

@@ -9,7 +9,7 @@ namespace {
 bool Cut(Reshaping& trial, double lanes) {
   wire::Policy policy = trial.newest().policy();
   policy.set_fleet_budget_lanes(lanes);
-  const bool warned = !Shortfalls(trial.newest(), policy, {}, {}, RunningHosts(trial)).empty();
+  const bool warned = !Shortfalls(trial.newest(), policy, RunningHosts(trial)).empty();
   trial.Edit([&](wire::Policy& edited) { edited = policy; });
   return warned;
 }
@@ -31,7 +31,7 @@ TEST(CutWarning, IsNotGivenForADrainThatTheCellMakesUpFor) {
   trial.Until(4s);
   wire::Policy policy = trial.newest().policy();
   for (const uint32_t number : {0, 1, 2, 3}) policy.add_drained(HostName("east", "gen2", number));
-  EXPECT_TRUE(Shortfalls(trial.newest(), policy, {}, {}, RunningHosts(trial)).empty());
+  EXPECT_TRUE(Shortfalls(trial.newest(), policy, RunningHosts(trial)).empty());
   trial.Edit([&](wire::Policy& edited) { edited = policy; });
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(), 0);

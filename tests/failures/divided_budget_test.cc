@@ -69,7 +69,6 @@ TEST(DividedBudget, LoansEndWhenAMatcherFallsSilentAndResumeWhenItIsBack) {
     trial.engine().Start(trial.Find(Kind::kMatcher, seat));
     trial.FinishAndCheck();
     EXPECT_EQ(trial.Unanswered(), 0);
-    EXPECT_TRUE(!CellsByDefault() || Seconds(trial.Sum(5s, 6s).spend) < 0.85 * 4);
     EXPECT_GT(Seconds(trial.Sum(9s, 11s).spend), 2 * 0.95 * 4);
   }
 }

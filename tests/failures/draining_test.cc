@@ -53,9 +53,6 @@ TEST(Draining, IsInForceOnlyOnceTheHostsGetNoWork) {
   EXPECT_GT(FastAnswers(trial, 5100ms, in_force), 50);
   EXPECT_EQ(FastAnswers(trial, in_force, 14s), 0);
   EXPECT_EQ(trial.Unanswered(), 0);
-  // The plan follows the loans, which would end with either matcher.
-  for (const wire::Plan::Cell& cell : trial.newest().plan().cells())
-    EXPECT_LT(cell.pools(1).allowance(), 0.1);
 }
 
 TEST(Draining, EndsThoughTheOthersCannotTakeOver) {
@@ -113,9 +110,8 @@ TEST(Draining, IsPromptWhereLittleHasToMove) {
   EXPECT_EQ(trial.Unanswered(), 0);
 }
 
-int64_t RefusedByADrainAndItsEnd(int rate, uint64_t seed, bool cells = CellsByDefault()) {
+int64_t RefusedByADrainAndItsEnd(int rate, uint64_t seed) {
   Scenario scenario = TwoClasses(9s, rate);
-  scenario.cells = cells;
   scenario.seed = seed;
   Reshaping trial(scenario);
   trial.Until(5s);
@@ -132,10 +128,9 @@ TEST(Draining, TheClassThatHoldsTheBudgetRefusesNothingThoughTheOthersHaveLittle
 }
 
 // It shows on about one seed in twenty, so this plays them until one does.
-TEST(KnownBug, WithoutCellsADrainCanRefuseIfTheOthersHaveLittleToSpare) {
+TEST(KnownBug, ADrainCanRefuseIfTheOthersHaveLittleToSpare) {
   int64_t refused = 0;
-  for (uint64_t seed = 1; seed <= 200 && refused == 0; ++seed)
-    refused = RefusedByADrainAndItsEnd(525, seed, /*cells=*/false);
+  for (uint64_t seed = 1; seed <= 200 && refused == 0; ++seed) refused = RefusedByADrainAndItsEnd(525, seed);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 

@@ -41,8 +41,8 @@ TEST(IdleHosts, DrainingAllOfAGatewaysCellsRefusesNothing) {
     trial.Until(6s);
     trial.Edit([&](wire::Policy& policy) {
       for (int cell = 0; cell < 12; ++cell) {
-        // Without cells, so few hosts all meet at one matcher.
-        if (policy.cells().empty() && policy.drained_size() == 7) break;
+        // So few hosts all meet at one matcher.
+        if (policy.drained_size() == 7) break;
         if (trial.Answers(trial.cell(cell).hosts[0], 4s, 5s) == 0) continue;
         policy.add_drained(by_host ? HostName("east", "gen2", cell) : trial.cell(cell).name);
       }

@@ -15,7 +15,7 @@ class Leased : public Reshaping {
  public:
   Leased(Duration duration, std::string_view events, std::string_view budget = "fleet_budget = 0.5",
          sim::Options options = {})
-      : Reshaping(WithoutCells(Script(duration, std::string(budget) + std::string(kThreeRegions), events)),
+      : Reshaping(Script(duration, std::string(budget) + std::string(kThreeRegions), events),
                   std::move(options)) {}
 
   sim::StoreCluster& store() { return run().fleet().store(); }
@@ -109,11 +109,11 @@ TEST(Leasing, ALostRegionsLeaseMovesWithinTenSecondsAndItsFloorWhenItIsRetired) 
 }
 
 TEST(Leasing, AFloorHasRoomForTheUsersOfARegionThatTakesTheStoreWithIt) {
-  Trial trial(WithoutCells(Script(18s, R"(
+  Trial trial(Script(18s, R"(
       fleet_budget = 0.6
       regions.east = { hosts = { gen2 = 6 }, rate = 250, rtt_ms = { west = 30 } }
       regions.west = { hosts = { gen2 = 6 }, rate = 250 })",
-                                  R"({ at_s = 8, do = "kill", role = "all", region = "east" })")));
+                     R"({ at_s = 8, do = "kill", role = "all", region = "east" })"));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(9s), 0);
 }
@@ -121,7 +121,6 @@ TEST(Leasing, AFloorHasRoomForTheUsersOfARegionThatTakesTheStoreWithIt) {
 TEST(Leasing, AFirstCutLeavesAStandbyTheBaselinesOfAMatcherThatHasJustDied) {
   for (const int dead : {0, 1}) {
     Scenario scenario = Script(12s, kOneRegion, R"({ at_s = 6, do = "budget", value = 0.6 })");
-    scenario.cells = false;
     Reshaping trial(scenario);
     trial.Until(6s);
     trial.engine().Kill(trial.Find(Kind::kMatcher, dead));
@@ -147,7 +146,7 @@ TEST(Leasing, AFirstCutThatWaitedForTheCoordinatorsStopsNobody) {
 int64_t RefusedAfterLosingThePlanner(bool every_coordinator, Kind victim) {
   int64_t most = 0;
   for (const int index : {0, 1}) {
-    Reshaping trial(WithoutCells(Script(12s, "fleet_budget = 0.6" + std::string(kOneRegion))));
+    Reshaping trial(Script(12s, "fleet_budget = 0.6" + std::string(kOneRegion)));
     trial.Until(6s);
     const Layout& layout = trial.run().fleet().layout();
     for (const NodeId node : layout.Find(Kind::kCoordinator)) {
@@ -178,10 +177,10 @@ TEST(KnownBugOfTakeovers, WithoutAPlannerNoFloorFollowsItsHostsAndNoneThatRestar
 }
 
 Scenario TwoRegions(Duration duration, double budget, std::string_view events) {
-  return WithoutCells(Script(duration, "fleet_budget = " + std::to_string(budget) + R"(
+  return Script(duration, "fleet_budget = " + std::to_string(budget) + R"(
       regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
       regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
-                             events));
+                events);
 }
 
 // They might only be paused, and hand it to a successor of their matcher.

@@ -26,7 +26,7 @@ TEST(LostMatchers, TheirHostsWorkAgainWithinASecondUnderAnyThatIsLeft) {
   for (const double budget : {0.9, 0.6}) {
     for (const int survivor : {0, 3, 6}) {
       SCOPED_TRACE(absl::StrFormat("budget %.1f, matcher %d", budget, survivor));
-      Reshaping trial(WithoutCells(Script(11s, WideRegion(budget))));
+      Reshaping trial(Script(11s, WideRegion(budget)));
       trial.Until(8s);
       for (int matcher = 0; matcher < 8; ++matcher) {
         if (matcher != survivor) trial.engine().Kill(trial.Find(Kind::kMatcher, matcher));
@@ -41,8 +41,8 @@ TEST(LostMatchers, TheirHostsWorkAgainWithinASecondUnderAnyThatIsLeft) {
 
 TEST(LostMatchers, ThatFallSilentAreLeftWithinASecondToo) {
   for (const double budget : {0.9, 0.6}) {
-    Reshaping trial(WithoutCells(Script(11s, WideRegion(budget), R"(
-      { at_s = 8, do = "isolate", from = "everyone", role = "router", only_matchers = true, fraction = 0.85 })")));
+    Reshaping trial(Script(11s, WideRegion(budget), R"(
+      { at_s = 8, do = "isolate", from = "everyone", role = "router", only_matchers = true, fraction = 0.85 })"));
     trial.Finish();
     EXPECT_GT(trial.Lanes(9s, 10s), 0.9 * 48 * budget) << budget;
     EXPECT_EQ(trial.Unanswered(9s), 0) << budget;
@@ -51,8 +51,8 @@ TEST(LostMatchers, ThatFallSilentAreLeftWithinASecondToo) {
 }
 
 TEST(LostMatchers, MayAllBeReplacedUnderNewNames) {
-  Reshaping trial(WithoutCells(Script(14s, WideRegion(0.6), R"(
-    { at_s = 8, for_s = 1, do = "kill", role = "router", only_matchers = true, replace = true })")));
+  Reshaping trial(Script(14s, WideRegion(0.6), R"(
+    { at_s = 8, for_s = 1, do = "kill", role = "router", only_matchers = true, replace = true })"));
   trial.Finish();
   EXPECT_GT(trial.Lanes(11s, 14s), 0.95 * 48 * 0.6);
   EXPECT_EQ(trial.Unanswered(10s), 0);
@@ -61,8 +61,8 @@ TEST(LostMatchers, MayAllBeReplacedUnderNewNames) {
 
 TEST(LostRegion, LeavesAllButItsFloorWithinTenSecondsAndThatOnceItIsRetired) {
   constexpr double kCap = 18 * 0.5;
-  Reshaping trial(WithoutCells(
-      Script(26s, ThreeRegionsUnder(0.5), R"({ at_s = 8, do = "kill", role = "all", region = "north" })")));
+  Reshaping trial(
+      Script(26s, ThreeRegionsUnder(0.5), R"({ at_s = 8, do = "kill", role = "all", region = "north" })"));
   trial.Until(20s);
   const double floors = trial.Status().regions(kNorth).stranded();
   trial.Retire("north");
@@ -74,9 +74,9 @@ TEST(LostRegion, LeavesAllButItsFloorWithinTenSecondsAndThatOnceItIsRetired) {
 }
 
 TEST(UnexpectedHosts, ShareTheCapAndAddNothingToIt) {
-  Reshaping trial(WithoutCells(Script(
+  Reshaping trial(Script(
       16s, "regions.east = { hosts = { gen2 = 24 }, expected = { gen2 = 8 }, rate = 400, budget = 0.6 }",
-      R"({ at_s = 0, for_s = 5, do = "kill", fraction = 0.66 })")));
+      R"({ at_s = 0, for_s = 5, do = "kill", fraction = 0.66 })"));
   trial.FinishAndCheck();
   EXPECT_LE(trial.MostLanes(0s, 16s), 1.05 * 8 * 0.6);
   EXPECT_GT(trial.Lanes(8s, 16s), 0.95 * 8 * 0.6);
@@ -84,9 +84,9 @@ TEST(UnexpectedHosts, ShareTheCapAndAddNothingToIt) {
 }
 
 TEST(TwoPlanners, LeaseOneBudgetBetweenThem) {
-  Reshaping trial(WithoutCells(Script(
+  Reshaping trial(Script(
       24s, ThreeRegionsUnder(0.5),
-      R"({ at_s = 6, for_s = 12, do = "isolate", role = "control", fraction = 0.5, from = "coordinators" })")));
+      R"({ at_s = 6, for_s = 12, do = "isolate", role = "control", fraction = 0.5, from = "coordinators" })"));
   trial.Until(6s);
   const uint64_t epoch = trial.newest().plan().epoch();
   trial.FinishAndCheck();
@@ -96,13 +96,13 @@ TEST(TwoPlanners, LeaseOneBudgetBetweenThem) {
 }
 
 TEST(LostControlPlane, TenMinutesUnderACapCostNoBaseline) {
-  Reshaping trial(WithoutCells(Script(620s, R"(
+  Reshaping trial(Script(620s, R"(
     fleet_budget = 0.5
     regions.east = { hosts = { gen2 = 4 }, rate = 150, budget = 0.6, rtt_ms = { west = 40 } }
     regions.west = { hosts = { gen2 = 4 }, rate = 100 })",
-                                      R"(
+                         R"(
     { at_s = 8, for_s = 600, do = "kill", role = "control" },
-    { at_s = 8, for_s = 600, do = "kill", role = "store" })")));
+    { at_s = 8, for_s = 600, do = "kill", role = "store" })"));
   trial.FinishAndCheck();
   EXPECT_EQ(trial.Unanswered(), 0);
   EXPECT_GT(trial.Lanes(617s, 620s), 0.9 * 8 * 0.5);
@@ -117,7 +117,7 @@ TEST(LeaseWatch, CatchesAMatcherThatSubleasesAFiftiethTooMuch) {
       message.mutable_work()->mutable_sublease()->set_lanes(1.02 * message.work().sublease().lanes());
     }));
   };
-  Trial trial(WithoutCells(Script(4s, ThreeRegionsUnder(0.5))), options);
+  Trial trial(Script(4s, ThreeRegionsUnder(0.5)), options);
   trial.run().Finish();
   EXPECT_FALSE(trial.run().fleet().leased_peak().Fits());
 }
@@ -125,7 +125,7 @@ TEST(LeaseWatch, CatchesAMatcherThatSubleasesAFiftiethTooMuch) {
 class RandomChurn : public ::testing::TestWithParam<int> {};
 
 TEST_P(RandomChurn, OverspendsNothingAndLeavesNothingBehind) {
-  Scenario scenario = WithoutCells(Script(32s, ThreeRegionsUnder(0.6)));
+  Scenario scenario = Script(32s, ThreeRegionsUnder(0.6));
   scenario.seed = GetParam();
   AddRandomChurn(scenario, scenario.seed);
   Reshaping trial(scenario);

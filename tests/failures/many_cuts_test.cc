@@ -4,28 +4,16 @@
 namespace tariff::lab {
 namespace {
 
-TEST(ManyCuts, BesideADeadCellStillLetAllowanceMoveAmongTheOthers) {
-  Reshaping trial(Script(26s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 480 }"));
-  trial.Until(3s);
-  trial.KillCell(2);
-  for (const double budget : {0.85, 0.8, 0.75, 0.7, 0.6, 0.5, 0.4, 0.35}) {
-    trial.Until(trial.run().now() + 1500ms);
-    trial.Edit([&](wire::Policy& policy) { policy.set_fleet_budget(budget); });
-  }
-  trial.Until(17s);
-  trial.Edit([](wire::Policy& policy) { policy.add_drained("east-0"); });
-  trial.run().Finish();
-  EXPECT_EQ(trial.Unanswered(22s), 0);
-  EXPECT_LT(trial.Lanes(22s, 26s), 1.7) << "depth is withheld";
-}
+// The record of changes has a limit of its own.
+size_t Size(const wire::State& state) { return state.ByteSizeLong() - state.change().ByteSizeLong(); }
 
 TEST(ManyCuts, AndRaisesBesideADeadCellDoNotGrowTheVersionsWithoutEnd) {
   Reshaping trial(Script(40s, "cell_hosts = 4\nregions.east = { hosts = { gen2 = 12 }, rate = 480 }"));
   trial.Until(3s);
   trial.KillCell(2);
-  int halfway = 0;
+  size_t halfway = 0;
   for (int step = 0; step < 100; ++step) {
-    if (step == 50) halfway = trial.newest().plan().holds_size();
+    if (step == 50) halfway = Size(trial.newest());
     trial.Until(trial.run().now() + 250ms);
     trial.Edit([&](wire::Policy& policy) { policy.set_fleet_budget(step % 2 == 0 ? 0.7 : 0.35); });
   }
@@ -33,8 +21,7 @@ TEST(ManyCuts, AndRaisesBesideADeadCellDoNotGrowTheVersionsWithoutEnd) {
   trial.Edit([](wire::Policy& policy) { policy.add_drained("east-0"); });
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(36s), 0);
-  EXPECT_LE(trial.newest().plan().holds_size(), halfway);
-  EXPECT_LE(trial.newest().plan().former_budgets_size(), halfway);
+  EXPECT_LE(Size(trial.newest()), halfway + halfway / 10);
 }
 
 }  // namespace

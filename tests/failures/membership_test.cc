@@ -30,7 +30,7 @@ NodeId Busiest(Trial& trial) {
 }
 
 TEST(Membership, AMatcherThatJoinsTakesItsPartAndFewOtherHostsMove) {
-  Trial trial(WithoutCells(Script(20s, kLargeRegion)));
+  Trial trial(Script(20s, kLargeRegion));
   trial.run().RunUntil(1s);
   const NodeId newcomer = Busiest(trial);
   trial.engine().Kill(newcomer);
@@ -49,16 +49,16 @@ TEST(Membership, AMatcherThatJoinsTakesItsPartAndFewOtherHostsMove) {
 }
 
 TEST(Membership, ACalmHostKeepsTwoLinks) {
-  Trial trial(WithoutCells(Script(7s, kLargeRegion)));
+  Trial trial(Script(7s, kLargeRegion));
   trial.run().RunUntil(6900ms);
   EXPECT_EQ(trial.Metric(Kind::kHost, "tariff_links"), 2 * 192);
 }
 
 TEST(Membership, AHostThatWasCutOffOverAFirstCutAnswersNothingOnItsOldVersion) {
   Scenario scenario =
-      WithoutCells(Script(8s, "regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }", R"(
+      Script(8s, "regions.east = { hosts = { gen1 = 4, gen2 = 4, gen3 = 2 }, rate = 500 }", R"(
       { at_s = 3, for_s = 3.4, do = "isolate", from = "everyone", fraction = 0.3 },
-      { at_s = 3.07, do = "budget", value = 0.87 })"));
+      { at_s = 3.07, do = "budget", value = 0.87 })");
   for (scenario.seed = 1; scenario.seed <= 6; ++scenario.seed) {
     Trial trial(scenario);
     trial.Finish();
@@ -68,7 +68,7 @@ TEST(Membership, AHostThatWasCutOffOverAFirstCutAnswersNothingOnItsOldVersion) {
 
 // Their predecessors may have taken a first cut that the hosts missed.
 TEST(KnownBug, AllOfAnUncappedRegionsMatchersThatRestartWithoutAReadServeNothing) {
-  Trial trial(WithoutCells(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })")));
+  Trial trial(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })"));
   trial.run().RunUntil(3s);
   for (const int matcher : {0, 1}) trial.engine().Kill(trial.Find(Kind::kMatcher, matcher));
   for (const int matcher : {0, 1}) trial.engine().Start(trial.Find(Kind::kMatcher, matcher));
@@ -79,15 +79,15 @@ TEST(KnownBug, AllOfAnUncappedRegionsMatchersThatRestartWithoutAReadServeNothing
 
 // Any of the region's matchers may have given its predecessor a later version.
 TEST(KnownBug, AHostWithoutACellThatRestartsWithoutAReadServesNothing) {
-  Trial trial(WithoutCells(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" },
-      { at_s = 3, for_s = 0.2, do = "kill", fraction = 0.17 })")));
+  Trial trial(Script(8s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" },
+      { at_s = 3, for_s = 0.2, do = "kill", fraction = 0.17 })"));
   trial.FinishAndCheck();
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(trial.Answers(trial.Find(Kind::kHost), 5s, 8s), 0), "Answers");
 }
 
 // They look like a part that is cut off, and their floor is all of a cap this tight.
 TEST(KnownBug, AMatcherThatDiesWithHalfOfItsHostsStrandsATightCap) {
-  Trial trial(WithoutCells(Script(20s, "regions.east = { hosts = { gen2 = 6 }, rate = 300, budget = 0.2 }")));
+  Trial trial(Script(20s, "regions.east = { hosts = { gen2 = 6 }, rate = 300, budget = 0.2 }"));
   trial.run().RunUntil(6s);
   trial.engine().Kill(Busiest(trial));
   for (const int host : {0, 1, 2}) trial.engine().Kill(trial.Find(Kind::kHost, host));
@@ -97,7 +97,7 @@ TEST(KnownBug, AMatcherThatDiesWithHalfOfItsHostsStrandsATightCap) {
 }
 
 TEST(Membership, EveryRouterCanRestartInTurnWithoutCoordinators) {
-  Trial trial(WithoutCells(Script(20s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })")));
+  Trial trial(Script(20s, kOneRegion, R"({ at_s = 2, do = "kill", role = "control" })"));
   for (const Kind kind : {Kind::kMatcher, Kind::kGateway}) {
     for (const int number : {0, 1}) {
       trial.run().RunUntil(trial.run().now() + 4s);
@@ -123,7 +123,7 @@ class OnlyShard : public ::testing::TestWithParam<std::string_view> {
     EXPECT_EQ(trial_.Unanswered(3s), 0);
   }
 
-  Trial trial_{WithoutCells(Script(14s, GetParam()))};
+  Trial trial_{Script(14s, GetParam())};
   NodeId matcher_ = 0;
 };
 

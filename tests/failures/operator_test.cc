@@ -44,7 +44,7 @@ std::vector<Shortfall> Change(Trial& trial, Duration at, const wire::ChangeReque
   EXPECT_TRUE(Edit(change, policy).ok());
   *request.mutable_change() = change;
   trial.run().Ask(request, [](Time, const wire::AdminResponse&) {});
-  return Shortfalls(state, policy, {}, {}, RunningHosts(trial));
+  return Shortfalls(state, policy, RunningHosts(trial));
 }
 
 double RefusedShare(const Trial& trial, Duration from, Duration to, std::optional<int> region = {}) {
@@ -59,7 +59,6 @@ TEST(Warning, ForetellsTheRefusalsOfADeepCut) {
       const std::vector<Shortfall> warned = Change(trial, 5s, Budget(share));
       trial.run().Finish();
       ASSERT_EQ(warned.size(), 1) << share;
-      EXPECT_FALSE(warned[0].brief);
       EXPECT_NEAR(1 - warned[0].room / warned[0].demand, RefusedShare(trial, 9s, 14s), 0.12) << share;
     }
   }
@@ -101,13 +100,12 @@ TEST(Warning, RemovingItUndrainedCostsUnderHalfASecond) {
   Reshaping trial(Script(13s, kOneFundedClass));
   trial.Until(10s);
   wire::Policy policy = trial.newest().policy();
-  for (wire::Policy::Cell& cell : *policy.mutable_cells()) cell.mutable_pools()->RemoveLast();
+  policy.mutable_regions(0)->mutable_hosts()->erase("gen3");
+  auto& classes = *policy.mutable_classes();
+  classes.erase(std::ranges::find(classes, "gen3", &wire::Policy::HardwareClass::name));
   policy.mutable_regions(0)->set_budget(0.5);
-  const std::vector<Shortfall> warned = Shortfalls(trial.newest(), policy);
   trial.Edit([&](wire::Policy& edited) { edited = policy; });
   trial.run().Finish();
-  ASSERT_EQ(warned.size(), 1);
-  EXPECT_TRUE(warned[0].brief);
   EXPECT_EQ(trial.Unanswered(10500ms), 0);
 }
 

@@ -6,7 +6,7 @@
 #include "failures/random_edits.h"
 #include "failures/reshaping.h"
 #include "lab/random_faults.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab {
 namespace {
@@ -63,7 +63,6 @@ class Life : public Reshaping {
     request.mutable_change()->set_id(++asked_);
     request.mutable_change()->set_unix_ms(static_cast<int64_t>(Millis(run().now())));
     request.mutable_change()->mutable_apply()->set_exact(true);
-    request.mutable_change()->mutable_apply()->set_knows_settings(true);
     *request.mutable_change()->mutable_apply()->mutable_policy() = policy;
     run().Ask(request, [this, what, sent = run().now()](Time, const wire::AdminResponse& response) {
       ++answered_;

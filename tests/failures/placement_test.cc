@@ -171,11 +171,10 @@ TEST(Placement, StatusBlamesAFullClassAndNotDemand) {
 }
 
 // Which hosts rest goes by their numbers, so this gives the scorer to each in turn.
-double LeastLiftWithOneHolder(bool cells) {
+double LeastLiftWithOneHolder() {
   PlacedFleet fleet{Script(6s, "regions.east = { hosts = { gen2 = 8 }, budget = 0.1, rate = 30 }"),
                     {{fennel::kLight}},
                     {kBaseline, fennel::FindDepth("200_medium").value()}};
-  fleet.scenario.cells = cells;
   double least_lift = 1;
   for (int number = 0; number < 8; ++number) {
     sim::Options options = fleet.Options();
@@ -190,13 +189,7 @@ double LeastLiftWithOneHolder(bool cells) {
   return least_lift;
 }
 
-TEST(Placement, ACrewKeepsTheOnlyHostOfItsClassThatHasAScorer) {
-  EXPECT_GT(LeastLiftWithOneHolder(false), 0.01);
-}
-
-TEST(KnownBug, ACrewRestsTheOnlyHostOfItsClassThatHasAScorer) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(LeastLiftWithOneHolder(true), 0.01), "LeastLift");
-}
+TEST(Placement, ACrewKeepsTheOnlyHostOfItsClassThatHasAScorer) { EXPECT_GT(LeastLiftWithOneHolder(), 0.01); }
 
 }  // namespace
 }  // namespace tariff::lab

@@ -146,7 +146,7 @@ class ProductLife : public ::testing::TestWithParam<int> {};
 TEST_P(ProductLife, DisturbsNoOtherProductAndLeavesNoTrace) {
   Random random(Random::Mix(GetParam()));
   const bool faults = GetParam() % 2 == 1;
-  Scenario scenario = WithoutCells(Script((kTroubleUntil - kTroubleFrom) * 4 / 3, kFleet));
+  Scenario scenario = Script((kTroubleUntil - kTroubleFrom) * 4 / 3, kFleet);
   scenario.seed = GetParam();
   if (faults) AddRandomFaults(scenario, GetParam());
   std::erase_if(scenario.events, [](const Event& event) { return event.IsChange(); });
@@ -184,7 +184,7 @@ INSTANTIATE_TEST_SUITE_P(, ProductLife, ::testing::Range(0, Seeds()));
 
 // The second copy stands for one that lay in a paused coordinator's socket.
 TEST(KnownBug, ALateCopyOfARejectedChangeIsApplied) {
-  Reshaping trial(WithoutCells(Script(4s, kFleet)));
+  Reshaping trial(Script(4s, kFleet));
   wire::AdminRequest removal;
   removal.mutable_change()->set_id(1);
   removal.mutable_change()->set_product("search");
@@ -208,7 +208,7 @@ TEST(KnownBug, ALateCopyOfARejectedChangeIsApplied) {
 // Its first copy may lie in a paused coordinator's socket, and be stored once the product exists.
 TEST(ARejectedChange, IsInDoubtOnlyIfAnEarlierAttemptGotNoReply) {
   for (const bool pauses : {false, true}) {
-    Reshaping trial(WithoutCells(Script(4s, kFleet)));
+    Reshaping trial(Script(4s, kFleet));
     wire::AdminRequest removal;
     removal.mutable_change()->set_id(1);
     removal.mutable_change()->set_product("search");

@@ -31,13 +31,13 @@ class Editor {
         return Figures();
       case 6:
       case 7:
-        return policy_.cells().empty() ? Hosts() : HostsOfCells();
+        return Hosts();
       case 8:
         return Override();
       case 9:
         return Depths();
       case 10:
-        return policy_.cells().empty() ? Places() : PlacesOfCells();
+        return Places();
       default:
         return Undo();
     }
@@ -77,16 +77,9 @@ class Editor {
       policy_.mutable_drained()->RemoveLast();
       return "undrain the last";
     }
-    if (policy_.cells().empty()) {
-      const std::string region = OneOf(policy_.mutable_regions()).name();
-      const std::string host = StrCat(region, "/", OneOf(policy_.mutable_classes()).name(), "/0");
-      policy_.add_drained(OneOf({region, host}));
-      return "drain " + *policy_.drained().rbegin();
-    }
-    const Policy::Cell& cell = OneOf(policy_.mutable_cells());
-    const Policy::Pool& pool = cell.pools(Below(cell.pools_size()));
-    policy_.add_drained(OneOf<std::string>(
-        {cell.region(), cell.name(), StrCat(cell.region(), "/", pool.hardware(), "/", pool.first())}));
+    const std::string region = OneOf(policy_.mutable_regions()).name();
+    const std::string host = StrCat(region, "/", OneOf(policy_.mutable_classes()).name(), "/0");
+    policy_.add_drained(OneOf({region, host}));
     return "drain " + *policy_.drained().rbegin();
   }
 
@@ -175,59 +168,6 @@ class Editor {
     for (Policy::Region& other : regions) other.mutable_rtt_ms()->erase(region);
     ClearOverrides(policy_);
     return "remove " + region;
-  }
-
-  std::string HostsOfCells() {
-    Policy::Cell& cell = OneOf(policy_.mutable_cells());
-    Policy::Pool& pool = OneOf(cell.mutable_pools());
-    if (Below(3) == 0 || pool.count() < 2) {
-      pool.set_count(OneOf({1, 2, 40}));
-      return StrCat(pool.count(), " of ", pool.hardware(), " in ", cell.name());
-    }
-    for (Policy::Cell& other : *policy_.mutable_cells()) {
-      for (Policy::Pool& next : *other.mutable_pools()) {
-        if (other.region() != cell.region() || next.hardware() != pool.hardware()) continue;
-        const bool follows = next.first() == pool.first() + pool.count();
-        if (!follows && next.first() + next.count() != pool.first()) continue;
-        follows ? next.set_first(next.first() - 1) : pool.set_first(pool.first() + 1);
-        next.set_count(next.count() + 1);
-        pool.set_count(pool.count() - 1);
-        return StrCat("move a host from ", cell.name(), " to ", other.name());
-      }
-    }
-    return "nothing";
-  }
-
-  std::string PlacesOfCells() {
-    auto& cells = *policy_.mutable_cells();
-    auto& regions = *policy_.mutable_regions();
-    const int cell = Below(cells.size());
-    const std::string region = cells[cell].region();
-    switch (Below(5)) {
-      case 0:
-        regions.SwapElements(0, Below(regions.size()));
-        policy_.mutable_classes()->SwapElements(0, Below(policy_.classes_size()));
-        return "reorder regions and classes";
-      case 1:
-        cells.SwapElements(0, cell);
-        return "reorder cells";
-      case 2:
-        cells[cell].mutable_matchers()->SwapElements(0, 1);
-        return "swap the matchers of " + cells[cell].name();
-      case 3: {
-        std::string said = "remove " + cells[cell].name();
-        if (cells.size() > 1) cells.DeleteSubrange(cell, 1);
-        ClearOverrides(policy_);
-        return said;
-      }
-      default:
-        if (std::ranges::count(cells, region, &Policy::Cell::region) == cells.size()) return "nothing";
-        cells.erase(std::ranges::remove(cells, region, &Policy::Cell::region).begin(), cells.end());
-        regions.erase(std::ranges::find(regions, region, &Policy::Region::name));
-        for (Policy::Region& other : regions) other.mutable_rtt_ms()->erase(region);
-        ClearOverrides(policy_);
-        return "remove " + region;
-    }
   }
 
   std::string Undo() {

@@ -79,7 +79,7 @@ TEST(SilentLink, CostsNoAnswerAndIsBackWithinASecondOfHealing) {
         // Of the matchers, it is the one that feeds the hosts.
         const bool second =
             kind == Kind::kMatcher && trial.Metric(trial.Find(kind), "tariff_open_requests") == 0;
-        const NodeId victim = trial.Find(kind, second && !CellsByDefault() ? 1 : 0);
+        const NodeId victim = trial.Find(kind, second ? 1 : 0);
         trial.engine().paths().SetLoss([victim, in = in, out = out](sim::MachineId from, sim::MachineId to) {
           return (out && from == victim) || (in && to == victim) ? 1.0 : 0.0;
         });

@@ -10,7 +10,7 @@ namespace tariff::lab {
 
 using PolicyEdit = std::function<void(wire::Policy&)>;
 
-// A run whose cells and budgets a test edits as it goes. The checker knows only the scenario's, so the test
+// A run whose policy a test edits as it goes. The checker knows only the scenario's, so the test
 // judges the run.
 class Reshaping : public Trial {
  public:
@@ -96,22 +96,16 @@ class Reshaping : public Trial {
   uint64_t changes_ = 1000;
 };
 
-inline wire::Policy::Pool& FirstPool(wire::Policy& policy, int cell) {
-  return *policy.mutable_cells(cell)->mutable_pools(0);
-}
-
-// In a region with one cell at most, and hosts of one class.
+// In a region with hosts of one class.
 inline void ExpectHosts(wire::Policy& policy, int region, uint32_t count) {
-  if (!policy.cells().empty()) return FirstPool(policy, region).set_count(count);
   policy.mutable_regions(region)->mutable_hosts()->begin()->second = count;
 }
 
-// What the commands would learn from status, if the policy lists no hosts.
+// What the commands would learn from status.
 inline std::vector<std::string> RunningHosts(Trial& trial) {
   std::vector<std::string> names;
   for (const Node& node : trial.run().fleet().layout().nodes) {
-    if (node.kind == Kind::kHost && trial.run().fleet().store().newest()->leased())
-      names.push_back(node.name);
+    if (node.kind == Kind::kHost) names.push_back(node.name);
   }
   return names;
 }

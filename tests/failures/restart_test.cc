@@ -56,24 +56,12 @@ TEST(Restart, HostsThatHaveLongHadNoWorkServeAtOnce) {
 
 TEST(Restart, HostsThatHaveJustWorkedFirstPayForIt) {
   Trial trial(AllHostsRestart(1200, 0.01));
-  trial.run().RunUntil(3100ms);
-  // Under leases it is the matcher that waits, so the host only gets no work.
-  EXPECT_FALSE(CellsByDefault() && trial.Serving(trial.Find(Kind::kHost)));
   trial.run().RunUntil(3200ms);
   EXPECT_TRUE(trial.Serving(trial.Find(Kind::kHost)));
   trial.Finish();
   EXPECT_LE(trial.Figure("host_spend_peak"), 1.05);
   EXPECT_LE(trial.Figure("host_allowance_peak"), 1.05);
   EXPECT_LE(trial.Figure("region_spend_peak"), 1.05);
-}
-
-TEST(Restart, AMatcherThatIsSilentMayHaveFedTheHost) {
-  Trial trial(AllHostsRestart(300, 2));
-  trial.run().RunUntil(4s);
-  trial.engine().Pause(trial.Find(Kind::kMatcher, 1));
-  trial.run().RunUntil(5300ms);
-  EXPECT_FALSE(trial.Serving(trial.Find(Kind::kHost)));
-  trial.run().Finish();
 }
 
 TEST(Restart, AMatcherServesWithoutItsPartnerOrTheStoreOnTheWordOfHalfOfTheCoordinators) {

@@ -1,6 +1,6 @@
 // What a restore of the store costs a running fleet whose budget is divided.
 #include "failures/trial.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab {
 namespace {

@@ -218,11 +218,11 @@ double LanesOf(int surface, const Scenario& scenario, const sim::Options& option
 // The standby does not know the other matcher's requests.
 TEST(KnownBug, WithoutCellsASurfaceWhoseCostsAreUnderstatedPassesItsShare) {
   sim::Options options = WithBatchShare(0.3);
-  const double honest = LanesOf(kBatch, WithoutCells(FeedAndBatch(200, 1000)), options);
+  const double honest = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
   options.wrap_value_model = [](const Node&, ValueModel& truth) {
     return std::make_unique<Understating>(truth, 4);
   };
-  const double understated = LanesOf(kBatch, WithoutCells(FeedAndBatch(200, 1000)), options);
+  const double understated = LanesOf(kBatch, FeedAndBatch(200, 1000), options);
   EXPECT_NEAR(honest, 0.3 * 6 * 0.9, 0.2);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(understated, 1.2 * honest), "understated");
 }

@@ -6,7 +6,7 @@
 
 #include "absl/strings/str_cat.h"
 #include "failures/reshaping.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab {
 namespace {
@@ -181,9 +181,7 @@ double WestsLanesSoonAfterASurgeThatGives(Duration timeout) {
     Reshaping trial(scenario, options);
     trial.Until(8s);
     const wire::Plan& plan = trial.newest().plan();
-    lanes += (scenario.cells ? Granted(trial.newest().policy(), plan).regions[kWest]
-                             : plan.regions(kWest).wish()) /
-             kSeeds;
+    lanes += plan.regions(kWest).wish() / kSeeds;
   }
   return lanes;
 }

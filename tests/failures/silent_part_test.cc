@@ -153,7 +153,6 @@ TEST(SilentPart, ThatIsRemovedFromThePolicyIsStillCounted) {
   trial.Until(8s);
   trial.CutOffCell(kWest);
   trial.Edit([](wire::Policy& policy) {
-    if (!policy.cells().empty()) policy.mutable_cells()->RemoveLast();
     policy.mutable_regions()->RemoveLast();
     policy.mutable_regions(0)->clear_rtt_ms();
   });
@@ -207,8 +206,7 @@ TEST(SilentPart, MatchersThatRestartAmongHostsThatMissedACutSpendNothingThatWasG
 
 TEST(SilentPart, HostsThatAreExpectedAndNeverStartTakeNothing) {
   Reshaping trial(
-      WithoutCells(Script(
-          12s, "regions.east = { hosts = { gen2 = 4 }, expected = { gen2 = 24, gen3 = 8 }, rate = 300 }")),
+      Script(12s, "regions.east = { hosts = { gen2 = 4 }, expected = { gen2 = 24, gen3 = 8 }, rate = 300 }"),
       WithFirstPolicy(CapAt(2)));
   trial.Finish();
   EXPECT_EQ(trial.Unanswered(), 0);

@@ -10,8 +10,7 @@ namespace tariff::lab {
 namespace {
 
 // West is lost, and its users reach east from `round_trip_ms` away.
-int64_t Unanswered(const SlowLink& link, int round_trip_ms, Duration from,
-                   bool with_cells = CellsByDefault()) {
+int64_t Unanswered(const SlowLink& link, int round_trip_ms, Duration from) {
   Scenario scenario = Script(6s,
                              absl::StrFormat(R"(
       cell_hosts = 6
@@ -21,7 +20,6 @@ int64_t Unanswered(const SlowLink& link, int round_trip_ms, Duration from,
       regions.north = { hosts = { gen2 = 24 }, rate = 1200 })",
                                              round_trip_ms, round_trip_ms + 35),
                              R"({ at_s = 0.5, do = "kill", role = "all", region = "west" })");
-  scenario.cells = with_cells;
   Trial trial(scenario, {{.noise = {.stalls_per_second = 0}}});
   const std::vector<Cell>& cells = trial.run().fleet().layout().cells;
   std::vector<NodeId> machine = cells[0].hosts;
@@ -40,8 +38,7 @@ TEST(SlowLinks, CostNoAnswerThatHasTimeForAnotherWay) {
 
 TEST(KnownBug, WithoutCellsASlowLinkCostsAnswers) {
   const int64_t unanswered =
-      Unanswered({.outward = false, .delay = 100ms}, 25, 1500ms, /*with_cells=*/false) +
-      Unanswered({.delay = 100ms}, 120, 2500ms, /*with_cells=*/false);
+      Unanswered({.outward = false, .delay = 100ms}, 25, 1500ms) + Unanswered({.delay = 100ms}, 120, 2500ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unanswered, 0), "unanswered");
 }
 

@@ -17,11 +17,10 @@ NodeId BusiestMatcher(Trial& trial) {
 }
 
 TEST(Subleases, EveryBaselineIsServedForTenMinutesWithoutCoordinatorsOrTheStore) {
-  Trial trial(
-      WithoutCells(Script(610s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.3, rate = 100 }", R"(
+  Trial trial(Script(610s, "regions.east = { hosts = { gen2 = 6 }, budget = 0.3, rate = 100 }", R"(
       { at_s = 4, do = "kill", role = "store" }, { at_s = 4, do = "kill", role = "control" },
       { at_s = 100, for_s = 20, do = "pause", fraction = 0.5, pick = 1 },
-      { at_s = 300, do = "kill", fraction = 0.3, pick = 2 })")));
+      { at_s = 300, do = "kill", fraction = 0.3, pick = 2 })"));
   trial.run().RunUntil(400s);
   const std::vector<NodeId> matchers = trial.run().fleet().layout().Find(Kind::kMatcher);
   for (const NodeId matcher : matchers) trial.engine().Kill(matcher);
@@ -36,7 +35,7 @@ TEST(Subleases, EveryBaselineIsServedForTenMinutesWithoutCoordinatorsOrTheStore)
 TEST(Subleases, AMatcherThatDiesOrStopsCostsNoBaseline) {
   for (const std::string_view fleet : {kCapped, kTight}) {
     for (uint64_t seed = 1; seed <= 6; ++seed) {
-      Scenario scenario = WithoutCells(Script(7s, fleet));
+      Scenario scenario = Script(7s, fleet);
       scenario.seed = seed;
       Trial trial(scenario);
       trial.run().RunUntil(4s);
@@ -51,7 +50,7 @@ TEST(Subleases, AMatcherThatDiesOrStopsCostsNoBaseline) {
 }
 
 TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
-  Trial trial(WithoutCells(Script(11s, kCapped)));
+  Trial trial(Script(11s, kCapped));
   trial.run().RunUntil(3s);
   const NodeId matcher = BusiestMatcher(trial);
   trial.engine().Kill(matcher);
@@ -66,11 +65,11 @@ TEST(Subleases, HostsThatGoBackToTheirMatcherOneByOneWorkAtOnce) {
 
 // The planner dies too late for the matchers to know of it.
 TEST(Subleases, HostsThatWereAwayFindTheirFloorAndTheirMatcherWithoutAPlanner) {
-  Trial trial(WithoutCells(Script(
+  Trial trial(Script(
       10s, R"(fleet_budget = 0.5
       regions.east = { hosts = { gen2 = 6 }, rate = 300, rtt_ms = { west = 200 } }
       regions.west = { hosts = { gen2 = 6 }, rate = 300 })",
-      R"({ at_s = 3, for_s = 3, do = "pause", region = "east" }, { at_s = 5.5, do = "kill", role = "control" })")));
+      R"({ at_s = 3, for_s = 3, do = "pause", region = "east" }, { at_s = 5.5, do = "kill", role = "control" })"));
   trial.run().Finish();
   EXPECT_EQ(trial.Unanswered(6500ms), 0);
 }
@@ -78,7 +77,7 @@ TEST(Subleases, HostsThatWereAwayFindTheirFloorAndTheirMatcherWithoutAPlanner) {
 TEST(Subleases, HostsDoNotLeaveAMatcherThatFailsJustAfterThePlannerHas) {
   for (const bool restarts : {false, true}) {
     for (const Duration at : {3200ms, 3600ms, 4000ms}) {
-      Trial trial(WithoutCells(Script(8s, kCapped, R"({ at_s = 3, do = "kill", role = "control" })")));
+      Trial trial(Script(8s, kCapped, R"({ at_s = 3, do = "kill", role = "control" })"));
       trial.run().RunUntil(at);
       const NodeId matcher = BusiestMatcher(trial);
       restarts ? trial.engine().Kill(matcher) : trial.engine().Pause(matcher);
@@ -92,7 +91,7 @@ TEST(Subleases, HostsDoNotLeaveAMatcherThatFailsJustAfterThePlannerHas) {
 
 // Their sessions are still counted, each for a whole lane.
 TEST(KnownBug, UnderACapAMatcherThatDiesJustAfterSomeOfItsHostsStrandsWhatThoseCouldSpend) {
-  Trial trial(WithoutCells(Script(8s, kCapped, R"({ at_s = 2, fraction = 0.3, do = "kill" })")));
+  Trial trial(Script(8s, kCapped, R"({ at_s = 2, fraction = 0.3, do = "kill" })"));
   trial.run().RunUntil(4s);
   trial.engine().Kill(BusiestMatcher(trial));
   trial.Finish();
@@ -101,12 +100,12 @@ TEST(KnownBug, UnderACapAMatcherThatDiesJustAfterSomeOfItsHostsStrandsWhatThoseC
 
 // They may only be cut off, and keep that floor in escrow.
 TEST(KnownBug, TheFloorOfARegionWhoseHostsHaveAllDiedTakesFiveSecondsToMove) {
-  Trial trial(WithoutCells(Script(14s, R"(fleet_budget = 0.2
+  Trial trial(Script(14s, R"(fleet_budget = 0.2
       regions.east = { hosts = { gen2 = 10 }, rate = 450, rtt_ms = { west = 20 } }
       regions.west = { hosts = { gen2 = 10 }, rate = 450 })",
-                                  R"(
+                     R"(
       { at_s = 5, do = "kill", role = "host", region = "west" },
-      { at_s = 5, do = "kill", role = "control", region = "west" })")));
+      { at_s = 5, do = "kill", role = "control", region = "west" })"));
   trial.run().Finish();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trial.Unanswered(8s), 0), "Unanswered");
   EXPECT_EQ(trial.Unanswered(11s), 0);

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "absl/strings/str_format.h"
-#include "failures/cells_only.h"
 #include "failures/machines.h"
 
 namespace tariff::lab {
@@ -22,7 +21,6 @@ Scenario Script(Duration duration, std::string_view fleet, std::string_view even
       ParseScenario(absl::StrFormat("seed = 1\nwarmup_s = 2\nduration_s = %f\n%s\nevents = [%s]\n",
                                     Seconds(duration), std::string(fleet), std::string(events)));
   EXPECT_TRUE(scenario.ok()) << scenario.status();
-  scenario.value().cells |= ThisTestNeedsCells();
   return *scenario;
 }
 

@@ -30,11 +30,6 @@ inline constexpr int kWest = 1;
 // `fleet` is part of a scenario file, and `events` a list of inline tables.
 Scenario Script(Duration duration, std::string_view fleet, std::string_view events = "");
 
-inline Scenario WithoutCells(Scenario scenario) {
-  scenario.cells = false;
-  return scenario;
-}
-
 // A simulated run that keeps what its clients saw.
 class Trial : private RunSink {
  public:

@@ -11,8 +11,8 @@
 #include "tariff/economy/random.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/mesh/silence.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace fennel {
 namespace {
@@ -52,13 +52,13 @@ class Rig final : tariff::Scheduler::Listener, tariff::Ledger {
 
   void Send(uint64_t id, float value, std::optional<int> fixed_depth = std::nullopt) {
     tariff::wire::Work work;
-    tariff::MakeBlind(state_->catalog(), work);
+    tariff::MakeBlind(state_->pipelines().first().catalog(), work);
     work.set_value(value);
     if (fixed_depth) work.set_fixed_depth(*fixed_depth);
     auto job = std::make_shared<Job>(
         Job::Origin{.id = id, .request_id = id}, now + kDeadline, state_, *state_->pipelines().all().front(),
-        *Ranker().Begin(Request(id, {}), state_->catalog()), work, state_->catalog().enabled(),
-        scheduler_.pace(*state_->pipelines().all().front()));
+        *Ranker().Begin(Request(id, {}), state_->pipelines().first().catalog()), work,
+        state_->pipelines().first().catalog().enabled(), scheduler_.pace(*state_->pipelines().all().front()));
     scheduler_.lanes().Lease(job->due() + tariff::kLease);
     scheduler_.Admit(now, std::move(job), false, false);
   }

@@ -2,9 +2,9 @@
 #include <cstdlib>
 
 #include "tariff/admin/diff.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/snapshot.h"
+#include "tariff/policy/succession.h"
 #include "tariff/policy/validate.h"
 
 namespace tariff {
@@ -17,7 +17,7 @@ void Require(bool holds) {
 void Use(const wire::Policy& policy) {
   const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(FirstState(policy));
   Require(snapshot.ok());
-  if (!policy.cells().empty()) Require(Snapshot::Parse((*snapshot)->SliceFor(0)->bytes()).ok());
+  Require(Snapshot::Parse((*snapshot)->SliceFor(0)->bytes()).ok());
   const absl::StatusOr<wire::Policy> reread = ParsePolicy(FormatPolicy(policy), "written");
   Require(reread.ok() && Diff(policy, *reread).empty());
 }

@@ -5,8 +5,8 @@
 #include <cmath>
 #include <map>
 
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

@@ -22,8 +22,7 @@ using testing::SizeIs;
 
 constexpr absl::string_view kWide = "depths.wide = { stages = [{ light = 400 }], quality = 2 }\n";
 constexpr absl::string_view kTrial = "depths.trial = { stages = [{ light = 300 }], quality = 3 }\n";
-constexpr absl::string_view kWestFirst = R"(regions.west = { rtt_ms = { east = 500 } }
-  cells.west-0 = { region = "west", matchers = ["w:1", "w:2"], hosts = { plain = 2 } }
+constexpr absl::string_view kWestFirst = R"(regions.west = { rtt_ms = { east = 500 }, hosts = { plain = 2 } }
 )";
 
 struct Model final : ValueModel {
@@ -50,6 +49,7 @@ class OneGateway : public testing::Test, private Network {
     Wait(1ms);
     Greet("c:1", Credential::Kind::kCoordinator, wire::Hello::COORDINATOR);
     Change(kWide);
+    ListMatchers();
     Wait(1ms);
     Greet("m:1", Credential::Kind::kRouter, wire::Hello::MATCHER);
     Greet("m:2", Credential::Kind::kRouter, wire::Hello::MATCHER);
@@ -62,8 +62,7 @@ class OneGateway : public testing::Test, private Network {
       classes.plain.lanes = 1
       depths.base = { stages = [{ light = 100 }], quality = 1 }
       )",
-                                          depths, regions, R"(regions.east = {}
-      cells.east-0 = { region = "east", matchers = ["m:1", "m:2"], hosts = { plain = 2 } })");
+                                          depths, regions, R"(regions.east.hosts.plain = 2)");
     wire::Policy policy = ParsePolicy(text, "policy.toml").value();
     policy.MergeFrom(products_);
     wire::State state = FirstState(policy);
@@ -167,10 +166,20 @@ class OneGateway : public testing::Test, private Network {
     wire::Hello& hello = *message.mutable_hello();
     hello.set_protocol(kProtocol);
     hello.set_kind(kind);
-    hello.set_cell("east-0");
-    hello.set_seat(address == "m:2" ? 1 : 0);
+    hello.set_name(address);
+    hello.set_region("east");
     hello.set_sent_us(Stamp(now_));
     gateway_->OnMessage(now_, link, std::move(message));
+  }
+  void ListMatchers() {
+    wire::Message message;
+    wire::MatcherLists::Region& region = *message.mutable_matcher_lists()->add_regions();
+    region.set_name("east");
+    for (const char* name : {"m:1", "m:2"}) {
+      region.add_matchers()->set_name(name);
+      region.mutable_matchers()->rbegin()->set_address(name);
+    }
+    gateway_->OnMessage(now_, dialled_.at("c:1"), std::move(message));
   }
   void Beat(LinkId link) {
     wire::Message message;
@@ -200,7 +209,7 @@ TEST_F(OneGateway, ACallThatWaitsThroughAChangeOfDepthsIsSentInTheNewLayout) {
   cell_serves_ = true;
   Wait(30ms);
   ASSERT_THAT(works_, SizeIs(1));
-  EXPECT_EQ(works_[0].layout(), snapshot_->catalog().layout());
+  EXPECT_EQ(works_[0].layout(), snapshot_->pipelines().first().catalog().layout());
   EXPECT_THAT(works_[0].gain(), ElementsAre(0, 0, 7));
 }
 
@@ -437,7 +446,7 @@ TEST_F(OneGateway, ACostBeyondTheBoundsIsBroughtWithinThemAndCostsNoEstimateOrPi
   wire::Work& work = works_.at(0);
   work.set_item_cost_us(0, kMinItemCostUs / 10);
   work.set_fixed_depth(1);
-  Conform(snapshot_->catalog(), work);
+  Conform(snapshot_->pipelines().first().catalog(), work);
   EXPECT_THAT(work.item_cost_us(), ElementsAre(kMinItemCostUs));
   EXPECT_THAT(work.gain(), ElementsAre(0, 7));
   EXPECT_EQ(work.fixed_depth(), 1);

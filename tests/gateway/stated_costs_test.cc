@@ -18,8 +18,9 @@ class StatedCosts : public testing::Test {
     wire::Work work;
     work.mutable_request()->set_surface(surface);
     v1::Estimate& estimate = *work.mutable_request()->mutable_estimate();
-    (*estimate.mutable_quality())[snapshot_->catalog().depths()[kBaseline].name] = 1;
-    (*estimate.mutable_item_cost_us())[snapshot_->catalog().scorers().front().name] = cost;
+    (*estimate.mutable_quality())[snapshot_->pipelines().first().catalog().depths()[kBaseline].name] = 1;
+    (*estimate.mutable_item_cost_us())[snapshot_->pipelines().first().catalog().scorers().front().name] =
+        cost;
     if (absl::Status status = estimator_.Estimate(work); !status.ok()) return status;
     return work;
   }

@@ -1,2 +1,2 @@
 tariff_test(handoff_test tariff_sim tariff_rivals tariff_check)
-target_sources(handoff_test PRIVATE ../failures/trial.cc ../failures/cells_only.cc ../failures/machines.cc)
+target_sources(handoff_test PRIVATE ../failures/trial.cc ../failures/machines.cc)

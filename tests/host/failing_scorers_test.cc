@@ -16,7 +16,7 @@ TEST(FailingScorers, OneThatFailsForEveryoneIsSeldomTriedByVariedRequests) {
   for (uint64_t request = 0; request < 600; ++request) {
     const Time now = Time() + FromMillis(50) * static_cast<int>(request);
     const RequestKind kind{request % 64};
-    if (failing.WithdrawnFrom(now, kind, snapshot->catalog(), keys) != 0) continue;
+    if (failing.WithdrawnFrom(now, kind, snapshot->pipelines().first().catalog(), keys) != 0) continue;
     failing.OnBatch(now, keys[1], kind, request, true);
     ++tried;
   }
@@ -24,10 +24,11 @@ TEST(FailingScorers, OneThatFailsForEveryoneIsSeldomTriedByVariedRequests) {
 
   const Time now = Time() + FromMillis(50) * 600;
   failing.OnBatch(now, keys[1], RequestKind{0}, 600, true);
-  EXPECT_NE(failing.WithdrawnFrom(now, RequestKind{63}, snapshot->catalog(), keys), 0);
-  EXPECT_EQ(failing.WithdrawnFrom(now, RequestKind{64}, snapshot->catalog(), keys), 0) << "it never failed";
+  EXPECT_NE(failing.WithdrawnFrom(now, RequestKind{63}, snapshot->pipelines().first().catalog(), keys), 0);
+  EXPECT_EQ(failing.WithdrawnFrom(now, RequestKind{64}, snapshot->pipelines().first().catalog(), keys), 0)
+      << "it never failed";
   failing.OnBatch(now, keys[1], RequestKind{64}, 601, false);
-  EXPECT_EQ(failing.WithdrawnFrom(now, RequestKind{63}, snapshot->catalog(), keys), 0);
+  EXPECT_EQ(failing.WithdrawnFrom(now, RequestKind{63}, snapshot->pipelines().first().catalog(), keys), 0);
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ class Listwise : public SchedulerRig, public testing::WithParamInterface<LaneKin
     std::map<const Ranking*, std::vector<int>> sizes;
     for (const Call& call : calls_) {
       for (const Batch& batch : call.batches) {
-        if (snapshot_->catalog().scorers()[batch.scorer].name != listwise_) continue;
+        if (snapshot_->pipelines().first().catalog().scorers()[batch.scorer].name != listwise_) continue;
         EXPECT_EQ(call.batches.size(), 1U);
         EXPECT_EQ(batch.begin, 0);
         sizes[batch.ranking.get()].push_back(batch.size());

@@ -57,7 +57,7 @@ class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls
     return [=, this](wire::Work& work) {
       std::array costs{light, heavy};
       means_.Tick(now_);
-      means_.Forecast(snapshot_->catalog(), source, 0b11, costs, *work.mutable_study());
+      means_.Forecast(snapshot_->pipelines().first().catalog(), source, 0b11, costs, *work.mutable_study());
       std::ranges::copy(costs, work.mutable_item_cost_us()->begin());
       work.set_trial(true);
       sent_ = work;
@@ -67,7 +67,7 @@ class HostProbes : public SchedulerRig, public testing::WithParamInterface<Calls
   std::string ServeStated(float light, float heavy) {
     measured_.Clear();
     std::string outcome = Serve(Stated(light, heavy));
-    means_.OnAnswer(snapshot_->catalog(), sent_, measured_);
+    means_.OnAnswer(snapshot_->pipelines().first().catalog(), sent_, measured_);
     return outcome;
   }
   // A request whose costs are the policy's, and are a caller's.

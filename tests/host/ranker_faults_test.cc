@@ -60,7 +60,7 @@ TEST_F(RankerFaults, AFailingScorerStaysWithdrawnByNameThroughAChangeOfOrder) {
       depths.other = { stages = [{ light = 100 }, { first = 40 }], quality = 2 }
       depths.deep = { stages = [{ light = 100 }, { heavy = 40 }], quality = 2 })");
   const auto withdrawn = [&] {
-    return scheduler_->failing().Withdrawn(now_, snapshot_->catalog(), pace().keys());
+    return scheduler_->failing().Withdrawn(now_, snapshot_->pipelines().first().catalog(), pace().keys());
   };
   EXPECT_EQ(withdrawn(), 0b100U);
   Adopt(R"(scorers.heavy.item_cost_us = 500

@@ -7,8 +7,8 @@
 
 #include "tariff/economy/estimate.h"
 #include "tariff/host/scheduler.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 
@@ -61,14 +61,15 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
                                             "rig")
                                     .value();
     snapshot_ = Snapshot::Make(FirstState(policy)).value();
-    pace().Adopt(now_, snapshot_->catalog(), std::vector<float>(policy.scorers_size(), 1));
+    pace().Adopt(now_, snapshot_->pipelines().first().catalog(),
+                 std::vector<float>(policy.scorers_size(), 1));
     scheduler_->SetTerms(now_, snapshot_->deadline(), snapshot_->deadline(), {});
   }
 
   // Returns the request's id.
   uint64_t Admit(const std::function<void(wire::Work&)>& edit = [](wire::Work&) {}) {
     wire::Work work;
-    MakeBlind(snapshot_->catalog(), work);
+    MakeBlind(snapshot_->pipelines().first().catalog(), work);
     work.set_value(1);
     work.mutable_request()->set_explain(true);
     edit(work);
@@ -76,13 +77,13 @@ class SchedulerRig : public testing::Test, public Lanes, public Scheduler::Liste
     ranking->rig = this;
     ranking->surface = work.request().surface();
     ranking->user = work.request().user_id();
-    ranking->catalog = &snapshot_->catalog();
+    ranking->catalog = &snapshot_->pipelines().first().catalog();
     ++admitted_;
-    scheduler_->Admit(
-        now_,
-        std::make_shared<Job>(Job::Origin{admitted_, admitted_}, now_ + snapshot_->deadline(), snapshot_,
-                              pipeline(), std::move(ranking), work, snapshot_->catalog().enabled(), pace()),
-        false, work.trial());
+    scheduler_->Admit(now_,
+                      std::make_shared<Job>(Job::Origin{admitted_, admitted_}, now_ + snapshot_->deadline(),
+                                            snapshot_, pipeline(), std::move(ranking), work,
+                                            snapshot_->pipelines().first().catalog().enabled(), pace()),
+                      false, work.trial());
     return admitted_;
   }
 

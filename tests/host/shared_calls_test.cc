@@ -16,8 +16,9 @@ class SharedCalls : public SchedulerRig {
   SharedCalls() { interruptible_ = false; }
 
   auto Refused() const {
-    return std::ranges::count_if(
-        outcomes_, [this](const auto& outcome) { return !snapshot_->catalog().FindDepth(outcome.second); });
+    return std::ranges::count_if(outcomes_, [this](const auto& outcome) {
+      return !snapshot_->pipelines().first().catalog().FindDepth(outcome.second);
+    });
   }
 };
 

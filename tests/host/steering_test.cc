@@ -9,7 +9,9 @@ using Steering = SchedulerRig;
 TEST_F(Steering, AFailureLeavesTheAnswerAtADepthThatTheEstimateLists) {
   Start(1, std::string(kCatalog) + R"(
       depths.best = { stages = [{ light = 1600 }, { heavy = 10 }], quality = 9 })");
-  const auto find = [&](const char* name) { return snapshot_->catalog().FindDepth(name).value(); };
+  const auto find = [&](const char* name) {
+    return snapshot_->pipelines().first().catalog().FindDepth(name).value();
+  };
   // One batch completes both the listed depth and the other.
   interruptible_ = false;
   batch_items_ = 10'000;

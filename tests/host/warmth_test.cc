@@ -21,7 +21,7 @@ class Warmth : public SchedulerRig {
     warm_ = warm ? "heavy" : "";
     item_us_["heavy"] = warm ? 125 : 500;
   }
-  int heavy() const { return snapshot_->catalog().FindScorer("heavy").value(); }
+  int heavy() const { return snapshot_->pipelines().first().catalog().FindScorer("heavy").value(); }
   std::string ServeExpectingWarmth() {
     return Serve([&](wire::Work& work) {
       work.mutable_warm_chance()->Resize(2, 0);

@@ -39,7 +39,7 @@ TEST_F(Learned, OutlivesAChangeOfTheDepths) {
 
 TEST_F(Learned, OnePartsWinAfterAChangeOfTheDepthsKeepsTheOthers) {
   PaperMarket wider(1, 3, fennel::kDepthCount + 3);
-  Round round{.pipeline = wider.snapshot()->pipeline(), .incumbent = loop_.model()};
+  Round round{.pipeline = wider.snapshot()->pipelines().all().front(), .incumbent = loop_.model()};
   for (const PaperMarket::Request& request : wider.Draw(2000)) {
     wire::Sample sample = wider.Observe(request, static_cast<int>(wider.random().Next() % 10), 0.1);
     sample.mutable_supplied_steps()->Resize(wider.catalog().scorer_count(), 0);

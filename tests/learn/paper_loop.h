@@ -12,7 +12,9 @@ class PaperLoop {
   // Changes a sample on its way, or adds more.
   using Tamper = std::function<void(wire::Sample& sample, wire::Observations& batch)>;
 
-  explicit PaperLoop(PaperMarket& market) : market_(market) { learner_.Adopt(market.snapshot()->pipeline()); }
+  explicit PaperLoop(PaperMarket& market) : market_(market) {
+    learner_.Adopt(market.snapshot()->pipelines().all().front());
+  }
 
   // One second, and one round if that is due.
   void Step(int outcomes, double noise, const Tamper& tamper = {}) {

@@ -9,9 +9,9 @@
 #include "fennel/quality_table.h"
 #include "fennel/value_model.h"
 #include "tariff/learn/sample.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/snapshot.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 
@@ -43,7 +43,7 @@ class PaperMarket {
   }
 
   const SnapshotPtr& snapshot() const { return snapshot_; }
-  const Catalog& catalog() const { return snapshot_->catalog(); }
+  const Catalog& catalog() const { return snapshot_->pipelines().first().catalog(); }
   Random& random() { return random_; }
 
   std::vector<Request> Draw(int count) {

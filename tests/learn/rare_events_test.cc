@@ -17,7 +17,7 @@ class Clicks {
     policy.mutable_depths(1)->set_quality(2 * rate);
     policy.mutable_learning()->set_holdout_depth(policy.depths(0).name());
     policy.mutable_learning()->set_holdout_share(0.5);
-    round_.pipeline = Snapshot::Make(FirstState(policy)).value()->pipeline();
+    round_.pipeline = Snapshot::Make(FirstState(policy)).value()->pipelines().all().front();
   }
 
   // `credit` is the most that is added to each outcome.

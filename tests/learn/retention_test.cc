@@ -21,7 +21,7 @@ class Retaining : public testing::TestWithParam<int> {
     fleet_.Restart();
   }
   void ExpectDeepIsKept(double within) {
-    const Catalog& catalog = fleet_.snapshot->catalog();
+    const Catalog& catalog = fleet_.snapshot->pipelines().first().catalog();
     for (const double feature : {0.1, 0.9}) {
       EXPECT_NEAR(fleet_.Gain(kDeep, feature),
                   LearnedModel(learned_, catalog).Gain(catalog, fleet_.Describe(kDeep, feature)), within);
@@ -122,7 +122,8 @@ TEST_P(Retaining, AScorerThatHasNotRunKeepsItsCosts) {
     }
     fleet_.Report(samples);
     fleet_.Learn();
-    return LearnedModel(fleet_.model, fleet_.snapshot->catalog()).LogCostRatios(fleet_.Describe(kDeep, 0.9));
+    return LearnedModel(fleet_.model, fleet_.snapshot->pipelines().first().catalog())
+        .LogCostRatios(fleet_.Describe(kDeep, 0.9));
   };
   ASSERT_NEAR(measure(kDeep, 0)[kDeep], 0.4, 0.05);
   fleet_.Restart();

@@ -37,7 +37,7 @@ class ThreeDepths {
 
   void Restart() {
     learner.emplace(std::launch::deferred, now);
-    learner->Adopt(snapshot->pipeline());
+    learner->Adopt(snapshot->pipelines().all().front());
   }
 
   // They take one second, and the depths take turns.
@@ -58,7 +58,7 @@ class ThreeDepths {
 
   void Report(std::span<const wire::Sample> samples) {
     wire::Observations batch;
-    batch.set_layout(snapshot->catalog().layout());
+    batch.set_layout(snapshot->pipelines().first().catalog().layout());
     batch.mutable_samples()->Add(samples.begin(), samples.end());
     learner->Add(now, std::move(batch));
   }
@@ -80,7 +80,7 @@ class ThreeDepths {
 
   wire::Sample Describe(int depth, double feature) const {
     wire::Sample sample;
-    sample.set_layout(snapshot->catalog().layout());
+    sample.set_layout(snapshot->pipelines().first().catalog().layout());
     sample.set_depth(depth);
     sample.add_features(static_cast<float>(feature));
     sample.set_value(1);
@@ -94,7 +94,8 @@ class ThreeDepths {
   }
 
   float Gain(int depth, double feature = 0.5) const {
-    return LearnedModel(model, snapshot->catalog()).Gain(snapshot->catalog(), Describe(depth, feature));
+    return LearnedModel(model, snapshot->pipelines().first().catalog())
+        .Gain(snapshot->pipelines().first().catalog(), Describe(depth, feature));
   }
 
   Random random;

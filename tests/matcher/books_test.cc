@@ -16,7 +16,7 @@ class MatchersBooks : public testing::Test {
   Order Take(Duration at, float gain, bool blind, uint64_t model = 0) {
     Order order;
     wire::Work& work = *order.message.mutable_work();
-    MakeBlind(snapshot_->catalog(), work);
+    MakeBlind(snapshot_->pipelines().first().catalog(), work);
     work.set_gain(1, gain);
     work.set_blind(blind);
     work.mutable_study()->set_model(model);

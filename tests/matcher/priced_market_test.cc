@@ -25,7 +25,7 @@ TEST(PricedMarket, KeepsWorkOffAHostWhileItsPlanIsTight) {
   pools[0].hosts[0].free_at = pools[0].hosts[0].tight_until = now + FromMillis(5);
   pools[0].hosts[1].free_at = now + FromMillis(20);
   wire::Work work;
-  MakeBlind(snapshot->catalog(), work);
+  MakeBlind(snapshot->pipelines().first().catalog(), work);
 
   const std::unique_ptr<Market> market = MakePricedMarket();
   market->Adopt(now, snapshot, pools, {&product, 1});
@@ -60,7 +60,7 @@ TEST(PricedMarket, TakesARequestThatHostsHandBackForNoMoreDemand) {
     market->Adopt({}, snapshot, pools, {&product, 1});
     for (int request = 0; request < 1000; ++request) {
       wire::Work work;
-      MakeBlind(snapshot->catalog(), work);
+      MakeBlind(snapshot->pipelines().first().catalog(), work);
       work.set_value(static_cast<float>(1 + request % 17));
       for (int tried = 0; tried < tries; ++tried) {
         market->Choose(Time() + FromMillis(20) * request, pools, product, work, FromMillis(170));
@@ -87,7 +87,7 @@ TEST(PricedMarket, FindsTheHostThatHasADepthThoughEveryHostLacksSome) {
   market->Adopt(now, snapshot, pools, {&product, 1});
   for (const int wanted : {1, 2}) {
     wire::Work work;
-    MakeBlind(snapshot->catalog(), work);
+    MakeBlind(snapshot->pipelines().first().catalog(), work);
     work.set_value(1);
     work.set_gain(wanted, 10);
     EXPECT_EQ(market->Choose(now, pools, product, work, FromMillis(100)).value_or(Match{}).depth, wanted);
@@ -107,7 +107,7 @@ TEST(PricedMarket, SaysWhenTheChosenHostLacksTheDepthThatIsWorthMost) {
   product.stocks[0].depths = 0b011;
   for (const int best : {1, 2}) {
     wire::Work work;
-    MakeBlind(snapshot->catalog(), work);
+    MakeBlind(snapshot->pipelines().first().catalog(), work);
     work.mutable_request()->set_explain(true);
     work.set_value(1);
     work.set_gain(best, 10);

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

@@ -7,8 +7,8 @@
 #include "tariff/net/frames.h"
 #include "tariff/net/operator_call.h"
 #include "tariff/net/state_frames.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {

@@ -55,7 +55,7 @@ struct Party {
     return status;
   }
   SnapshotPtr Whole() { return signatures.Signed(state); }
-  SnapshotPtr Slice(int cell = 0) { return signatures.Signed(state->SliceFor(cell)); }
+  SnapshotPtr Slice(int region = 0) { return signatures.Signed(state->SliceFor(region)); }
   // A beat each way. Says whether a signature came back.
   bool Hear(Party& other) {
     wire::Beat asked;
@@ -100,11 +100,18 @@ class Signing : public NetTest {
   Party matcher_{As("router"), wire::Hello::MATCHER};
 };
 
-TEST_F(Signing, EveryCellsHostsTakeTheirSlice) {
-  for (const int cells : {1, 2, 3, 4, 7, 8, 9, 33}) {
-    Release(WithCells(cells, 10 + cells));
+TEST_F(Signing, EveryRegionsHostsTakeTheirSlice) {
+  wire::Policy policy = SamplePolicy();
+  while (policy.regions_size() < 9) {
+    wire::Policy::Region added = policy.regions(0);
+    added.set_name("more" + std::to_string(policy.regions_size()));
+    for (const wire::Policy::Region& other : policy.regions()) (*added.mutable_rtt_ms())[other.name()] = 10;
+    *policy.add_regions() = added;
+    wire::State state = WithPolicy(WithCells(1, 10 + policy.regions_size())->state(), policy);
+    Release(Snapshot::Make(std::move(state)).value());
     EXPECT_EQ(Verdict(matcher_.Whole()), "OK");
-    for (int cell = 0; cell < cells; ++cell) EXPECT_EQ(Verdict(matcher_.Slice(cell)), "OK") << cell;
+    for (int region = 0; region < policy.regions_size(); ++region)
+      EXPECT_EQ(Verdict(matcher_.Slice(region)), "OK") << region;
   }
 }
 
@@ -114,12 +121,10 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
       [](wire::State& state) { state.set_fleet(8); },
       [](wire::State& state) { state.mutable_policy()->set_deadline_ms(99); },
       [](wire::State& state) { state.mutable_policy()->add_drained("more-4"); },
-      [](wire::State& state) { state.mutable_policy()->mutable_cells(0)->set_matchers(0, "thief:1"); },
-      [](wire::State& state) {
-        state.mutable_plan()->mutable_cells(0)->mutable_pools(0)->set_allowance(0.01);
-      },
+      [](wire::State& state) { state.mutable_caps(0)->set_since(9); },
+      [](wire::State& state) { state.mutable_plan()->mutable_regions(1)->add_pools()->set_hosts(1); },
       [](wire::State& state) { state.mutable_plan()->mutable_regions(0)->set_class_prices(0, 3); }};
-  for (const SnapshotPtr& genuine : {matcher_.Whole(), matcher_.Slice(4)}) {
+  for (const SnapshotPtr& genuine : {matcher_.Whole(), matcher_.Slice(1)}) {
     EXPECT_EQ(Verdict(Edited(genuine, [](wire::State& /*state*/) {})), "OK");
     for (const auto& edit : edits)
       EXPECT_THAT(Verdict(Edited(genuine, edit)), HasSubstr("not what was signed"));
@@ -127,11 +132,9 @@ TEST_F(Signing, NoPartOfAVersionOrASliceCanBeChanged) {
   }
 }
 
-TEST_F(Signing, ASliceCannotBringASecondCell) {
-  const SnapshotPtr other = matcher_.Slice(1);
+TEST_F(Signing, ASliceCannotBringASecondRegionsPools) {
   const SnapshotPtr both = Edited(matcher_.Slice(0), [&](wire::State& state) {
-    *state.mutable_policy()->add_cells() = other->policy().cells(0);
-    *state.mutable_plan()->add_cells() = other->plan().cells(0);
+    state.mutable_plan()->mutable_regions(1)->add_pools()->set_hosts(1);
   });
   EXPECT_THAT(Verdict(both), HasSubstr("not what was signed"));
 }
@@ -273,21 +276,7 @@ TEST_F(Signing, FalseCellsAreNotKeptForLaterVersions) {
   StateFrames().Append(frame, WithCells(3), cells);
   StateFrames frames;
   ASSERT_TRUE(frames.Read(kStateFrame, frame.substr(5), cells).ok());
-  EXPECT_EQ(frames.own_cells(), 0);
-}
-
-// The only numbers of a slice that are not copied. Each must be one division of exact operands, which has
-// the same result on every machine, with or without fused multiply-add.
-TEST(SliceTree, SharesAreTheSameToTheBitOnEveryMachine) {
-  for (int cells = 1; cells <= 40; ++cells) {
-    wire::Policy policy = WithCells(cells)->policy();
-    policy.mutable_classes(0)->set_lanes(7);
-    policy.set_fleet_budget_lanes(4.7 * cells);
-    policy.mutable_regions(0)->set_budget_lanes(3.1 * cells);
-    const SnapshotPtr slice = Snapshot::Make(FirstState(policy)).value()->SliceFor(0);
-    EXPECT_EQ(slice->policy().fleet_budget(), policy.fleet_budget_lanes() / (14 * cells));
-    EXPECT_EQ(slice->policy().regions(0).budget(), policy.regions(0).budget_lanes() / (14 * cells));
-  }
+  EXPECT_EQ(frames.own_tables(), 0);
 }
 
 // Matchers and coordinators of different releases must agree on this.

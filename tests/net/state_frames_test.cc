@@ -5,9 +5,9 @@
 
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/slice_tree.h"
+#include "tariff/policy/succession.h"
 #include "tariff/wire/packed.pb.h"
 
 namespace tariff {
@@ -32,17 +32,17 @@ SnapshotPtr ManyCells(uint64_t version, int cells = 300) {
 struct End {
   std::string Write(const SnapshotPtr& snapshot) {
     std::string frame;
-    frames.Append(frame, snapshot, peer_cells);
+    frames.Append(frame, snapshot, peer_tables);
     return frame.substr(kHeaderBytes);
   }
   absl::StatusOr<SnapshotPtr> Read(std::string_view body, uint8_t type = kStateFrame) {
-    absl::StatusOr<SnapshotPtr> snapshot = frames.Read(type, body, peer_cells);
+    absl::StatusOr<SnapshotPtr> snapshot = frames.Read(type, body, peer_tables);
     if (snapshot.ok()) frames.Remember(*snapshot);
     return snapshot;
   }
 
   StateFrames frames;
-  uint64_t peer_cells = 0;
+  uint64_t peer_tables = 0;
 };
 
 TEST(StateFrames, AWholeStateShrinksAndArrivesIntact) {
@@ -154,9 +154,9 @@ TEST(StateFrames, WhatIsSignedCoversTheProducts) {
   const SnapshotPtr other = ManyProducts(1, 30);
   EXPECT_NE(real->packing().digest(), other->packing().digest());
   EXPECT_NE(SliceTree(*real).root(), SliceTree(*other).root());
-  EXPECT_TRUE(absl::IsDataLoss(End().Read(real->packing().abridged() + other->packing().cells()).status()));
+  EXPECT_TRUE(absl::IsDataLoss(End().Read(real->packing().abridged() + other->packing().tables()).status()));
   EXPECT_TRUE(absl::IsDataLoss(
-      End().Read(real->SliceFor(0)->bytes() + other->SliceFor(0)->packing().cells(), kSliceFrame).status()));
+      End().Read(real->SliceFor(0)->bytes() + other->SliceFor(0)->packing().tables(), kSliceFrame).status()));
 }
 
 TEST(StateFrames, AReleaseWithoutProductsWouldRefuseThem) {

@@ -69,7 +69,7 @@ TEST(NoCells, PacksAndIsSlicedByRegion) {
   state.mutable_plan()->mutable_regions(1)->add_pools()->set_hosts(8);
   const SnapshotPtr made = Snapshot::Make(state).value();
   const SnapshotPtr whole =
-      Snapshot::Unpack(made->packing().abridged() + made->packing().cells(), nullptr).value();
+      Snapshot::Unpack(made->packing().abridged() + made->packing().tables(), nullptr).value();
   EXPECT_EQ(whole->bytes(), made->bytes());
   const SliceTree tree(*whole);
   for (const int region : {0, 1}) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
 #include "tariff/policy/snapshot.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 

@@ -42,13 +42,13 @@ TEST(Validate, KeepsListsWithinTheirBitSets) {
   EXPECT_EQ(FaultOf(policy), "regions: there must be 1 to 32, not 33");
 }
 
-TEST(Validate, AcceptsEachCellsSlice) {
+TEST(Validate, AcceptsEachRegionsSlice) {
   wire::Policy policy = SamplePolicy();
   policy.add_drained("east/old/3");
   policy.add_price_floors()->set_region("east");
   const SnapshotPtr whole = Snapshot::Make(FirstState(policy)).value();
-  for (int cell = 0; cell < policy.cells_size(); ++cell) {
-    EXPECT_TRUE(Snapshot::Parse(whole->SliceFor(cell)->bytes()).ok());
+  for (int region = 0; region < policy.regions_size(); ++region) {
+    EXPECT_TRUE(Snapshot::Parse(whole->SliceFor(region)->bytes()).ok());
   }
 }
 
@@ -87,8 +87,9 @@ TEST(Validate, WhateverPassesIsSafeToServe) {
     ++passed;
     const absl::StatusOr<SnapshotPtr> snapshot = Snapshot::Make(FirstState(policy));
     ASSERT_TRUE(snapshot.ok()) << snapshot.status();
-    ASSERT_TRUE(Has((*snapshot)->catalog().enabled(), kBaseline));
-    for (const Depth& depth : (*snapshot)->catalog().depths()) ASSERT_TRUE(std::isfinite(depth.blind_gain));
+    ASSERT_TRUE(Has((*snapshot)->pipelines().first().catalog().enabled(), kBaseline));
+    for (const Depth& depth : (*snapshot)->pipelines().first().catalog().depths())
+      ASSERT_TRUE(std::isfinite(depth.blind_gain));
   }
   EXPECT_GT(passed, 1000);
 }

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/layout.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::lab::sim {
 namespace {

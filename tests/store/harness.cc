@@ -13,8 +13,8 @@
 #include "tariff/economy/random.h"
 #include "tariff/net/certificates.h"
 #include "tariff/net/loop.h"
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/file/policy_file.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff::store {
 namespace {

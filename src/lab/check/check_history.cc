@@ -97,9 +97,7 @@ void CheckRealTime(const Summary& summary, Findings& findings) {
 class Replay {
  public:
   explicit Replay(const Evidence& evidence) : scenario_(evidence.scenario), evidence_(evidence) {
-    // No event touches the cells, and a large fleet has many.
     *state_.mutable_policy() = FirstPolicy(scenario_, Layout(scenario_));
-    state_.mutable_policy()->clear_cells();
     for (const Event& event : scenario_.events) {
       if (event.IsChange()) unacknowledged_.insert(&event);
     }

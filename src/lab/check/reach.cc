@@ -34,7 +34,6 @@ Scenario SparingRouters(const Scenario& scenario) {
 
 // Hosts, with the matchers that could feed them.
 std::vector<Cell> Feeders(const Scenario& scenario, const Layout& layout) {
-  if (scenario.cells) return layout.cells;
   std::vector<Cell> regions;
   regions.reserve(scenario.regions.size());
   for (int r = 0; r < scenario.region_count(); ++r)

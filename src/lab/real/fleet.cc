@@ -93,7 +93,9 @@ absl::Status Fleet::Furnish() {
     fs::remove_all(folder / kind);
     fs::create_directory(folder / kind);
   }
-  LAB_TRY(WriteFile(launch_.Policy(), FormatPolicy(FirstPolicy(launch_.scenario, launch_.layout))));
+  wire::Policy policy = FirstPolicy(launch_.scenario, launch_.layout);
+  if (options.list_cells) ListCells(launch_.scenario, launch_.layout, policy);
+  LAB_TRY(WriteFile(launch_.Policy(), FormatPolicy(policy)));
   if (!options.certs.empty()) return absl::OkStatus();
   options.certs = folder / "certs";
   fs::remove_all(options.certs);

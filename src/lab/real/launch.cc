@@ -50,7 +50,7 @@ void AddHost(const Launch& launch, NodeId id, Words& words) {
   words.Add("--class", hardware.name);
   words.Add(node.replacements > 0 ? "--name" : "--number", node.OwnName());
   words.Add("--matchers", launch.layout.Addresses(launch.layout.cells[node.cell].matchers));
-  if (!launch.scenario.cells) words.Add("--coordinators", launch.layout.UplinksOf(id));
+  words.Add("--coordinators", launch.layout.UplinksOf(id));
   words.Add("--lanes", hardware.lanes);
   const bool remote = !launch.options.grpc_ranker.empty();
   words.Add("--ranker", remote ? RankerAddress(launch, id) : "fennel");
@@ -64,17 +64,14 @@ void AddHost(const Launch& launch, NodeId id, Words& words) {
 void AddParticulars(const Launch& launch, NodeId id, Words& words) {
   const Layout& layout = launch.layout;
   const Node& node = layout.nodes[id];
-  if (node.kind != Node::Kind::kMatcher || !launch.scenario.cells)
-    words.Add("--region", launch.scenario.regions[node.region].name);
+  words.Add("--region", launch.scenario.regions[node.region].name);
   if (node.IsRouter() || node.kind == Node::Kind::kRelay) words.Add("--coordinators", layout.UplinksOf(id));
   if (node.kind == Node::Kind::kHost) {
     AddHost(launch, id, words);
-  } else if (node.kind == Node::Kind::kMatcher && !launch.scenario.cells) {
+  } else if (node.kind == Node::Kind::kMatcher) {
     words.Add("--cell", layout.cells[node.cell].name);
     words.Add("--name", node.OwnName());
     words.Add("--advertise", node.address);
-  } else if (node.kind == Node::Kind::kMatcher) {
-    words.Add("--cell", layout.cells[node.cell].name);
     words.Add("--seat", node.number);
   } else if (node.kind == Node::Kind::kGateway) {
     words.Add("--number", node.number);

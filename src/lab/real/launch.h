@@ -21,6 +21,8 @@ struct FleetOptions {
   std::string grpc_ranker;
   // A rival to run in Tariff's place, or empty.
   std::string allocator;
+  // As `Parts::needs_cells`.
+  bool list_cells = false;
   std::string log_level = "info";
 };
 

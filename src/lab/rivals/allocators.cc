@@ -108,6 +108,7 @@ Parts Stale(const Settings& /*s*/) {
 Parts Naive(const Settings& s) {
   Parts parts;
   parts.abilities.affinity = false;
+  parts.needs_cells = true;
   parts.coordinator = rivals::MakeNaiveCoordinator;
   parts.matcher = rivals::MakeNaiveBalancer;
   parts.host = rivals::MakeNaiveHost;
@@ -161,8 +162,6 @@ absl::StatusOr<Parts> MakeParts(std::string_view spec, const Scenario* simulated
           fmt::format("allocator {}: '{}' is not a number above 0 and at most {}", allocator.name, words[i],
                       kHighestSetting));
     }
-    if (allocator.make == Naive && !(simulated != nullptr ? simulated->cells : CellsByDefault()))
-      return absl::InvalidArgumentError("allocator naive needs a policy with cells");
     Parts parts = allocator.make({allocator.defaults});
     const bool own_market = allocator.name == kOwnAllocator || allocator.name == "no-routing";
     parts.abilities.products = own_market || parts.play;

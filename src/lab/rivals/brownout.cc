@@ -24,7 +24,7 @@ class Brownout final : public TwoChoices {
  private:
   void Tune() override {
     const Mean mean = MeanOfLogs();
-    const int depths = state().catalog().depth_count();
+    const int depths = state().pipelines().first().catalog().depth_count();
     std::vector<Worth> worth(depths);
     std::vector<Compute> cost(depths);
     double lanes = 0;
@@ -38,7 +38,7 @@ class Brownout final : public TwoChoices {
     }
     baseline_ms_ = cost[kBaseline].amount;
     for (Compute& each : cost) each = std::max(each - Compute{baseline_ms_}, Compute{1e-3F});
-    steps_ = ConcaveHull(worth, cost, state().catalog().enabled() & ~DepthSet{1}, {});
+    steps_ = ConcaveHull(worth, cost, state().pipelines().first().catalog().enabled() & ~DepthSet{1}, {});
     // An operator would start it where the budget says.
     if (!dial_ms_) dial_ms_ = std::max(0.0, 0.9 * lanes / std::max(requests_per_ms(), 1e-3) - baseline_ms_);
   }

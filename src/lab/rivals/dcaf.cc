@@ -64,8 +64,8 @@ class Dcaf final : public TwoChoices {
     double total = 0;
     for (const Logged& logged : logs()) {
       const DepthCosts& costs = logged.costs[logged.pool];
-      total += costs[BestDepth(logged.gain, logged.value, Believed(costs), state().catalog().enabled(),
-                               price_, Cap())]
+      total += costs[BestDepth(logged.gain, logged.value, Believed(costs),
+                               state().pipelines().first().catalog().enabled(), price_, Cap())]
                    .amount;
     }
     return total / static_cast<double>(logs().size());

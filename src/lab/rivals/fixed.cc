@@ -13,7 +13,7 @@ class Fixed final : public TwoChoices {
   void Tune() override {
     const Mean mean = MeanOfLogs();
     const int pools = static_cast<int>(capacity().size());
-    const int depths = state().catalog().depth_count();
+    const int depths = state().pipelines().first().catalog().depth_count();
     depths_.assign(pools, kBaseline);
     double best = 0;
     for (bool improved = true; std::exchange(improved, false);) {
@@ -37,7 +37,7 @@ class Fixed final : public TwoChoices {
     double throughput = 0;
     double worth = 0;
     for (size_t pool = 0; pool < depths.size(); ++pool) {
-      if (!Has(state().catalog().enabled(), depths[pool])) return 0;
+      if (!Has(state().pipelines().first().catalog().enabled(), depths[pool])) return 0;
       const double served = utilisation_ * capacity()[pool] / mean.costs[pool][depths[pool]].amount;
       throughput += served;
       worth += served * mean.worth[depths[pool]];

@@ -19,13 +19,13 @@ wire::Hello NaiveRole::Introduce(wire::Hello::Kind kind, const std::string& regi
   hello.set_kind(kind);
   hello.set_region(region);
   hello.set_cell(cell);
-  hello.set_seat(seat);
+  hello.set_number(seat);
   return hello;
 }
 
 const Peer* NaiveRole::First(wire::Hello::Kind kind, const std::string& cell) const {
   const auto rank = [](const Peer* peer) {
-    return std::pair(peer->hello.seat(), std::string_view(peer->address));
+    return std::pair(peer->hello.number(), std::string_view(peer->address));
   };
   const Peer* first = nullptr;
   for (const Peer* peer : peers()) {

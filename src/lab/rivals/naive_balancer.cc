@@ -8,7 +8,8 @@ namespace {
 class Balancer final : public NaiveRole {
  public:
   Balancer(const MatcherConfig& config, Network& network)
-      : NaiveRole(network, Introduce(wire::Hello::MATCHER, "", config.cell, config.seat), config.seed),
+      : NaiveRole(network, Introduce(wire::Hello::MATCHER, config.region, config.cell, config.seat),
+                  config.seed),
         coordinators_(config.coordinators) {}
 
   void Start(Time now) override { KeepLinks(now, coordinators_); }
@@ -68,12 +69,12 @@ class Balancer final : public NaiveRole {
   }
 
   bool Feeds(const Peer& peer) const {
-    return peer.Is(wire::Hello::HOST) && peer.hello.number() % 2 == self().seat();
+    return peer.Is(wire::Hello::HOST) && peer.hello.number() % 2 == self().number();
   }
 
   SnapshotPtr StateFor(const Peer& peer) const override {
-    const std::optional<int> cell = snapshot()->FindCell(self().cell());
-    return Feeds(peer) && cell ? snapshot()->SliceFor(*cell) : nullptr;
+    const std::optional<int> region = snapshot()->FindRegion(self().region());
+    return Feeds(peer) && region ? snapshot()->SliceFor(*region) : nullptr;
   }
 
   void FillBeat(Time /*now*/, const Peer& peer, wire::Beat& beat) override {

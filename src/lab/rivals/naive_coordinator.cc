@@ -3,7 +3,7 @@
 #include <map>
 
 #include "lab/rivals/naive.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/budgets.h"
 
 namespace tariff::lab::rivals {
 namespace {

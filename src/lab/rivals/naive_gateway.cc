@@ -36,12 +36,14 @@ class Gateway final : public NaiveRole {
 
   void OnVersion(Time now) override {
     std::vector<std::string> addresses = coordinators_;
+    cells_.assign(snapshot()->policy().regions_size(), {});
     for (const wire::Policy::Cell& cell : snapshot()->policy().cells()) {
+      cells_[snapshot()->FindRegion(cell.region()).value_or(0)].push_back(cell.name());
       addresses.insert(addresses.end(), cell.matchers().begin(), cell.matchers().end());
     }
     KeepLinks(now, addresses);
     regions_ = ByDistance(*snapshot(), snapshot()->FindRegion(self().region()).value_or(0));
-    if (model_ != nullptr) model_->Adopt(snapshot()->catalog());
+    if (model_ != nullptr) model_->Adopt(snapshot()->pipelines().first().catalog());
   }
 
   void OnCallerGone(Time /*now*/, LinkId link) override { callers_.erase(link); }
@@ -71,7 +73,7 @@ class Gateway final : public NaiveRole {
   }
 
   void Estimate(const v1::RankRequest& request, wire::Work& work) {
-    MakeBlind(snapshot()->catalog(), work);
+    MakeBlind(snapshot()->pipelines().first().catalog(), work);
     std::vector<float> quality(work.gain_size());
     const std::span costs(work.mutable_item_cost_us()->mutable_data(), work.item_cost_us_size());
     if (model_ == nullptr || !model_->Estimate(request, quality, costs).ok()) return;
@@ -84,10 +86,9 @@ class Gateway final : public NaiveRole {
     std::optional<std::pair<int, const Peer*>> best;
     float bar = 0;
     for (const int region : regions_) {
-      const std::vector<int>& cells = snapshot()->CellsOf(region);
+      const std::vector<std::string>& cells = cells_[region];
       if (cells.empty()) continue;
-      const Peer* balancer = First(wire::Hello::MATCHER,
-                                   snapshot()->policy().cells(cells[random_.Next() % cells.size()]).name());
+      const Peer* balancer = First(wire::Hello::MATCHER, cells[random_.Next() % cells.size()]);
       if (balancer == nullptr) continue;
       const float price = balancer->beat.cell().price();
       const bool in_reach = snapshot()->RoundTrip(regions_.front(), region) < snapshot()->deadline() * 2 / 3;
@@ -147,7 +148,8 @@ class Gateway final : public NaiveRole {
   ValueModel* model_;
   double shift_;
   Random random_;
-  std::vector<int> regions_;  // nearest first
+  std::vector<int> regions_;                     // nearest first
+  std::vector<std::vector<std::string>> cells_;  // by region
   std::map<LinkId, Caller> callers_;
   std::map<uint64_t, Call> calls_;
   uint64_t sent_ = 0;

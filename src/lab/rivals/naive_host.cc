@@ -59,8 +59,8 @@ class NaiveHost final : public Host, public NaiveRole {
 
   void OnVersion(Time now) override {
     const int hardware = snapshot()->FindClass(self().hardware()).value_or(0);
-    for (int s = 0; s < snapshot()->catalog().scorer_count(); ++s)
-      class_.pace[s] = 1 / snapshot()->Speed(hardware, s);
+    for (int s = 0; s < snapshot()->pipelines().first().catalog().scorer_count(); ++s)
+      class_.pace[s] = 1 / snapshot()->pipelines().first().Speed(hardware, s);
     if (ledger_ != nullptr) ledger_->OnVersion(now, version(), snapshot()->policy().host_budget());
   }
 
@@ -68,7 +68,7 @@ class NaiveHost final : public Host, public NaiveRole {
     if (message.beat().has_cell()) price_ = {message.beat().cell().price()};
     if (!message.has_work() || !snapshot()) return;
     const wire::Work& work = message.work();
-    const Catalog& catalog = snapshot()->catalog();
+    const Catalog& catalog = snapshot()->pipelines().first().catalog();
     if (work.layout() != catalog.layout()) return;
     const Duration time_left(work.time_left_us());
     const DepthCosts costs = CostsOf(catalog, work, class_);
@@ -88,7 +88,8 @@ class NaiveHost final : public Host, public NaiveRole {
       for (; !running_[lane] && !queue_.empty(); queue_.pop_front()) {
         Job& job = queue_.front();
         if (now < job.due)
-          job.ranking = ranker_.Begin(job.work.request(), job.state->catalog()).value_or(nullptr);
+          job.ranking =
+              ranker_.Begin(job.work.request(), job.state->pipelines().first().catalog()).value_or(nullptr);
         if (!job.ranking) {
           Reply(job, false);
           continue;
@@ -103,7 +104,8 @@ class NaiveHost final : public Host, public NaiveRole {
   bool RunNextBatch(Time now, int lane) {
     Job& job = *running_[lane];
     while (true) {
-      const Depth& depth = job.state->catalog().depths()[job.optional ? job.depth : kBaseline];
+      const Depth& depth =
+          job.state->pipelines().first().catalog().depths()[job.optional ? job.depth : kBaseline];
       if (job.stage >= 0 && job.scored < depth.stages[job.stage].items) {
         const Stage& stage = depth.stages[job.stage];
         const Batch batch{job.ranking, job.stage, job.scored, stage.items, {}, stage.scorer};
@@ -124,7 +126,7 @@ class NaiveHost final : public Host, public NaiveRole {
     wire::Reply& reply = *message.mutable_reply();
     reply.set_id(job.work.id());
     if (answered) {
-      const Depth& depth = job.state->catalog().depths()[job.depth];
+      const Depth& depth = job.state->pipelines().first().catalog().depths()[job.depth];
       v1::Answer& answer = *reply.mutable_answer();
       for (const uint64_t item : job.ranking->Conclude(depth).items) answer.add_items(item);
       answer.set_depth(depth.name);

@@ -33,14 +33,17 @@ int BestDepth(std::span<const float> gain, float value, const DepthCosts& costs,
 
 void TwoChoices::Adopt(Time /*now*/, const SnapshotPtr& snapshot, std::span<const PoolView> pools,
                        std::span<const ProductView> /*products*/) {
-  if (!snapshot_ || snapshot_->catalog().layout() != snapshot->catalog().layout() ||
+  if (!snapshot_ ||
+      snapshot_->pipelines().first().catalog().layout() !=
+          snapshot->pipelines().all().front()->catalog().layout() ||
       pools.size() != capacity_.size()) {
     recent_.clear();
     logs_.clear();
     capacity_.assign(pools.size(), 1);
     mean_cost_.assign(pools.size(), 1);
     controls_ = 0;
-  } else if (snapshot_->catalog().enabled() != snapshot->catalog().enabled()) {
+  } else if (snapshot_->pipelines().first().catalog().enabled() !=
+             snapshot->pipelines().all().front()->catalog().enabled()) {
     controls_ = 0;
   }
   snapshot_ = snapshot;
@@ -54,7 +57,8 @@ std::optional<Match> TwoChoices::Choose(Time now, std::span<const PoolView> pool
   if (!place) return std::nullopt;
   const PoolView& pool = pools[place->pool];
   const HostView& host = pool.hosts[place->host];
-  const DepthCosts costs = CostsOf(state().catalog(), work, *product.On(place->pool), host.speed);
+  const DepthCosts costs =
+      CostsOf(state().pipelines().first().catalog(), work, *product.On(place->pool), host.speed);
   const int depth = logs_.empty()
                         ? kBaseline
                         : DepthFor(place->pool, work, costs, product.On(place->pool)->DepthsOn(place->host));
@@ -105,8 +109,9 @@ std::optional<TwoChoices::Place> TwoChoices::Pick(Time now, std::span<const Pool
     if (!place || product.On(place->pool) == nullptr) return;
     const HostView& host = pools[place->pool].hosts[place->host];
     if (!host.usable || (best && host.BacklogMs(now) >= least_backlog)) return;
-    if (!host.FitsBaseline(now, CostsOf(state().catalog(), work, *product.On(place->pool))[kBaseline],
-                           time_left))
+    if (!host.FitsBaseline(
+            now, CostsOf(state().pipelines().first().catalog(), work, *product.On(place->pool))[kBaseline],
+            time_left))
       return;
     best = place;
     least_backlog = host.BacklogMs(now);

@@ -14,14 +14,14 @@ void ControlMeter::Count(const wire::Message& message, bool received) {
   if (received) wire::Message().ParseFromString(bytes);
 }
 
-void ControlMeter::Count(const SnapshotPtr& state, uint64_t& peer_cells) {
+void ControlMeter::Count(const SnapshotPtr& state, uint64_t& peer_tables) {
   const Packing& packing = state->packing();
-  const bool has_cells = std::exchange(peer_cells, packing.cells_digest()) == packing.cells_digest();
+  const bool has_tables = std::exchange(peer_tables, packing.tables_digest()) == packing.tables_digest();
   reading_.version_bytes +=
       static_cast<double>(packing.abridged().size() + state->signature().ByteSizeLong() +
-                          (has_cells ? 0 : packing.cells().size()));
+                          (has_tables ? 0 : packing.tables().size()));
   if (newest_ && newest_->version() >= state->version()) return;
-  if (timed_) Snapshot::Unpack(packing.abridged() + packing.cells(), newest_).IgnoreError();
+  if (timed_) Snapshot::Unpack(packing.abridged() + packing.tables(), newest_).IgnoreError();
   newest_ = state;
 }
 

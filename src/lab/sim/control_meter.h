@@ -23,8 +23,8 @@ class ControlMeter {
 
   void Count(const wire::Message& message, bool received);
   // As net/state_frames.h would send it.
-  void Count(const SnapshotPtr& state, uint64_t& peer_cells);
-  uint64_t own_cells() const { return newest_ ? newest_->packing().cells_digest() : 0; }
+  void Count(const SnapshotPtr& state, uint64_t& peer_tables);
+  uint64_t own_tables() const { return newest_ ? newest_->packing().tables_digest() : 0; }
   void OnKill() { newest_ = nullptr; }
   template <class Work>
   void Time(const Work& work) {

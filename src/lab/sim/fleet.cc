@@ -29,6 +29,7 @@ Fleet::Fleet(const Scenario& scenario, FleetOptions options)
       faults_(scenario, layout_),
       first_policy_(FirstPolicy(scenario, layout_)),
       engine_(scenario.seed, room_.Adjust(options_.noise), options_.threads) {
+  if (parts().needs_cells) ListCells(scenario, layout_, first_policy_);
   const auto mode = options_.score ? fennel::Ranker::Mode::kScore : fennel::Ranker::Mode::kSkipScoring;
   for (int hardware = 0; hardware < scenario.class_count(); ++hardware)
     rankers_.emplace_back(mode, scenario.HardwareOf(hardware));
@@ -124,12 +125,9 @@ std::shared_ptr<Role> Fleet::BootMatcher(NodeId id, Machine& machine) {
   const Node& node = layout_.nodes[id];
   MatcherConfig config;
   config.cell = layout_.cells[node.cell].name;
-  if (scenario_.cells) {
-    config.seat = node.number;
-  } else {
-    config.region = scenario_.regions[node.region].name;
-    config.name = node.OwnName();
-  }
+  config.seat = node.number;
+  config.region = scenario_.regions[node.region].name;
+  config.name = node.OwnName();
   config.advertise = node.address;
   config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
@@ -166,7 +164,7 @@ std::shared_ptr<Role> Fleet::BootHost(NodeId id, Machine& machine) {
   config.any_number = node.replacements > 0;
   if (config.any_number) config.name = node.OwnName();
   config.matchers = layout_.Addresses(layout_.cells[node.cell].matchers);
-  if (!scenario_.cells) config.coordinators = layout_.UplinksOf(id);
+  config.coordinators = layout_.UplinksOf(id);
   config.seed = machine.random().Next();
   Ranker& own = rankers_[node.hardware];
   std::unique_ptr<Ranker> ranker = options_.wrap_ranker ? options_.wrap_ranker(node, own) : nullptr;

@@ -48,7 +48,7 @@ void Tcp::Send(LinkId link, wire::Message&& message) {
   if (tap_) tap_(message);
   if (found->second.metered) {
     meter_->Count(message, /*received=*/false);
-    packet->cells = meter_->own_cells();
+    packet->cells = meter_->own_tables();
   }
   packet->message = std::move(message);
   Put(link, found->second, std::move(packet));
@@ -59,8 +59,8 @@ void Tcp::SendState(LinkId link, const SnapshotPtr& snapshot) {
   if (found == ends_.end() || !found->second.open) return;
   PacketPtr packet = MakePacket(Kind::kState);
   packet->state = snapshot;
-  packet->cells = found->second.peer_cells;
-  if (found->second.metered) meter_->Count(snapshot, found->second.peer_cells);
+  packet->cells = found->second.peer_tables;
+  if (found->second.metered) meter_->Count(snapshot, found->second.peer_tables);
   Put(link, found->second, std::move(packet));
 }
 
@@ -155,12 +155,12 @@ void Tcp::Deliver(Time now, Packet&& packet, const Credential& peer, Role& role)
       return role.OnOpen(now, link, peer);
     case Kind::kMessage:
       if (end.metered) meter_->Count(packet.message, /*received=*/true);
-      if (packet.message.has_hello()) end.peer_cells = packet.cells;
+      if (packet.message.has_hello()) end.peer_tables = packet.cells;
       if (tap_) tap_(packet.message);
       return role.OnMessage(now, link, std::move(packet.message));
     case Kind::kState:
       if (end.metered) meter_->Count(packet.state, packet.cells);
-      end.peer_cells = packet.cells;
+      end.peer_tables = packet.cells;
       return role.OnState(now, link, std::move(packet.state));
     default:
       if (ends_.extract(found).mapped().known) role.OnClose(now, link);

@@ -96,7 +96,7 @@ class Tcp final : public Network {
     std::vector<PacketPtr> held;
     PacketPtr unwritten;
     uint32_t read_in_look = 0;
-    uint64_t peer_cells = 0;
+    uint64_t peer_tables = 0;
   };
 
   void Put(LinkId link, End& end, PacketPtr packet);

@@ -3,14 +3,16 @@
 #include <algorithm>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/budgets.h"
 #include "tariff/policy/named.h"
-#include "tariff/policy/places.h"
 
 namespace tariff {
 namespace {
 
 using Policy = wire::Policy;
+
+// Absorbs the rounding of sums, and nothing else.
+constexpr double kRounding = 1 + 1e-9;
 
 // The fleet's budget, or a region's.
 struct Budget {
@@ -74,13 +76,13 @@ std::vector<std::string> KeepCuts(const Policy& old, Policy& policy) {
   for (const Budget& budget : ListBudgets(policy)) {
     const Budget* was = Find(before, budget.name);
     if (was == nullptr || budget.stated_lanes) continue;
-    const bool grows = was->divided && was->lanes > 0 && budget.lanes > was->lanes * allowances::kRounding;
+    const bool grows = was->divided && was->lanes > 0 && budget.lanes > was->lanes * kRounding;
     const bool asked = budget.share > was->share;
     if (asked || (!grows && !was->stated_lanes)) continue;
     const double lanes = grows ? was->lanes : was->stated_lanes.value_or(0);
     SetLanes(budget.name, lanes, policy);
     const std::string whose = budget.name.empty() ? "the fleet" : budget.name;
-    kept.push_back(budget.lanes * allowances::kRounding < std::min(lanes, was->lanes)
+    kept.push_back(budget.lanes * kRounding < std::min(lanes, was->lanes)
                        ? absl::StrCat("the limit in lanes of ", whose, ", but the file CUTS its budget from ",
                                       was->lanes, " to ", budget.lanes, " lanes")
                        : absl::StrCat("the budget of ", whose, " at ",
@@ -102,10 +104,10 @@ std::optional<std::string> FindRaise(const Policy& old, const Policy& policy) {
     if (was == nullptr) continue;
     if (budget.share > was->share) return raise(budget.path, was->share, budget.share);
     if (budget.stated_lanes && (was->divided || was->stated_lanes) &&
-        budget.stated_lanes != was->stated_lanes && *budget.stated_lanes > was->lanes * allowances::kRounding)
+        budget.stated_lanes != was->stated_lanes && *budget.stated_lanes > was->lanes * kRounding)
       return raise(budget.path + "_lanes", was->lanes, *budget.stated_lanes);
     // The stated lanes may have lain above the share, which now comes to more.
-    if (budget.stated_lanes && was->divided && budget.lanes > was->lanes * allowances::kRounding)
+    if (budget.stated_lanes && was->divided && budget.lanes > was->lanes * kRounding)
       return raise("the lanes of " + budget.path, was->lanes, budget.lanes);
   }
   for (const Policy::Cell& cell : policy.cells()) {

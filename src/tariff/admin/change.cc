@@ -9,7 +9,6 @@
 #include "tariff/admin/budgets.h"
 #include "tariff/admin/diff.h"
 #include "tariff/admin/product_change.h"
-#include "tariff/admin/releases.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/products.h"
@@ -80,12 +79,10 @@ void KeepOverrides(const Policy& old, Policy& policy, Names& kept) {
   }
 }
 
-bool HasOpenHost(const Policy& policy, const std::vector<std::string>& absent) {
-  if (std::ranges::any_of(policy.regions(),
-                          [](const Policy::Region& region) { return !region.hosts().empty(); }))
-    return true;
-  absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
-  drained.insert(absent.begin(), absent.end());
+// As far as the policy tells. Only the running fleet knows the hosts that no cell lists.
+bool HasOpenHost(const Policy& policy) {
+  if (policy.cells().empty()) return true;
+  const absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
   for (const auto& cell : policy.cells()) {
     if (drained.contains(cell.name()) || drained.contains(cell.region())) continue;
     for (const auto& pool : cell.pools()) {
@@ -185,28 +182,6 @@ absl::Status CheckBudgets(const Request& request, const wire::State& current) {
       current.change().version()));
 }
 
-// Leases do not count what cells were granted, nor the reverse.
-absl::Status CheckLedgerIsLeft(const wire::State& current, const Policy& policy) {
-  const auto is_cap = [](const std::optional<double>& lanes) { return lanes.has_value(); };
-  if (current.policy().cells().empty() == policy.cells().empty() ||
-      std::ranges::none_of(CapLanes(policy), is_cap))
-    return absl::OkStatus();
-  std::vector<std::string> cells;
-  for (const Policy::Cell& cell : current.policy().cells()) cells.push_back(cell.name());
-  for (const wire::Plan::Hold& hold : current.plan().holds()) cells.push_back(hold.cell());
-  const absl::flat_hash_set<std::string> retired(policy.retired().begin(), policy.retired().end());
-  for (const std::string& cell : cells) {
-    if (retired.contains(cell)) continue;
-    return absl::FailedPreconditionError(absl::StrCat(
-        "the cell ", cell, " may go on spending the budget; stop its matchers, and list it under `retired`"));
-  }
-  const std::vector<HeldFloor> floors = HeldFloors(current);
-  if (floors.empty()) return absl::OkStatus();
-  return absl::FailedPreconditionError(absl::StrCat(
-      "the matchers of ", floors[0].region,
-      " may go on spending the budget; stop them, and run `tariff retire ", floors[0].region, "`"));
-}
-
 absl::Status ListFreedFloors(const Request& request, const wire::State& current, wire::ChangeResult& result) {
   for (const std::string& name : request.retire().names()) {
     double lanes = -1;
@@ -242,7 +217,8 @@ absl::StatusOr<wire::ChangeResult> Edit(const Request& request, Policy& policy) 
   if (status.ok()) status = ValidatePolicy(next);
   if (const auto fault = status.ok() && !FindEmptyBudget(policy) ? FindEmptyBudget(next) : std::nullopt)
     status = absl::InvalidArgumentError(fault->Text());
-  if (status.ok()) status = CheckHostIsLeft(policy, next);
+  if (status.ok() && HasOpenHost(policy) && !HasOpenHost(next))
+    status = absl::InvalidArgumentError("no host would be left to serve");
   if (!status.ok()) return status;
   for (wire::Difference& difference : Diff(policy, next))
     result.mutable_differences()->Add(std::move(difference));
@@ -262,10 +238,7 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   absl::StatusOr<wire::ChangeResult> result = Edit(request, proposal.policy.emplace(current.policy()));
   if (!result.ok()) return result.status();
   if (absl::Status held = ListFreedFloors(request, current.state(), *result); !held.ok()) return held;
-  if (absl::Status left = CheckLedgerIsLeft(current.state(), *proposal.policy); !left.ok()) return left;
   if (absl::Status safe = CheckBudgets(request, current.state()); !safe.ok()) return safe;
-  if (absl::Status meant = CheckSenderKnows(request, current.policy(), *proposal.policy); !meant.ok())
-    return meant;
 
   const uint64_t version = Number(current.version()) + 1;
   // A job that applies one file every hour must not push the real changes out of the history. But a reason
@@ -295,14 +268,6 @@ absl::StatusOr<Proposal> Propose(const Snapshot& current, const Request& request
   if (static_cast<size_t>(differences.size()) > kMaxReported)
     differences.erase(differences.begin() + kMaxReported, differences.end());
   return proposal;
-}
-
-absl::Status CheckHostIsLeft(const Policy& before, const Policy& after,
-                             const std::vector<std::string>& absent) {
-  if (!HasOpenHost(before, absent) || HasOpenHost(after, absent)) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrCat("no host would be left to serve",
-                   absent.empty() ? "" : ": the others are not running, or are cut off"));
 }
 
 bool IsPlan(const wire::State& state) {

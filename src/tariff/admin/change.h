@@ -39,10 +39,6 @@ absl::StatusOr<wire::ChangeResult> Edit(const wire::ChangeRequest& request, wire
 // the frozen model, or repeats a freeze.
 bool SetsModel(const wire::ChangeRequest& request, const wire::ChangeResult& result);
 
-// Fails if `before` leaves a host to serve and `after` does not. `absent` names hosts that are not running.
-absl::Status CheckHostIsLeft(const wire::Policy& before, const wire::Policy& after,
-                             const std::vector<std::string>& absent = {});
-
 // Whether no operator's request made this version, not even one that made no difference.
 bool IsPlan(const wire::State& state);
 

@@ -19,7 +19,6 @@ absl::StatusOr<Entry> AtOrBelow(const HistoryReader& read, uint64_t version) {
   query.set_at_most(version);
   query.set_limit(1);
   query.set_with_policies(true);
-  query.set_knows_gaps(true);
   const absl::StatusOr<wire::ChangeHistory> history = version == 0 ? wire::ChangeHistory() : read(query);
   if (!history.ok()) return history.status();
   if (!history->entries().empty()) return history->entries(0);
@@ -70,18 +69,6 @@ absl::StatusOr<Entry> FindPolicyAt(const HistoryReader& read, Version version) {
   return absl::NotFoundError(
       absl::StrCat("the policy of version ", Number(version), " is not known: the history has a gap between ",
                    Named(entry->change()), " and ", Named(*next), "; give one of those"));
-}
-
-absl::Status CheckOutsideGaps(const std::vector<wire::Change>& changes, Version version) {
-  const auto read = [&](const wire::AdminRequest::History& query) {
-    wire::ChangeHistory page;
-    for (const wire::Change& change : changes) {
-      if (Version{change.version()} <= HistoryStart(query) && page.entries_size() < HistoryLimit(query))
-        *page.add_entries()->mutable_change() = change;
-    }
-    return page;
-  };
-  return FindPolicyAt(read, version).status();
 }
 
 absl::StatusOr<Entry> FindPolicyBefore(const HistoryReader& read, const wire::State& current) {

@@ -16,9 +16,6 @@ using HistoryReader = std::function<absl::StatusOr<wire::ChangeHistory>(const wi
 // The policy that `version` held, with the change that made it.
 absl::StatusOr<wire::ChangeHistory::Entry> FindPolicyAt(const HistoryReader& read, Version version);
 
-// Fails as that would. `changes` are the whole history, newest first.
-absl::Status CheckOutsideGaps(const std::vector<wire::Change>& changes, Version version);
-
 // The policy before the last change in `current` that made a difference.
 absl::StatusOr<wire::ChangeHistory::Entry> FindPolicyBefore(const HistoryReader& read,
                                                             const wire::State& current);

@@ -9,6 +9,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_format.h"
 #include "tariff/admin/text.h"
+#include "tariff/policy/cells.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/settings.h"
@@ -21,7 +22,7 @@ using Status = wire::FleetStatus;
 std::string RegionOf(const std::string& host) { return host.substr(0, host.find('/')); }
 
 bool HasOpenHost(const wire::Policy& policy, const std::vector<std::string>& hosts) {
-  const absl::flat_hash_set<std::string> drained(policy.drained().begin(), policy.drained().end());
+  const absl::flat_hash_set<std::string> drained = DrainedNames(policy);
   return std::ranges::any_of(hosts, [&](const std::string& host) {
     return Named(policy.regions(), RegionOf(host)) != nullptr && !drained.contains(RegionOf(host)) &&
            !drained.contains(host);
@@ -88,11 +89,11 @@ const wire::CellReport* FindRunning(const FleetView& view, const std::string& na
 
 absl::Status CheckMatchers(const wire::Policy& policy, const FleetView& view,
                            const wire::ChangeRequest& request) {
-  if (!policy.cells().empty()) return absl::OkStatus();
   for (const std::string& name : (request.has_drain() ? request.drain() : request.undrain()).names()) {
     const auto has_label = [&](const auto& heard) { return heard.report->cell() == name; };
     if (absl::StrContains(name, '/') || Named(policy.regions(), name) != nullptr ||
-        std::ranges::count(policy.drained(), name) > 0 || std::ranges::any_of(view.matchers, has_label))
+        Named(policy.cells(), name) != nullptr || std::ranges::count(policy.drained(), name) > 0 ||
+        std::ranges::any_of(view.matchers, has_label))
       continue;
     return absl::InvalidArgumentError(
         absl::StrCat("there is no region, cell or host ", Quote(name), "; a host is REGION/CLASS/NAME"));
@@ -118,7 +119,10 @@ absl::Status CheckHosts(const Status& status, const wire::ChangeRequest& request
   absl::flat_hash_set<std::string> known(before.drained().begin(), before.drained().end());
   for (const Status::Host& host : status.hosts()) known.insert(host.name());
   for (const std::string& name : request.drain().names()) {
-    if (absl::StrContains(name, '/') && !known.contains(name))
+    // The policy has been checked against the numbers that its cells list.
+    const bool listed =
+        !before.cells().empty() && std::ranges::all_of(name.substr(name.rfind('/') + 1), absl::ascii_isdigit);
+    if (absl::StrContains(name, '/') && !listed && !known.contains(name))
       return absl::InvalidArgumentError(absl::StrCat("there is no region, cell or host ", Quote(name),
                                                      "; `tariff status --hosts` lists the hosts"));
   }

@@ -7,7 +7,7 @@
 #include "tariff/admin/status.h"
 #include "tariff/wire/admin.pb.h"
 
-// A policy without cells names no host or matcher. So operators learn of them from the running fleet, and
+// A policy need name no host or matcher. So operators learn of them from the running fleet, and
 // the names that they give are checked against that.
 namespace tariff {
 

@@ -85,7 +85,7 @@ absl::Status CheckNoOutage(const Policy& before, const Policy& after, const wire
           absl::StrCat("every request for the product ", pipeline->name(), " will be refused: ", why, "."));
   }
   for (const Shortfall& shortfall : shortfalls(WithoutCuts(before, after))) {
-    if (!shortfall.brief && shortfall.room < shortfall.demand) return Outage(FormatShortfall(shortfall));
+    if (shortfall.room < shortfall.demand) return Outage(FormatShortfall(shortfall));
   }
   return absl::OkStatus();
 }

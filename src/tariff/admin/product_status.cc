@@ -88,10 +88,8 @@ void DescribeInFull(const Pipeline& pipeline, const Status::Product& line, const
 
 std::vector<const wire::CellReport*> FreshReports(const FleetView& view) {
   std::vector<const wire::CellReport*> fresh;
-  for (const auto* list : {&view.cells, &view.matchers}) {
-    for (const auto& heard : *list) {
-      if (heard.age < kReportLife) fresh.push_back(heard.report);
-    }
+  for (const auto& heard : view.matchers) {
+    if (heard.age < kReportLife) fresh.push_back(heard.report);
   }
   return fresh;
 }
@@ -100,21 +98,16 @@ void CountHosts(const Pipelines& pipelines, const FleetView& view, Status& statu
   bool all_known =
       view.products != nullptr && std::ranges::none_of(status.regions(), &Status::Region::unknown_hosts);
   std::map<PoolKey, uint32_t> live;
-  // Both of a cell's matchers report its hosts.
-  std::map<std::pair<std::string_view, uint64_t>, uint32_t> counted;
   for (const wire::CellReport* report : FreshReports(view)) {
-    for (const wire::PoolReport& pool : report->pool_reports()) {
-      uint32_t& known =
-          counted[{report->matcher().empty() ? report->cell() : report->matcher(), pool.pool()}];
-      if (pool.live_hosts() > known)
-        live[PoolKey{pool.pool()}] += pool.live_hosts() - std::exchange(known, pool.live_hosts());
-    }
+    for (const wire::PoolReport& pool : report->pool_reports())
+      live[PoolKey{pool.pool()}] += pool.live_hosts();
     for (const std::string& host : report->useless_hosts()) {
       if (status.useless_hosts_size() < kNamedHosts && std::ranges::count(status.useless_hosts(), host) == 0)
         status.add_useless_hosts(host);
     }
   }
   for (const auto& [pool, hosts] : live) {
+    if (hosts == 0) continue;
     const std::vector<int>* served =
         view.products != nullptr ? view.products->ServedBy(pool, pipelines) : nullptr;
     if (served == nullptr) {

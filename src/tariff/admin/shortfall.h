@@ -16,20 +16,17 @@ struct Shortfall {
   // What is left within their reach, and the baselines that it answers at best.
   double lanes = 0;
   double room = 0;
-  // The budgets have room, but their allowance is with hosts that go, and the planner must first move it.
-  bool brief = false;
   // No traffic has been measured, so any cut may be too deep. Only `lanes` is known.
   bool unmeasured = false;
 };
 
 // What changing to `policy`, which is valid, would cost at the demand and speeds of the last plan. It names
 // only what the change makes worse: the fleet, or else regions that are too far from the room that is left.
-// `absent` names hosts of cells that are not running, and `running` those of a fleet without cells that are.
+// `running` names the hosts.
 // A plan may be minutes old, so the requests a second that are `arriving` at a region count where they are
 // more.
 std::vector<Shortfall> Shortfalls(const wire::State& current, const wire::Policy& policy,
-                                  const std::vector<std::string>& absent = {},
-                                  const std::map<std::string, double>& arriving = {},
-                                  const std::vector<std::string>& running = {});
+                                  const std::vector<std::string>& running,
+                                  const std::map<std::string, double>& arriving = {});
 
 }  // namespace tariff

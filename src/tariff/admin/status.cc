@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
-#include "absl/strings/str_cat.h"
 #include "tariff/admin/health.h"
 #include "tariff/admin/product_status.h"
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
-#include "tariff/policy/allowances.h"
-#include "tariff/policy/confirmation.h"
-#include "tariff/policy/restore.h"
 
 namespace tariff {
 namespace {
@@ -95,7 +91,6 @@ double LanesOf(const wire::Policy& policy, const RegionSurvey& seen) {
 
 // One that is no cap grows with the hosts that start.
 LaneTotals BudgetsNow(const Snapshot& snapshot, std::span<const RegionSurvey> surveys) {
-  if (!snapshot.leased()) return Budgets(snapshot.policy());
   LaneTotals lanes;
   for (const RegionSurvey& seen : surveys)
     lanes.fleet += lanes.regions.emplace_back(LanesOf(snapshot.policy(), seen));
@@ -108,7 +103,6 @@ LaneTotals BudgetsNow(const Snapshot& snapshot, std::span<const RegionSurvey> su
 }
 
 double GrantedNow(const Snapshot& snapshot, std::span<const RegionSurvey> surveys) {
-  if (!snapshot.leased()) return Granted(snapshot.policy(), snapshot.plan()).fleet;
   double lanes = 0;
   for (int index = 0; const RegionSurvey& seen : surveys) {
     lanes += snapshot.plan().regions(index++).stranded();
@@ -125,25 +119,8 @@ struct Drains {
 // By whatever name.
 Drains DrainsIn(const Snapshot& snapshot, int region, const RegionSurvey& seen) {
   if (snapshot.policy().drained().empty()) return {.all = false};
-  if (snapshot.leased()) {
-    const bool each = seen.drained_lanes > 0 && seen.drained_lanes >= LanesOf(snapshot.policy(), seen);
-    return {seen.drained_lanes, each || snapshot.IsDrained(snapshot.policy().regions(region).name())};
-  }
-  Drains drains;
-  for (const int index : snapshot.CellsOf(region)) {
-    const wire::Policy::Cell& cell = snapshot.policy().cells(index);
-    const bool whole = snapshot.IsCellDrained(index);
-    for (const wire::Policy::Pool& pool : cell.pools()) {
-      const double lanes = snapshot.policy().classes(*snapshot.FindClass(pool.hardware())).lanes();
-      for (uint32_t place = 0; place < pool.count(); ++place) {
-        const bool drained =
-            whole || snapshot.IsDrained(HostName(cell.region(), pool.hardware(), pool.first() + place));
-        drains.lanes += drained ? lanes : 0;
-        drains.all = drains.all && drained;
-      }
-    }
-  }
-  return drains;
+  const bool each = seen.drained_lanes > 0 && seen.drained_lanes >= LanesOf(snapshot.policy(), seen);
+  return {seen.drained_lanes, each || snapshot.IsDrained(snapshot.policy().regions(region).name())};
 }
 
 Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, const Status::Region& region,
@@ -179,8 +156,6 @@ Status::Limit BindingLimit(const Snapshot& snapshot, const RegionSurvey& seen, c
   if (region.spend() >= kSpent * allowed) return cap;
   if (refuses) return RefusedFor(seen.traffic);
   if (seen.pressure > 0) return Status::PROCESSOR_TIME;
-  if (snapshot.plan().regions(index).withheld() > 0 && IsWithholding(snapshot.plan()))
-    return Status::WITHHELD;
   if (floored) return Status::PRICE_FLOOR;
   if (region.spend() >= kNearlySpent * allowed) return cap;
   // A spent fleet budget sets every region's price, also where the last plan left some allowance over.
@@ -207,8 +182,7 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
   region.set_silent_gateways(seen.silent_gateways);
   region.set_live_matchers(seen.live_matchers);
   AddClasses(snapshot, index, seen, region);
-  region.set_too_few_hosts(snapshot.leased() &&
-                           region.live_hosts() + region.unknown_hosts() < kEnoughHosts * region.hosts());
+  region.set_too_few_hosts(region.live_hosts() + region.unknown_hosts() < kEnoughHosts * region.hosts());
   if (seen.live_gateways > 0 || (seen.heard && seen.silent_gateways == 0))
     *region.mutable_traffic() = SumTraffic({&seen, 1}, policy.deadline_ms());
   for (int to = 0; to < policy.regions_size(); ++to) {
@@ -218,10 +192,6 @@ Status::Region MakeRegion(const Snapshot& snapshot, int index, const RegionSurve
 }
 
 }  // namespace
-
-std::string MatcherName(const std::string& cell, uint32_t seat) {
-  return absl::StrCat(cell, "/matcher/", seat);
-}
 
 uint32_t CountedGateways(const wire::State& state, const std::string& region) {
   const auto found = std::ranges::find(state.gateway_counts(), region, &wire::GatewayCount::region);
@@ -268,7 +238,6 @@ wire::FleetStatus MakeStatus(const Snapshot& snapshot, const FleetView& view) {
   *status.mutable_price_floors() = policy.price_floors();
   AddProducts(snapshot, view, status);
   JudgeHealth(surveys, status);
-  for (const std::string& cell : AwaitedByTheRestore(snapshot.state())) status.add_restore_awaits(cell);
   return status;
 }
 

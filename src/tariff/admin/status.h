@@ -45,9 +45,7 @@ struct FleetView {
   Duration change_age{};
   // How long matchers' reports have come without a break.
   Duration listened{};
-  // The latest from each matcher. Their demand is not read.
-  std::vector<Heard<wire::CellReport>> cells;
-  // Those of a fleet without cells, but for any that has left, or whose hosts have all gone to others.
+  // The latest from each matcher, but for any that has left, or whose hosts have all gone to others.
   std::vector<Heard<wire::CellReport>> matchers;
   // What the matcher that had it last says of each host, in the order of their names.
   std::vector<Host> hosts;
@@ -64,10 +62,6 @@ struct FleetView {
   std::string product;
 };
 
-std::string MatcherName(const std::string& cell, uint32_t seat);
-inline std::string MatcherName(const wire::CellReport& report) {
-  return report.matcher().empty() ? MatcherName(report.cell(), report.seat()) : report.matcher();
-}
 // The region's entry in `State.gateway_counts`, or 0.
 uint32_t CountedGateways(const wire::State& state, const std::string& region);
 

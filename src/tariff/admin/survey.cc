@@ -1,9 +1,6 @@
 #include "tariff/admin/survey.h"
 
 #include <algorithm>
-#include <array>
-#include <iterator>
-#include <numeric>
 #include <optional>
 #include <set>
 
@@ -13,90 +10,15 @@
 #include "tariff/admin/change.h"
 #include "tariff/admin/product_status.h"
 #include "tariff/policy/floors.h"
-#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
 
 using CellHeard = FleetView::Heard<wire::CellReport>;
-using Seats = std::array<const CellHeard*, 2>;
-using Numbers = std::vector<uint32_t>;
 
 template <class Heard>
 bool IsFresh(const Heard* heard) {
   return heard != nullptr && heard->age < kReportLife;
-}
-
-const wire::CellReport::Pool* FindPool(const CellHeard* heard, const std::string& hardware) {
-  if (heard == nullptr) return nullptr;
-  const auto& pools = heard->report->pools();
-  const auto found = std::ranges::find(pools, hardware, &wire::CellReport::Pool::hardware);
-  return found == pools.end() ? nullptr : &*found;
-}
-
-template <class List>
-Numbers Sorted(const List& list) {
-  Numbers numbers(list.begin(), list.end());
-  std::ranges::sort(numbers);
-  return numbers;
-}
-
-// What the two matchers of a cell say of one pool, taken together.
-struct PoolState {
-  // The fresh report that hears the most hosts.
-  const wire::CellReport::Pool* fullest = nullptr;
-  // Hosts that no matcher is known to hear, and those that either finds behind.
-  Numbers silent;
-  Numbers behind;
-  // Vacant numbers whose host is missed, by the matcher that knows of more: the other may have restarted.
-  Numbers lost;
-  // Those that hold a version which the store has lost.
-  std::map<uint32_t, uint64_t> ahead;
-  uint64_t oldest_live = UINT64_MAX;
-  uint64_t acknowledged = 0;
-};
-
-// A matcher that has just started has yet to find its hosts live or silent, and one whose report is overdue
-// may have missed a death.
-bool IsWitness(const CellHeard* seat, const wire::Policy::Pool& hosts) {
-  const wire::CellReport::Pool* pool = FindPool(seat, hosts.hardware());
-  return pool != nullptr && seat->age < kReportLife / 2 &&
-         pool->live_hosts() + pool->silent_size() >= hosts.count();
-}
-
-PoolState Combine(const Seats& seats, const wire::Policy::Pool& hosts) {
-  PoolState state;
-  const bool witnessed = IsWitness(seats[0], hosts) || IsWitness(seats[1], hosts);
-  std::optional<Numbers> unheard;
-  for (const CellHeard* seat : seats) {
-    const wire::CellReport::Pool* pool = FindPool(seat, hosts.hardware());
-    if (pool == nullptr) continue;
-    state.acknowledged = std::max(state.acknowledged, pool->acknowledged_version());
-    if (!IsFresh(seat)) continue;
-    if (!witnessed || IsWitness(seat, hosts)) {
-      const Numbers silent = Sorted(pool->silent());
-      if (!unheard) unheard = silent;
-      std::erase_if(*unheard, [&](uint32_t host) { return !std::ranges::binary_search(silent, host); });
-    }
-    if (pool->lost_size() > std::ssize(state.lost)) state.lost = Sorted(pool->lost());
-    Numbers behind;
-    std::ranges::set_union(state.behind, Sorted(pool->behind()), std::back_inserter(behind));
-    state.behind = std::move(behind);
-    for (const uint32_t number : pool->ahead()) state.ahead[number] = pool->ahead_version();
-    if (pool->live_hosts() > 0) state.oldest_live = std::min(state.oldest_live, pool->oldest_version());
-    if (state.fullest == nullptr || pool->live_hosts() > state.fullest->live_hosts()) state.fullest = pool;
-  }
-  state.silent = std::move(unheard).value_or(Numbers());
-  return state;
-}
-
-std::vector<Seats> SeatsByCell(const Snapshot& snapshot, const FleetView& view) {
-  std::vector<Seats> cells(snapshot.policy().cells_size());
-  for (const CellHeard& heard : view.cells) {
-    const std::optional<int> cell = snapshot.FindCell(heard.report->cell());
-    if (cell && heard.report->seat() < 2) cells[*cell][heard.report->seat()] = &heard;
-  }
-  return cells;
 }
 
 class Surveyor {
@@ -114,14 +36,11 @@ class Surveyor {
   }
 
   std::vector<RegionSurvey> Run() {
-    const std::vector<Seats> cells = SeatsByCell(snapshot_, view_);
     for (const FleetView::Coordinator& peer : view_.coordinators) {
       NameIfLagging(snapshot_.FindRegion(peer.region).value_or(0), peer.name, IsFresh(&peer),
                     Number(peer.version));
     }
     for (int region = 0; region < policy_.regions_size(); ++region) AddMissingGateways(region);
-    AddRemovedCells();
-    for (int cell = 0; cell < policy_.cells_size(); ++cell) AddMatchers(cell, cells[cell]);
     for (const CellHeard& matcher : view_.matchers) AddMatcher(matcher);
     AddUnheardMatchers();
     for (const auto& gateway : view_.gateways) AddGateway(gateway);
@@ -129,9 +48,6 @@ class Surveyor {
     while (!ahead_.empty()) {
       const FleetView::Router& router = *ahead_.begin()->second;
       NameIfLagging(snapshot_.FindRegion(router.region).value_or(0), router.name, false, 0);
-    }
-    for (int cell = 0; cell < policy_.cells_size(); ++cell) {
-      for (int pool = 0; pool < policy_.cells(cell).pools_size(); ++pool) AddPool({cell, pool}, cells[cell]);
     }
     AddHosts();
     return std::move(regions_);
@@ -161,34 +77,6 @@ class Surveyor {
                (version < snapshot_.state().change().version() && view_.change_age >= kReportLife)) {
       AddLaggard(
           region, [&] { return name; }, !fresh, version);
-    }
-  }
-
-  // Whoever removes a cell must not stop it before it has confirmed that, or its allowance and its hosts'
-  // names stay held. Later changes wait for it only while a gateway may still send it work.
-  void AddRemovedCells() {
-    std::multimap<std::string, const wire::CellReport*> reports;
-    for (const CellHeard& heard : view_.cells) {
-      if (!snapshot_.FindCell(heard.report->cell())) reports.emplace(heard.report->cell(), heard.report);
-    }
-    std::set<std::string> named;
-    const auto await = [&](const std::string& name, const std::string& region, uint64_t until) {
-      if (snapshot_.FindCell(name) || std::ranges::count(policy_.retired(), name) > 0) return;
-      const auto [first, last] = reports.equal_range(name);
-      if (std::any_of(first, last, [&](const auto& seat) { return seat.second->settled_version() >= until; }))
-        return;
-      const int index = snapshot_.FindRegion(region).value_or(0);
-      if (until >= snapshot_.state().change().version() || oldest_gateway_ < until)
-        regions_[index].in_force = std::min(regions_[index].in_force, until - 1);
-      if (!named.insert(name).second) return;
-      if (auto* cell = AddLaggard(
-              index, [&] { return name; }, false, 0))
-        cell->set_removed(true);
-    };
-    for (const wire::Plan::Hold& hold : snapshot_.plan().holds())
-      await(hold.cell(), hold.region(), hold.until());
-    for (const wire::Plan::Handover& handover : snapshot_.plan().handovers()) {
-      if (!IsGivenUp(handover)) await(handover.from(), handover.region(), handover.until());
     }
   }
 
@@ -249,7 +137,6 @@ class Surveyor {
 
   // This coordinator may have started since they fell silent. Only those that hold a floor are known by name.
   void AddUnheardMatchers() {
-    if (!snapshot_.leased()) return;
     std::set<std::string_view> heard;
     for (const CellHeard& matcher : view_.matchers) heard.insert(matcher.report->matcher());
     for (const HeldFloor& floor : HeldFloors(snapshot_.state())) {
@@ -289,7 +176,6 @@ class Surveyor {
   }
 
   void AddHosts() {
-    if (!snapshot_.leased()) return;
     for (const FleetView::Host& host : view_.hosts) {
       if (host.report->state() > wire::HostReport::RESTING ||
           silent_matchers_.contains(host.matcher->matcher()))
@@ -306,23 +192,6 @@ class Surveyor {
         sum.hosts = expected == 0 ? sum.hosts + running : std::max(expected, running);
         if (!regions_[index].heard) sum.unknown_hosts = sum.hosts;
       }
-    }
-  }
-
-  void AddMatchers(int cell, const Seats& seats) {
-    RegionSurvey& region = regions_[snapshot_.RegionOf(cell)];
-    for (size_t seat = 0; seat < seats.size(); ++seat) {
-      const uint64_t version = seats[seat] == nullptr ? 0 : seats[seat]->report->version();
-      const std::string name = MatcherName(policy_.cells(cell).name(), seat);
-      // It takes no version up to its own.
-      if (ahead_.contains(name)) region.in_force = 0;
-      NameIfLagging(snapshot_.RegionOf(cell), name, IsFresh(seats[seat]), version);
-      // Drains and pins act in the matcher, and a silent one may only be cut off. But it gets its work from
-      // gateways, each of which first hands it its own version.
-      const bool fresh = IsFresh(seats[seat]);
-      region.in_force = std::min(region.in_force, fresh ? version : std::max(version, oldest_gateway_));
-      region.silent_matchers += fresh ? 0 : 1;
-      region.heard = region.heard || fresh;
     }
   }
 
@@ -370,80 +239,6 @@ class Surveyor {
     }
   }
 
-  // A silent host spends nothing unless a silent matcher feeds it.
-  static uint64_t InForce(const PoolState& state, const Seats& seats) {
-    if (!state.ahead.empty()) return 0;
-    const bool all_in_sight =
-        state.fullest != nullptr && (state.silent.empty() || std::ranges::all_of(seats, IsFresh<CellHeard>));
-    return all_in_sight ? std::max(state.oldest_live, state.acknowledged) : state.acknowledged;
-  }
-
-  void AddPool(Snapshot::Seat seat, const Seats& seats) {
-    const int index = snapshot_.RegionOf(seat.cell);
-    const wire::Policy::Pool& pool = policy_.cells(seat.cell).pools(seat.pool);
-    const int hardware = *snapshot_.FindClass(pool.hardware());
-    const double lanes = policy_.classes(hardware).lanes();
-    const PoolState state = Combine(seats, pool);
-    RegionSurvey& region = regions_[index];
-    RegionSurvey::Class& sum = region.classes[hardware];
-    region.in_force = std::min(region.in_force, InForce(state, seats));
-    sum.hosts += pool.count();
-
-    const Numbers vacant = state.fullest == nullptr ? Numbers() : Sorted(state.fullest->vacant());
-    uint32_t live = 0;
-    uint32_t resting = 0;
-    double allowed = 0;
-    for (uint32_t number = pool.first(); number - pool.first() < pool.count(); ++number) {
-      const bool silent = state.fullest == nullptr || std::ranges::binary_search(state.silent, number);
-      if (silent && std::ranges::binary_search(vacant, number) &&
-          !std::ranges::binary_search(state.lost, number)) {
-        --sum.hosts;
-        continue;
-      }
-      if (!silent) {
-        const double allowance = snapshot_.Allowance(seat, number);
-        allowed += lanes * allowance;
-        ++live;
-        resting += allowance == 0 ? 1 : 0;
-      }
-      const auto name = [&] { return HostName(policy_.regions(index).name(), pool.hardware(), number); };
-      if (const auto ahead = state.ahead.find(number); ahead != state.ahead.end()) {
-        if (auto* named = AddLaggard(index, name, false, ahead->second)) named->set_ahead(true);
-        continue;
-      }
-      // The hosts of a cell that nobody hears are unknown; its matchers are named instead.
-      if (state.fullest == nullptr || (!silent && !std::ranges::binary_search(state.behind, number)))
-        continue;
-      AddLaggard(index, name, silent,
-                 silent || state.oldest_live == UINT64_MAX ? state.acknowledged : state.oldest_live);
-    }
-    if (state.fullest == nullptr) {
-      sum.unknown_hosts += pool.count();
-      return;
-    }
-    const wire::CellReport::Pool* busiest = FindPool(Busiest(seats), pool.hardware());
-    if (busiest == nullptr) busiest = state.fullest;
-    if (state.fullest->has_allowance()) {
-      allowed = state.fullest->allowance();
-      resting = std::min(live, state.fullest->resting_hosts());
-    }
-    sum.allowance += allowed;
-    sum.live_hosts += live;
-    sum.resting_hosts += resting;
-    sum.spend += state.fullest->spend();
-    sum.price_sum += static_cast<double>(live - resting) * busiest->price();
-    sum.backlog_ms_sum += static_cast<double>(live - resting) * busiest->backlog_ms();
-  }
-
-  // An idle standby's prices are not those that requests pay.
-  static const CellHeard* Busiest(const Seats& seats) {
-    const auto answers = [](const CellHeard* seat) {
-      if (!IsFresh(seat)) return int64_t{-1};
-      return std::accumulate(seat->report->answers().begin(), seat->report->answers().end(), int64_t{0});
-    };
-    return answers(seats[1]) > answers(seats[0]) ? seats[1] : seats[0];
-  }
-
   const Snapshot& snapshot_;
   const wire::Policy& policy_;
   const FleetView& view_;
@@ -471,24 +266,9 @@ std::map<std::string, double> Arriving(const FleetView& view) {
   const auto serves = [](const CellHeard& heard) {
     return IsFresh(&heard) && std::ranges::any_of(heard.report->answers(), std::identity());
   };
-  if (std::ranges::any_of(view.cells, serves) || std::ranges::any_of(view.matchers, serves))
+  if (std::ranges::any_of(view.matchers, serves))
     std::erase_if(rates, [](const auto& rate) { return rate.second == 0; });
   return rates;
-}
-
-std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& view) {
-  const std::vector<Seats> seats = SeatsByCell(snapshot, view);
-  std::vector<std::string> names;
-  for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
-    const wire::Policy::Cell& cell = snapshot.policy().cells(index);
-    if (view.listened >= kReportLife && std::ranges::none_of(seats[index], IsFresh<CellHeard>))
-      names.push_back(cell.name());
-    for (const wire::Policy::Pool& pool : cell.pools()) {
-      for (const uint32_t number : Combine(seats[index], pool).silent)
-        names.push_back(HostName(cell.region(), pool.hardware(), number));
-    }
-  }
-  return names;
 }
 
 }  // namespace tariff

@@ -33,7 +33,7 @@ struct RegionSurvey {
   bool heard = false;
   int live_matchers = 0;
   int silent_matchers = 0;
-  // Of the live hosts, if there are no cells.
+  // Of the live hosts.
   double drained_lanes = 0;
   std::vector<Class> classes;
 
@@ -60,9 +60,5 @@ std::vector<RegionSurvey> Survey(const Snapshot& snapshot, const FleetView& view
 
 // Requests a second by the region that they enter at, where some gateway has reported lately.
 std::map<std::string, double> Arriving(const FleetView& view);
-
-// The names of the hosts that their matchers do not hear, and of the cells that have been silent while
-// others reported. Routers also report by way of their neighbours, so those serve no gateway that is heard.
-std::vector<std::string> AbsentHosts(const Snapshot& snapshot, const FleetView& view);
 
 }  // namespace tariff

@@ -30,7 +30,6 @@ std::string When(const wire::Change& change) {
 }
 
 std::string Trouble(const Status& status, const Status::Laggard& laggard) {
-  if (laggard.removed()) return " has not confirmed its removal; list it under `retired` if it is stopped";
   if (laggard.silent()) return " is silent";
   if (!laggard.ahead() && laggard.version() >= status.change().version() &&
       absl::StrContains(laggard.name(), "/gateway/"))
@@ -133,11 +132,6 @@ std::string Heading(const Status& status) {
       rows.push_back(
           {"Stranded", Lanes(region.stranded()) + " lanes, which silent hosts in " + region.name() +
                            " may be spending; if they have stopped for good, `tariff retire` frees that"});
-  }
-  if (const auto& cells = status.restore_awaits(); !cells.empty()) {
-    rows.push_back({"Restore", "NOT YET CONFIRMED by " + FirstFew({cells.begin(), cells.end()}) +
-                                   "; the budget and hosts that they may have are given to no other cell"});
-    rows.push_back({"", "start or reach both matchers of each, or remove it and list it under `retired`"});
   }
   if (status.products_size() > 1 && !status.product().empty())
     rows.push_back(
@@ -269,19 +263,14 @@ std::string FormatShortfall(const Shortfall& shortfall) {
                      " lanes, and no traffic has been measured. Baselines that need more will be refused."));
   }
   const std::string room = absl::StrFormat(
-      "this leaves %s lanes%s%s, enough for about %.0f baselines a second, and %.0f arrive%s. ",
-      Lanes(shortfall.lanes), shortfall.brief ? " of allowance" : "",
-      shortfall.region.empty() ? "" : " in reach of " + shortfall.region, shortfall.room, shortfall.demand,
-      shortfall.region.empty() ? "" : " there");
+      "this leaves %s lanes%s, enough for about %.0f baselines a second, and %.0f arrive%s. ",
+      Lanes(shortfall.lanes), shortfall.region.empty() ? "" : " in reach of " + shortfall.region,
+      shortfall.room, shortfall.demand, shortfall.region.empty() ? "" : " there");
   const std::string loss = shortfall.room < shortfall.demand
                                ? "About " + Percent(shortfall.demand - shortfall.room, shortfall.demand) +
                                      " of them will be refused"
                                : "Some may be refused";
-  return Line(absl::StrCat(room, loss,
-                           shortfall.brief
-                               ? " until the planner has moved the rest, usually within a second. "
-                                 "To avoid that, take hosts out a part at a time."
-                               : "."));
+  return Line(absl::StrCat(room, loss, "."));
 }
 
 std::string DescribeLacking(const Status& status, Version version, bool with_model) {

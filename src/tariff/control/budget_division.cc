@@ -77,8 +77,6 @@ double Yield(double load, double usual, double when_short, double granted) {
 
 double Lowest(const Lot& lot) { return lot.closable ? 0 : lot.least; }
 
-double Working(const Lot& lot) { return lot.live_lanes / lot.charged_lanes; }
-
 // The lowest threshold at which `lanes_at`, which only falls, fits the budget.
 template <class LanesAt>
 double Threshold(double budget, double low, double high, LanesAt lanes_at) {
@@ -90,7 +88,6 @@ double Threshold(double budget, double low, double high, LanesAt lanes_at) {
   return high;
 }
 
-// If no live host has an allowance, they all work on loans.
 double PlannedLanes(const Lot& lot) { return lot.live_lanes * std::max(lot.allowance, 1e-9); }
 
 double SharedLanes(const Lot& lot) { return lot.shared_lanes; }
@@ -118,59 +115,6 @@ std::vector<double> Loads(const Supply& supply, std::span<const Baselines> basel
     if (served[scope] > 0) loads[scope] = granted[scope] / served[scope];
   }
   return loads;
-}
-
-// The allowance at which `lanes` of the seller's class, at its stated speed, have room for `baselines`.
-double Enough(const Snapshot& snapshot, const Seller& seller, const Baselines& baselines, double lanes) {
-  Seller stated{.hardware = seller.hardware};
-  AddLanes(snapshot, nullptr, 1, stated);
-  for (const Wares& wares : seller.wares) stated.wares[wares.product].call = wares.call;
-  const double need = LanesOn(stated, baselines);
-  const LaneTotals& shares = snapshot.budget_shares();
-  return std::min({kLeastHeadroom * need / lanes, shares.regions[seller.region], shares.fleet,
-                   snapshot.policy().host_budget()});
-}
-
-// Dark lots keep enough for their region's baselines. Those may go uncounted while it is dark, so they also
-// keep what the live lanes need on average. `baselines` is by region, and then for the fleet.
-void KeepForReturn(const Snapshot& snapshot, std::span<const Baselines> baselines, Supply& supply) {
-  std::vector<double> charged(baselines.size());
-  double live = 0;
-  for (const Lot& lot : supply.lots) {
-    charged[supply.sellers[lot.seller].region] += lot.charged_lanes;
-    live += lot.live_lanes;
-  }
-  for (Lot& lot : supply.lots) {
-    if (!lot.dark || !lot.confirmable) continue;
-    const Seller& seller = supply.sellers[lot.seller];
-    lot.least =
-        std::max({lot.least, Enough(snapshot, seller, baselines[seller.region], charged[seller.region]),
-                  Enough(snapshot, seller, baselines.back(), live)});
-  }
-}
-
-// Hosts that do no work keep their minimums only out of what the baselines leave. `needs` is by region, and
-// then for the fleet: the lanes that those take.
-void PutBaselinesFirst(std::span<const double> needs, Supply& supply) {
-  std::vector<double> spare = supply.budgets.regions;
-  spare.push_back(supply.budgets.fleet);
-  std::vector<double> kept(spare.size());
-  for (const Lot& lot : supply.lots) {
-    if (lot.live_lanes > 0) continue;
-    for (const size_t scope : {static_cast<size_t>(supply.sellers[lot.seller].region), spare.size() - 1}) {
-      if (lot.confirmable) kept[scope] += Lowest(lot) * lot.charged_lanes;
-      if (!lot.confirmable) spare[scope] -= lot.least * lot.charged_lanes;
-    }
-  }
-  const auto part = [&](size_t scope) {
-    return kept[scope] > 0
-               ? std::clamp((spare[scope] - kLeastHeadroom * needs[scope]) / kept[scope], 0.0, 1.0)
-               : 1;
-  };
-  for (Lot& lot : supply.lots) {
-    if (lot.live_lanes == 0 && lot.confirmable)
-      lot.least *= std::min(part(supply.sellers[lot.seller].region), part(spare.size() - 1));
-  }
 }
 
 // `live` is by region.
@@ -204,17 +148,12 @@ std::vector<Origin> Origins(const Snapshot& snapshot, std::span<const Bid> bids,
   return origins;
 }
 
-// By region: the lanes that it has now, and those that it would have if all hosts got the same.
-std::vector<double> PresentLanes(const Snapshot& snapshot, const Supply& supply) {
-  if (!snapshot.leased()) return Granted(snapshot.policy(), snapshot.plan()).regions;
+// By region: the lanes that it has now.
+std::vector<double> PresentLanes(const Supply& supply) {
   std::vector<double> lanes(supply.budgets.regions.size());
   for (const Lot& lot : supply.lots)
     lanes[supply.sellers[lot.seller].region] += lot.live_lanes * lot.allowance;
   return lanes;
-}
-std::vector<double> EvenLanes(const Snapshot& snapshot, const Supply& supply) {
-  if (!snapshot.leased()) return Granted(snapshot.policy(), FirstState(snapshot.policy()).plan()).regions;
-  return EvenParts(supply.budgets);
 }
 
 // Prices in an overload tell how far a region is oversold, and not where lane time answers the most. So the
@@ -224,14 +163,8 @@ std::vector<double> ShortReserves(const Snapshot& snapshot, const Supply& supply
   for (const Bid& bid : bids) demand[bid.key.entry_region()] += bid.rate;
   std::vector<BaselineSource> sources = BaselineSources(snapshot, supply, bids);
   std::erase_if(sources, [](const BaselineSource& source) { return source.yield == 0; });
-  LaneTotals budgets = supply.budgets;
-  for (const Lot& lot : supply.lots) {
-    if (supply.sellers[lot.seller].live_lanes == 0 && !lot.confirmable)
-      budgets.fleet -= lot.charged_lanes * lot.allowance;
-  }
-  return DivideForBaselines(snapshot.policy(), sources, std::move(demand), budgets,
-                            PresentLanes(snapshot, supply),
-                            TimesLeft(bids, snapshot.policy().regions_size()));
+  return DivideForBaselines(snapshot.policy(), sources, std::move(demand), supply.budgets,
+                            PresentLanes(supply), TimesLeft(bids, snapshot.policy().regions_size()));
 }
 
 // Gateways send nothing to a region without allowance, so its users go uncounted unless another is in reach.
@@ -240,9 +173,8 @@ void MakeRoomForTheUnfunded(std::span<const double> granted, Supply& supply) {
   double lacking = 0;
   double movable = 0;
   for (const Lot& lot : supply.lots) {
-    if (lot.live_lanes == 0 || !lot.confirmable) continue;
-    if (granted[supply.sellers[lot.seller].region] == 0) lacking += Lowest(lot) * lot.charged_lanes;
-    movable += lot.allowance * lot.charged_lanes;
+    if (granted[supply.sellers[lot.seller].region] == 0) lacking += Lowest(lot) * lot.live_lanes;
+    movable += lot.allowance * lot.live_lanes;
   }
   if (lacking == 0 || lacking >= movable) return;
   for (size_t region = 0; region < granted.size(); ++region) {
@@ -282,10 +214,10 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
   }
   std::vector<double> live(regions);
   for (const Seller& seller : supply.sellers) live[seller.region] += seller.live_lanes;
-  std::vector<double> even = EvenLanes(snapshot, supply);
+  std::vector<double> even = EvenParts(supply.budgets);
   for (size_t region = 0; region < regions; ++region) even[region] *= live[region] > 0 ? 1 : 0;
   const double total = std::accumulate(even.begin(), even.end(), 0.0);
-  const std::vector<double> granted = PresentLanes(snapshot, supply);
+  const std::vector<double> granted = PresentLanes(supply);
   supply.reserves.assign(regions, 0);
   supply.loads.assign(regions, 0);
   if (total == 0 || rate == 0) return;
@@ -307,13 +239,9 @@ void SetMinimums(const Snapshot& snapshot, std::span<const Bid> bids, Supply& su
                                   ? when_short[region]
                                   : Yield(loads.back(), usual[region], least, granted[region]);
   }
-  if (loads.back() < kBusyLoad) KeepForReturn(snapshot, baselines, supply);
-  std::vector<double> needs = loads;
-  for (size_t scope = 0; scope <= regions; ++scope) needs[scope] *= scope < regions ? even[scope] : total;
-  PutBaselinesFirst(needs, supply);
   for (Lot& lot : supply.lots) {
     const Seller& seller = supply.sellers[lot.seller];
-    if (!lot.confirmable || seller.live_lanes == 0 || even[seller.region] == 0) continue;
+    if (seller.live_lanes == 0 || even[seller.region] == 0) continue;
     const double baseline = LanesOn(seller, baselines[regions]) / rate;
     const double few = kFewestBaselines * baseline;
     lot.for_baselines = kUsefulBaselines * baseline;
@@ -331,18 +259,12 @@ std::vector<BaselineSource> BaselineSources(const Snapshot& snapshot, const Supp
     rate += bid.rate;
     AddBaselines(snapshot, bid, work);
   }
-  std::vector<double> charged(supply.sellers.size());
   std::vector<double> most(supply.sellers.size());
-  for (const Lot& lot : supply.lots) {
-    charged[lot.seller] += lot.charged_lanes;
-    most[lot.seller] += lot.charged_lanes * lot.most;
-  }
+  for (const Lot& lot : supply.lots) most[lot.seller] += lot.live_lanes * lot.most;
   std::vector<BaselineSource> sources;
   for (const Seller& seller : supply.sellers) {
-    const double lanes = charged[sources.size()];
     const double need = LanesOn(seller, work);
-    sources.push_back({seller.region, most[sources.size()],
-                       need > 0 && lanes > 0 ? seller.live_lanes / lanes * rate / need : 0});
+    sources.push_back({seller.region, most[sources.size()], need > 0 ? rate / need : 0});
   }
   return sources;
 }
@@ -351,7 +273,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   const double friction = kFriction * usual_price;
   const double stiffness = kStiffness * usual_price;
   const auto allowance_at = [&](const Lot& lot, double threshold) {
-    const double gap = prices[lot.seller] * Working(lot) - threshold;
+    const double gap = prices[lot.seller] - threshold;
     const double move = (gap > 0 ? gap : std::min(0.0, gap + friction)) / stiffness;
     return std::clamp(lot.allowance + move, Lowest(lot), lot.most);
   };
@@ -364,7 +286,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
     const auto lanes_at = [&](double threshold) {
       double lanes = 0;
       for (const Lot& lot : supply.lots) {
-        if (region_of(lot) == region) lanes += lot.charged_lanes * allowance_at(lot, threshold);
+        if (region_of(lot) == region) lanes += lot.live_lanes * allowance_at(lot, threshold);
       }
       return lanes;
     };
@@ -381,7 +303,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
   Division division;
   division.fleet_price = Threshold(supply.budgets.fleet, -stiffness, high, [&](double at) {
     double lanes = 0;
-    for (const Lot& lot : supply.lots) lanes += lot.charged_lanes * under_both(lot, at);
+    for (const Lot& lot : supply.lots) lanes += lot.live_lanes * under_both(lot, at);
     return lanes;
   });
   for (int region = 0; region < std::ssize(ranges); ++region) {
@@ -391,7 +313,7 @@ Division Divide(const Supply& supply, std::span<const double> prices, double usu
     const double allowance = division.allowances.emplace_back(under_both(lot, division.fleet_price));
     const double move = allowance - lot.allowance;
     division.value += lot.live_lanes * prices[lot.seller] * allowance -
-                      lot.charged_lanes * (stiffness * move * move / 2 + friction * std::max(0.0, -move));
+                      lot.live_lanes * (stiffness * move * move / 2 + friction * std::max(0.0, -move));
   }
   return division;
 }
@@ -418,9 +340,9 @@ Response ResponseOf(const Supply& supply, const Division& division, double usual
     if (allowance <= Lowest(lot) || allowance >= lot.most || allowance == lot.allowance) continue;
     const size_t region = supply.sellers[lot.seller].region;
     const size_t budget = division.region_prices[region] != division.fleet_price ? region : fleet;
-    const double give = lot.charged_lanes / (kStiffness * usual_price);
-    response.own[lot.seller] += give * Working(lot) * Working(lot);
-    pulls[budget][lot.seller] += give * Working(lot);
+    const double give = lot.live_lanes / (kStiffness * usual_price);
+    response.own[lot.seller] += give;
+    pulls[budget][lot.seller] += give;
     totals[budget] += give;
   }
   for (size_t budget = 0; budget <= fleet; ++budget) {

@@ -11,7 +11,7 @@
 namespace tariff {
 
 // The allowances that make the budgets worth the most at given prices, less a charge for moving them: lane
-// time that is taken from one lot is idle until that is confirmed.
+// time that is taken from one lot is idle while it moves.
 struct Division {
   static constexpr double kSlack = -std::numeric_limits<double>::infinity();
 

@@ -17,7 +17,6 @@
 #include "tariff/control/inventories.h"
 #include "tariff/control/learning_desk.h"
 #include "tariff/control/leasing.h"
-#include "tariff/control/lost_version.h"
 #include "tariff/control/operator_desk.h"
 #include "tariff/control/planner.h"
 #include "tariff/control/quorum.h"
@@ -28,8 +27,6 @@
 #include "tariff/control/routers_ahead.h"
 #include "tariff/control/store_link.h"
 #include "tariff/mesh/mesh_role.h"
-#include "tariff/policy/allowances.h"
-#include "tariff/policy/handovers.h"
 
 namespace tariff {
 namespace {
@@ -43,8 +40,6 @@ constexpr Duration kFollowersPeriod = 2 * kBeatPeriod;
 constexpr Duration kSpareLinkPeriod = 2000ms;
 // An urgent report waits this long for others like it.
 constexpr Duration kHurry = 30ms;
-// And at least this long for that of the cell's other matcher, which counts the rest of the same requests.
-constexpr Duration kPartnersReport = 5ms;
 constexpr Duration kHeardWithin = Colleagues::kHeardWithin;
 // A gap between ticks that means that the process was stopped.
 constexpr Duration kStall = 700ms;
@@ -54,18 +49,6 @@ constexpr Duration kLongestYield = 2000ms;
 constexpr Duration kWarmUp = 1500ms;
 // At a start, the store has this long to say which fleet this is, before a colleague may.
 constexpr Duration kStoreFirst = 500ms;
-// After a restore, those that recall the lost versions have this long to write first.
-constexpr Duration kRecallFirst = 500ms;
-
-// Whether a region's hosts have no allowance, and only holds stand in the way.
-bool AwaitsAllowances(const Snapshot& snapshot) {
-  const LaneTotals granted = Granted(snapshot.policy(), snapshot.plan());
-  const LaneTotals ceilings = Ceilings(snapshot.policy(), snapshot.plan());
-  for (size_t region = 0; region < granted.regions.size(); ++region) {
-    if (granted.regions[region] == 0 && ceilings.regions[region] > 0) return true;
-  }
-  return false;
-}
 
 // Summing demand takes longer in a large fleet, so it is rarer there.
 Duration SumGap(int matchers) {
@@ -80,13 +63,6 @@ wire::Hello HelloOf(const CoordinatorConfig& config) {
   hello.set_region(config.region);
   hello.mutable_peers()->Assign(config.peers.begin(), config.peers.end());
   return hello;
-}
-
-// As its reports and the survey name it.
-std::string RouterName(const wire::Hello& hello, const SnapshotPtr& snapshot) {
-  const bool seated =
-      hello.kind() == wire::Hello::MATCHER && !hello.cell().empty() && snapshot && !snapshot->leased();
-  return seated ? MatcherName(hello.cell(), hello.seat()) : hello.name();
 }
 
 class MeshCoordinator final : public Coordinator, public MeshRole {
@@ -145,7 +121,7 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   void OnVersion(Time now) override;
   SnapshotPtr StateFor(const Peer& peer) const override {
     if (peer.Is(wire::Hello::COORDINATOR)) return snapshot();
-    return ahead_.IsAhead(RouterName(peer.hello, snapshot()), peer.version) ? nullptr : quorum_.released();
+    return ahead_.IsAhead(peer.hello.name(), peer.version) ? nullptr : quorum_.released();
   }
   // Colleagues have each plan from its planner and from the store.
   bool CanWait(const Peer& peer) const override {
@@ -161,7 +137,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     beat.set_reaches_control(peer.Is(wire::Hello::COORDINATOR) ? store_.Reachable(now) : AnswersReads(now));
     beat.set_apart(!quorum_.HearsMajority(now));
     beat.set_vouches(quorum_.caught_up());
-    beat.set_firm(Number(quorum_.firm()));
   }
   Time NextTick() const override { return std::min(NextRound(), leasing_.NextWake()); }
   void OnTick(Time now) override {
@@ -191,8 +166,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
     warm_at_ = now + kWarmUp;
   }
   void TakeOffer(Time now);
-  void NoteCurrency(Time now);
-  bool WasCurrent(Time now) const { return now - current_at_ <= kStall; }
   // Only the planner is in a hurry for reports. The others have them with their next beat.
   enum class Audience { kPlanner, kAll };
   void Share(Time now, Audience audience);
@@ -241,7 +214,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   MatcherDirectory matchers_{*this};
   Registrar registrar_;
   Election election_;
-  LostVersion lost_;
   Colleagues colleagues_{*this};
   DemandTracker demand_;
   Planner planner_{config_.learning};
@@ -256,8 +228,6 @@ class MeshCoordinator final : public Coordinator, public MeshRole {
   Time started_at_;
   // When it first had a version, unless that began the fleet.
   Time first_version_at_ = kLongAgo;
-  // When it last knew that routers have no later version than its own.
-  Time current_at_ = kLongAgo;
   Time warm_at_;
   Time tick_at_ = kNever;
   Time ticked_at_;
@@ -308,7 +278,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
   if (peer.Is(wire::Hello::COORDINATOR)) return OnColleagueMessage(now, peer, message);
   // What it confirms would be taken for the versions that will have those numbers.
   if (IsAhead(now, peer)) {
-    if (snapshot() && snapshot()->leased() && peer.recalled_at == kNever) Recall(now, peer);
+    if (snapshot() && peer.recalled_at == kNever) Recall(now, peer);
     if (peer.recalled_at != kNever && now < peer.recalled_at + kHeardWithin) return;
     return Refuse(now, peer.link,
                   absl::StrCat("it has version ", Number(peer.version), ", which the store lacks"));
@@ -325,7 +295,7 @@ void MeshCoordinator::OnPeerMessage(Time now, Peer& peer, wire::Message&& messag
 // A version that it took after its hello is judged by its reports, since one that is only a moment ahead
 // must not cost it the link.
 bool MeshCoordinator::IsAhead(Time now, const Peer& router) {
-  const std::string name = RouterName(router.hello, snapshot());
+  const std::string& name = router.hello.name();
   if (router.version != Version{router.hello.version()}) return ahead_.IsAhead(name, router.version);
   return ahead_.Check(now, name, router.hello.region(), router.version, router.hello.tip());
 }
@@ -371,21 +341,14 @@ bool MeshCoordinator::File(Time now, const wire::GatewayReport& report) {
 }
 
 bool MeshCoordinator::File(Time now, const wire::CellReport& report) {
-  if (ahead_.Check(now, MatcherName(report), report.region(), Version{report.version()}, report.tip()) ||
+  if (ahead_.Check(now, report.matcher(), report.region(), Version{report.version()}, report.tip()) ||
       store_.Disowns(Version{report.version()}, report.mark()))
     return false;
-  const auto standby_counts = [&] {
-    const wire::CellReport* standby = reports_.Find(report.cell(), 1);
-    return standby != nullptr && snapshot() && snapshot()->DividesBudgets() &&
-           !standby->demand().requests().empty();
-  };
-  const bool counted = standby_counts();
   if (!reports_.Add(now, report)) return false;
   registrar_.OnReport(now, report);
   if (ReportBatch::IsUrgent(report)) {
     share_at_ = std::min(share_at_, now + kHurry);
-    tick_at_ = std::min(tick_at_,
-                        counted || standby_counts() ? std::max(share_at_, now + kPartnersReport) : share_at_);
+    tick_at_ = std::min(tick_at_, share_at_);
   }
   return true;
 }
@@ -438,8 +401,7 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
   }
   // Routers may hold a change that the store has lost, and to make another first would fork the history. A
   // cut would also leave nothing to the matchers that have yet to report.
-  if (request.has_change() && snapshot() && snapshot()->leased() &&
-      now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
+  if (request.has_change() && snapshot() && now < std::max(warm_at_, first_version_at_ + kWarmUp) &&
       (now < warm_at_ - kWarmUp + kHeardWithin || ShareHeard(now) < 1))
     return fail(absl::UnavailableError("the coordinator has yet to hear every region"));
   const bool was_changing = desk_.changing();
@@ -448,14 +410,9 @@ void MeshCoordinator::OnCallerMessage(Time now, LinkId link, const Credential& c
 }
 
 void MeshCoordinator::OnVersion(Time now) {
-  const SnapshotPtr rival = store_.rival();
-  const bool rival_led = rival && rival->version() > store_.known()->version();
   if (!store_.known() && version() > Version{1}) first_version_at_ = now;
   store_.Know(snapshot());
-  // Its holder may be unable to tell the store what cells had under it.
-  if (rival_led && !store_.rival()) lost_.Adopt(rival, false);
   election_.OnVersion(now, *snapshot());
-  lost_.Adopt(snapshot(), !rival && WasCurrent(now));
   const uint64_t change = snapshot()->state().change().version();
   if (std::exchange(change_version_, change) != change) changed_at_ = now;
   if (changed_at_ == now && ChangeMayIdleLanes(now)) tick_at_ = now;
@@ -471,13 +428,11 @@ void MeshCoordinator::DoRound(Time now) {
   if (!reaches_store) election_.AwaitStore(now);
   const bool swept = SharesWithBeats();
   ticked_at_ = now;
-  // News of hosts may have come too soon after the last plan.
-  tick_at_ = now + (now - reports_.news_at() < 2 * kHurry || ChangeMayIdleLanes(now) ? kHurry : kTick);
+  tick_at_ = now + (ChangeMayIdleLanes(now) ? kHurry : kTick);
   // Whoever may have to write must know at once that it cannot.
   store_.SetProbers(HearsPlanner(now) ? quorum_.others() + 1 : 1);
   store_.Tick(now);
   TakeOffer(now);
-  NoteCurrency(now);
   quorum_.SetReadStore(store_.EverReached() && !store_.Behind());
   quorum_.OnTick(now);
   gateway_lists_.Tick(now, *this);
@@ -519,17 +474,10 @@ void MeshCoordinator::TakeOffer(Time now) {
   store_.Weigh(now, offered);
 }
 
-// Half hold every version that was released, so a poll would meet one of those. While the store is behind,
-// nobody can finish a poll, but neither is any version made.
-void MeshCoordinator::NoteCurrency(Time now) {
-  if (quorum_.HoldsNewest(now, now, version()) == Quorum::Assent::kContradicted) return;
-  if (quorum_.CanPoll(now) || (store_.Behind() && WasCurrent(now))) current_at_ = now;
-}
-
 void MeshCoordinator::Share(Time now, Audience audience) {
   // In a wide fleet the next sweep comes first, unless there are no links.
   share_at_ = now + kBeatPeriod + (wide() ? kTick : -kTick / 2);
-  if (snapshot() && now - summed_at_ >= SumGap(reports_.CountMatchers(*snapshot()))) {
+  if (snapshot() && now - summed_at_ >= SumGap(reports_.CountMatchers())) {
     summed_at_ = now;
     reports_.Prune(now, *snapshot());
     demand_.Update(now, *snapshot(), reports_);
@@ -569,10 +517,6 @@ void MeshCoordinator::Share(Time now, Audience audience) {
 void MeshCoordinator::Govern(Time now) {
   Election::Hearing hearing = colleagues_.Listen(now);
   hearing.planner = hearing.planner || IsPlanner();
-  // Matchers that have restarted take the next version to hold all that is recalled.
-  if (Number(version()) == snapshot()->plan().restored_version() && !lost_.known() &&
-      !config_.peers.empty() && now < changed_at_ + kRecallFirst)
-    return;
   // Its predecessor planned, and the others will wait for it.
   if (!IsPlanner() && snapshot()->plan().planner() == config_.name)
     return Publish(now, NextVersion(), hearing);
@@ -583,13 +527,6 @@ void MeshCoordinator::Govern(Time now) {
     next.set_challenge(next.version());
     return Write(now, version(), std::move(next));
   }
-  if (lost_.IsNews()) {
-    wire::State next = NextVersion();
-    lost_.EnterIn(next);
-    return Write(now, version(), std::move(next));
-  }
-  // After a restore, a plan on rough counts of demand is better than none.
-  if (now < warm_at_ && ShareHeard(now) == 1 && AwaitsAllowances(*snapshot())) warm_at_ = now;
   if (!IsPlanner() || (ChangeUnderWay(now) && now - unopposed_at_ < kLongestYield)) return;
   std::optional<wire::State> next = now < warm_at_ ? std::nullopt : Replan(now, hearing);
   if (auto caps = leasing_.ProposeFloors(now, next.has_value())) {
@@ -613,21 +550,14 @@ std::optional<wire::State> MeshCoordinator::Replan(Time now, const Election::Hea
     auto& drained = *next->mutable_policy()->mutable_drained();
     drained.erase(std::ranges::find(drained, name));
   }
-  const auto parted = [&](const std::string& cell) { return reports_.Parted(cell); };
-  if (auto unaware = StillUnaware(snapshot()->state(), parted)) {
-    if (!next) next = NextVersion();
-    SetUnaware(*std::move(unaware), *next);
-  }
   return next;
 }
 
 void MeshCoordinator::Publish(Time now, wire::State next, const Election::Hearing& hearing) {
   tenure_.Claim(next);
-  if (now - changed_at_ > budget::kFloorTerm && snapshot()->leased())
-    next.mutable_plan()->clear_former_deadline_ms();
+  if (now - changed_at_ > budget::kFloorTerm) next.mutable_plan()->clear_former_deadline_ms();
   next.mutable_plan()->set_planner_peers(hearing.peers);
   quorum_.NoteMembers(next);
-  lost_.EnterIn(next);
   writing_ = true;
   unopposed_at_ = now;
   store_.Swap(now, version(), std::move(next), [this](Time at, const absl::Status& status) {

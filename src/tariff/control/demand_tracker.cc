@@ -42,29 +42,6 @@ double PeriodOf(const wire::CellReport& report) {
   return std::max(Seconds(Duration(report.period_us())), 0.1);
 }
 
-double RateOf(const wire::CellReport& report) {
-  double requests = 0;
-  for (const auto& [source, count] : report.demand().requests()) requests += count;
-  return requests / PeriodOf(report);
-}
-
-// The reports that stand for a cell's demand. A matcher that is cut off from the coordinators loses a report
-// or two before it finds another way. Had it stopped working, its partner would have its requests by now.
-std::vector<const wire::CellReport*> DemandReports(Time now, const wire::Policy::Cell& cell,
-                                                   const ReportBook& reports) {
-  std::vector<const wire::CellReport*> fresh;
-  const wire::CellReport* overdue = nullptr;
-  for (int seat = 0; seat < cell.matchers_size(); ++seat) {
-    if (const wire::CellReport* report = reports.Find(cell.name(), seat, now - ReportBook::kFresh)) {
-      fresh.push_back(report);
-    } else {
-      overdue = reports.Find(cell.name(), seat, now - 2 * ReportBook::kFresh);
-    }
-  }
-  if (overdue == nullptr || fresh.empty() || !fresh.front()->serving()) return fresh;
-  return 2 * RateOf(*fresh.front()) < RateOf(*overdue) ? std::vector{overdue} : fresh;
-}
-
 struct Counted {
   int region;
   const wire::CellReport* report;
@@ -77,15 +54,6 @@ std::vector<Counted> CurrentReports(Time now, const Snapshot& snapshot, const Re
   for (const wire::CellReport* report : reports.Matchers(now)) {
     if (const std::optional<int> region = snapshot.FindRegion(report->region()))
       current.push_back({*region, report, PeriodOf(*report)});
-  }
-  for (int index = 0; index < snapshot.policy().cells_size(); ++index) {
-    // Under a divided budget both seats report over the same periods, but for the standby's first report with
-    // requests. It had none before that, and the owner's count still holds what it has taken over.
-    double period = 0;
-    for (const wire::CellReport* report : DemandReports(now, snapshot.policy().cells(index), reports)) {
-      period = std::max(PeriodOf(*report), snapshot.DividesBudgets() ? period : 0);
-      current.push_back({snapshot.RegionOf(index), report, period});
-    }
   }
   return current;
 }

@@ -13,9 +13,8 @@ struct Headcount {
   // By region: whether a matcher reports, and the lanes of a budget that silent ones hold.
   std::vector<bool> heard;
   std::vector<double> stranded;
-  // Further figures whose change calls for a new solution, and whether one is called for anyway.
+  // Further figures whose change calls for a new solution.
   std::vector<double> inputs;
-  bool pressing = false;
 
   // By region: the lanes that can work under these allowances, which are by lot.
   std::vector<double> Capacities(const std::vector<double>& allowances) const;

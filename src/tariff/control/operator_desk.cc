@@ -10,10 +10,9 @@
 #include "tariff/admin/response.h"
 #include "tariff/admin/survey.h"
 #include "tariff/control/openings.h"
-#include "tariff/policy/allowances.h"
-#include "tariff/policy/departed.h"
 #include "tariff/policy/floors.h"
 #include "tariff/policy/products.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -72,7 +71,7 @@ void OperatorDesk::OnRequest(Time now, LinkId caller, const Credential& author,
   if (request.has_models())
     return Models(ProductName(request.models().product()),
                   [done](Time /*at*/, Answer answer) { done(std::move(answer)); });
-  request.has_read() ? Read(now, request.read().with_absent_hosts(), done) : History(request.history(), done);
+  request.has_read() ? Read(now, request.read().with_arriving(), done) : History(request.history(), done);
 }
 
 void OperatorDesk::OnCallerGone(LinkId caller) {
@@ -100,21 +99,21 @@ void OperatorDesk::Respond(LinkId caller, uint64_t tag, wire::AdminResponse resp
   network_.Send(caller, std::move(message));
 }
 
-void OperatorDesk::Read(Time now, bool with_absent_hosts, std::function<void(Answer)> done) {
-  link_.Read(now, [this, with_absent_hosts, done = std::move(done)](Time at,
-                                                                    const absl::StatusOr<SnapshotPtr>& read) {
-    const absl::StatusOr<SnapshotPtr> stored = Stored(read);
-    if (!stored.ok()) return done(stored.status());
-    wire::AdminResponse response;
-    *response.mutable_state() = (*stored)->state();
-    if (with_absent_hosts) {
-      FleetView view;
-      reports_.Fill(at, view);
-      for (std::string& name : AbsentHosts(**stored, view)) response.add_absent_hosts(std::move(name));
-      for (const auto& [region, rate] : Arriving(view)) (*response.mutable_arriving())[region] = rate;
-    }
-    done(std::move(response));
-  });
+void OperatorDesk::Read(Time now, bool with_arriving, std::function<void(Answer)> done) {
+  link_.Read(now,
+             [this, with_arriving, done = std::move(done)](Time at, const absl::StatusOr<SnapshotPtr>& read) {
+               const absl::StatusOr<SnapshotPtr> stored = Stored(read);
+               if (!stored.ok()) return done(stored.status());
+               wire::AdminResponse response;
+               *response.mutable_state() = (*stored)->state();
+               if (with_arriving) {
+                 FleetView view;
+                 reports_.Fill(at, view);
+                 for (const auto& [region, rate] : Arriving(view))
+                   (*response.mutable_arriving())[region] = rate;
+               }
+               done(std::move(response));
+             });
 }
 
 void OperatorDesk::History(const wire::AdminRequest::History& request, std::function<void(Answer)> done) {
@@ -128,18 +127,6 @@ void OperatorDesk::History(const wire::AdminRequest::History& request, std::func
                               *history.add_entries()->mutable_change() = WithoutReceipts(change);
                             done(std::move(response));
                           });
-  }
-  // The commands of earlier releases take the next entry down for that version's policy, and may apply it.
-  if (!request.knows_gaps() && request.at_most() != 0) {
-    return store_.Changes(
-        HistoryStart({}), INT_MAX,
-        [this, request = request, done = std::move(done)](Time /*at*/, const auto& changes) mutable {
-          if (!changes.ok()) return done(Unavailable(changes.status()));
-          const absl::Status known = CheckOutsideGaps(*changes, Version{request.at_most()});
-          if (!known.ok()) return done(known);
-          request.set_knows_gaps(true);
-          History(request, std::move(done));
-        });
   }
   store_.History(HistoryStart(request), HistoryLimit(request),
                  [request, done = std::move(done)](Time /*at*/,
@@ -208,8 +195,6 @@ void OperatorDesk::Attempt(Time now, const SnapshotPtr& current, bool fresh) {
     if (std::ranges::count(current->policy().retired(), name) == 0 && FindRunning(view, name) == nullptr)
       Retire(name, next);
   }
-  if (!policy->cells().empty()) PassOnRaises(current->state(), next);
-  NoteDepartures(current->state(), next);
   *next.mutable_change() = proposal->change;
   change.replacing = current->version();
   link_.Swap(now, current->version(), std::move(next),

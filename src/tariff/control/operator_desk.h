@@ -50,7 +50,7 @@ class OperatorDesk {
   using Answer = absl::StatusOr<wire::AdminResponse>;
 
   absl::StatusOr<SnapshotPtr> Stored(const absl::StatusOr<SnapshotPtr>& read) const;
-  void Read(Time now, bool with_absent_hosts, std::function<void(Answer)> done);
+  void Read(Time now, bool with_arriving, std::function<void(Answer)> done);
   void Models(const std::string& product, Store::Callback<Answer> done);
   void History(const wire::AdminRequest::History& request, std::function<void(Answer)> done);
   // These work on the first change. `fresh` means that `current` was read after the request arrived.

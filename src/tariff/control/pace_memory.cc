@@ -76,7 +76,7 @@ void KeepProbes(const Snapshot& snapshot, Supply& supply) {
     const double lanes = std::min(lot.feeders * lot.for_baselines * kProbeBaselines / kUsefulBaselines,
                                   kMostProbed * budgets[seller.region]);
     lot.closable = false;
-    lot.least = std::min(lot.least, lanes / lot.charged_lanes);
+    lot.least = std::min(lot.least, lanes / lot.live_lanes);
   }
 }
 

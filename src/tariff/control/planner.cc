@@ -6,6 +6,7 @@
 #include <cmath>
 #include <utility>
 
+#include "tariff/budget/terms.h"
 #include "tariff/control/sellers.h"
 
 namespace tariff {
@@ -16,8 +17,6 @@ using std::chrono_literals::operator""ms;
 constexpr Duration kShortestGap = 100ms;
 // A solution takes about a millisecond for each pair of regions, and should leave most of the time free.
 constexpr Duration kGapPerPair = 4ms;
-// After news of hosts, for which lane time lies idle.
-constexpr Duration kNewsGap = 50ms;
 // A census takes longer in a larger fleet, so it is rarer there.
 constexpr Duration kGapPerMatcher{65};
 // Between the steps towards one solution.
@@ -43,7 +42,7 @@ std::vector<double> InputsOf(const Snapshot& snapshot, const Headcount& census, 
     inputs.push_back(seller.live_lanes);
     inputs.push_back(Slowness(snapshot, seller));
   }
-  for (const Lot& lot : census.supply.lots) inputs.push_back(lot.charged_lanes * lot.most);
+  for (const Lot& lot : census.supply.lots) inputs.push_back(lot.live_lanes * lot.most);
   inputs.insert(inputs.end(), census.inputs.begin(), census.inputs.end());
   // Crews wait for this.
   inputs.push_back(census.supply.loads_settled ? 1 : 0);
@@ -54,6 +53,35 @@ wire::State After(const Snapshot& snapshot) {
   wire::State next = snapshot.state();
   next.set_version(next.version() + 1);
   return next;
+}
+
+// A plan states wishes, which leases and subleases follow. It grants nothing, so it need wait for nobody.
+// `allowances` is by lot. Returns whether they are worth a version.
+bool SetWishes(const Supply& supply, const std::vector<double>& allowances, double reluctance,
+               wire::State& next) {
+  // Without a cap, wishes only tell a later cut where the hosts are, so this part of a region's may be wrong.
+  constexpr double kRoughly = 0.2;
+  std::vector wishes(next.policy().regions_size(), std::vector<double>(next.policy().classes_size()));
+  for (size_t lot = 0; lot < supply.lots.size(); ++lot) {
+    const Seller& seller = supply.sellers[supply.lots[lot].seller];
+    wishes[seller.region][seller.hardware] += supply.lots[lot].live_lanes * allowances[lot];
+  }
+  const double tolerance = next.caps().empty() ? kRoughly : budget::kWorthSending * reluctance;
+  bool changed = false;
+  for (int index = 0; wire::Plan::Region & region : *next.mutable_plan()->mutable_regions()) {
+    region.mutable_class_wishes()->Resize(next.policy().classes_size(), 0);
+    region.clear_wish();
+    double moved = 0;
+    for (int hardware = 0; const double wish : wishes[index++]) {
+      const double before = region.class_wishes(hardware);
+      moved += std::abs(wish - before);
+      changed = changed || (wish > 0) != (before > 0);
+      region.set_class_wishes(hardware++, static_cast<float>(wish));
+      region.set_wish(region.wish() + wish);
+    }
+    changed = changed || moved > tolerance * region.wish();
+  }
+  return changed;
 }
 
 // A draft names products by their ids, so that teams' edits, however many, cannot keep every one from use.
@@ -80,28 +108,23 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
                                            DemandTracker& demand, bool due, const LaneTotals& stranded) {
   const Snapshot& snapshot = *version;
   if (drafting_) return Collect(now, snapshot, due);
-  if (std::exchange(leased_, snapshot.leased()) != snapshot.leased())
-    budgeting_ = snapshot.leased() ? MakeLeasedBudgeting() : MakeCellBudgeting();
   demand.Follow(snapshot);
   const bool was_changed = snapshot.state().change().version() > Number(version_);
-  if (!due && !was_changed && now - counted_at_ < kGapPerMatcher * reports.CountMatchers(snapshot))
+  if (!due && !was_changed && now - counted_at_ < kGapPerMatcher * reports.CountMatchers())
     return std::nullopt;
-  wire::Plan plan = snapshot.plan();
-  const bool freed = budgeting_->Review(now, snapshot, reports, plan);
-  const bool news = freed || reports.news_at() > counted_at_;
   const int pairs = snapshot.policy().regions_size() * snapshot.policy().regions_size();
-  const Duration shortest_gap = news ? kNewsGap : std::clamp(kGapPerPair * pairs, kShortestGap, kStepGap);
+  const Duration shortest_gap = std::clamp(kGapPerPair * pairs, kShortestGap, kStepGap);
   if (!due && !was_changed && now - solved_at_ < shortest_gap) return std::nullopt;
-  const bool urgent = due || was_changed || freed;
+  const bool urgent = due || was_changed;
   counted_at_ = now;
   const bool busy = std::ranges::any_of(demand.Rates(), [](double rate) { return rate > 0; });
-  Headcount& census = budgeting_->Count(now, snapshot, reports, stranded, busy, plan);
+  Headcount& census = count_ = CountHeads(now, snapshot, reports, stranded, busy);
   paces_.Temper(now, snapshot, census.supply);
   busy_since_ = busy ? std::min(busy_since_, now) : kNever;
   census.supply.loads_settled = busy && now - busy_since_ >= kFirstCounts;
   std::vector<double> inputs = InputsOf(snapshot, census, demand);
   const Duration gap = snapshot.version() == version_ ? kLongestGap : kStepGap;
-  if (!urgent && !census.pressing && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
+  if (!urgent && now - solved_at_ < gap && !HasMoved(inputs)) return std::nullopt;
   inputs_ = std::move(inputs);
   version_ = snapshot.version();
   solved_at_ = now;
@@ -111,10 +134,8 @@ std::optional<wire::State> Planner::Replan(Time now, const SnapshotPtr& version,
   KeepProbes(snapshot, census.supply);
   const bool seeks_models = census.supply.loads_settled && now - sought_models_at_ >= kModelsGap;
   if (seeks_models) sought_models_at_ = now;
-  // A ledger of cells is reviewed and allotted in one version.
-  if (bids.size() <= kMostBidsAtOnce || !snapshot.leased())
-    return Conclude(now, snapshot, std::move(plan),
-                    MakeDraft(snapshot, census, bids, Reluctance(now), seeks_models), due);
+  if (bids.size() <= kMostBidsAtOnce)
+    return Conclude(now, snapshot, MakeDraft(snapshot, census, bids, Reluctance(now), seeks_models), due);
   auto draft = [version, census, bids = std::move(bids), reluctance = Reluctance(now), seeks_models] {
     return MakeDraft(*version, census, bids, reluctance, seeks_models);
   };
@@ -128,17 +149,16 @@ std::optional<wire::State> Planner::Collect(Time now, const Snapshot& snapshot, 
   if (drafting_->draft.wait_for(Duration::zero()) != std::future_status::timeout) {
     Drafting done = *std::exchange(drafting_, std::nullopt);
     if (done.basis && DiffersOnlyInProducts(done.basis->policy(), snapshot.policy()))
-      return Conclude(now, snapshot, snapshot.plan(), done.draft.get(), due);
+      return Conclude(now, snapshot, done.draft.get(), due);
   }
   return due ? std::optional(After(snapshot)) : std::nullopt;
 }
 
-std::optional<wire::State> Planner::Conclude(Time now, const Snapshot& snapshot, wire::Plan plan, Draft draft,
-                                             bool due) {
+std::optional<wire::State> Planner::Conclude(Time now, const Snapshot& snapshot, Draft draft, bool due) {
   solves_ += draft.evaluations > 0 ? 1 : 0;
   wire::State next = After(snapshot);
-  draft.MoveTo(*next.mutable_plan() = std::move(plan));
-  if (!budgeting_->Allot(now, draft.allowances, Reluctance(now), next) && !draft.changed && !due)
+  draft.MoveTo(*next.mutable_plan());
+  if (!SetWishes(count_.supply, draft.allowances, Reluctance(now), next) && !draft.changed && !due)
     return std::nullopt;
   recent_plans_ = RecentPlans(now) + 1;
   planned_at_ = now;

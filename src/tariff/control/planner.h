@@ -5,7 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "tariff/control/budgeting.h"
 #include "tariff/control/demand_tracker.h"
 #include "tariff/control/draft.h"
 #include "tariff/control/pace_memory.h"
@@ -31,7 +30,7 @@ class Planner {
   uint64_t solves() const { return solves_; }
 
  private:
-  // While there is one, `budgeting_` keeps the count that it is for.
+  // While there is one, `count_` is the count that it is for.
   struct Drafting {
     std::future<Draft> draft;
     // Null once it is too old to use.
@@ -40,8 +39,7 @@ class Planner {
   };
 
   std::optional<wire::State> Collect(Time now, const Snapshot& snapshot, bool due);
-  std::optional<wire::State> Conclude(Time now, const Snapshot& snapshot, wire::Plan plan, Draft draft,
-                                      bool due);
+  std::optional<wire::State> Conclude(Time now, const Snapshot& snapshot, Draft draft, bool due);
   double Reluctance(Time now) const;
   bool HasMoved(const std::vector<double>& inputs) const;
   double RecentPlans(Time now) const;
@@ -49,8 +47,7 @@ class Planner {
   std::launch launch_;
   std::optional<Drafting> drafting_;
   PaceMemory paces_;
-  std::optional<bool> leased_;
-  std::unique_ptr<Budgeting> budgeting_;
+  Headcount count_;
   // As of the last solve.
   std::vector<double> inputs_;
   Version version_{};

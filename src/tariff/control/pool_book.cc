@@ -28,7 +28,7 @@ void PoolBook::Add(Time now, const wire::CellReport& report) {
     known->second.heard_at = now;
     if (pool.resumes()) known->second.resumes_at = now;
   }
-  const size_t matcher = absl::HashOf(report.matcher(), report.cell(), report.seat());
+  const size_t matcher = absl::HashOf(report.matcher());
   auto& of_region = paces_[report.region()];
   for (const wire::ProductReport& product : report.products()) {
     for (const wire::ProductReport::Pace& said : product.paces()) {

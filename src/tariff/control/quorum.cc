@@ -50,7 +50,6 @@ void Quorum::OnVersion(Time now) {
     if (colleague->beat_period < kWordLasts) mesh_.SendBeat(now, *colleague);
   }
   Release(now);
-  RaiseFirm(now);
 }
 
 std::map<std::string, std::string> Quorum::Met() const {
@@ -85,25 +84,6 @@ bool Quorum::AreOneRegion(const std::set<std::string>& names) const {
   std::map<std::string, std::set<std::string>> regions;
   for (const auto& [name, region] : Regions()) regions[region].insert(name);
   return std::ranges::any_of(regions, [&](const auto& region) { return region.second == names; });
-}
-
-void Quorum::RaiseFirm(Time now) {
-  if (firm_ >= mesh_.version()) return;
-  std::vector<std::pair<Version, std::string>> held = {{mesh_.version(), name_}};
-  for (const auto& [name, word] : Words(now)) held.emplace_back(Version{word->version()}, name);
-  if (held.size() < Half()) return;
-  std::ranges::sort(held, std::greater());
-  std::set<std::string> rest;
-  for (const auto& [name, region] : Regions()) rest.insert(name);
-  const bool knows_all = rest.size() == size();
-  for (size_t index = 0; index < Half(); ++index) rest.erase(held[index].second);
-  // A region's coordinators give no partial read by themselves, so its loss holds nothing up.
-  const bool half_do = knows_all && rest.size() == size() - Half() && AreOneRegion(rest);
-  const size_t needed = half_do ? Half() : Majority();
-  if (held.size() < needed || held[needed - 1].first <= firm_) return;
-  firm_ = held[needed - 1].first;
-  // Silent hosts' allowance is idle until their matchers hear of this.
-  if (mesh_.snapshot() && !mesh_.snapshot()->plan().holds().empty()) mesh_.SendBeats(now);
 }
 
 void Quorum::Release(Time now) {
@@ -157,7 +137,6 @@ void Quorum::OnColleagueMessage(Time now, const Peer& colleague, const wire::Mes
     if (!colleague.address.empty())
       members_[colleague.address] = {colleague.hello.name(), colleague.hello.region()};
     Release(now);
-    RaiseFirm(now);
   } else if (message.has_read_request() && caught_up()) {
     wire::Message reply;
     reply.mutable_read_reply()->set_id(message.read_request().id());

@@ -12,8 +12,8 @@ namespace tariff {
 
 // Lets restarted nodes catch up while the store is down. A version is *released* to routers only once half of
 // the coordinators hold it, so a *poll* of over half finds every version that a router or host ever had. Only
-// coordinators that have caught up since their own start answer a poll. A poll of just half is *partial*, and
-// finds every *firm* version. model/README.md has the argument.
+// coordinators that have caught up since their own start answer a poll. A poll of just half is *partial*.
+// model/README.md has the argument.
 class Quorum {
  public:
   // A colleague's word that it holds a version counts for this long, since it may restart and forget.
@@ -37,8 +37,6 @@ class Quorum {
 
   // The newest version that routers may have, or null.
   const SnapshotPtr& released() const { return released_; }
-  // The newest version whose holders meet every partial poll.
-  Version firm() const { return firm_; }
   // Whether it hears enough colleagues to release a version, and to finish a poll.
   bool CanRelease(Time now) const;
   bool CanPoll(Time now) const;
@@ -94,7 +92,6 @@ class Quorum {
   // Whether `names` are all the coordinators of one region, by those that it knows of.
   bool AreOneRegion(const std::set<std::string>& names) const;
   void Release(Time now);
-  void RaiseFirm(Time now);
   bool IsPartial(Time now) const;
   void StartPoll(Time now);
   void AskColleagues(Time now);
@@ -117,7 +114,6 @@ class Quorum {
   bool polled_ = false;
 
   SnapshotPtr released_;
-  Version firm_{};
   std::deque<SnapshotPtr> unreleased_;
   std::vector<Waiting> waiting_;
 

@@ -59,12 +59,11 @@ class Relay final : public RouterRole {
     beat.set_reaches_control(!draining_ && ReachesControl(now));
     beat.set_vouches(std::ranges::any_of(coordinators(), [](const Peer* it) { return it->beat.vouches(); }));
     beat.set_apart(IsApart(now));
-    beat.set_firm(firm_);
   }
   Time NextTick() const override { return std::min(tick_at_, NextUplinkTick()); }
   void OnTick(Time now) override;
 
-  void OnCoordinatorBeat(Time now, const wire::Beat& beat);
+  void OnCoordinatorBeat(Time now);
 
   RelayConfig config_;
   LearningDesk learning_;
@@ -72,7 +71,6 @@ class Relay final : public RouterRole {
   LeasePost post_{*this};
   MatcherDirectory matchers_{*this};
   ReportBatch batch_;
-  uint64_t firm_ = 0;
   bool reached_control_ = false;
   Time tick_at_ = kNever;
   bool draining_ = false;
@@ -83,7 +81,7 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (peer.Is(wire::Hello::HOST)) return;
   if (message.has_learning()) return learning_.OnMessage(now, peer, message.learning());
   if (peer.Is(wire::Hello::COORDINATOR)) {
-    if (message.has_beat()) OnCoordinatorBeat(now, peer.beat);
+    if (message.has_beat()) OnCoordinatorBeat(now);
     if (message.has_gateway_list()) gateway_lists_.PassDown(*this, peer, message);
     if (message.has_grant()) post_.PassDown(message);
     if (message.has_matcher_lists()) matchers_.OnLists(peer, message.matcher_lists());
@@ -104,13 +102,10 @@ void Relay::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   batch_.Add(report);
 }
 
-void Relay::OnCoordinatorBeat(Time now, const wire::Beat& beat) {
-  const bool is_firmer = std::exchange(firm_, std::max(firm_, beat.firm())) < beat.firm();
+void Relay::OnCoordinatorBeat(Time now) {
   const bool reaches_control = ReachesControl(now);
-  // Allowance is idle until matchers hear of the first, and restarted ones wait for the second.
-  if (std::exchange(reached_control_, reaches_control) != reaches_control ||
-      (is_firmer && snapshot() && !snapshot()->plan().holds().empty()))
-    SendBeats(now);
+  // Restarted matchers wait for this.
+  if (std::exchange(reached_control_, reaches_control) != reaches_control) SendBeats(now);
 }
 
 void Relay::OnTick(Time now) {

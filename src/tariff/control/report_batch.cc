@@ -15,10 +15,7 @@ bool ReportBatch::IsUrgent(const wire::CellReport& report) {
 }
 
 void ReportBatch::Sum(const Snapshot* snapshot, wire::CellReport& report) {
-  if (const std::optional<int> cell = snapshot != nullptr ? snapshot->FindCell(report.cell()) : std::nullopt)
-    Sum(*snapshot, snapshot->policy().cells(*cell).region(), report.products());
-  else if (snapshot != nullptr)
-    Sum(*snapshot, report.region(), report.products());
+  if (snapshot != nullptr) Sum(*snapshot, report.region(), report.products());
   for (wire::ProductReport& product : *report.mutable_products()) {
     const uint64_t layout = product.demand().layout();
     product.clear_demand();

@@ -3,34 +3,11 @@
 #include <algorithm>
 #include <vector>
 
-#include "tariff/policy/confirmation.h"
-
 namespace tariff {
 namespace {
 
 constexpr size_t kMaxEntries = 1 << 16;
-// After this much silence a matcher's clock may have restarted with it.
-constexpr Duration kClockTrusted = std::chrono::seconds(1);
 constexpr Duration kForgetAfter = std::chrono::minutes(10);
-
-void TakeHeadcount(const wire::CellReport& news, wire::CellReport& report) {
-  report.set_sent_us(news.sent_us());
-  report.set_settled_version(news.settled_version());
-  report.set_agreed_version(news.agreed_version());
-  report.set_parted_version(news.parted_version());
-  report.set_serving(news.serving());
-  report.set_bound(news.bound());
-  report.set_paired(news.paired());
-  report.clear_before_restore();
-  if (news.has_before_restore()) *report.mutable_before_restore() = news.before_restore();
-  for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
-    const wire::CellReport::Pool* counted = PoolIn(news, pool.hardware());
-    if (counted == nullptr) continue;
-    pool.set_live_hosts(counted->live_hosts());
-    *pool.mutable_silent() = counted->silent();
-    pool.set_acknowledged_version(counted->acknowledged_version());
-  }
-}
 
 }  // namespace
 
@@ -40,40 +17,16 @@ void ReportBook::NoteReport(Time now) {
 
 bool ReportBook::Add(Time now, const wire::CellReport& report) {
   NoteReport(now);
-  const bool added = report.matcher().empty() ? AddOfCell(now, report)
-                                              : report.period_us() > 0 && matchers_.Add(now, report);
-  if (!added) return false;
+  if (report.matcher().empty() || report.period_us() <= 0 || !matchers_.Add(now, report)) return false;
   pools_.Add(now, report);
-  products_.Add(now, report.matcher().empty() ? MatcherName(report.cell(), report.seat()) : report.matcher(),
-                report);
-  return true;
-}
-
-bool ReportBook::AddOfCell(Time now, const wire::CellReport& report) {
-  if (report.seat() > 1 || (cells_.size() >= kMaxEntries && !cells_.contains(report.cell()))) return false;
-  Entry<wire::CellReport>& entry = cells_[report.cell()][report.seat()];
-  const bool recent = now - entry.at < kClockTrusted;
-  if (report.period_us() == 0 && entry.at != kLongAgo) {
-    if (recent && report.sent_us() <= entry.report.sent_us()) return false;
-    TakeHeadcount(report, entry.report);
-    news_at_ = now;
-    return true;
-  }
-  if (recent && report.sent_us() <= entry.full_sent_us) return false;
-  // News that was sent later may have come by a quicker way.
-  std::optional<wire::CellReport> news;
-  if (recent && entry.report.sent_us() > report.sent_us()) news = entry.report;
-  entry.report = report;
-  if (news) TakeHeadcount(*news, entry.report);
-  entry.full_sent_us = report.sent_us();
-  entry.at = now;
+  products_.Add(now, report.matcher(), report);
   return true;
 }
 
 void ReportBook::Add(Time now, const wire::GatewayReport& report) {
   const std::pair key(report.region(), report.name());
   if (gateways_.size() >= kMaxEntries && !gateways_.contains(key)) return;
-  Entry<wire::GatewayReport>& entry = gateways_[key];
+  Gateway& entry = gateways_[key];
   products_.Add(now, report);
   entry.report = report;
   entry.at = now;
@@ -98,46 +51,15 @@ void ReportBook::Prune(Time now, const Snapshot& snapshot) {
   products_.Prune(now);
   for (const wire::Policy::Region& region : snapshot.policy().regions()) DropRetiredGateways(now, region);
   std::erase_if(gateways_, [&](const auto& item) { return now - item.second.at > kForgetAfter; });
-  absl::erase_if(cells_, [&](const auto& item) {
-    return now - std::max(item.second[0].at, item.second[1].at) > kForgetAfter &&
-           !snapshot.FindCell(item.first);
-  });
-}
-
-const wire::CellReport* ReportBook::Find(const std::string& cell, uint32_t seat, Time since) const {
-  const auto found = cells_.find(cell);
-  if (found == cells_.end() || seat > 1) return nullptr;
-  const Entry<wire::CellReport>& entry = found->second[seat];
-  return entry.at == kLongAgo || entry.at < since ? nullptr : &entry.report;
-}
-
-uint64_t ReportBook::Parted(const std::string& cell) const {
-  const wire::CellReport* owner = Find(cell, 0);
-  return owner != nullptr ? std::max(owner->settled_version(), owner->parted_version()) : 0;
-}
-
-bool ReportBook::Lends(const std::string& cell, Time since) const {
-  const wire::CellReport* owner = Find(cell, 0, since);
-  return owner != nullptr && owner->paired();
-}
-
-bool ReportBook::Hears(const wire::Policy::Cell& cell, Time since) const {
-  for (int seat = 0; seat < cell.matchers_size(); ++seat) {
-    if (Find(cell.name(), seat, since) != nullptr) return true;
-  }
-  return false;
 }
 
 double ReportBook::ShareHeard(Time now, const Snapshot& snapshot) const {
-  const auto share = [](const auto& places, auto is_heard) {
-    return static_cast<double>(std::ranges::count_if(places, is_heard)) / places.size();
-  };
-  if (!snapshot.leased())
-    return share(snapshot.policy().cells(), [&](const auto& cell) { return Hears(cell, now - kFresh); });
   const std::vector<const wire::CellReport*> reports = Matchers(now);
-  return share(snapshot.policy().regions(), [&](const wire::Policy::Region& region) {
-    return std::ranges::count(reports, region.name(), &wire::CellReport::region) > 0;
-  });
+  const auto heard =
+      std::ranges::count_if(snapshot.policy().regions(), [&](const wire::Policy::Region& region) {
+        return std::ranges::count(reports, region.name(), &wire::CellReport::region) > 0;
+      });
+  return static_cast<double>(heard) / snapshot.policy().regions_size();
 }
 
 std::optional<ReportBook::GatewayCounts> ReportBook::RecountGateways(const Snapshot& snapshot,
@@ -161,11 +83,6 @@ void ReportBook::Fill(Time now, FleetView& view) const {
   view.now = now;
   if (heard_at_ >= now - kFresh) view.listened = now - listening_since_;
   matchers_.Fill(now, view);
-  for (const auto& [cell, seats] : cells_) {
-    for (const auto& entry : seats) {
-      if (entry.at != kLongAgo) view.cells.push_back({&entry.report, now - entry.at});
-    }
-  }
   for (const auto& [key, entry] : gateways_) view.gateways.push_back({&entry.report, now - entry.at});
 }
 

@@ -12,9 +12,7 @@ bool Lacks(const Snapshot& stored, Version version, const wire::LineageTip& tip)
 }  // namespace
 
 bool RoutersAhead::Stands(const Router& router) const {
-  if (!router.stored) return false;
-  if (known() <= router.version || DivergesFrom(*store_.known(), router.tip)) return true;
-  return router.awaits_restore && Number(known()) < Number(*router.stored) + kLostVersions;
+  return router.stored && (known() <= router.version || DivergesFrom(*store_.known(), router.tip));
 }
 
 bool RoutersAhead::IsAhead(const std::string& name, Version version) const {
@@ -39,8 +37,6 @@ bool RoutersAhead::Check(Time now, const std::string& name, const std::string& r
     if (found == routers_.end() || found->second.version != version || found->second.stored) return;
     if (read.ok() && *read && !store_.Behind() && Lacks(**read, version, found->second.tip)) {
       found->second.stored = (*read)->version();
-      found->second.awaits_restore =
-          found->second.tip.version() == 0 || ((*read)->DividesBudgets() && !(*read)->leased());
     } else {
       routers_.erase(found);
     }

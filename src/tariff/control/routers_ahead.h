@@ -28,12 +28,9 @@ class RoutersAhead {
   struct Router {
     std::string region;
     Version version{};
-    // Empty if it runs 0.3.0 or earlier.
     wire::LineageTip tip;
     // What the store had instead. Absent until it has said.
     std::optional<Version> stored;
-    // Its tip does not tell all that was lost: it has none, or lost plans may have moved a divided budget.
-    bool awaits_restore = false;
   };
 
   Version known() const { return store_.known() ? store_.known()->version() : Version{}; }

@@ -177,7 +177,7 @@ void CountSellers(Time now, const Snapshot& snapshot, std::span<const wire::Cell
         lot.shared_lanes += tally->shared_lanes;
         lot.feeders = std::max(lot.feeders, tally->feeders);
       }
-      lot.live_lanes = lot.charged_lanes = seller.live_lanes;
+      lot.live_lanes = seller.live_lanes;
     }
   }
 }

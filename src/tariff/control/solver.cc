@@ -375,8 +375,8 @@ Equilibrium Dual::Describe(const Point& point) {
       std::vector<double>(snapshot_.policy().regions_size())};
   for (size_t lot = 0; lot < supply_.lots.size(); ++lot) {
     const Seller& seller = supply_.sellers[supply_.lots[lot].seller];
-    result.capacities[seller.region] +=
-        supply_.lots[lot].live_lanes * point.division.allowances[lot] * snapshot_.MeanSpeed(seller.hardware);
+    result.capacities[seller.region] += supply_.lots[lot].live_lanes * point.division.allowances[lot] *
+                                        snapshot_.pipelines().first().MeanSpeed(seller.hardware);
   }
   for (size_t bid = 0; bid < bids_.size(); ++bid) {
     std::vector<Equilibrium::Trade>& trades = result.trades.emplace_back(snapshot_.policy().regions_size());

@@ -6,6 +6,8 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
 #include "tariff/mesh/mesh_role.h"
+#include "tariff/policy/named.h"
+#include "tariff/policy/succession.h"
 
 namespace tariff {
 namespace {
@@ -36,8 +38,8 @@ bool IsTwin(const SnapshotPtr& known, Version version, uint64_t mark) {
 bool IsBackupOf(const Snapshot& stored, const Snapshot& fleet) {
   const wire::Change& change = stored.state().change();
   const auto is_ours = [&](const wire::Policy::Cell& cell) {
-    const std::optional<int> ours = fleet.FindCell(cell.name());
-    return ours && std::ranges::equal(cell.matchers(), fleet.policy().cells(*ours).matchers());
+    const wire::Policy::Cell* ours = Named(fleet.policy().cells(), cell.name());
+    return ours != nullptr && std::ranges::equal(cell.matchers(), ours->matchers());
   };
   return change.version() > 1 && change.previous_version() == 0 &&
          std::ranges::any_of(stored.policy().cells(), is_ours);

@@ -9,7 +9,8 @@
 #include "tariff/economy/demand.h"
 #include "tariff/economy/inventory.h"
 #include "tariff/economy/pipelines.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/budgets.h"
+#include "tariff/policy/crew_size.h"
 
 // The fleet as the solver sees it. Compute is in lanes kept busy, and prices in worth per lane-millisecond.
 namespace tariff {
@@ -69,32 +70,20 @@ struct Seller {
 // Hosts of one seller that get the same allowance, on average over those that work and those that rest.
 struct Lot {
   int seller = 0;
-  // The lanes that can work, and those whose allowance counts against the budgets.
+  // The lanes that can work, of which there are some.
   double live_lanes = 0;
-  double charged_lanes = 0;
   double allowance = 0;
-  // The lanes that its hosts were last reported to have, loans and all.
+  // The lanes that its hosts were last reported to have.
   double shared_lanes = 0;
   double least = 0;
   double most = 0;
   // The allowance with which a lane wastes little on whole baselines.
   double for_baselines = 0;
-  // Whether anyone is there to confirm a fall.
-  bool confirmable = true;
-  // Whether it may get nothing instead of `least`, since each of its cells has another pool to work with.
+  // Whether it may get nothing instead of `least`, since its region has another pool for each product.
   bool closable = false;
-  // All of its cell's hosts are silent, or do not serve yet. They may return when no plan can reach them.
-  bool dark = false;
-  // None of its hosts works, but others of its cell spend all of its allowance.
-  bool lent = false;
-  // No matcher reports it. It may never have run, and what it is given cannot be taken back.
-  bool unheard = false;
   // How many matchers feed its hosts.
   int feeders = 0;
 };
-
-// The share of a region's allowances that its baselines can do without for a moment.
-constexpr double IdleShare(double load) { return std::clamp((1 - load) / 2, 0.05, 0.25); }
 
 // By region: its budget, less an equal share of what the fleet's lacks of their sum.
 inline std::vector<double> EvenParts(const LaneTotals& budgets) {
@@ -113,7 +102,7 @@ struct Supply {
   std::vector<double> reserves;
   // By region: the share of its part of the budgets that baselines take.
   std::vector<double> loads;
-  // Demand has been counted for long enough to size crews by.
+  // Demand has been counted for long enough to plan by.
   bool loads_settled = false;
 };
 

@@ -31,8 +31,7 @@ class Tenure {
 
  private:
   bool Names(const Snapshot& snapshot) const {
-    return snapshot.plan().planner() == mesh_.self().name() &&
-           (!snapshot.leased() || claimed_ == Version{snapshot.plan().epoch()});
+    return snapshot.plan().planner() == mesh_.self().name() && claimed_ == Version{snapshot.plan().epoch()};
   }
 
   const MeshRole& mesh_;

@@ -26,6 +26,7 @@ class Pipelines {
 
   // In the order of their names, and never empty.
   std::span<const PipelinePtr> all() const { return all_; }
+  const Pipeline& first() const { return *all_.front(); }
   // Each is null if there is none. An empty name is `default`.
   const PipelinePtr& Named(std::string_view name) const;
   const PipelinePtr& WithId(ProductId product) const { return At(by_id_, product); }

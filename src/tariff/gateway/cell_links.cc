@@ -16,18 +16,6 @@ constexpr float kOverflowPart = 1e-4F;
 // Any other gets a first attempt only if none of those has its pool.
 constexpr float kUnfedPart = 1e-6F;
 
-bool IsWhollyDrained(const Snapshot& snapshot, int index) {
-  if (snapshot.policy().drained().empty()) return false;
-  if (snapshot.IsCellDrained(index)) return true;
-  const wire::Policy::Cell& cell = snapshot.policy().cells(index);
-  for (const wire::Policy::Pool& pool : cell.pools()) {
-    for (uint32_t offset = 0; offset < pool.count(); ++offset) {
-      if (!snapshot.IsDrained(HostName(cell.region(), pool.hardware(), pool.first() + offset))) return false;
-    }
-  }
-  return true;
-}
-
 // By name. The spares share what the lost cells had.
 std::map<std::string, float> Parts(const Aperture& aperture, const Subset& subset) {
   std::map<std::string, float> parts;
@@ -78,18 +66,9 @@ void CellLinks::Adopt(const SnapshotPtr& snapshot, const MatcherDirectory& direc
   std::erase_if(regions_, [&](const auto& region) { return !snapshot->FindRegion(region.first); });
   for (int index = 0; index < policy.regions_size(); ++index) {
     Region& region = regions_[policy.regions(index).name()];
-    const bool moved = snapshot->leased() && PlaceMatchers(*snapshot, index, directory, region);
+    const bool moved = PlaceMatchers(*snapshot, index, directory, region);
     if (same && !moved) continue;
     for (auto& [name, cell] : region.cells) cell.drained = snapshot->IsDrained(policy.regions(index).name());
-    if (!snapshot->leased()) region.cells.clear();
-    for (const int number : snapshot->CellsOf(index)) {
-      const wire::Policy::Cell& stated = policy.cells(number);
-      Cell& cell =
-          region.cells[stated.name()] = {.addresses = {stated.matchers().begin(), stated.matchers().end()},
-                                         .drained = IsWhollyDrained(*snapshot, number),
-                                         .rank = number};
-      for (const auto& pool : stated.pools()) cell.hosts += static_cast<float>(pool.count());
-    }
     // A drained cell keeps its place on the ring, so that draining moves no other link.
     std::vector<CellSize> cells;
     for (const auto& [name, cell] : region.cells) {
@@ -125,7 +104,7 @@ bool CellLinks::Update(Time now, Subset::Works cell_works,
     region.subset.GiveUp(is_drained);
     changed |=
         region.subset.Update(now, aperture.order, aperture.parts.size(), snapshot_->deadline(), works, extra);
-    if (snapshot_->leased()) changed |= FindHeirs(now, has_own_hosts, answers, region);
+    changed |= FindHeirs(now, has_own_hosts, answers, region);
   }
   return changed;
 }
@@ -163,7 +142,7 @@ bool CellLinks::FindHeirs(Time now, Subset::Works has_own_hosts, Subset::Works a
 }
 
 std::vector<CellLinks::Link> CellLinks::links() const {
-  std::multimap<int, Link> ranked;
+  std::vector<Link> links;
   for (const auto& [region_name, region] : regions_) {
     std::map<std::string, float> parts = Parts(region.aperture, region.subset);
     for (const auto& [name, heir] : region.heirs) parts[name] = std::max(parts[name], heir.part);
@@ -176,12 +155,10 @@ std::vector<CellLinks::Link> CellLinks::links() const {
       const auto found = region.cells.find(name);
       if (found == region.cells.end()) continue;
       const Cell& cell = found->second;
-      ranked.emplace(cell.rank, Link{name, index, cell.addresses, cell.drained ? 0 : part, part != kUnfedPart,
-                                     cell.hosts > 0});
+      links.push_back(
+          {name, index, cell.addresses, cell.drained ? 0 : part, part != kUnfedPart, cell.hosts > 0});
     }
   }
-  std::vector<Link> links;
-  for (auto& [rank, link] : ranked) links.push_back(std::move(link));
   return links;
 }
 

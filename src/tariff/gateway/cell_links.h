@@ -15,7 +15,7 @@
 namespace tariff {
 
 // Which cells a gateway links to: those of its aperture in each region, and spares for those that are lost,
-// drained or crowded. If the policy lists none, each matcher is a cell, as large as the hosts that are placed
+// drained or crowded. Each matcher is a cell, as large as the hosts that are placed
 // there. One that has none is linked beside those whose hosts would move to it.
 // With several products, or one that is routed by key, it links to all the others within the deadline too.
 class CellLinks {
@@ -53,12 +53,10 @@ class CellLinks {
   struct Cell {
     std::vector<std::string> addresses;
     float hosts = 0;
-    // By itself, with its region, or host by host.
+    // With its region.
     bool drained = false;
     // For each of its shards: the other matchers, by their index, in the order that its hosts would try them.
     std::vector<std::vector<size_t>> successors{};
-    // Links are listed in this order.
-    int rank = 0;
   };
   struct Heir {
     float part = 0;

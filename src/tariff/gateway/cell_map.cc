@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "tariff/gateway/region_moves.h"
-#include "tariff/mesh/reach.h"
 
 namespace tariff {
 namespace {
@@ -18,7 +17,6 @@ constexpr float kFewestBaselines = 1.5F;
 // A stall costs a request its depth. Those above this rank have most to lose, and the rest can fill the
 // lanes.
 constexpr float kNeedsSteadyCell = 0.85F;
-constexpr float kMostForSecond = 0.9F;
 // A matcher that its cell leaves idle gets a first attempt only if no other has the pool.
 constexpr float kIdleShare = 1e-9F;
 constexpr Duration kStrainedFor = FromMillis(3000);
@@ -95,14 +93,13 @@ void CellMap::OnBeat(Time now, Peer& matcher) {
 
 void CellMap::Seat() {
   standbys_.clear();
-  const bool leased = snapshot_ && snapshot_->leased();
   holders_.Regroup();
   for (Region& region : regions_) {
     for (Cell& cell : region.cells) cell.matchers = {};
   }
   for (Peer* peer : peers_) {
     if (!peer->Is(wire::Hello::MATCHER)) continue;
-    const auto found = by_name_.find(leased ? peer->hello.name() : peer->hello.cell());
+    const auto found = by_name_.find(peer->hello.name());
     if (found == by_name_.end()) continue;
     const auto [region, place] = found->second;
     peer->region = region;
@@ -110,7 +107,7 @@ void CellMap::Seat() {
     peer->zone = region == home_ ? 0 : 1;
     const wire::CellLoad& load = peer->beat.cell();
     if (load.stands_by_for().empty()) {
-      regions_[region].cells[place].matchers[leased || peer->hello.seat() == 0 ? 0 : 1] = peer;
+      regions_[region].cells[place].matchers[0] = peer;
       continue;
     }
     const auto owner = by_name_.find(standbys_[peer->link] = load.stands_by_for());
@@ -134,22 +131,6 @@ Peer* CellMap::Active(const std::array<Peer*, 2>& matchers, bool desperate) cons
   if (owner->Excess(now_, *standby, rhythm_) > rhythm_.pulse) return standby;
   if (standby->Excess(now_, *owner, rhythm_) > rhythm_.pulse / 5) return owner;
   return standby->beat.cell().capacity() >= kTakeOver * owner->beat.cell().capacity() ? standby : owner;
-}
-
-void CellMap::FindSecond(Cell& cell, bool desperate) const {
-  cell.second = nullptr;
-  cell.second_share = 0;
-  Peer* other = cell.matchers[cell.active == cell.matchers[0] ? 1 : 0];
-  if (cell.active == nullptr || cell.active->beat.cell().unreached().empty() || !Takes(other, desperate))
-    return;
-  const wire::CellLoad& first = cell.active->beat.cell();
-  const wire::CellLoad& second = other->beat.cell();
-  const float own = second.capacity() * ShareBeyond(second, first);
-  if (!(own > 0)) return;
-  cell.second = other;
-  // If it has all of the active one's hosts too, it would mostly feed those, and is only for the overflow.
-  if (ShareBeyond(first, second) > 0)
-    cell.second_share = std::min(own / (own + first.capacity()), kMostForSecond);
 }
 
 void CellMap::NoteCrowding(Cell& cell) const {
@@ -177,7 +158,7 @@ CellMap& CellMap::Refreshed(Time now) {
     if (now >= strained_until_[index]) calm_ = std::min(calm_, region.round_trip);
     const bool heard = region.best != nullptr && (index == home_ || !region.best->Doubtful(now, rhythm_));
     // A region's list of matchers may have yet to come.
-    const bool has_hosts = !region.cells.empty() || !snapshot_->policy().regions(index).hosts().empty();
+    const bool has_hosts = !region.cells.empty() || snapshot_->ExpectsHosts(index);
     cut_off_ = cut_off_ || (!heard && has_hosts && !snapshot_->plan().regions(index).lost());
   }
   time_to_room_ = Strained(now) ? FindRoom() : Duration{};
@@ -193,9 +174,9 @@ void CellMap::PlaceHolders() {
         if (matcher == nullptr) continue;
         Holders::Standing standing{region, place, cell.part, cell.fed};
         if (matcher == cell.active) {
-          standing.share = 1 - cell.second_share;
+          standing.share = 1;
         } else if (cell.active != nullptr && Takes(matcher, desperate_)) {
-          standing.share = std::max(cell.second_share, kIdleShare);
+          standing.share = kIdleShare;
         }
         standing.steady = cell.steady;
         holders_.Place(*matcher, standing);
@@ -237,11 +218,10 @@ Duration CellMap::FindRoom() const {
   Duration least = Duration::max();
   for (const Region& region : regions_) {
     for (const Cell& cell : region.cells) {
-      for (const Peer* matcher : {cell.active, cell.second}) {
-        if (matcher == nullptr || matcher->beat.cell().crowded()) continue;
-        if (region.round_trip == nearest_) return {};
-        least = std::min(least, matcher->round_trip() + Ample(*matcher, rhythm_));
-      }
+      const Peer* matcher = cell.active;
+      if (matcher == nullptr || matcher->beat.cell().crowded()) continue;
+      if (region.round_trip == nearest_) return {};
+      least = std::min(least, matcher->round_trip() + Ample(*matcher, rhythm_));
     }
   }
   return least < snapshot_->deadline() ? least : Duration{};
@@ -279,7 +259,6 @@ RegionSet CellMap::Weigh(bool desperate) {
     for (Cell& cell : region.cells) {
       cell.active = open && cell.part > 0 ? Active(cell.matchers, desperate) : nullptr;
       cell.returning = cell.active == nullptr && cell.part > 0 ? Active(cell.matchers, true) : nullptr;
-      FindSecond(cell, desperate);
       if (cell.active != nullptr) NoteCrowding(cell);
     }
     Weigh(region);
@@ -337,7 +316,7 @@ Peer* CellMap::PickByCapacity(int region, bool wants_steady) {
   const auto point = static_cast<float>(picks_.Next()) * cells.back().*weight;
   const Cell& cell = *std::ranges::find_if(
       cells, [&](const Cell& one) { return one.active != nullptr && one.*weight >= point; });
-  return cell.second_share > 0 && random_.Uniform() < cell.second_share ? cell.second : cell.active;
+  return cell.active;
 }
 
 Peer* CellMap::Pick(int region, const Timing& time, float rank, const WarmProducts::Key& key) {
@@ -372,8 +351,6 @@ Peer* CellMap::Best(const Timing& time, Filter allowed) {
     if (cell.active == nullptr) return false;
     // Chance spreads the work of a peer that has failed over those that are as good.
     Duration extra = FromMillis(Millis(time.rhythm.pulse) * random_.Uniform() / 2);
-    if (cell.second != nullptr && eligible(*cell.second))
-      consider(*cell.second, extra + (cell.second_share > 0 ? Duration{} : 2 * time.rhythm.patience));
     Peer* matcher = cell.active;
     Peer* partner = cell.matchers[matcher == cell.matchers[0] ? 1 : 0];
     if (!eligible(*matcher)) {
@@ -431,7 +408,7 @@ bool CellMap::AnyRoom(const Timing& time, Filter eligible) {
   const auto has_room = [&](const Peer* matcher) {
     return matcher != nullptr && Roomy(*matcher, time) && eligible(*matcher);
   };
-  return AnyCell(time, [&](const Cell& cell) { return has_room(cell.active) || has_room(cell.second); });
+  return AnyCell(time, [&](const Cell& cell) { return has_room(cell.active); });
 }
 
 }  // namespace tariff

@@ -124,10 +124,6 @@ class CellMap {
     Peer* active = nullptr;
     // Without one, a matcher that could take work already.
     Peer* returning = nullptr;
-    // The other matcher, if it has hosts that the active one cannot reach. It gets this share of the cell's
-    // first attempts.
-    Peer* second = nullptr;
-    float second_share = 0;
     // Up to this cell: of all that serve, and of the steady ones.
     float cumulative_weight = 0;
     float steady_weight = 0;
@@ -137,7 +133,7 @@ class CellMap {
     // The last search that came by.
     uint64_t searched = 0;
 
-    float capacity() const { return active->beat.cell().capacity() / (1 - second_share); }
+    float capacity() const { return active->beat.cell().capacity(); }
   };
   struct Region {
     std::vector<Cell> cells;

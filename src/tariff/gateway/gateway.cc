@@ -94,8 +94,6 @@ class Gateway final : public RouterRole {
   Duration WishedPeriod(Time now, const Peer& peer) const override;
   void FillBeat(Time now, const Peer& /*peer*/, wire::Beat& beat) override {
     beat.set_reaches_control(ReachesControl(now));
-    for (const Peer* coordinator : coordinators())
-      beat.set_firm(std::max(beat.firm(), coordinator->beat.firm()));
   }
   Time NextTick() const override {
     return std::min({calls_.dispatcher().NextWake(), streams_.NextPulse(), reports_.NextWake(),

@@ -15,20 +15,16 @@ class Allowance {
   // A version that is current. Returns whether the policy has a place for the host.
   virtual bool Adopt(Time now, const Snapshot& snapshot) = 0;
   // The host is to be fed by the matcher of that name, or by none.
-  virtual void MoveTo(Time /*now*/, const std::string& /*matcher*/) {}
+  virtual void MoveTo(Time now, const std::string& matcher) = 0;
   // False if the host could spend nothing under that matcher's version.
-  virtual bool CanBeFedBy(const Peer& /*matcher*/) const { return true; }
+  virtual bool CanBeFedBy(const Peer& matcher) const = 0;
 
   // Sees every message first. Returns whether the host is to ignore it.
   virtual bool OnMessage(Time now, Peer& matcher, const wire::Message& message) = 0;
   // `sent_at` is no later than the matcher sent it.
   virtual void OnWork(Time now, const Peer& matcher, const wire::Work& work, Time sent_at) = 0;
-  virtual void OnGone(const Peer& matcher) = 0;
-  // Whether the matchers' word shows, without a read, that the host's version is current.
-  virtual bool Vouched() const { return false; }
 
   virtual void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) = 0;
-  virtual void Describe(Time /*now*/, wire::HostLoad& /*load*/) const {}
   // For work that would outlast its lease.
   virtual void AskForLonger(Time now) = 0;
 

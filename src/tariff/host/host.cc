@@ -5,7 +5,6 @@
 #include "absl/strings/escaping.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/estimate.h"
-#include "tariff/host/cell_allowance.h"
 #include "tariff/host/contain.h"
 #include "tariff/host/handoff.h"
 #include "tariff/host/matcher_links.h"
@@ -25,15 +24,6 @@ namespace {
 constexpr Duration kDrainNotice = FromMillis(200);
 constexpr Duration kErrorShown = std::chrono::seconds(10);
 
-wire::Hello WithNumber(wire::Hello hello, std::optional<uint32_t> number, const HostConfig& config) {
-  const std::string name = config.name.empty() ? absl::StrCat("new-", absl::Hex(config.seed)) : config.name;
-  hello.set_name(number ? HostName(hello.region(), hello.hardware(), *number)
-                        : HostName(hello.region(), hello.hardware(), name));
-  hello.set_number(number.value_or(0));
-  hello.set_unnumbered(!number);
-  return hello;
-}
-
 // A ranker's list, in its own order, for peers to whom a bare name is of `default`.
 std::vector<std::string> Qualified(std::vector<std::string> scorers, const std::string& product) {
   if (product == kDefaultProduct) return scorers;
@@ -51,11 +41,13 @@ wire::Hello HelloOf(const HostConfig& config, const Ranker& ranker, const Lanes&
   hello.set_hardware(config.hardware);
   hello.set_lanes(lanes.count());
   hello.set_resumes(ranker.Resumes());
-  hello.set_claims(config.any_number);
-  if (config.any_number) hello.set_origin(config.origin);
   for (const std::string& scorer : Qualified(ranker.Scorers(), config.product)) hello.add_scorers(scorer);
-  return WithNumber(std::move(hello), config.any_number ? std::nullopt : std::optional(config.number),
-                    config);
+  const std::string name = config.name.empty() ? absl::StrCat("new-", absl::Hex(config.seed)) : config.name;
+  hello.set_name(
+      HostName(config.region, config.hardware, config.any_number ? name : absl::StrCat(config.number)));
+  hello.set_number(config.any_number ? 0 : config.number);
+  hello.set_unnumbered(config.any_number);
+  return hello;
 }
 
 std::vector<std::string> ContactsOf(const HostConfig& config) {
@@ -87,12 +79,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
         scheduler_(lanes, *this, ledger) {}
 
   void Start(Time now) override {
-    started_ = now;
-    const auto reopen = [this](Time at) {
-      if (!warm_) Apply(at);
-    };
-    allowance_ = MakeCellAllowance(now, *this, scheduler_, ledger_,
-                                   {std::bind_front(&HostRole::Renumber, this), reopen});
+    allowance_ = MakeSublease(now, *this, scheduler_, ledger_, config_.seed);
     matchers_.Start(now);
   }
 
@@ -133,7 +120,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     beat.set_leaving(drained_at_ != kNever);
     shelf_.DescribeInTurn(now, *beat.mutable_host());
     if (now >= error_at_ + kErrorShown) error_.clear();
-    Describe(now, *beat.mutable_host());
+    scheduler_.Describe(now, *beat.mutable_host());
   }
   Time NextTick() const override;
   void OnTick(Time now) override;
@@ -165,14 +152,10 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   }
 
   // 0 for its own matcher, and 1 for any that stands by.
-  uint32_t SeatOf(const Peer& matcher) const {
-    return (leased_ ? matcher.hello.name() == matchers_.matcher() : matcher.hello.seat() == 0) ? 0 : 1;
-  }
+  uint32_t SeatOf(const Peer& matcher) const { return matcher.hello.name() == matchers_.matcher() ? 0 : 1; }
   Time NextPulse() const;
   void Apply(Time now);
   void FollowRanker(Time now);
-  // Takes a number, or gives its own up.
-  void Renumber(Time now, std::optional<uint32_t> number);
   void OnWork(Time now, Peer& peer, wire::Work& work);
   void Begin(Time now, const Peer& matcher, const ProductShelf::Product& product, wire::Work& work,
              Duration time_left);
@@ -186,7 +169,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
     Reply(now, job.origin(), std::move(message));
   }
   void ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Message message);
-  void Describe(Time now, wire::HostLoad& load);
   // Tells the matchers at once when the host starts or stops taking work.
   void Announce(Time now);
 
@@ -196,8 +178,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   ProductShelf shelf_{scheduler_, self().resumes()};
   Runs runs_;
-  Time started_;
-  bool leased_ = false;
   std::unique_ptr<Allowance> allowance_;
   MatcherLinks matchers_{*this,
                          ContactsOf(config_),
@@ -228,7 +208,6 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
 void HostRole::OnPeerDown(Time now, Peer& peer) {
   matchers_.OnPeerDown(now, peer);
   if (peer.IsControl()) return;
-  allowance_->OnGone(peer);
   for (const uint64_t key : runs_.KeysOn(peer.link)) Cancel(now, key, peer.link, std::nullopt);
 }
 
@@ -255,23 +234,12 @@ void HostRole::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   if (message.has_cancel()) return Cancel(now, message.cancel().key(), peer.link, message.cancel().id());
   if (current_ || !snapshot()) return;
   const bool read = message.has_read_reply() && Version{message.read_reply().version()} <= version();
-  if (!read && !allowance_->Vouched()) return;
+  if (!read) return;
   current_ = true;
   Apply(now);
 }
 
-void HostRole::Renumber(Time now, std::optional<uint32_t> number) {
-  // Another process may have had a newer version under that number.
-  current_ = seated_ = false;
-  wire::Hello hello = WithNumber(self(), number, config_);
-  if (!self().unnumbered()) hello.set_former_number(self().number());
-  Reintroduce(now, std::move(hello));
-  Announce(now);
-}
-
 void HostRole::OnVersion(Time now) {
-  if (snapshot()->leased() && !std::exchange(leased_, true))
-    allowance_ = MakeSublease(started_, *this, scheduler_, ledger_, config_.seed);
   matchers_.OnVersion(now);
   if (current_) Apply(now);
 }
@@ -423,14 +391,9 @@ void HostRole::ReplyOnce(Time now, const Runs::Copy& copy, bool first, wire::Mes
   if (first) peer->pulser.Paid();
   message.mutable_reply()->set_id(copy.id);
   message.mutable_reply()->set_transit_us(copy.waited.count());
-  Describe(now, *message.mutable_reply()->mutable_load());
+  scheduler_.Describe(now, *message.mutable_reply()->mutable_load());
   scheduler_.MoveOveragesTo(SeatOf(*peer), *message.mutable_reply());
   SendReply(now, *peer, std::move(message));
-}
-
-void HostRole::Describe(Time now, wire::HostLoad& load) {
-  scheduler_.Describe(now, load);
-  allowance_->Describe(now, load);
 }
 
 void HostRole::Announce(Time now) {
@@ -476,10 +439,8 @@ void HostRole::OnTick(Time now) {
 std::string HostRole::Trouble() const {
   if (std::ranges::all_of(peers(), &Peer::IsControl))
     return "takes no work: it has found no matcher that takes its region and class";
-  if (self().unnumbered() && !(snapshot() && snapshot()->leased()))
-    return "takes no work: it needs both matchers, and a vacant number of its class in their cell";
   if (!current_) return "takes no work: its matchers have not confirmed that its version is current";
-  if (!seated_) return "takes no work: the policy does not list it";
+  if (!seated_) return "takes no work: the policy does not list its region and class";
   if (!connected_) return "takes no work: its ranker does not answer";
   if (scheduler_.hung()) return "takes no work: the ranker hangs on every lane that it has allowance for";
   if (!error_.empty()) return "fails requests, as its ranker does: " + error_;

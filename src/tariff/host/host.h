@@ -15,13 +15,10 @@ struct HostConfig {
   std::string region;
   std::string hardware;
   uint32_t number = 0;
-  // In place of that it goes by `name`, or by one made of its seed. In a cell it takes any vacant number.
+  // In place of that it goes by `name`, or by one made of its seed.
   bool any_number = false;
   std::string name;
-  // Tells its restarts from other hosts, so that it stays drained under `any_number`. 0 if nothing does.
-  uint64_t origin = 0;
-  // HOST:PORT of nodes that can tell it its region's matchers. Either list will do. In a cell, it needs
-  // that cell's two matchers.
+  // HOST:PORT of nodes that can tell it its region's matchers. Either list will do.
   std::vector<std::string> matchers;
   std::vector<std::string> coordinators;
   uint64_t seed = 0;

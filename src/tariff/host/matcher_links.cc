@@ -24,7 +24,7 @@ constexpr Duration kFirstHandshake = FromMillis(500);
 void MatcherLinks::OnVersion(Time now) {
   const Snapshot& state = *mesh_.snapshot();
   const std::optional<int> region = state.FindRegion(mesh_.self().region());
-  if (!state.leased() || !region) return;
+  if (!region) return;
   capped_ = state.RegionCap(*region) || state.FleetCap();
   std::vector<membership::Group> groups = membership::GroupsOf(state, *region);
   const wire::Hello& self = mesh_.self();

@@ -390,7 +390,6 @@ void Scheduler::Describe(Time now, wire::HostLoad& load) {
   load.set_backlog_ms(Backlog(now).amount * stretch / static_cast<float>(lanes_.headroom().paced()));
   load.set_baseline_ms(baselines.amount * stretch);
   load.set_tight_ms(Millis(std::max(tight_until_, now) - now));
-  load.set_settles_in_us(std::max(lanes_.SettledAt(now) - now, Duration::zero()).count());
   load.set_overdrawn(lanes_.Debts(now).overdrawn);
   load.set_price(knapsack_.cleared().amount);
   load.set_cell_price(cell_price_.amount);

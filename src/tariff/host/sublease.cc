@@ -40,7 +40,6 @@ class Sublease final : public Allowance {
   void OnWork(Time now, const Peer& matcher, const wire::Work& work, Time /*sent_at*/) override {
     if (work.has_sublease()) Take(now, matcher, work.sublease());
   }
-  void OnGone(const Peer& /*matcher*/) override {}
   void FillBeat(Time now, const Peer& matcher, wire::Beat& beat) override;
   void AskForLonger(Time now) override {
     if (lanes().Lapsed(now)) give_up_at_ = std::min(give_up_at_, now + kUnanswered);

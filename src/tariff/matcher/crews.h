@@ -4,11 +4,16 @@
 #include <span>
 #include <vector>
 
-#include "tariff/matcher/crew.h"
-
 // Which hosts spend a matcher's budget. A host on a thin share cannot finish deep work by its deadline, so
 // each pool's lanes go to a crew, and its other hosts rest. All amounts are in lanes kept busy.
 namespace tariff {
+
+// From least to most wanted.
+enum class Fitness {
+  kOut,
+  kSlow,
+  kFit,
+};
 
 struct CrewPool {
   // Its weight in dividing the budget. Pools with none take what the others cannot spend, the dearest first.

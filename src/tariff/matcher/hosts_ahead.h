@@ -13,24 +13,19 @@ namespace tariff {
 // offered none that lacks their last change. So no change is in force on them, whatever its number.
 class HostsAhead {
  public:
-  // With each report. Returns whether the matcher must start a read, to tell such a host from one that the
-  // other matcher has given a version that is still on its way.
-  bool Describe(Time now, std::span<Peer* const> peers, const Snapshot& own, wire::CellReport& report) {
+  // With each report. Returns whether the matcher must start a read, to tell such a host from one that
+  // another matcher has given a version that is still on its way.
+  bool Update(Time now, std::span<Peer* const> peers, const Snapshot& own) {
     absl::flat_hash_map<LinkId, Lead> leads;
     bool asks = false;
     for (const Peer* peer : peers) {
-      if (!peer->Is(wire::Hello::HOST) || (peer->hello.unnumbered() && !own.leased())) continue;
+      if (!peer->Is(wire::Hello::HOST) || DivergesFrom(own, peer->tip())) continue;
       const auto known = leads_.find(peer->link);
       Lead lead = known != leads_.end() && known->second.version == peer->version ? known->second
                                                                                   : Lead{peer->version, now};
-      if (DivergesFrom(own, peer->tip())) {
-        Name(*peer, report);
-        continue;
-      }
       if (!lead.lost && peer->version <= own.version()) continue;
       if (now >= lead.since + kUsualDelivery && !std::exchange(lead.asked, true)) asks = true;
       leads[peer->link] = lead;
-      if (lead.lost) Name(*peer, report);
     }
     leads_ = std::move(leads);
     return asks;
@@ -55,14 +50,6 @@ class HostsAhead {
     // It stays so when the store gives that number to another state.
     bool lost = false;
   };
-
-  static void Name(const Peer& host, wire::CellReport& report) {
-    for (wire::CellReport::Pool& pool : *report.mutable_pools()) {
-      if (pool.hardware() != host.hello.hardware()) continue;
-      pool.add_ahead(host.hello.number());
-      pool.set_ahead_version(std::max(pool.ahead_version(), Number(host.version)));
-    }
-  }
 
   absl::flat_hash_map<LinkId, Lead> leads_;
 };

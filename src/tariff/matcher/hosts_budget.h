@@ -17,10 +17,6 @@ class MatcherRole : public RouterRole {
 
   // Tells the gateways, if its hosts or its trust have changed what it can serve.
   virtual void Announce(Time now) = 0;
-  // A report with only who is there.
-  virtual wire::Message CountHeads(Time now) = 0;
-  // Sends the whole report, unless one went within that time.
-  virtual void SendReport(Time now, Duration unless_within) = 0;
 
  protected:
   using RouterRole::RouterRole;
@@ -41,23 +37,13 @@ class HostsBudget {
   virtual bool MattersToHosts(Time now, const Snapshot& slice_before, const Snapshot& slice) const = 0;
   // The roster has a new version, and hosts are about to. Returns the links of those that must go.
   virtual std::vector<LinkId> OnVersion(Time now) = 0;
-  virtual void OnVersionOffered(Time /*now*/) {}
 
-  // Returning false closes the link.
-  virtual bool OnPeerUp(Time /*now*/, Peer& /*peer*/) { return true; }
-  // The roster has taken the host.
-  virtual void OnJoin(const Peer& /*host*/) {}
   // The roster has already let it go.
   virtual void OnPeerDown(Time now, Peer& peer) = 0;
   // Sees every message first. Returns whether the matcher is to ignore it.
   virtual bool OnMessage(Time now, Peer& peer, wire::Message& message) = 0;
   virtual void FillBeat(Time now, const Peer& peer, wire::Beat& beat) = 0;
   virtual void FillWork(Time /*now*/, const Peer& /*host*/, wire::Work& /*work*/) {}
-
-  // These add to the head count and to the whole report, and follow a regular report.
-  virtual void CountHeads(Time /*now*/, wire::CellReport& /*report*/) {}
-  virtual void Describe(Time now, wire::CellReport& report) = 0;
-  virtual void OnReported(Time /*now*/) {}
 
   // No work may be sent after this time until Update has been called.
   virtual Time NextUpdate() const = 0;

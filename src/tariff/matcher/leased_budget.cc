@@ -62,7 +62,6 @@ class LeasedBudget final : public HostsBudget {
   bool OnMessage(Time now, Peer& peer, wire::Message& message) override;
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override;
   void FillWork(Time now, const Peer& host, wire::Work& work) override;
-  void Describe(Time /*now*/, wire::CellReport& /*report*/) override {}
   Time NextUpdate() const override {
     if (!lender_.capped()) return kNever;
     return roster_.revision() != revision_ ? ran_at_ : std::min(aim_at_, lender_.NextWake());

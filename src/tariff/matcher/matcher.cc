@@ -1,18 +1,18 @@
 #include "tariff/matcher/matcher.h"
 
 #include <set>
+#include <utility>
 
 #include "tariff/matcher/host_links.h"
 #include "tariff/matcher/hosts_ahead.h"
 #include "tariff/matcher/leased_budget.h"
 #include "tariff/matcher/orders.h"
-#include "tariff/matcher/seat.h"
 #include "tariff/membership/attachment.h"
 #include "tariff/membership/groups.h"
 #include "tariff/mesh/matcher_directory.h"
 #include "tariff/mesh/router_role.h"
-#include "tariff/policy/handovers.h"
 #include "tariff/policy/lineage.h"
+#include "tariff/policy/named.h"
 
 namespace tariff {
 namespace {
@@ -27,15 +27,18 @@ constexpr int kGatewaysAPeriod = 250;
 // A matcher that is told to stop goes on serving until its hosts have moved, which takes at most this.
 constexpr Duration kHandOver = membership::kMoveHold + membership::kMoveSpread + kReportPeriod;
 
+std::string SeatName(const MatcherConfig& config) {
+  return config.cell + "/matcher/" + std::to_string(config.seat);
+}
+
 wire::Hello HelloOf(const MatcherConfig& config) {
   wire::Hello hello;
   hello.set_kind(wire::Hello::MATCHER);
-  hello.set_name(config.cell.empty() ? config.advertise : config.cell + "/" + std::to_string(config.seat));
+  hello.set_name(config.cell.empty() ? config.advertise : SeatName(config));
   if (!config.name.empty()) hello.set_name(config.name);
   hello.set_region(config.region);
   hello.set_address(config.advertise);
   hello.set_cell(config.cell);
-  hello.set_seat(config.seat);
   return hello;
 }
 
@@ -44,22 +47,20 @@ class Matcher final : public MatcherRole {
   Matcher(MatcherConfig config, Network& network)
       : MatcherRole(network, HelloOf(config), config.seed),
         config_(std::move(config)),
-        roster_(config_.seat == 0),
         trader_(config_.make_market()),
         books_(config_, trader_.market()),
         orders_(*this, roster_, trader_, books_, config_.seed + 4) {}
 
   void Start(Time now) override {
     config_.name = self().name();
-    budget_ = MakeSeat(now, *this, config_, roster_, orders_);
-    orders_.SetBudget(*budget_);
     KeepLinks(now, config_.coordinators);
-    Read(now);
     started_at_ = surveyed_at_ = reported_at_ = now;
+    OpenBudget();
+    Read(now);
   }
   // A region may have more matchers than shards, so one that waits for hosts is ready too.
   bool Serving() const override {
-    return serving_ || (leased() && region_ && budget_->trusted() && hosts_.attached() == 0 && !leaving());
+    return serving_ || (region_ && budget_->trusted() && hosts_.attached() == 0 && !leaving());
   }
   void Drain(Time now) override;
   void Expect(std::span<const uint64_t> ids) const override {
@@ -74,12 +75,7 @@ class Matcher final : public MatcherRole {
   bool NeedsVersion(const Credential& peer) const override { return peer.kind == Credential::Kind::kHost; }
   bool HasNoPlaceFor(const wire::Hello& peer) const override {
     if (peer.kind() != wire::Hello::HOST) return false;
-    if (leased())
-      return !region_ || peer.region() != self().region() || !snapshot()->FindClass(peer.hardware());
-    if (peer.unnumbered()) return false;
-    const auto seat = snapshot()->FindHost(peer.region(), peer.hardware(), peer.number());
-    return !seat || seat->cell != cell_ ||
-           HandoverOf(snapshot()->plan(), peer.region(), peer.hardware(), peer.number()) != nullptr;
+    return !region_ || peer.region() != self().region() || !snapshot()->FindClass(peer.hardware());
   }
   bool OnPeerUp(Time now, Peer& peer) override;
   void OnPeerDown(Time now, Peer& peer) override;
@@ -94,7 +90,7 @@ class Matcher final : public MatcherRole {
     if (peer.version < capped_since_ && peer.version != Version{} && peer.beat.matcher() != self().name() &&
         (peer.beat.vouches() || peer.beat.version() == 0))
       return nullptr;
-    return slice_ && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
+    return slice_ && !HasNoPlaceFor(peer.hello) && !DivergesFrom(*snapshot(), peer.tip()) ? slice_ : nullptr;
   }
   bool CanWait(const Peer& peer) const override {
     if (peer.Is(wire::Hello::HOST)) return peer.offered >= matters_;
@@ -110,7 +106,12 @@ class Matcher final : public MatcherRole {
   }
   void OnTick(Time now) override;
 
-  bool leased() const { return snapshot() && snapshot()->leased(); }
+  void OpenBudget() {
+    budget_ = MakeLeasedBudget(started_at_, *this, roster_, config_.seed + Number(version()));
+    orders_.SetBudget(*budget_);
+  }
+  // Takes from the version what its own settings leave out: its region and its address.
+  void Locate(Time now);
   // Its hosts are to go to other matchers.
   bool leaving() const { return told_to_stop_at_ != kNever || label_drained_; }
   bool IsAlone() const {
@@ -122,12 +123,7 @@ class Matcher final : public MatcherRole {
   double Placed() const;
   void OnWork(Time now, Peer& gateway, wire::Message&& message);
   void Announce(Time now) override;
-  wire::Message CountHeads(Time now) override;
-  void SendReport(Time now, Duration unless_within) override;
-  void ReportNow(Time now) {
-    SendReport(now, {});
-    budget_->OnReported(now);
-  }
+  void SendReport(Time now, Duration unless_within = {});
 
   MatcherConfig config_;
   Roster roster_;
@@ -138,8 +134,8 @@ class Matcher final : public MatcherRole {
   Books books_;
   Orders orders_;
   std::unique_ptr<HostsBudget> budget_;
-  bool has_leases_ = false;
-  std::optional<int> cell_;
+  // That of its first coordinator.
+  std::string uplink_region_;
   std::optional<int> region_;
   // The later start of its two caps.
   Version capped_since_{};
@@ -173,38 +169,31 @@ class Matcher final : public MatcherRole {
 };
 
 bool Matcher::OnPeerUp(Time now, Peer& peer) {
-  if (peer.IsControl() && self().region().empty()) {
-    RestateRegion(peer.hello.region());
-    if (leased()) OnVersion(now);
+  if (peer.IsControl() && uplink_region_.empty()) {
+    uplink_region_ = peer.hello.region();
+    if (snapshot() && self().region().empty()) OnVersion(now);
   }
   const bool host = peer.Is(wire::Hello::HOST);
-  if (host && leased() && HasNoPlaceFor(peer.hello)) {
+  if (host && HasNoPlaceFor(peer.hello)) {
     network().Refuse(peer.link, "this matcher feeds the hosts of " + self().region() +
                                     ", if the policy has that region and their class");
     return false;
   }
-  if (!budget_->OnPeerUp(now, peer)) return false;
   directory_.OnPeerUp(peer);
-  if (peer.Is(wire::Hello::GATEWAY) && ++gateways_ == 1 && leased()) SendBeats(now);
-  if (!host || (peer.hello.unnumbered() && !leased())) return true;
-  if (!leased()) {
-    if (!roster_.Join(now, peer)) return false;
-    budget_->OnJoin(peer);
-  }
-  orders_.dispatcher().Add(peer);
+  if (peer.Is(wire::Hello::GATEWAY) && ++gateways_ == 1) SendBeats(now);
+  if (host) orders_.dispatcher().Add(peer);
   return true;
 }
 
 void Matcher::Drain(Time now) {
   told_to_stop_at_ = std::min(told_to_stop_at_, now);
   Announce(now);
-  if (!leased()) return;
   SendBeats(now);
   SendReport(now, Duration(1));
 }
 
 void Matcher::Place() {
-  if (!leased() || !region_) return;
+  if (!region_) return;
   std::vector<membership::Member> listed = directory_.Of(self().region());
   std::vector<membership::Group> groups = membership::GroupsOf(*snapshot(), *region_);
   if (listed == listed_ && groups == groups_) return;
@@ -221,34 +210,42 @@ double Matcher::Placed() const {
   return found == placed_.end() ? shard_hosts_ : found->second;
 }
 
+void Matcher::Locate(Time now) {
+  const wire::Policy::Cell* cell = Named(snapshot()->policy().cells(), config_.cell);
+  if (cell != nullptr && self().name() == SeatName(config_) &&
+      std::cmp_less(config_.seat, cell->matchers_size()))
+    RestateAddress(cell->matchers(static_cast<int>(config_.seat)));
+  if (!config_.region.empty() || (cell == nullptr && !self().region().empty())) return;
+  const std::string& region = cell != nullptr ? cell->region() : uplink_region_;
+  if (region == self().region()) return;
+  // What it holds is one region's, so in another it begins as after a restart.
+  if (!self().region().empty()) Read(started_at_ = now);
+  RestateRegion(region);
+  OpenBudget();
+}
+
 void Matcher::OnVersion(Time now) {
   const Snapshot& state = *snapshot();
-  cell_ = state.FindCell(config_.cell);
-  region_ = cell_ ? state.RegionOf(*cell_) : leased() ? state.FindRegion(self().region()) : std::nullopt;
+  Locate(now);
+  region_ = state.FindRegion(self().region());
   const auto since = [](const std::optional<Snapshot::Cap>& cap) { return cap ? cap->since : Version{}; };
-  capped_since_ =
-      leased() && region_ ? std::max(since(state.RegionCap(*region_)), since(state.FleetCap())) : Version{};
-  label_drained_ = leased() && state.IsDrained(config_.cell);
-  if (leased() && region_ && !std::exchange(has_leases_, true)) {
-    budget_ = MakeLeasedBudget(started_at_, *this, roster_, config_.seed);
-    orders_.SetBudget(*budget_);
-  }
-  const std::optional<int> place = leased() ? region_ : cell_;
-  const SnapshotPtr before = std::exchange(slice_, place ? state.SliceFor(*place) : nullptr);
+  capped_since_ = region_ ? std::max(since(state.RegionCap(*region_)), since(state.FleetCap())) : Version{};
+  label_drained_ = state.IsDrained(config_.cell);
+  const SnapshotPtr before = std::exchange(slice_, region_ ? state.SliceFor(*region_) : nullptr);
   if (!before || !slice_ || budget_->MattersToHosts(now, *before, *slice_)) matters_ = version();
-  orders_.Adopt(state, place);
+  orders_.Adopt(state, region_);
   books_.Adopt(snapshot(), region_);
-  std::vector<LinkId> gone =
-      leased() ? roster_.AdoptRegion(now, snapshot(), region_, state.IsDrained(self().region()))
-               : roster_.Adopt(now, snapshot(), cell_, ReachesControl(now));
+  std::vector<LinkId> gone = roster_.AdoptRegion(now, snapshot(), region_, state.IsDrained(self().region()));
   std::ranges::copy(budget_->OnVersion(now), std::back_inserter(gone));
   // Dropping a host may move its work to another, which must have this version first.
   OfferVersion();
-  budget_->OnVersionOffered(now);
+  for (const Peer* peer : peers()) {
+    if (HasNoPlaceFor(peer->hello)) gone.push_back(peer->link);
+  }
   for (const LinkId link : gone) Drop(now, link);
   Place();
   // That is its registration.
-  if (!before && leased()) SendReport(now, Duration(1));
+  if (!before) SendReport(now, Duration(1));
 }
 
 void Matcher::OnRead(Time now) {
@@ -281,8 +278,8 @@ void Matcher::Announce(Time now) {
   const bool serving = budget_->trusted() && gathered && drain_at_ == kNever;
   const bool queues_moved = orders_.queues().Update(now, serving);
   const bool gathering = budget_->trusted() && !gathered && hosts_since_ != kNever && drain_at_ == kNever;
-  const bool same_hosts = !leased() || (stands_by_for_ == hosts_.stands_by_for() &&
-                                        8 * std::abs(roster_.expected() - hosts_told_) <= hosts_told_);
+  const bool same_hosts = stands_by_for_ == hosts_.stands_by_for() &&
+                          8 * std::abs(roster_.expected() - hosts_told_) <= hosts_told_;
   if (same_hosts && serving == serving_ && gathering == gathering_ && !queues_moved &&
       !LagHasMoved(lag_, orders_.lag(), orders_.rhythm())) {
     return;
@@ -294,7 +291,6 @@ void Matcher::Announce(Time now) {
   serving_ = serving;
   for (Peer* peer : peers()) {
     if (peer->Is(wire::Hello::GATEWAY)) SendBeatSoon(now, *peer);
-    if (peer->Is(wire::Hello::MATCHER)) SendBeat(now, *peer);
   }
 }
 
@@ -305,13 +301,12 @@ void Matcher::FillBeat(Time now, const Peer& peer, wire::Beat& beat) {
   if (peer.Is(wire::Hello::HOST)) {
     beat.set_leaving(leaving());
     beat.set_takes_hosts(beat.takes_hosts() && gateways_ > 0 && !leaving());
-    if ((leased() || beat.share() > 0) && hosts_ahead_.Has(peer, *snapshot())) beat.mutable_tip()->Clear();
+    if (hosts_ahead_.Has(peer, *snapshot())) beat.mutable_tip()->Clear();
     return;
   }
   beat.set_reaches_control(ReachesControl(now));
   if (!peer.Is(wire::Hello::GATEWAY)) return;
   roster_.pools().Describe(trader_.market(), *beat.mutable_cell());
-  if (!leased()) roster_.DescribeReach(*beat.mutable_cell());
   beat.mutable_cell()->set_stands_by_for(hosts_.stands_by_for());
   orders_.queues().Describe(*beat.mutable_cell());
   orders_.warm_hosts().Describe(*beat.mutable_cell());
@@ -330,7 +325,7 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
     pools_told_.erase(peer.link);
     orders_.OnGatewayGone(now, peer);
   }
-  const bool host = peer.Is(wire::Hello::HOST) && (leased() || !peer.hello.unnumbered());
+  const bool host = peer.Is(wire::Hello::HOST);
   if (host) roster_.Leave(now, peer);
   hosts_.OnGone(now, peer);
   directory_.OnPeerDown(peer);
@@ -342,7 +337,7 @@ void Matcher::OnPeerDown(Time now, Peer& peer) {
 
 void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
   const bool from_host = peer.Is(wire::Hello::HOST);
-  if (from_host && message.has_beat() && leased()) {
+  if (from_host && message.has_beat()) {
     // One that has just moved here may have been kept waiting for a first cap.
     if (!CanWait(peer)) Offer(peer);
     hosts_.OnBeat(now, peer, CanWait(peer));
@@ -367,7 +362,7 @@ void Matcher::OnWork(Time now, Peer& gateway, wire::Message&& message) {
   if (gateway.beat_waits) SendBeat(now, gateway);
   Order* order = orders_.Open(now, gateway, std::move(message), budget_->trusted());
   if (order == nullptr) return;
-  if (books_.DemandHasJumped(now - reported_at_)) ReportNow(now);
+  if (books_.DemandHasJumped(now - reported_at_)) SendReport(now);
   Announce(now);
   orders_.Start(now, *order);
 }
@@ -386,45 +381,33 @@ void Matcher::OnTick(Time now) {
       roster_.pools().Survey(now);
       trader_.Survey(roster_.views());
       orders_.Survey(now);
-      if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_)) ReportNow(now);
+      if (now >= reported_at_ + kReportPeriod || books_.DemandHasJumped(now - reported_at_)) SendReport(now);
     }
     surveyed_at_ = now;
   }
   Announce(now);
 }
 
-wire::Message Matcher::CountHeads(Time now) {
+void Matcher::SendReport(Time now, Duration unless_within) {
+  if (!snapshot() || now < reported_at_ + unless_within) return;
+  const Duration period = now - std::exchange(reported_at_, now);
+  if (hosts_ahead_.Update(now, peers(), *snapshot())) Read(now);
   wire::Message message;
   wire::CellReport& report = *message.mutable_cell_report();
   report.set_cell(config_.cell);
-  if (leased()) {
-    report.set_matcher(self().name());
-    report.set_region(self().region());
-    report.set_address(self().address());
-    report.set_leaving(leaving());
-  }
+  report.set_matcher(self().name());
+  report.set_region(self().region());
+  report.set_address(self().address());
+  report.set_leaving(leaving());
   report.set_version(Number(version()));
   report.set_serving(serving_ || (budget_->trusted() && drain_at_ == kNever && roster_.AwaitsAllowance()));
   report.set_sent_us(Stamp(now));
-  roster_.CountHeads(now, report);
-  if (snapshot() && hosts_ahead_.Describe(now, peers(), *snapshot(), report)) Read(now);
-  budget_->CountHeads(now, report);
-  return message;
-}
-
-void Matcher::SendReport(Time now, Duration unless_within) {
-  if (now < reported_at_ + unless_within) return;
-  const Duration period = now - std::exchange(reported_at_, now);
-  wire::Message message = CountHeads(now);
-  wire::CellReport& report = *message.mutable_cell_report();
   report.set_period_us(period.count());
   books_.Flush(period, report);
   roster_.Describe(now, period, trader_.market(), report);
   orders_.warm_hosts().Describe(report);
-  budget_->Describe(now, report);
-  if (leased())
-    roster_.NameHosts(
-        now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
+  roster_.NameHosts(
+      now, [&](const Peer& host) { return hosts_ahead_.Has(host, *snapshot()); }, report);
   Report(now, message);
 }
 

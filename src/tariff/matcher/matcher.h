@@ -20,15 +20,15 @@ struct Decision {
 };
 
 struct MatcherConfig {
-  // If empty, that of its first coordinator.
+  // If empty, that of its cell in the policy, or else of its first coordinator.
   std::string region;
   // HOST:PORT at which hosts and gateways reach it.
   std::string advertise;
-  // No other matcher has it, and it outlasts restarts. If empty, CELL/SEAT, or without a cell `advertise`.
+  // No other matcher has it, and it outlasts restarts. If empty, CELL/matcher/SEAT or else `advertise`.
   std::string name;
-  // Its cell in the policy. If that lists none, only a label by which it can be drained.
+  // A label by which it can be drained.
   std::string cell;
-  // 0 for the cell's owner, 1 for its standby.
+  // If it has no name and the policy lists its cell: which of that cell's addresses replaces `advertise`.
   uint32_t seat = 0;
   // HOST:PORT of its region's coordinators.
   std::vector<std::string> coordinators;
@@ -38,7 +38,7 @@ struct MatcherConfig {
   std::function<std::unique_ptr<Market>()> make_market = MakePricedMarket;
 };
 
-// Feeds one cell's hosts: picks the class and host for each request, and retries when one goes silent.
+// Feeds its hosts: picks the class and host for each request, and retries when one goes silent.
 std::unique_ptr<Role> MakeMatcher(MatcherConfig config, Network& network);
 
 }  // namespace tariff

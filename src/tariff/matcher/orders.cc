@@ -34,8 +34,8 @@ Probes::Figure BaselineOf(const Order& order) {
 
 }  // namespace
 
-void Orders::Adopt(const Snapshot& snapshot, std::optional<int> cell) {
-  in_policy_ = cell.has_value();
+void Orders::Adopt(const Snapshot& snapshot, std::optional<int> region) {
+  in_policy_ = region.has_value();
   dispatcher_.SetDeadline(snapshot.deadline());
   longest_deadline_ = std::max(longest_deadline_, snapshot.deadline());
 }

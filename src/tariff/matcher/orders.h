@@ -29,8 +29,8 @@ class Orders final : private Dispatcher::Hop {
 
   // It adds its terms to all work, and must be set before any.
   void SetBudget(HostsBudget& budget) { budget_ = &budget; }
-  // `cell` is empty if it has left the policy.
-  void Adopt(const Snapshot& snapshot, std::optional<int> cell);
+  // `region` is empty if it has left the policy.
+  void Adopt(const Snapshot& snapshot, std::optional<int> region);
   // A few times a second.
   void Survey(Time now);
   // For the cell's other matcher.

@@ -9,7 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "tariff/matcher/attendance.h"
 #include "tariff/matcher/busy_lanes.h"
-#include "tariff/matcher/lending.h"
+#include "tariff/matcher/crews.h"
 #include "tariff/matcher/pools.h"
 #include "tariff/matcher/ranker_record.h"
 #include "tariff/matcher/speeds.h"
@@ -18,15 +18,13 @@
 
 namespace tariff {
 
-// The cell's hosts as one matcher knows them: who is there, how busy, how fast, and at which version.
+// A matcher's hosts: who is there, how busy, how fast, and at which version.
 class Roster {
  public:
-  // A pool, and a slot in it. Without cells, a slot that a host has left goes to the next one.
+  // A pool, and a slot in it. A slot that a host has left goes to the next one.
   using Place = std::pair<int, int>;
 
-  explicit Roster(bool owner) : owner_(owner), lending_(owner) {}
-
-  // Takes a pool for each class from a version without cells; none if it lacks the matcher's region. Returns
+  // Takes a pool for each class from a version; none if it lacks the matcher's region. Returns
   // the links of the hosts that no longer belong.
   std::vector<LinkId> AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
                                   bool drained);
@@ -63,43 +61,24 @@ class Roster {
   Pools::HostId IdAt(Place place) const { return At(place).id; }
   int size() const { return static_cast<int>(places_.size()); }
 
-  // Takes the pools from a new version; none if the cell has left the policy. Returns the links of the
-  // hosts that no longer belong. Drained hosts stop at once unless it is `heard`, since an operator who waits
-  // could not learn that they are still leaving.
-  std::vector<LinkId> Adopt(Time now, const SnapshotPtr& snapshot, std::optional<int> cell, bool heard);
-
-  // False if the policy has no such host here, or another process already holds its name.
-  bool Join(Time now, Peer& peer);
   // Its ranker has changed them. It joins another pool.
   void OnScorers(Time now, Peer& peer);
   void Leave(Time now, const Peer& peer);
   void OnLoad(Time now, const Peer& peer, uint64_t received, const wire::HostLoad& load);
   void OnReply(Time now, const Peer& peer, const wire::Reply& reply);
-  // By the owner.
-  void OnReportedOut(Time now, Lending::Place place) { At(place).reported_out_at = now; }
   // Its beat or its health has changed.
   void Refresh(Time now, const Peer& peer);
 
   // Null if it has no link.
-  Peer* HostAt(Lending::Place place) { return At(place).peer; }
+  Peer* HostAt(Place place) { return At(place).peer; }
   // Counts work against a host from the moment that it is picked.
   void Charge(Time now, const Match& match, const Pipeline& pipeline, uint64_t ticket);
   // For work that is cancelled before it has taken much, of which its host says nothing.
   void Refund(Time now, LinkId link, uint64_t ticket, Compute cost, Compute baseline_cost);
-  // The lease that the host gets when it asks for this long, or zero.
-  Duration Lease(Time now, const Peer& peer, Duration length);
-  Lending& lending() { return lending_; }
-  const Lending& lending() const { return lending_; }
-  // Brings the hosts' shares up to date. Returns those that are to be sent a beat.
-  std::vector<Peer*> Reshare(Time now);
-  // Adds the terms of its leases to a host's beat.
-  void StateTerms(Time now, const Peer& peer, wire::Beat& beat) const;
   // The same hosts, as the market sees them.
   Pools& pools() { return market_; }
   const Pools& pools() const { return market_; }
   std::span<const PoolView> views() const { return market_.views(); }
-  // Adds which of the hosts that have a share are linked.
-  void DescribeReach(wire::CellLoad& load) const;
 
   int usable() const { return usable_; }
   // Hosts that the policy lets work.
@@ -109,11 +88,7 @@ class Roster {
   // Whether most of the hosts that work have timed out of late and come back, as on machines that stall,
   // and that keeps them well below their limit.
   bool Stalls(Time now) const;
-  // The version that the host says it keeps to, if it is the cell's.
-  Version Acknowledged(Time now, const std::string& hardware, uint32_t number) const;
-  // Adds the pools to a report, with only who is there and what is settled.
-  void CountHeads(Time now, wire::CellReport& report) const;
-  // Fills in the rest of those pools.
+  // Adds the pools to a report.
   void Describe(Time now, Duration period, const Market& market, wire::CellReport& report);
   // The matcher was stopped in between, so silence that began then says nothing.
   void ExcuseSilence(Time from, Time to);
@@ -128,7 +103,6 @@ class Roster {
     double share = 0;
     double most = 0;
     Fitness fitness = Fitness::kOut;
-    uint32_t number = 0;
     bool drained = false;
     // The last version under which it was not.
     Version undrained{};
@@ -140,7 +114,6 @@ class Roster {
     Slowness slowness;
     RankerRecord ranker;
     std::optional<uint64_t> spent_us;
-    Time reported_out_at = kLongAgo;
     UnreadWork unread;
   };
   struct Pool {
@@ -153,18 +126,17 @@ class Roster {
   Member& At(Place place) { return pools_[place.first].hosts[place.second]; }
   const Member& At(Place place) const { return pools_[place.first].hosts[place.second]; }
   HostView& View(Place place) { return market_.View(At(place).id); }
-  void AdoptPool(Time now, int index, Pool* old, bool heard);
   // Applies the version to a host that is there.
   void Settle(Time now, Place place);
-  bool Unable(Time now, const Member& member) const;
-  wire::HostReport::State StateOf(Time now, const Member& member) const;
+  static bool Unable(Time now, const Member& member);
+  static wire::HostReport::State StateOf(Time now, const Member& member);
   void TakeShare(Place place);
   void SetLeaving(Place place, bool leaving);
   // A drain is not in force for a host that is still leaving.
   Version InForce(Place place, Version version) const {
     return LeavingAt(place) ? std::min(version, At(place).undrained) : version;
   }
-  bool TrustsRecord(Time now, const Member& member) const;
+  static bool TrustsRecord(const Member& member);
   // Whether its share is better spent by another host, since its ranker fails.
   bool Benched(Time now, const Member& member) const;
   void Refresh(Time now, Place place);
@@ -172,10 +144,7 @@ class Roster {
   // Takes off the market those of the `former` pools' hosts that are no longer here.
   void Forget(Time now, const std::vector<Pool>& former);
 
-  bool owner_;
-  Lending lending_;
   SnapshotPtr snapshot_;
-  std::optional<int> cell_;
   std::optional<int> region_;
   bool capped_ = false;
   bool all_drained_ = false;

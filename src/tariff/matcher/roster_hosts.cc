@@ -16,7 +16,6 @@ constexpr size_t kMostLost = 256;
 std::vector<LinkId> Roster::AdoptRegion(Time now, const SnapshotPtr& snapshot, std::optional<int> region,
                                         bool drained) {
   snapshot_ = snapshot;
-  cell_.reset();
   region_ = region;
   all_drained_ = drained;
   std::vector<Pool> old_pools = std::exchange(pools_, {});
@@ -108,7 +107,7 @@ void Roster::OnLost(Time now, const std::string& host) {
   lost_[host] = now;
 }
 
-wire::HostReport::State Roster::StateOf(Time now, const Member& member) const {
+wire::HostReport::State Roster::StateOf(Time now, const Member& member) {
   if (member.attendance.Silent(now)) return wire::HostReport::SILENT;
   if (now - member.up_to_date_at >= kBehind) return wire::HostReport::BEHIND;
   if (member.drained || member.peer->beat.leaving()) return wire::HostReport::DRAINED;
@@ -136,10 +135,6 @@ void Roster::NameHosts(Time now, absl::FunctionRef<bool(const Peer&)> is_ahead, 
       const bool usable = !member.attendance.Silent(now) && !member.drained && !Unable(now, member);
       pool.set_usable_hosts(pool.usable_hosts() + (usable ? 1 : 0));
     }
-    pool.clear_silent();
-    pool.clear_behind();
-    pool.clear_unable();
-    pool.clear_ahead();
     if (pool.live_hosts() == 0) report.mutable_pools()->DeleteSubrange(index, 1);
   }
   std::erase_if(lost_, [&](const auto& entry) { return now > entry.second + kLostMemory; });

@@ -24,7 +24,6 @@ bool IsRouter(const wire::Hello& node) {
 void MatcherDirectory::OnPeerUp(const Peer& peer) {
   if (PassesLists(mesh_.self().kind(), peer.hello.kind())) return Tell(peer, /*only_changed=*/false);
   if (told_ || !IsRouter(mesh_.self()) || !IsRouter(peer.hello)) return;
-  if (mesh_.snapshot() && !mesh_.snapshot()->leased()) return;
   wire::Message message;
   message.mutable_matcher_lists()->set_asks(true);
   mesh_.Send(peer, std::move(message));

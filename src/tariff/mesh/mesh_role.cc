@@ -119,15 +119,6 @@ bool MeshRole::RefuseStranger(Time now, LinkId link, uint64_t fleet) {
   return true;
 }
 
-void MeshRole::Reintroduce(Time now, wire::Hello self) {
-  self.set_protocol(kProtocol);
-  self.set_fleet(self_.fleet());
-  *self.mutable_tip() = self_.tip();
-  self_ = std::move(self);
-  while (!peers_.empty()) Drop(now, peers_.front()->link);
-  while (!greeting_.empty()) Drop(now, greeting_.front());
-}
-
 void MeshRole::Forget(Time now, LinkId link) {
   if (callers_.erase(link) > 0) return OnCallerGone(now, link);
   const auto node = links_.extract(link);

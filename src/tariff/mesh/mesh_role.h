@@ -15,10 +15,7 @@
 
 namespace tariff {
 
-inline constexpr uint32_t kProtocol = 2;
-
-// How long a host that has claimed its number keeps it without hearing a matcher.
-inline constexpr Duration kNumberKept = std::chrono::seconds(10);
+inline constexpr uint32_t kProtocol = 3;
 
 // A fleet's identity, as messages show it.
 std::string FleetName(uint64_t fleet);
@@ -167,13 +164,12 @@ class MeshRole : public virtual Role {
   void CollectBasics(MetricSink& sink, size_t open_requests) const;
   // Does nothing unless `snapshot` is newer, and of this fleet.
   void Adopt(Time now, SnapshotPtr snapshot);
-  // Closes every link, and says this hello on the next ones.
-  void Reintroduce(Time now, wire::Hello self);
   // For the hellos of later links.
   void RestateScorers(const std::vector<std::string>& names) {
     self_.mutable_scorers()->Assign(names.begin(), names.end());
   }
   void RestateRegion(const std::string& region) { self_.set_region(region); }
+  void RestateAddress(const std::string& address) { self_.set_address(address); }
   // Closes the link and calls OnPeerDown.
   void Drop(Time now, LinkId link);
   void Refuse(Time now, LinkId link, const std::string& why);

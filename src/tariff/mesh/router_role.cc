@@ -39,13 +39,9 @@ bool RouterRole::IsApart(Time now) const {
 
 Peer* RouterRole::PickAbroad(Time now) {
   if (!snapshot()) return nullptr;
-  const auto region_of = [&](const wire::Hello& node) -> const std::string& {
-    const std::optional<int> cell = snapshot()->FindCell(node.cell());
-    return cell ? snapshot()->policy().cells(*cell).region() : node.region();
-  };
   std::vector<Peer*> choices;
   for (Peer* peer : peers()) {
-    if (!peer->IsControl() && Leads(now, *peer) && region_of(peer->hello) != region_of(self()))
+    if (!peer->IsControl() && Leads(now, *peer) && peer->hello.region() != self().region())
       choices.push_back(peer);
   }
   return choices.empty() ? nullptr : choices[turn_++ % choices.size()];

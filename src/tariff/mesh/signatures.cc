@@ -54,8 +54,8 @@ absl::Status Signatures::Check(const Snapshot& offered) const {
 
 bool Signatures::MayWait(const Snapshot& offered) const {
   if (offered.signature().value().empty() || Issued(offered.signature()) > 0) return false;
-  // A link that stays open keeps the cells for later versions, so they must be known to be true.
-  return !is_router() || (own_ && own_->packing().cells() == offered.packing().cells());
+  // A link that stays open keeps the tables for later versions, so they must be known to be true.
+  return !is_router() || (own_ && own_->packing().tables() == offered.packing().tables());
 }
 
 void Signatures::Adopt(SnapshotPtr own) {
@@ -87,9 +87,7 @@ SnapshotPtr Signatures::Prove(const SnapshotPtr& slice) {
   if (!tree_) tree_.emplace(*own_);
   wire::Signature signature = own_->signature();
   signature.set_other_digest(own_->packing().digest());
-  *signature.mutable_path() =
-      tree_->PathFrom(slice->leased() ? static_cast<int>(slice->state().slice_region())
-                                      : own_->FindCell(slice->policy().cells(0).name()).value_or(0));
+  *signature.mutable_path() = tree_->PathFrom(static_cast<int>(slice->state().slice_region()));
   bare_ = slice;
   return signed_ = slice->With(std::move(signature));
 }

@@ -4,7 +4,6 @@
 #include "absl/strings/str_cat.h"
 #include "tariff/mesh/spares.h"
 #include "tariff/net/coming_replies.h"
-#include "tariff/net/former_matcher.h"
 #include "tariff/net/frames.h"
 #include "tariff/net/log.h"
 #include "tariff/net/long_answers.h"
@@ -40,19 +39,8 @@ class FrameLink final : public Link, Stream::Handler {
 
   void Send(const wire::Message& message) override {
     if (!open_) return;
-    if (former_) {
-      if (const auto translated = FormerMatcher::Write(message))
-        AppendFrame(stream_->Output(), kMessageFrame, *translated);
-      return;
-    }
     if (message.has_hello()) {
       board_.roll().SetOwnName(message.hello().name());
-      // A router speaks first, and its hello says in which protocol to answer.
-      if (from_router_ && !dialled_ && frames_read_ == 0 &&
-          message.hello().kind() == wire::Hello::COORDINATOR) {
-        held_hello_ = std::make_unique<wire::Message>(message);
-        return;
-      }
       at_host_ = message.hello().kind() == wire::Hello::HOST;
       SendNotice("");
     }
@@ -83,8 +71,7 @@ class FrameLink final : public Link, Stream::Handler {
 
   void SendState(const SnapshotPtr& snapshot) override {
     if (!open_) return;
-    if (former_) return former_->AppendState(stream_->Output(), *snapshot);
-    board_.states().Append(stream_->Output(), snapshot, peer_cells_);
+    board_.states().Append(stream_->Output(), snapshot, peer_tables_);
   }
 
   float Loss() const override { return stream_ ? stream_->Loss() : 0; }
@@ -136,7 +123,6 @@ class FrameLink final : public Link, Stream::Handler {
   void OnReady(Time now, const Credential& peer) override {
     open_ = true;
     from_host_ = peer.kind == Credential::Kind::kHost;
-    from_router_ = peer.kind == Credential::Kind::kRouter;
     board_.role().OnOpen(now, id_, peer);
   }
 
@@ -174,9 +160,8 @@ class FrameLink final : public Link, Stream::Handler {
       return;
     }
     ++frames_read_;
-    if (former_ && type == kStateFrame) return;
     if (type == kStateFrame || type == kSliceFrame) {
-      absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_cells_);
+      absl::StatusOr<SnapshotPtr> snapshot = board_.states().Read(type, body, peer_tables_);
       if (!snapshot.ok()) return OnEnd(now, absl::StrCat("bad state: ", snapshot.status().message()));
       board_.role().OnState(now, id_, *snapshot);
       if (open_) board_.states().Remember(*snapshot);
@@ -194,15 +179,6 @@ class FrameLink final : public Link, Stream::Handler {
       if (!message.has_work()) return OnEnd(now, "a payload without a request");
       AttachPayload(*message.mutable_work());
     }
-    if (const std::unique_ptr<wire::Message> hello = std::move(held_hello_)) {
-      if (FormerMatcher::Says(message.hello())) former_.emplace();
-      Send(*hello);
-    }
-    if (former_) {
-      if (auto translated = former_->Read(std::move(message)))
-        board_.Deliver(now, id_, *std::move(translated));
-      return;
-    }
     if (message.has_hello()) {
       greeted_ = message.hello().name().substr(0, 100);
       process_ = board_.roll().Enter(now, message.hello().name(), notice_.instance(), stream_->address());
@@ -214,7 +190,7 @@ class FrameLink final : public Link, Stream::Handler {
   void OnNotice(Time now, std::string_view body) {
     if (!notice_.ParseFromArray(body.data(), static_cast<int>(body.size())))
       return OnEnd(now, "malformed notice");
-    if (peer_cells_ == 0) peer_cells_ = notice_.cells();
+    if (peer_tables_ == 0) peer_tables_ = notice_.cells();
     if (!notice_.namesake().empty()) board_.roll().OnNamesake(now, notice_.namesake());
   }
 
@@ -235,7 +211,7 @@ class FrameLink final : public Link, Stream::Handler {
     notice.set_expires_at(told_expiry_ = OwnExpiry());
     notice.set_reads_parts(true);
     notice.set_namesake(namesake);
-    notice.set_cells(board_.states().own_cells());
+    notice.set_cells(board_.states().own_tables());
     AppendFrame(stream_->Output(), kNoticeFrame, notice);
   }
 
@@ -264,19 +240,16 @@ class FrameLink final : public Link, Stream::Handler {
   const TlsPtr tls_;
   const bool dialled_;
   bool from_host_ = false;
-  bool from_router_ = false;
   bool at_host_ = false;
   // The peer has been sent work.
   bool answers_ = false;
-  std::unique_ptr<wire::Message> held_hello_;
-  std::optional<FormerMatcher> former_;
   bool open_ = false;
   Deframer deframer_{kMaxFrameBytes};
   std::string payload_;
   LongAnswers long_answers_;
   std::string parts_;
   uint64_t frames_read_ = 0;
-  uint64_t peer_cells_ = 0;
+  uint64_t peer_tables_ = 0;
   // The name in the peer's hello.
   std::string greeted_;
   // Its latest, and its entry once it has said hello.

@@ -124,12 +124,11 @@ absl::StatusOr<wire::ChangeResult> Operator::Change(wire::ChangeRequest request)
 
 absl::StatusOr<wire::State> Operator::Read(Present* present) const {
   wire::AdminRequest admin;
-  admin.mutable_read()->set_with_absent_hosts(present != nullptr);
+  admin.mutable_read()->set_with_arriving(present != nullptr);
   const absl::StatusOr<wire::AdminResponse> response = Ask(admin);
   if (!response.ok()) return response.status();
   if (present != nullptr) {
-    *present = {{response->absent_hosts().begin(), response->absent_hosts().end()},
-                {response->arriving().begin(), response->arriving().end()}};
+    *present = {{response->arriving().begin(), response->arriving().end()}};
   }
   return response->state();
 }

@@ -24,7 +24,6 @@ class Operator {
 
   // What the coordinator hears of the fleet, as in `AdminResponse`.
   struct Present {
-    std::vector<std::string> absent_hosts;
     std::map<std::string, double> arriving;
   };
   // The newest version, by a linearizable read.

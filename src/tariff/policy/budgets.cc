@@ -47,8 +47,6 @@ LaneTotals BudgetsFor(const wire::Policy& policy, LaneTotals lanes) {
 
 LaneTotals Budgets(const wire::Policy& policy) { return BudgetsFor(policy, AllLanes(policy)); }
 
-// Slices hold these and are signed, so every machine must get the same bits. It does, fused or not: whole
-// numbers multiply and add up exactly, and one division is rounded the same everywhere.
 LaneTotals BudgetShares(const wire::Policy& policy) {
   LaneTotals shares = AllLanes(policy);
   for (int index = 0; index < policy.regions_size(); ++index) {

@@ -2,9 +2,14 @@
 
 #include <algorithm>
 
-// How much one host of a crew should get. The planner and an operator's cut both ask here.
+// How much one host of a crew should get. The planner and the matchers both ask here.
 namespace tariff {
 
+// Enough for a host to stay of use, and to be measured. Only a very small budget, or one too small for the
+// baselines, gives less.
+inline constexpr double kLeastAllowance = 0.1;
+// Baselines are whole, so a lane needs room for this many a second to waste little of its allowance.
+inline constexpr double kUsefulBaselines = 20;
 // A crew stands while its allowance is within this factor of the best.
 inline constexpr double kCrewTolerance = 1.25;
 

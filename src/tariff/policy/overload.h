@@ -3,10 +3,16 @@
 #include <span>
 #include <vector>
 
-#include "tariff/policy/allowances.h"
+#include "tariff/economy/units.h"
+#include "tariff/policy/budgets.h"
 
 // Where the baselines do not fit a budget, lane time is worth the answers that it gives.
 namespace tariff {
+
+// Baselines that take less of a cut budget than this fit it.
+inline constexpr double kFittingLoad = 0.9;
+// Where baselines take this share of a budget, there is little to spare for moving it or for reserves.
+inline constexpr double kBusyLoad = 0.7;
 
 // Lanes of one class in one region.
 struct BaselineSource {

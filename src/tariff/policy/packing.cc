@@ -5,14 +5,9 @@
 #include <zlib.h>
 
 #include <algorithm>
-#include <bit>
 #include <cstring>
 #include <optional>
-#include <vector>
 
-#include "absl/container/flat_hash_map.h"
-#include "absl/functional/function_ref.h"
-#include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "tariff/economy/random.h"
 #include "tariff/policy/digest.h"
@@ -22,16 +17,9 @@ namespace tariff {
 namespace {
 
 namespace io = google::protobuf::io;
-using Hold = wire::Plan::Hold;
 
 // Deflated bytes are their size, in 32 little-endian bits, and then a zlib stream.
 constexpr size_t kSizeBytes = 4;
-// A few bytes must not unpack into gigabytes.
-constexpr int kMostHolds = 1 << 19;
-// Fewer cells' names fit as they are, and so stay right through any edit by an earlier release.
-constexpr int kManyCells = 1024;
-// No name begins so.
-constexpr char kStepMark = '#';
 
 absl::Status Damaged() { return absl::DataLossError("the packed state is damaged"); }
 
@@ -56,173 +44,6 @@ uint64_t DigestOf(std::string_view bytes) {
     digest = Random::Mix(digest + word);
   }
   return std::max<uint64_t>(digest, 1);
-}
-
-// The pools of all cells, counted through.
-class Pools {
- public:
-  struct Pool {
-    const wire::Policy::Cell* cell;
-    const wire::Policy::Pool* hosts;
-  };
-
-  Pools(const wire::Policy& settings, const google::protobuf::RepeatedPtrField<wire::Policy::Cell>& cells)
-      : settings_(settings) {
-    for (const auto& cell : cells) {
-      for (const auto& hosts : cell.pools()) pools_.push_back({&cell, &hosts});
-    }
-  }
-
-  const std::vector<Pool>& all() const { return pools_; }
-  uint32_t LanesOf(const Pool& pool) const {
-    const auto& classes = settings_.classes();
-    const auto found = std::ranges::find(classes, pool.hosts->hardware(), &wire::Policy::HardwareClass::name);
-    return found == classes.end() ? 0 : found->lanes();
-  }
-  // The pool whose hosts are just the hold's.
-  std::optional<int> Find(const Hold& hold) {
-    for (int index = firsts_.empty() ? static_cast<int>(pools_.size()) : 0; index-- > 0;)
-      firsts_[pools_[index].cell->name()] = index;
-    const auto first = firsts_.find(hold.cell());
-    if (first == firsts_.end() || hold.left()) return std::nullopt;
-    const wire::Policy::Cell& cell = *pools_[first->second].cell;
-    for (int index = first->second; index < first->second + cell.pools_size(); ++index) {
-      const wire::Policy::Pool& hosts = *pools_[index].hosts;
-      if (hosts.hardware() == hold.hosts().hardware() && hosts.first() == hold.hosts().first() &&
-          hosts.count() == hold.hosts().count() && cell.region() == hold.region() &&
-          LanesOf(pools_[index]) == hold.lanes())
-        return index;
-    }
-    return std::nullopt;
-  }
-
- private:
-  const wire::Policy& settings_;
-  std::vector<Pool> pools_;
-  absl::flat_hash_map<absl::string_view, int> firsts_;  // by cell
-};
-
-// Numbers the distinct grants.
-class Grants {
- public:
-  explicit Grants(wire::Remainder& remainder) : remainder_(remainder) {}
-
-  uint32_t NumberOf(const wire::Plan::Pool& granted, const wire::Policy::Pool& hosts) {
-    key_.first = std::bit_cast<uint64_t>(granted.allowance());
-    key_.second.clear();
-    for (const uint32_t host : granted.excluded()) key_.second.push_back(host - hosts.first());
-    const auto [known, added] = numbers_.try_emplace(key_, numbers_.size());
-    if (added) {
-      wire::Plan::Pool& grant = *remainder_.add_grants();
-      grant.set_allowance(granted.allowance());
-      grant.mutable_excluded()->Assign(key_.second.begin(), key_.second.end());
-    }
-    return known->second;
-  }
-
- private:
-  wire::Remainder& remainder_;
-  std::pair<uint64_t, std::vector<uint32_t>> key_;
-  absl::flat_hash_map<decltype(key_), uint32_t> numbers_;
-};
-
-// `plan` has only cells and holds.
-void PackPlan(const wire::Plan& plan, Pools& pools, wire::Remainder& remainder) {
-  Grants grants(remainder);
-  for (const auto& cell : plan.cells()) {
-    for (const auto& pool : cell.pools())
-      remainder.add_pool_grants(grants.NumberOf(pool, *pools.all()[remainder.pool_grants_size()].hosts));
-  }
-  int last = 0;
-  for (int place = 0; place < plan.holds_size(); ++place) {
-    const Hold& hold = plan.holds(place);
-    const std::optional<int> pool = pools.Find(hold);
-    if (!pool) {
-      (*remainder.mutable_other_holds())[place] = hold;
-      continue;
-    }
-    remainder.add_hold_steps(*pool - std::exchange(last, *pool));
-    remainder.add_hold_ages(remainder.state().version() - hold.until());
-    remainder.add_hold_grants(grants.NumberOf(hold.granted(), hold.hosts()));
-  }
-}
-
-bool UnpackPlan(const wire::Remainder& remainder, wire::State& state) {
-  const Pools pools(state.policy(), state.policy().cells());
-  const int holds = remainder.hold_steps_size();
-  if (std::cmp_not_equal(remainder.pool_grants_size(), pools.all().size()) || holds > kMostHolds ||
-      remainder.hold_ages_size() != holds || remainder.hold_grants_size() != holds)
-    return false;
-  size_t excluded = 0;
-  const auto grant = [&](uint32_t number, const wire::Policy::Pool& hosts, wire::Plan::Pool& granted) {
-    if (std::cmp_greater_equal(number, remainder.grants_size())) return false;
-    granted = remainder.grants(static_cast<int>(number));
-    for (uint32_t& host : *granted.mutable_excluded()) host += hosts.first();
-    return (excluded += granted.excluded_size()) <= kMaxUnpackedBytes;
-  };
-  wire::Plan& plan = *state.mutable_plan();
-  int next = 0;
-  for (const auto& cell : state.policy().cells()) {
-    wire::Plan::Cell& granted = *plan.add_cells();
-    for (const auto& hosts : cell.pools()) {
-      if (!grant(remainder.pool_grants(next++), hosts, *granted.add_pools())) return false;
-    }
-  }
-  int64_t at = 0;
-  for (int index = 0;;) {
-    if (const auto other = remainder.other_holds().find(plan.holds_size());
-        other != remainder.other_holds().end()) {
-      *plan.add_holds() = other->second;
-      continue;
-    }
-    if (index == holds) return std::cmp_equal(plan.holds_size(), holds + remainder.other_holds().size());
-    at += remainder.hold_steps(index);
-    if (at < 0 || at >= std::ssize(pools.all())) return false;
-    const Pools::Pool& pool = pools.all()[at];
-    Hold& hold = *plan.add_holds();
-    hold.set_until(state.version() - remainder.hold_ages(index));
-    hold.set_cell(pool.cell->name());
-    hold.set_region(pool.cell->region());
-    *hold.mutable_hosts() = *pool.hosts;
-    hold.set_lanes(pools.LanesOf(pool));
-    if (!grant(remainder.hold_grants(index++), *pool.hosts, *hold.mutable_granted())) return false;
-  }
-}
-
-// Where a state may name every one of its cells again.
-void ForEachCellName(wire::State& state, absl::FunctionRef<void(std::string&)> visit) {
-  for (std::string& cell : *state.mutable_unaware_cells()) visit(cell);
-  for (wire::Plan::Handover& stray : *state.mutable_strays()) visit(*stray.mutable_from());
-  for (wire::Plan::Handover& home : *state.mutable_former_homes()) visit(*home.mutable_from());
-  if (!state.has_plan()) return;
-  wire::Plan& plan = *state.mutable_plan();
-  for (wire::Plan::Handover& handover : *plan.mutable_handovers()) visit(*handover.mutable_from());
-  for (wire::Plan::Handover& handover : *plan.mutable_handovers()) visit(*handover.mutable_to());
-  if (!plan.has_restore()) return;
-  for (auto& account : *plan.mutable_restore()->mutable_accounts()) visit(*account.mutable_region());
-}
-
-// Each becomes how many cells its own is after the one before.
-void PackNames(const wire::Policy& policy, wire::State& state) {
-  if (policy.cells_size() < kManyCells) return;
-  absl::flat_hash_map<absl::string_view, int> places;
-  int last = 0;
-  ForEachCellName(state, [&](std::string& name) {
-    for (int cell = places.empty() ? policy.cells_size() : 0; cell-- > 0;)
-      places[policy.cells(cell).name()] = cell;
-    if (const auto place = places.find(name); place != places.end())
-      name = kStepMark + absl::StrCat(place->second - std::exchange(last, place->second));
-  });
-}
-
-void UnpackNames(wire::State& state) {
-  int64_t at = 0;
-  ForEachCellName(state, [&](std::string& name) {
-    int step = 0;
-    if (!name.starts_with(kStepMark) || !absl::SimpleAtoi(name.substr(1), &step)) return;
-    at += step;
-    if (at >= 0 && at < state.policy().cells_size()) name = state.policy().cells(static_cast<int>(at)).name();
-  });
 }
 
 std::shared_ptr<const std::string> CellsField(std::string deflated) {
@@ -287,11 +108,11 @@ std::optional<std::string> Inflate(std::string_view deflated) {
 
 Packing::Packing(ProductPackPtr products) : products_(std::move(products)) {}
 
-uint64_t Packing::cells_digest() const {
+uint64_t Packing::tables_digest() const {
   return products_ ? Joint(cells_digest_, products_->digest()) : cells_digest_;
 }
 
-std::string Packing::cells() const {
+std::string Packing::tables() const {
   if (!products_) return cells_ ? *cells_ : "";
   return cells_ ? *cells_ + PackField<wire::PackedState>(*products_) : PackField<wire::State>(*products_);
 }
@@ -300,14 +121,11 @@ Packing::Packing(wire::State& state, const Packing* before)
     : products_(ProductPack::Of(state.policy(), before != nullptr ? before->products_ : nullptr)) {
   google::protobuf::RepeatedPtrField<wire::Policy::Product> products;
   wire::Policy policy;
-  wire::Plan plan;
-  const auto swap_large_parts = [&] {
+  const auto swap_tables = [&] {
     products.Swap(state.mutable_policy()->mutable_products());
     policy.mutable_cells()->Swap(state.mutable_policy()->mutable_cells());
-    plan.mutable_cells()->Swap(state.mutable_plan()->mutable_cells());
-    plan.mutable_holds()->Swap(state.mutable_plan()->mutable_holds());
   };
-  swap_large_parts();
+  swap_tables();
   const std::string cells = policy.SerializeAsString();
   cells_digest_ = DigestOf(cells);
   const bool known = before != nullptr && before->cells_digest_ == cells_digest_;
@@ -317,9 +135,6 @@ Packing::Packing(wire::State& state, const Packing* before)
 
   wire::Remainder remainder;
   *remainder.mutable_state() = state;
-  Pools pools(state.policy(), policy.cells());
-  PackPlan(plan, pools, remainder);
-  PackNames(policy, *remainder.mutable_state());
   wire::PackedState packed;
   packed.set_format(kPackedFormat);
   packed.set_version(state.version());
@@ -328,22 +143,21 @@ Packing::Packing(wire::State& state, const Packing* before)
     packed.set_products_digest(products_->digest());
     // This puts them under the signature.
     remainder.mutable_state()->set_products_digest(products_->digest());
-    remainder.mutable_state()->set_format(kProductsApartFormat);
   }
   const std::string rest = SerializeInOrder(remainder);
   packed.set_remainder(Deflate(rest));
   digest_ = Digest({strong_cells_digest_, rest});
   abridged_ = packed.SerializeAsString();
-  swap_large_parts();
+  swap_tables();
 }
 
-absl::StatusOr<uint64_t> Packing::CellsDigestIn(std::string_view bytes) {
+absl::StatusOr<uint64_t> Packing::TablesDigestIn(std::string_view bytes) {
   wire::PackedState packed;
   if (!Parse(bytes, packed) || packed.format() != kPackedFormat) return Damaged();
   return Joint(packed.cells_digest(), packed.products_digest());
 }
 
-uint64_t Packing::CellsDigestIn(const wire::State& slice) { return Joint(0, slice.products_digest()); }
+uint64_t Packing::TablesDigestIn(const wire::State& slice) { return Joint(0, slice.products_digest()); }
 
 absl::StatusOr<wire::State> Packing::OutlineIn(std::string_view bytes) {
   wire::PackedState packed;
@@ -361,13 +175,11 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
   state = remainder.state();
   *state.mutable_signature() = packed.signature();
   if (state.version() != packed.version() || state.slice() || state.policy().cells_size() > 0 ||
-      state.plan().cells_size() > 0 || state.plan().holds_size() > 0 || state.policy().products_size() > 0 ||
-      state.products_digest() != packed.products_digest())
+      state.policy().products_size() > 0 || state.products_digest() != packed.products_digest())
     return Damaged();
   absl::StatusOr<ProductPackPtr> products = ProductPack::Read(packed.products_digest(), packed.product_pack(),
                                                               base != nullptr ? base->products_ : nullptr);
   if (!products.ok()) return products.status();
-  if (*products && state.format() == kProductsApartFormat) state.set_format(kStateFormat);
   state.clear_products_digest();
 
   Packing packing(*std::move(products));
@@ -391,8 +203,6 @@ absl::StatusOr<Packing> Packing::Unpack(std::string_view bytes, const Packing* b
     packing.strong_cells_digest_ = Digest({*cells});
   }
   if (packing.products_ && &state.policy() != policy) Borrow(packing.products_, *state.mutable_policy());
-  if (!UnpackPlan(remainder, state)) return Damaged();
-  UnpackNames(state);
   packing.digest_ = Digest({packing.strong_cells_digest_, *rest});
   packed.clear_cells();
   packed.clear_product_pack();

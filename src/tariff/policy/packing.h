@@ -9,16 +9,12 @@
 #include "tariff/policy/product_pack.h"
 #include "tariff/wire/state.pb.h"
 
-// Only two parts of a state grow with the fleet. The policy's cells seldom change, so they are packed apart,
-// and left out for a node that has them. The pools' allowances and holds repeat a few grants, so each is a
-// number in a column, which deflates to next to nothing. Listed products are packed apart too, and travel
-// with the cells.
+// A policy's *tables* are its products and any cells that it lists. They are large and seldom change, so they
+// are packed apart, and left out for a node that has them.
 namespace tariff {
 
-inline constexpr uint32_t kStateFormat = 1;
+inline constexpr uint32_t kStateFormat = 4;
 inline constexpr uint32_t kPackedFormat = 2;
-// Of a state whose products are packed apart, so that a release which would not find them refuses it.
-inline constexpr uint32_t kProductsApartFormat = 3;
 // Of a state that is not packed.
 inline constexpr size_t kMaxUnpackedBytes = 15 << 20;
 
@@ -30,15 +26,15 @@ std::optional<std::string> Inflate(std::string_view deflated);
 class Packing {
  public:
   Packing() = default;
-  // The plan fits the policy. `state` ends as it began. `before` may be null, and only saves work.
+  // `state` ends as it began. `before` may be null, and only saves work.
   Packing(wire::State& state, const Packing* before);
   // That of a slice, which has only its products packed. They may be null.
   explicit Packing(ProductPackPtr products);
 
   // Fails if the bytes are not a packed state.
-  static absl::StatusOr<uint64_t> CellsDigestIn(std::string_view bytes);
-  static uint64_t CellsDigestIn(const wire::State& slice);
-  // All but the cells, products and holds, and quick however many those are.
+  static absl::StatusOr<uint64_t> TablesDigestIn(std::string_view bytes);
+  static uint64_t TablesDigestIn(const wire::State& slice);
+  // All but the tables, and quick however large those are.
   static absl::StatusOr<wire::State> OutlineIn(std::string_view bytes);
   // Fills an empty `state` on an arena, which is yet to be validated. Bytes that are abridged need a `base`,
   // with the `policy` that it was made from. Otherwise both may be null. If the result HasPolicyOf the base,
@@ -46,17 +42,17 @@ class Packing {
   static absl::StatusOr<Packing> Unpack(std::string_view bytes, const Packing* base,
                                         const wire::Policy* policy, wire::State& state);
 
-  // Of `cells()`. 0 if that is empty.
-  uint64_t cells_digest() const;
+  // Of `tables()`. 0 if that is empty.
+  uint64_t tables_digest() const;
   // Of the whole state, and unlike the one above it cannot be forged.
   const std::string& digest() const { return digest_; }
   bool HasPolicyOf(const Packing& other) const {
-    return cells_digest_ != 0 && cells_digest() == other.cells_digest() && settings_ == other.settings_;
+    return cells_digest_ != 0 && tables_digest() == other.tables_digest() && settings_ == other.settings_;
   }
   // The whole is the first followed by the second.
   const std::string& abridged() const { return abridged_; }
-  // The cells and the products. Of a slice, it is a field of a `State`.
-  std::string cells() const;
+  // Of a slice, it is a field of a `State`.
+  std::string tables() const;
   // Null if the policy lists none.
   const ProductPackPtr& products() const { return products_; }
 

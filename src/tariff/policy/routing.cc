@@ -209,21 +209,6 @@ class ShareRouter final : public RegionRouter {
 
 }  // namespace
 
-std::span<const float> SharesOf(const wire::Routes& routes, uint32_t segment) {
-  const int count = std::min(routes.segments_size(), routes.by_segment_size());
-  const uint32_t* segments = routes.segments().data();
-  // Without branches, since each request takes another way.
-  int below = 0;
-  for (int span = count; span > 1; span -= span / 2) {
-    below += segments[below + span / 2] <= segment ? span / 2 : 0;
-  }
-  for (int index = below; index < std::min(below + 2, count); ++index) {
-    if (DemandKey{segments[index]}.source() == DemandKey{segment}.source())
-      return View(routes.by_segment(index));
-  }
-  return View(routes.otherwise());
-}
-
 std::unique_ptr<RegionRouter> MakeShareRouter(uint64_t seed) { return std::make_unique<ShareRouter>(seed); }
 
 }  // namespace tariff

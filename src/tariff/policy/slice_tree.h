@@ -16,13 +16,12 @@ class SliceTree {
   explicit SliceTree(const Snapshot& whole);
 
   const std::string& root() const { return root_; }
-  // `part` is as for Snapshot::SliceFor.
-  Path PathFrom(int part) const;
+  Path PathFrom(int region) const;
   // The root of the tree that this slice and path are from.
   static std::string RootOf(const Snapshot& slice, const Path& path);
 
  private:
-  // From the cells' digests up. A last one without a neighbour moves up as it is.
+  // From the regions' digests up. A last one without a neighbour moves up as it is.
   std::vector<std::vector<std::string>> levels_;
   std::string root_;
 };

@@ -6,7 +6,8 @@
 #include <utility>
 
 #include "absl/strings/str_cat.h"
-#include "tariff/policy/confirmation.h"
+#include "tariff/policy/cells.h"
+#include "tariff/policy/migration.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/validate.h"
 
@@ -34,7 +35,7 @@ bool RoutesFit(const wire::ProductRoutes& routes, const wire::Plan& plan) {
 }
 
 bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
-  if (plan.regions_size() != policy.regions_size() || plan.cells_size() != policy.cells_size()) return false;
+  if (plan.regions_size() != policy.regions_size()) return false;
   if (!(plan.former_deadline_ms() >= 0 && plan.former_deadline_ms() < 1e9)) return false;
   if (!std::ranges::all_of(plan.products(), [&](const auto& routes) { return RoutesFit(routes, plan); }))
     return false;
@@ -55,14 +56,7 @@ bool PlanFitsPolicy(const wire::Plan& plan, const wire::Policy& policy) {
       return false;
     }
   }
-  for (int cell = 0; cell < plan.cells_size(); ++cell) {
-    if (plan.cells(cell).pools_size() != policy.cells(cell).pools_size()) return false;
-    for (const auto& pool : plan.cells(cell).pools()) {
-      if (!(pool.allowance() >= 0 && pool.allowance() <= policy.host_budget())) return false;
-    }
-  }
-  return std::ranges::all_of(plan.holds(),
-                             [](const auto& hold) { return hold.hosts().count() <= kMaxCellHosts; });
+  return true;
 }
 
 std::span<const ProductPack::Table> TablesIn(const Packing& packing) {
@@ -82,7 +76,7 @@ std::shared_ptr<const Pipelines> MakePipelines(const wire::Policy& policy, const
 }
 
 absl::Status Check(const wire::State& state, const Packing& packing, const SnapshotPtr& earlier) {
-  if (state.format() != (state.slice() && packing.products() ? kProductsApartFormat : kStateFormat)) {
+  if (state.format() != kStateFormat) {
     return absl::FailedPreconditionError(
         absl::StrCat("the state has format ", state.format(), ", and this release reads ", kStateFormat));
   }
@@ -136,7 +130,7 @@ std::string HostName(std::string_view region, std::string_view hardware, std::st
 
 absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr& earlier) {
   wire::Signature signature = TakeSignature(state);
-  const bool fits = PlanFitsPolicy(state.plan(), state.policy());
+  if (state.format() != kStateFormat && ValidatePolicy(state.policy()).ok()) Migrate(state);
   Packing packing;
   if (state.slice()) {
     absl::StatusOr<ProductPackPtr> products = ProductPack::Read(
@@ -145,8 +139,7 @@ absl::StatusOr<SnapshotPtr> Snapshot::Make(wire::State state, const SnapshotPtr&
     state.clear_product_pack();
     packing = Packing(*std::move(products));
   } else {
-    packing = fits ? Packing(state, earlier ? &earlier->packing_ : nullptr)
-                   : Packing(ProductPack::Of(state.policy(), nullptr));
+    packing = Packing(state, earlier ? &earlier->packing_ : nullptr);
   }
   if (absl::Status valid = Check(state, packing, earlier); !valid.ok()) return valid;
   return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(state)), std::move(packing),
@@ -163,6 +156,7 @@ absl::StatusOr<SnapshotPtr> Snapshot::Unpack(std::string_view packed, const Snap
       earlier ? Packing::Unpack(packed, &earlier->packing_, earlier->index_->policy.get(), state)
               : Packing::Unpack(packed, nullptr, nullptr, state);
   if (!packing.ok()) return packing.status();
+  if (state.format() != kStateFormat) return Make(state, earlier);
   if (absl::Status valid = Check(state, *packing, earlier); !valid.ok()) return valid;
   return SnapshotPtr(new Snapshot({arena, &state}, *std::move(packing), earlier, TakeSignature(state)));
 }
@@ -196,22 +190,16 @@ Snapshot::Index::Index(std::shared_ptr<const wire::Policy> of, std::shared_ptr<c
     : policy(std::move(of)),
       pipelines(std::move(made)),
       deadline(FromMillis(policy->deadline_ms())),
+      expected_lanes(AllLanes(*policy)),
       budget_shares(BudgetShares(*policy)),
       cap_lanes(CapLanes(*policy)),
-      drained(policy->drained().begin(), policy->drained().end()),
-      region_cells(policy->regions_size()) {
-  for (int cell = 0; cell < policy->cells_size(); ++cell) {
-    cells[policy->cells(cell).name()] = cell;
-    cell_regions.push_back(PlaceOf(policy->regions(), policy->cells(cell).region()).value_or(0));
-    region_cells[cell_regions.back()].push_back(cell);
-  }
-}
+      drained(DrainedNames(*policy)) {}
 
 std::string Snapshot::Record() const {
   constexpr size_t kMostPlainBytes = 128 << 10;
   return !packing_.products() && state_->ByteSizeLong() <= kMostPlainBytes
              ? bytes()
-             : packing_.abridged() + packing_.cells();
+             : packing_.abridged() + packing_.tables();
 }
 
 std::optional<int> Snapshot::FindRegion(std::string_view name) const {
@@ -220,28 +208,6 @@ std::optional<int> Snapshot::FindRegion(std::string_view name) const {
 
 std::optional<int> Snapshot::FindClass(std::string_view name) const {
   return PlaceOf(policy().classes(), name);
-}
-
-std::optional<int> Snapshot::FindCell(std::string_view name) const {
-  const auto found = index_->cells.find(View(name));
-  if (found == index_->cells.end()) return std::nullopt;
-  return found->second;
-}
-
-std::optional<Snapshot::Seat> Snapshot::FindHost(std::string_view region, std::string_view hardware,
-                                                 uint32_t number) const {
-  const std::optional<int> index = FindRegion(region);
-  if (!index) return std::nullopt;
-  for (const int cell : CellsOf(*index)) {
-    const auto& pools = policy().cells(cell).pools();
-    for (int pool = 0; pool < pools.size(); ++pool) {
-      if (pools[pool].hardware() == hardware && number >= pools[pool].first() &&
-          number - pools[pool].first() < pools[pool].count()) {
-        return Seat{cell, pool};
-      }
-    }
-  }
-  return std::nullopt;
 }
 
 Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_region) {
@@ -271,11 +237,6 @@ Price Snapshot::Floor(std::string_view region, std::string_view hardware) const 
   return highest;
 }
 
-double Snapshot::Allowance(Seat seat, uint32_t number) const {
-  const wire::Plan::Pool& pool = plan().cells(seat.cell).pools(seat.pool);
-  return std::ranges::count(pool.excluded(), number) > 0 ? 0 : pool.allowance();
-}
-
 std::optional<double> Snapshot::Cap::FloorOf(std::string_view matcher) const {
   const auto entry = std::ranges::find(floors->entries(), matcher, &wire::Floors::Entry::matcher);
   return entry == floors->entries().end() ? std::nullopt : std::optional(entry->floor());
@@ -283,47 +244,24 @@ std::optional<double> Snapshot::Cap::FloorOf(std::string_view matcher) const {
 
 std::optional<Snapshot::Cap> Snapshot::CapAt(int scope) const {
   const std::optional<double> lanes = index_->cap_lanes[scope];
-  if (!lanes || !leased()) return std::nullopt;
+  if (!lanes) return std::nullopt;
   const std::string_view region =
       scope < policy().regions_size() ? policy().regions(scope).name() : std::string_view();
   const auto found = std::ranges::find(state_->caps(), region, &wire::Cap::region);
-  // A state from before leases lists none.
   const wire::Cap& cap = found == state_->caps().end() ? wire::Cap::default_instance() : *found;
   return Cap{Version{cap.since()}, *lanes, &cap.floors()};
 }
 
 bool Snapshot::DividesBudgets() const {
-  if (leased())
-    return std::ranges::any_of(index_->cap_lanes, [](const auto& lanes) { return lanes.has_value(); });
-  return std::min(index_->budget_shares.fleet, std::ranges::min(index_->budget_shares.regions)) <
-         policy().host_budget();
+  return std::ranges::any_of(index_->cap_lanes, [](const auto& lanes) { return lanes.has_value(); });
 }
 
 bool Snapshot::IsDrained(std::string_view name) const { return index_->drained.contains(View(name)); }
 
-bool Snapshot::IsCellDrained(int cell) const {
-  return IsDrained(policy().cells(cell).name()) || IsDrained(policy().cells(cell).region());
-}
-
-void Snapshot::CutCell(int cell, wire::State& slice) const {
-  // Hosts need it only to judge loans.
-  if (DividesBudgets()) slice.mutable_change()->set_version(state_->change().version());
-  wire::Policy& part = *slice.mutable_policy();
-  part.set_fleet_budget(index_->budget_shares.fleet);
-  for (int index = 0; index < policy().regions_size(); ++index) {
-    part.mutable_regions(index)->set_budget(index_->budget_shares.regions[index]);
-    part.mutable_regions(index)->clear_budget_lanes();
-    const double withheld = plan().regions(index).withheld();
-    if (withheld > 0 && IsWithholding(plan()))
-      slice.mutable_plan()->mutable_regions(index)->set_withheld(withheld);
-  }
-  *part.add_cells() = policy().cells(cell);
-  *slice.mutable_plan()->add_cells() = plan().cells(cell);
-}
-
 void Snapshot::CutRegion(int region, wire::State& slice) const {
   slice.set_slice_region(region);
   wire::Policy& part = *slice.mutable_policy();
+  ExpectListedHosts(policy(), part);
   part.set_fleet_budget(policy().fleet_budget());
   if (policy().has_fleet_budget_lanes()) part.set_fleet_budget_lanes(policy().fleet_budget_lanes());
   for (const wire::Cap& whole : state_->caps()) {
@@ -339,7 +277,7 @@ void Snapshot::CutRegion(int region, wire::State& slice) const {
   }
 }
 
-SnapshotPtr Snapshot::SliceFor(int region_or_cell) const {
+SnapshotPtr Snapshot::SliceFor(int region) const {
   wire::State slice;
   slice.set_format(kStateFormat);
   slice.set_version(state_->version());
@@ -351,16 +289,13 @@ SnapshotPtr Snapshot::SliceFor(int region_or_cell) const {
   *part.mutable_scorers() = policy().scorers();
   *part.mutable_depths() = policy().depths();
   if (policy().has_learning()) *part.mutable_learning() = policy().learning();
-  if (packing_.products()) {
-    slice.set_format(kProductsApartFormat);
-    slice.set_products_digest(packing_.products()->digest());
-  }
+  if (packing_.products()) slice.set_products_digest(packing_.products()->digest());
   *part.mutable_classes() = policy().classes();
   *part.mutable_regions() = policy().regions();
   *part.mutable_price_floors() = policy().price_floors();
-  for (const auto& region : plan().regions())
-    *slice.mutable_plan()->add_regions()->mutable_class_prices() = region.class_prices();
-  leased() ? CutRegion(region_or_cell, slice) : CutCell(region_or_cell, slice);
+  for (const auto& planned : plan().regions())
+    *slice.mutable_plan()->add_regions()->mutable_class_prices() = planned.class_prices();
+  CutRegion(region, slice);
   return SnapshotPtr(new Snapshot(std::make_shared<wire::State>(std::move(slice)),
                                   Packing(packing_.products()), nullptr, {}, index_->pipelines));
 }

@@ -6,11 +6,10 @@
 #include <string_view>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/status/statusor.h"
 #include "tariff/economy/pipelines.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/budgets.h"
 #include "tariff/policy/packing.h"
 #include "tariff/wire/state.pb.h"
 
@@ -31,13 +30,7 @@ Duration StatedRoundTrip(const wire::Policy& policy, int from_region, int to_reg
 // One validated version, indexed for lookup. Immutable, so threads and simulated nodes share it.
 class Snapshot {
  public:
-  // Where a host stands in the policy.
-  struct Seat {
-    int cell = 0;
-    int pool = 0;
-  };
-
-  // A divided budget of a policy without cells.
+  // A divided budget.
   struct Cap {
     Version since{};
     double lanes = 0;
@@ -59,12 +52,8 @@ class Snapshot {
   const wire::Policy& policy() const { return state_->policy(); }
   const wire::Plan& plan() const { return state_->plan(); }
   const Pipelines& pipelines() const { return *index_->pipelines; }
-  // These, `pinned_depth` and the speeds give the first product's.
-  const PipelinePtr& pipeline() const { return pipelines().all().front(); }
-  const Catalog& catalog() const { return pipeline()->catalog(); }
   std::string bytes() const { return SerializeInOrder(*state_); }
-  // Neither is for a slice. The store's record is packed only if it is large or lists products, so that
-  // release 0.1.0 reads the others.
+  // What the store keeps: the state itself, or its packing if it is large or lists products.
   std::string Record() const;
   const Packing& packing() const { return packing_; }
   // It travels beside the state, and is in none of those bytes. Empty if there is none.
@@ -75,39 +64,26 @@ class Snapshot {
   Duration deadline() const { return index_->deadline; }
   // Of this version and all before it.
   Duration longest_deadline() const { return std::max(deadline(), FromMillis(plan().former_deadline_ms())); }
-  std::optional<int> pinned_depth() const { return pipeline()->pinned_depth(); }
 
   std::optional<int> FindRegion(std::string_view name) const;
   std::optional<int> FindClass(std::string_view name) const;
-  std::optional<int> FindCell(std::string_view name) const;
-  std::optional<Seat> FindHost(std::string_view region, std::string_view hardware, uint32_t number) const;
-  int RegionOf(int cell) const { return index_->cell_regions[cell]; }
-  const std::vector<int>& CellsOf(int region) const { return index_->region_cells[region]; }
 
   Duration RoundTrip(int from_region, int to_region) const {
     return StatedRoundTrip(policy(), from_region, to_region);
   }
-  float Speed(int hardware, int scorer) const { return pipeline()->Speed(hardware, scorer); }
-  float MeanSpeed(int hardware) const { return pipeline()->MeanSpeed(hardware); }
   float SurfaceWeight(const std::string& surface) const;
   Price Floor(std::string_view region, std::string_view hardware) const;
-  // The share of its lane time that a host may spend.
-  double Allowance(Seat seat, uint32_t number) const;
+  bool ExpectsHosts(int region) const { return index_->expected_lanes.regions[region] > 0; }
   const LaneTotals& budget_shares() const { return index_->budget_shares; }
-  // Whether the policy has no cells, so that the fleet forms itself and its budgets are leased.
-  bool leased() const { return policy().cells().empty(); }
   std::optional<Cap> RegionCap(int region) const { return CapAt(region); }
   std::optional<Cap> FleetCap() const { return CapAt(policy().regions_size()); }
   // Whether a region's budget or the fleet's is less than its hosts could spend.
   bool DividesBudgets() const;
-  // Whether the policy drains this name itself.
+  // Whether the policy drains this name, or a cell that lists such a host.
   bool IsDrained(std::string_view name) const;
-  // Whether it drains the cell or the cell's region.
-  bool IsCellDrained(int cell) const;
 
-  // What the hosts of one region need or, if there are cells, of one cell. It is signed, so see slice_tree.h
-  // before changing it.
-  SnapshotPtr SliceFor(int region_or_cell) const;
+  // What the hosts of one region need. It is signed, so see slice_tree.h before changing it.
+  SnapshotPtr SliceFor(int region) const;
 
  private:
   // What follows from the policy alone. Versions with the same policy share it.
@@ -117,19 +93,16 @@ class Snapshot {
     std::shared_ptr<const wire::Policy> policy;
     std::shared_ptr<const Pipelines> pipelines;
     Duration deadline;
+    LaneTotals expected_lanes;
     LaneTotals budget_shares;
     std::vector<std::optional<double>> cap_lanes;
-    absl::flat_hash_map<std::string, int> cells;
     absl::flat_hash_set<std::string> drained;
-    std::vector<int> cell_regions;
-    std::vector<std::vector<int>> region_cells;
   };
 
   Snapshot(std::shared_ptr<const wire::State> state, Packing packing, const SnapshotPtr& earlier,
            wire::Signature signature = {}, std::shared_ptr<const Pipelines> pipelines = nullptr);
 
   std::optional<Cap> CapAt(int scope) const;
-  void CutCell(int cell, wire::State& slice) const;
   void CutRegion(int region, wire::State& slice) const;
 
   std::shared_ptr<const wire::State> state_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "tariff/policy/allowances.h"
 #include "tariff/policy/budgets.h"
 #include "tariff/policy/named.h"
 #include "tariff/policy/snapshot.h"
@@ -12,22 +11,7 @@
 namespace tariff {
 namespace {
 
-void CarryCaps(const wire::State& before, wire::State& after) {
-  after.clear_caps();
-  const wire::Policy& policy = after.policy();
-  const std::vector<std::optional<double>> lanes = CapLanes(policy);
-  for (int scope = 0; scope <= policy.regions_size(); ++scope) {
-    if (!lanes[scope]) continue;
-    wire::Cap& cap = *after.add_caps();
-    if (scope < policy.regions_size()) cap.set_region(policy.regions(scope).name());
-    cap.set_since(after.version());
-    const auto old = std::ranges::find(before.caps(), cap.region(), &wire::Cap::region);
-    if (old != before.caps().end()) cap = *old;
-  }
-}
-
-}  // namespace
-
+// `after` has its policy, and a plan with as many regions.
 void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
   const wire::Policy& policy = after.policy();
   const auto name = [](const auto& item) { return item.name(); };
@@ -59,15 +43,29 @@ void CarryPricesAndRoutes(const wire::State& before, wire::State& after) {
   }
 }
 
+}  // namespace
+
+void CarryCaps(const wire::State& before, wire::State& after) {
+  after.clear_caps();
+  const wire::Policy& policy = after.policy();
+  const std::vector<std::optional<double>> lanes = CapLanes(policy);
+  for (int scope = 0; scope <= policy.regions_size(); ++scope) {
+    if (!lanes[scope]) continue;
+    wire::Cap& cap = *after.add_caps();
+    if (scope < policy.regions_size()) cap.set_region(policy.regions(scope).name());
+    cap.set_since(after.version());
+    const auto old = std::ranges::find(before.caps(), cap.region(), &wire::Cap::region);
+    if (old != before.caps().end()) cap = *old;
+  }
+}
+
 wire::State FirstState(const wire::Policy& policy) {
-  if (!policy.cells().empty()) return FirstStateOfCells(policy);
   wire::State none;
   none.set_format(kStateFormat);
   return WithPolicy(none, policy);
 }
 
 wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
-  if (!policy.cells().empty()) return WithPolicyOfCells(before, policy);
   wire::State after = before;
   after.set_version(before.version() + 1);
   *after.mutable_policy() = policy;
@@ -83,7 +81,6 @@ wire::State WithPolicy(const wire::State& before, const wire::Policy& policy) {
 }
 
 wire::State RestoredState(const wire::State& backup, Version version) {
-  if (!backup.policy().cells().empty()) return RestoredStateOfCells(backup, version);
   wire::State state = backup;
   state.set_version(Number(version));
   state.mutable_plan()->clear_planner();
@@ -92,8 +89,7 @@ wire::State RestoredState(const wire::State& backup, Version version) {
 }
 
 bool IsBareRestore(const wire::State& state) {
-  return state.policy().cells().empty() && state.plan().restored_version() == state.version() &&
-         state.plan().planner().empty();
+  return state.plan().restored_version() == state.version() && state.plan().planner().empty();
 }
 
 wire::State TakeUpRestore(const wire::State& restored, wire::State present) {

@@ -27,7 +27,7 @@ wire::State TakeUpRestore(const wire::State& restored, wire::State present);
 // ended.
 void DoubtFloors(wire::State& state);
 
-// Copies what still holds of the plan before. `after` has its policy, and a plan with as many regions.
-void CarryPricesAndRoutes(const wire::State& before, wire::State& after);
+// Gives `after` a cap for each budget that its policy divides: that of `before`, or else a new one.
+void CarryCaps(const wire::State& before, wire::State& after);
 
 }  // namespace tariff

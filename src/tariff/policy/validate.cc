@@ -73,7 +73,9 @@ class Places {
   bool Has(const std::string& name) const {
     if (names_.contains(name)) return true;
     const std::vector<absl::string_view> parts = absl::StrSplit(name, '/');
-    if (policy_.cells().empty()) return MayRun(parts);
+    // A policy that lists cells lists all of their labels, and all hosts that go by a number.
+    const bool named = parts.size() == 3 && !std::ranges::all_of(parts[2], absl::ascii_isdigit);
+    if (policy_.cells().empty() || named) return MayRun(parts);
     uint32_t number = 0;
     // Nodes compare names as text, so 007 is not 7.
     if (parts.size() != 3 || !absl::SimpleAtoi(parts[2], &number) || absl::StrCat(number) != parts[2])

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "tariff/policy/crew_size.h"
 #include "tariff/policy/overload.h"
 
 namespace tariff {

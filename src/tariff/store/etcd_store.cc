@@ -214,7 +214,7 @@ class EtcdStore final : public MeteredStore {
           absl::StrCat("a version of ", size, " bytes is over the limit of ", limit)));
     }
     // Every later version is made from this one, so one that its readers refuse would end the store's use.
-    const auto read = Snapshot::Unpack(next->packing().abridged() + next->packing().cells(), newest_);
+    const auto read = Snapshot::Unpack(next->packing().abridged() + next->packing().tables(), newest_);
     if (!read.ok()) {
       return finish(absl::InvalidArgumentError(absl::StrCat(
           "the version could not be read again, as when a name is not UTF-8: ", read.status().message())));

@@ -139,7 +139,7 @@ bool Stores(std::string_view value, const Snapshot& snapshot) {
   const auto is = [&](const std::string& bytes) {
     return value.starts_with(bytes) && Unsealed(value).size() == bytes.size();
   };
-  return is(snapshot.packing().abridged() + snapshot.packing().cells()) || is(snapshot.Record());
+  return is(snapshot.packing().abridged() + snapshot.packing().tables()) || is(snapshot.Record());
 }
 
 absl::StatusOr<wire::State> OutlineOf(std::string_view value) {

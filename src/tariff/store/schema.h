@@ -49,7 +49,7 @@ Version VersionIn(const etcd::RangeResponse& response);
 // A version as it is stored, with its checksum. An earlier one saves work.
 absl::StatusOr<SnapshotPtr> ParseStored(std::string_view value, const SnapshotPtr& earlier = nullptr);
 bool Stores(std::string_view value, const Snapshot& snapshot);
-// The same without its cells and holds, if that is quicker, and not validated.
+// The same without its policy's tables, if that is quicker, and not validated.
 absl::StatusOr<wire::State> OutlineOf(std::string_view value);
 // Whether `value` is the undamaged version, or model, of this number or name.
 bool IsVersion(std::string_view value, std::string_view number);

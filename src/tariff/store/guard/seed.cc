@@ -5,7 +5,7 @@
 #include "absl/time/clock.h"
 #include "tariff/disk/files.h"
 #include "tariff/net/loop.h"
-#include "tariff/policy/allowances.h"
+#include "tariff/policy/succession.h"
 #include "tariff/store/guard/child.h"
 #include "tariff/store/guard/etcd_command.h"
 #include "tariff/store/guard/upkeep.h"

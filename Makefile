@@ -50,7 +50,8 @@ test: everything ## Run the unit, simulation and end-to-end tests
 test-faults: programs ## Run the fault scenarios on real processes; wants 8 idle cores
 	$(pytest) -m faults
 
-test-install: deb ## Install from the package and from a git URL, and run each outside the checkout
+test-install: deb ## Install from the package and from a git URL, and run each outside the checkout; and the Helm chart
+	@tools/install-kubernetes $(BUILD)/kubernetes
 	$(pytest) -m install
 
 test-asan test-tsan: test-%: $(BUILD)-%/build.ninja ## Run the C++ tests under the address and undefined, or the thread, sanitizer

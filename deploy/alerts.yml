@@ -54,6 +54,15 @@ groups:
           max by (region) (label_replace(
             tariff_region_answers_per_second + tariff_region_refusals_per_second,
             "region", "$1", "exported_region", "(.+)"))
+      # The signal for an autoscaler. It is absent where a cap or an override binds, since more hosts add nothing there.
+      - record: region_class:tariff:lane_worth_per_hour
+        expr: >-
+          3600e3 * max by (region, class) (label_replace(
+            label_replace(tariff_class_plan_price, "region", "$1", "exported_region", "(.+)"),
+            "class", "$1", "exported_class", "(.+)"))
+          and on (region) label_replace(
+            tariff_region_limit{limit=~"demand|host_budget|full_class|hosts_hard_limit"},
+            "region", "$1", "exported_region", "(.+)")
 
       - alert: TariffRefusing
         expr: >-

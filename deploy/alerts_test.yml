@@ -183,3 +183,15 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{instance="a"}', value: 1}
+  - name: an autoscaler gets a signal only where more hosts would be used
+    interval: 1m
+    input_series:
+      - {series: 'tariff_class_plan_price{region="east", class="gen2"}', values: 0.5x5}
+      - {series: 'tariff_class_plan_price{region="west", class="gen2"}', values: 2x5}
+      - {series: 'tariff_region_limit{region="east", limit="host_budget"}', values: 1x5}
+      - {series: 'tariff_region_limit{region="west", limit="region_budget"}', values: 1x5}
+    promql_expr_test:
+      - expr: region_class:tariff:lane_worth_per_hour
+        eval_time: 3m
+        exp_samples:
+          - {labels: 'region_class:tariff:lane_worth_per_hour{region="east", class="gen2"}', value: 1800000}

@@ -15,5 +15,5 @@ its fix and its test.
 | hosts | [wake-ups](host-wake-ups.md), [long queues](long-queues.md), [real lanes](real-lanes.md), [real hosts](real-hosts.md), [the order of work](order-of-work.md), [shared calls](shared-calls.md), [due times](due-times.md), [its own time](a-hosts-own-time.md), [overruns](overruns.md), [one owner of costs](one-owner-of-costs.md), [models with no glue code](models.md) |
 | the lab | [the simulator](simulator.md), [the checker](checker.md), [the check from outside](outside-check.md), [a check of the faster request path](check-of-the-request-path.md), [a review of the tests](review-of-tests.md), [real networks](real-network.md), [a busy machine](measuring-on-a-busy-machine.md), [stand-ins](stand-ins.md), [rivals](rival-allocators.md), [the results of 0.1.0](results-of-0.1.0.md), [what if](what-if.md), [products, handoffs and caches](platform-lab.md) |
 | watching | [true reports](true-reports.md) |
-| building | [packaging and CI](packaging.md) |
+| building | [packaging and CI](packaging.md), [Kubernetes](kubernetes.md) |
 | from earlier manuals | [figures](earlier-figures.md), [thresholds](thresholds.md), [details of the lab](lab-details.md) |

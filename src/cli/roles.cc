@@ -132,6 +132,10 @@ void AddCoordinator(CLI::App& app, const lab::Parts& parts) {
       ->required();
   AddAddresses(command, "--peers", flags->role.peers, "The fleet's other coordinators");
   AddAddresses(command, "--store", flags->store.members, "The store's members")->required();
+  command
+      .add_option("--store-prefix", flags->store.prefix,
+                  "Makes --store an etcd of your own, in which all of the fleet's keys start with this")
+      ->check(Utf8Text());
   command.add_option("--policy", flags->policy, "Becomes version 1 if the store is empty")->type_name("FILE");
 }
 

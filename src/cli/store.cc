@@ -1,12 +1,16 @@
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <csignal>
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_format.h"
 #include "cli/commands.h"
 #include "tariff/net/log.h"
+#include "tariff/net/probe_pages.h"
+#include "tariff/node/flags.h"
 #include "tariff/node/stagger.h"
 #include "tariff/store/guard/guard.h"
 #include "tariff/store/guard/operations.h"
@@ -14,13 +18,14 @@
 namespace tariff::cli {
 namespace {
 
-volatile std::sig_atomic_t terminated = 0;
+std::atomic<int> terminated = 0;
 
 struct Flags {
   store::GuardOptions guard;
   StoreAccess& access = guard.access;
   std::string log_level = "info";
   std::string file;
+  std::string probes;
   uint64_t above = 0;
   bool accept_loss = false;
   bool json = false;
@@ -51,8 +56,22 @@ absl::Status Run(const Flags& flags) {
   for (const int signal : {SIGTERM, SIGINT}) std::signal(signal, [](int) { terminated = 1; });
   for (const int signal : {SIGPIPE, SIGHUP, SIGXFSZ}) std::signal(signal, SIG_IGN);
   StaggerStart();
+  std::atomic<bool> votes = false;
+  // On a thread of their own, since the guard may rightly spend minutes on one step.
+  Loop loop;
+  ProbePages probes(loop, [&] { return votes && terminated == 0; });
+  if (absl::Status listening = probes.Listen(flags.probes); !listening.ok()) return listening;
+  const auto pages = flags.probes.empty() ? std::jthread() : std::jthread([&](const std::stop_token& stop) {
+    const std::stop_callback on_stop(stop, [&] { loop.Post([&] { loop.Stop(); }); });
+    loop.Run();
+  });
+  bool announced = false;
   return store::RunGuard(
-      flags.guard, [] { return terminated != 0; }, [] { tariff::Print("ready"); });
+      flags.guard, [] { return terminated != 0; },
+      [&](bool now_votes) {
+        votes = now_votes;
+        if (now_votes && !std::exchange(announced, true)) tariff::Print("ready");
+      });
 }
 
 void AddRun(CLI::App& family, const FlagsPtr& flags) {
@@ -75,6 +94,7 @@ void AddRun(CLI::App& family, const FlagsPtr& flags) {
   run.add_option("--log-level", flags->log_level, "debug includes etcd's own log")
       ->check(CLI::IsMember({"debug", "info", "warn", "error"}))
       ->capture_default_str();
+  AddProbesFlag(run, flags->probes);
   OnRun(run, [flags] { return Run(*flags); });
 }
 

@@ -48,7 +48,8 @@ class HttpServer::Exchange final : Stream::Handler {
     if (parser_.method != HTTP_GET) return Refuse(HTTP_STATUS_METHOD_NOT_ALLOWED);
     const auto page = server_.pages_.find(target_.substr(0, target_.find('?')));
     if (page == server_.pages_.end()) return Refuse(HTTP_STATUS_NOT_FOUND);
-    Answer(HTTP_STATUS_OK, page->second(now));
+    const Page made = page->second(now);
+    Answer(made.available ? HTTP_STATUS_OK : HTTP_STATUS_SERVICE_UNAVAILABLE, made);
   }
 
   void Refuse(http_status status) {
@@ -80,14 +81,14 @@ class HttpServer::Exchange final : Stream::Handler {
 HttpServer::HttpServer(Loop& loop) : loop_(loop) {}
 HttpServer::~HttpServer() = default;
 
-absl::Status HttpServer::Listen(const std::string& address, StreamOptions options) {
+absl::Status HttpServer::Listen(const std::string& address, StreamOptions options, bool for_anyone) {
   options.protocol = "http/1.1";
   const auto accept = [this](std::unique_ptr<Stream> stream) {
     const auto exchange = std::make_shared<Exchange>(*this, std::move(stream));
     exchanges_.emplace(exchange.get(), exchange);
   };
-  auto listener =
-      Listener::Open(loop_, address, std::move(options), accept, {.connections = kMaxConnections});
+  auto listener = Listener::Open(loop_, address, std::move(options), accept,
+                                 {.connections = kMaxConnections, .for_anyone = for_anyone});
   if (!listener.ok()) return listener.status();
   listener_ = *std::move(listener);
   return absl::OkStatus();

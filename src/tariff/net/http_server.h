@@ -16,6 +16,8 @@ class HttpServer {
   struct Page {
     std::string content_type;
     std::string body;
+    // Or else its status is 503.
+    bool available = true;
   };
   // Runs on the loop, so it must be quick.
   using Handler = std::function<Page(Time now)>;
@@ -24,7 +26,7 @@ class HttpServer {
   ~HttpServer();
 
   void Get(const std::string& path, Handler handler) { pages_[path] = std::move(handler); }
-  absl::Status Listen(const std::string& address, StreamOptions options);
+  absl::Status Listen(const std::string& address, StreamOptions options, bool for_anyone = false);
   // Only after Listen().
   std::string address() const { return listener_->address(); }
 

@@ -62,7 +62,7 @@ absl::StatusOr<std::unique_ptr<Listener>> Listener::Open(Loop& loop, const std::
   uint16_t number = endpoints->front().port();
   absl::Status first_failure;
   for (Endpoint endpoint : *endpoints) {
-    if (!secure && !endpoint.address().is_loopback())
+    if (!secure && !limits.for_anyone && !endpoint.address().is_loopback())
       return failure("beyond loopback, it requires mutual TLS");
     endpoint.port(number);
     absl::StatusOr<Descriptor> port = Bind(endpoint);

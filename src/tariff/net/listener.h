@@ -15,6 +15,8 @@ struct ListenLimits {
   size_t connections = 16'384;
   // Connections whose peer is not yet verified. Past this the oldest is closed, so idle ones keep nobody out.
   size_t handshakes = 1024;
+  // Allows plaintext beyond loopback, for a port that holds nothing private.
+  bool for_anyone = false;
 };
 
 // Accepts streams until it is dropped. Connections past the limit are closed at once.

@@ -1,6 +1,7 @@
 #include "tariff/net/signal_watch.h"
 
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -40,5 +41,13 @@ SignalWatch::SignalWatch(Loop& loop, int signal, Loop::Task task)
 SignalWatch::~SignalWatch() { sigaction(signal_, &before_, nullptr); }
 
 bool SignalWatch::Raised(int signal) { return raised[signal]; }
+
+void HeedSignalsAsInit() {
+  if (getpid() != 1) return;
+  for (const int signal : {SIGTERM, SIGINT}) {
+    const auto before = std::signal(signal, [](int number) { _exit(128 + number); });
+    if (before != SIG_DFL) std::signal(signal, before);
+  }
+}
 
 }  // namespace tariff

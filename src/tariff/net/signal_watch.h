@@ -21,4 +21,8 @@ class SignalWatch {
   struct sigaction before_ {};
 };
 
+// The kernel drops a signal to process 1, as in a container, that has no handler. This makes SIGTERM and
+// SIGINT end it as they would any other, until they are watched.
+void HeedSignalsAsInit();
+
 }  // namespace tariff

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <iostream>
 
+#include "tariff/net/signal_watch.h"
 #include "tariff/node/shortage.h"
 
 namespace tariff {
@@ -60,6 +61,7 @@ int ExitCodeAfterOutput(const CLI::App& app, int code) {
 }
 
 std::optional<int> ParseOrExitCode(CLI::App& app, int argc, char** argv) {
+  HeedSignalsAsInit();
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& failure) {

@@ -129,6 +129,7 @@ void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& optio
       ->required();
   command.add_option("--bind", options.bind, "Source address of outbound connections")->type_name("IP");
   AddAddress(command, "--http", options.http, "Where to serve /metrics; beyond loopback, with mutual TLS");
+  AddProbesFlag(command, options.probes);
   command.add_option("--log-level", options.log_level, "Least severe lines to log")
       ->check(CLI::IsMember({"debug", "info", "warn", "error", "off"}))
       ->capture_default_str();
@@ -149,6 +150,10 @@ CLI::Option* AddAddresses(CLI::App& command, const std::string& flag, std::vecto
       ->type_name("HOST:PORT,...")
       ->delimiter(',')
       ->check(Address());
+}
+
+void AddProbesFlag(CLI::App& command, std::string& address) {
+  AddAddress(command, "--probes", address, "Where to serve /live and /ready, to anyone");
 }
 
 void AddBatchFlag(CLI::App& command, NodeOptions& options) {

@@ -11,6 +11,7 @@ namespace tariff {
 // Adds --config, --certs, --bind, --http, --log-level and --seed. Call it before adding other flags.
 // The --config file is TOML: its table `role` may set any of the command's flags, and the command line wins.
 void AddNodeFlags(CLI::App& command, const std::string& role, NodeOptions& options);
+void AddProbesFlag(CLI::App& command, std::string& address);
 
 // For routers, and for nodes that serve callers.
 void AddBatchFlag(CLI::App& command, NodeOptions& options);

@@ -68,6 +68,7 @@ Node::Node(const NodeOptions& options, Kind kind, TlsPtr tls)
 }
 
 absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kind kind) {
+  HeedSignalsAsInit();
   SetUpLog(options.log_level);
   RaiseFileLimit();
   ReserveErrandThreads();
@@ -86,6 +87,7 @@ absl::StatusOr<std::unique_ptr<Node>> Node::Make(const NodeOptions& options, Kin
     if (!status.ok()) return status;
     spdlog::info("pages are at {}", node->http_.address());
   }
+  if (absl::Status status = node->probes_.Listen(options.probes); !status.ok()) return status;
   return node;
 }
 
@@ -120,6 +122,7 @@ void Node::Run(Role& role) {
   const auto drain = [&] {
     if (give_up_at != kNever) return loop_.Stop();
     spdlog::info("draining");
+    running_ = nullptr;
     const Time now = loop_.Tick();
     give_up_at = now + role.LongestRequest() + kMaxDrain;
     role.Drain(now);
@@ -135,7 +138,9 @@ void Node::Run(Role& role) {
   const SignalWatch interrupt(loop_, SIGINT, drain);
   network_.Attach(role);
   await_serving.Set(Now());
+  running_ = &role;
   loop_.Run();
+  running_ = nullptr;
   network_.Detach();
 }
 

@@ -9,6 +9,7 @@
 #include "absl/status/statusor.h"
 #include "tariff/net/http_server.h"
 #include "tariff/net/loop.h"
+#include "tariff/net/probe_pages.h"
 #include "tariff/net/switchboard.h"
 
 namespace tariff {
@@ -28,6 +29,8 @@ struct NodeOptions {
   uint64_t seed = 0;
   // See Loop::Batch. By default it follows the policy's deadline.
   std::optional<int64_t> batch_us;
+  // HOST:PORT of /live and /ready, in plain HTTP; none if empty.
+  std::string probes = {};
 };
 
 // A process that runs one role: its loop, links, metrics and signals.
@@ -75,6 +78,9 @@ class Node {
   const StreamOptions dialling_;
   Switchboard network_;
   HttpServer http_;
+  // While it runs and has not been told to stop.
+  const Role* running_ = nullptr;
+  ProbePages probes_{loop_, [this] { return running_ != nullptr && running_->Serving(); }};
   std::unique_ptr<Listener> listener_;
 };
 

@@ -16,6 +16,8 @@ struct StoreAccess {
   std::filesystem::path certs;
   // The source address of connections, or empty for the system's choice.
   std::string bind;
+  // If set, the members are an etcd that others run, without guards, and every key starts with this.
+  std::string prefix = {};
 };
 
 // Names the first address or file that cannot work.

@@ -156,7 +156,7 @@ class EtcdStore final : public MeteredStore {
       const auto tasks = std::exchange(tasks_, {});
       lock.unlock();
       for (const auto& task : tasks) task();
-      AskForEnds();
+      if (pool_.guarded()) AskForEnds();
       pool_.Turn();
     }
   }
@@ -224,9 +224,27 @@ class EtcdStore final : public MeteredStore {
       if (!response.ok()) return finish(response.status());
       const absl::Status outcome = OutcomeIn(*response, expected, next->version(), token);
       finish(outcome);
-      if (outcome.ok()) Learn(next);
+      if (!outcome.ok()) return;
+      Learn(next);
+      if (!pool_.guarded() && Version{next->state().change().version()} == next->version())
+        TrimHistory(next->version());
     };
     pool_.Ask(kTxn, WriteVersion(expected, *next, token), on_outcome, MemberPool::kAwaited, CheckOutcome);
+  }
+
+  // Guards do this where there are any. After a failure, the next change tries again.
+  void TrimHistory(Version newest) {
+    pool_.Ask(
+        kRange, ListHistory(newest, kHistoryLength + 1),
+        [this](const auto& listed) {
+          if (!listed.ok() || listed->kvs_size() <= kHistoryLength) return;
+          etcd::TxnRequest trim;
+          *trim.add_success()->mutable_delete_range() =
+              ForgetHistory(Version{NumberIn(listed->kvs(kHistoryLength).key(), kHistoryPrefix).value_or(0)});
+          pool_.Ask(
+              kTxn, trim, [](const auto& /*response*/) {}, MemberPool::kPeriodic);
+        },
+        MemberPool::kPeriodic);
   }
 
   std::vector<std::string> members_;

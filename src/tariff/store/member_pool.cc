@@ -27,7 +27,7 @@ Time NextProbe(Time probed_at, Time troubled_at) {
 }
 
 MemberPool::MemberPool(const StoreAccess& access, std::function<void(const std::string&)> on_state)
-    : on_state_(std::move(on_state)), serves_(access.members.size()), rpc_(access) {
+    : on_state_(std::move(on_state)), prefix_(access.prefix), serves_(access.members.size()), rpc_(access) {
   for (const std::string& member : access.members) members_.push_back({.url = UrlOf(member, Port::kClient)});
 }
 
@@ -70,7 +70,7 @@ void MemberPool::Turn() {
   const Time now = Now();
   Time wake = now + 1s;
   for (Member& member : members_) {
-    if (member.watch_at <= now) Watch(member);
+    if (member.watch_at <= now) guarded() ? Watch(member) : Poll(member);
     if (ProbeAt(member) <= now) Probe(member);
     wake = std::min({wake, member.watch_at, ProbeAt(member)});
   }
@@ -97,7 +97,7 @@ void MemberPool::Doubt(Member& member, Duration latency) {
 }
 
 Time MemberPool::ProbeAt(const Member& member) const {
-  return member.watched && !member.probing ? NextProbe(member.probed_at, troubled_at_) : kNever;
+  return guarded() && member.watched && !member.probing ? NextProbe(member.probed_at, troubled_at_) : kNever;
 }
 
 // A linearizable read goes by the leader and a quorum, as a write does. It also keeps a connection open.
@@ -120,13 +120,48 @@ void MemberPool::Watch(Member& member) {
   member.watch_at = kNever;
   rpc_.Start({member.url, kWatch.path, request.SerializeAsString(), kWatchSilence, /*require_leader=*/true,
               [this, &member](const std::string& bytes) { return OnWatchMessage(member, bytes); },
-              [this, &member](const absl::Status& status) {
-                member.trouble = std::string(status.message());
-                if (member.watched) Doubt(member, kCallLimit);
-                member.watched = false;
-                member.watch_at = Now() + 2 * kRetryAfter;
-              },
+              [this, &member](const absl::Status& status) { OnLost(member, status); },
               /*endless=*/true});
+}
+
+// By default etcd reports a watch's progress every ten minutes, so one that hangs would go unnoticed.
+void MemberPool::Poll(Member& member) {
+  etcd::RangeRequest read = ReadVersion();
+  prefix_.Add(read);
+  member.watch_at = kNever;
+  const auto record = [this, &member, sent = Now()](const auto& response) {
+    if (!response.ok()) return OnLost(member, response.status());
+    member.latency = Now() - sent;
+    member.watch_at = Now() + kEagerProbes;
+    OnServing(member);
+    const Version before = std::exchange(member.polled, VersionIn(*response));
+    if (before != member.polled || member.missed_read) ReadFrom(member);
+  };
+  rpc_.Start(member.url, kRange, read, kWatchSilence, record, /*require_leader=*/true);
+}
+
+void MemberPool::OnServing(Member& member) {
+  member.watched = true;
+  for (const QuestionPtr& question : questions_) {
+    if (question->try_at == kNever) question->try_at = kLongAgo;
+  }
+}
+
+void MemberPool::OnLost(Member& member, const absl::Status& why) {
+  member.trouble = std::string(why.message());
+  if (member.watched) Doubt(member, kCallLimit);
+  member.watched = false;
+  member.watch_at = Now() + 2 * kRetryAfter;
+}
+
+void MemberPool::ReadFrom(Member& member) {
+  etcd::RangeRequest read = ReadState();
+  read.set_serializable(true);
+  prefix_.Add(read);
+  rpc_.Start(member.url, kRange, read, kCallLimit, [this, &member](const auto& found) {
+    member.missed_read = !found.ok();
+    if (found.ok() && !found->kvs().empty() && CheckNewest(*found).ok()) on_state_(found->kvs(0).value());
+  });
 }
 
 absl::Status MemberPool::OnWatchMessage(Member& member, const std::string& bytes) {
@@ -135,16 +170,8 @@ absl::Status MemberPool::OnWatchMessage(Member& member, const std::string& bytes
   if (response.canceled()) return absl::CancelledError("the watch fell behind a compaction");
   if (!response.events().empty()) on_state_(response.events().rbegin()->kv().value());
   if (response.created()) {
-    member.watched = true;
-    for (const QuestionPtr& question : questions_) {
-      if (question->try_at == kNever) question->try_at = kLongAgo;
-    }
-    etcd::RangeRequest read = ReadState();
-    read.set_serializable(true);
-    rpc_.Start(member.url, kRange, read, kCallLimit, [this, &member](const auto& found) {
-      member.missed_read = !found.ok();
-      if (found.ok() && !found->kvs().empty() && CheckNewest(*found).ok()) on_state_(found->kvs(0).value());
-    });
+    OnServing(member);
+    ReadFrom(member);
   }
   if (std::exchange(member.missed_read, false)) return absl::UnavailableError("the first read failed");
   return absl::OkStatus();

@@ -7,6 +7,7 @@
 
 #include "tariff/net/loop.h"
 #include "tariff/store/etcd_api.h"
+#include "tariff/store/key_prefix.h"
 
 namespace tariff::store {
 
@@ -37,11 +38,13 @@ class MemberPool {
     const auto question = std::make_shared<Question>();
     question->urgency = urgency;
     question->fail = done;
+    prefix_.Add(request);
     question->send = [this, method, request = std::move(request), done, check](const QuestionPtr& self,
                                                                                int member) {
       rpc_.Start(
           members_[member].url, method, request, kCallLimit,
           [=, this](absl::StatusOr<Response> response) {
+            if (response.ok()) prefix_.Remove(*response);
             if (response.ok() && check != nullptr && !self->settled) {
               if (absl::Status sound = check(*response); !sound.ok()) response = sound;
             }
@@ -52,6 +55,7 @@ class MemberPool {
     Add(question);
   }
 
+  bool guarded() const { return prefix_.empty(); }
   // For calls of other kinds. Their callbacks run inside Turn().
   Rpc& rpc() { return rpc_; }
 
@@ -68,6 +72,8 @@ class MemberPool {
     std::string trouble = "no member answered";
     bool watched = false;
     bool missed_read = false;
+    // Of a shared etcd: the last version that it has shown.
+    Version polled{};
     Time watch_at = kLongAgo;
     bool probing = false;
     Time probed_at = kLongAgo;
@@ -98,9 +104,14 @@ class MemberPool {
   Time ProbeAt(const Member& member) const;
   void Probe(Member& member);
   void Watch(Member& member);
+  void Poll(Member& member);
+  void OnServing(Member& member);
+  void OnLost(Member& member, const absl::Status& why);
+  void ReadFrom(Member& member);
   absl::Status OnWatchMessage(Member& member, const std::string& bytes);
 
   std::function<void(const std::string&)> on_state_;
+  KeyPrefix prefix_;
   std::vector<Member> members_;
   std::vector<std::atomic<bool>> serves_;
   std::list<QuestionPtr> questions_;

@@ -59,21 +59,20 @@ class Guard {
     self_.mutable_members()->Add(options.access.members.begin(), options.access.members.end());
   }
 
-  absl::Status Run(const std::function<bool()>& stopping, const std::function<void()>& on_ready) {
+  absl::Status Run(const std::function<bool()>& stopping, const std::function<void(bool)>& on_turn) {
     // The others can stop their etcd meanwhile, if they must.
     Publish();
     const absl::StatusOr<int> release = FindEtcd(lock_, options_.access.members.size() == 1);
     if (!release.ok()) return release.status();
     options_.etcd_release = *release;
     Stop();
-    bool ready = false;
     while (fatal_.ok() && !stopping()) {
       Observe();
       Supervise();
       if (Now() >= act_at_) Act();
-      if (self_.phase() != Report::VOTING || !self_.quorum()) continue;
-      Maintain();
-      if (!std::exchange(ready, true)) on_ready();
+      const bool votes = self_.phase() == Report::VOTING && self_.quorum();
+      if (votes) Maintain();
+      on_turn(votes);
     }
     if (etcd_) etcd_->Terminate(kGrace);
     return fatal_;
@@ -462,7 +461,7 @@ class Guard {
 }  // namespace
 
 absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& stopping,
-                      const std::function<void()>& on_ready) {
+                      const std::function<void(bool)>& on_turn) {
   ReserveErrandThreads();
   absl::StatusOr<GuardOptions> options = Complete(given);
   if (!options.ok()) return options.status();
@@ -475,7 +474,7 @@ absl::Status RunGuard(const GuardOptions& given, const std::function<bool()>& st
   if (!lock.ok()) return lock.status();
   const absl::StatusOr<std::unique_ptr<Desk>> desk = Desk::Open(*options);
   if (!desk.ok()) return desk.status();
-  return Guard(*options, *lock, **desk, **credential).Run(stopping, on_ready);
+  return Guard(*options, *lock, **desk, **credential).Run(stopping, on_turn);
 }
 
 }  // namespace tariff::store

@@ -1,0 +1,41 @@
+{{- if and .Values.store.new (not .Values.policy) }}
+{{- fail "a new fleet needs its first policy: --set-file policy=policy.toml" }}
+{{- end }}
+{{- $it := dict "root" . "name" "coordinator" "values" .Values.coordinator "keys" (list "coordinator" "store-client") }}
+{{- $_ := set $it "ports" (dict "nodes" 7000 "pages" 7800) }}
+{{- $all := include "tariff.members" (dict "root" . "name" "coordinator" "port" 7000 "others" .Values.coordinator.otherRegions) }}
+{{- $command := list "tariff" "coordinator" "--listen=[$(POD_IP)]:7000" "--http=[$(POD_IP)]:7800"
+      (print "--region=" .Values.region)
+      (printf "--name=%s-$(POD_NAME)" .Values.region)
+      (print "--store=" (include "tariff.store" .)) }}
+{{- if contains "," $all }}
+{{- $command = append $command (print "--peers=" $all) }}
+{{- end }}
+{{- with .Values.store.prefix }}
+{{- $command = append $command (print "--store-prefix=" .) }}
+{{- end }}
+{{- if .Values.policy }}
+{{- $command = append $command "--policy=/etc/tariff/first/policy.toml" }}
+{{- $_ = set $it "mounts" (list (dict "name" "policy" "mountPath" "/etc/tariff/first")) }}
+{{- $_ = set $it "volumes" (list (dict "name" "policy" "configMap" (dict "name" (print .Release.Name "-coordinator")))) }}
+apiVersion: v1
+kind: ConfigMap
+{{ include "tariff.metadata" $it }}
+binaryData:
+  policy.toml: {{ b64enc .Values.policy }}
+---
+{{- end }}
+{{- $_ = set $it "command" $command }}
+apiVersion: apps/v1
+kind: StatefulSet
+{{ include "tariff.metadata" $it }}
+spec:
+  replicas: {{ .Values.coordinator.replicas }}
+  serviceName: {{ .Release.Name }}-coordinator
+  podManagementPolicy: Parallel
+  minReadySeconds: 10
+  {{- include "tariff.pods" $it | nindent 2 }}
+---
+{{ include "tariff.headless" $it }}
+---
+{{ include "tariff.disruptions" $it }}

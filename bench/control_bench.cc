@@ -35,9 +35,10 @@ void Plan(benchmark::State& state) {
 BENCHMARK(Plan)->Args({1, 20})->Args({300, 2})->Unit(benchmark::kMillisecond);
 
 // A whole plan for 150 products with 500 scorers on 30,000 hosts in 12 regions, just after the second largest
-// has grown by the argument's factor. The counters are the control plane's bytes and other work.
+// has grown by the first argument's factor. The second says whether rankers resume. The counters are the
+// control plane's bytes and other work.
 void PlanPlatform(benchmark::State& state) {
-  PaperPlatform platform({});
+  PaperPlatform platform({.handoffs = state.range(1) != 0});
   platform.Run(16);
   const PaperPlatform::Costs costs = platform.costs();
   std::chrono::duration<double, std::milli> counting{};
@@ -64,7 +65,7 @@ void PlanPlatform(benchmark::State& state) {
   state.counters["shared/s"] = each_second(costs.shared);
   state.counters["sums/s"] = each_second(costs.sums);
 }
-BENCHMARK(PlanPlatform)->Arg(1)->Arg(4)->Iterations(3)->Unit(benchmark::kMillisecond);
+BENCHMARK(PlanPlatform)->ArgsProduct({{1, 4}, {0, 1}})->Iterations(3)->Unit(benchmark::kMillisecond);
 
 std::vector<wire::Work> SomeWork(PaperFleet& fleet) {
   std::vector<wire::Work> requests;

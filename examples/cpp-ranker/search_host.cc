@@ -1,9 +1,12 @@
 // A vector search as a Tariff host. The payload is the query, and the corpus is made up from hashes. Early
 // dimensions carry most of a vector, so a scorer that reads more of them is slower and closer to the truth.
 #include <algorithm>
+#include <cstdlib>
 #include <map>
+#include <numeric>
 #include <span>
 
+#include "absl/strings/str_split.h"
 #include "tariff/economy/random.h"
 #include "tariff/host/most_items.h"
 #include "tariff/node/host/run_host.h"
@@ -40,15 +43,21 @@ class Search final : public tariff::Ranking {
     for (const unsigned char letter : query) query_ = tariff::Random::Mix(query_ + letter);
   }
 
-  void Open(const tariff::Depth& depth, int stage) override {
-    dimensions_ = kDimensions.at(catalog_.scorers()[depth.stages[stage].scorer].name);
-    const int items = tariff::MostItems(catalog_, depth, stage);
-    if (stage > 0) {
-      hits_[stage] = Best(Scored(depth, stage - 1), items);
-      return;
-    }
-    hits_[0].resize(items);
-    for (int position = 0; position < items; ++position) hits_[0][position].item = position;
+  void Open(const tariff::Depth& depth, int stage) override { Start(depth, stage, Kept(depth, stage)); }
+
+  // With these two, a request can leave its later stages to another host.
+  std::vector<uint64_t> Kept(const tariff::Depth& depth, int stage) override {
+    std::vector<uint64_t> items(tariff::MostItems(catalog_, depth, stage));
+    std::iota(items.begin(), items.end(), 0);
+    if (stage == 0) return items;
+    const std::vector<Hit> best = Best(Scored(depth, stage - 1), items.size());
+    items.erase(std::ranges::transform(best, items.begin(), &Hit::item).out, items.end());
+    return items;
+  }
+  absl::Status Resume(const tariff::Depth& depth, int stage, std::span<const uint64_t> kept) override {
+    if (std::ssize(kept) < depth.stages[stage].items) return absl::InternalError("too few items were kept");
+    Start(depth, stage, kept);
+    return absl::OkStatus();
   }
 
   // Several threads call this at once, each with its own items.
@@ -69,6 +78,12 @@ class Search final : public tariff::Ranking {
   }
 
  private:
+  void Start(const tariff::Depth& depth, int stage, std::span<const uint64_t> items) {
+    dimensions_ = kDimensions.at(catalog_.scorers()[depth.stages[stage].scorer].name);
+    hits_[stage].clear();
+    for (const uint64_t item : items) hits_[stage].push_back({item});
+  }
+
   std::span<const Hit> Scored(const tariff::Depth& depth, size_t stage) const {
     return std::span(hits_[stage]).first(depth.stages[stage].items);
   }
@@ -81,7 +96,11 @@ class Search final : public tariff::Ranking {
 
 class SearchRanker final : public tariff::Ranker {
  public:
-  std::vector<std::string> Scorers() const override { return {"coarse", "fine", "exact"}; }
+  std::vector<std::string> Scorers() const override {
+    const char* held = std::getenv("SEARCH_SCORERS");
+    return absl::StrSplit(held != nullptr ? held : "coarse,fine,exact", ',');
+  }
+  bool Resumes() const noexcept override { return true; }
 
   absl::StatusOr<std::unique_ptr<tariff::Ranking>> Begin(const tariff::v1::RankRequest& request,
                                                          const tariff::Catalog& catalog) override {

@@ -35,6 +35,7 @@ class PaperPlatform {
     // Of each region.
     int hosts = 2500;
     int rate_of_host = 100;
+    bool handoffs = false;
   };
   // Of the last step. Times are real.
   struct Costs {
@@ -231,6 +232,7 @@ class PaperPlatform {
       *report.add_inventories() = pool.inventory;
       wire::PoolReport& said = *report.add_pool_reports();
       said.set_pool(key);
+      said.set_resumes(size_.handoffs);
       said.set_live_hosts((pool.hosts + place) / std::ssize(pool.matchers));
       const int hardware = scenario_.FindClass(pool.inventory.hardware()).value_or(0);
       wire::CellReport::Pool& of_class = *report.mutable_pools(hardware);

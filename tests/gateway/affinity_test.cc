@@ -68,6 +68,24 @@ TEST(KeyedPicks, AMatcherThatDiesMovesOnlyItsOwnUsers) {
   EXPECT_EQ(fleet->answers(), 2 * kUsers);
 }
 
+TEST(KeyedPicks, FollowAShardToItsNextMatcher) {
+  const auto fleet = Fleet(0);
+  const auto seat = [&](int matcher, uint64_t shard) {
+    wire::Seat& added = *fleet->Edit(matcher).mutable_cell()->add_seats();
+    added.set_shard(Random::Mix(shard));
+    added.set_weight(100);
+  };
+  for (int matcher = 0; matcher < WideFleet::kInRegion; ++matcher) seat(matcher, matcher);
+  fleet->Turn();
+  std::vector<int> expected = MatchersOfUsers(*fleet);
+  std::ranges::replace(expected, 11, 3);
+  fleet->Kill(11);
+  seat(3, 11);
+  fleet->Edit(3).mutable_cell()->set_capacity(200);
+  fleet->Wait(1s);
+  EXPECT_EQ(MatchersOfUsers(*fleet), expected);
+}
+
 TEST(KeyedPicks, AUserWithATenthOfTheTrafficOverloadsNoMatcher) {
   constexpr int kRequests = 4000;
   std::vector<uint64_t> received(WideFleet::kInRegion);

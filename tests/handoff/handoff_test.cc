@@ -129,6 +129,28 @@ TEST(Handoffs, AreExplainedAndMeasuredAcrossBothHosts) {
   EXPECT_GT(seen, 10);
 }
 
+TEST(Handoffs, UnderATightCapUseFewSecondHostsWithLongCalls) {
+  Scenario scenario = Divided(15s);
+  scenario.regions[0].budget = 0.3;
+  scenario.warmup = 5s;
+  Trial trial(scenario);
+  trial.FinishAndCheck();
+  const auto on = [&](int number) {
+    return ShareOf(trial, 5s, 15s,
+                   [&](const RecordRow& row) { return row.first_stages > 0 && row.host.number == number; });
+  };
+  EXPECT_EQ(std::min(on(0), on(1)), 0);
+  EXPECT_GT(trial.Figure("share_of_optimum"), 0.95);
+}
+
+TEST(Handoffs, AreCountedByTheMatchers) {
+  Trial trial(Divided(4s, R"({ at_s = 2, for_s = 1, class = "gpu", do = "pause" })"));
+  trial.FinishAndCheck();
+  const double answers = trial.Metric(Kind::kMatcher, "tariff_matcher_handoff_answers_total");
+  EXPECT_NEAR(answers, HandedOff(trial) * static_cast<double>(trial.records().size()), answers / 100);
+  EXPECT_GT(trial.Metric(Kind::kMatcher, "tariff_matcher_handoffs_total"), answers);
+}
+
 class LostSecondHosts : public ::testing::TestWithParam<const char*> {};
 
 TEST_P(LostSecondHosts, CostOnlyDepthAndAreUsedAgain) {

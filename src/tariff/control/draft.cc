@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "tariff/control/companies.h"
 #include "tariff/control/routes.h"
 #include "tariff/control/sellers.h"
 #include "tariff/control/wanted_models.h"
@@ -77,6 +78,7 @@ bool SetPools(const Snapshot& snapshot, const Headcount& count, std::span<const 
     if (count.heard[region]) plan.mutable_regions(region)->clear_pools();
   }
   bool changed = false;
+  std::vector<std::vector<const Seller::Pool*>> listed(plan.regions_size());
   for (size_t index = 0; index < supply.sellers.size(); ++index) {
     const Seller& seller = supply.sellers[index];
     const auto& before = snapshot.plan().regions(seller.region).pools();
@@ -86,22 +88,36 @@ bool SetPools(const Snapshot& snapshot, const Headcount& count, std::span<const 
           old != before.end() && pool.hosts < 2.0 * old->hosts() && old->hosts() < 2 * std::ceil(pool.hosts);
       changed = changed || !stands;
       wire::PlannedPool& planned = *plan.mutable_regions(seller.region)->add_pools();
+      listed[seller.region].push_back(&pool);
       planned.set_pool(static_cast<uint64_t>(pool.key));
       planned.set_hosts(stands ? old->hosts() : static_cast<uint32_t>(std::max(std::round(pool.hosts), 1.0)));
       planned.set_price(static_cast<float>(prices[index]));
       planned.set_allowance(static_cast<float>(lanes[index] * PartOf(snapshot, seller, pool)));
     }
   }
-  for (int region = 0; region < plan.regions_size(); ++region)
-    changed = changed || plan.regions(region).pools_size() != snapshot.plan().regions(region).pools_size();
+  const auto company = [](const wire::PlannedPool& pool) {
+    return std::pair(pool.company(), pool.company_hosts());
+  };
+  for (int region = 0; region < plan.regions_size(); ++region) {
+    if (count.heard[region]) SetCompanies(snapshot, region, listed[region], *plan.mutable_regions(region));
+    changed = changed || !std::ranges::equal(plan.regions(region).pools(),
+                                             snapshot.plan().regions(region).pools(), {}, company, company);
+  }
   return changed;
 }
 
-// `sales` is the product's, by seller. The places are those that SetPools gives.
+// The places are those that SetPools gives.
 void SetPoolShares(const Snapshot& snapshot, const Supply& supply, size_t product,
-                   std::span<const double> sales, wire::ProductRoutes& routes) {
+                   const Equilibrium& equilibrium, wire::ProductRoutes& routes) {
+  const std::span<const double> sales = equilibrium.sales[product];
   std::vector<double> sold(snapshot.policy().regions_size());
-  for (size_t index = 0; index < sales.size(); ++index) sold[supply.sellers[index].region] += sales[index];
+  std::vector<double> finishers(sold.size());
+  for (size_t index = 0; index < sales.size(); ++index) {
+    const Seller& seller = supply.sellers[index];
+    sold[seller.region] += sales[index];
+    for (const Seller::Pool& pool : seller.pools)
+      finishers[seller.region] += pool.finishes[product] ? pool.hosts : 0;
+  }
   std::vector<uint32_t> places(sold.size());
   for (size_t index = 0; index < sales.size(); ++index) {
     const Seller& seller = supply.sellers[index];
@@ -109,8 +125,12 @@ void SetPoolShares(const Snapshot& snapshot, const Supply& supply, size_t produc
     for (const Seller::Pool& pool : seller.pools) holders += pool.products[product] ? pool.hosts : 0;
     for (const Seller::Pool& pool : seller.pools) {
       const uint32_t place = places[seller.region]++;
-      if (sales[index] == 0 || !pool.products[product]) continue;
-      const auto share = std::lround(kWholeShare * sales[index] / sold[seller.region] * pool.hosts / holders);
+      double each = 0;
+      if (sales[index] > 0 && pool.products[product]) each = sales[index] / sold[seller.region] / holders;
+      if (pool.finishes[product])
+        each = ShareForFinishers(snapshot, supply, seller.region, product, equilibrium) /
+               finishers[seller.region];
+      const auto share = std::lround(kWholeShare * each * pool.hosts);
       if (share == 0) continue;
       routes.add_pools((static_cast<uint32_t>(seller.region) << 16) | place);
       routes.add_pool_shares(static_cast<uint32_t>(share));
@@ -206,7 +226,7 @@ Draft MakeDraft(const Snapshot& snapshot, const Headcount& count, std::span<cons
     for (wire::ProductRoutes& routes : step.products) {
       const auto product = std::ranges::find(pipelines, routes.layout(), &Pipeline::id) - pipelines.begin();
       // A gateway takes the only product's regions as one pool each.
-      if (pipelines.size() > 1) SetPoolShares(snapshot, supply, product, equilibrium.sales[product], routes);
+      if (pipelines.size() > 1) SetPoolShares(snapshot, supply, product, equilibrium, routes);
       *plan.add_products() = std::move(routes);
     }
     *plan.mutable_wanted_models() = snapshot.plan().wanted_models();

@@ -85,7 +85,8 @@ void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Ta
   seller.live_lanes += lanes;
   for (const Wares& wares : tally.unknown.wares) AddWares(wares, seller);
   if (!tally.key) return;
-  seller.pools.push_back({*tally.key, tally.hosts});
+  seller.pools.push_back(
+      {.key = *tally.key, .hosts = tally.hosts, .resumes = pools.Find(*tally.key)->resumes()});
   const Inventory& inventory = pools.Find(*tally.key)->inventory;
   const std::string& region = snapshot.policy().regions(seller.region).name();
   for (int product = 0; product < std::ssize(snapshot.pipelines().all()); ++product) {
@@ -95,6 +96,7 @@ void AddPool(Time now, const Snapshot& snapshot, const PoolBook& pools, const Ta
     const DepthSet depths = pipeline.catalog().DepthsWith(held);
     if (!Has(depths, kBaseline) && resumable == 0) continue;
     seller.pools.back().products.set(product, Has(depths, kBaseline));
+    seller.pools.back().finishes.set(product, !Has(depths, kBaseline));
     const Wares stated = StatedWares(snapshot, product, seller.hardware);
     Wares mean = stated;
     for (const PoolBook::Pace* said : pools.Paces(now, region, *tally.key, pipeline)) {

@@ -47,7 +47,10 @@ struct Seller {
   struct Pool {
     PoolKey key{};
     double hosts = 0;
+    // Those whose baseline it has, and those of which it has only later stages.
     std::bitset<kMaxProducts> products{};
+    std::bitset<kMaxProducts> finishes{};
+    bool resumes = false;
   };
 
   int region = 0;

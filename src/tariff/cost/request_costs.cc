@@ -165,6 +165,14 @@ bool RequestCosts::SetWarm(int scorer, bool warm) {
   return std::exchange(line.warm_chance, warm ? 1 : 0) > 0 || warm;
 }
 
+ScorerSet RequestCosts::Warmed(const Pace& pace) const {
+  ScorerSet scorers = 0;
+  for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer) {
+    if (Tried(scorer) && pace.Warm(key(scorer)).ever_warm()) scorers |= ScorerSet{1} << scorer;
+  }
+  return scorers;
+}
+
 void RequestCosts::ReportWarmth(const Pace& pace, wire::Reply& reply) const {
   for (int scorer = 0; scorer < catalog().scorer_count(); ++scorer)
     reply.add_warm_cost(Warm(scorer) ? pace.Warm(key(scorer)).share() : 0);

@@ -83,6 +83,8 @@ class RequestCosts {
   bool SetWarm(int scorer, bool warm);
   bool Warm(int scorer) const { return lines_[scorer].warm; }
   bool any_warm() const { return any_warm_; }
+  // The scorers that it has run, and that are known to cache.
+  ScorerSet Warmed(const Pace& pace) const;
   void ReportWarmth(const Pace& pace, wire::Reply& reply) const;
 
   void OnTake(int scorer, int items) { last_taken_ = {scorer, items}; }

@@ -23,20 +23,15 @@ float StatedCapacity(float capacity) { return capacity > 1e-3F && capacity < 1e9
 }  // namespace
 
 struct Holders::Product {
-  struct Source {
-    int region = 0;
-    // Of the product's requests in that region, by the plan.
-    float share = 0;
-    Pool* pool = nullptr;
-  };
-
   std::span<const Source> In(int region) const {
     return std::ranges::equal_range(sources, region, {}, &Source::region);
   }
 
-  // The first two are as of that grouping, and `serving` as of that placing too.
+  // The first three are as of that grouping, and `serving` as of that placing too.
   std::vector<Source> sources{};  // by region
-  std::vector<PoolKey> keys{};    // sorted
+  // Likewise, the pools that lack the baseline but have a share in the plan.
+  std::vector<Source> finishers{};
+  std::vector<PoolKey> keys{};  // sorted
   RegionSet serving = 0;
   uint64_t grouping = 0;
   uint64_t placing = 0;
@@ -101,6 +96,8 @@ bool Holders::OnBeat(Time now, Peer& matcher) {
              load.crowded(),
              StatedWait(load.wait_ms()),
              stock.key == key ? stock.lean : Lean()};
+    for (const wire::Seat& seat : load.seats())
+      stock.seats.emplace_back(seat.shard(), StatedCapacity(seat.weight()));
   };
   if (undivided) read(own.stocks[0], PoolKey{}, cell);
   for (int index = 0; index < cell.pools_size(); ++index)
@@ -174,12 +171,15 @@ void Holders::FindPools(Product& product) {
   }
   if (product.known.size() > 2 * pools_.size()) product.known.clear();
   product.sources.clear();
+  product.finishers.clear();
   product.keys.clear();
   for (auto& [place, pool] : pools_) {
     if (pool.inventory != nullptr) {
       const auto [held, fresh] = product.known.try_emplace(place.second);
       if (fresh)
         held->second = Has(product.catalog->DepthsWith(pool.inventory->Of(*product.catalog)), kBaseline);
+      if (!held->second && shares.contains(place))
+        product.finishers.push_back({place.first, shares[place], &pool});
       if (!held->second) continue;
     }
     product.sources.push_back({place.first, shares.contains(place) ? shares[place] : 0, &pool});
@@ -199,7 +199,7 @@ Holders::Product* Holders::Of(ProductId id) {
   if (std::exchange(product.placing, placings_) == placings_ && !regrouped) return &product;
   product.serving = 0;
   const auto takes = [](const Holder& holder) { return holder.matcher->standing.share > 0; };
-  for (const Product::Source& source : product.sources) {
+  for (const Source& source : product.sources) {
     const RegionSet region = RegionSet{1} << source.region;
     if ((product.serving & region) == 0 && std::ranges::any_of(source.pool->holders, takes))
       product.serving |= region;
@@ -253,24 +253,46 @@ Holders::Pool& Holders::Weighed(Pool& pool) const {
     float weight = size(holder);
     if (weight > 0 && pool.holders.size() > 1 && (standing.fed || !pool.common || keyed_))
       weight *= stock.lean.Follow(placed_at_, stock.price > 0 ? income / priced / stock.price : 1);
-    if (keyed_) holder.keyed_weight = standing.share * stock.capacity * stock.lean.lasting();
+    if (keyed_) holder.keyed_lean = standing.share * stock.lean.lasting();
     holder.cumulative_weight = total += weight;
     holder.steady_weight = steady += standing.steady ? weight : 0;
   }
   return pool;
 }
 
+std::span<const Holders::Source> Holders::FinishersAt(double point, const Product& product, int region) {
+  const std::span<const Source> finishers =
+      std::ranges::equal_range(product.finishers, region, {}, &Source::region);
+  double shares = 0;
+  for (const Source& source : finishers) shares += source.share;
+  return point * kWholeShare < shares ? finishers : std::span<const Source>();
+}
+
 Peer* Holders::Pick(Product& product, int region, bool wants_steady) {
-  const std::span<const Product::Source> sources = product.In(region);
+  if (!product.finishers.empty()) {
+    const std::span<const Source> finishers = FinishersAt(random_.Uniform(), product, region);
+    Peer* matcher = PickAmong(finishers, random_.Uniform(), wants_steady);
+    if (matcher != nullptr && !LoadAt(*matcher, &product).crowded) return matcher;
+  }
+  return PickAmong(product.In(region), product.picks.Next(), wants_steady);
+}
+
+Peer* Holders::PickFor(const WarmProducts::Key& key, Product& product, int region) const {
+  Peer* matcher = HashAmong(FinishersAt(Random::ToUnit(Random::Mix(key.hash)), product, region), key);
+  return matcher != nullptr && !LoadAt(*matcher, &product).crowded ? matcher
+                                                                   : HashAmong(product.In(region), key);
+}
+
+Peer* Holders::PickAmong(std::span<const Source> sources, double point, bool wants_steady) const {
   float planned = 0;
   float capacity = 0;
-  for (const Product::Source& source : sources) {
+  for (const Source& source : sources) {
     capacity += Weighed(*source.pool).capacity;
     planned += source.pool->capacity > 0 ? source.share : 0;
   }
-  double left = product.picks.Next() * (planned > 0 ? planned : capacity);
+  double left = point * (planned > 0 ? planned : capacity);
   Pool* pool = nullptr;
-  for (const Product::Source& source : sources) {
+  for (const Source& source : sources) {
     const float weight = planned > 0 && source.pool->capacity > 0 ? source.share : source.pool->capacity;
     if (left >= 0 && weight > 0) pool = source.pool;
     left -= weight;
@@ -280,34 +302,39 @@ Peer* Holders::Pick(Product& product, int region, bool wants_steady) {
   const auto weight = wants_steady && last.steady_weight > kMostlySteady * last.cumulative_weight
                           ? &Holder::steady_weight
                           : &Holder::cumulative_weight;
-  const auto point = static_cast<float>(1 - pool->picks.Next()) * last.*weight;
-  return std::ranges::lower_bound(pool->holders, point, {}, weight)->matcher->peer;
+  const auto within = static_cast<float>(1 - pool->picks.Next()) * last.*weight;
+  return std::ranges::lower_bound(pool->holders, within, {}, weight)->matcher->peer;
 }
 
-Peer* Holders::PickFor(const WarmProducts::Key& key, Product& product, int region) const {
-  const std::span<const Product::Source> sources = product.In(region);
+Peer* Holders::HashAmong(std::span<const Source> sources, const WarmProducts::Key& key) const {
   bool planned = false;
-  for (const Product::Source& source : sources) {
+  for (const Source& source : sources) {
     planned |= Weighed(*source.pool).capacity > 0 && source.share > 0;
     if (key.share * static_cast<float>(source.pool->holders.size()) > kBusyKey) return nullptr;
   }
   Peer* best = nullptr;
   float highest = 0;
-  for (const Product::Source& source : sources) {
+  for (const Source& source : sources) {
     for (const Holder& holder : source.pool->holders) {
-      if (holder.keyed_weight == 0) continue;
-      const uint64_t seat = holder.matcher->hash + static_cast<uint64_t>(holder.stock->key);
-      const auto draw = static_cast<float>(Random::ToUnit(Random::Mix(key.hash ^ seat)));
-      const float score = holder.keyed_weight * (planned ? source.share / source.pool->capacity : 1) /
-                          std::abs(std::log(draw));
-      if (score > highest) std::tie(best, highest) = std::pair(holder.matcher->peer, score);
+      if (holder.keyed_lean == 0) continue;
+      const float scale = holder.keyed_lean * (planned ? source.share / source.pool->capacity : 1);
+      const auto enter = [&](uint64_t shard, float weight) {
+        const uint64_t seat = shard + static_cast<uint64_t>(holder.stock->key);
+        const auto draw = static_cast<float>(Random::ToUnit(Random::Mix(key.hash ^ seat)));
+        // Since -log(x) >= 1 - x, few seats need the logarithm.
+        if (weight * scale <= highest * (1 - draw)) return;
+        const float score = weight * scale / std::abs(std::log(draw));
+        if (score > highest) std::tie(best, highest) = std::pair(holder.matcher->peer, score);
+      };
+      if (holder.stock->seats.empty()) enter(holder.matcher->hash, holder.stock->capacity);
+      for (const auto& [shard, weight] : holder.stock->seats) enter(shard, weight);
     }
   }
   return best;
 }
 
 bool Holders::AnyCell(const Product& product, int region, absl::FunctionRef<bool(int cell)> test) const {
-  for (const Product::Source& source : product.In(region)) {
+  for (const Source& source : product.In(region)) {
     const Pool& pool = Weighed(*source.pool);
     for (const Holder& holder : pool.holders) {
       const Standing& standing = holder.matcher->standing;

@@ -2,6 +2,8 @@
 
 #include <map>
 #include <memory>
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -76,10 +78,11 @@ class Holders {
   // Whether no matcher has it, and no hosts have lately been on their way to one.
   bool LongUnheld(Time now, const Product& product) const;
   // For a first attempt in a serving region: a pool by the plan's shares, or else by capacity, and then one
-  // of its matchers, by its capacity there and a little by its price.
+  // of its matchers, by its capacity there and a little by its price. The plan may have it begin with a pool
+  // that has only later stages.
   Peer* Pick(Product& product, int region, bool wants_steady);
-  // The same by rendezvous hashing over all the region's holders, so that every gateway picks alike and a
-  // matcher that comes or goes moves only its own keys. Null if the key is too busy for one matcher.
+  // The same by rendezvous hashing over the shards of all the region's holders, so that every gateway picks
+  // alike, and keys follow their hosts to another matcher. Null if the key is too busy for one matcher.
   Peer* PickFor(const WarmProducts::Key& key, Product& product, int region) const;
   // Whether `test` holds for the cell of any holder in the region that is worth a try. A cell may come twice.
   bool AnyCell(const Product& product, int region, absl::FunctionRef<bool(int cell)> test) const;
@@ -93,6 +96,8 @@ class Holders {
     bool crowded = false;
     Duration wait{};
     Lean lean{};
+    // Each shard and its weight. Empty until the matcher has heard of a cache.
+    std::vector<std::pair<uint64_t, float>> seats{};
   };
   struct Matcher {
     Peer* peer = nullptr;
@@ -110,8 +115,8 @@ class Holders {
     // Up to this one: of all that take work, and of the steady ones.
     float cumulative_weight = 0;
     float steady_weight = 0;
-    // Its own, whatever the aperture.
-    float keyed_weight = 0;
+    // What multiplies its seats' weights, whatever the aperture.
+    float keyed_lean = 0;
   };
   // In one region.
   struct Pool {
@@ -126,7 +131,17 @@ class Holders {
     float capacity = 0;
     bool fed_has_room = false;
   };
+  struct Source {
+    int region = 0;
+    // Of the product's requests in that region, by the plan.
+    float share = 0;
+    Pool* pool = nullptr;
+  };
 
+  // The region's finishers if `point`, from 0 to 1, lies within their shares. Otherwise none.
+  static std::span<const Source> FinishersAt(double point, const Product& product, int region);
+  Peer* PickAmong(std::span<const Source> sources, double point, bool wants_steady) const;
+  Peer* HashAmong(std::span<const Source> sources, const WarmProducts::Key& key) const;
   void ReadInventories(const wire::Beat& beat, Matcher& matcher);
   void Group();
   void FindPools(Product& product);

@@ -10,6 +10,7 @@
 #include "tariff/host/matcher_links.h"
 #include "tariff/host/misfit.h"
 #include "tariff/host/product_shelf.h"
+#include "tariff/host/recent_keys.h"
 #include "tariff/host/runs.h"
 #include "tariff/host/scheduler.h"
 #include "tariff/host/sublease.h"
@@ -113,6 +114,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   void FillBeat(Time now, const Peer& peer, wire::Beat& beat) override {
     if (peer.IsControl()) return;
     beat.set_matcher(matchers_.matcher());
+    beat.set_shard(matchers_.shard());
     beat.set_trusted(matchers_.HasCurrentVersion(now));
     allowance_->FillBeat(now, peer, beat);
     beat.set_vouches(current_);
@@ -161,6 +163,7 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
              Duration time_left);
   // The run stops once no copy is left.
   void Cancel(Time now, uint64_t key, LinkId link, std::optional<uint64_t> id);
+  void NoteWarmth(Time now, const Job& job, wire::Reply& reply);
   // To every copy of the request.
   void Reply(Time now, const Job::Origin& origin, wire::Message&& message);
   // Likewise, with what the host knows of the job's product.
@@ -178,12 +181,16 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   Scheduler scheduler_;
   ProductShelf shelf_{scheduler_, self().resumes()};
   Runs runs_;
+  RecentKeys recent_keys_;
   std::unique_ptr<Allowance> allowance_;
   MatcherLinks matchers_{*this,
                          ContactsOf(config_),
                          {[this](const Peer& matcher) { return allowance_->CanBeFedBy(matcher); },
                           [this](Time now, const std::string& matcher) { allowance_->MoveTo(now, matcher); },
-                          [this] { return shelf_.only_finishes(); }}};
+                          [this] { return shelf_.only_finishes(); },
+                          [this](Time now, const Peer& matcher) {
+                            if (!recent_keys_.empty()) Send(matcher, recent_keys_.Describe(now));
+                          }}};
   // Its version is as new as any that it applied before it was restarted.
   bool current_ = false;
   // The policy has it. It then counts as serving even with no allowance, which its matchers know of.
@@ -197,6 +204,8 @@ class HostRole final : public Host, public MeshRole, private Scheduler::Listener
   // The ranker's, when it last named its scorers. Once those have changed, every beat repeats them.
   uint64_t revision_ = 0;
   bool scorers_changed_ = false;
+  // Its ranker has had a cache hit.
+  bool ever_warm_ = false;
   // The first of the ranker's recent errors outside scoring, and when the last came.
   std::string error_;
   Time error_at_ = kLongAgo;
@@ -292,7 +301,9 @@ void HostRole::OnWork(Time now, Peer& peer, wire::Work& work) {
     return ReplyOnce(now, copy, true, Refuse(now, work, v1::Refusal::NO_TIME));
   Runs::Run* run = runs_.Find(work.key());
   if (run == nullptr) {
-    runs_.Open(now, work.key(), now + time_left).copies.push_back(copy);
+    run = &runs_.Open(now, work.key(), now + time_left);
+    run->copies.push_back(copy);
+    run->affinity = work.affinity();
     if (product == nullptr)
       return OnMalformed(now, {work.key()}, UnknownProduct(work.request().product()), {});
     return Begin(now, peer, *product, work, time_left);
@@ -351,6 +362,13 @@ void HostRole::Begin(Time now, const Peer& matcher, const ProductShelf::Product&
   scheduler_.Admit(now, std::move(job), work.may_bounce(), work.trial());
 }
 
+void HostRole::NoteWarmth(Time now, const Job& job, wire::Reply& reply) {
+  const Pace& pace = scheduler_.pace(job.pipeline());
+  if (job.costs().any_warm()) job.costs().ReportWarmth(pace, reply);
+  if (const uint64_t key = runs_.Find(job.origin().id)->affinity)
+    recent_keys_.Add(now, key, job.costs().Warmed(pace));
+}
+
 void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   wire::Message message;
   wire::Reply& reply = *message.mutable_reply();
@@ -363,8 +381,8 @@ void HostRole::OnAnswer(Time now, Job& job, bool provisional) {
   v1::Answer& answer = *reply.mutable_answer();
   reply.set_depth(job.Answer(answer));
   job.HandOff(reply);
-  if (!provisional && job.costs().any_warm())
-    job.costs().ReportWarmth(scheduler_.pace(job.pipeline()), reply);
+  ever_warm_ = ever_warm_ || job.costs().any_warm();
+  if (!provisional && ever_warm_) NoteWarmth(now, job, reply);
   answer.set_host(self().name());
   answer.set_version(Number(job.snapshot().version()));
   answer.set_price(job.fixed() ? 0 : job.cleared().amount);

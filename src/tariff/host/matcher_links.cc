@@ -224,6 +224,7 @@ void MatcherLinks::Attach(Time now) {
   asked_others_ = false;
   wake_at_ = std::min(wake_at_, now + Vigil::kTimeout / 2);
   for (Peer* peer : mesh_.peers()) mesh_.SendBeat(now, *peer, /*urgent=*/peer == attached_);
+  if (attached_ != nullptr) hooks_.on_attached(now, *attached_);
 }
 
 }  // namespace tariff

@@ -22,6 +22,8 @@ class MatcherLinks {
     std::function<void(Time, const std::string& matcher)> on_move;
     // Whether it has no baseline, and so is of use only at a matcher that has other hosts.
     std::function<bool()> needs_company;
+    // After a move, once the new matcher has been told.
+    std::function<void(Time, const Peer& matcher)> on_attached = [](Time, const Peer&) {};
   };
 
   // `contacts` can tell it of its region's matchers. They are dialled only while none of those answers.
@@ -38,6 +40,7 @@ class MatcherLinks {
 
   // Empty until one has answered.
   const std::string& matcher() const { return attachment_.matcher(); }
+  uint64_t shard() const { return shard_key_; }
   // Whether a matcher that has caught up answers, and has sent it every change.
   bool HasCurrentVersion(Time now) const;
 

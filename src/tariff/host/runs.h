@@ -27,6 +27,8 @@ class Runs {
     // message takes an allocation for each field.
     std::string latest;
     Time due;
+    // As in its `Work`.
+    uint64_t affinity = 0;
     bool finished = false;
 
     bool answered() const { return !latest.empty(); }

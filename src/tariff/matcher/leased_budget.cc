@@ -342,6 +342,8 @@ std::vector<CrewPool> LeasedBudget::Pools(Time now, double lanes) const {
     pool.wish = wishes[pools.size() - 1];
     pool.price = hardware < plan.class_prices_size() ? plan.class_prices(hardware) : 0;
     pool.best = std::max(exposed, kUsefulBaselines * baseline_s * host_lanes);
+    // The failure of a host without baselines refuses nothing, and a thin share would cut its calls short.
+    if (!roster_.pools().HasBaselines(static_cast<int>(pools.size()) - 1)) pool.best = host_lanes;
   }
   return pools;
 }

@@ -348,6 +348,7 @@ void Matcher::OnPeerMessage(Time now, Peer& peer, wire::Message&& message) {
     roster_.OnReply(now, peer, message.reply());
     return orders_.OnReply(now, peer, std::move(message));
   }
+  if (message.has_warm_keys()) return orders_.OnWarmKeys(now, peer, std::move(*message.mutable_warm_keys()));
   if (message.has_cancel()) return orders_.OnCancel(now, peer, message.cancel().id());
   if (message.has_matcher_lists()) {
     directory_.OnLists(peer, message.matcher_lists());
@@ -418,7 +419,7 @@ void Matcher::Collect(MetricSink& sink) const {
   sink.Counter("tariff_matcher_retries_total", "Requests sent to another host.",
                static_cast<double>(orders_.dispatcher().resends()));
   books_.Collect(sink);
-  orders_.warm_hosts().Collect(sink);
+  orders_.Collect(sink);
   std::set<std::string> classes;
   for (const PoolView& pool : roster_.views()) {
     if (pool.key == PoolKey{} || !classes.insert(pool.hardware).second) continue;

@@ -69,6 +69,7 @@ bool Orders::HandOff(Time now, Order& order, const Peer& first, wire::Message& m
   Absorb(key, first.hello.name());
   work.set_key(key);
   work.set_may_bounce(false);
+  ++handoffs_;
   dispatcher_.Continue(now, order, second);
   roster_.Charge(now, *match, *product->pipeline, second.sent);
   Deliver(now, order, second);
@@ -86,6 +87,7 @@ void Orders::OnSecondReply(Time now, Order& order, Peer& host, wire::Message&& m
   held.set_lane_us(held.lane_us() + reply.lane_us());
   const ProductView* product = ProductOf(order);
   if (!reply.has_answer() || product == nullptr) return AnswerAsHeld(now, order, v1::Explanation::PLACEMENT);
+  ++handoff_answers_;
   Join(held.answer(), product->pipeline->splits().heads()[order.message.work().resume().head()],
        *reply.mutable_answer());
   warm_.OnAnswer(now, order, host.link, reply);

@@ -295,6 +295,19 @@ void Orders::OnBeat(Time now, Peer& peer) {
   roster_.OnLoad(now, peer, peer.beat.received(), peer.beat.host());
 }
 
+void Orders::OnWarmKeys(Time now, const Peer& host, wire::WarmKeys keys) {
+  if (const std::optional<Roster::Place> place = roster_.PlaceOf(host.link))
+    warm_.Inherit(now, host.link, roster_.pools().PlaceOf(roster_.IdAt(*place)), std::move(keys));
+}
+
+void Orders::Collect(MetricSink& sink) const {
+  warm_.Collect(sink);
+  sink.Counter("tariff_matcher_handoffs_total", "Requests sent on to a second host.",
+               static_cast<double>(handoffs_));
+  sink.Counter("tariff_matcher_handoff_answers_total", "Handoffs that ended in a deeper answer.",
+               static_cast<double>(handoff_answers_));
+}
+
 void Orders::OnReply(Time now, Peer& host, wire::Message&& message) {
   const auto overages = std::move(*message.mutable_reply()->mutable_overages());
   message.mutable_reply()->clear_overages();

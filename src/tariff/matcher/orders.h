@@ -43,6 +43,8 @@ class Orders final : private Dispatcher::Hop {
   // Crowded pools hand work straight back if the gateway knows of room elsewhere.
   Queues& queues() { return queues_; }
   const WarmHosts& warm_hosts() const { return warm_; }
+  void OnWarmKeys(Time now, const Peer& host, wire::WarmKeys keys);
+  void Collect(MetricSink& sink) const;
   bool crowded() const override { return queues_.crowded(); }
   // How long messages lie unread, here and on the way to a host and back.
   Duration lag() const { return input_lag_.get() + dispatcher_.lag(); }
@@ -115,6 +117,9 @@ class Orders final : private Dispatcher::Hop {
   absl::flat_hash_map<std::pair<LinkId, uint64_t>, uint64_t> ids_;
   Packer packer_;
   WarmHosts warm_{roster_.pools()};
+  // Tails that were sent, and those that bettered the first host's answer.
+  uint64_t handoffs_ = 0;
+  uint64_t handoff_answers_ = 0;
   Probes probes_;
   Time probe_answered_at_ = kLongAgo;
   // The usable hosts' allowance, at the last survey.

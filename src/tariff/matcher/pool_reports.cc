@@ -20,6 +20,21 @@ float WeightOf(const PoolView& pool) {
 
 }  // namespace
 
+// A host that is ejected for a moment is still capacity.
+bool Pools::Works(HostId id) const {
+  const Peer* peer = At(id).standing.permitted ? At(id).peer : nullptr;
+  return peer != nullptr && peer->beat.serving() && !peer->silent() && (Serves(id) || Resumes(id));
+}
+
+void Pools::ForEachWorking(absl::FunctionRef<void(PoolKey, const Peer&, float)> visit) const {
+  for (int index = 0; index < std::ssize(hosts_); ++index) {
+    const Host& host = hosts_[index];
+    const HostView& view = View(HostId{index});
+    if (Works(HostId{index}))
+      visit(views_[host.pool].key, *host.peer, view.rate * view.speed * pools_[host.pool].speed);
+  }
+}
+
 void Pools::Describe(const Market& market, wire::CellLoad& load) const {
   float capacity = 0;
   float income = 0;
@@ -27,19 +42,17 @@ void Pools::Describe(const Market& market, wire::CellLoad& load) const {
   float baselines_a_ms = 0;
   for (int index = 0; index < std::ssize(pools_); ++index) {
     const Pool& pool = pools_[index];
-    if (!pool.serves) continue;
     float lanes = 0;
     for (const std::optional<HostId> id : pool.hosts) {
-      // A host that is ejected for a moment is still capacity.
-      const Peer* peer = id && At(*id).standing.permitted ? At(*id).peer : nullptr;
-      if (peer == nullptr || !peer->beat.serving() || peer->silent()) continue;
-      allowed += View(*id).rate;
+      if (!id || !Works(*id)) continue;
+      allowed += pool.serves ? View(*id).rate : 0;
       lanes += View(*id).rate * View(*id).speed;
     }
-    baselines_a_ms += lanes / pool.baseline.amount;
+    if (lanes == 0) continue;
+    baselines_a_ms += pool.serves ? lanes / pool.baseline.amount : 0;
     capacity += lanes * pool.speed;
     income += lanes * market.PriceOf(index).amount;
-    if (products_.size() == 1 || lanes == 0) continue;
+    if (products_.size() == 1) continue;
     wire::PoolLoad& own = *load.add_pools();
     own.set_pool(static_cast<uint64_t>(views_[index].key));
     own.set_capacity(lanes * pool.speed);

@@ -56,6 +56,7 @@ class Pools {
   void SetLeaving(HostId id, bool leaving);
   // Whether it has some product's baseline.
   bool Serves(HostId id) const { return At(id).pool >= 0 && pools_[At(id).pool].serves; }
+  bool HasBaselines(int pool) const { return pools_[pool].serves; }
   // Whether it can take part in some product's handoffs.
   bool Resumes(HostId id) const { return At(id).resumes && pools_[At(id).pool].hands_off; }
   // Its pool and place.
@@ -91,6 +92,8 @@ class Pools {
   // pool_reports.cc
   // With several products, the load also lists each pool that has capacity.
   void Describe(const Market& market, wire::CellLoad& load) const;
+  // The hosts that count as capacity, and how much.
+  void ForEachWorking(absl::FunctionRef<void(PoolKey, const Peer&, float capacity)> visit) const;
   // Those of the pools that were formed after that revision.
   void AddInventories(uint64_t after,
                       google::protobuf::RepeatedPtrField<wire::PoolInventory>& inventories) const;
@@ -163,6 +166,7 @@ class Pools {
   std::vector<int> Witnesses(const Pool& pool) const;
   void Survey(const Pipeline& pipeline, Stock& stock, const Figures& figures, std::span<const int> witnesses);
   void SumUp();
+  bool Works(HostId id) const;
   void DescribeClass(const Market& market, wire::CellReport::Pool& report) const;
   void AddCostRatios(const ProductView& product, google::protobuf::RepeatedField<float>& ratios) const;
 

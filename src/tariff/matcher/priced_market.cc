@@ -50,7 +50,7 @@ class PricedMarket final : public Market {
   // Takes up a request. Returns its prices.
   Prices::Set& Begin(const ProductView& product, const wire::Work& work);
   // Then, once the prices have moved. `affinity` may be null. Returns what handoffs need to know.
-  HandoffMarket::Request Quote(std::span<const PoolView> pools, const ProductView& product,
+  HandoffMarket::Request Quote(Time now, std::span<const PoolView> pools, const ProductView& product,
                                const wire::Work& work, Duration time_left, const Affinity* affinity);
   // Takes that host's costs and worths in hand, for a request that is routed by key.
   void TakeWarm(const Stock& stock, int host);
@@ -259,13 +259,13 @@ Prices::Set& PricedMarket::Begin(const ProductView& product, const wire::Work& w
   return set;
 }
 
-HandoffMarket::Request PricedMarket::Quote(std::span<const PoolView> pools, const ProductView& product,
-                                           const wire::Work& work, Duration time_left,
-                                           const Affinity* affinity) {
+HandoffMarket::Request PricedMarket::Quote(Time now, std::span<const PoolView> pools,
+                                           const ProductView& product, const wire::Work& work,
+                                           Duration time_left, const Affinity* affinity) {
   keyed_ = affinity != nullptr;
   if (!keyed_) return {pools, &product, &work, loop_, worth_, time_left, deadline_};
   own_worth_ = worth_;
-  warm_.Begin({pools, product, work, *loop_, *affinity, time_left});
+  warm_.Begin(now, {pools, product, work, *loop_, *affinity, time_left});
   return {pools, &product, &work, loop_, own_worth_, time_left, deadline_, &warm_};
 }
 
@@ -292,7 +292,7 @@ std::optional<Match> PricedMarket::ChooseSecond(Time now, std::span<const PoolVi
                                                 Affinity* affinity) {
   Begin(product, work);
   std::optional<Match> match =
-      HandoffMarket::ChooseSecond(now, Quote(pools, product, work, time_left, affinity), first, held);
+      HandoffMarket::ChooseSecond(now, Quote(now, pools, product, work, time_left, affinity), first, held);
   if (!match) return match;
   loop_->OnMatch(now, match->pool);
   if (affinity != nullptr)
@@ -313,7 +313,7 @@ std::optional<Match> PricedMarket::Choose(Time now, std::span<const PoolView> po
   if (!again) loop_->Advance(now, pools, deadline_);
   // A judge's stage follows the depth on the same host.
   hands_off_ = product.gains_by_handoff && !work.study().judge();
-  const HandoffMarket::Request request = Quote(pools, product, work, time_left, affinity);
+  const HandoffMarket::Request request = Quote(now, pools, product, work, time_left, affinity);
   if (hands_off_) handoffs_.Begin(now, request);
 
   Bargain best;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 
 #include "tariff/economy/affinity.h"
@@ -14,6 +15,8 @@ using Age = HitRates::Age;
 // Affinity begins when warm answers save this share of their cost, which is twice what noise makes of a
 // host's first measurement. It ends at half of that.
 constexpr float kWorthRouting = 0.1F;
+// For inherited keys, until the first warm answer.
+constexpr float kPriorSaving = 0.5F;
 // A host with less chance of being warm counts as cold.
 constexpr float kWorthAsking = 0.1F;
 // The weight of one answer in a saving, and in the mean over warm and cold ones.
@@ -21,6 +24,8 @@ constexpr float kSavingStep = 1.F / 32;
 constexpr float kMeanStep = 1.F / 256;
 // A saving is forgotten after this long without a warm stage.
 constexpr Duration kLapse = std::chrono::seconds(30);
+// Inherited keys, for each request. They then take about as long as its match.
+constexpr int kFiledAtOnce = 32;
 
 // Hosts' figures cross a socket.
 bool WasWarm(const wire::Reply& reply, int scorer) {
@@ -64,12 +69,48 @@ Age WarmHosts::AgeOf(Time now, const Visit::Run& run, const ProductView& product
   return now < run.at + product.pipeline->deadline() ? Age::kPending : Age::kNever;
 }
 
+void WarmHosts::Inherit(Time now, LinkId host, const Match& place, wire::WarmKeys keys) {
+  if (keys.scorers_size() != keys.keys_size() || keys.age_ms_size() != keys.keys_size()) return;
+  std::erase_if(bequests_, [&](const Bequest& earlier) {
+    return earlier.run.link == host || !pools_.IsAt(earlier.run.link, earlier.run.pool, earlier.run.host);
+  });
+  bequests_.push_back({RunOf(now, place, host, 0, {}), std::move(keys)});
+  inherited_at_ = now;
+  active_ = true;
+}
+
+void WarmHosts::FileInherited() {
+  Bequest bequest = std::move(bequests_.front());
+  bequests_.pop_front();
+  wire::WarmKeys& keys = bequest.keys;
+  for (int filed = 0; filed < kFiledAtOnce && !keys.keys().empty(); ++filed) {
+    const int last = keys.keys_size() - 1;
+    Visit& visit = visits_.Of(keys.keys(last));
+    Visit::Run run = bequest.run;
+    run.at -= std::chrono::milliseconds(keys.age_ms(last));
+    run.scorers = static_cast<uint16_t>(keys.scorers(last));
+    for (const Visit::Run& known : visit.runs) {
+      if (known.link == run.link && known.at >= run.at) run.scorers &= ~known.scorers;
+    }
+    if (run.scorers != 0) visit.Add(run);
+    keys.mutable_keys()->RemoveLast();
+  }
+  if (!keys.keys().empty()) bequests_.push_back(std::move(bequest));
+}
+
 Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) {
   const bool counted = std::exchange(order.affinity, 0) != 0;
+  // A gateway routes by key only on some matcher's word, which is now likely to have been its predecessor's.
+  if (now < inherited_at_ + kWindow && order.message.work().affinity() != 0) {
+    Product& known = products_[order.layout];
+    if (!std::exchange(known.saves, true))
+      std::tie(known.saved, known.warm_at) = std::pair(kPriorSaving, now);
+  }
   const auto found = products_.empty() ? products_.end() : products_.find(order.layout);
   if (found == products_.end() || !found->second.saves) return nullptr;
   const uint64_t hash = AffinityOf(order.message.work().request(), order.product);
   if (hash == 0) return nullptr;
+  if (!bequests_.empty()) FileInherited();
   // Another layout numbers the scorers otherwise.
   order.affinity = hash ^ order.layout;
   Product& known = found->second;
@@ -87,7 +128,9 @@ Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) 
     Affinity::Host* host = affinity_.On(run.pool, run.host);
     if (host == nullptr) host = &affinity_.hosts.emplace_back(Affinity::Host{run.pool, run.host});
     for (int scorer = 0; scorer < product.catalog().scorer_count(); ++scorer) {
-      if (Has(run.scorers, scorer)) host->chance[scorer] = std::max(host->chance[scorer], chance);
+      if (!Has(run.scorers, scorer)) continue;
+      host->chance[scorer] = std::max(host->chance[scorer], chance);
+      if (float& saving = affinity_.savings[run.pool][scorer]; saving == 0) saving = kPriorSaving;
     }
   }
   return &affinity_;
@@ -95,6 +138,7 @@ Affinity* WarmHosts::Recall(Time now, Order& order, const ProductView& product) 
 
 void WarmHosts::OnMatch(Time now, Order& order, const ProductView& product) {
   wire::Work& work = *order.message.mutable_work();
+  work.set_affinity(order.affinity);
   work.clear_warm_chance();
   work.clear_later_worth();
   if (order.affinity == 0) return;
@@ -174,7 +218,12 @@ void WarmHosts::Survey(Time now) {
   absl::erase_if(products_, [&](const auto& entry) {
     return now > entry.second.warm_at + kLapse || pools_.WithLayout(entry.first) == nullptr;
   });
-  if (products_.empty()) visits_.Clear();
+  active_ = !products_.empty() || now < inherited_at_ + kLapse;
+  if (!active_) {
+    visits_.Clear();
+    return bequests_.clear();
+  }
+  shards_.Survey(now, pools_);
   for (auto& [layout, product] : products_) {
     absl::erase_if(product.caches, [&](const auto& entry) {
       return std::ranges::count(pools_.views(), entry.first, &PoolView::key) == 0;
@@ -189,6 +238,7 @@ void WarmHosts::Survey(Time now) {
 }
 
 void WarmHosts::Describe(wire::CellLoad& load) const {
+  if (active_ || !products_.empty()) shards_.Describe(pools_, load);
   for (const auto& [layout, known] : products_) {
     if (const ProductView* product = known.saves ? pools_.WithLayout(layout) : nullptr)
       load.add_warm_products(static_cast<uint64_t>(product->pipeline->product()));

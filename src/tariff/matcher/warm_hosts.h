@@ -2,6 +2,8 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
+#include <span>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/node_hash_map.h"
@@ -9,6 +11,7 @@
 #include "tariff/matcher/cache_odds.h"
 #include "tariff/matcher/order.h"
 #include "tariff/matcher/pools.h"
+#include "tariff/matcher/shard_weights.h"
 #include "tariff/matcher/visits.h"
 
 namespace tariff {
@@ -29,6 +32,8 @@ class WarmHosts {
   void OnAnswer(Time now, const Order& order, LinkId host, const wire::Reply& reply) {
     if (order.affinity != 0 || !reply.warm_cost().empty()) Learn(now, order, host, reply);
   }
+  // From a host that has moved here, and has that place.
+  void Inherit(Time now, LinkId host, const Match& place, wire::WarmKeys keys);
   // A few times a second.
   void Survey(Time now);
 
@@ -57,7 +62,14 @@ class WarmHosts {
     // Whether that is enough to route by.
     bool saves = false;
   };
+  // What a host has said, less the keys that are filed by now.
+  struct Bequest {
+    Visit::Run run;
+    wire::WarmKeys keys;
+  };
 
+  // Files a few of the newest. All at once would stall a matcher just as it takes over.
+  void FileInherited();
   static void Count(Time now, Product& product, Visit& visit);
   // kNever if the run says nothing any more.
   HitRates::Age AgeOf(Time now, const Visit::Run& run, const ProductView& product) const;
@@ -69,6 +81,11 @@ class WarmHosts {
   // By layout, those that have lately had a warm stage.
   absl::node_hash_map<uint64_t, Product> products_;
   Visits visits_;
+  std::deque<Bequest> bequests_;
+  Time inherited_at_ = kLongAgo;
+  // It has heard of a cache lately, from an answer or a bequest.
+  bool active_ = false;
+  ShardWeights shards_;
   Affinity affinity_;
   uint64_t warm_answers_ = 0;
   double saved_ms_ = 0;

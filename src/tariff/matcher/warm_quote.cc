@@ -1,11 +1,18 @@
 #include "tariff/matcher/warm_quote.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "tariff/economy/congestion.h"
 
 namespace tariff {
+namespace {
+
+// Hosts with equal loads differ in dearness by up to this much. See journal/warm-hosts.md.
+constexpr float kChance = 0.08F;
+
+}  // namespace
 
 Worth WarmQuote::BestVisit(ScorerSet warmed) const {
   Worth best = to_beat_;
@@ -16,7 +23,7 @@ Worth WarmQuote::BestVisit(ScorerSet warmed) const {
       if (!Has(warmed, scorer)) start += cold_start_[scorer] * static_cast<float>(items);
     }
     if (part.warm_cost + start <= most_ || part.depth == kBaseline)
-      best = std::max(best, part.visit - price_ * start);
+      best = std::max(best, part.visit - price_ * start - surcharge_ * part.warm_cost);
   }
   return best;
 }
@@ -28,6 +35,26 @@ Worth WarmQuote::LaterWorth(ScorerSet run) const {
     if (scorers == warmed) return worth;
   }
   return known_.emplace_back(warmed, (BestVisit(warmed) - to_beat_) * returns_).second;
+}
+
+void WarmQuotes::FollowBacklogs(Time now, const Request& request, int pool) {
+  // Several deadlines, so that chance averages out.
+  constexpr Duration kLasting = std::chrono::seconds(1);
+  const PoolView& view = request.pools[pool];
+  Dearness& dearness = dearness_[pool];
+  dearness.hosts.resize(view.hosts.size(), 1);
+  if (now < dearness.at + kLasting / 16) return;
+  const auto step =
+      static_cast<float>(std::min(Seconds(now - std::exchange(dearness.at, now)) / Seconds(kLasting), 0.25));
+  const float horizon_ms = Millis(view.deadline) * request.loop.horizon(pool);
+  float working = 0;
+  for (size_t host = 0; host < view.hosts.size(); ++host) {
+    // A stall would count for thousands.
+    const float present = std::min(Congestion(view.hosts[host].BacklogMs(now) / horizon_ms), 2.F);
+    dearness.hosts[host] = std::lerp(dearness.hosts[host], present, step);
+    if (view.hosts[host].usable || view.hosts[host].resumes)
+      dearness.mean = std::lerp(dearness.mean, dearness.hosts[host], 1 / ++working);
+  }
 }
 
 void WarmQuotes::AddQuotes(const Request& request, const Stock& stock) {
@@ -42,6 +69,11 @@ void WarmQuotes::AddQuotes(const Request& request, const Stock& stock) {
     quote.failing_ = view.usable || view.resumes ? stock.FailingOn(host.host) : ~DepthSet{0};
     quote.price_ = std::max(request.loop.price(stock.pool), pool.floor);
     quote.most_ = view.MostCost(request.time_left, kBacklogTarget * Millis(pool.deadline));
+    // So a host that is full of busy keys sheds one, though no single request could pay for the move.
+    const Dearness& dearness = dearness_[stock.pool];
+    const float excess =
+        host.host >= 0 ? std::max(dearness.hosts[host.host] - dearness.mean - kChance, 0.F) : 0;
+    quote.surcharge_ = quote.price_ * (excess / (1 - request.affinity.returns));
     quote.returns_ = request.affinity.returns;
     for (int scorer = 0; scorer < catalog.scorer_count(); ++scorer) {
       const Compute saving = cold_items[scorer] * savings[scorer];
@@ -99,10 +131,12 @@ void WarmQuotes::ListParts(const Request& request, const Stock& stock) {
   }
 }
 
-void WarmQuotes::Begin(const Request& request) {
+void WarmQuotes::Begin(Time now, const Request& request) {
   affinity_ = &request.affinity;
   const ProductView& product = request.product;
   quotes_.clear();
+  dearness_.resize(request.pools.size());
+  for (size_t at = 0; at < product.size(); ++at) FollowBacklogs(now, request, product[at].pool);
   for (size_t at = 0; at < product.size(); ++at) AddQuotes(request, product[at]);
   // An experiment's worths are made up, and say nothing of later requests.
   if (request.work.study().holdout() || request.work.study().has_explored_depth()) return;

@@ -49,6 +49,8 @@ class WarmQuote {
   Price price_;
   Compute most_;
   float returns_ = 0;
+  // What each unit of a part's warm cost takes off its visit, since the host is dearer than its pool.
+  Price surcharge_;
   std::array<Compute, kMaxScorers> items_{};
   // The part of that which warmth would save.
   std::array<Compute, kMaxScorers> cold_start_{};
@@ -73,12 +75,21 @@ class WarmQuotes {
     Duration time_left{};
   };
 
-  void Begin(const Request& request);
+  void Begin(Time now, const Request& request);
   const std::vector<Affinity::Host>& warm_hosts() const { return affinity_->hosts; }
   // The pool holds the product.
   const WarmQuote& On(int pool, int host) const;
 
  private:
+  struct Dearness {
+    Time at = kLongAgo;
+    // By host: the recent mean of what its backlog multiplies its price by.
+    std::vector<float> hosts;
+    // Over those that work.
+    float mean = 1;
+  };
+
+  void FollowBacklogs(Time now, const Request& request, int pool);
   void AddQuotes(const Request& request, const Stock& stock);
   void ListParts(const Request& request, const Stock& stock);
   // The least that a pool other than `second_pool` asks now. Infinite if none has it.
@@ -88,6 +99,7 @@ class WarmQuotes {
   // Each pool's warm hosts come before its cold ones.
   std::vector<WarmQuote> quotes_;
   // By pool.
+  std::vector<Dearness> dearness_;
   std::vector<std::vector<WarmQuote::Part>> parts_;
 };
 

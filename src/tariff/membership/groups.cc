@@ -19,6 +19,8 @@ std::vector<Group> GroupsOf(const Snapshot& snapshot, int region) {
 Pool PoolOf(const Snapshot& snapshot, int region, PoolKey key) {
   const auto& pools = snapshot.plan().regions(region).pools();
   const auto planned = std::ranges::find(pools, static_cast<uint64_t>(key), &wire::PlannedPool::pool);
+  if (planned != pools.end() && planned->company() != 0)
+    return {planned->company(), planned->company_hosts()};
   if (planned == pools.end() || snapshot.pipelines().all().size() == 1) return {};
   return {planned->pool(), planned->hosts()};
 }

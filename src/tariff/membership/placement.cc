@@ -25,6 +25,10 @@ uint32_t ShardCount(const Group& group) {
   return std::max(1U, std::min(group.scarcest / kScarcestInAShard, group.hosts / kHostsInAShard));
 }
 
+uint32_t ShardsOfPool(uint32_t hosts, uint32_t shards) {
+  return std::clamp(hosts / kScarcestInAShard, 1U, shards);
+}
+
 Placement::Placement(std::span<const std::string> matchers, std::span<const Group> groups) {
   for (const std::string& matcher : matchers) matchers_.push_back(Hash({"matcher", matcher}));
   // Each shard's hosts and key.
@@ -63,7 +67,7 @@ uint64_t Placement::Key(std::string_view host, std::string_view group, Pool pool
   std::vector<uint64_t> open = shards->second;
   if (pool.hosts > 0) {
     std::ranges::sort(open, std::greater(), [&](uint64_t shard) { return Score(pool.key, shard); });
-    open.resize(std::clamp<size_t>(pool.hosts / kScarcestInAShard, 1, open.size()));
+    open.resize(ShardsOfPool(pool.hosts, static_cast<uint32_t>(open.size())));
   }
   return std::ranges::max(open, {}, [&](uint64_t shard) { return Score(own, shard); });
 }

@@ -37,6 +37,8 @@ inline constexpr uint32_t kHostsInAShard = 16;
 inline constexpr double kLoadBound = 1.2;
 
 uint32_t ShardCount(const Group& group);
+// How many of them a pool of that size keeps to.
+uint32_t ShardsOfPool(uint32_t hosts, uint32_t shards);
 
 // Which matchers a host prefers: rendezvous hashing (Thaler and Ravishankar). Shards are too few to balance
 // by chance, so they are placed with bounded loads (Mirrokni, Thorup and Zadimoghaddam). Nodes with the same

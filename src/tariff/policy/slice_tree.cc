@@ -10,8 +10,10 @@ namespace {
 
 std::string LeafOf(const Snapshot& state, int region) {
   std::string pools;
-  for (const wire::PlannedPool& pool : state.plan().regions(region).pools())
+  for (const wire::PlannedPool& pool : state.plan().regions(region).pools()) {
     absl::StrAppend(&pools, pool.pool(), "=", pool.hosts(), " ");
+    if (pool.company() != 0) absl::StrAppend(&pools, "with ", pool.company(), "=", pool.company_hosts(), " ");
+  }
   return Digest({"region", state.policy().regions(region).name(), pools});
 }
 

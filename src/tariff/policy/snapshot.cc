@@ -274,6 +274,8 @@ void Snapshot::CutRegion(int region, wire::State& slice) const {
     wire::PlannedPool& pool = *slice.mutable_plan()->mutable_regions(region)->add_pools();
     pool.set_pool(whole.pool());
     pool.set_hosts(whole.hosts());
+    pool.set_company(whole.company());
+    pool.set_company_hosts(whole.company_hosts());
   }
 }
 

@@ -23,7 +23,7 @@ class Release:
         self.folder = ROOT / "tests/released" / name
         self.history = [entry["change"] for entry in self.json("history.json")["entries"]]
         # With room for all that the absent region may be spending.
-        self.roomy_budget = {"0.1.0": 0.8, "0.2.0": 1}[name]
+        self.roomy_budget = {"0.1.0": 0.8, "0.2.0": 1, "0.3.0": 1}[name]
 
     def json(self, name):
         return json.loads((self.folder / name).read_text())
@@ -34,7 +34,7 @@ class Release:
             return tomllib.load(file)
 
 
-@pytest.fixture(params=["0.1.0", "0.2.0"])
+@pytest.fixture(params=["0.1.0", "0.2.0", "0.3.0"])
 def release(request):
     return Release(request.param)
 

@@ -19,6 +19,7 @@ role gateway --region local --listen $ip:7400 --coordinators $ip:7420
 for number in 0 1; do
   role host --region local --class standard --number $number --matchers $ip:7410,$ip:7411 --ranker fennel \
     --ledger ledger$number
+  hosts[number]=$!
 done
 sleep 5
 
@@ -60,4 +61,7 @@ find "$out" -name 'version-*.toml' -size +100k -exec xz {} +
 tariff model list --json >"$out/models.json"
 tariff model show --json >"$out/model.json"
 tar -C kept --sparse --owner=0 --group=0 -cJf "$out/member.tar.xz" .
+# A host that stops saves its newest records.
+kill "${hosts[@]}"
+wait "${hosts[@]}"
 cp -r ledger0 "$out/ledger"

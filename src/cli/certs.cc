@@ -57,7 +57,7 @@ void AddCerts(CLI::App& app) {
   command
       .add_option(
           "--host-keys", options->host_keys,
-          "Ranking hosts that each get a credential of their own, such as east/gen2/0-99,east/gpu/any")
+          "Ranking hosts that each get a credential of their own, such as east/gen2/rank-a,east/gen2/0-99")
       ->type_name("RANGE,...")
       ->delimiter(',')
       ->allow_extra_args(false);

@@ -24,7 +24,8 @@ class KeyedFleet(ExampleFleet):
         policy.write_text(text[: text.index("[scorers]")] + depths + text[text.index("[classes"):])
         self.start(policy)
         self.certs = self.folder / "certs"
-        self.tariff("certs", self.certs, "--host-keys", "local/standard/0-1,local/standard/any")
+        names = ",".join(f"local/standard/{name}" for name in ("0-1", "rank-a", "any"))
+        self.tariff("certs", self.certs, "--host-keys", names)
 
     def tariff(self, *words):
         return subprocess.run([TARIFF, *words], capture_output=True, text=True, timeout=60).stdout
@@ -35,7 +36,8 @@ class KeyedFleet(ExampleFleet):
         own.mkdir()
         for file in (self.certs / "ca.crt", *(self.certs / key).glob("host.*")):
             shutil.copy(file, own)
-        place = [*PLACE, "--number", number, "--matchers", f"{self.ip}:7410,{self.ip}:7411"]
+        place = [*PLACE, "--matchers", f"{self.ip}:7410,{self.ip}:7411"]
+        place += [] if number is None else ["--number", number]
         return self.spawn(name, TARIFF, "host", *place, "--ranker", "fennel", "--certs", own)
 
     def log(self, name):
@@ -62,6 +64,13 @@ def test_a_host_does_not_start_with_anothers_key(keyed):
         assert "host.crt is for local/standard/0" in keyed.log(f"wrong-{number}")
     keyed.run_host("right", "any", "host/local/standard/any")
     wait_for(keyed.answering_host, "an answer")
+
+
+@pytest.mark.parametrize("name", ["1", "rank-a"])
+def test_a_host_takes_its_name_from_its_own_key(keyed, name):
+    keyed.run_host("host", None, f"host/local/standard/{name}")
+    assert wait_for(keyed.answering_host, "an answer") == f"local/standard/{name}"
+    assert f"this host is local/standard/{name}" in keyed.log("host")
 
 
 def test_revoking_the_shared_key_puts_its_holder_out_without_a_restart(keyed):

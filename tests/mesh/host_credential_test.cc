@@ -31,6 +31,17 @@ TEST(HostCredential, OfOneHostIsGoodForNoOther) {
   }
 }
 
+TEST(HostCredential, OfANamedHostIsGoodForNoOther) {
+  const Credential own{Credential::Kind::kHost, "east/gen2/rank-a"};
+  EXPECT_EQ(*CredentialNames(own.name), std::vector{own.name});
+  EXPECT_TRUE(Covers(own, Renamed(Host("east", "gen2", 0), own.name, true)));
+  for (const wire::Hello& other :
+       {Host("east", "gen2", 0), Renamed(Host("east", "gen2", 0), "east/gen2/rank-b", true),
+        Renamed(Host("west", "gen2", 0), own.name, true), Renamed(Host("east", "gen2", 0), own.name)}) {
+    EXPECT_FALSE(Covers(own, other)) << other.DebugString();
+  }
+}
+
 TEST(HostCredential, ForAnyNumberIsGoodWithinItsClassAndRegion) {
   const Credential any{Credential::Kind::kHost, "east/gen2/any"};
   EXPECT_TRUE(Covers(any, Host("east", "gen2", 7)));

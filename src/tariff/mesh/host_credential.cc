@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_split.h"
@@ -17,12 +18,14 @@ constexpr uint32_t kLongestRange = 100'000;
 }  // namespace
 
 absl::StatusOr<std::vector<std::string>> CredentialNames(const std::string& range) {
-  const absl::Status malformed = absl::InvalidArgumentError(absl::StrCat(
-      "\"", range, "\": hosts are REGION/CLASS/ and then NUMBER, `any`, or FIRST-LAST for up to ",
-      kLongestRange));
+  const absl::Status malformed =
+      absl::InvalidArgumentError(absl::StrCat("\"", range,
+                                              "\": hosts are REGION/CLASS/ and then a NAME that starts with "
+                                              "a letter, a NUMBER, `any`, or FIRST-LAST for up to ",
+                                              kLongestRange));
   const std::vector<std::string> parts = absl::StrSplit(range, '/');
   if (parts.size() != 3 || !IsName(parts[0]) || !IsName(parts[1])) return malformed;
-  if (parts[2] == kAnyNumber) return std::vector{range};
+  if (IsName(parts[2]) && absl::ascii_isalpha(parts[2][0])) return std::vector{range};
   const std::vector<std::string> ends = absl::StrSplit(parts[2], absl::MaxSplits('-', 1));
   uint32_t first = 0;
   uint32_t last = 0;
@@ -40,10 +43,13 @@ bool IsShared(const Credential& host) { return std::ranges::count(host.name, '/'
 
 bool Covers(const Credential& host, const wire::Hello& hello) {
   if (IsShared(host)) return true;
-  // Seats go by the parts, and all else by the name.
   const std::string pool = hello.region() + "/" + hello.hardware() + "/";
   const bool whole_pool = host.name == pool + kAnyNumber;
-  if (hello.unnumbered()) return whole_pool && hello.name().starts_with(pool);
+  if (hello.unnumbered()) {
+    // A number may belong to a drained cell, so its key may not pass it off as a name.
+    return hello.name().starts_with(pool) &&
+           (whole_pool || (host.name == hello.name() && absl::ascii_isalpha(host.name[pool.size()])));
+  }
   return hello.name() == HostName(hello.region(), hello.hardware(), hello.number()) &&
          (whole_pool || host.name == hello.name());
 }

@@ -8,10 +8,10 @@
 
 namespace tariff {
 
-// A host's credential that is named REGION/CLASS/NUMBER is good for that host alone, and REGION/CLASS/any for
+// A host's credential that is named REGION/CLASS/NAME is good for that host alone, and REGION/CLASS/any for
 // the hosts of that class and region. One with another name is shared by all hosts.
 
-// The names for REGION/CLASS/ and then NUMBER, FIRST-LAST or `any`.
+// The names for REGION/CLASS/ and then NAME, NUMBER, FIRST-LAST or `any`.
 absl::StatusOr<std::vector<std::string>> CredentialNames(const std::string& range);
 
 bool IsShared(const Credential& host);

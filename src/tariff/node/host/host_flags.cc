@@ -16,13 +16,16 @@ void AddHostFlags(CLI::App& command, HostOptions& options) {
   command.add_option("--class", options.host.hardware, "Its hardware class")->required();
   const auto set_number = [&options](const std::string& text) {
     options.host.any_number = text == "any";
-    if (!options.host.any_number && !absl::SimpleAtoi(text, &options.host.number))
+    if (options.host.any_number) {
+      options.host.name = ProcessName();
+    } else if (!absl::SimpleAtoi(text, &options.host.number)) {
       throw CLI::ValidationError("--number", text + " is neither a whole number from 0 nor `any`");
+    }
   };
   options.host.any_number = true;
-  options.host.name = ProcessName();
-  CLI::Option* name = command.add_option("--name", options.host.name,
-                                         "Its name; by default the machine's and the process's id");
+  CLI::Option* name =
+      command.add_option("--name", options.host.name,
+                         "Its name; by default its own key's, or the machine's and the process's id");
   command
       .add_option_function<std::string>("--number", set_number, "A number in place of that name, or `any`")
       ->excludes(name);

@@ -8,6 +8,7 @@
 #include "tariff/node/host/guarded_host.h"
 #include "tariff/node/host/restart_turn.h"
 #include "tariff/node/host/watchdog.h"
+#include "tariff/node/machine.h"
 
 namespace tariff {
 namespace {
@@ -16,19 +17,34 @@ namespace {
 constexpr Duration kTroublePeriod = std::chrono::seconds(2);
 constexpr Duration kHangCheck = std::chrono::milliseconds(100);
 
+// A key that is good for one host alone names it, so that all hosts can share one configuration.
+HostConfig WithName(HostConfig host, const Credential& own) {
+  if (!host.any_number) return host;
+  if (host.name.empty()) {
+    const std::string of_key = own.name.substr(own.name.rfind('/') + 1);
+    host.name = IsShared(own) || of_key == "any" ? ProcessName() : of_key;
+  }
+  if (uint32_t number = 0; absl::SimpleAtoi(host.name, &number) && absl::StrCat(number) == host.name) {
+    host.number = number;
+    host.any_number = false;
+  }
+  return host;
+}
+
 // Its matchers would refuse it, and only their logs would say why.
-absl::Status CheckCredential(const Tls& tls, const HostConfig& host) {
-  const Credential own = tls.own().value_or(Credential{});
+absl::Status CheckCredential(const Credential& own, const HostConfig& host) {
   wire::Hello hello;
-  hello.set_name(HostName(host.region, host.hardware, host.number));
+  hello.set_name(
+      HostName(host.region, host.hardware, host.any_number ? host.name : absl::StrCat(host.number)));
   hello.set_region(host.region);
   hello.set_hardware(host.hardware);
   hello.set_number(host.number);
   hello.set_unnumbered(host.any_number);
-  if (Covers(own, hello)) return absl::OkStatus();
-  return absl::InvalidArgumentError(absl::StrCat("host.crt is for ", own.name, ", and this host is ",
-                                                 host.region, "/", host.hardware, "/",
-                                                 host.any_number ? "any" : std::to_string(host.number)));
+  if (!Covers(own, hello))
+    return absl::InvalidArgumentError(
+        absl::StrCat("host.crt is for ", own.name, ", and this host is ", hello.name()));
+  spdlog::info("this host is {}", hello.name());
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -43,9 +59,10 @@ absl::StatusOr<HostProcess> HostProcess::Make(const HostOptions& options) {
   HostProcess process;
   auto node = Node::Make(options.node, Credential::Kind::kHost);
   if (!node.ok()) return node.status();
-  if (absl::Status own = CheckCredential(*(*node)->tls(), options.host); !own.ok()) return own;
+  const Credential own = (*node)->tls()->own().value_or(Credential{});
+  process.config_ = WithName(options.host, own);
+  if (absl::Status covered = CheckCredential(own, process.config_); !covered.ok()) return covered;
   process.node_ = *std::move(node);
-  process.config_ = options.host;
   process.longest_hang_ = options.longest_hang;
   process.restart_ = options.restart;
   process.config_.seed = process.node_->seed();

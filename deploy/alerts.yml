@@ -113,7 +113,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "Over a fifth of the hosts in {{ $labels.region }} are silent."
+          summary: "Over a fifth of the hosts in {{ $labels.region }} are missing."
           runbook: docs/runbook.md#tariffhostsmissing
       - alert: TariffChangeNotInForce
         expr: >-
@@ -191,7 +191,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "Silent hosts hold over 5% of the budget of {{ $labels.region }}."
+          summary: "Silent matchers hold over 5% of the budget of {{ $labels.region }}."
           runbook: docs/runbook.md#tariffbudgetstranded
       - alert: TariffPinned
         expr: max(tariff_fleet_pinned - tariff_fleet_shadow) == 1

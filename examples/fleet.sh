@@ -23,17 +23,17 @@ start() {
 start store store run --listen "$ip:7430" --members "$ip:7430" --data "$folder/store" --new
 start coordinator coordinator --name c0 --region local --listen "$ip:7420" --store "$ip:7430" \
   --policy "$folder/policy.toml"
-for seat in 0 1; do
-  start "matcher$seat" matcher --cell local-0 --seat "$seat" --listen "$ip:741$seat" --coordinators "$ip:7420"
+for number in 0 1; do
+  start "matcher$number" matcher --region local --listen "$ip:741$number" --coordinators "$ip:7420"
 done
-start gateway gateway --region local --number 0 --listen "$ip:7400" --coordinators "$ip:7420"
+start gateway gateway --region local --listen "$ip:7400" --coordinators "$ip:7420"
 if (($# > 3)); then
-  tariff-host --region local --class standard --number 0 --matchers "$ip:7410,$ip:7411" --certs "$folder/certs" "${@:4}" &
+  tariff-host --region local --class standard --number 0 --coordinators "$ip:7420" --certs "$folder/certs" "${@:4}" &
   pids+=($!)
 fi
 
-echo "Gateway $ip:7400, coordinator $ip:7420. Start the policy's hosts, numbered from $(($# > 3)), with:"
-echo "  --region local --class standard --number N --lanes LANES --matchers $ip:7410,$ip:7411 --certs $folder/certs"
+echo "Gateway $ip:7400, coordinator $ip:7420. Start any number of hosts with:"
+echo "  --region local --class standard --lanes LANES --coordinators $ip:7420 --certs $folder/certs"
 echo "For the operator's commands:"
 echo "  export TARIFF_CERTS=$folder/certs TARIFF_COORDINATORS=$ip:7420 TARIFF_GATEWAYS=$ip:7400"
 wait -n || true

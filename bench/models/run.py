@@ -27,8 +27,7 @@ FEATURES = 17
 POLICY = """format = 1
 deadline_ms = 180
 classes.standard = {{ lanes = {lanes} }}
-regions.local = {{}}
-cells.local-0 = {{ region = "local", matchers = ["127.0.0.1:7410", "127.0.0.1:7411"], hosts.standard = 1 }}
+regions.local.hosts.standard = 1
 scorers.net = {{ item_cost_us = 0.5 }}
 depths.all = {{ stages = [{{ net = {candidates} }}] }}
 """

@@ -33,8 +33,7 @@ def policy(model: Model, queries: list[Query], qualities: bool) -> str:
         stages = ", ".join(f"{{ {scorer} = {items} }}" for scorer, items in zip(SCORERS, DEPTHS[name]))
         stated = f", quality = {quality:.4f}" if qualities else ""
         lines += [f"{name} = {{ stages = [{stages}]{stated} }}"]
-    lines += ["[classes.standard]", "lanes = 1", "[regions.local]", "[cells.local-0]", 'region = "local"']
-    lines += ['matchers = ["127.0.0.1:7410", "127.0.0.1:7411"]', f"hosts = {{ standard = {HOSTS} }}"]
+    lines += ["[classes.standard]", "lanes = 1", "[regions.local]", f"hosts = {{ standard = {HOSTS} }}"]
     return "\n".join(lines) + "\n"
 
 
@@ -49,7 +48,7 @@ class Fleet:
         for number in range(HOSTS):
             self._start(
                 f"host{number}", "tariff-host", "--region", "local", "--class", "standard",
-                "--matchers", f"{ip}:7410,{ip}:7411", "--certs", self._certs, "--models", folder / "models",
+                "--coordinators", f"{ip}:7420", "--certs", self._certs, "--models", folder / "models",
                 "--number", number, "--http", f"{ip}:{7440 + number}",
             )
         for log in [*(f"host{number}.log" for number in range(HOSTS)), "fleet/gateway.log"]:

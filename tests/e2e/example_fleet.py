@@ -36,7 +36,7 @@ class ExampleFleet:
     def spawn_host(self, number, *command):
         return self.spawn(
             f"host{number}", *command, "--region", "local", "--class", "standard", "--number", number,
-            "--matchers", f"{self.ip}:7410,{self.ip}:7411", "--certs", self.folder / "certs",
+            "--coordinators", f"{self.ip}:7420", "--certs", self.folder / "certs",
         )
 
     def host_log(self, number):
@@ -49,9 +49,7 @@ class ExampleFleet:
         return host
 
     def apply(self, policy):
-        local = self._logs / "next.toml"
-        local.write_text(policy.read_text().replace("127.0.0.1", self.ip))
-        self._operate("policy", "apply", local, "--wait")
+        self._operate("policy", "apply", policy, "--wait")
 
     def status(self):
         return json.loads(self._operate("status", "--json"))

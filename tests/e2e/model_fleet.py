@@ -13,8 +13,7 @@ POLICY = """
 format = 1
 deadline_ms = 2000
 classes.standard = { lanes = 2 }
-regions.local = {}
-cells.local-0 = { region = "local", matchers = ["127.0.0.1:7410", "127.0.0.1:7411"], hosts.standard = 1 }
+regions.local.hosts.standard = 1
 """
 ONE_SCORER = """
 scorers.first = { item_cost_us = 0.01 }

@@ -56,7 +56,7 @@ def test_a_bigger_model_is_a_policy_change(fleet):
     assert not failures(rows)
 
 
-def test_hosts_and_a_hardware_class_join_a_cell(fleet):
+def test_hosts_and_a_hardware_class_join_a_region(fleet):
     def grow(text):
         hardware = "[classes.gen1]\nlanes = 2\nspeed = { large = 5 }\n"
         return text.replace("hosts = { gen2 = 2 }", "hosts = { gen2 = 3, gen1 = 1 }") + hardware
@@ -77,8 +77,7 @@ def test_hosts_and_a_hardware_class_join_a_cell(fleet):
     assert not failures(rows)
 
 
-def test_a_host_without_a_number_takes_a_vacant_one(fleet):
-    apply(fleet, lambda text: text.replace("hosts = { gen2 = 2 }", "hosts = { gen2 = 3 }"))
+def test_a_host_that_the_policy_does_not_expect_serves(fleet):
     with fleet.load() as rows:
         new = like(fleet, fleet.nodes["west/gen2/0"], "west/gen2/any", number="any")
         fleet.start(new)
@@ -87,26 +86,21 @@ def test_a_host_without_a_number_takes_a_vacant_one(fleet):
     assert not failures(rows)
 
 
-def test_a_cell_joins_and_leaves(fleet):
+def test_matchers_and_a_host_join_and_leave_under_one_policy(fleet):
     addresses = [f"{fleet.ip}:{port}" for port in (13000, 13001)]
-    cell = f"[cells.west-1]\nregion = 'west'\nmatchers = {addresses}\n"
-    cell += "hosts.gen2 = { first = 2, count = 1 }\n"
     with fleet.load() as rows:
-        apply(fleet, lambda text: text + cell)
         new = []
-        for seat, matcher in enumerate(fleet.find("matcher", "west")):
-            new.append(like(fleet, matcher, f"west-1-matcher-{seat}", cell="west-1", listen=addresses[seat]))
-            fleet.start(new[-1], wait=False)
+        for matcher, address in zip(fleet.find("matcher", "west"), addresses, strict=True):
+            new.append(like(fleet, matcher, f"new-{matcher.name}", cell="new", listen=address))
+            fleet.start(new[-1])
         host = like(fleet, fleet.nodes["west/gen2/0"], "west/gen2/2", number=2, matchers=",".join(addresses))
         fleet.start(host)
         await_answers([host], 20)
 
-        fleet.tariff("drain", "west-1", "--wait")
-        fleet.tariff("policy", "apply", fleet.policy, "--wait")
         for node in (host, *new):
             node.stop(signal.SIGTERM)
         await_answers(fleet.find("host", "east"), 100)
-        await_status(fleet, lambda status: not status["drained"] and not status["laggards"], "a clean status")
+        await_status(fleet, lambda status: not status["laggards"], "a clean status")
     assert not failures(rows)
 
 

@@ -93,17 +93,17 @@ def test_the_deployment_guide_works_with_the_package(root, tmp_path):
             if number == 2:
                 settings = settings.replace(f'listen = "{net}.1', f'listen = "{net}.2')
                 settings = settings.replace(f'peers = ["{net}.2', f'peers = ["{net}.1')
-                settings = settings.replace('name = "east-0"', 'name = "east-1"').replace(" = 0", " = 1")
+                settings = settings.replace('name = "east-0"', 'name = "east-1"')
             (machine / "node.toml").write_text(settings)
             (machine / "policy.toml").write_text(policy)
             for role in ROLES if number < 3 else ():
-                start_unit(stack, root, machine, role, tmp_path / "certs", {}, f"host/east/gen2/{number - 1}")
+                start_unit(stack, root, machine, role, tmp_path / "certs", {}, f"host/east/gen2/rank-{number}")
 
         wait_for(lambda: attempt("tariff store status"), "a quorum")
         assert "east" in wait_for(lambda: attempt("tariff status"), "the status")
         answer = json.loads(wait_for(lambda: attempt("tariff rank", "--json"), "an answer"))["answer"]
         assert len(answer["items"]) == 10
-        assert answer["host"].startswith("east/gen2/")
+        assert answer["host"] in ("east/gen2/rank-1", "east/gen2/rank-2")
 
 
 def test_an_install_from_a_git_url_outlives_its_clone(tmp_path):

@@ -20,7 +20,7 @@ def start_relay(fleet, ip, coordinators=None):
 
 
 def start_matcher(fleet):
-    place = ["--cell", "east-0", "--seat", 0, "--listen", "127.0.0.1:7500"]
+    place = ["--region", "east", "--listen", "127.0.0.1:7500"]
     fleet.start("matcher", "matcher", *place, "--coordinators", "up.test:7420")
 
 
@@ -70,7 +70,7 @@ def test_a_host_that_waits_for_a_place_dials_again(fleet, names):
     start_control(fleet)
     names.addresses["up"] = [fleet.ip]
     start_matcher(fleet)
-    place = ["--region", "east", "--class", "plain", "--number", 7]
+    place = ["--region", "east", "--class", "unlisted"]
     fleet.start("host", "host", *place, "--ranker", "fennel", "--matchers", "127.0.0.1:7500")
 
     def lasting_link():

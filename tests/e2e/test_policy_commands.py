@@ -34,8 +34,8 @@ def test_files_are_checked_and_compared_without_a_fleet(tmp_path):
         return subprocess.run([TARIFF, "policy", *arguments], capture_output=True, text=True, env={})
 
     example, edited = ROOT / "deploy" / "policy.toml", tmp_path / "edited.toml"
-    assert "25 depths, 2 regions, 3 cells, 260 hosts" in run("validate", example).stdout
-    assert "1 region, 1 cell, 2 hosts" in run("validate", ROOT / "examples/python/policy.toml").stdout
+    assert "25 depths, 2 regions, 260 hosts" in run("validate", example).stdout
+    assert "1 region, 2 hosts" in run("validate", ROOT / "examples/python/policy.toml").stdout
     edited.write_text(example.read_text().replace("budget = 0.8", "budget = 0.7"))
     diff = run("diff", edited, "--base", example, "--check")
     assert (diff.returncode, diff.stdout.splitlines()[0]) == (3, "~ regions.west.budget = 0.8 -> 0.7")

@@ -36,8 +36,13 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
   // Rule 6. Leases are not stored, so any matcher that is listed may hold the whole cap.
   for (const wire::Floors::Entry& entry : floors.entries()) {
     Account& account = Open(entry.matcher());
-    account.inherited = true;
     account.complete = false;
+    if (!entry.heirs().empty()) {
+      account.heirs.assign(entry.heirs().begin(), entry.heirs().end());
+      account.floor.Add(now, entry.floor(), kNever);
+      continue;
+    }
+    account.inherited = true;
     account.lease.Add(now, 1, office_.since + NoShorter(kLeaseTerm));
     account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
   }
@@ -270,7 +275,9 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
   bool changed = false;
   for (auto& [matcher, account] : accounts_) {
     const bool live = account.Live(now);
-    if (now > account.echo.heard_at + kLeaseTerm && account.Count(now) <= 0) {
+    const auto is_known = [&](const std::string& heir) { return accounts_.contains(heir); };
+    const bool replaced = !account.heirs.empty() && std::ranges::all_of(account.heirs, is_known);
+    if (replaced || (now > account.echo.heard_at + kLeaseTerm && account.Count(now) <= 0)) {
       changed |= account.entry.has_value();
       account.stored.reset();
       continue;
@@ -281,6 +288,7 @@ std::optional<wire::Floors> Giver::Propose(Time now) {
     const bool serves = needed <= before && before <= needed * kStoredMargin * kStoredMargin;
     wire::Floors::Entry& entry = *floors.add_entries();
     entry.set_matcher(matcher);
+    entry.mutable_heirs()->Assign(account.heirs.begin(), account.heirs.end());
     entry.set_region(account.region);
     entry.set_floor(serves ? before : std::min(1.0, needed * (live ? kStoredMargin : 1)));
     changed |= !account.entry || !serves;

@@ -99,6 +99,8 @@ class Giver {
     std::optional<double> stored;
     // It was listed when this planner took office, and has yet to show what it holds.
     bool inherited = false;
+    // If it stands for a cell of release 0.3.0: the matchers whose names show that the old ones have ended.
+    std::vector<std::string> heirs;
     double unaware_lanes = 0;
 
     double aimed_lease = 0;

@@ -1,5 +1,6 @@
 #include "tariff/policy/migration.h"
 
+#include "tariff/policy/former_allowances.h"
 #include "tariff/policy/packing.h"
 #include "tariff/policy/succession.h"
 
@@ -14,6 +15,7 @@ void Migrate(wire::State& state) {
   if (state.format() != kFormatWithGrants) return;
   state.set_format(kStateFormat);
   CarryCaps({}, state);
+  ReserveFormerAllowances(state);
   state.mutable_plan()->DiscardUnknownFields();
   wire::State::GetReflection()->MutableUnknownFields(&state)->Clear();
 }

@@ -6,8 +6,8 @@
 namespace tariff {
 
 // Gives a stored state today's format, and leaves one of any other format alone. The policy and the history
-// stay as they are, the grants go, and each divided budget gets a cap. Every coordinator must get the same
-// result, so it depends on nothing else.
+// stay as they are, and each divided budget gets a cap, which counts the grants. Every coordinator must get
+// the same result, so it depends on nothing else.
 void Migrate(wire::State& state);
 
 }  // namespace tariff

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+
+#include "tariff/wire/state.pb.h"
+
+// Releases up to 0.3.0 granted allowance to cells for good. Their nodes cannot hear today's, so a cell goes
+// on spending its last grant until its matchers are upgraded or stopped.
+namespace tariff {
+
+// Puts the grants of such a release's packed `remainder` where its plain states have them.
+void UnpackFormerAllowances(const std::string& remainder, wire::State& state);
+
+// Sets each cell's allowance aside in the caps of such a state, as the floor CELL/allowance.
+void ReserveFormerAllowances(wire::State& state);
+
+}  // namespace tariff

@@ -1,0 +1,72 @@
+#include "tariff/policy/former_allowances.h"
+
+#include <gmock/gmock.h>
+#include <google/protobuf/text_format.h>
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "sample_policy.h"
+#include "tariff/policy/floors.h"
+#include "tariff/wire/former.pb.h"
+
+namespace tariff {
+namespace {
+
+using testing::DoubleEq;
+using testing::ElementsAre;
+using testing::Pair;
+
+template <class Message>
+std::string Bytes(const std::string& text) {
+  Message message;
+  EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &message));
+  return message.SerializeAsString();
+}
+
+// Its pools have 4, 4, 2 and 10 lanes, and the first two are of one cell.
+wire::State OldState() {
+  wire::Policy policy = SamplePolicy();
+  policy.set_fleet_budget_lanes(8);
+  wire::State state = FirstState(policy);
+  state.set_format(1);
+  state.clear_caps();
+  return state;
+}
+
+std::map<std::string, double> Reserved(const wire::State& old) {
+  std::map<std::string, double> lanes;
+  for (const HeldFloor& floor : HeldFloors(Snapshot::Make(old).value()->state()))
+    lanes[floor.matcher] = floor.lanes;
+  return lanes;
+}
+
+constexpr const char* kRemovedCell =
+    "{ cell: 'gone' region: 'west' hosts { hardware: 'old' count: 2 } lanes: 1 granted { allowance: 0.25 } }";
+
+TEST(FormerAllowances, AreSetAsideForEachCellThatMayBeSpending) {
+  wire::State state = OldState();
+  state.mutable_plan()->MergeFromString(Bytes<wire::FormerPlan>(std::string(R"(
+      cells { pools { allowance: 0.25 } pools { allowance: 0.25 } }
+      cells { pools {} }
+      cells { pools { allowance: 0.5 excluded: [ 0, 1 ] } }
+      holds )") + kRemovedCell));
+  EXPECT_THAT(Reserved(state),
+              ElementsAre(Pair("east-0/allowance", DoubleEq(4)), Pair("gone/allowance", DoubleEq(0.5)),
+                          Pair("west-0/allowance", DoubleEq(2))));
+}
+
+TEST(FormerAllowances, OfAPackedStateCountTheGreaterOfAGrantAndItsHold) {
+  wire::State state = OldState();
+  UnpackFormerAllowances(Bytes<wire::FormerRemainder>(std::string(R"(
+      grants {} grants { allowance: 0.25 } grants { allowance: 0.375 }
+      pool_grants: [ 1, 1, 0, 1 ] hold_steps: [ 1, 2 ] hold_grants: [ 0, 2 ]
+      other_holds { key: 2 value )") + kRemovedCell + "}"),
+                         state);
+  EXPECT_THAT(Reserved(state),
+              ElementsAre(Pair("east-0/allowance", DoubleEq(3.75)), Pair("gone/allowance", DoubleEq(0.5)),
+                          Pair("west-0/allowance", DoubleEq(2))));
+}
+
+}  // namespace
+}  // namespace tariff

@@ -15,7 +15,7 @@ ctest = ctest --test-dir $(1) --parallel $$(( $(JOBS) / 2 + 1 )) --output-on-fai
 # These start whole fleets, so each gets eight cores.
 pytest = TARIFF_BIN_DIR=$(abspath $(BUILD))/bin $(PYTHON) -m pytest tests/e2e --numprocesses $$(( $$(nproc) / 8 ))
 
-.PHONY: programs onnx onnx-runtime tuned everything run test test-faults test-install test-asan test-tsan fuzz lint format bench deb install \
+.PHONY: programs onnx onnx-runtime tuned everything run test test-faults test-install test-upgrade test-asan test-tsan fuzz lint format bench deb install \
   results packages dev-packages clean help
 .NOTPARALLEL:
 
@@ -45,7 +45,7 @@ run: programs ## Run a four-region fleet with traffic on this machine, until Ctr
 
 test: everything ## Run the unit, simulation and end-to-end tests
 	$(call ctest,$(BUILD))
-	$(pytest) -m 'not faults and not install' --dist loadfile
+	$(pytest) -m 'not faults and not install and not upgrade' --dist loadfile
 
 test-faults: programs ## Run the fault scenarios on real processes; wants 8 idle cores
 	$(pytest) -m faults
@@ -53,6 +53,14 @@ test-faults: programs ## Run the fault scenarios on real processes; wants 8 idle
 test-install: deb ## Install from the package and from a git URL, and run each outside the checkout; and the Helm chart
 	@tools/install-kubernetes $(BUILD)/kubernetes
 	$(pytest) -m install
+
+test-upgrade: programs $(BUILD)-0.3.0/bin/tariff ## Upgrade a serving fleet of 0.3.0, which is built from the git history
+	$(pytest) -m upgrade
+
+$(BUILD)-0.3.0/bin/tariff: | packages
+	mkdir -p $(BUILD)-0.3.0/source && git archive e2b7e92 | tar -x -C $(BUILD)-0.3.0/source
+	cmake -S $(BUILD)-0.3.0/source -B $(BUILD)-0.3.0 -G Ninja -DTARIFF_TESTS=OFF
+	$(call compile,$(BUILD)-0.3.0) --target tariff
 
 test-asan test-tsan: test-%: $(BUILD)-%/build.ninja ## Run the C++ tests under the address and undefined, or the thread, sanitizer
 	$(call compile,$(BUILD)-$*)

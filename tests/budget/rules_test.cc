@@ -383,6 +383,21 @@ TEST_F(LeaseRules, ASessionThatLayUnreadShortensNoSublease) {
   EXPECT_GT(FromStamp(a_.Lease(now_, session_, kSublease).until_us()), now_ + kSublease - 1ms);
 }
 
+TEST_F(LeaseRules, AnOldCellsAllowanceLastsUntilAllItsMatchersAreNew) {
+  wire::Floors floors = Listing({{"b", 0}, {"cell", 0.6}});
+  for (const char* heir : {"a", "b"}) floors.mutable_entries(1)->add_heirs(heir);
+  Giver next(now_, {Version{2}, now_}, CapId(), kCap, floors);
+  now_ += 2 * kFloorTerm;
+  EXPECT_NEAR(PoolOfB(next, 2s), 0.4 * kCap, 1e-6);
+  next.OnVersion(now_, kCap, next.Propose(now_).value_or(floors));
+  EXPECT_NEAR(PoolOfB(next, 2s), 0.4 * kCap, 1e-6);
+
+  Lender upgraded = Matcher("a");
+  Report(upgraded, next);
+  next.OnVersion(now_, kCap, next.Propose(now_).value());
+  EXPECT_NEAR(PoolOfB(next, 2s), kCap, 1e-6);
+}
+
 TEST_F(LeaseRules, MalformedMessagesGiveNothingAway) {
   now_ += kHoldingPeriod;
   wire::Holding holding = b_.Holdings(now_).at(0);

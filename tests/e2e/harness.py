@@ -87,8 +87,9 @@ class Node:
 class Fleet:
     """`tariff demo` without traffic. Gateways take plaintext gRPC. Ports from 12000 up on `ip` are free."""
 
-    def __init__(self, folder, scenario=SMALL_FLEET, flags=()):
+    def __init__(self, folder, scenario=SMALL_FLEET, flags=(), program=TARIFF):
         self.folder = folder
+        self.program = program
         self.ip = loopback_address()
         self._extras = []
         self._loads = 0
@@ -98,7 +99,7 @@ class Fleet:
             (folder / "scenario.toml").write_text(scenario)
             self._flags += ["--scenario", folder / "scenario.toml"]
         path = folder / "fleet.json"
-        command = [TARIFF, "demo", "--no-traffic", "--dir", folder / "fleet", "--describe", path]
+        command = [self.program, "demo", "--no-traffic", "--dir", folder / "fleet", "--describe", path]
         command += self._flags
         self._demo = popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         wait_for(lambda: path.exists() or self._demo.poll() is not None, "the fleet", timeout_s=150)
@@ -121,7 +122,7 @@ class Fleet:
 
     def tariff(self, *arguments, check=True):
         """Runs a command against this fleet."""
-        command = [TARIFF, *map(str, arguments)]
+        command = [self.program, *map(str, arguments)]
         result = subprocess.run(command, env=self.env, capture_output=True, text=True, timeout=120)
         assert not check or result.returncode == 0, result.stdout + result.stderr
         return result
@@ -149,7 +150,7 @@ class Fleet:
         """Sends the scenario's traffic through the client library. Afterwards the list holds record.csv."""
         self._loads += 1
         out, rows = self.folder / f"load-{self._loads}", []
-        command = [TARIFF, "lab", "load", "--out", out, "--seed", self._loads, *self._flags]
+        command = [self.program, "lab", "load", "--out", out, "--seed", self._loads, *self._flags]
         with popen(command, stdout=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stdout.readline() == "ready\n"

@@ -6,7 +6,7 @@
 
 #include <map>
 
-#include "sample_policy.h"
+#include "policy/sample_policy.h"
 #include "tariff/policy/floors.h"
 #include "tariff/wire/former.pb.h"
 

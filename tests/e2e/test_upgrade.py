@@ -1,0 +1,155 @@
+"""A fleet of release 0.3.0 is upgraded under load and a cap. Its callers keep their old client library."""
+
+import os
+import signal
+import struct
+import time
+from collections import Counter
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from harness import BIN, SMALL_FLEET, TARIFF, Fleet, wait_for
+from operating import ask, await_answers, await_status, failures, like
+
+pytestmark = pytest.mark.upgrade
+
+RELEASED = Path(os.environ.get("TARIFF_RELEASED_BIN_DIR", f"{BIN.parent}-0.3.0/bin")) / "tariff"
+# Half of the lanes. Any one region could spend more than its part.
+CAP_LANES = 6
+DEADLINE_US = 180_000
+REGIONS = ("east", "central", "west")
+
+
+def calls(ledger):
+    """The start and length of each, in microseconds. node/host/ledger_format.h has the layout."""
+    for segment in ledger.glob("*.ledger"):
+        data, at = segment.read_bytes(), 16
+        while at < len(data) and (frame := struct.unpack_from("II", data, at))[0]:
+            if frame[0] == 1:
+                yield struct.unpack_from("qq", data, at + 16)
+            at += 8 + frame[1]
+
+
+def peak_lanes(ledgers):
+    """The most that the hosts spent together in any second."""
+    by_ms = Counter()
+    for start, length in (call for ledger in ledgers for call in calls(ledger)):
+        for ms in range(start // 1000, (start + length) // 1000 + 1):
+            by_ms[ms] += min(start + length, (ms + 1) * 1000) - max(start, ms * 1000)
+    spent = peak = 0
+    for ms in range(min(by_ms), max(by_ms) + 1):
+        spent += by_ms[ms] - by_ms[ms - 1000]
+        peak = max(peak, spent)
+    return peak / 1e6
+
+
+def await_full_spend(fleet):
+    await_status(fleet, lambda status: status.get("spend", 0) > 0.9 * CAP_LANES, "the cap to be spent")
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    """Checks afterwards that no second passed the cap."""
+    with closing(Fleet(tmp_path, "fleet_budget = 0.5\n" + SMALL_FLEET, program=RELEASED)) as fleet:
+        for number, host in enumerate(fleet.find("host")):
+            host.stop(signal.SIGTERM)
+            host.command += ["--ledger", tmp_path / f"ledger-{number}"]
+            fleet.start(host)
+        yield fleet
+        stop(fleet.find("host"))
+    peak = peak_lanes(tmp_path.glob("ledger-*"))
+    print(f"the highest second spent {peak / CAP_LANES:.3f} of the cap")
+    assert 0.9 * CAP_LANES < peak <= 1.05 * CAP_LANES
+
+
+def stop(nodes):
+    for node in nodes:
+        if node.pid:
+            node.stop(signal.SIGTERM)
+        node.pid = 0
+
+
+def upgrade(fleet, nodes, wait=True):
+    """Stops all of them in this order, and then starts them in the reverse."""
+    stop(nodes)
+    for node in reversed(nodes):
+        node.command[0] = BIN / Path(node.command[0]).name
+        node.log += ".new"
+        fleet.start(node, wait=False)
+    for node in nodes if wait else ():
+        wait_for(lambda: "ready" in Path(node.log).read_text().splitlines(), f"{node.name} to be ready")
+
+
+def upgrade_control(fleet):
+    for member in fleet.find("store"):
+        upgrade(fleet, [member])
+    upgrade(fleet, fleet.find("coordinator"))
+    fleet.program = TARIFF
+
+
+def serving_nodes(fleet, region):
+    return [node for kind in ("gateway", "matcher", "host") for node in fleet.find(kind, region)]
+
+
+def reserved(fleet):
+    names = (matcher["name"] for matcher in ask(fleet, "status", "--hosts")["matchers"])
+    return {name.removesuffix("-0/allowance") for name in names if name.endswith("/allowance")}
+
+
+def test_the_changelogs_steps_lose_no_request(fleet):
+    with fleet.load() as rows:
+        await_full_spend(fleet)
+        upgrade_control(fleet)
+        for done, region in enumerate(REGIONS, 1):
+            upgrade(fleet, serving_nodes(fleet, region))
+            await_answers(fleet.find("host", region), 600)
+            assert reserved(fleet) == set(REGIONS[done:])
+        await_full_spend(fleet)
+        await_status(fleet, lambda status: status["health"] == "SERVING", "a clean status")
+    assert not failures(rows)
+    assert not [row for row in rows if int(row["received_us"]) - int(row["sent_us"]) > DEADLINE_US]
+
+
+@pytest.mark.parametrize(
+    "order", ["store coordinator matcher host gateway", "gateway host matcher coordinator store"]
+)
+def test_a_node_at_a_time_keeps_the_cap_and_ends_in_service(fleet, order):
+    with fleet.load():
+        await_full_spend(fleet)
+        for kind in order.split():
+            for node in fleet.find(kind):
+                upgrade(fleet, [node], wait=kind == "store")
+                time.sleep(0.5)
+        fleet.program = TARIFF
+        await_full_spend(fleet)
+        assert not reserved(fleet)
+
+
+def test_new_nodes_beside_an_old_cell_get_its_allowance_only_once_that_is_retired(fleet):
+    with fleet.load():
+        await_full_spend(fleet)
+        upgrade_control(fleet)
+        old = serving_nodes(fleet, "east")
+        place = ["--region", "east", "--coordinators", fleet.addresses("coordinator", "east")[0]]
+        roles = {
+            "matcher": ["--listen", f"{fleet.ip}:13000"],
+            "host": ["--class", "gen2", "--ranker", "fennel", "--ledger", fleet.folder / "ledger-new"],
+        }
+        for role, flags in roles.items():
+            node = like(fleet, fleet.find(role, "east")[0], f"new-{role}")
+            node.command = [TARIFF, role, *place, *flags, "--certs", fleet.certs]
+            fleet.start(node, wait=False)
+
+        def allowance():
+            return sum(each.get("allowance", 0) for each in ask(fleet, "status", "--hosts")["matchers"])
+
+        wait_for(lambda: ask(fleet, "status", "--hosts")["hosts"], "the new host")
+        # Longer than any lease.
+        time.sleep(8)
+        assert allowance() < 0.05 * CAP_LANES
+        stop(old)
+        fleet.tariff("retire", "east-0/allowance")
+        wait_for(lambda: allowance() > 0.85, "the new host's whole allowance")
+        assert reserved(fleet) == {"central", "west"}

@@ -79,7 +79,7 @@ def test_hosts_and_a_hardware_class_join_a_region(fleet):
 
 def test_a_host_that_the_policy_does_not_expect_serves(fleet):
     with fleet.load() as rows:
-        new = like(fleet, fleet.nodes["west/gen2/0"], "west/gen2/any", number="any")
+        new = like(fleet, fleet.nodes["west/gen2/0"], "west/gen2/7", number=7)
         fleet.start(new)
         await_answers([new], 20)
         await_status(fleet, lambda status: region_of(status, "west")["live_hosts"] == 3, "the new host")

@@ -235,7 +235,7 @@ def test_a_change_that_cannot_reach_a_region_is_shown_as_only_stored(fleet):
     finally:
         for matcher in matchers:
             matcher.send_signal(signal.SIGCONT)
-    assert result.returncode == 6 and "west (west-0/matcher/0 is silent" in result.stderr
+    assert result.returncode == 6 and f"west ({matchers[0].name} is silent" in result.stderr
     assert status["change"]["version"] == json.loads(result.stdout)["version"]
     assert not status["in_force"] and "NOT YET IN FORCE in west" in text
     await_status(fleet, lambda status: status["in_force"], "the change to arrive")

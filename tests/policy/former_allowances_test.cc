@@ -56,6 +56,19 @@ TEST(FormerAllowances, AreSetAsideForEachCellThatMayBeSpending) {
                           Pair("west-0/allowance", DoubleEq(2))));
 }
 
+TEST(FormerAllowances, KeepTheirLanesThroughACutAndARaise) {
+  wire::State old = OldState();
+  old.mutable_plan()->MergeFromString(Bytes<wire::FormerPlan>(
+      "cells { pools { allowance: 0.5 } pools {} } cells { pools {} } cells { pools {} }"));
+  wire::State state = Snapshot::Make(old).value()->state();
+  for (const double lanes : {1, 16}) {
+    wire::Policy policy = state.policy();
+    policy.set_fleet_budget_lanes(lanes);
+    state = WithPolicy(state, policy);
+    EXPECT_THAT(Reserved(state), ElementsAre(Pair("west-0/allowance", DoubleEq(2))));
+  }
+}
+
 TEST(FormerAllowances, OfAPackedStateCountTheGreaterOfAGrantAndItsHold) {
   wire::State state = OldState();
   UnpackFormerAllowances(Bytes<wire::FormerRemainder>(std::string(R"(

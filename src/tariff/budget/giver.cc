@@ -35,14 +35,10 @@ Giver::Giver(Time now, Office office, wire::CapId cap, double lanes, const wire:
     : office_(office), cap_(std::move(cap)), opened_at_(now) {
   // Rule 6. Leases are not stored, so any matcher that is listed may hold the whole cap.
   for (const wire::Floors::Entry& entry : floors.entries()) {
+    if (!entry.heirs().empty()) continue;
     Account& account = Open(entry.matcher());
-    account.complete = false;
-    if (!entry.heirs().empty()) {
-      account.heirs.assign(entry.heirs().begin(), entry.heirs().end());
-      account.floor.Add(now, entry.floor(), kNever);
-      continue;
-    }
     account.inherited = true;
+    account.complete = false;
     account.lease.Add(now, 1, office_.since + NoShorter(kLeaseTerm));
     account.floor.Add(now, entry.floor(), now + NoShorter(kFloorTerm));
   }
@@ -63,6 +59,11 @@ void Giver::OnVersion(Time now, double lanes, const wire::Floors& floors) {
     account.entry = account.stored = entry.floor();
     if (account.region.empty()) account.region = entry.region();
     listed.insert(entry.matcher());
+    if (entry.heirs().empty()) continue;
+    account.heirs.assign(entry.heirs().begin(), entry.heirs().end());
+    account.complete = false;
+    account.floor.Clear();
+    account.floor.Add(now, entry.floor(), kNever);
   }
   std::erase_if(accounts_, [&](const auto& named) {
     const auto& [matcher, account] = named;

@@ -105,7 +105,7 @@ std::optional<wire::State> Refill::TakenUp(Time now, const Snapshot& restored) c
   // Nothing then bounds what a silent matcher holds, until it is heard or retired or its floor has ended.
   for (wire::Cap& cap : *state.mutable_caps()) {
     for (wire::Floors::Entry& entry : *cap.mutable_floors()->mutable_entries()) {
-      if (!present) entry.set_floor(1);
+      if (!present) entry.set_floor(std::max(1.0, entry.floor()));
     }
   }
   if (!present || assent != Assent::kAll) DoubtFloors(state);

@@ -46,6 +46,11 @@ std::vector<Hold> GrantsOf(const wire::State& state) {
   return grants;
 }
 
+double LanesOf(const wire::Cap& cap, const wire::Policy& policy) {
+  return CapLanes(policy)[PlaceOf(policy.regions(), cap.region()).value_or(policy.regions_size())].value_or(
+      0);
+}
+
 struct FormerCell {
   std::string region;
   // By class. A pool runs under one of its grants at a time.
@@ -85,11 +90,8 @@ void ReserveFormerAllowances(wire::State& state) {
     double& lanes = cell.lanes[grant.hosts().hardware()];
     lanes = std::max(lanes, hosts * grant.lanes() * grant.granted().allowance());
   }
-  const wire::Policy& policy = state.policy();
-  const std::vector<std::optional<double>> caps = CapLanes(policy);
   for (wire::Cap& cap : *state.mutable_caps()) {
-    const double whole =
-        caps[PlaceOf(policy.regions(), cap.region()).value_or(policy.regions_size())].value_or(0);
+    const double whole = LanesOf(cap, state.policy());
     for (const auto& [prefix, cell] : by_prefix) {
       double lanes = 0;
       for (const auto& [hardware, part] : cell.lanes) lanes += part;
@@ -97,8 +99,20 @@ void ReserveFormerAllowances(wire::State& state) {
       wire::Floors::Entry& entry = *cap.mutable_floors()->add_entries();
       entry.set_matcher(prefix + "allowance");
       entry.set_region(cell.region);
-      entry.set_floor(lanes < whole ? lanes / whole : 1);
+      entry.set_floor(whole > 0 ? lanes / whole : 1);
       for (const int seat : {0, 1}) entry.add_heirs(absl::StrCat(prefix, "matcher/", seat));
+    }
+  }
+}
+
+void RescaleFormerAllowances(const wire::Policy& before, wire::State& after) {
+  for (wire::Cap& cap : *after.mutable_caps()) {
+    const auto is_former = [](const wire::Floors::Entry& entry) { return !entry.heirs().empty(); };
+    if (std::ranges::none_of(cap.floors().entries(), is_former)) continue;
+    const double was = LanesOf(cap, before);
+    const double whole = LanesOf(cap, after.policy());
+    for (wire::Floors::Entry& entry : *cap.mutable_floors()->mutable_entries()) {
+      if (is_former(entry) && was > 0 && whole > 0) entry.set_floor(entry.floor() * (was / whole));
     }
   }
 }

@@ -162,11 +162,4 @@ into the matcher. Slices become one for each region. Reprieves go, since a cut b
 
 ### Moving a serving fleet
 
-Old allowances never expire, so they must not be counted as floors. The two protocols are kept apart by regions' budgets instead.
-
-1. Under the old release, give each region a budget in lanes, such that they sum to the fleet's. Wait until every cell has confirmed it. With no budget divided, skip this.
-2. Upgrade the coordinators. Old regions go on with their last version, as in any loss of the control plane. Make no cut until the end, since they would not hear it.
-3. For each region in turn: stop its gateways, so that callers go elsewhere, and then **all** of its old matchers. Only then start new ones, and upgrade its hosts and gateways.
-4. Restore the regions' budgets.
-
-An old store opens with a cap for each divided budget, whose `since` is the first new version and whose floors are empty.
+The first plan had the operator give each region a budget in lanes. [What was built](upgrade-to-leases.md) needs no such step.

@@ -268,8 +268,10 @@ def test_only_an_operators_certificate_changes_anything(fleet, tmp_path):
         shutil.copy(fleet.certs / f"host.{suffix}", tmp_path / f"operator.{suffix}")
     assert fleet.tariff("pin", "--certs", tmp_path, check=False).returncode == 7
 
+    # A coordinator that has just started takes no change from anyone.
+    version = ask(fleet, "budget", 0.95, "--coordinators", fleet.addresses("coordinator")[0])["version"]
     for credential in ("host", "client", "router", "coordinator"):
         send_pin(fleet, credential)
-    assert last_change(fleet)["version"] == "1"
+    assert last_change(fleet)["version"] == version
     send_pin(fleet, "operator")
     assert ask(fleet, "policy", "show")["policy"]["pinned_depth"] == "200_none"

@@ -47,7 +47,7 @@ class Fickle:
     def __init__(self, ranker, names):
         self._faults = {}
         self._mended = threading.Event()
-        scorers = {name: self._wrap(name, ranker.SCORERS[name]) for name in names}
+        scorers = {name: self._wrap(name, ranker.SCORERS.get(name)) for name in names}
         self.server, self.port = ranker.serve(ranker.Speller(scorers), "127.0.0.1:0")
 
     def _wrap(self, name, scorer):
@@ -206,11 +206,12 @@ def test_a_host_whose_own_thread_hangs_still_exits_on_sigterm(example, example_f
 
 def test_a_host_that_does_not_fit_the_policy_says_how(example, example_fleet):
     example_fleet.start(POLICY)
-    rankers = [Fickle(example.ranker, names) for names in (["runs", "edits"], ["letters", "runs"])]
+    rankers = [Fickle(example.ranker, names) for names in (["vowels"], ["letters", "runs"])]
     for number, ranker in enumerate(rankers):
         flags = ["--ranker", f"127.0.0.1:{ranker.port}", "--lanes", number + 1]
         example_fleet.spawn_host(number, BIN / "tariff-host", *flags)
-    wait_for(lambda: "no work: the ranker lacks letters, and has runs, edits\n" in example_fleet.host_log(0))
+    useless = "no work: the ranker lacks letters, runs, edits, and has vowels\n"
+    wait_for(lambda: useless in example_fleet.host_log(0))
     wait_for(lambda: "only some depths: the ranker lacks edits" in example_fleet.host_log(1))
     assert "--lanes 2, but its class has 1" in example_fleet.host_log(1)
     for ranker in rankers:

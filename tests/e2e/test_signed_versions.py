@@ -33,7 +33,7 @@ class Thief:
         connection = socket.create_connection((host, port), 30)
         self.link = context.wrap_socket(connection, server_hostname="router.tariff")
         self.input = self.link.makefile("rb")
-        self.send(MESSAGE, field(1, field(1, 2) + field(2, 3) + field(3, b"thief") + field(4, b"east")))
+        self.send(MESSAGE, field(1, field(1, 3) + field(2, 3) + field(3, b"thief") + field(4, b"east")))
 
     def send(self, kind, body):
         self.link.sendall(struct.pack(">BI", kind, len(body)) + body)

@@ -392,8 +392,7 @@ TEST_F(LeaseRules, AnOldCellsAllowanceLastsUntilAllItsMatchersAreNew) {
   next.OnVersion(now_, kCap, next.Propose(now_).value_or(floors));
   EXPECT_NEAR(PoolOfB(next, 2s), 0.4 * kCap, 1e-6);
 
-  Lender upgraded = Matcher("a");
-  Report(upgraded, next);
+  Report(a_, next);
   next.OnVersion(now_, kCap, next.Propose(now_).value());
   EXPECT_NEAR(PoolOfB(next, 2s), kCap, 1e-6);
 }

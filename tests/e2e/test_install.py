@@ -97,7 +97,8 @@ def test_the_deployment_guide_works_with_the_package(root, tmp_path):
             (machine / "node.toml").write_text(settings)
             (machine / "policy.toml").write_text(policy)
             for role in ROLES if number < 3 else ():
-                start_unit(stack, root, machine, role, tmp_path / "certs", {}, f"host/east/gen2/rank-{number}")
+                own = f"host/east/gen2/rank-{number}"
+                start_unit(stack, root, machine, role, tmp_path / "certs", {}, own)
 
         wait_for(lambda: attempt("tariff store status"), "a quorum")
         assert "east" in wait_for(lambda: attempt("tariff status"), "the status")

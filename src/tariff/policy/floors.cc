@@ -1,6 +1,7 @@
 #include "tariff/policy/floors.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "tariff/policy/budgets.h"
@@ -18,7 +19,7 @@ std::vector<HeldFloor> HeldFloors(const wire::State& state) {
     for (const wire::Floors::Entry& entry : cap.floors().entries()) {
       if (entry.matcher().empty()) continue;
       HeldFloor& held =
-          by_name.try_emplace(entry.matcher(), HeldFloor{entry.matcher(), entry.region(), lanes})
+          by_name.try_emplace(entry.matcher(), HeldFloor{entry.matcher(), entry.region(), HUGE_VAL})
               .first->second;
       held.lanes = std::min(held.lanes, entry.floor() * lanes);
     }
